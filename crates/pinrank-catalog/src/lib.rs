@@ -1,0 +1,1 @@
+//! The catalog: an etcd client with failover and an embedded server.

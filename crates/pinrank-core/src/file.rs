@@ -1,0 +1,118 @@
+//! References to immutable files and to blobs inside them.
+
+use serde::{Deserialize, Serialize};
+
+use crate::id::{UploadId, define_id};
+
+/// The size limit of one blob: half of a stream's buffer budget.
+pub const MAX_BLOB_BYTES: usize = 128 << 20;
+
+/// Returns the CRC-32C of `bytes`, the checksum of files and blobs.
+pub fn compute_checksum(bytes: &[u8]) -> u32 {
+    crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32Iscsi, bytes) as u32
+}
+
+define_id!(
+    /// Names an immutable file. It starts with its upload's ID, so the files of a fenced upload
+    /// can be deleted without a list of them.
+    FileId, 16
+);
+
+impl FileId {
+    /// Returns the ID of file number `sequence` of an upload.
+    pub fn new(upload_id: UploadId, sequence: u32) -> Self {
+        let mut bytes = [0; 16];
+        bytes[..12].copy_from_slice(&upload_id.0);
+        bytes[12..].copy_from_slice(&sequence.to_be_bytes());
+        Self(bytes)
+    }
+
+    /// Returns the upload that wrote the file.
+    pub fn upload_id(self) -> UploadId {
+        UploadId(std::array::from_fn(|index| self.0[index]))
+    }
+}
+
+/// A placement group: the unit that the catalog maps to fetch workers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct GroupId(pub u32);
+
+/// Everything needed to locate and verify a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct FileRef {
+    /// The file's name.
+    pub id: FileId,
+    /// The placement group that its writer chose.
+    pub group: GroupId,
+    /// The length in bytes.
+    pub length: u64,
+    /// The checksum of the whole file.
+    pub checksum: u32,
+}
+
+/// Everything needed to locate and verify a blob. Segments store it instead of the blob.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct BlobHandle {
+    /// The pack that contains the blob.
+    pub pack: FileId,
+    /// The pack's placement group.
+    pub group: GroupId,
+    /// The offset of the blob in the pack.
+    pub offset: u32,
+    /// The length in bytes. A blob of length 0 references no pack.
+    pub length: u32,
+    /// The checksum of the blob.
+    pub checksum: u32,
+}
+
+impl BlobHandle {
+    /// The width of the `FixedSizeBinary` column that stores handles.
+    pub const ENCODED_LENGTH: usize = 32;
+
+    /// The handle of every empty blob.
+    pub const EMPTY: Self =
+        Self { pack: FileId([0; 16]), group: GroupId(0), offset: 0, length: 0, checksum: 0 };
+
+    /// Returns the stored form: the pack ID, then the other fields in little-endian order.
+    pub fn to_bytes(&self) -> [u8; Self::ENCODED_LENGTH] {
+        let words = [self.group.0, self.offset, self.length, self.checksum].map(u32::to_le_bytes);
+        let mut bytes = [0; Self::ENCODED_LENGTH];
+        bytes[..16].copy_from_slice(&self.pack.0);
+        bytes[16..].copy_from_slice(words.as_flattened());
+        bytes
+    }
+
+    /// Parses the stored form.
+    ///
+    /// # Panics
+    ///
+    /// Panics unless `bytes` has [`Self::ENCODED_LENGTH`] bytes.
+    pub fn from_bytes(bytes: &[u8]) -> Self {
+        assert_eq!(bytes.len(), Self::ENCODED_LENGTH);
+        let (words, _) = bytes[16..].as_chunks();
+        let [group, offset, length, checksum] =
+            std::array::from_fn(|index| u32::from_le_bytes(words[index]));
+        let pack = FileId(std::array::from_fn(|index| bytes[index]));
+        Self { pack, group: GroupId(group), offset, length, checksum }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn checksum_is_crc32c() {
+        assert_eq!(compute_checksum(b"123456789"), 0xe306_9283);
+        assert_eq!(compute_checksum(b""), BlobHandle::EMPTY.checksum);
+    }
+
+    #[test]
+    fn blob_handle_round_trips() {
+        let upload_id = UploadId([7; 12]);
+        let pack = FileId::new(upload_id, 3);
+        let handle = BlobHandle { pack, group: GroupId(1), offset: 2, length: 3, checksum: 4 };
+        assert_eq!(BlobHandle::from_bytes(&handle.to_bytes()), handle);
+        assert_eq!(pack.upload_id(), upload_id);
+    }
+}

@@ -1,0 +1,13 @@
+//! Identifiers, schemas, errors, requests, predicates and the score function.
+
+mod error;
+mod file;
+mod id;
+mod score;
+
+pub use error::{Error, ErrorCode, Result};
+pub use file::{BlobHandle, FileId, FileRef, GroupId, MAX_BLOB_BYTES, compute_checksum};
+pub use id::{
+    ClusterId, CommitId, CursorId, LeaseId, NodeId, SnapshotId, TableId, TokenId, UploadId,
+};
+pub use score::{Metric, compare_ranks, compute_score};

@@ -1,0 +1,82 @@
+//! The definition of a score and of rank order.
+
+use std::cmp::Ordering;
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, Result};
+
+/// The similarity measure of a table. A higher score is a better match.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Metric {
+    /// The inner product.
+    Dot,
+    /// The inner product divided by the product of the norms.
+    #[default]
+    Cosine,
+    /// The negated squared Euclidean distance.
+    L2,
+}
+
+impl fmt::Display for Metric {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+impl FromStr for Metric {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        serde_json::from_value(text.into())
+            .map_err(|error| Error::invalid_argument(format!("metric: {error}")))
+    }
+}
+
+/// Returns the score of `row` for `query`: `f64` arithmetic in index order, without fused
+/// operations, so the bits are equal on every CPU. The result is finite for finite components
+/// (and nonzero vectors under [`Metric::Cosine`]), and is never negative zero.
+pub fn compute_score(metric: Metric, query: &[f32], row: &[f32]) -> f64 {
+    let compute_dot = |left, right| sum_terms(left, right, |a, b| a * b);
+    let score = match metric {
+        Metric::Dot => compute_dot(query, row),
+        Metric::Cosine => {
+            compute_dot(query, row)
+                / (compute_dot(query, query).sqrt() * compute_dot(row, row).sqrt())
+        }
+        Metric::L2 => -sum_terms(query, row, |a, b| (a - b) * (a - b)),
+    };
+    // Adding zero turns -0.0 into 0.0 and changes no other value.
+    score + 0.0
+}
+
+fn sum_terms(left: &[f32], right: &[f32], compute_term: impl Fn(f64, f64) -> f64) -> f64 {
+    assert_eq!(left.len(), right.len());
+    left.iter().zip(right).fold(0.0, |sum, (&a, &b)| sum + compute_term(a.into(), b.into()))
+}
+
+/// Orders `(score, row ID)` pairs by rank: score descending, then ID ascending.
+#[inline]
+pub fn compare_ranks(left: (f64, i64), right: (f64, i64)) -> Ordering {
+    right.0.total_cmp(&left.0).then(left.1.cmp(&right.1))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn scores_follow_their_definitions() {
+        assert_eq!(compute_score(Metric::Dot, &[1.0, 2.0], &[3.0, 4.0]), 11.0);
+        assert_eq!(compute_score(Metric::Cosine, &[2.0, 0.0], &[3.0, 4.0]), 0.6);
+        assert_eq!(compute_score(Metric::L2, &[0.0, 0.0], &[3.0, 4.0]), -25.0);
+    }
+
+    #[test]
+    fn negative_zero_is_normalized() {
+        assert_eq!(compute_score(Metric::L2, &[1.0], &[1.0]).to_bits(), 0);
+    }
+}

@@ -1,0 +1,1 @@
+//! Exact top-K search over int8 scan codes.

@@ -1,0 +1,1 @@
+//! The coordinator, search and fetch roles, with the Flight and HTTP interfaces.

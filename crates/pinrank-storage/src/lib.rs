@@ -1,0 +1,1 @@
+//! Immutable files: placement, replicas, repair and object stores.

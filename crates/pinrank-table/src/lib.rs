@@ -1,0 +1,1 @@
+//! Versioned tables: formats, snapshots, commits, leases, compaction and garbage collection.

@@ -1,0 +1,3 @@
+//! The pinrank command line.
+
+fn main() {}
