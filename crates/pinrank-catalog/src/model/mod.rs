@@ -1,0 +1,14 @@
+//! The data model: the subset of etcd's that pinrank uses.
+
+mod range;
+mod transaction;
+mod value;
+mod watch;
+
+pub use range::{CatalogLeaseId, KeyRange, KeyValue, RangeQuery, RangeResult, Revision};
+pub use transaction::{
+    Compare, CompareOperator, CompareTarget, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_OPERATIONS,
+    Operation, Transaction, TransactionResult,
+};
+pub use value::{decode_value, encode_value};
+pub use watch::{Event, WatchStream, WatchUpdate};
