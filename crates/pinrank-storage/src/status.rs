@@ -1,0 +1,84 @@
+//! Reports for operators.
+
+use pinrank_core::NodeId;
+use serde::{Deserialize, Serialize};
+
+/// The state of the cluster's files.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StorageStatus {
+    /// The value of `--store`.
+    pub store: String,
+    /// The number of fetch workers for each file.
+    pub replica_count: usize,
+    /// Whether every file has all its copies on online workers and no worker is still draining.
+    /// Always true with a store.
+    pub is_replicated: bool,
+    /// The state of the replicas. `None` with a store, or while the controller is unreachable.
+    pub replication: Option<ReplicationStatus>,
+}
+
+/// The result of comparing every worker's disk with the live files.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ReplicationStatus {
+    /// How many more worker disks can be lost without losing a file.
+    pub fault_tolerance: usize,
+    /// The number of live files.
+    pub file_count: u64,
+    /// The size of one copy of the live files.
+    pub file_bytes: u64,
+    /// Files with fewer than `replica_count` intact copies on online workers.
+    pub under_replicated_file_count: u64,
+    /// Files with no intact copy on an online worker.
+    pub unavailable_file_count: u64,
+    /// The number of placement groups.
+    pub group_count: usize,
+    /// Groups whose members are being changed.
+    pub moving_group_count: usize,
+    /// Every worker in the placement map.
+    pub workers: Vec<WorkerStatus>,
+}
+
+/// The state of one fetch worker's disk.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct WorkerStatus {
+    /// The worker.
+    pub node_id: NodeId,
+    /// Its last known address.
+    pub address: String,
+    /// Whether it answered the controller.
+    pub is_online: bool,
+    /// Whether it is being drained. It can be stopped once `group_count` is 0.
+    pub is_draining: bool,
+    /// The number of placement groups that it belongs to.
+    pub group_count: usize,
+    /// The size of its files, or 0 if it is offline.
+    pub stored_bytes: u64,
+    /// Its free space, excluding the reserve, or 0 if it is offline.
+    pub available_bytes: u64,
+}
+
+/// The result of [`Storage::apply_tombstones`](crate::Storage::apply_tombstones).
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct DeletionReport {
+    /// The number of files in the tombstones that this call applied.
+    pub deleted_file_count: u64,
+    /// The size of one copy of those files.
+    pub deleted_bytes: u64,
+    /// Workers whose disks may still hold deleted files, from this call or an earlier one.
+    pub offline_nodes: Vec<OfflineNode>,
+}
+
+/// A worker that has not confirmed a deletion. It deletes the files when it returns.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OfflineNode {
+    /// The worker.
+    pub node_id: NodeId,
+    /// Its last known address.
+    pub address: String,
+}
+
+impl std::fmt::Display for OfflineNode {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "{} ({})", self.node_id, self.address)
+    }
+}
