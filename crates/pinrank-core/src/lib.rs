@@ -1,13 +1,19 @@
 //! Identifiers, schemas, errors, requests, predicates and the score function.
 
+mod assignments;
 mod error;
 mod file;
 mod id;
+mod predicate;
+mod schema;
 mod score;
 
+pub use assignments::Assignments;
 pub use error::{Error, ErrorCode, Result};
 pub use file::{BlobHandle, FileId, FileRef, GroupId, MAX_BLOB_BYTES, compute_checksum};
 pub use id::{
     ClusterId, CommitId, CursorId, LeaseId, NodeId, SnapshotId, TableId, TokenId, UploadId,
 };
+pub use predicate::Predicate;
+pub use schema::{MAX_DIMENSION, TableSchema};
 pub use score::{Metric, compare_ranks, compute_score};
