@@ -6,6 +6,11 @@ mod file;
 mod id;
 mod predicate;
 mod schema;
+pub mod api;
+mod error;
+mod file;
+mod id;
+pub mod ipc;
 mod score;
 
 pub use assignments::Assignments;

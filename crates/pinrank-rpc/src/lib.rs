@@ -1,1 +1,38 @@
 //! Messages, connections, authentication and hedging.
+//!
+//! The native protocol multiplexes unary calls over framed TCP. It shares a port with Flight.
+//! Each crate defines its own messages by implementing [`Request`].
+
+mod auth;
+mod client;
+mod frame;
+pub mod grpc;
+mod hedge;
+pub mod plan;
+mod server;
+pub mod testing;
+mod tls;
+mod transport;
+
+pub use auth::{Authenticator, Secret, Signature};
+pub use client::RpcClient;
+pub use hedge::hedge;
+pub use pinrank_core::api::Role;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+pub use server::{Router, RpcServer};
+pub use tls::{ClientTls, ServerTls};
+pub use transport::{Stream, bind_listener};
+
+/// A message that starts a call.
+pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
+    /// The name under which a [`Router`] finds the handler.
+    const METHOD: &'static str;
+    /// The least role that may make the call.
+    const ROLE: Role = Role::Node;
+    /// Whether the call moves bulk data. Such calls use a second connection, so that small calls
+    /// never queue behind them.
+    const IS_BULK: bool = false;
+    /// The reply.
+    type Response: Serialize + DeserializeOwned + Send + 'static;
+}

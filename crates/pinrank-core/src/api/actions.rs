@@ -1,0 +1,338 @@
+//! The bodies of Flight actions and of `DoPut`.
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value};
+
+use super::encoding::row_ids;
+use super::results::*;
+use crate::{Error, LeaseId, Metric, NodeId, Result, TokenId};
+
+/// What a token may do. Each role includes those before it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    /// Reads snapshots and holds leases.
+    #[default]
+    Read,
+    /// Creates tables and tags, and changes rows.
+    Write,
+    /// Drops and maintains tables, and manages tokens and nodes.
+    Admin,
+    /// Makes calls between nodes.
+    Node,
+}
+
+impl std::fmt::Display for Role {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+impl std::str::FromStr for Role {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        serde_json::from_value(text.into())
+            .map_err(|error| Error::invalid_argument(format!("role: {error}")))
+    }
+}
+
+/// A call with a JSON body and one JSON result.
+pub trait Action: Serialize + DeserializeOwned + Send + Sync + 'static {
+    /// The Flight action type.
+    const NAME: &'static str;
+    /// The least role that may call it.
+    const ROLE: Role;
+    /// Its result.
+    type Output: Serialize + DeserializeOwned + Send;
+}
+
+macro_rules! define_actions {
+    ($(#[doc = $doc:literal] $name:literal, $role:ident: $body:ident { $($fields:tt)* } -> $output:ty;)*) => {
+        $(
+            #[doc = $doc]
+            #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+            #[serde(deny_unknown_fields)]
+            pub struct $body { $($fields)* }
+
+            impl Action for $body {
+                const NAME: &'static str = $name;
+                const ROLE: Role = Role::$role;
+                type Output = $output;
+            }
+        )*
+
+        /// The name and description of every action.
+        pub const ACTIONS: &[(&str, &str)] = &[$(($name, $doc.trim_ascii()),)*];
+    };
+}
+
+define_actions! {
+    /// Deletes rows.
+    "delete", Write: Delete {
+        /// The table's name.
+        pub table: String,
+        /// Selects rows by ID.
+        #[serde(default, deserialize_with = "row_ids::deserialize")]
+        pub ids: Option<Vec<i64>>,
+        /// Selects rows by SQL predicate.
+        #[serde(rename = "where")]
+        pub filter: Option<String>,
+        /// Makes a repeat return the first acknowledgment.
+        pub request_id: Option<String>,
+        /// Counts the rows and changes nothing.
+        #[serde(default)]
+        pub dry_run: bool,
+    } -> Acknowledgment;
+
+    /// Sets columns of rows to constant values.
+    "update", Write: Update {
+        /// The table's name.
+        pub table: String,
+        /// Selects rows by ID.
+        #[serde(default, deserialize_with = "row_ids::deserialize")]
+        pub ids: Option<Vec<i64>>,
+        /// Selects rows by SQL predicate.
+        #[serde(rename = "where")]
+        pub filter: Option<String>,
+        /// The new value of each column.
+        pub values: Map<String, Value>,
+        /// Makes a repeat return the first acknowledgment.
+        pub request_id: Option<String>,
+        /// Counts the rows and changes nothing.
+        #[serde(default)]
+        pub dry_run: bool,
+    } -> Acknowledgment;
+
+    /// Leases a version.
+    "pin", Read: PinSnapshot {
+        /// The table's name.
+        pub table: String,
+        /// The version. The default is the latest.
+        pub version: Option<u64>,
+        /// A tag, in place of `version`.
+        pub tag: Option<String>,
+        /// How long the lease lasts without renewal. The default is 60.
+        pub ttl_seconds: Option<u64>,
+    } -> PinnedSnapshot;
+
+    /// Restarts a lease's TTL.
+    "renew_lease", Read: RenewLease {
+        /// The lease.
+        pub lease: LeaseId,
+    } -> Empty;
+
+    /// Ends a lease.
+    "release_lease", Read: ReleaseLease {
+        /// The lease.
+        pub lease: LeaseId,
+    } -> Empty;
+
+    /// Returns the snapshot that a lease holds.
+    "describe_lease", Read: DescribeLease {
+        /// The lease.
+        pub lease: LeaseId,
+    } -> PinnedSnapshot;
+
+    /// Lists a table's leases.
+    "list_leases", Read: ListLeases {
+        /// The table's name.
+        pub table: String,
+    } -> LeaseList;
+
+    /// Describes a version of a table.
+    "describe_table", Read: DescribeTable {
+        /// The table's name.
+        pub table: String,
+        /// The version. The default is the latest.
+        pub version: Option<u64>,
+    } -> TableDescription;
+
+    /// Lists the tables.
+    "list_tables", Read: ListTables {} -> TableList;
+
+    /// Lists a table's retained versions.
+    "list_versions", Read: ListVersions {
+        /// The table's name.
+        pub table: String,
+    } -> VersionList;
+
+    /// Drops a table with all its versions.
+    "drop_table", Admin: DropTable {
+        /// The table's name.
+        pub table: String,
+    } -> Empty;
+
+    /// Names a version and retains it until the tag is deleted.
+    "create_tag", Write: CreateTag {
+        /// The table's name.
+        pub table: String,
+        /// The tag's name.
+        pub tag: String,
+        /// The version. The default is the latest.
+        pub version: Option<u64>,
+    } -> TagInfo;
+
+    /// Lists a table's tags.
+    "list_tags", Read: ListTags {
+        /// The table's name.
+        pub table: String,
+    } -> TagList;
+
+    /// Deletes a tag.
+    "delete_tag", Admin: DeleteTag {
+        /// The table's name.
+        pub table: String,
+        /// The tag's name.
+        pub tag: String,
+    } -> Empty;
+
+    /// Changes which versions are retained.
+    "set_retention", Admin: SetRetention {
+        /// The table's name.
+        pub table: String,
+        /// The number of newest versions to retain. Unchanged if absent.
+        pub versions: Option<u64>,
+        /// How long to retain a superseded version. Unchanged if absent.
+        pub seconds: Option<u64>,
+    } -> Retention;
+
+    /// Commits a new version with the rows of an earlier one.
+    "restore_version", Admin: RestoreVersion {
+        /// The table's name.
+        pub table: String,
+        /// The version to restore.
+        pub version: u64,
+        /// Makes a repeat return the first acknowledgment.
+        pub request_id: Option<String>,
+    } -> Acknowledgment;
+
+    /// Appends nullable columns without rewriting any file.
+    "add_columns", Write: AddColumns {
+        /// The table's name.
+        pub table: String,
+        /// The columns to append.
+        pub columns: Vec<ColumnDefinition>,
+        /// Makes a repeat return the first acknowledgment.
+        pub request_id: Option<String>,
+    } -> Acknowledgment;
+
+    /// Merges small segments and drops deleted rows.
+    "compact", Admin: Compact {
+        /// The table's name.
+        pub table: String,
+        /// Rewrites every file that holds a deleted row.
+        #[serde(default)]
+        pub purge: bool,
+    } -> Compacted;
+
+    /// Deletes the files that no retained version needs.
+    "collect_garbage", Admin: CollectGarbage {
+        /// The table's name.
+        pub table: String,
+    } -> GarbageReport;
+
+    /// Reports the nodes and the health of the replicas.
+    "get_cluster_status", Read: GetClusterStatus {} -> Value;
+
+    /// Moves a fetch worker's files to the other workers.
+    "drain_node", Admin: DrainNode {
+        /// The node.
+        pub node_id: NodeId,
+    } -> Empty;
+
+    /// Creates an access token.
+    "create_token", Admin: CreateToken {
+        /// What the token may do.
+        pub role: Role,
+        /// A description, shown when tokens are listed.
+        #[serde(default)]
+        pub name: String,
+    } -> CreatedToken;
+
+    /// Lists the access tokens, without their secrets.
+    "list_tokens", Admin: ListTokens {} -> TokenList;
+
+    /// Revokes an access token.
+    "revoke_token", Admin: RevokeToken {
+        /// The token's ID.
+        pub token_id: TokenId,
+    } -> Empty;
+}
+
+/// The rows that an update or a delete affects.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum RowSelector {
+    /// The rows with these IDs.
+    Ids(Vec<i64>),
+    /// The rows for which this SQL predicate is true.
+    Predicate(String),
+}
+
+impl RowSelector {
+    /// Builds a selector from a request's `ids` and `where`, sorting and deduplicating the IDs.
+    pub fn from_fields(ids: Option<Vec<i64>>, filter: Option<String>) -> Result<Self> {
+        match (ids, filter) {
+            (Some(mut ids), None) => {
+                ids.sort_unstable();
+                ids.dedup();
+                Ok(Self::Ids(ids))
+            }
+            (None, Some(filter)) => Ok(Self::Predicate(filter)),
+            _ => Err(Error::invalid_argument("exactly one of ids and where is required")),
+        }
+    }
+
+    /// Returns a request's `ids` and `where`.
+    pub fn into_fields(self) -> (Option<Vec<i64>>, Option<String>) {
+        match self {
+            Self::Ids(ids) => (Some(ids), None),
+            Self::Predicate(filter) => (None, Some(filter)),
+        }
+    }
+}
+
+/// The command of a `DoPut` stream.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "mode", rename_all = "lowercase", deny_unknown_fields)]
+pub enum WriteCommand {
+    /// Creates a table with the stream's schema and rows.
+    Create(CreateTable),
+    /// Inserts the stream's rows, replacing those with equal IDs.
+    Upsert {
+        /// The table's name.
+        table: String,
+        /// Makes a repeat return the first acknowledgment.
+        request_id: Option<String>,
+    },
+}
+
+/// The definition of a new table, apart from its Arrow schema.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CreateTable {
+    /// The table's name.
+    pub table: String,
+    /// The ID column. The default is `id`.
+    pub id_column: Option<String>,
+    /// The vector column.
+    pub vector_column: String,
+    /// The vector length. The default comes from the column's type, or else from the first row.
+    pub dimension: Option<usize>,
+    /// The similarity measure.
+    #[serde(default)]
+    pub metric: Metric,
+    /// The binary columns to store in packs.
+    #[serde(default)]
+    pub blob_columns: Vec<String>,
+    /// Makes a repeat return the first acknowledgment.
+    pub request_id: Option<String>,
+}
+
+/// The `app_metadata` of the last message of a `DoPut` stream.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CommitMarker {
+    /// Whether to commit the stream.
+    pub commit: bool,
+}

@@ -1,0 +1,11 @@
+//! The bodies and results of every public call. Their JSON form is the public interface.
+
+mod actions;
+mod encoding;
+mod read;
+mod results;
+
+pub use actions::*;
+pub use encoding::parse_json;
+pub use read::{MAX_K, MAX_QUERY_COUNT, MAX_REQUEST_BYTES, MAX_RESULT_ROWS, ReadRequest};
+pub use results::*;

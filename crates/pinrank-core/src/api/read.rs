@@ -1,0 +1,167 @@
+//! The request that starts a search, a lookup by ID or a scan.
+
+use serde::{Deserialize, Serialize};
+
+use super::encoding::{row_ids, vectors};
+use crate::{CommitId, Error, LeaseId, Result, TableId};
+
+/// The size limit of a request.
+pub const MAX_REQUEST_BYTES: usize = 64 << 20;
+/// The limit on query vectors in one search.
+pub const MAX_QUERY_COUNT: usize = 10_000;
+/// The limit on `k`, and on the number of `ids`.
+pub const MAX_K: usize = 1_000_000;
+/// The limit on the number of query vectors times `k`.
+pub const MAX_RESULT_ROWS: usize = 10_000_000;
+
+/// A read of one snapshot. Exactly one of `vectors`, `vector_ids`, `ids` and `scan` is set.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ReadRequest {
+    /// The table's name.
+    pub table: String,
+    /// Searches with these query vectors.
+    #[serde(with = "vectors")]
+    pub vectors: Option<Vec<Vec<f32>>>,
+    /// Searches with the vectors of these rows in the snapshot.
+    #[serde(deserialize_with = "row_ids::deserialize")]
+    pub vector_ids: Option<Vec<i64>>,
+    /// The number of rows to return for each query vector.
+    pub k: Option<usize>,
+    /// Returns these rows in this order, omitting those that do not exist.
+    #[serde(deserialize_with = "row_ids::deserialize")]
+    pub ids: Option<Vec<i64>>,
+    /// Returns every matching row, in an order that is fixed for each version.
+    pub scan: bool,
+    /// A SQL predicate, applied before ranking.
+    #[serde(rename = "where")]
+    pub filter: Option<String>,
+    /// The columns to return. The default omits vector and blob columns; `["*"]` selects all.
+    pub columns: Option<Vec<String>>,
+    /// Reads this version instead of the latest.
+    pub version: Option<u64>,
+    /// Reads the version that this lease holds.
+    pub lease: Option<LeaseId>,
+    /// Reads the version that this tag names.
+    pub tag: Option<String>,
+    /// Refuses the request unless the table has this ID.
+    pub table_id: Option<TableId>,
+    /// Refuses the request unless this commit created the snapshot.
+    pub commit_id: Option<CommitId>,
+    /// Skips this many rows of the result.
+    pub offset: Option<u64>,
+    /// Ends the stream after this many rows.
+    pub limit: Option<u64>,
+    /// The deadline for the whole request.
+    pub timeout_ms: Option<u64>,
+    /// The number of endpoints that Flight's `GetFlightInfo` may return.
+    pub partitions: Option<usize>,
+}
+
+impl ReadRequest {
+    /// Returns the number of query vectors, or `None` if the request is not a search.
+    pub fn query_count(&self) -> Option<usize> {
+        self.vectors.as_ref().map(Vec::len).or(self.vector_ids.as_ref().map(Vec::len))
+    }
+
+    /// Checks everything that does not depend on the table.
+    pub fn validate(&self) -> Result<()> {
+        self.find_violation().map_or(Ok(()), |message| Err(Error::invalid_argument(message)))
+    }
+
+    fn find_violation(&self) -> Option<String> {
+        let count_true = |flags: &[bool]| flags.iter().filter(|&&flag| flag).count();
+        let kinds =
+            [self.vectors.is_some(), self.vector_ids.is_some(), self.ids.is_some(), self.scan];
+        let selectors = [self.version.is_some(), self.lease.is_some(), self.tag.is_some()];
+        let id_count = self.ids.as_ref().map_or(0, Vec::len);
+        if self.table.is_empty() {
+            return Some("table is required".into());
+        }
+        if count_true(&kinds) != 1 {
+            return Some("exactly one of vectors, vector_ids, ids and scan is required".into());
+        }
+        if count_true(&selectors) > 1 {
+            return Some("at most one of version, lease and tag is allowed".into());
+        }
+        if self.offset.is_some_and(|offset| offset > 0) && count_true(&selectors) == 0 {
+            return Some("offset requires version, lease or tag".into());
+        }
+        if id_count > MAX_K {
+            return Some(format!("ids has {id_count} elements; the limit is {MAX_K}"));
+        }
+        if let Some(count) = self.partitions.filter(|count| !(1..=MAX_QUERY_COUNT).contains(count))
+        {
+            return Some(format!("partitions is {count}; it must be from 1 to {MAX_QUERY_COUNT}"));
+        }
+        match (self.query_count(), self.k) {
+            (None, None) => None,
+            (None, Some(_)) => Some("k requires vectors or vector_ids".into()),
+            (Some(_), None) => Some("k is required".into()),
+            (Some(query_count), Some(k)) => self.find_search_violation(query_count, k),
+        }
+    }
+
+    fn find_search_violation(&self, query_count: usize, k: usize) -> Option<String> {
+        if !(1..=MAX_QUERY_COUNT).contains(&query_count) {
+            return Some(format!(
+                "the request has {query_count} query vectors; it must have from 1 to {MAX_QUERY_COUNT}"
+            ));
+        }
+        if !(1..=MAX_K).contains(&k) {
+            return Some(format!("k is {k}; it must be from 1 to {MAX_K}"));
+        }
+        if query_count * k > MAX_RESULT_ROWS {
+            return Some(format!(
+                "{query_count} query vectors times k = {k} exceeds the limit of {MAX_RESULT_ROWS} rows"
+            ));
+        }
+        let byte_count: usize =
+            self.vectors.iter().flatten().map(|vector| size_of_val(&vector[..])).sum();
+        (byte_count > MAX_REQUEST_BYTES)
+            .then(|| format!("vectors has {byte_count} bytes; the limit is {MAX_REQUEST_BYTES}"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::api::parse_json;
+
+    fn parse_request(fields: &str) -> Result<ReadRequest> {
+        let text = format!(r#"{{"table": "photos", {fields}}}"#);
+        let request: ReadRequest = parse_json("request", text.as_bytes())?;
+        request.validate().map(|()| request)
+    }
+
+    #[test]
+    fn ids_are_read_from_numbers_and_strings() {
+        let request = parse_request(r#""ids": [9007199254740993, "9223372036854775807"]"#);
+        assert_eq!(request.unwrap().ids, Some(vec![9007199254740993, i64::MAX]));
+    }
+
+    #[test]
+    fn vectors_round_trip_through_json() {
+        let request =
+            ReadRequest { vectors: Some(vec![vec![7.038531e-26, f32::MAX]]), ..Default::default() };
+        let text = serde_json::to_vec(&request).unwrap();
+        assert_eq!(parse_json::<ReadRequest>("request", &text).unwrap(), request);
+    }
+
+    #[test]
+    fn invalid_requests_name_their_cause() {
+        for (fields, expected) in [
+            (r#""vectors": [[1]]"#, "k is required"),
+            (r#""vectors": [[1]], "k": 0"#, "k is 0"),
+            (r#""vectors": [], "k": 1"#, "0 query vectors"),
+            (r#""vectors": [[1]], "k": 1, "offset": 1"#, "offset requires"),
+            (r#""vectors": [[1]], "k": 1, "scan": true"#, "exactly one of"),
+            (r#""scan": true, "version": 1, "tag": "a""#, "at most one of"),
+            (r#""scan": true, "filter": "a = 1""#, "unknown field `filter`"),
+            (r#""ids": [1.5]"#, "row ID 1.5"),
+        ] {
+            let error = parse_request(fields).unwrap_err();
+            assert!(error.message.contains(expected), "{fields}: {error}");
+        }
+    }
+}

@@ -1,0 +1,183 @@
+//! The results of Flight actions and of `DoPut`.
+
+use serde::{Deserialize, Serialize};
+
+use super::Role;
+use crate::{CommitId, LeaseId, Metric, TableId, TokenId};
+
+/// The result of an action that returns nothing: `{}`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Empty {}
+
+/// Confirms that a write is durable and visible.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Acknowledgment {
+    /// The first version that includes the write.
+    pub version: u64,
+    /// The order of the write among those that share `version`.
+    pub sequence: u32,
+    /// The number of rows affected.
+    pub row_count: u64,
+}
+
+/// Which versions a table retains, besides those that are leased or tagged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Retention {
+    /// The number of newest versions to retain.
+    pub versions: u64,
+    /// How long to retain a superseded version.
+    pub seconds: u64,
+}
+
+impl Default for Retention {
+    fn default() -> Self {
+        Self { versions: 6, seconds: 3600 }
+    }
+}
+
+/// A lease and the snapshot that it holds.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PinnedSnapshot {
+    /// The lease.
+    pub lease: LeaseId,
+    /// The table's name.
+    pub table: String,
+    /// The table's ID.
+    pub table_id: TableId,
+    /// The leased version.
+    pub version: u64,
+    /// How long the lease lasts without renewal.
+    pub ttl_seconds: u64,
+}
+
+/// A live lease.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeaseInfo {
+    /// The lease.
+    pub lease: LeaseId,
+    /// The leased version.
+    pub version: u64,
+    /// How long the lease lasts without renewal.
+    pub ttl_seconds: u64,
+    /// The time since the lease was granted.
+    pub age_seconds: u64,
+}
+
+/// A retained version.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VersionInfo {
+    /// The version.
+    pub version: u64,
+    /// The commit that created it.
+    pub commit_id: CommitId,
+    /// The committer's wall-clock time. Informational only.
+    pub committed_at: chrono::DateTime<chrono::Utc>,
+    /// The number of live rows.
+    pub row_count: u64,
+}
+
+/// A named version.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TagInfo {
+    /// The tag's name.
+    pub tag: String,
+    /// The version that it names.
+    pub version: u64,
+}
+
+/// A column's name and type.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ColumnDefinition {
+    /// The column's name.
+    pub name: String,
+    /// The Arrow type, such as `Utf8` or `List(Int64)`.
+    #[serde(rename = "type")]
+    pub data_type: String,
+}
+
+/// One version of a table.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TableDescription {
+    /// The table's name.
+    pub table: String,
+    /// The table's ID.
+    pub table_id: TableId,
+    /// The version described.
+    pub version: u64,
+    /// The number of live rows.
+    pub row_count: u64,
+    /// The number of deleted or replaced rows that segments still store.
+    pub deleted_row_count: u64,
+    /// The number of segments.
+    pub segment_count: usize,
+    /// The ID column.
+    pub id_column: String,
+    /// The vector column.
+    pub vector_column: String,
+    /// The vector length.
+    pub dimension: usize,
+    /// The similarity measure.
+    pub metric: Metric,
+    /// The columns stored in packs.
+    pub blob_columns: Vec<String>,
+    /// All columns.
+    pub columns: Vec<ColumnDefinition>,
+    /// The table's present retention rule.
+    pub retention: Retention,
+}
+
+/// The outcome of a compaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Compacted {
+    /// A version that includes the compaction.
+    pub version: u64,
+}
+
+/// The outcome of a garbage collection.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GarbageReport {
+    /// The number of files deleted, counting all replicas of a file once.
+    pub deleted_file_count: u64,
+    /// The total length of those files.
+    pub deleted_bytes: u64,
+    /// Each lease, tag, retained version or offline node that keeps superseded data on a disk.
+    pub blockers: Vec<String>,
+}
+
+/// An access token, without its secret.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TokenInfo {
+    /// The token's ID.
+    pub token_id: TokenId,
+    /// What it may do.
+    pub role: Role,
+    /// Its description.
+    pub name: String,
+}
+
+/// A new access token. The cluster does not store `token`.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CreatedToken {
+    /// The token's ID.
+    pub token_id: TokenId,
+    /// The bearer token.
+    pub token: String,
+}
+
+macro_rules! define_list {
+    ($name:ident, $field:ident: $item:ty) => {
+        #[doc = concat!("The result of `list_", stringify!($field), "`.")]
+        #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+        pub struct $name {
+            #[doc = concat!("The ", stringify!($field), ".")]
+            pub $field: Vec<$item>,
+        }
+    };
+}
+
+define_list!(LeaseList, leases: LeaseInfo);
+define_list!(TableList, tables: String);
+define_list!(TagList, tags: TagInfo);
+define_list!(TokenList, tokens: TokenInfo);
+define_list!(VersionList, versions: VersionInfo);

@@ -1,0 +1,152 @@
+//! Tokens and signatures, both derived from the secret that only nodes have.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use parking_lot::RwLock;
+use pinrank_core::{Error, Result, TokenId};
+use serde::{Deserialize, Serialize};
+
+use crate::Role;
+
+const MIN_SECRET_LENGTH: usize = 32;
+
+/// A 128-bit message authentication code.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Signature(pub [u8; 16]);
+
+impl PartialEq for Signature {
+    /// Compares in constant time.
+    fn eq(&self, other: &Self) -> bool {
+        constant_time_eq::constant_time_eq(&self.0, &other.0)
+    }
+}
+
+/// The secret that the nodes of one cluster share.
+#[derive(Clone)]
+pub struct Secret([u8; 32]);
+
+impl Secret {
+    /// Returns new contents for a secret file.
+    pub fn generate_text() -> String {
+        hex::encode(rand::random::<[u8; 32]>())
+    }
+
+    /// Derives the secret from the contents of a secret file, ignoring surrounding whitespace.
+    pub fn from_text(text: &str) -> Result<Self> {
+        let text = text.trim();
+        if text.len() < MIN_SECRET_LENGTH {
+            return Err(Error::invalid_argument(format!(
+                "the cluster secret has {} bytes; at least {MIN_SECRET_LENGTH} are required",
+                text.len()
+            )));
+        }
+        Ok(Self(blake3::derive_key("pinrank cluster secret 1", text.as_bytes())))
+    }
+
+    /// Signs the concatenation of `parts`, of which at most one may vary in length. A signature
+    /// for one `purpose` is invalid for every other.
+    pub fn sign(&self, purpose: &str, parts: &[&[u8]]) -> Signature {
+        let mut hasher = blake3::Hasher::new_keyed(&self.0);
+        hasher.update(purpose.as_bytes()).update(&[0]);
+        for part in parts {
+            hasher.update(part);
+        }
+        let hash = hasher.finalize();
+        Signature(std::array::from_fn(|index| hash.as_bytes()[index]))
+    }
+
+    /// Creates a bearer token, which any node can verify without the catalog.
+    pub fn create_token(&self, role: Role, token_id: TokenId) -> String {
+        let claims = format!("pinrank_{role}_{token_id}");
+        format!("{claims}_{}", hex::encode(self.sign("token", &[claims.as_bytes()]).0))
+    }
+
+    fn verify_token(&self, token: &str) -> Option<(Role, TokenId)> {
+        let (claims, signature) = token.rsplit_once('_')?;
+        let signature = Signature(hex::FromHex::from_hex(signature).ok()?);
+        if signature != self.sign("token", &[claims.as_bytes()]) {
+            return None;
+        }
+        let (role, token_id) = claims.strip_prefix("pinrank_")?.split_once('_')?;
+        Some((role.parse().ok()?, token_id.parse().ok()?))
+    }
+}
+
+/// Decides whether a token may make a call. Clones share the set of revoked tokens.
+#[derive(Clone)]
+pub struct Authenticator {
+    secret: Secret,
+    revoked_tokens: Arc<RwLock<HashSet<TokenId>>>,
+}
+
+impl Authenticator {
+    /// Creates an authenticator with no revoked tokens.
+    pub fn new(secret: Secret) -> Self {
+        Self { secret, revoked_tokens: Arc::default() }
+    }
+
+    /// Returns the cluster's secret.
+    pub fn secret(&self) -> &Secret {
+        &self.secret
+    }
+
+    /// Refuses `token_ids` from now on.
+    pub fn revoke_tokens(&self, token_ids: impl IntoIterator<Item = TokenId>) {
+        self.revoked_tokens.write().extend(token_ids);
+    }
+
+    /// Succeeds if `token` is valid and has at least `required_role`.
+    pub fn authorize(&self, token: &str, required_role: Role) -> Result<()> {
+        let Some((role, token_id)) = self.secret.verify_token(token) else {
+            return Err(Error::unauthenticated("the token is not valid for this cluster"));
+        };
+        if self.revoked_tokens.read().contains(&token_id) {
+            return Err(Error::unauthenticated(format!("token {token_id} is revoked")));
+        }
+        if role < required_role {
+            return Err(Error::permission_denied(format!(
+                "the call requires role {required_role}, but token {token_id} has role {role}"
+            )));
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::authorize`], for the value of an `authorization` header.
+    pub fn authorize_header(&self, header: Option<&[u8]>, required_role: Role) -> Result<()> {
+        match header.and_then(|header| str::from_utf8(header).ok()?.split_once(' ')) {
+            Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer") => {
+                self.authorize(token, required_role)
+            }
+            _ => {
+                Err(Error::unauthenticated("the header 'authorization: Bearer TOKEN' is required"))
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pinrank_core::ErrorCode;
+
+    use super::*;
+    use crate::testing::get_secret;
+
+    #[test]
+    fn token_grants_its_role_until_revoked() {
+        let authenticator = Authenticator::new(get_secret());
+        let token_id = TokenId::generate();
+        let token = get_secret().create_token(Role::Write, token_id);
+        let authorize =
+            |token: &str, role| authenticator.authorize(token, role).map_err(|error| error.code);
+
+        assert_eq!(authorize(&token, Role::Read), Ok(()));
+        assert_eq!(authorize(&token, Role::Admin), Err(ErrorCode::PermissionDenied));
+        assert_eq!(
+            authorize(&token.replace("write", "admin"), Role::Read),
+            Err(ErrorCode::Unauthenticated)
+        );
+        authenticator.revoke_tokens([token_id]);
+        assert_eq!(authorize(&token, Role::Read), Err(ErrorCode::Unauthenticated));
+    }
+}

@@ -1,0 +1,148 @@
+//! One connection that carries many concurrent calls.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use pinrank_core::{Error, Result};
+use tokio::io::{AsyncRead, BufReader};
+use tokio::sync::{Notify, mpsc, oneshot};
+
+use super::dialer::Dialer;
+use crate::frame::{Frame, IO_BUFFER_BYTES, MAX_FRAME_BYTES, write_frames};
+
+const SEND_QUEUE_LENGTH: usize = 64;
+const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// A handle to the task that owns the socket. Calls queue while it connects.
+#[derive(Clone)]
+pub(super) struct Connection {
+    frames: mpsc::Sender<Frame>,
+    calls: Arc<Mutex<Calls>>,
+    close_signal: Arc<Notify>,
+}
+
+#[derive(Default)]
+struct Calls {
+    last_call_id: u64,
+    pending: HashMap<u64, oneshot::Sender<Result<Frame>>>,
+    /// Why the connection closed. No call is added to `pending` once it is set.
+    failure: Option<Error>,
+}
+
+impl Calls {
+    fn fail_all(&mut self, error: Error) {
+        for (_, reply_sender) in self.pending.drain() {
+            let _ = reply_sender.send(Err(error.clone()));
+        }
+        self.failure = Some(error);
+    }
+}
+
+impl Connection {
+    pub fn open(dialer: Arc<Dialer>, address: String) -> Self {
+        let (frames, queued_frames) = mpsc::channel(SEND_QUEUE_LENGTH);
+        let connection = Self { frames, calls: Arc::default(), close_signal: Arc::default() };
+        let (calls, close_signal) = (connection.calls.clone(), connection.close_signal.clone());
+        tokio::spawn(async move {
+            let outcome = tokio::select! {
+                outcome = exchange_frames(&dialer, &address, queued_frames, &calls) => outcome,
+                () = close_signal.notified() => Err(Error::unavailable("the peer is silent")),
+            };
+            let error = outcome.err().unwrap_or_else(create_closed_error);
+            calls.lock().fail_all(error);
+        });
+        connection
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.calls.lock().failure.is_some()
+    }
+
+    pub fn close(&self) {
+        self.close_signal.notify_one();
+    }
+
+    pub async fn call(&self, message: Bytes, payload: Bytes) -> Result<Frame> {
+        let (reply_sender, reply) = oneshot::channel();
+        let call = self.register_call(reply_sender)?;
+        // If the task has ended, it reports the cause through `reply`.
+        let _ = self.frames.send(Frame { call_id: call.call_id, message, payload }).await;
+        reply.await.unwrap_or_else(|_| Err(create_closed_error()))
+    }
+
+    fn register_call(
+        &self,
+        reply_sender: oneshot::Sender<Result<Frame>>,
+    ) -> Result<PendingCall<'_>> {
+        let mut calls = self.calls.lock();
+        if let Some(error) = &calls.failure {
+            return Err(error.clone());
+        }
+        calls.last_call_id += 1;
+        let call_id = calls.last_call_id;
+        calls.pending.insert(call_id, reply_sender);
+        Ok(PendingCall { connection: self, call_id })
+    }
+}
+
+/// Cancels a call that is dropped before its reply. Cancellation only saves work, so it is
+/// skipped when the send queue is full.
+struct PendingCall<'a> {
+    connection: &'a Connection,
+    call_id: u64,
+}
+
+impl Drop for PendingCall<'_> {
+    fn drop(&mut self) {
+        if self.connection.calls.lock().pending.remove(&self.call_id).is_some() {
+            let _ = self
+                .connection
+                .frames
+                .try_send(Frame { call_id: self.call_id, ..Frame::default() });
+        }
+    }
+}
+
+fn create_closed_error() -> Error {
+    Error::unavailable("the connection is closed")
+}
+
+async fn exchange_frames(
+    dialer: &Dialer,
+    address: &str,
+    queued_frames: mpsc::Receiver<Frame>,
+    calls: &Mutex<Calls>,
+) -> Result<()> {
+    let (reader, writer) = tokio::io::split(dialer.open_native_stream(address, None).await?);
+    let outcome = tokio::select! {
+        outcome = write_frames(writer, queued_frames) => outcome,
+        outcome = deliver_replies(reader, calls) => outcome,
+        () = close_when_idle(calls) => Ok(()),
+    };
+    outcome.map_err(|error| Error::unavailable(format!("the connection broke: {error}")))
+}
+
+async fn deliver_replies(reader: impl AsyncRead + Unpin, calls: &Mutex<Calls>) -> io::Result<()> {
+    let mut reader = BufReader::with_capacity(IO_BUFFER_BYTES, reader);
+    loop {
+        let frame = Frame::read(&mut reader, MAX_FRAME_BYTES).await?;
+        if let Some(reply_sender) = calls.lock().pending.remove(&frame.call_id) {
+            let _ = reply_sender.send(Ok(frame));
+        }
+    }
+}
+
+async fn close_when_idle(calls: &Mutex<Calls>) {
+    loop {
+        let last_call_id = calls.lock().last_call_id;
+        tokio::time::sleep(IDLE_TIMEOUT).await;
+        let mut calls = calls.lock();
+        if calls.last_call_id == last_call_id && calls.pending.is_empty() {
+            return calls.fail_all(create_closed_error());
+        }
+    }
+}

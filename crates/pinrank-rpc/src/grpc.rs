@@ -1,0 +1,43 @@
+//! Conversions between pinrank errors and gRPC statuses.
+
+use pinrank_core::{Error, ErrorCode};
+use tonic::{Code, Status};
+
+/// The HTTP/2 frame size. Large frames halve the CPU cost of a bulk stream.
+pub const HTTP2_FRAME_BYTES: u32 = 1 << 20;
+/// The HTTP/2 flow-control window of one stream.
+pub const HTTP2_STREAM_WINDOW_BYTES: u32 = 8 << 20;
+/// The window of a connection, which is large so that stalled streams do not block the others.
+pub const HTTP2_CONNECTION_WINDOW_BYTES: u32 = 1 << 30;
+/// Stock clients reject headers above 8 KiB, and percent-encoding can triple a message.
+const MAX_STATUS_MESSAGE_BYTES: usize = 2000;
+
+/// Converts `error` to the fitting status, whose message starts with the error code.
+pub fn convert_to_status(error: Error) -> Status {
+    let code = match error.code {
+        ErrorCode::InvalidArgument => Code::InvalidArgument,
+        ErrorCode::NotFound => Code::NotFound,
+        ErrorCode::AlreadyExists => Code::AlreadyExists,
+        ErrorCode::SnapshotExpired | ErrorCode::LeaseLost => Code::FailedPrecondition,
+        ErrorCode::Conflict => Code::Aborted,
+        ErrorCode::CommitUnknown => Code::Unknown,
+        ErrorCode::Overloaded => Code::ResourceExhausted,
+        ErrorCode::Unavailable => Code::Unavailable,
+        ErrorCode::DeadlineExceeded => Code::DeadlineExceeded,
+        ErrorCode::DataCorrupted => Code::DataLoss,
+        ErrorCode::Unauthenticated => Code::Unauthenticated,
+        ErrorCode::PermissionDenied => Code::PermissionDenied,
+        ErrorCode::Internal => Code::Internal,
+    };
+    let mut message = error.to_string();
+    message.truncate(message.floor_char_boundary(MAX_STATUS_MESSAGE_BYTES));
+    Status::new(code, message)
+}
+
+/// Recovers the error that a node sent. A status without an error code came from the transport.
+pub fn convert_from_status(status: Status) -> Error {
+    Error::parse(status.message()).unwrap_or_else(|| match status.code() {
+        Code::OutOfRange => Error::invalid_argument(status.message()),
+        _ => Error::unavailable(status.message()),
+    })
+}

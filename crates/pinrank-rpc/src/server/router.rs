@@ -1,0 +1,89 @@
+//! Maps method and service names to their handlers.
+
+use std::collections::HashMap;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use futures::{FutureExt, TryFutureExt};
+use pinrank_core::Result;
+use serde::{Deserialize, Serialize};
+
+use crate::frame::{decode_message, encode_message};
+use crate::{Request, Role, Stream};
+
+/// The encoded message and the payload of a successful reply.
+pub(super) type ReplyFuture = BoxFuture<'static, Result<(Bytes, Bytes)>>;
+type CallHandler = Box<dyn Fn(&[u8], Bytes) -> Result<ReplyFuture> + Send + Sync>;
+type StreamHandler = Box<dyn Fn(Stream) -> BoxFuture<'static, ()> + Send + Sync>;
+
+/// A liveness probe, which every router answers.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Ping;
+
+impl Request for Ping {
+    const METHOD: &'static str = "ping";
+    const ROLE: Role = Role::Read;
+    type Response = ();
+}
+
+/// The handlers of one node.
+pub struct Router {
+    pub(super) methods: HashMap<&'static str, (Role, CallHandler)>,
+    pub(super) services: HashMap<&'static str, (Role, StreamHandler)>,
+}
+
+impl Default for Router {
+    fn default() -> Self {
+        Self::new()
+    }
+}
+
+impl Router {
+    /// Creates a router that answers only liveness probes.
+    pub fn new() -> Self {
+        let mut router = Self { methods: HashMap::new(), services: HashMap::new() };
+        router.add(|Ping| async { Ok(()) });
+        router
+    }
+
+    /// Adds the handler of `R`. Each call runs in its own task, which is aborted at any `await`
+    /// if the caller cancels it or disconnects.
+    pub fn add<R: Request, F>(&mut self, handler: impl Fn(R) -> F + Send + Sync + 'static)
+    where
+        F: Future<Output = Result<R::Response>> + Send + 'static,
+    {
+        self.add_with_payload(move |request, _| {
+            handler(request).map_ok(|response| (response, Bytes::new()))
+        });
+    }
+
+    /// Like [`Self::add`], for a handler that receives and returns a payload.
+    pub fn add_with_payload<R: Request, F>(
+        &mut self,
+        handler: impl Fn(R, Bytes) -> F + Send + Sync + 'static,
+    ) where
+        F: Future<Output = Result<(R::Response, Bytes)>> + Send + 'static,
+    {
+        let handler: CallHandler = Box::new(move |body, payload| {
+            let reply = handler(decode_message(body)?, payload).map(|outcome| {
+                let (response, payload) = outcome?;
+                Ok((encode_message(&Result::<_>::Ok(response))?, payload))
+            });
+            Ok(reply.boxed())
+        });
+        let previous = self.methods.insert(R::METHOD, (R::ROLE, handler));
+        assert!(previous.is_none(), "method {} has two handlers", R::METHOD);
+    }
+
+    /// Adds a service that takes over each connection that a token with `role` opens to `name`.
+    pub fn add_stream_service<F>(
+        &mut self,
+        name: &'static str,
+        role: Role,
+        handler: impl Fn(Stream) -> F + Send + Sync + 'static,
+    ) where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        self.services.insert(name, (role, Box::new(move |stream| handler(stream).boxed())));
+    }
+}

@@ -1,0 +1,133 @@
+//! Calls over real loopback sockets.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use pinrank_core::{Error, ErrorCode, TokenId};
+use pinrank_rpc::testing::{
+    bind_loopback, create_client, get_secret, start_server, start_server_on,
+};
+use pinrank_rpc::{
+    Authenticator, ClientTls, Request, Role, Router, RpcClient, RpcServer, ServerTls,
+};
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::sync::{mpsc, oneshot};
+
+const TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(Serialize, Deserialize)]
+struct Double(u32);
+
+impl Request for Double {
+    const METHOD: &'static str = "double";
+    type Response = u32;
+}
+
+fn create_router() -> Router {
+    let mut router = Router::new();
+    router.add_with_payload(|Double(value), payload| async move {
+        Ok((value.checked_mul(2).ok_or(Error::invalid_argument("overflow"))?, payload))
+    });
+    router.add_stream_service("greeting", Role::Node, |mut stream| async move {
+        stream.write_u8(42).await.unwrap();
+    });
+    router
+}
+
+#[tokio::test]
+async fn concurrent_calls_receive_their_own_replies() {
+    let (server, client) = (start_server(create_router()), create_client());
+    futures::future::join_all((0..300).map(async |value| {
+        let payload = Bytes::from(vec![value as u8; value as usize * 1000]);
+        let reply = client
+            .call_with_payload(&server.address, &Double(value), payload.clone(), TIMEOUT)
+            .await;
+        assert_eq!(reply, Ok((2 * value, payload)));
+    }))
+    .await;
+    let outcome = client.call(&server.address, &Double(u32::MAX), TIMEOUT).await;
+    assert_eq!(outcome, Err(Error::invalid_argument("overflow")));
+}
+
+#[tokio::test]
+async fn calls_and_streams_require_their_role() {
+    let server = start_server(create_router());
+    let admin_token = get_secret().create_token(Role::Admin, TokenId::generate());
+    for (token, expected) in
+        [(admin_token, ErrorCode::PermissionDenied), (String::new(), ErrorCode::Unauthenticated)]
+    {
+        let client = RpcClient::new(token, None);
+        assert_eq!(
+            client.call(&server.address, &Double(1), TIMEOUT).await.unwrap_err().code,
+            expected
+        );
+        assert_eq!(
+            client.open_stream(&server.address, "greeting").await.unwrap_err().code,
+            expected
+        );
+    }
+    let mut stream = create_client().open_stream(&server.address, "greeting").await.unwrap();
+    assert_eq!(stream.read_u8().await.unwrap(), 42);
+}
+
+#[tokio::test]
+async fn dropping_a_call_aborts_its_handler() {
+    let (start_sender, mut started_handlers) = mpsc::unbounded_channel();
+    let mut router = Router::new();
+    router.add(move |_: Double| {
+        let (drop_guard, dropped) = oneshot::channel::<()>();
+        start_sender.send(dropped).unwrap();
+        async move {
+            let _drop_guard = drop_guard;
+            std::future::pending().await
+        }
+    });
+    let (server, client) = (start_server(router), create_client());
+    let dropped = tokio::select! {
+        _ = client.call(&server.address, &Double(1), TIMEOUT) => panic!("the handler returned"),
+        dropped = started_handlers.recv() => dropped.unwrap(),
+    };
+    assert!(tokio::time::timeout(TIMEOUT, dropped).await.unwrap().is_err());
+}
+
+#[tokio::test]
+async fn silent_peer_is_suspect_until_it_answers() {
+    let ((listener, address), client) = (bind_loopback(), create_client());
+    let error = client.call(&address, &Double(1), Duration::from_millis(10)).await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::Unavailable);
+    assert!(client.is_suspect(&address));
+
+    let _server = start_server_on(listener, create_router());
+    let recovery = async {
+        while client.is_suspect(&address) {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    };
+    tokio::time::timeout(TIMEOUT, recovery).await.unwrap();
+}
+
+#[tokio::test]
+async fn tls_server_accepts_only_clients_that_trust_it() {
+    let directory = tempfile::tempdir().unwrap();
+    let [certificate_path, key_path] =
+        ["certificate.pem", "key.pem"].map(|name| directory.path().join(name));
+    let identity = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    std::fs::write(&certificate_path, identity.cert.pem()).unwrap();
+    std::fs::write(&key_path, identity.signing_key.serialize_pem()).unwrap();
+    let (listener, address) = bind_loopback();
+    let server = RpcServer {
+        router: create_router(),
+        authenticator: Authenticator::new(get_secret()),
+        tls: Some(ServerTls::load(&certificate_path, &key_path).unwrap()),
+        grpc_connections: mpsc::channel(1).0,
+    };
+    tokio::spawn(server.serve(listener));
+
+    let token = get_secret().create_token(Role::Node, TokenId::generate());
+    let call_server =
+        async |tls| RpcClient::new(token.clone(), tls).call(&address, &Double(2), TIMEOUT).await;
+    assert_eq!(call_server(Some(ClientTls::load(Some(&certificate_path)).unwrap())).await, Ok(4));
+    assert!(call_server(Some(ClientTls::load(None).unwrap())).await.is_err());
+    assert!(call_server(None).await.is_err());
+}
