@@ -1,16 +1,13 @@
 //! Identifiers, schemas, errors, requests, predicates and the score function.
 
+pub mod api;
 mod assignments;
 mod error;
 mod file;
 mod id;
+pub mod ipc;
 mod predicate;
 mod schema;
-pub mod api;
-mod error;
-mod file;
-mod id;
-pub mod ipc;
 mod score;
 
 pub use assignments::Assignments;
