@@ -1,0 +1,123 @@
+//! The interface to one catalog endpoint. Timeouts, retries and failover belong to the client.
+
+use std::time::Duration;
+
+use async_trait::async_trait;
+use pinrank_core::Error;
+
+use crate::{
+    CatalogLeaseId, KeyRange, RangeQuery, RangeResult, Revision, Transaction, TransactionResult,
+    WatchStream,
+};
+
+#[async_trait]
+pub(crate) trait Backend: Send + Sync {
+    /// Sends `request` so that it is applied at most once. May never complete.
+    async fn call(&self, request: &Request) -> CallResult<Response>;
+
+    /// Opens a watch. The stream ends on any failure, and may stall.
+    async fn watch(&self, range: &KeyRange, from_revision: Revision) -> CallResult<WatchStream>;
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Request {
+    Read(RangeQuery),
+    Transact(Transaction),
+    GrantLease { ttl_seconds: u32 },
+    RenewLease(CatalogLeaseId),
+    GetLeaseTtl(CatalogLeaseId),
+    RevokeLease(CatalogLeaseId),
+    Compact(Revision),
+}
+
+impl Request {
+    /// Returns the name used in errors and metrics.
+    pub(crate) fn name(&self) -> &'static str {
+        match self {
+            Self::Read(_) => "read",
+            Self::Transact(transaction) if transaction.is_read_only() => "read",
+            Self::Transact(_) => "write",
+            Self::GrantLease { .. } => "grant_lease",
+            Self::RenewLease(_) => "renew_lease",
+            Self::GetLeaseTtl(_) => "get_lease_ttl",
+            Self::RevokeLease(_) => "revoke_lease",
+            Self::Compact(_) => "compact",
+        }
+    }
+}
+
+/// The variant is determined by the [`Request`] variant, never by remote input.
+#[derive(Debug)]
+pub(crate) enum Response {
+    Range(RangeResult),
+    Transaction(TransactionResult),
+    Lease(LeaseStatus),
+    Empty,
+}
+
+#[derive(Debug)]
+pub(crate) struct LeaseStatus {
+    pub(crate) id: CatalogLeaseId,
+    pub(crate) remaining: Duration,
+}
+
+impl Response {
+    /// Returns the catalog's current revision if the call was linearizable.
+    pub(crate) fn get_revision(&self) -> Option<Revision> {
+        match self {
+            Self::Range(result) => Some(result.revision),
+            Self::Transaction(result) => Some(result.revision),
+            Self::Lease(_) | Self::Empty => None,
+        }
+    }
+
+    pub(crate) fn into_range(self) -> RangeResult {
+        let Self::Range(result) = self else { unreachable!("{self:?} is not a range") };
+        result
+    }
+
+    pub(crate) fn into_transaction(self) -> TransactionResult {
+        let Self::Transaction(result) = self else { unreachable!("{self:?} is not a transaction") };
+        result
+    }
+
+    pub(crate) fn into_lease(self) -> LeaseStatus {
+        let Self::Lease(status) = self else { unreachable!("{self:?} is not a lease") };
+        status
+    }
+}
+
+pub(crate) type CallResult<T> = Result<T, CallError>;
+
+/// The failure of one attempt. Only after `Unknown` can the request have been applied.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum CallError {
+    /// The request was not processed, and another attempt may succeed.
+    NotApplied(String),
+    /// The request may have been applied, or may be applied later.
+    Unknown(String),
+    /// The authentication token is missing or has expired.
+    InvalidToken,
+    Compacted,
+    FutureRevision,
+    LeaseNotFound,
+    /// Any other definitive refusal.
+    Rejected(Error),
+}
+
+impl From<CallError> for Error {
+    fn from(error: CallError) -> Self {
+        match error {
+            CallError::NotApplied(cause) | CallError::Unknown(cause) => Self::unavailable(cause),
+            CallError::InvalidToken => {
+                Self::unauthenticated("the catalog requires a user and a password")
+            }
+            CallError::Compacted => Self::unavailable("the catalog revision has been compacted"),
+            CallError::FutureRevision => {
+                Self::invalid_argument("the catalog revision does not exist yet")
+            }
+            CallError::LeaseNotFound => Self::lease_lost("the catalog lease has ended"),
+            CallError::Rejected(error) => error,
+        }
+    }
+}

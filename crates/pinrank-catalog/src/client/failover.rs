@@ -1,0 +1,167 @@
+//! Timeouts, hedging and retries across the catalog's endpoints.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use pinrank_core::{Error, Result};
+use rand::Rng;
+use rand::rngs::StdRng;
+use tokio::time::{Instant, sleep_until, timeout};
+
+use super::metrics;
+use crate::backend::{Backend, CallError, CallResult, Request, Response};
+
+/// Longer than an etcd election (1.0 to 1.7 s) and than a few fsyncs on a slow disk.
+pub(crate) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
+/// No attempt starts later than this after the start of its call.
+const RETRY_PERIOD: Duration = Duration::from_secs(5);
+const MIN_BACKOFF: Duration = Duration::from_millis(10);
+const MAX_BACKOFF: Duration = Duration::from_millis(200);
+
+/// How one call uses the endpoints.
+#[derive(Clone, Copy)]
+pub(super) struct Policy {
+    /// The wait before the next endpoint is also tried, or `None` if the request must not be
+    /// applied twice.
+    hedge_delay: Option<Duration>,
+    attempt_timeout: Duration,
+}
+
+impl Policy {
+    /// Small reads, which are on the path of every query.
+    pub(super) const POINT_READ: Self = Self::hedge_after(Duration::from_millis(25));
+    /// Listings and lease renewals, where early hedges would multiply the load of a busy catalog.
+    pub(super) const BACKGROUND: Self = Self::hedge_after(Duration::from_millis(250));
+    pub(super) const IDEMPOTENT_WRITE: Self = Self::hedge_after(Duration::from_millis(750));
+    pub(super) const WRITE: Self = Self { hedge_delay: None, attempt_timeout: ATTEMPT_TIMEOUT };
+    /// The first call, which may queue behind the password checks of every other starting node.
+    pub(super) const CONNECT: Self = Self {
+        hedge_delay: Some(Duration::from_secs(1)),
+        attempt_timeout: Duration::from_secs(60),
+    };
+
+    const fn hedge_after(delay: Duration) -> Self {
+        Self { hedge_delay: Some(delay), attempt_timeout: ATTEMPT_TIMEOUT }
+    }
+}
+
+pub(super) struct Endpoint {
+    pub(super) address: String,
+    pub(super) backend: Arc<dyn Backend>,
+    /// Lets watches detect a silent endpoint without messages of their own.
+    pub(super) success_count: AtomicUsize,
+}
+
+impl Endpoint {
+    pub(super) fn new(address: &str, backend: Arc<dyn Backend>) -> Self {
+        Self { address: address.to_owned(), backend, success_count: AtomicUsize::new(0) }
+    }
+
+    pub(super) async fn call(&self, request: &Request, limit: Duration) -> CallResult<Response> {
+        let response = timeout(limit, self.backend.call(request))
+            .await
+            .map_err(|_| CallError::Unknown(format!("no reply within {limit:?}")))??;
+        self.success_count.fetch_add(1, Ordering::Relaxed);
+        Ok(response)
+    }
+}
+
+pub(super) struct EndpointPool {
+    pub(super) endpoints: Vec<Endpoint>,
+    /// The endpoint that calls try first. It starts at random, which spreads the clients.
+    preferred_index: AtomicUsize,
+    random: Mutex<StdRng>,
+}
+
+impl EndpointPool {
+    pub(super) fn new(endpoints: Vec<Endpoint>, mut random: StdRng) -> Self {
+        let preferred_index = AtomicUsize::new(random.random_range(0..endpoints.len()));
+        Self { endpoints, preferred_index, random: Mutex::new(random) }
+    }
+
+    pub(super) fn get_preferred_index(&self) -> usize {
+        self.preferred_index.load(Ordering::Relaxed)
+    }
+
+    /// Draws a duration from `minimum..=maximum`.
+    pub(super) fn draw_duration(&self, minimum: Duration, maximum: Duration) -> Duration {
+        self.random.lock().random_range(minimum..=maximum)
+    }
+
+    /// Sends `request` until an endpoint answers, with at most one attempt running on each.
+    pub(super) async fn call(&self, request: &Request, policy: Policy) -> Result<Response> {
+        let deadline = Instant::now() + RETRY_PERIOD;
+        let endpoint_count = self.endpoints.len();
+        let first_index = self.get_preferred_index();
+        let start_attempt = |index: usize| async move {
+            (index, self.endpoints[index].call(request, policy.attempt_timeout).await)
+        };
+        let schedule_hedge = || policy.hedge_delay.map(|delay| Instant::now() + delay);
+
+        let mut attempts = FuturesUnordered::from_iter([start_attempt(first_index)]);
+        let mut idle_indexes: VecDeque<_> =
+            (first_index + 1..endpoint_count).chain(0..first_index).collect();
+        let mut next_start = schedule_hedge();
+        let mut backoff = Duration::ZERO;
+        let mut is_outcome_unknown = false;
+        loop {
+            let start = next_start.filter(|start| *start < deadline && !idle_indexes.is_empty());
+            let (index, result) = tokio::select! {
+                biased;
+                Some(completion) = attempts.next() => completion,
+                () = sleep_until(start.unwrap_or(deadline)), if start.is_some() => {
+                    metrics::RETRIES.with_label_values(&[request.name()]).inc();
+                    attempts.extend(idle_indexes.pop_front().map(start_attempt));
+                    next_start = schedule_hedge();
+                    continue;
+                }
+            };
+            is_outcome_unknown |= matches!(result, Err(CallError::Unknown(_)));
+            let cause = match result {
+                Ok(response) => {
+                    self.replace_preferred(first_index, index);
+                    return Ok(response);
+                }
+                Err(CallError::NotApplied(cause) | CallError::Unknown(cause)) => cause,
+                Err(refusal) => {
+                    // The refusal of this attempt says nothing about the others.
+                    let is_outcome_unknown = is_outcome_unknown || !attempts.is_empty();
+                    return Err(classify_failure(request, refusal.into(), is_outcome_unknown));
+                }
+            };
+
+            idle_indexes.push_back(index);
+            let retry_start = Instant::now() + self.draw_duration(backoff / 2, backoff);
+            let may_repeat = policy.hedge_delay.is_some() || !is_outcome_unknown;
+            next_start = (may_repeat && retry_start < deadline).then_some(retry_start);
+            backoff = (backoff * 2).clamp(MIN_BACKOFF, MAX_BACKOFF);
+            if next_start.is_none() && attempts.is_empty() {
+                self.replace_preferred(first_index, (index + 1) % endpoint_count);
+                let (method, address) = (request.name(), &self.endpoints[index].address);
+                let error = Error::unavailable(format!("catalog {method} at {address}: {cause}"));
+                return Err(classify_failure(request, error, is_outcome_unknown));
+            }
+        }
+    }
+
+    /// Does nothing if a concurrent call has already replaced `old_index`.
+    fn replace_preferred(&self, old_index: usize, new_index: usize) {
+        let order = Ordering::Relaxed;
+        let _ = self.preferred_index.compare_exchange(old_index, new_index, order, order);
+    }
+}
+
+/// Turns `error` into `COMMIT_UNKNOWN` if `request` is a write that may have been applied.
+pub(super) fn classify_failure(request: &Request, error: Error, is_outcome_unknown: bool) -> Error {
+    match request {
+        Request::Transact(transaction) if is_outcome_unknown && !transaction.is_read_only() => {
+            Error::commit_unknown(error.message)
+        }
+        _ => error,
+    }
+}

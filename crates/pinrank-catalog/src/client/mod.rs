@@ -1,0 +1,243 @@
+//! The catalog client.
+
+mod failover;
+mod lease;
+mod metrics;
+#[cfg(test)]
+mod tests;
+mod watch;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use pinrank_core::{Error, Result};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use tokio::sync::SetOnce;
+use tokio::time::{Instant, sleep};
+
+pub(crate) use self::failover::ATTEMPT_TIMEOUT;
+use self::failover::{Endpoint, EndpointPool, Policy, classify_failure};
+use crate::backend::{Request, Response};
+use crate::etcd::EtcdBackend;
+use crate::local::LocalBackend;
+use crate::{
+    CatalogConfig, FaultConfig, FaultInjector, KeyRange, KeyValue, Operation, RangeQuery,
+    RangeResult, Revision, Transaction, TransactionResult,
+};
+
+const PAGE_KEY_COUNT: usize = 1024;
+
+/// A handle to the catalog. Clones share connections.
+///
+/// Every read is linearizable. Calls that are safe to repeat are hedged across the endpoints and
+/// retried for 5 s before they fail with `UNAVAILABLE`. Once a reply shows that the catalog was
+/// rolled back, every call fails.
+#[derive(Clone)]
+pub struct Catalog {
+    shared: Arc<Shared>,
+}
+
+struct Shared {
+    pool: EndpointPool,
+    highest_revision: AtomicI64,
+    /// Set when the catalog turns out to be replaced or rolled back.
+    mismatch: SetOnce<Error>,
+}
+
+impl Catalog {
+    /// Connects to etcd or to an embedded server, and verifies that it answers a read.
+    pub async fn connect(config: CatalogConfig) -> Result<Self> {
+        let endpoints = std::iter::zip(&config.endpoints, EtcdBackend::create_all(&config)?)
+            .map(|(address, backend)| Endpoint::new(address, Arc::new(backend)));
+        let catalog = Self::new(endpoints.collect(), rand::random());
+        catalog.call(&Request::Read(create_probe_query()), Policy::CONNECT).await?;
+        Ok(catalog)
+    }
+
+    /// Creates an empty catalog in this process. It follows tokio's clock, also when paused.
+    pub fn in_memory() -> Self {
+        Self::new(vec![Endpoint::new("memory", Arc::new(LocalBackend::in_memory()))], 0)
+    }
+
+    /// Returns another handle to the same catalog whose calls suffer faults drawn from `seed`.
+    pub fn with_faults(&self, seed: u64, config: FaultConfig) -> (Self, FaultInjector) {
+        let injector = FaultInjector::new(seed, config);
+        let endpoints = self.shared.pool.endpoints.iter().map(|endpoint| {
+            Endpoint::new(&endpoint.address, injector.wrap_backend(endpoint.backend.clone()))
+        });
+        (Self::new(endpoints.collect(), seed), injector)
+    }
+
+    fn new(endpoints: Vec<Endpoint>, seed: u64) -> Self {
+        let pool = EndpointPool::new(endpoints, StdRng::seed_from_u64(seed));
+        let shared = Shared { pool, highest_revision: AtomicI64::new(0), mismatch: SetOnce::new() };
+        Self { shared: Arc::new(shared) }
+    }
+
+    /// Reads `key`.
+    pub async fn get(&self, key: &str) -> Result<Option<KeyValue>> {
+        let query = RangeQuery::new(KeyRange::key(key));
+        Ok(self.read_page(query, Policy::POINT_READ).await?.entries.pop())
+    }
+
+    /// Returns the current revision.
+    pub async fn get_revision(&self) -> Result<Revision> {
+        Ok(self.read_page(create_probe_query(), Policy::POINT_READ).await?.revision)
+    }
+
+    /// Reads every key that starts with `prefix`, in pages, at one revision.
+    pub async fn list(&self, prefix: &str) -> Result<RangeResult> {
+        self.read_range(RangeQuery::new(KeyRange::prefix(prefix))).await
+    }
+
+    /// Reads a range, in pages, at one revision. A compacted revision is `UNAVAILABLE`.
+    pub async fn read_range(&self, mut query: RangeQuery) -> Result<RangeResult> {
+        let limit = query.limit.unwrap_or(usize::MAX);
+        query.limit = Some(limit.min(PAGE_KEY_COUNT));
+        let mut result = self.read_page(query.clone(), Policy::BACKGROUND).await?;
+        result.revision = *query.revision.get_or_insert(result.revision);
+        let entry_count = limit.min(result.key_count as usize);
+        for offset in (PAGE_KEY_COUNT..entry_count).step_by(PAGE_KEY_COUNT) {
+            let Some(previous) = result.entries.get(offset - 1) else { break };
+            query.range.start = KeyRange::key(&previous.key).end;
+            query.limit = Some(PAGE_KEY_COUNT.min(entry_count - offset));
+            result.entries.extend(self.read_page(query.clone(), Policy::BACKGROUND).await?.entries);
+        }
+        if result.entries.len() != entry_count {
+            return Err(Error::internal(format!(
+                "the catalog returned {} of {entry_count} entries",
+                result.entries.len()
+            )));
+        }
+        Ok(result)
+    }
+
+    /// Runs `transaction` at most once. After `COMMIT_UNKNOWN` it may have been applied, or may
+    /// be applied later; after any other error it never is. A transaction without writes is
+    /// hedged and retried like [`get`](Self::get).
+    pub async fn transact(&self, transaction: Transaction) -> Result<TransactionResult> {
+        self.send_transaction(transaction, Policy::WRITE).await
+    }
+
+    /// Like [`transact`](Self::transact), but repeats `transaction` after an unknown outcome.
+    /// The result may report failed compares because an earlier attempt succeeded, and an
+    /// earlier attempt may still be applied after this returns.
+    pub async fn transact_idempotent(&self, transaction: Transaction) -> Result<TransactionResult> {
+        self.send_transaction(transaction, Policy::IDEMPOTENT_WRITE).await
+    }
+
+    /// Writes `key` in one unconditional [`transact`](Self::transact), and returns its revision.
+    pub async fn put(&self, key: &str, value: impl Into<Bytes>) -> Result<Revision> {
+        Ok(self.transact(Transaction::new([], [Operation::put(key, value)])).await?.revision)
+    }
+
+    /// Deletes `key` in one unconditional [`transact`](Self::transact), and returns its revision.
+    pub async fn delete(&self, key: &str) -> Result<Revision> {
+        Ok(self.transact(Transaction::new([], [Operation::delete(key)])).await?.revision)
+    }
+
+    /// Discards the history before `revision`. It is `UNAVAILABLE` if that was already done.
+    pub async fn compact_history(&self, revision: Revision) -> Result<()> {
+        self.call(&Request::Compact(revision), Policy::WRITE).await.map(drop)
+    }
+
+    async fn read_page(&self, query: RangeQuery, policy: Policy) -> Result<RangeResult> {
+        Ok(self.call(&Request::Read(query), policy).await?.into_range())
+    }
+
+    async fn send_transaction(
+        &self,
+        mut transaction: Transaction,
+        write_policy: Policy,
+    ) -> Result<TransactionResult> {
+        transaction.validate()?;
+        let success_revisions = list_read_revisions(&transaction.success);
+        let failure_revisions = list_read_revisions(&transaction.failure);
+        if transaction.success.is_empty() && transaction.failure.is_empty() {
+            // etcd evaluates a transaction without operations on one member's possibly stale state.
+            transaction.failure.push(Operation::Get(create_probe_query()));
+        }
+        let policy = if transaction.is_read_only() { Policy::POINT_READ } else { write_policy };
+        let request = Request::Transact(transaction);
+        let mut result = self.call(&request, policy).await?.into_transaction();
+        let revisions = if result.succeeded { success_revisions } else { failure_revisions };
+        result.reads.truncate(revisions.len());
+        for (read, revision) in result.reads.iter_mut().zip(revisions) {
+            read.revision = revision.unwrap_or(result.revision);
+        }
+        Ok(result)
+    }
+
+    async fn call(&self, request: &Request, policy: Policy) -> Result<Response> {
+        if let Some(error) = self.shared.mismatch.get() {
+            return Err(error.clone());
+        }
+        // Linearizability orders this call only after those that completed before it started.
+        let minimum_revision = self.get_highest_revision();
+        let start = Instant::now();
+        let result = self.shared.pool.call(request, policy).await;
+        metrics::CALL_SECONDS
+            .with_label_values(&[request.name(), if result.is_ok() { "ok" } else { "error" }])
+            .observe(start.elapsed().as_secs_f64());
+        let response = result?;
+        if let Some(revision) = response.get_revision() {
+            if let Err(error) = check_revision(revision, minimum_revision) {
+                self.report_mismatch(error.clone());
+                return Err(classify_failure(request, error, true));
+            }
+            self.shared.highest_revision.fetch_max(revision, Ordering::AcqRel);
+        }
+        Ok(response)
+    }
+
+    pub(crate) fn get_highest_revision(&self) -> Revision {
+        self.shared.highest_revision.load(Ordering::Acquire)
+    }
+
+    /// Makes every later call fail with `error`.
+    pub(crate) fn report_mismatch(&self, error: Error) {
+        if self.shared.mismatch.set(error.clone()).is_ok() {
+            tracing::error!(%error, "refusing the catalog");
+        }
+    }
+
+    pub(crate) async fn wait_for_mismatch(&self) -> Error {
+        self.shared.mismatch.wait().await.clone()
+    }
+
+    /// Sleeps for 75% to 100% of `interval`, so that nodes that started together drift apart.
+    pub(crate) async fn sleep_with_jitter(&self, interval: Duration) {
+        self.sleep_between(interval * 3 / 4, interval).await;
+    }
+
+    pub(crate) async fn sleep_between(&self, minimum: Duration, maximum: Duration) {
+        sleep(self.shared.pool.draw_duration(minimum, maximum)).await;
+    }
+}
+
+/// Refuses a catalog whose current `revision` is below one that was observed earlier.
+pub(crate) fn check_revision(revision: Revision, observed_revision: Revision) -> Result<()> {
+    if revision >= observed_revision {
+        return Ok(());
+    }
+    Err(Error::data_corrupted(format!(
+        "the catalog is at revision {revision}, but this node has seen revision \
+         {observed_revision}: the catalog was rolled back or replaced"
+    )))
+}
+
+/// Returns the cheapest linearizable read.
+fn create_probe_query() -> RangeQuery {
+    RangeQuery::new(KeyRange::key("cluster/probe")).with_limit(0)
+}
+
+fn list_read_revisions(operations: &[Operation]) -> Vec<Option<Revision>> {
+    let revisions = operations.iter().filter_map(|operation| match operation {
+        Operation::Get(query) => Some(query.revision),
+        _ => None,
+    });
+    revisions.collect()
+}

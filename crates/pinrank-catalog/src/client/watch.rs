@@ -1,0 +1,98 @@
+//! Watches that resume on another endpoint.
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures::StreamExt;
+use tokio::time::timeout;
+
+use super::{ATTEMPT_TIMEOUT, Catalog, create_probe_query, metrics};
+use crate::backend::Request;
+use crate::{KeyRange, Revision, WatchStream, WatchUpdate};
+
+/// An endpoint that answered no call for this long is probed. With jitter it still exceeds the
+/// interval of membership renewals, so a node's watches on its preferred endpoint send nothing.
+const PROBE_INTERVAL: Duration = Duration::from_millis(1400);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+const REOPEN_DELAY: Duration = Duration::from_millis(200);
+
+impl Catalog {
+    /// Streams the changes to keys that start with `prefix`, across failovers and outages.
+    /// `from_revision` is inclusive: pass a listing's revision + 1.
+    pub fn watch(&self, prefix: &str, from_revision: Revision) -> WatchStream {
+        self.watch_range(KeyRange::prefix(prefix), from_revision)
+    }
+
+    /// Like [`watch`](Self::watch), for a non-empty key range.
+    pub fn watch_range(&self, range: KeyRange, from_revision: Revision) -> WatchStream {
+        let watcher =
+            Watcher { catalog: self.clone(), range, next_revision: from_revision, updates: None };
+        let updates = futures::stream::unfold(Some(watcher), |watcher| async move {
+            let mut watcher = watcher?;
+            let update = watcher.receive_update().await;
+            let watcher = (update != WatchUpdate::Compacted).then_some(watcher);
+            Some((update, watcher))
+        });
+        updates.fuse().boxed()
+    }
+
+    /// Returns when an endpoint fails a linearizable read, as a paused or partitioned one does.
+    async fn wait_for_endpoint_failure(self, endpoint_index: usize) {
+        let endpoint = &self.shared.pool.endpoints[endpoint_index];
+        let probe = Request::Read(create_probe_query());
+        loop {
+            let success_count = endpoint.success_count.load(Ordering::Relaxed);
+            self.sleep_with_jitter(PROBE_INTERVAL).await;
+            let is_idle = endpoint.success_count.load(Ordering::Relaxed) == success_count;
+            if is_idle && endpoint.call(&probe, PROBE_TIMEOUT).await.is_err() {
+                return;
+            }
+        }
+    }
+}
+
+struct Watcher {
+    catalog: Catalog,
+    range: KeyRange,
+    next_revision: Revision,
+    updates: Option<WatchStream>,
+}
+
+impl Watcher {
+    async fn receive_update(&mut self) -> WatchUpdate {
+        loop {
+            match self.receive_from_endpoint().await {
+                Some(WatchUpdate::Events(mut events)) => {
+                    events.retain(|event| event.revision() >= self.next_revision);
+                    let Some(last_event) = events.last() else { continue };
+                    self.next_revision = last_event.revision() + 1;
+                    return WatchUpdate::Events(events);
+                }
+                Some(WatchUpdate::Compacted) => return WatchUpdate::Compacted,
+                None => {
+                    self.updates = None;
+                    metrics::RETRIES.with_label_values(&["watch"]).inc();
+                    self.catalog.sleep_with_jitter(REOPEN_DELAY).await;
+                }
+            }
+        }
+    }
+
+    /// Opens a stream if there is none. Returns `None` on any failure.
+    async fn receive_from_endpoint(&mut self) -> Option<WatchUpdate> {
+        if let Some(updates) = &mut self.updates {
+            return updates.next().await;
+        }
+        // This read selects a live endpoint, refreshes the token and detects a rollback.
+        self.catalog.get_revision().await.ok()?;
+        let pool = &self.catalog.shared.pool;
+        let index = pool.get_preferred_index();
+        // etcd accepts a watch that starts at the compacted revision, although compaction may have
+        // discarded that revision's deletions. Starting one earlier reports the compaction instead.
+        let start_revision = self.next_revision.max(2) - 1;
+        let opening = pool.endpoints[index].backend.watch(&self.range, start_revision);
+        let updates = timeout(ATTEMPT_TIMEOUT, opening).await.ok()?.ok()?;
+        let failure = self.catalog.clone().wait_for_endpoint_failure(index);
+        self.updates.insert(updates.take_until(failure).boxed()).next().await
+    }
+}

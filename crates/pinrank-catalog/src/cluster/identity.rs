@@ -1,0 +1,204 @@
+//! Binds a data directory to one cluster and to one history of its catalog.
+
+use std::fs::{self, File, TryLockError};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use pinrank_core::{ClusterId, Error, NodeId, Result};
+use serde::{Deserialize, Serialize};
+
+use super::{SharedTask, spawn_shared_task};
+use crate::client::check_revision;
+use crate::{Catalog, Compare, KeyValue, Operation, Revision, Transaction, encode_value};
+
+const CLUSTER_ID_KEY: &str = "cluster/id";
+const IDENTITY_FILE_NAME: &str = "identity.json";
+const LOCK_FILE_NAME: &str = "identity.lock";
+const FORMAT_VERSION: u32 = 1;
+const CHECK_INTERVAL: Duration = Duration::from_secs(10);
+
+/// The identity of an open data directory. Keep it for the life of the process: until its last
+/// clone is dropped it locks the directory, and every 10 s it verifies the catalog and stores the
+/// highest revision seen.
+#[derive(Clone)]
+pub struct NodeIdentity {
+    /// The cluster that the directory belongs to.
+    pub cluster_id: ClusterId,
+    /// The ID that was drawn when the directory was first opened.
+    pub node_id: NodeId,
+    directory: Arc<DataDirectory>,
+    _task: SharedTask,
+}
+
+impl NodeIdentity {
+    /// Returns when the catalog turns out to be replaced or rolled back. Every catalog call
+    /// fails from then on, and the node should exit with the returned error.
+    pub async fn wait_for_catalog_mismatch(&self) -> Error {
+        self.directory.catalog.wait_for_mismatch().await
+    }
+
+    /// Stores the highest catalog revision seen. Call it on shutdown.
+    pub async fn persist_revision(&self) -> Result<()> {
+        self.directory.clone().persist_revision().await
+    }
+}
+
+/// Creates or opens the data directory `path`, and locks it against other processes.
+///
+/// The first node of a new catalog draws the cluster ID. A directory that was opened before
+/// refuses a catalog with another cluster ID or with a revision below the highest that it has
+/// stored. Call this before anything else writes to `catalog`.
+pub async fn open_data_directory(path: &Path, catalog: &Catalog) -> Result<NodeIdentity> {
+    let result = open_identity(path.to_owned(), catalog.clone()).await;
+    result.map_err(|error| error.with_context(format!("data directory '{}'", path.display())))
+}
+
+async fn open_identity(path: PathBuf, catalog: Catalog) -> Result<NodeIdentity> {
+    let (_lock, stored, path) =
+        run_blocking(move || Ok((lock_directory(&path)?, read_identity(&path)?, path))).await?;
+    let stored = match stored {
+        Some(stored) => {
+            check_cluster_id(read_cluster_id(&catalog).await?, stored.cluster_id)?;
+            check_revision(catalog.get_highest_revision(), stored.highest_revision)?;
+            stored
+        }
+        None => StoredIdentity {
+            format_version: FORMAT_VERSION,
+            cluster_id: get_or_create_cluster_id(&catalog).await?,
+            node_id: NodeId::generate(),
+            highest_revision: 0,
+        },
+    };
+    let StoredIdentity { cluster_id, node_id, .. } = stored;
+    let stored = Mutex::new(stored);
+    let directory = Arc::new(DataDirectory { path, catalog: catalog.clone(), stored, _lock });
+    directory.clone().persist_revision().await?;
+    let _task = spawn_shared_task(monitor_catalog(catalog, cluster_id, Arc::downgrade(&directory)));
+    Ok(NodeIdentity { cluster_id, node_id, directory, _task })
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct StoredIdentity {
+    format_version: u32,
+    cluster_id: ClusterId,
+    node_id: NodeId,
+    highest_revision: Revision,
+}
+
+struct DataDirectory {
+    path: PathBuf,
+    catalog: Catalog,
+    /// The contents of the identity file. Locked while the file is written.
+    stored: Mutex<StoredIdentity>,
+    _lock: File,
+}
+
+impl DataDirectory {
+    async fn persist_revision(self: Arc<Self>) -> Result<()> {
+        run_blocking(move || {
+            let mut stored = self.stored.lock();
+            let highest_revision = self.catalog.get_highest_revision();
+            if highest_revision > stored.highest_revision {
+                let updated = StoredIdentity { highest_revision, ..*stored };
+                write_identity(&self.path, &updated).map_err(|error| {
+                    Error::unavailable(format!("cannot write {IDENTITY_FILE_NAME}: {error}"))
+                })?;
+                *stored = updated;
+            }
+            Ok(())
+        })
+        .await
+    }
+}
+
+/// `directory` is weak so that dropping the identity releases the lock at once.
+async fn monitor_catalog(catalog: Catalog, cluster_id: ClusterId, directory: Weak<DataDirectory>) {
+    loop {
+        catalog.sleep_with_jitter(CHECK_INTERVAL).await;
+        // The client checks the revision of this read, as it does for every other.
+        let Ok(catalog_cluster_id) = read_cluster_id(&catalog).await else { continue };
+        if let Err(error) = check_cluster_id(catalog_cluster_id, cluster_id) {
+            return catalog.report_mismatch(error);
+        }
+        let Some(directory) = directory.upgrade() else { return };
+        if let Err(error) = directory.persist_revision().await {
+            tracing::warn!(%error, "cannot store the catalog revision");
+        }
+    }
+}
+
+async fn read_cluster_id(catalog: &Catalog) -> Result<Option<ClusterId>> {
+    catalog.get(CLUSTER_ID_KEY).await?.as_ref().map(KeyValue::decode).transpose()
+}
+
+async fn get_or_create_cluster_id(catalog: &Catalog) -> Result<ClusterId> {
+    if let Some(cluster_id) = read_cluster_id(catalog).await? {
+        return Ok(cluster_id);
+    }
+    let cluster_id = ClusterId::generate();
+    let put = Operation::put(CLUSTER_ID_KEY, encode_value(&cluster_id));
+    let transaction = Transaction::new([Compare::absent(CLUSTER_ID_KEY)], [put])
+        .with_failure([Operation::get(CLUSTER_ID_KEY)]);
+    let result = catalog.transact_idempotent(transaction).await?;
+    result.get_entry(0).map_or(Ok(cluster_id), KeyValue::decode)
+}
+
+fn check_cluster_id(actual: Option<ClusterId>, expected: ClusterId) -> Result<()> {
+    let description = match actual {
+        Some(actual) if actual == expected => return Ok(()),
+        Some(actual) => format!("belongs to cluster {actual}"),
+        None => "has no cluster ID".to_owned(),
+    };
+    Err(Error::invalid_argument(format!(
+        "this node belongs to cluster {expected}, but the catalog {description}"
+    )))
+}
+
+fn lock_directory(path: &Path) -> Result<File> {
+    let file = fs::create_dir_all(path)
+        .and_then(|()| File::create(path.join(LOCK_FILE_NAME)))
+        .map_err(Error::invalid_argument)?;
+    match file.try_lock() {
+        Ok(()) => Ok(file),
+        Err(TryLockError::WouldBlock) => Err(Error::conflict("it is in use by another process")),
+        Err(error) => Err(Error::unavailable(format!("cannot lock {LOCK_FILE_NAME}: {error}"))),
+    }
+}
+
+fn read_identity(directory: &Path) -> Result<Option<StoredIdentity>> {
+    let bytes = match fs::read(directory.join(IDENTITY_FILE_NAME)) {
+        Ok(bytes) => bytes,
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        Err(error) => return Err(Error::unavailable(error).with_context(IDENTITY_FILE_NAME)),
+    };
+    let convert_error = |error| Error::data_corrupted(error).with_context(IDENTITY_FILE_NAME);
+    let document: serde_json::Value = serde_json::from_slice(&bytes).map_err(convert_error)?;
+    let version = &document["format_version"];
+    if *version != FORMAT_VERSION {
+        return Err(Error::invalid_argument(format!(
+            "{IDENTITY_FILE_NAME} has format version {version}; \
+             this build reads version {FORMAT_VERSION}"
+        )));
+    }
+    serde_json::from_value(document).map(Some).map_err(convert_error)
+}
+
+/// Replaces the identity file atomically and durably.
+fn write_identity(directory: &Path, identity: &StoredIdentity) -> io::Result<()> {
+    let path = directory.join(IDENTITY_FILE_NAME);
+    let temporary_path = path.with_extension("tmp");
+    let mut file = File::create(&temporary_path)?;
+    file.write_all(&serde_json::to_vec_pretty(identity)?)?;
+    file.sync_all()?;
+    fs::rename(temporary_path, path)?;
+    File::open(directory)?.sync_all()
+}
+
+async fn run_blocking<T: Send + 'static>(
+    function: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
+    tokio::task::spawn_blocking(function).await.map_err(Error::internal)?
+}

@@ -1,0 +1,37 @@
+//! Compaction of the catalog's history.
+
+use std::time::Duration;
+
+use pinrank_core::Result;
+use tokio::time::sleep;
+
+use crate::Catalog;
+
+/// A revision stays readable for at least this long after it was current.
+const HISTORY_RETENTION: Duration = Duration::from_secs(60);
+
+impl Catalog {
+    /// Keeps one to two minutes of history. Any number of nodes may call this: one is elected.
+    /// Never returns.
+    pub async fn run_maintenance(&self) {
+        self.run_as_leader("history", || async {
+            loop {
+                if let Err(error) = self.compact_after_retention().await {
+                    tracing::warn!(%error, "cannot compact the catalog's history");
+                }
+            }
+        })
+        .await
+    }
+
+    async fn compact_after_retention(&self) -> Result<()> {
+        let revision = self.get_revision().await;
+        sleep(HISTORY_RETENTION).await;
+        let revision = revision?;
+        // Without a later write, the next round would compact the same revision, which fails.
+        if self.get_revision().await? == revision {
+            return Ok(());
+        }
+        self.compact_history(revision).await
+    }
+}

@@ -1,0 +1,180 @@
+//! Node registration and discovery. See journal/membership.md.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use pinrank_core::{NodeId, Result};
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+
+use super::member_view::{MEMBER_PREFIX, MemberRecord, MemberView};
+use super::{SharedTask, spawn_shared_task};
+use crate::{Catalog, Compare, Operation, Transaction, encode_value};
+
+const MEMBER_TTL: Duration = Duration::from_secs(3);
+const RECORD_CHECK_INTERVAL: Duration = Duration::from_secs(20);
+const REJOIN_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+const JOIN_ATTEMPT_COUNT: usize = 4;
+
+/// The roles of a node.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Roles {
+    /// Serves clients and commits writes.
+    pub coordinator: bool,
+    /// Holds segments in memory and ranks their rows.
+    pub search: bool,
+    /// Stores files and serves blobs.
+    pub fetch: bool,
+}
+
+impl Roles {
+    /// Every role.
+    pub const ALL: Self = Self { coordinator: true, search: true, fetch: true };
+}
+
+/// What a node publishes about itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeInfo {
+    /// The ID of the node's data directory.
+    pub id: NodeId,
+    /// The `HOST:PORT` of Flight and the native protocol.
+    pub address: String,
+    /// The base URL of the HTTP interface.
+    pub http_url: String,
+    /// The node's roles.
+    pub roles: Roles,
+    /// The search group that the node was configured to join.
+    pub search_group: Option<u32>,
+}
+
+/// This node's registration, and its view of the live nodes.
+///
+/// A node that stops renewing its lease leaves every view within about 5 s, and registers again
+/// when it can. The last view is kept while the catalog is unreachable. Dropping the last clone
+/// without [`leave`](Self::leave) is equivalent to a crash.
+///
+/// A node with only the fetch role starts to watch the members on its first call of `get_nodes`,
+/// `get_node` or `subscribe`, which still returns the view of `join` or the last `refresh`.
+#[derive(Clone)]
+pub struct Membership {
+    registration: Arc<Registration>,
+    view: Arc<MemberView>,
+    registration_task: SharedTask,
+    _view_task: SharedTask,
+}
+
+impl Membership {
+    /// Registers `node`, replacing any earlier record with its ID, and lists the members.
+    pub async fn join(catalog: Catalog, node: NodeInfo) -> Result<Self> {
+        let record = Mutex::new(register_with_retries(&catalog, &node).await?);
+        let registration = Arc::new(Registration { catalog: catalog.clone(), node, record });
+        let registration_task = spawn_shared_task(registration.clone().maintain_record());
+        let view = Arc::new(MemberView::new(catalog));
+        view.reload_nodes().await?;
+        if registration.node.roles.coordinator || registration.node.roles.search {
+            view.start_watch();
+        }
+        let _view_task = spawn_shared_task(view.clone().follow_catalog());
+        Ok(Self { registration, view, registration_task, _view_task })
+    }
+
+    /// Returns this node.
+    pub fn local_node(&self) -> &NodeInfo {
+        &self.registration.node
+    }
+
+    /// Returns the live nodes, sorted by ID. The `Arc` is replaced only when they change.
+    pub fn get_nodes(&self) -> Arc<Vec<NodeInfo>> {
+        self.view.start_watch().borrow().clone()
+    }
+
+    /// Returns the node `id` if it is live.
+    pub fn get_node(&self, id: NodeId) -> Option<NodeInfo> {
+        let nodes = self.get_nodes();
+        nodes.binary_search_by_key(&id, |node| node.id).ok().map(|index| nodes[index].clone())
+    }
+
+    /// Returns a receiver that is notified when the live nodes change.
+    pub fn subscribe(&self) -> watch::Receiver<Arc<Vec<NodeInfo>>> {
+        self.view.start_watch().subscribe()
+    }
+
+    /// Lists the members, and returns a view with every join and leave acknowledged before the
+    /// call. It does not start the watch.
+    pub async fn refresh(&self) -> Result<Arc<Vec<NodeInfo>>> {
+        self.view.reload_nodes().await
+    }
+
+    /// Removes this node from every view at once, and stops renewing its lease.
+    pub async fn leave(&self) -> Result<()> {
+        self.registration_task.abort();
+        let key = format_member_key(self.local_node().id);
+        let mut record = self.registration.record.lock().clone();
+        // The compare protects the record of a later process with the same node ID.
+        let compare = Compare::value(&key, encode_value(&record));
+        record.has_left = true;
+        let put = Operation::put_with_lease(key, encode_value(&record), record.lease);
+        let transaction = Transaction::new([compare], [put]);
+        self.registration.catalog.transact_idempotent(transaction).await.map(drop)
+    }
+}
+
+struct Registration {
+    catalog: Catalog,
+    node: NodeInfo,
+    record: Mutex<MemberRecord>,
+}
+
+impl Registration {
+    async fn maintain_record(self: Arc<Self>) {
+        loop {
+            let lease = self.record.lock().lease;
+            tokio::select! {
+                biased;
+                () = self.catalog.keep_lease_alive(lease, MEMBER_TTL) => {}
+                () = self.wait_until_record_absent() => {}
+            }
+            tracing::warn!(node = %self.node.id, "the membership expired; registering again");
+            match register_with_retries(&self.catalog, &self.node).await {
+                Ok(record) => *self.record.lock() = record,
+                Err(error) => tracing::warn!(%error, "cannot register this node"),
+            }
+        }
+    }
+
+    /// A delayed write of this node's previous process can move the record to a lease that then
+    /// expires, which renewals of the current lease do not reveal.
+    async fn wait_until_record_absent(&self) {
+        let key = format_member_key(self.node.id);
+        loop {
+            self.catalog.sleep_with_jitter(RECORD_CHECK_INTERVAL).await;
+            if let Ok(None) = self.catalog.get(&key).await {
+                return;
+            }
+        }
+    }
+}
+
+/// Retries because a busy catalog can let the lease expire before the record is written.
+async fn register_with_retries(catalog: &Catalog, node: &NodeInfo) -> Result<MemberRecord> {
+    for _ in 1..JOIN_ATTEMPT_COUNT {
+        if let Ok(record) = register_node(catalog, node).await {
+            return Ok(record);
+        }
+        catalog.sleep_with_jitter(REJOIN_RETRY_INTERVAL).await;
+    }
+    register_node(catalog, node).await
+}
+
+async fn register_node(catalog: &Catalog, node: &NodeInfo) -> Result<MemberRecord> {
+    let lease = catalog.grant_lease(MEMBER_TTL).await?;
+    let record = MemberRecord { node: node.clone(), lease, has_left: false };
+    let put = Operation::put_with_lease(format_member_key(node.id), encode_value(&record), lease);
+    catalog.transact_idempotent(Transaction::new([], [put])).await?;
+    Ok(record)
+}
+
+fn format_member_key(id: NodeId) -> String {
+    format!("{MEMBER_PREFIX}{id}")
+}

@@ -1,0 +1,24 @@
+//! Coordination services built on the catalog client.
+
+mod clock;
+mod election;
+mod identity;
+mod maintenance;
+mod member_view;
+mod membership;
+mod mirror;
+
+use std::sync::Arc;
+
+pub use clock::ClusterClock;
+pub use identity::{NodeIdentity, open_data_directory};
+pub use membership::{Membership, NodeInfo, Roles};
+pub use mirror::{Mirror, MirrorEntry, MirrorState};
+use tokio_util::task::AbortOnDropHandle;
+
+/// A task that is aborted when its last handle is dropped.
+type SharedTask = Arc<AbortOnDropHandle<()>>;
+
+fn spawn_shared_task(task: impl Future<Output = ()> + Send + 'static) -> SharedTask {
+    Arc::new(AbortOnDropHandle::new(tokio::spawn(task)))
+}

@@ -1,0 +1,240 @@
+//! The gRPC connection to one etcd member or embedded server.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use pinrank_core::{Error, Result};
+use prost::Message;
+use tonic::client::Grpc;
+use tonic::codegen::http::uri::PathAndQuery;
+use tonic::metadata::AsciiMetadataValue;
+use tonic::transport::{Channel, ClientTlsConfig, Endpoint};
+use tonic::{Status, Streaming};
+use tonic_prost::ProstCodec;
+
+use super::status::AUTHENTICATION_DISABLED;
+use super::{CatalogConfig, Credential, wire};
+use crate::backend::{Backend, CallError, CallResult, Request, Response};
+use crate::{CatalogLeaseId, KeyRange, Revision, WatchStream, WatchUpdate};
+
+/// Below the attempt timeout, so that a write to an unreachable host is known not to be applied.
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
+/// etcd closes a connection that pings more often than every 5 s.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(6);
+const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(4);
+const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(60);
+const MAX_RESPONSE_BYTES: usize = i32::MAX as usize;
+
+/// Empty if etcd has authentication disabled.
+type Token = AsciiMetadataValue;
+
+#[derive(Clone)]
+pub(crate) struct EtcdBackend {
+    grpc: Grpc<Channel>,
+    credential: Option<Credential>,
+    /// Shared by all endpoints, because each authentication costs etcd one bcrypt hash.
+    token: Arc<Mutex<Option<Token>>>,
+    /// Held while this endpoint authenticates.
+    authentication_lock: Arc<tokio::sync::Mutex<()>>,
+}
+
+impl EtcdBackend {
+    /// Creates one backend for each endpoint of `config`. Each connects on first use.
+    pub(crate) fn create_all(config: &CatalogConfig) -> Result<Vec<Self>> {
+        if config.endpoints.is_empty() {
+            return Err(Error::invalid_argument("the list of catalog endpoints is empty"));
+        }
+        let tls = config.tls.as_ref().map(|tls| tls.load_files()).transpose()?;
+        let token = Arc::default();
+        let create_backend = |address: &String| {
+            let channel = create_channel(address, tls.clone()).map_err(|error| {
+                let cause = std::error::Error::source(&error).unwrap_or(&error);
+                Error::invalid_argument(format!("catalog endpoint '{address}': {cause}"))
+            })?;
+            Ok(Self {
+                grpc: Grpc::new(channel).max_decoding_message_size(MAX_RESPONSE_BYTES),
+                credential: config.credential.clone(),
+                token: Arc::clone(&token),
+                authentication_lock: Arc::default(),
+            })
+        };
+        config.endpoints.iter().map(create_backend).collect()
+    }
+
+    async fn wait_until_ready(&self) -> Result<Grpc<Channel>, Status> {
+        let mut grpc = self.grpc.clone();
+        grpc.ready().await.map_err(|error| Status::from_error(error.into()))?;
+        Ok(grpc)
+    }
+
+    async fn send_unary<Reply: Message + Default + 'static>(
+        &self,
+        path: &'static str,
+        request: tonic::Request<impl Message + 'static>,
+    ) -> Result<Reply, Status> {
+        let mut grpc = self.wait_until_ready().await?;
+        let path = PathAndQuery::from_static(path);
+        Ok(grpc.unary(request, path, ProstCodec::default()).await?.into_inner())
+    }
+
+    /// Sends `message` with the token. A refused token is discarded, so that the client's next
+    /// attempt authenticates again.
+    async fn send_authenticated<Reply: Message + Default + 'static>(
+        &self,
+        path: &'static str,
+        message: impl Message + 'static,
+    ) -> CallResult<Reply> {
+        let token = self.get_token().await?;
+        let result = self.send_unary(path, create_request(message, token.clone())).await;
+        match result.map_err(CallError::from) {
+            Err(CallError::InvalidToken) if token.is_some() => {
+                self.token.lock().take_if(|current| Some(&*current) == token.as_ref());
+                Err(CallError::NotApplied("the authentication token was refused".into()))
+            }
+            result => result,
+        }
+    }
+
+    async fn get_token(&self) -> CallResult<Option<Token>> {
+        let Some(credential) = &self.credential else { return Ok(None) };
+        if let Some(token) = self.token.lock().clone() {
+            return Ok(Some(token));
+        }
+        let guard = self.authentication_lock.clone().lock_owned().await;
+        if let Some(token) = self.token.lock().clone() {
+            return Ok(Some(token));
+        }
+        // The task outlives a cancelled attempt, so that retries add no load to a busy server.
+        let (backend, credential) = (self.clone(), credential.clone());
+        let authentication = tokio::spawn(async move {
+            let _guard = guard;
+            let token = backend.authenticate(credential).await?;
+            *backend.token.lock() = Some(token.clone());
+            Ok(Some(token))
+        });
+        match authentication.await {
+            Ok(Err(CallError::Unknown(cause))) => Err(CallError::NotApplied(cause)),
+            Ok(result) => result,
+            Err(error) => Err(CallError::NotApplied(error.to_string())),
+        }
+    }
+
+    async fn authenticate(&self, Credential { user, password }: Credential) -> CallResult<Token> {
+        let mut request = create_request(wire::AuthenticateRequest { user, password }, None);
+        request.set_timeout(AUTHENTICATION_TIMEOUT);
+        let token = match self.send_unary(wire::AUTHENTICATE_PATH, request).await {
+            Ok(wire::AuthenticateResponse { token }) => token,
+            Err(status) if status.message() == AUTHENTICATION_DISABLED => String::new(),
+            Err(status) => return Err(status.into()),
+        };
+        token.parse().map_err(|_| CallError::NotApplied("the token is not ASCII".into()))
+    }
+
+    /// etcd reports an ended lease as a TTL below `min_live_ttl_seconds`, not as an error.
+    async fn query_lease(
+        &self,
+        path: &'static str,
+        lease: CatalogLeaseId,
+        min_live_ttl_seconds: i64,
+    ) -> CallResult<Response> {
+        let reply: wire::LeaseResponse =
+            self.send_authenticated(path, wire::LeaseRequest { id: lease.0 }).await?;
+        if reply.ttl_seconds < min_live_ttl_seconds {
+            return Err(CallError::LeaseNotFound);
+        }
+        Ok(Response::Lease(reply.into()))
+    }
+}
+
+#[async_trait]
+impl Backend for EtcdBackend {
+    async fn call(&self, request: &Request) -> CallResult<Response> {
+        match *request {
+            Request::Read(ref query) => self
+                .send_authenticated(wire::RANGE_PATH, wire::RangeRequest::from(query))
+                .await
+                .map(|reply: wire::RangeResponse| Response::Range(reply.into())),
+            Request::Transact(ref transaction) => self
+                .send_authenticated(wire::TXN_PATH, wire::TxnRequest::from(transaction))
+                .await
+                .map(|reply: wire::TxnResponse| Response::Transaction(reply.into())),
+            Request::GrantLease { ttl_seconds } => {
+                let message = wire::LeaseGrantRequest { ttl_seconds: ttl_seconds.into() };
+                let reply = self.send_authenticated(wire::LEASE_GRANT_PATH, message).await;
+                reply.map(|reply: wire::LeaseResponse| Response::Lease(reply.into()))
+            }
+            Request::RenewLease(id) => self.query_lease(wire::LEASE_KEEP_ALIVE_PATH, id, 1).await,
+            Request::GetLeaseTtl(id) => {
+                self.query_lease(wire::LEASE_TIME_TO_LIVE_PATH, id, 0).await
+            }
+            Request::RevokeLease(CatalogLeaseId(id)) => self
+                .send_authenticated(wire::LEASE_REVOKE_PATH, wire::LeaseRequest { id })
+                .await
+                .map(|()| Response::Empty),
+            Request::Compact(revision) => self
+                .send_authenticated(wire::COMPACT_PATH, wire::CompactionRequest { revision })
+                .await
+                .map(|()| Response::Empty),
+        }
+    }
+
+    async fn watch(&self, range: &KeyRange, start_revision: Revision) -> CallResult<WatchStream> {
+        let (key, range_end) = range.to_wire();
+        let create = wire::WatchCreateRequest { key, range_end, start_revision };
+        // etcd keeps sending events after the request stream has ended.
+        let request = create_request(wire::WatchRequest { create }, self.get_token().await?);
+        let path = PathAndQuery::from_static(wire::WATCH_PATH);
+        let mut grpc = self.wait_until_ready().await?;
+        let responses = grpc.server_streaming(request, path, ProstCodec::default()).await?;
+        let updates = stream::unfold(responses.into_inner(), |mut responses| async move {
+            Some((receive_update(&mut responses).await?, responses))
+        });
+        Ok(updates.boxed())
+    }
+}
+
+async fn receive_update(responses: &mut Streaming<wire::WatchResponse>) -> Option<WatchUpdate> {
+    loop {
+        let response = responses.message().await.ok()??;
+        if response.compact_revision != 0 {
+            return Some(WatchUpdate::Compacted);
+        }
+        if response.canceled {
+            tracing::warn!(reason = response.cancel_reason, "the catalog cancelled a watch");
+            return None;
+        }
+        if !response.events.is_empty() {
+            let events = response.events.into_iter().map(Into::into);
+            return Some(WatchUpdate::Events(events.collect()));
+        }
+    }
+}
+
+fn create_channel(
+    address: &str,
+    tls: Option<ClientTlsConfig>,
+) -> Result<Channel, tonic::transport::Error> {
+    let endpoint = match tls {
+        Some(tls) => Endpoint::from_shared(format!("https://{address}"))?.tls_config(tls)?,
+        None => Endpoint::from_shared(format!("http://{address}"))?,
+    };
+    Ok(endpoint
+        .connect_timeout(CONNECT_TIMEOUT)
+        .tcp_keepalive(Some(3 * KEEPALIVE_INTERVAL))
+        .http2_keep_alive_interval(KEEPALIVE_INTERVAL)
+        .keep_alive_timeout(KEEPALIVE_TIMEOUT)
+        .connect_lazy())
+}
+
+fn create_request<T>(message: T, token: Option<Token>) -> tonic::Request<T> {
+    let mut request = tonic::Request::new(message);
+    // A member without a leader then refuses calls at once and closes its watch streams.
+    request.metadata_mut().insert("hasleader", AsciiMetadataValue::from_static("true"));
+    if let Some(token) = token.filter(|token| !token.is_empty()) {
+        request.metadata_mut().insert(wire::TOKEN_HEADER, token);
+    }
+    request
+}

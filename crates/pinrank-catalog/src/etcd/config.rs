@@ -1,0 +1,110 @@
+//! Connection settings.
+
+use std::fmt;
+use std::path::{Path, PathBuf};
+
+use pinrank_core::{Error, Result};
+use tonic::codegen::http::uri::Authority;
+use tonic::transport::{Certificate, ClientTlsConfig, Identity};
+
+/// The settings of [`Catalog::connect`](crate::Catalog::connect).
+#[derive(Clone, Debug)]
+pub struct CatalogConfig {
+    /// The `HOST:PORT` of each etcd member, or of the embedded server.
+    pub endpoints: Vec<String>,
+    /// The user to authenticate as.
+    pub credential: Option<Credential>,
+    /// Enables TLS.
+    pub tls: Option<CatalogTls>,
+}
+
+/// A catalog user. Its `Debug` output omits the password.
+#[derive(Clone)]
+pub struct Credential {
+    /// The user name.
+    pub user: String,
+    /// The password.
+    pub password: String,
+}
+
+/// The PEM files of a TLS connection to etcd.
+#[derive(Clone, Debug)]
+pub struct CatalogTls {
+    /// The certificate authority that signed the members' certificates.
+    pub ca_path: PathBuf,
+    /// The client certificate, if etcd requires one.
+    pub certificate_path: Option<PathBuf>,
+    /// The private key of the client certificate.
+    pub key_path: Option<PathBuf>,
+}
+
+impl CatalogConfig {
+    /// Parses `etcd://HOST:PORT,HOST:PORT,...` into settings without a credential or TLS.
+    pub fn parse_url(url: &str) -> Result<Self> {
+        if url.contains('@') {
+            return Err(Error::invalid_argument("the catalog URL must not contain a credential"));
+        }
+        let parse_endpoint = |text: &str| {
+            let authority = text.parse::<Authority>().ok()?;
+            (!authority.host().is_empty() && authority.port().is_some()).then(|| text.to_owned())
+        };
+        let endpoints = url
+            .strip_prefix("etcd://")
+            .and_then(|list| list.trim_end_matches('/').split(',').map(parse_endpoint).collect())
+            .ok_or_else(|| {
+                Error::invalid_argument(format!(
+                    "catalog URL '{url}' does not have the form etcd://HOST:PORT[,HOST:PORT...]"
+                ))
+            })?;
+        Ok(Self { endpoints, credential: None, tls: None })
+    }
+}
+
+impl fmt::Debug for Credential {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Credential").field("user", &self.user).finish_non_exhaustive()
+    }
+}
+
+impl CatalogTls {
+    pub(super) fn load_files(&self) -> Result<ClientTlsConfig> {
+        let authority = Certificate::from_pem(read_pem(&self.ca_path)?);
+        let config = ClientTlsConfig::new().ca_certificate(authority);
+        match (&self.certificate_path, &self.key_path) {
+            (None, None) => Ok(config),
+            (Some(certificate), Some(key)) => {
+                Ok(config.identity(Identity::from_pem(read_pem(certificate)?, read_pem(key)?)))
+            }
+            _ => Err(Error::invalid_argument(
+                "the catalog's client certificate and its key must be given together",
+            )),
+        }
+    }
+}
+
+fn read_pem(path: &Path) -> Result<Vec<u8>> {
+    std::fs::read(path).map_err(|error| {
+        Error::invalid_argument(format!("cannot read TLS file '{}': {error}", path.display()))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn parses_endpoint_lists() {
+        let config = CatalogConfig::parse_url("etcd://localhost:1,[::1]:2379/").unwrap();
+        assert_eq!(config.endpoints, ["localhost:1", "[::1]:2379"]);
+        for url in ["", "etcd://", "http://a:1", "etcd://a", "etcd://a:1,", "etcd://:1"] {
+            assert!(CatalogConfig::parse_url(url).is_err(), "{url}");
+        }
+    }
+
+    #[test]
+    fn never_displays_a_password() {
+        let error = CatalogConfig::parse_url("etcd://root:secret@localhost:1").unwrap_err();
+        let credential = Credential { user: "root".into(), password: "secret".into() };
+        assert!(!format!("{error} {credential:?}").contains("secret"));
+    }
+}

@@ -1,0 +1,10 @@
+//! The subset of etcd's v3 gRPC API that pinrank uses, and a backend that calls it.
+
+mod backend;
+mod config;
+mod convert;
+pub(crate) mod status;
+pub(crate) mod wire;
+
+pub(crate) use backend::EtcdBackend;
+pub use config::{CatalogConfig, CatalogTls, Credential};

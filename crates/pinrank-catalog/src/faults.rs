@@ -1,0 +1,138 @@
+//! Seeded fault injection between one client and the catalog.
+
+use std::future::pending;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use futures::StreamExt;
+use parking_lot::Mutex;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use tokio::sync::watch;
+use tokio::time::sleep;
+
+use crate::backend::{Backend, CallResult, Request, Response};
+use crate::client::ATTEMPT_TIMEOUT;
+use crate::{KeyRange, Revision, WatchStream};
+
+/// The faults of one [`Catalog`](crate::Catalog) handle. The default injects none.
+/// A lost message costs a timeout of 2 s, so run simulations with tokio's time paused.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct FaultConfig {
+    /// The upper bound of the delay of each request, reply and watch update.
+    pub max_delay: Duration,
+    /// The probability that a request is never applied.
+    pub lost_request_probability: f64,
+    /// The probability that a reply is lost, or that a watch disconnects before an update.
+    pub lost_reply_probability: f64,
+    /// The probability that a request is applied only after its caller has timed out.
+    pub late_apply_probability: f64,
+    /// The upper bound of the time between the timeout and a late application.
+    pub max_late_delay: Duration,
+}
+
+/// Controls the faults of a handle returned by [`Catalog::with_faults`](crate::Catalog::with_faults).
+#[derive(Clone)]
+pub struct FaultInjector {
+    generator: Arc<Mutex<(FaultConfig, StdRng)>>,
+    is_partitioned: watch::Sender<bool>,
+}
+
+/// The faults drawn for one call or watch update.
+struct Faults {
+    request_delay: Duration,
+    reply_delay: Duration,
+    is_request_lost: bool,
+    is_reply_lost: bool,
+}
+
+impl FaultInjector {
+    pub(crate) fn new(seed: u64, config: FaultConfig) -> Self {
+        let generator = Arc::new(Mutex::new((config, StdRng::seed_from_u64(seed))));
+        Self { generator, is_partitioned: watch::Sender::new(false) }
+    }
+
+    /// Replaces the faults of later calls.
+    pub fn set_config(&self, config: FaultConfig) {
+        self.generator.lock().0 = config;
+    }
+
+    /// Starts or ends a partition, which loses every call and stalls every watch.
+    pub fn set_partitioned(&self, is_partitioned: bool) {
+        self.is_partitioned.send_replace(is_partitioned);
+    }
+
+    pub(crate) fn wrap_backend(&self, inner: Arc<dyn Backend>) -> Arc<dyn Backend> {
+        Arc::new(FaultyBackend { inner, injector: self.clone() })
+    }
+
+    fn draw_faults(&self) -> Faults {
+        let (config, random) = &mut *self.generator.lock();
+        let mut request_delay = config.max_delay.mul_f64(random.random());
+        let is_late = random.random::<f64>() < config.late_apply_probability;
+        if is_late {
+            request_delay = ATTEMPT_TIMEOUT + config.max_late_delay.mul_f64(random.random());
+        }
+        Faults {
+            request_delay,
+            reply_delay: config.max_delay.mul_f64(random.random()),
+            is_request_lost: random.random::<f64>() < config.lost_request_probability,
+            is_reply_lost: is_late || random.random::<f64>() < config.lost_reply_probability,
+        }
+    }
+
+    async fn stall_if_lost(&self, is_lost: bool) {
+        if is_lost || *self.is_partitioned.borrow() {
+            pending().await
+        }
+    }
+
+    async fn wait_until_connected(&self) {
+        let mut receiver = self.is_partitioned.subscribe();
+        receiver.wait_for(|is_partitioned| !is_partitioned).await.expect("self owns the sender");
+    }
+}
+
+/// Unlike `sleep`, takes no timer tick when `delay` is zero.
+async fn apply_delay(delay: Duration) {
+    if !delay.is_zero() {
+        sleep(delay).await;
+    }
+}
+
+struct FaultyBackend {
+    inner: Arc<dyn Backend>,
+    injector: FaultInjector,
+}
+
+#[async_trait]
+impl Backend for FaultyBackend {
+    async fn call(&self, request: &Request) -> CallResult<Response> {
+        let faults = self.injector.draw_faults();
+        self.injector.stall_if_lost(faults.is_request_lost).await;
+        // As on a network, a request in flight is applied even if its caller is dropped.
+        let (inner, request) = (self.inner.clone(), request.clone());
+        let delivery = tokio::spawn(async move {
+            apply_delay(faults.request_delay).await;
+            inner.call(&request).await
+        });
+        let Ok(result) = delivery.await else { return pending().await };
+        apply_delay(faults.reply_delay).await;
+        self.injector.stall_if_lost(faults.is_reply_lost).await;
+        result
+    }
+
+    async fn watch(&self, range: &KeyRange, from_revision: Revision) -> CallResult<WatchStream> {
+        self.injector.wait_until_connected().await;
+        let state = (self.inner.watch(range, from_revision).await?, self.injector.clone());
+        let updates = futures::stream::unfold(state, |(mut updates, injector)| async move {
+            let update = updates.next().await?;
+            let faults = injector.draw_faults();
+            apply_delay(faults.reply_delay).await;
+            injector.wait_until_connected().await;
+            (!faults.is_reply_lost).then_some((update, (updates, injector)))
+        });
+        Ok(updates.boxed())
+    }
+}
