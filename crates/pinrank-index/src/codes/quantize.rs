@@ -1,0 +1,152 @@
+//! Scalar quantization and the error norms of docs/exact-search.md, "Quantization".
+
+use super::{LinearQuery, compute_dot, power_of_two};
+use crate::kernel::{Kernel, TileQuery};
+use crate::memory::{LINE_BYTES, Line, allocate_zeroed};
+
+/// The stored byte of the row code 0.
+pub const ZERO_POINT: u8 = 128;
+/// The typical relative error of 8-bit codes. It affects only how tight the bound is.
+pub const INT8_RELATIVE_ERROR: f64 = 0.0065;
+
+const MAX_ROW_CODE: f64 = 127.0;
+/// Adding this rounds a small value to an integer, which ends up in the low mantissa bits.
+const ROUNDING_OFFSET: f64 = 1.5 * power_of_two(52);
+
+/// The parameters on which the rows and the queries of one kind of code agree.
+#[derive(Clone, Copy)]
+pub struct CodeFormat {
+    /// The stored byte that means zero.
+    pub zero_point: u8,
+    /// The typical ratio of a row's quantization error to its norm.
+    pub relative_error: f64,
+    /// The unit in which the rows' error norms are stored.
+    pub error_unit: f64,
+}
+
+/// A quantized query for one segment and one code format.
+pub struct QueryCode {
+    /// Signed codes, padded with zeros.
+    codes: Vec<Line>,
+    initial_dot: i32,
+    bias_weight: f32,
+    error_weight: f32,
+    /// The score difference that corresponds to a key difference of 1.
+    scale: f64,
+    offset: f64,
+    margin: f64,
+}
+
+/// Writes the 8-bit codes of `values` and returns their scale, whose low 16 bits are zero.
+#[inline(always)]
+pub fn quantize_row(values: &[f64], codes: &mut [u8]) -> f32 {
+    let min_scale = (find_max_magnitude(values) / MAX_ROW_CODE).max(power_of_two(-60)) as f32;
+    let scale = f32::from_bits(min_scale.to_bits().next_multiple_of(1 << 16));
+    round_values(values, f64::from(scale).recip(), ZERO_POINT, codes);
+    scale
+}
+
+impl CodeFormat {
+    /// Returns the error norm, in `error_unit`s, of `values` stored as `codes` times `scale`.
+    /// `squared_tail` is the squared norm of the components that have no code.
+    #[inline(always)]
+    pub fn measure_row_error(
+        self,
+        values: &[f64],
+        codes: &[u8],
+        scale: f32,
+        squared_tail: f64,
+        scratch: &mut [f64],
+    ) -> f64 {
+        for (output, &code) in scratch.iter_mut().zip(codes) {
+            *output = f64::from(i32::from(code) - i32::from(self.zero_point)) * f64::from(scale);
+        }
+        let squared_norm = compute_dot(scratch, scratch);
+        scratch.iter_mut().zip(values).for_each(|(output, value)| *output -= value);
+        let squared_error = compute_dot(scratch, scratch);
+        let sum =
+            squared_error / self.relative_error + squared_norm * INT8_RELATIVE_ERROR + squared_tail;
+        sum.sqrt() / self.error_unit
+    }
+
+    /// Quantizes `direction`, the part of `query.direction` for which the rows have codes.
+    /// `tail_norm` is the norm of the other part.
+    #[inline(always)]
+    pub fn encode_query(
+        self,
+        kernel: Kernel,
+        query: &LinearQuery,
+        direction: &[f64],
+        tail_norm: f64,
+    ) -> QueryCode {
+        // The lower limits keep every f32 weight, and so every key, far from overflow.
+        let scale = (find_max_magnitude(direction) / f64::from(kernel.max_query_code()))
+            .max(query.bias_weight.abs().max(tail_norm) * power_of_two(-40))
+            .max(power_of_two(-400));
+        let inverse_scale = scale.recip();
+        let mut codes = allocate_zeroed::<Line>(direction.len().div_ceil(LINE_BYTES));
+        round_values(direction, inverse_scale, 0, bytemuck::cast_slice_mut(&mut codes));
+        let signed_codes: &[i8] = bytemuck::cast_slice(&codes);
+        let code_sum: i32 = signed_codes.iter().map(|&code| i32::from(code)).sum();
+
+        let mut values: Vec<f64> = direction.iter().map(|value| value * inverse_scale).collect();
+        let squared_norm = compute_dot(&values, &values);
+        values.iter_mut().zip(signed_codes).for_each(|(value, &code)| *value -= f64::from(code));
+        let error_norm = (squared_norm * self.relative_error
+            + compute_dot(&values, &values) / INT8_RELATIVE_ERROR
+            + (tail_norm * inverse_scale).powi(2))
+        .sqrt();
+        let error_weight =
+            error_norm * (1.0 + power_of_two(-10)) + query.bias_error * inverse_scale;
+        QueryCode {
+            codes,
+            initial_dot: -code_sum * i32::from(self.zero_point),
+            bias_weight: (query.bias_weight * inverse_scale) as f32,
+            error_weight: (error_weight * self.error_unit) as f32,
+            scale,
+            offset: query.offset,
+            margin: query.margin + scale * power_of_two(-90),
+        }
+    }
+}
+
+impl QueryCode {
+    /// Returns the kernel's form of the query. A row whose key is below the result's `min_key`
+    /// scores below `threshold`.
+    pub fn with_threshold(&self, threshold: f64) -> TileQuery<'_> {
+        let key = (threshold - (self.offset + self.margin)) / self.scale;
+        let key = key.clamp(-power_of_two(100), power_of_two(100));
+        TileQuery {
+            codes: &self.codes,
+            initial_dot: self.initial_dot,
+            bias_weight: self.bias_weight,
+            error_weight: self.error_weight,
+            min_key: (key - key.abs() * power_of_two(-20)) as f32,
+        }
+    }
+
+    /// Returns a proved upper bound of the score of a row with this `key`.
+    pub fn compute_upper_bound(&self, key: f32) -> f64 {
+        self.offset + self.margin + self.scale * f64::from(key)
+    }
+
+    /// Returns a score that a row reaches unless rounding interferes. Exactness does not depend
+    /// on it, because the thresholds derived from it are verified.
+    pub fn estimate_lower_bound(&self, key: f32, row_error: f32) -> f64 {
+        let width = 2.0 * self.error_weight * row_error + key.abs() * power_of_two(-17) as f32;
+        self.offset - self.margin + self.scale * f64::from(key - width)
+    }
+}
+
+#[inline(always)]
+fn find_max_magnitude(values: &[f64]) -> f64 {
+    f64::from_bits(values.iter().fold(0, |max, value| value.abs().to_bits().max(max)))
+}
+
+/// Writes `round(value * factor) + zero_point`, modulo 256, for each value.
+#[inline(always)]
+fn round_values(values: &[f64], factor: f64, zero_point: u8, codes: &mut [u8]) {
+    for (code, value) in codes.iter_mut().zip(values) {
+        *code = ((value * factor + ROUNDING_OFFSET).to_bits() as u8).wrapping_add(zero_point);
+    }
+}

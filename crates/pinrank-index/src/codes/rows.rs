@@ -1,0 +1,178 @@
+//! Row-major 8-bit codes: the form that every index has.
+
+use bytemuck::{Pod, Zeroable};
+use pinrank_core::Metric;
+
+use super::quantize::{CodeFormat, INT8_RELATIVE_ERROR, ZERO_POINT, quantize_row};
+use super::{Frame, LinearQuery, QueryCode};
+use crate::kernel::{CodeMatrix, Kernel, TILE_ROWS, Tile, TileBuffer, TileTerms};
+use crate::memory::{LINE_BYTES, Line, allocate_zeroed, prefetch_line};
+
+const TERM_LINES_PER_TILE: usize = TILE_ROWS * size_of::<RowTerms>() / LINE_BYTES;
+
+/// How many bits of each code a bound uses.
+#[derive(Clone, Copy)]
+pub enum Precision {
+    /// All 8 bits.
+    Byte,
+    /// The high 4 bits.
+    Nibble,
+}
+
+impl Precision {
+    pub fn get_format(self, dimension: usize) -> CodeFormat {
+        // An error norm is under 29 * sqrt(dimension) * scale, so it fits a byte in this unit.
+        let error_unit = (dimension as f64).sqrt() / 8.0;
+        let (zero_point, relative_error) = match self {
+            Self::Byte => (ZERO_POINT, INT8_RELATIVE_ERROR),
+            // A truncated code stands for the middle of its 16 values.
+            Self::Nibble => (ZERO_POINT - 8, 16.0 * INT8_RELATIVE_ERROR),
+        };
+        CodeFormat { zero_point, relative_error, error_unit }
+    }
+}
+
+/// From the high bits down: the bias (32 bits), the high half of the scale (16 bits), and the
+/// error norms for [`Precision::Nibble`] and [`Precision::Byte`] as multiples of the scale.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(transparent)]
+pub struct RowTerms(u64);
+
+impl RowTerms {
+    #[inline(always)]
+    pub fn bias(self) -> f32 {
+        f32::from_bits((self.0 >> 32) as u32)
+    }
+
+    #[inline(always)]
+    pub fn scale(self) -> f32 {
+        f32::from_bits(self.0 as u32 & 0xFFFF_0000)
+    }
+
+    #[inline(always)]
+    pub fn error(self, precision: Precision) -> f32 {
+        self.scale() * f32::from((self.0 >> (8 * precision as u32)) as u8)
+    }
+}
+
+/// Expands up to [`TILE_ROWS`] packed terms.
+#[inline(always)]
+pub fn unpack_terms(terms: &[RowTerms], precision: Precision, output: &mut TileTerms) {
+    for (lane, terms) in terms.iter().take(TILE_ROWS).enumerate() {
+        output.scales[lane] = terms.scale();
+        output.biases[lane] = terms.bias();
+        output.errors[lane] = terms.error(precision);
+    }
+}
+
+/// The 8-bit codes and bound terms of a segment's rows. One row is a few adjacent cache lines, so
+/// any subset of the rows is cheap to read.
+pub struct RowCodes {
+    pub frame: Frame,
+    lines_per_row: usize,
+    lines: Vec<Line>,
+    /// One [`RowTerms`] for each row, padded to whole tiles.
+    term_lines: Vec<Line>,
+}
+
+impl RowCodes {
+    pub fn build(metric: Metric, dimension: usize, vectors: &[f32]) -> Self {
+        let row_count = vectors.len() / dimension;
+        let lines_per_row = dimension.div_ceil(LINE_BYTES);
+        let mut lines = allocate_zeroed::<Line>(row_count * lines_per_row);
+        let mut term_lines = allocate_zeroed(row_count.div_ceil(TILE_ROWS) * TERM_LINES_PER_TILE);
+        let frame = Kernel::get_default().vectorize(
+            #[inline(always)]
+            || {
+                let frame = Frame::fit(metric, dimension, vectors);
+                encode_rows(&frame, vectors, &mut lines, bytemuck::cast_slice_mut(&mut term_lines));
+                frame
+            },
+        );
+        Self { frame, lines_per_row, lines, term_lines }
+    }
+
+    pub fn row_count(&self) -> usize {
+        self.lines.len() / self.lines_per_row
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        (self.lines.len() + self.term_lines.len()) * LINE_BYTES
+            + 2 * self.frame.dimension() * size_of::<f64>()
+    }
+
+    #[inline(always)]
+    pub fn matrix(&self) -> CodeMatrix<'_> {
+        CodeMatrix { lines: &self.lines, lines_per_row: self.lines_per_row }
+    }
+
+    #[inline(always)]
+    pub fn terms(&self) -> &[RowTerms] {
+        bytemuck::cast_slice(&self.term_lines)
+    }
+
+    pub fn get_term_lines(&self, tile_index: usize) -> &[Line] {
+        &self.term_lines[tile_index * TERM_LINES_PER_TILE..][..TERM_LINES_PER_TILE]
+    }
+
+    #[inline(always)]
+    pub fn encode_query(
+        &self,
+        kernel: Kernel,
+        query: &LinearQuery,
+        precision: Precision,
+    ) -> QueryCode {
+        let format = precision.get_format(self.frame.dimension());
+        format.encode_query(kernel, query, &query.direction, 0.0)
+    }
+
+    #[inline(always)]
+    pub fn prefetch_rows(&self, positions: &[u32]) {
+        let (matrix, terms) = (self.matrix(), self.terms());
+        for &position in positions {
+            matrix.get_row(position).iter().for_each(prefetch_line);
+            prefetch_line(&terms[position as usize]);
+        }
+    }
+
+    /// Transposes 1 to [`TILE_ROWS`] rows into `buffer`. Spare lanes repeat the first row.
+    pub fn gather_tile<'a>(
+        &self,
+        kernel: Kernel,
+        positions: &[u32],
+        buffer: &'a mut TileBuffer,
+    ) -> Tile<'a> {
+        let mut padded_positions = [positions[0]; TILE_ROWS];
+        padded_positions[..positions.len()].copy_from_slice(positions);
+        buffer.fill_tile(self.frame.dimension(), |codes, tile_terms| {
+            kernel.transpose_rows(self.matrix(), &padded_positions, codes);
+            let all_terms = self.terms();
+            let terms = padded_positions.map(|position| all_terms[position as usize]);
+            kernel.vectorize(
+                #[inline(always)]
+                || unpack_terms(&terms, Precision::Byte, tile_terms),
+            );
+        })
+    }
+}
+
+#[inline(always)]
+fn encode_rows(frame: &Frame, vectors: &[f32], lines: &mut [Line], terms: &mut [RowTerms]) {
+    let dimension = frame.dimension();
+    let (mut residual, mut scratch) = (vec![0.0; dimension], vec![0.0; dimension]);
+    let mut nibbles = vec![0; dimension];
+    let outputs = lines.chunks_exact_mut(dimension.div_ceil(LINE_BYTES)).zip(terms);
+    for (row, (lines, terms)) in vectors.chunks_exact(dimension).zip(outputs) {
+        let codes: &mut [u8] = bytemuck::cast_slice_mut(lines);
+        let bias = frame.transform_row(row, &mut residual) as f32;
+        let scale = quantize_row(&residual, codes);
+        nibbles.iter_mut().zip(&*codes).for_each(|(nibble, code)| *nibble = code & 0xF0);
+        terms.0 = u64::from(bias.to_bits()) << 32 | u64::from(scale.to_bits());
+        for (precision, codes) in [(Precision::Byte, &*codes), (Precision::Nibble, &nibbles)] {
+            let format = precision.get_format(dimension);
+            let error = format.measure_row_error(&residual, codes, scale, 0.0, &mut scratch);
+            let multiple = (error / f64::from(scale)).ceil() as u8;
+            terms.0 |= u64::from(multiple) << (8 * precision as u32);
+        }
+    }
+}

@@ -1,0 +1,185 @@
+//! The inner loops, with one implementation for each instruction set.
+
+#[cfg(target_arch = "x86_64")]
+mod avx2;
+#[cfg(target_arch = "x86_64")]
+mod avx512;
+mod portable;
+mod tile;
+
+use std::fmt;
+use std::str::FromStr;
+use std::sync::LazyLock;
+
+use pinrank_core::{Error, Metric, Result};
+pub(crate) use tile::*;
+
+use crate::memory::Line;
+
+/// The number of rows that [`Kernel::score_rows`] scores at once.
+pub(crate) const SCORE_LANES: usize = 8;
+/// The number of rows that [`Kernel::multiply_rows`] multiplies at once.
+pub(crate) const DOT_LANES: usize = 8;
+
+/// An instruction set that this CPU supports. Every kernel gives the same results.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Kernel(InstructionSet);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum InstructionSet {
+    Portable,
+    #[cfg(target_arch = "x86_64")]
+    Avx2,
+    #[cfg(target_arch = "x86_64")]
+    Avx512,
+}
+
+/// Calls the function of this name in the module of `$kernel`.
+macro_rules! dispatch {
+    ($kernel:expr, $function:ident($($argument:expr),*)) => {
+        match $kernel.0 {
+            InstructionSet::Portable => portable::$function($($argument),*),
+            #[cfg(target_arch = "x86_64")]
+            // SAFETY: Only `list_supported` creates kernels, after detecting their CPU features.
+            InstructionSet::Avx2 => unsafe { avx2::$function($($argument),*) },
+            #[cfg(target_arch = "x86_64")]
+            // SAFETY: As above.
+            InstructionSet::Avx512 => unsafe { avx512::$function($($argument),*) },
+        }
+    };
+}
+
+impl Kernel {
+    /// Returns the kernels that this CPU supports, fastest first.
+    pub fn list_supported() -> Vec<Self> {
+        let instruction_sets = [
+            #[cfg(target_arch = "x86_64")]
+            avx512::is_supported().then_some(InstructionSet::Avx512),
+            #[cfg(target_arch = "x86_64")]
+            avx2::is_supported().then_some(InstructionSet::Avx2),
+            Some(InstructionSet::Portable),
+        ];
+        instruction_sets.into_iter().flatten().map(Self).collect()
+    }
+
+    /// Returns the kernel that `PINRANK_KERNEL` names (`avx512`, `avx2` or `portable`), or the
+    /// fastest one if the variable is not set.
+    pub fn from_environment() -> Result<Self> {
+        match std::env::var_os("PINRANK_KERNEL") {
+            Some(name) => Self::from_str(&name.to_string_lossy())
+                .map_err(|error| error.with_context("PINRANK_KERNEL")),
+            None => Ok(Self::list_supported()[0]),
+        }
+    }
+
+    /// Returns [`Self::from_environment`], or logs its error once and returns the fastest kernel.
+    pub fn get_default() -> Self {
+        static DEFAULT: LazyLock<Kernel> = LazyLock::new(|| {
+            Kernel::from_environment().unwrap_or_else(|error| {
+                tracing::warn!(%error, "using the fastest supported kernel");
+                Kernel::list_supported()[0]
+            })
+        });
+        *DEFAULT
+    }
+
+    /// Returns the largest magnitude of a query code that the kernel multiplies exactly.
+    pub(crate) fn max_query_code(self) -> i8 {
+        #[cfg(target_arch = "x86_64")]
+        if self.0 == InstructionSet::Avx2 {
+            return avx2::MAX_QUERY_CODE;
+        }
+        i8::MAX
+    }
+
+    /// Calls `function`. Code that is inlined into it is compiled for this instruction set.
+    #[inline(always)]
+    pub(crate) fn vectorize<T>(self, function: impl FnOnce() -> T) -> T {
+        dispatch!(self, vectorize(function))
+    }
+
+    /// Sets `words[i]` to the rows of `tile` whose key reaches `queries[i].min_key`.
+    pub(crate) fn scan_tile(self, tile: Tile, queries: &[TileQuery], words: &mut [u64]) {
+        dispatch!(self, scan_tile(tile, queries, words))
+    }
+
+    /// Writes the rows at `positions` to `output` in tile order.
+    pub(crate) fn transpose_rows(
+        self,
+        matrix: CodeMatrix,
+        positions: &[u32; TILE_ROWS],
+        output: &mut [Line],
+    ) {
+        dispatch!(self, transpose_rows(matrix, positions, output))
+    }
+
+    /// Returns the inner products of the signed codes `query` and the rows at `positions`.
+    #[inline(always)]
+    pub(crate) fn multiply_rows(
+        self,
+        matrix: CodeMatrix,
+        positions: &[u32; DOT_LANES],
+        query: &[Line],
+    ) -> [i32; DOT_LANES] {
+        dispatch!(self, multiply_rows(matrix, positions, query))
+    }
+
+    /// Appends `start` plus the index of each set bit of `words` to `output`, in ascending order.
+    pub(crate) fn expand_words(
+        self,
+        words: impl ExactSizeIterator<Item = u64>,
+        start: u32,
+        output: &mut Vec<u32>,
+    ) {
+        dispatch!(self, expand_words(words, start, output))
+    }
+
+    /// Returns `compute_score` of each row, bit for bit.
+    pub(crate) fn score_rows(
+        self,
+        metric: Metric,
+        query: &[f32],
+        rows: [&[f32]; SCORE_LANES],
+    ) -> [f64; SCORE_LANES] {
+        dispatch!(self, score_rows(metric, query, rows))
+    }
+}
+
+impl fmt::Display for Kernel {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self.0 {
+            InstructionSet::Portable => "portable",
+            #[cfg(target_arch = "x86_64")]
+            InstructionSet::Avx2 => "avx2",
+            #[cfg(target_arch = "x86_64")]
+            InstructionSet::Avx512 => "avx512",
+        })
+    }
+}
+
+impl FromStr for Kernel {
+    type Err = Error;
+
+    fn from_str(name: &str) -> Result<Self> {
+        let kernels = Self::list_supported();
+        let names: Vec<String> = kernels.iter().map(Self::to_string).collect();
+        let index = names.iter().position(|supported| supported == name).ok_or_else(|| {
+            Error::invalid_argument(format!("kernel {name:?} is not one of this CPU's: {names:?}"))
+        })?;
+        Ok(kernels[index])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn names_round_trip_and_unknown_names_are_refused() {
+        for kernel in Kernel::list_supported() {
+            assert_eq!(kernel.to_string().parse(), Ok(kernel));
+        }
+        let message = Kernel::from_str("sse9").unwrap_err().message;
+        assert!(message.contains("sse9") && message.contains("portable"), "{message}");
+    }
+}

@@ -1,0 +1,48 @@
+//! Cache-line aligned storage, huge pages and prefetching.
+
+use bytemuck::{Pod, Zeroable};
+
+/// The size of a cache line and of an AVX-512 register.
+pub const LINE_BYTES: usize = 64;
+
+/// One aligned cache line of codes.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, align(64))]
+pub struct Line(pub [u8; LINE_BYTES]);
+
+/// Returns `length` zeroed elements, on transparent huge pages where the system provides them.
+pub fn allocate_zeroed<T: Pod>(length: usize) -> Vec<T> {
+    let mut elements = Vec::with_capacity(length);
+    #[cfg(target_os = "linux")]
+    advise_huge_pages(elements.spare_capacity_mut());
+    elements.resize(length, T::zeroed());
+    elements
+}
+
+#[cfg(target_os = "linux")]
+fn advise_huge_pages<T>(elements: &mut [T]) {
+    use rustix::mm::{Advice, madvise};
+
+    const HUGE_PAGE_BYTES: usize = 2 << 20;
+    let range = elements.as_mut_ptr_range();
+    let start = range.start.map_addr(|address| address.next_multiple_of(HUGE_PAGE_BYTES));
+    let length = range.end.addr().saturating_sub(start.addr()) / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES;
+    if length > 0 {
+        // SAFETY: The range lies inside `elements`, and the advice does not change its contents.
+        // A refusal only costs speed.
+        let _ = unsafe { madvise(start.cast(), length, Advice::LinuxHugepage) };
+    }
+}
+
+/// Starts loading the cache line that holds the first byte of `value`.
+#[inline(always)]
+pub fn prefetch_line<T>(value: &T) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: Every x86-64 CPU has SSE, and a prefetch has no visible effect.
+    unsafe {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(value).cast());
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = value;
+}

@@ -1,0 +1,116 @@
+//! Ranks batches of queries: guess thresholds from a sample, scan, rescore, verify.
+
+mod block;
+mod collector;
+pub(crate) mod cost;
+mod metrics;
+mod plan;
+mod rescore;
+mod sample;
+mod worker;
+
+use std::sync::atomic::AtomicUsize;
+
+use rayon::prelude::*;
+use rayon::{ThreadPool, ThreadPoolBuilder};
+
+use self::collector::{Collector, Thresholds};
+use self::plan::{Coverage, plan_passes};
+use self::worker::Worker;
+use crate::{Hit, Kernel, ScanQuery};
+
+/// Larger batches are split, so that the queries of a pass stay in the L2 cache.
+const MAX_BATCH_QUERIES: usize = 512;
+/// A thread is woken only for at least this many row-query pairs.
+const MIN_PAIRS_PER_THREAD: usize = 16_384;
+
+/// A thread pool that ranks batches of queries.
+pub struct Scanner {
+    pool: ThreadPool,
+    kernel: Kernel,
+}
+
+impl Scanner {
+    /// Starts `thread_count` scan threads (at least one) that use [`Kernel::get_default`].
+    pub fn new(thread_count: usize) -> Self {
+        Self::with_kernel(thread_count, Kernel::get_default())
+    }
+
+    /// Starts `thread_count` scan threads (at least one) that use `kernel`.
+    ///
+    /// # Panics
+    /// If the operating system cannot start a thread.
+    pub fn with_kernel(thread_count: usize, kernel: Kernel) -> Self {
+        let pool = ThreadPoolBuilder::new()
+            .num_threads(thread_count.max(1))
+            .thread_name(|index| format!("scan-{index}"))
+            .build()
+            .expect("the scan threads must start");
+        Self { pool, kernel }
+    }
+
+    /// Returns the best `k` matching rows of each query, in rank order. It blocks. The queries may
+    /// belong to different tables.
+    ///
+    /// # Panics
+    /// If a query's targets differ in metric, or in dimension from its vector.
+    pub fn rank(&self, queries: &[ScanQuery]) -> Vec<Vec<Hit>> {
+        let batches = queries.chunks(MAX_BATCH_QUERIES);
+        self.pool.install(|| batches.flat_map(|batch| self.rank_batch(batch)).collect())
+    }
+
+    fn rank_batch(&self, queries: &[ScanQuery]) -> Vec<Vec<Hit>> {
+        let collectors: Vec<_> = queries
+            .iter()
+            .map(|query| Collector::new(self.kernel, query, query.k, Thresholds::Speculative))
+            .collect();
+        self.seed_thresholds(&collectors);
+        let results = self.collect_hits(collectors);
+
+        let unverified = queries.iter().zip(&results).filter(|(_, hits)| hits.is_none());
+        let retries: Vec<_> = unverified
+            .map(|(query, _)| Collector::new(self.kernel, query, query.k, Thresholds::Exact))
+            .collect();
+        metrics::THRESHOLD_RETRIES.inc_by(retries.len() as u64);
+        let mut retried = self.collect_hits(retries).into_iter();
+        results
+            .into_iter()
+            .map(|hits| hits.or_else(|| retried.next()?).expect("exact thresholds always verify"))
+            .collect()
+    }
+
+    /// Raises each threshold to a score that `k` rows almost certainly reach.
+    fn seed_thresholds(&self, collectors: &[Collector]) {
+        let (seeded, samplers): (Vec<_>, Vec<_>) = collectors
+            .iter()
+            .filter_map(|collector| {
+                let rank = sample::choose_rank(collector.query)?;
+                let thresholds = Thresholds::Speculative;
+                Some((collector, Collector::new(self.kernel, collector.query, rank, thresholds)))
+            })
+            .unzip();
+        self.scan_rows(&samplers, Coverage::Sample);
+        for (collector, sampler) in seeded.into_iter().zip(samplers) {
+            collector.raise_threshold(sampler.into_threshold());
+        }
+    }
+
+    /// Returns each collector's hits, or `None` where its threshold turned out too high.
+    fn collect_hits(&self, collectors: Vec<Collector>) -> Vec<Option<Vec<Hit>>> {
+        self.scan_rows(&collectors, Coverage::Full);
+        collectors.into_par_iter().with_max_len(1).map(Collector::into_hits).collect()
+    }
+
+    fn scan_rows(&self, collectors: &[Collector], coverage: Coverage) {
+        let passes = plan_passes(collectors, coverage);
+        let pair_count: usize = passes.iter().map(|pass| pass.estimate_pair_count()).sum();
+        let thread_count =
+            pair_count.div_ceil(MIN_PAIRS_PER_THREAD).min(self.pool.current_num_threads());
+        let next_pass = AtomicUsize::new(0);
+        let run_worker = || Worker::new(self.kernel, collectors).scan_passes(&passes, &next_pass);
+        rayon::scope(|scope| {
+            (1..thread_count).for_each(|_| scope.spawn(|_| run_worker()));
+            run_worker();
+        });
+    }
+}

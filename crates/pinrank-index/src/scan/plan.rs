@@ -1,0 +1,210 @@
+//! Groups the (query, segment) pairs of a batch into passes that read each row once.
+
+use std::collections::HashMap;
+use std::ops::Range;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+
+use super::collector::Collector;
+use super::cost::TileCost;
+use super::sample::SAMPLE_STRIDE;
+use crate::codes::{Precision, Prefilter, QueryCode, RowCodes};
+use crate::kernel::TILE_ROWS;
+use crate::{Kernel, ScanTarget};
+
+/// The rows that a scan covers.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Coverage {
+    /// The matching rows of the sample.
+    Sample,
+    /// All matching rows.
+    Full,
+}
+
+/// How a pass reaches its rows.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Access {
+    /// Streams whole tiles, and applies each query's masks to the result.
+    Sequential,
+    /// Reads only the rows that match the pass's single mask group.
+    Gather(Coverage),
+}
+
+/// One query's use of a segment.
+#[derive(Clone, Copy)]
+pub struct Member {
+    pub query_index: usize,
+    pub target_index: u32,
+}
+
+/// The queries that search one segment with the same masks.
+pub struct MaskGroup<'a> {
+    pub target: &'a ScanTarget,
+    codes: &'a RowCodes,
+    density: f64,
+    members: Vec<Member>,
+}
+
+/// A member with its query quantized for the pass's segment.
+pub struct EncodedMember {
+    pub member: Member,
+    pub group_index: usize,
+    pub row_code: QueryCode,
+    /// Present if the pass has a prefilter.
+    pub prefilter_code: Option<QueryCode>,
+}
+
+/// One traversal of a segment, which any number of threads share block by block.
+pub struct Pass<'a> {
+    pub access: Access,
+    pub codes: &'a RowCodes,
+    pub prefilter: Option<&'a Prefilter>,
+    pub groups: Vec<MaskGroup<'a>>,
+    /// The estimated fraction of the segment's rows that the pass reads.
+    density: f64,
+    next_position: AtomicUsize,
+    /// Alive only while a thread works on the pass, so memory does not grow with the segment count.
+    encoded_members: Mutex<Weak<Vec<EncodedMember>>>,
+}
+
+impl<'a> Pass<'a> {
+    fn new(access: Access, groups: Vec<MaskGroup<'a>>) -> Self {
+        let MaskGroup { target, codes, density, .. } = groups[0];
+        let (prefilter, density) = match access {
+            Access::Sequential => (target.index.prefilter.as_deref(), 1.0),
+            Access::Gather(Coverage::Full) => (None, density),
+            Access::Gather(Coverage::Sample) => (None, density / SAMPLE_STRIDE as f64),
+        };
+        let (next_position, encoded_members) = Default::default();
+        Self { access, codes, prefilter, groups, density, next_position, encoded_members }
+    }
+
+    pub fn estimate_pair_count(&self) -> usize {
+        (self.density * (self.codes.row_count() * count_members(&self.groups)) as f64) as usize
+    }
+
+    /// Claims the next tile-aligned positions, of which the pass reads about `tile_count` tiles.
+    pub fn claim_range(&self, tile_count: usize) -> Option<Range<usize>> {
+        let row_count = self.codes.row_count();
+        let length = ((tile_count as f64 / self.density) as usize).min(row_count) * TILE_ROWS;
+        let advance = |start| (start < row_count).then_some(start + length);
+        let start =
+            self.next_position.fetch_update(Ordering::Relaxed, Ordering::Relaxed, advance).ok()?;
+        Some(start..row_count.min(start + length))
+    }
+
+    /// Returns the encoded members, which the threads that are in the pass at one time share.
+    pub fn encode_members(
+        &self,
+        kernel: Kernel,
+        collectors: &[Collector],
+    ) -> Arc<Vec<EncodedMember>> {
+        let mut shared = self.encoded_members.lock();
+        if let Some(members) = shared.upgrade() {
+            return members;
+        }
+        let mut members = Vec::with_capacity(count_members(&self.groups));
+        for (group_index, group) in self.groups.iter().enumerate() {
+            for &member in &group.members {
+                let vector = &collectors[member.query_index].query.vector;
+                let (row_code, prefilter_code) = self.encode_query(kernel, vector);
+                members.push(EncodedMember { member, group_index, row_code, prefilter_code });
+            }
+        }
+        let members = Arc::new(members);
+        *shared = Arc::downgrade(&members);
+        members
+    }
+
+    fn encode_query(&self, kernel: Kernel, vector: &[f32]) -> (QueryCode, Option<QueryCode>) {
+        kernel.vectorize(
+            #[inline(always)]
+            || {
+                let query = self.codes.frame.transform_query(vector);
+                let row_code = self.codes.encode_query(kernel, &query, Precision::Byte);
+                match self.prefilter {
+                    Some(prefilter) => (row_code, Some(prefilter.encode_query(kernel, &query))),
+                    None => (row_code, None),
+                }
+            },
+        )
+    }
+}
+
+/// Returns passes that cover each encoded target of each query once, the largest first.
+pub fn plan_passes<'a>(collectors: &[Collector<'a>], coverage: Coverage) -> Vec<Pass<'a>> {
+    let mut passes = Vec::new();
+    for mut groups in group_targets(collectors) {
+        groups.sort_by(|left, right| right.density.total_cmp(&left.density));
+        let sequential_count = match coverage {
+            Coverage::Sample => 0,
+            Coverage::Full => count_sequential_groups(&groups),
+        };
+        let gathered = groups.drain(sequential_count..);
+        passes.extend(gathered.map(|group| Pass::new(Access::Gather(coverage), vec![group])));
+        if !groups.is_empty() {
+            passes.push(Pass::new(Access::Sequential, groups));
+        }
+    }
+    passes.sort_by_cached_key(|pass| std::cmp::Reverse(pass.estimate_pair_count()));
+    passes
+}
+
+/// Returns the mask groups of each segment.
+fn group_targets<'a>(collectors: &[Collector<'a>]) -> Vec<Vec<MaskGroup<'a>>> {
+    let mut segments: Vec<Vec<MaskGroup>> = Vec::new();
+    let (mut segment_indexes, mut group_indexes) = (HashMap::new(), HashMap::new());
+    let queries = collectors.iter().map(|collector| collector.query).enumerate();
+    let queries: Vec<_> = queries.filter(|(_, query)| query.k > 0).collect();
+    for run in queries.chunk_by(|left, right| Arc::ptr_eq(&left.1.targets, &right.1.targets)) {
+        for (target_index, target) in (0..).zip(run[0].1.targets.iter()) {
+            let Some(codes) = target.index.codes.as_deref() else { continue };
+            let density = target.estimate_density();
+            if density == 0.0 {
+                continue;
+            }
+            let segment_index =
+                *segment_indexes.entry(Arc::as_ptr(&target.index)).or_insert_with(|| {
+                    segments.push(Vec::new());
+                    segments.len() - 1
+                });
+            let groups = &mut segments[segment_index];
+            let masks = [&target.filter, &target.live].map(|mask| mask.as_ref().map(Arc::as_ptr));
+            let group_index = *group_indexes.entry((segment_index, masks)).or_insert_with(|| {
+                groups.push(MaskGroup { target, codes, density, members: Vec::new() });
+                groups.len() - 1
+            });
+            let members = run.iter().map(|&(query_index, _)| Member { query_index, target_index });
+            groups[group_index].members.extend(members);
+        }
+    }
+    segments
+}
+
+/// Returns how many of a segment's `groups`, which are sorted by decreasing density, should share
+/// a sequential pass. Each of the others gathers its own rows.
+fn count_sequential_groups(groups: &[MaskGroup]) -> usize {
+    let index = &groups[0].target.index;
+    let row_cost = TileCost::for_rows(index.dimension);
+    let sequential_cost = index.prefilter.as_deref().map_or(row_cost, TileCost::for_prefilter);
+    // Gathering defeats the hardware prefetcher and reads whole lines of terms.
+    let gather_penalty = |density: f64| 1.6 - 0.5 * density;
+    let (mut best_count, mut best_saving) = (0, 0.0);
+    let (mut query_count, mut gather_cycles) = (0, 0.0);
+    for (group_index, MaskGroup { density, members, .. }) in groups.iter().enumerate() {
+        query_count += members.len();
+        gather_cycles +=
+            density * gather_penalty(*density) * row_cost.estimate_cycles(members.len());
+        let saving = gather_cycles - sequential_cost.estimate_cycles(query_count);
+        if saving > best_saving {
+            (best_count, best_saving) = (group_index + 1, saving);
+        }
+    }
+    best_count
+}
+
+fn count_members(groups: &[MaskGroup]) -> usize {
+    groups.iter().map(|group| group.members.len()).sum()
+}

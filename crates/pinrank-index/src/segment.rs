@@ -1,0 +1,104 @@
+//! The index of one segment.
+
+use std::fmt;
+use std::sync::Arc;
+
+use arrow::buffer::{BooleanBuffer, ScalarBuffer};
+use pinrank_core::Metric;
+
+use crate::RowMask;
+use crate::codes::{Prefilter, RowCodes};
+use crate::optimize::build_prefilter;
+
+/// Scoring fewer rows than this costs less than encoding a query for them.
+const MIN_ENCODED_ROWS: usize = 16;
+
+/// The scan structures of one immutable segment. It shares the segment's vector and ID buffers.
+#[derive(Clone)]
+pub struct SegmentIndex {
+    pub(crate) metric: Metric,
+    pub(crate) dimension: usize,
+    pub(crate) vectors: ScalarBuffer<f32>,
+    pub(crate) ids: ScalarBuffer<i64>,
+    /// `None` below [`MIN_ENCODED_ROWS`]: every matching row is then scored exactly.
+    pub(crate) codes: Option<Arc<RowCodes>>,
+    pub(crate) prefilter: Option<Arc<Prefilter>>,
+}
+
+impl SegmentIndex {
+    /// Builds a flat index on the calling thread. `vectors` is row-major and finite.
+    ///
+    /// # Panics
+    /// If `dimension` is zero or `vectors` does not hold `dimension` values for each ID.
+    pub fn build(
+        metric: Metric,
+        dimension: usize,
+        vectors: ScalarBuffer<f32>,
+        ids: ScalarBuffer<i64>,
+    ) -> Self {
+        assert!(dimension > 0, "dimension must be positive");
+        assert_eq!(vectors.len(), ids.len() * dimension, "vectors must hold one row for each ID");
+        let codes = (ids.len() >= MIN_ENCODED_ROWS)
+            .then(|| Arc::new(RowCodes::build(metric, dimension, &vectors)));
+        Self { metric, dimension, vectors, ids, codes, prefilter: None }
+    }
+
+    /// Returns this index with the prefilter that suits its rows best, or `None` if none would
+    /// make it faster. It runs on the calling thread. The result shares this index's memory and
+    /// accepts its masks.
+    pub fn optimize(&self) -> Option<Self> {
+        if self.prefilter.is_some() {
+            return None;
+        }
+        Some(Self { prefilter: Some(Arc::new(build_prefilter(self)?)), ..self.clone() })
+    }
+
+    /// Returns the number of rows.
+    pub fn row_count(&self) -> usize {
+        self.ids.len()
+    }
+
+    /// Returns the heap size of the scan structures, without the shared vectors and IDs.
+    pub fn memory_bytes(&self) -> usize {
+        self.codes.as_deref().map_or(0, RowCodes::memory_bytes)
+            + self.prefilter.as_deref().map_or(0, Prefilter::memory_bytes)
+    }
+
+    /// Returns the mask of the positions set in `selection`.
+    ///
+    /// # Panics
+    /// If `selection` does not have one bit for each row.
+    pub fn create_mask(&self, selection: &BooleanBuffer) -> RowMask {
+        assert_eq!(selection.len(), self.row_count(), "selection must have one bit for each row");
+        RowMask::from_selection(selection)
+    }
+
+    /// Returns `mask` (all rows if `None`) without `positions`. It copies one bit for each row.
+    pub fn clear_positions(
+        &self,
+        mask: Option<&RowMask>,
+        positions: impl IntoIterator<Item = u32>,
+    ) -> RowMask {
+        let select_all = || self.create_mask(&BooleanBuffer::new_set(self.row_count()));
+        let mut mask = mask.cloned().unwrap_or_else(select_all);
+        positions.into_iter().for_each(|position| mask.clear_position(position as usize));
+        mask
+    }
+
+    pub(crate) fn get_vector(&self, position: usize) -> &[f32] {
+        &self.vectors[position * self.dimension..][..self.dimension]
+    }
+}
+
+impl fmt::Debug for SegmentIndex {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} x {} {} index", self.row_count(), self.dimension, self.metric)?;
+        match self.prefilter.as_deref() {
+            None => Ok(()),
+            Some(Prefilter::Nibbles(_)) => write!(formatter, " with 4-bit codes"),
+            Some(Prefilter::Prefix(prefix)) => {
+                write!(formatter, " with a PCA prefix of {}", prefix.dimension())
+            }
+        }
+    }
+}

@@ -1,0 +1,220 @@
+//! Every kernel, with and without prefilters, must equal brute force bit for bit.
+
+use std::sync::Arc;
+
+use arrow::buffer::BooleanBuffer;
+use pinrank_core::{Metric, compare_ranks, compute_score};
+use pinrank_index::{Hit, Kernel, ScanQuery, ScanTarget, Scanner, SegmentIndex};
+use rand::prelude::*;
+use rayon::prelude::*;
+
+use self::vectors::{Distribution, METRICS};
+
+mod vectors;
+
+struct Segment {
+    vectors: Vec<Vec<f32>>,
+    ids: Vec<i64>,
+    index: Arc<SegmentIndex>,
+}
+
+/// The targets of a query, and for each of them which positions match.
+type Selection = (Arc<[ScanTarget]>, Vec<Vec<bool>>);
+
+struct Table {
+    metric: Metric,
+    dimension: usize,
+    distribution: Distribution,
+    segments: Vec<Segment>,
+}
+
+impl Table {
+    fn generate(
+        rng: &mut StdRng,
+        (metric, distribution): (Metric, Distribution),
+        dimension: usize,
+        row_counts: &[usize],
+    ) -> Self {
+        let generate_segment = |&row_count: &usize| {
+            let vectors = distribution.generate_vectors(rng, metric, dimension, row_count);
+            let ids: Vec<i64> = (0..row_count).map(|_| rng.random()).collect();
+            let index =
+                SegmentIndex::build(metric, dimension, vectors.concat().into(), ids.clone().into());
+            Segment { vectors, ids, index: Arc::new(index.optimize().unwrap_or(index)) }
+        };
+        let segments = row_counts.iter().map(generate_segment).collect();
+        Self { metric, dimension, distribution, segments }
+    }
+
+    fn select_rows(&self, rng: &mut StdRng, filter_rate: f64, deletion_rate: f64) -> Selection {
+        let select_segment = |Segment { index, ids, .. }: &Segment| {
+            let mut matches: Vec<bool> = ids.iter().map(|_| rng.random_bool(filter_rate)).collect();
+            if filter_rate < 1.0 && rng.random() {
+                matches[..ids.len() / 3].fill(false);
+            }
+            let filter = (filter_rate < 1.0)
+                .then(|| Arc::new(index.create_mask(&BooleanBuffer::from(matches.as_slice()))));
+            let deleted: Vec<u32> =
+                (0..ids.len() as u32).filter(|_| rng.random_bool(deletion_rate)).collect();
+            deleted.iter().for_each(|&position| matches[position as usize] = false);
+            let live =
+                (!deleted.is_empty()).then(|| Arc::new(index.clear_positions(None, deleted)));
+            let target = ScanTarget { index: index.clone(), filter, live };
+            assert_eq!(target.count_matches(), matches.iter().filter(|&&is_set| is_set).count());
+            (target, matches)
+        };
+        let (targets, matches): (Vec<_>, _) = self.segments.iter().map(select_segment).unzip();
+        (targets.into(), matches)
+    }
+
+    fn rank_by_brute_force(&self, query: &[f32], matches: &[Vec<bool>]) -> Vec<Hit> {
+        let mut hits = Vec::new();
+        for ((target_index, segment), matches) in (0..).zip(&self.segments).zip(matches) {
+            for position in (0..matches.len()).filter(|&position| matches[position]) {
+                let score = compute_score(self.metric, query, &segment.vectors[position]);
+                let id = segment.ids[position];
+                hits.push(Hit { score, id, target_index, position: position as u32 });
+            }
+        }
+        hits.sort_by(|left, right| compare_ranks((left.score, left.id), (right.score, right.id)));
+        hits
+    }
+
+    /// Returns a query, which may be a row or from another distribution, and its expected result.
+    fn generate_query(
+        &self,
+        rng: &mut StdRng,
+        (targets, matches): &Selection,
+        k: usize,
+    ) -> (ScanQuery, Vec<Hit>) {
+        let distribution = match rng.random_bool(0.2) {
+            true => *Distribution::ALL.choose(rng).unwrap(),
+            false => self.distribution,
+        };
+        let vector = match self.segments.choose(rng).and_then(|rows| rows.vectors.choose(rng)) {
+            Some(row) if rng.random_bool(0.2) => row.clone(),
+            _ => distribution.generate_vectors(rng, self.metric, self.dimension, 1).remove(0),
+        };
+        let mut expected = self.rank_by_brute_force(&vector, matches);
+        expected.truncate(k);
+        let min_score = expected.choose(rng).filter(|_| rng.random_bool(0.2)).map(|hit| hit.score);
+        expected.retain(|hit| min_score.is_none_or(|min_score| hit.score >= min_score));
+        (ScanQuery { vector, k, min_score, targets: targets.clone() }, expected)
+    }
+
+    /// Checks one batch of queries with mixed masks and values of `k`.
+    fn check_batch(&self, rng: &mut StdRng, query_count: usize, k_values: &[usize]) {
+        let selections =
+            [(1.0, 0.0), (1.0, 0.3), (0.9, 0.01), (0.15, 0.3), (0.01, 0.0), (0.0, 0.0)].map(
+                |(filter_rate, deletion_rate)| self.select_rows(rng, filter_rate, deletion_rate),
+            );
+        let generate_query = |_| {
+            let (selection, k) = (selections.choose(rng).unwrap(), *k_values.choose(rng).unwrap());
+            self.generate_query(rng, selection, k)
+        };
+        let cases = (0..query_count).map(generate_query).collect();
+        let label = format!("{} {:?} {}", self.metric, self.distribution, self.dimension);
+        assert_results(cases, rng.random_range(1..=4), &label);
+    }
+}
+
+fn assert_results(cases: Vec<(ScanQuery, Vec<Hit>)>, thread_count: usize, label: &str) {
+    let (queries, expected): (Vec<_>, Vec<_>) = cases.into_iter().unzip();
+    let get_bits = |hit: &Hit| (hit.score.to_bits(), hit.id, hit.target_index, hit.position);
+    for kernel in Kernel::list_supported() {
+        let results = Scanner::with_kernel(thread_count, kernel).rank(&queries);
+        assert_eq!(results.len(), expected.len());
+        for (index, (hits, expected)) in results.iter().zip(&expected).enumerate() {
+            let is_equal = hits.iter().map(get_bits).eq(expected.iter().map(get_bits));
+            assert!(is_equal, "{label}: query {index} differs with kernel {kernel}");
+        }
+    }
+}
+
+/// Calls `check` with a seeded generator for each metric and each of `distributions`.
+fn for_each_case(
+    distributions: &[Distribution],
+    check: impl Fn(&mut StdRng, (Metric, Distribution)) + Sync,
+) {
+    (0..METRICS.len() * distributions.len()).into_par_iter().for_each(|seed| {
+        let case = (METRICS[seed % METRICS.len()], distributions[seed / METRICS.len()]);
+        check(&mut StdRng::seed_from_u64(seed as u64), case);
+    });
+}
+
+#[test]
+fn every_dimension_and_distribution_is_exact() {
+    for_each_case(&Distribution::ALL, |rng, case| {
+        for dimension in [1, 2, 3, 7, 33, 64, 65, 128, 131] {
+            let row_counts = [0, 1, 15, 16, 64, 65, rng.random_range(200..900)];
+            let table = Table::generate(rng, case, dimension, &row_counts);
+            let query_count = rng.random_range(1..30);
+            table.check_batch(rng, query_count, &[0, 1, 3, 10, 100, 5_000, usize::MAX]);
+        }
+    });
+}
+
+#[test]
+fn the_largest_dimensions_are_exact() {
+    for_each_case(&Distribution::ALL, |rng, case| {
+        for dimension in [769, 4_096] {
+            Table::generate(rng, case, dimension, &[150]).check_batch(rng, 12, &[1, 10]);
+        }
+    });
+}
+
+#[test]
+fn sampled_thresholds_and_prefilters_are_exact() {
+    for_each_case(&Distribution::ALL, |rng, case| {
+        let dimension = rng.random_range(40..100);
+        let table = Table::generate(rng, case, dimension, &[12_001, 9_000, 3]);
+        for query_count in [1, 4, 25] {
+            table.check_batch(rng, query_count, &[1, 5, 40, 300]);
+        }
+    });
+}
+
+#[test]
+fn the_prefilter_suits_the_rows_and_fits_200_bytes() {
+    for_each_case(&[Distribution::Uniform, Distribution::LowRank], |rng, case| {
+        let table = Table::generate(rng, case, 128, &[32_768]);
+        let index = &table.segments[0].index;
+        let expected = if case.1 == Distribution::Uniform { "4-bit" } else { "PCA" };
+        assert!(format!("{index:?}").contains(expected), "{index:?}");
+        assert!(index.memory_bytes() / index.row_count() <= 200);
+        table.check_batch(rng, 8, &[1, 10]);
+    });
+}
+
+#[test]
+fn hundreds_of_tiny_segments_are_exact() {
+    for_each_case(&[Distribution::Uniform, Distribution::Duplicates], |rng, case| {
+        let row_counts: Vec<usize> = (0..600).map(|index| 1 + index % 100 / 99 * 40).collect();
+        Table::generate(rng, case, 16, &row_counts).check_batch(rng, 20, &[1, 50, 1_000]);
+    });
+}
+
+#[test]
+fn a_million_hits_are_exact() {
+    let rng = &mut StdRng::seed_from_u64(1);
+    let table = Table::generate(rng, (Metric::L2, Distribution::Uniform), 2, &[600_000; 2]);
+    let selection = table.select_rows(rng, 1.0, 0.01);
+    let cases = [100_000, 1_000_000].map(|k| table.generate_query(rng, &selection, k));
+    assert_results(cases.into(), 4, "large k");
+}
+
+#[test]
+fn one_call_ranks_many_queries_of_different_tables() {
+    let rng = &mut StdRng::seed_from_u64(2);
+    let mut cases = Vec::new();
+    for (metric, dimension) in METRICS.into_iter().zip([5, 70, 130]) {
+        for row_counts in [&[][..], &[300, 40]] {
+            let table =
+                Table::generate(rng, (metric, Distribution::Uniform), dimension, row_counts);
+            let selection = table.select_rows(rng, 0.9, 0.0);
+            cases.extend((0..200).map(|_| table.generate_query(rng, &selection, 7)));
+        }
+    }
+    cases.shuffle(rng);
+    assert_results(cases, 3, "mixed tables");
+}

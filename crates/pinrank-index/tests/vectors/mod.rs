@@ -1,0 +1,84 @@
+//! Seeded vectors that stress the bounds.
+
+use pinrank_core::Metric;
+use rand::prelude::*;
+
+pub const METRICS: [Metric; 3] = [Metric::Dot, Metric::Cosine, Metric::L2];
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Distribution {
+    Uniform,
+    /// Close to a subspace of six dimensions.
+    LowRank,
+    /// Three distinct vectors.
+    Duplicates,
+    /// Components of -1 and 1, which have the largest codes and many equal scores.
+    Signs,
+    Huge,
+    Subnormal,
+    /// Each vector has its own magnitude, from subnormal to huge.
+    MixedRows,
+    /// Each component has its own magnitude.
+    MixedComponents,
+    /// Differences in the last few bits of a large common value.
+    Offset,
+    /// Mostly zero components, and a few vectors that are a million times longer.
+    SparseOutliers,
+}
+
+impl Distribution {
+    pub const ALL: [Self; 10] = [
+        Self::Uniform,
+        Self::LowRank,
+        Self::Duplicates,
+        Self::Signs,
+        Self::Huge,
+        Self::Subnormal,
+        Self::MixedRows,
+        Self::MixedComponents,
+        Self::Offset,
+        Self::SparseOutliers,
+    ];
+
+    /// Returns `count` vectors that are valid under `metric`.
+    pub fn generate_vectors(
+        self,
+        rng: &mut StdRng,
+        metric: Metric,
+        dimension: usize,
+        count: usize,
+    ) -> Vec<Vec<f32>> {
+        let generate_valid_vector = |_| {
+            let mut vector = self.generate_vector(rng, dimension);
+            if metric == Metric::Cosine && vector.iter().all(|&value| value == 0.0) {
+                vector[0] = f32::from_bits(1);
+            }
+            vector
+        };
+        (0..count).map(generate_valid_vector).collect()
+    }
+
+    fn generate_vector(self, rng: &mut StdRng, dimension: usize) -> Vec<f32> {
+        let draw_magnitude = |rng: &mut StdRng| 2f64.powi(rng.random_range(-149..128)) as f32;
+        let row_magnitude = draw_magnitude(rng);
+        let factors: [f32; 6] = std::array::from_fn(|_| rng.random_range(-1.0..1.0));
+        let variant: usize = rng.random_range(0..300);
+        let generate_component = |index: usize| {
+            let value: f32 = rng.random_range(-1.0..1.0);
+            match self {
+                Self::Uniform => value,
+                Self::LowRank => factors[index % 6] + factors[index / 6 % 6] + 0.02 * value,
+                Self::Duplicates => ((index + variant) % 3) as f32 - 0.7,
+                Self::Signs => value.signum(),
+                Self::Huge => value * f32::MAX,
+                Self::Subnormal => value * 1e-43,
+                Self::MixedRows => value * row_magnitude,
+                Self::MixedComponents => value * draw_magnitude(rng),
+                Self::Offset => 1e6 + value,
+                Self::SparseOutliers if variant == 0 => value * 1e6,
+                Self::SparseOutliers => value * f32::from(value.abs() > 0.9),
+            }
+        };
+        (0..dimension).map(generate_component).collect()
+    }
+}
