@@ -23,6 +23,13 @@ pub enum StoreLocation {
     },
 }
 
+impl StoreLocation {
+    /// Returns whether workers keep files on their own disks, as replicas or as a cache.
+    pub(crate) fn has_worker_copies(&self) -> bool {
+        !matches!(self, Self::Directory(_))
+    }
+}
+
 impl FromStr for StoreLocation {
     type Err = Error;
 

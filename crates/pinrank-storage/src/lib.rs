@@ -1,9 +1,28 @@
 //! Immutable files: placement, replicas, repair and object stores.
+//!
+//! [`Storage`] is the entry point. A writer stores files through an [`Upload`] and commits them
+//! with its [`UploadTicket`]. The durable copy is in a store (S3 or a directory) or, without one,
+//! on the fetch workers of the file's placement group. docs/replication.md gives the protocols.
 
 mod config;
+mod context;
+mod controller;
+mod disk;
+mod metrics;
+mod placement;
+mod protocol;
+mod read;
+mod settings;
 mod status;
 mod storage;
+mod store;
+mod tombstone;
+mod upload;
+mod worker;
 
 pub use config::{StorageConfig, StoreLocation};
+pub use controller::LiveFiles;
 pub use status::{DeletionReport, OfflineNode, ReplicationStatus, StorageStatus, WorkerStatus};
-pub use storage::{LiveFiles, LocalFile, Storage, Upload, UploadTicket};
+pub use storage::Storage;
+pub use upload::{Upload, UploadTicket};
+pub use worker::LocalFile;

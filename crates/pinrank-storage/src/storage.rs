@@ -1,145 +1,181 @@
 //! The crate's entry point.
-#![allow(unused_variables)]
 
-use std::fs::File;
 use std::sync::Arc;
 
-use async_trait::async_trait;
 use bytes::Bytes;
-use pinrank_catalog::{Catalog, Compare, Operation};
-use pinrank_core::{BlobHandle, FileId, FileRef, GroupId, NodeId, Result, UploadId};
-use serde::{Deserialize, Serialize};
+use futures::TryStreamExt;
+use pinrank_catalog::{Catalog, Membership, NodeInfo, Operation, Roles};
+use pinrank_core::{BlobHandle, ClusterId, FileId, FileRef, GroupId, NodeId, Result};
+use pinrank_rpc::{Router, RpcClient};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
 
-use crate::{DeletionReport, StorageStatus};
+use crate::context::Context;
+use crate::placement::Placement;
+use crate::store::Store;
+use crate::worker::Worker;
+use crate::{
+    DeletionReport, LiveFiles, LocalFile, StorageConfig, StorageStatus, StoreLocation, Upload,
+    controller, metrics, placement, read, settings, tombstone, worker,
+};
 
-/// The set of committed files, which the table layer defines.
-#[async_trait]
-pub trait LiveFiles: Send + Sync + 'static {
-    /// Returns every file, of every table, that was committed before the call and that a reader
-    /// may still need. Duplicates are allowed. It must fail rather than return a partial list:
-    /// the controller writes tombstones for committed files that are not listed.
-    async fn list_live_files(&self) -> Result<Vec<FileRef>>;
-}
-
-/// One node's access to the cluster's files.
+/// One node's access to the cluster's files. Its background tasks stop with its last clone.
 #[derive(Clone)]
-pub struct Storage {}
+pub struct Storage {
+    context: Arc<Context>,
+    _tasks: Arc<JoinSet<()>>,
+}
 
 impl Storage {
-    /// Returns a storage for tests that keeps files in memory. Clones share the files.
+    /// Opens the store and the local disk, and starts a fetch worker's repair and scrubbing.
+    /// Refuses a store or a replica count that is not the cluster's.
+    pub async fn start(
+        config: StorageConfig,
+        catalog: Catalog,
+        membership: Membership,
+        rpc_client: RpcClient,
+    ) -> Result<Self> {
+        metrics::register_metrics();
+        let (store, replica_count) = settings::apply_settings(&config, &catalog).await?;
+        let local_node = membership.local_node();
+        let worker = if local_node.roles.fetch { Worker::open(&config).await? } else { None };
+        let context = Arc::new(Context {
+            config,
+            replica_count,
+            rpc_client,
+            node_id: local_node.id,
+            nodes: membership.subscribe(),
+            placement: Placement::new(catalog.clone()),
+            catalog,
+            store,
+            worker,
+            open_uploads: Default::default(),
+            controller: Default::default(),
+        });
+        let mut tasks = JoinSet::new();
+        let follow_placement = context.placement.start_watch().await?;
+        tasks.spawn(async move {
+            // The subscription is updated only while a clone of the membership exists.
+            let _membership = membership;
+            follow_placement.await;
+        });
+        tasks.spawn(worker::run_worker(context.clone()));
+        Ok(Self { context, _tasks: Arc::new(tasks) })
+    }
+
+    /// Returns a storage for tests, with a store in memory and no workers. Clones share the files.
     pub fn in_memory(catalog: Catalog) -> Self {
-        todo!()
+        let node = NodeInfo {
+            id: NodeId::generate(),
+            address: String::new(),
+            http_url: String::new(),
+            roles: Roles { coordinator: true, ..Roles::default() },
+            search_group: None,
+        };
+        let location = StoreLocation::Directory("memory".into());
+        let context = Context {
+            config: StorageConfig::new(ClusterId::generate(), Default::default(), location),
+            replica_count: 1,
+            rpc_client: pinrank_rpc::testing::create_client(),
+            node_id: node.id,
+            nodes: watch::channel(Arc::new(vec![node])).1,
+            placement: Placement::new(catalog.clone()),
+            catalog,
+            store: Some(Store::in_memory()),
+            worker: None,
+            open_uploads: Default::default(),
+            controller: Default::default(),
+        };
+        Self { context: Arc::new(context), _tasks: Arc::default() }
     }
-    /// Runs the controller whenever this node is elected. Never returns. Every coordinator runs it.
+
+    /// Registers the handlers that every node must serve, whatever its roles.
+    pub fn add_routes(&self, router: &mut Router) {
+        worker::add_routes(&self.context, router);
+        controller::add_routes(&self.context, router);
+    }
+
+    /// Runs the controller whenever this node is elected. Never returns. Every node with the
+    /// coordinator role must run it; on other nodes it does nothing.
     pub async fn run_maintenance(&self, live_files: Arc<dyn LiveFiles>) {
-        todo!()
+        controller::run_when_elected(&self.context, live_files.as_ref()).await;
     }
-    /// Registers an upload in the catalog.
+
+    /// Registers an upload, with one catalog transaction.
     pub async fn begin_upload(&self) -> Result<Upload> {
-        todo!()
+        Upload::begin(self.context.clone()).await
     }
-    /// Reads and verifies a whole file.
+
+    /// Reads and verifies a whole file. A file that exists nowhere is `UNAVAILABLE`.
     pub async fn read_file(&self, file: &FileRef) -> Result<Bytes> {
-        todo!()
+        read::read_file(&self.context, file).await
     }
-    /// Reads and verifies blobs, and returns them in the order of `handles`.
+
+    /// Reads and verifies blobs, and returns them in the order of `handles`. Consecutive handles
+    /// that are adjacent in a pack share one read.
     pub async fn read_blobs(&self, handles: &[BlobHandle]) -> Result<Vec<Bytes>> {
-        todo!()
+        read::read_blobs(&self.context, handles).await
     }
-    /// Returns the addresses of the workers that serve `group`, without I/O.
+
+    /// Returns the addresses of the workers that serve `group`, suspects last, without I/O.
     pub fn locate_group(&self, group: GroupId) -> Vec<String> {
-        todo!()
+        placement::locate_group(&self.context, group)
     }
+
     /// Reads the placement map from the catalog. Call it when `locate_group` returns no address.
     pub async fn refresh_placement(&self) -> Result<()> {
-        todo!()
+        self.context.placement.refresh_map().await.map(drop)
     }
+
     /// Opens a pack for serving. Fails with `UNAVAILABLE` if this worker lacks it.
     pub async fn open_local(&self, pack: FileId, group: GroupId) -> Result<LocalFile> {
-        todo!()
+        LocalFile::open(&self.context, pack, group).await
     }
+
     /// Schedules verification, and repair if necessary, of this worker's copy of `pack`.
     pub fn report_corruption(&self, pack: FileId, group: GroupId) {
-        todo!()
+        tracing::warn!(%pack, group = group.0, "a reader reported a checksum mismatch");
+        if let Some(worker) = &self.context.worker {
+            worker.schedule_verification(pack);
+        }
     }
-    /// Returns the operations that record `files` as deleted: one for every 4,096 files.
+
+    /// Returns the operations that record `files` as deleted: one of up to 120 kB for every 4,096
+    /// files. One transaction can therefore hold the tombstones of about 40,000 files.
     pub fn create_tombstones(&self, files: &[FileRef]) -> Vec<Operation> {
-        todo!()
+        tombstone::create_tombstones(files)
     }
+
     /// Deletes the files of all tombstones from the store and from every online disk.
     pub async fn apply_tombstones(&self) -> Result<DeletionReport> {
-        todo!()
+        let report = tombstone::apply_tombstones(&self.context).await?;
+        let offline_nodes = tombstone::list_unconfirmed_nodes(&self.context).await?;
+        Ok(DeletionReport { offline_nodes, ..report })
     }
-    /// Returns the state of the cluster's files.
+
+    /// Has the controller compare every disk with the live files, and returns the result.
     pub async fn get_status(&self) -> Result<StorageStatus> {
-        todo!()
+        Ok(controller::get_status(&self.context).await)
     }
-    /// Starts moving all groups off a worker.
+
+    /// Starts moving all groups off a worker; [`StorageStatus::is_replicated`] is false until they
+    /// have moved. For an offline worker, it declares that the disk will not return.
     pub async fn drain_node(&self, node_id: NodeId) -> Result<()> {
-        todo!()
+        placement::set_draining(&self.context, node_id, true).await
     }
+
+    /// Lets a draining or drained worker hold groups again.
+    pub async fn cancel_drain(&self, node_id: NodeId) -> Result<()> {
+        placement::set_draining(&self.context, node_id, false).await
+    }
+
     /// Lists the files in the store or, without a store, on this node's disk.
     pub async fn list_stored_files(&self) -> Result<Vec<FileId>> {
-        todo!()
-    }
-}
-
-/// A pack that this worker can serve.
-#[derive(Clone)]
-pub struct LocalFile {}
-
-impl LocalFile {
-    /// Returns the open file for `sendfile`, or `None` if the pack is only in the object store.
-    pub fn as_file(&self) -> Option<&Arc<File>> {
-        todo!()
-    }
-    /// Reads exactly `length` bytes at `offset`, without verifying them.
-    pub async fn read_range(&self, offset: u64, length: usize) -> Result<Bytes> {
-        todo!()
-    }
-}
-
-/// The files that one writer stores before a commit. Dropping it fences it unless it committed.
-pub struct Upload {}
-
-impl Upload {
-    /// Returns the prefix of this upload's file IDs.
-    pub fn id(&self) -> UploadId {
-        todo!()
-    }
-    /// Stores a file, which is durable on return. Calls may be concurrent.
-    pub async fn write_file(&self, bytes: Bytes) -> Result<FileRef> {
-        todo!()
-    }
-    /// Returns the ticket that commits the upload. Call it after the last `write_file`.
-    pub fn create_ticket(&self) -> UploadTicket {
-        todo!()
-    }
-    /// Records that the ticket was committed, which saves the catalog transaction on drop.
-    pub fn mark_committed(&self) {
-        todo!()
-    }
-}
-
-/// The part of a commit's transaction that excludes a fence of the upload.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct UploadTicket {}
-
-impl UploadTicket {
-    /// Returns the upload's ID.
-    pub fn upload_id(&self) -> UploadId {
-        todo!()
-    }
-    /// Returns one comparison, which holds until the upload is committed or fenced.
-    pub fn compares(&self) -> Vec<Compare> {
-        todo!()
-    }
-    /// Returns the one or two operations that close the upload.
-    pub fn operations(&self) -> Vec<Operation> {
-        todo!()
-    }
-    /// Returns whether the upload is neither committed nor fenced.
-    pub async fn is_open(&self, catalog: &Catalog) -> Result<bool> {
-        todo!()
+        let files = match (&self.context.store, &self.context.worker) {
+            (Some(store), _) => store.list_files().try_collect().await?,
+            (None, Some(worker)) => worker.disk.list_files(),
+            (None, None) => Vec::new(),
+        };
+        Ok(files.iter().map(|file| file.id).collect())
     }
 }

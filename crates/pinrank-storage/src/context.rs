@@ -1,0 +1,107 @@
+//! The state that all parts of one node's storage share.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use pinrank_catalog::{Catalog, NodeInfo};
+use pinrank_core::{NodeId, Result, UploadId};
+use pinrank_rpc::{Request, Router, RpcClient};
+use tokio::sync::watch;
+
+use crate::StorageConfig;
+use crate::controller::ControllerSignals;
+use crate::placement::Placement;
+use crate::store::Store;
+use crate::worker::Worker;
+
+const SUSPECT_TIMEOUT: Duration = Duration::from_millis(250);
+
+/// The limit on concurrent calls when one node calls every worker.
+pub(crate) const FAN_OUT_CONCURRENCY: usize = 128;
+
+pub(crate) struct Context {
+    pub config: StorageConfig,
+    pub replica_count: usize,
+    pub catalog: Catalog,
+    pub rpc_client: RpcClient,
+    pub node_id: NodeId,
+    /// The live nodes, sorted by ID.
+    pub nodes: watch::Receiver<Arc<Vec<NodeInfo>>>,
+    pub placement: Placement,
+    /// `None` when the replicas are the durable copies.
+    pub store: Option<Store>,
+    /// `None` unless this node keeps replicas or a cache.
+    pub worker: Option<Worker>,
+    /// The uploads of this process that have not been dropped.
+    pub open_uploads: Mutex<HashSet<UploadId>>,
+    pub controller: ControllerSignals,
+}
+
+impl Context {
+    pub fn get_nodes(&self) -> Arc<Vec<NodeInfo>> {
+        self.nodes.borrow().clone()
+    }
+
+    /// Returns the address of `node_id`, or `None` if it is offline.
+    pub fn get_address(&self, node_id: NodeId) -> Option<String> {
+        let nodes = self.nodes.borrow();
+        let index = nodes.binary_search_by_key(&node_id, |node| node.id).ok()?;
+        Some(nodes[index].address.clone())
+    }
+
+    /// Returns whether `node_id` is offline and a worker with another disk has its `address`.
+    pub fn is_superseded(&self, node_id: NodeId, address: &str) -> bool {
+        self.get_address(node_id).is_none()
+            && self.get_nodes().iter().any(|node| node.roles.fetch && node.address == address)
+    }
+
+    /// Makes a maintenance call, with a short timeout if the peer is already suspect.
+    pub async fn call_node<R: Request>(
+        &self,
+        address: &str,
+        request: &R,
+        timeout: Duration,
+    ) -> Result<R::Response> {
+        let timeout = if self.rpc_client.is_suspect(address) { SUSPECT_TIMEOUT } else { timeout };
+        self.rpc_client.call(address, request, timeout).await
+    }
+
+    /// Adds a handler that receives this context.
+    pub fn add_route<R: Request, F>(
+        self: &Arc<Self>,
+        router: &mut Router,
+        handler: fn(Arc<Self>, R) -> F,
+    ) where
+        F: Future<Output = Result<R::Response>> + Send + 'static,
+    {
+        let context = self.clone();
+        router.add(move |request| handler(context.clone(), request));
+    }
+
+    /// Sleeps for `interval_count` maintenance intervals.
+    pub async fn sleep_intervals(&self, interval_count: u32) {
+        tokio::time::sleep(self.config.maintenance_interval * interval_count).await;
+    }
+}
+
+/// Runs disk I/O or CPU work off the async workers. It completes even if the future is dropped.
+pub(crate) async fn run_blocking<T: Send + 'static>(
+    task: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    match tokio::task::spawn_blocking(task).await {
+        Ok(value) => value,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        // The runtime is shutting down and is about to drop the caller.
+        Err(_) => std::future::pending().await,
+    }
+}
+
+/// Runs a computation over `byte_count` bytes, inline if that is faster than a thread switch.
+pub(crate) async fn run_sized<T: Send + 'static>(
+    byte_count: usize,
+    task: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    if byte_count <= 2 << 20 { task() } else { run_blocking(task).await }
+}

@@ -1,0 +1,92 @@
+//! Fences the uploads that no process will commit. A fence is always safe: at worst, the writer's
+//! commit is refused. Time decides only when to fence, never whether a file can be deleted.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use pinrank_core::{NodeId, Result, UploadId};
+
+use crate::UploadTicket;
+use crate::context::{Context, FAN_OUT_CONCURRENCY};
+use crate::protocol::ListOpenUploads;
+use crate::upload::UploadListing;
+
+const INTERVALS_BETWEEN_CHECKS: u32 = 10;
+const OWNER_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// An upload survives this many consecutive checks that find its owner offline, so that a short
+/// pause or a catalog outage does not fail a bulk load.
+const MAX_OFFLINE_CHECKS: u32 = 2;
+
+/// An upload may delay a group's move for this many consecutive checks: an hour by default.
+const MAX_BLOCKING_CHECKS: u32 = 360;
+
+/// What consecutive checks have observed of one upload.
+#[derive(Default)]
+struct Observation {
+    offline_count: u32,
+    blocking_count: u32,
+}
+
+pub(super) async fn fence_abandoned_uploads(context: &Context) {
+    let mut observations = HashMap::new();
+    loop {
+        if let Err(error) = check_uploads(context, &mut observations).await {
+            tracing::warn!(%error, "cannot check for abandoned uploads");
+        }
+        context.sleep_intervals(INTERVALS_BETWEEN_CHECKS).await;
+    }
+}
+
+async fn check_uploads(
+    context: &Context,
+    observations: &mut HashMap<UploadId, Observation>,
+) -> Result<()> {
+    let records = UploadListing::read(&context.catalog).await?.records;
+    observations.retain(|upload_id, _| records.contains_key(upload_id));
+    // Only the owners of uploads that the previous check saw too are asked.
+    let owners: HashSet<_> =
+        observations.keys().map(|upload_id| records[upload_id].owner).collect();
+    let replies = stream::iter(owners)
+        .map(|owner| async move { (owner, list_open_uploads(context, owner).await) });
+    let open_uploads: HashMap<_, _> = replies.buffer_unordered(FAN_OUT_CONCURRENCY).collect().await;
+    let map = context.placement.get_map();
+    let last_move_epoch =
+        map.groups.values().filter(|group| group.target.is_some()).map(|group| group.epoch).max();
+
+    for (upload_id, record) in records {
+        let Some(observation) = observations.get_mut(&upload_id) else {
+            observations.insert(upload_id, Observation::default());
+            continue;
+        };
+        let is_offline = context.get_address(record.owner).is_none();
+        let is_blocking = last_move_epoch > Some(record.epoch);
+        observation.offline_count = if is_offline { observation.offline_count + 1 } else { 0 };
+        observation.blocking_count = if is_blocking { observation.blocking_count + 1 } else { 0 };
+        let is_dropped = open_uploads[&record.owner]
+            .as_ref()
+            .is_some_and(|upload_ids| !upload_ids.contains(&upload_id));
+        let is_abandoned = is_dropped
+            || observation.offline_count > MAX_OFFLINE_CHECKS
+            || observation.blocking_count > MAX_BLOCKING_CHECKS;
+        if is_abandoned
+            && UploadTicket::new(upload_id, Vec::new()).fence_upload(&context.catalog).await?
+        {
+            tracing::info!(%upload_id, owner = %record.owner, "fenced an abandoned upload");
+            // The next round finds the upload's files as orphans.
+            context.controller.is_store_sweep_due.store(true, Ordering::Relaxed);
+            context.controller.round_requested.notify_one();
+        }
+    }
+    Ok(())
+}
+
+/// Returns `None` if `owner` does not answer.
+async fn list_open_uploads(context: &Context, owner: NodeId) -> Option<Vec<UploadId>> {
+    if owner == context.node_id {
+        return Some(context.open_uploads.lock().iter().copied().collect());
+    }
+    context.call_node(&context.get_address(owner)?, &ListOpenUploads, OWNER_TIMEOUT).await.ok()
+}

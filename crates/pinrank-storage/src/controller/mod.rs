@@ -1,0 +1,195 @@
+//! The controller: one coordinator that maintains placement, drives repair and removes garbage.
+//!
+//! It is the live coordinator with the lowest node ID, which costs no catalog request. Two nodes
+//! may briefly both act as the controller; that is harmless, because each change is a CAS or rests
+//! on evidence that stays true.
+
+mod fencing;
+mod round;
+mod survey;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use pinrank_catalog::NodeInfo;
+use pinrank_core::{Error, FileRef, Result};
+use pinrank_rpc::Router;
+use tokio::sync::{Notify, watch};
+
+use crate::context::{Context, run_blocking};
+use crate::protocol::{AwaitRound, ListOpenUploads, ScheduleRound};
+use crate::{ReplicationStatus, StorageStatus, placement, tombstone};
+
+const SCHEDULE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// After this long, a status request gets the result of the previous round.
+const ROUND_TIMEOUT: Duration = Duration::from_secs(4);
+
+const INTERVALS_BETWEEN_TOMBSTONE_CHECKS: u32 = 5;
+
+/// The set of committed files, which the table layer defines.
+#[async_trait]
+pub trait LiveFiles: Send + Sync + 'static {
+    /// Returns every file, of every table, that was committed before the call and that a reader
+    /// may still need. Duplicates are allowed. It must fail rather than return a partial list:
+    /// the controller writes tombstones for committed files that are not listed.
+    async fn list_live_files(&self) -> Result<Vec<FileRef>>;
+}
+
+/// Connects request handlers with the controller's loops.
+#[derive(Default)]
+pub(crate) struct ControllerSignals {
+    round_requested: Notify,
+    started_round_count: AtomicU64,
+    /// The number and result of the last round; no result if it failed.
+    last_round: watch::Sender<(u64, Option<ReplicationStatus>)>,
+    /// Whether the store may hold files of an upload that the controller fenced.
+    is_store_sweep_due: AtomicBool,
+}
+
+impl ControllerSignals {
+    async fn await_round(&self) -> Option<ReplicationStatus> {
+        let started_round_count = self.started_round_count.load(Ordering::SeqCst);
+        self.round_requested.notify_one();
+        let mut rounds = self.last_round.subscribe();
+        let next_round = rounds.wait_for(|(number, _)| *number > started_round_count);
+        drop(tokio::time::timeout(ROUND_TIMEOUT, next_round).await);
+        self.last_round.borrow().1.clone()
+    }
+}
+
+pub(crate) fn add_routes(context: &Arc<Context>, router: &mut Router) {
+    context.add_route(router, |context, ListOpenUploads| async move {
+        Ok(context.open_uploads.lock().iter().copied().collect())
+    });
+    context.add_route(router, |context, AwaitRound| async move {
+        Ok(context.controller.await_round().await)
+    });
+    context.add_route(router, |context, ScheduleRound| async move {
+        context.controller.round_requested.notify_one();
+        Ok(())
+    });
+}
+
+fn find_controller(nodes: &[NodeInfo]) -> Result<&NodeInfo> {
+    nodes
+        .iter()
+        .find(|node| node.roles.coordinator)
+        .ok_or_else(|| Error::unavailable("no coordinator is online"))
+}
+
+pub(crate) async fn schedule_round(context: &Context) -> Result<()> {
+    let nodes = context.get_nodes();
+    context
+        .rpc_client
+        .call(&find_controller(&nodes)?.address, &ScheduleRound, SCHEDULE_TIMEOUT)
+        .await
+}
+
+/// Returns the result of a new round, or `None` if the controller cannot provide one.
+pub(crate) async fn await_round(context: &Context) -> Option<ReplicationStatus> {
+    let nodes = context.get_nodes();
+    let address = &find_controller(&nodes).ok()?.address;
+    let timeout = ROUND_TIMEOUT + Duration::from_secs(1);
+    context.call_node(address, &AwaitRound, timeout).await.ok()?
+}
+
+pub(crate) async fn get_status(context: &Context) -> StorageStatus {
+    let replication = if context.store.is_none() { await_round(context).await } else { None };
+    let is_complete = |status: &ReplicationStatus| {
+        status.under_replicated_file_count == 0
+            && status.fault_tolerance + 1 == context.replica_count
+            && status.workers.iter().all(|worker| !worker.is_draining || worker.group_count == 0)
+    };
+    StorageStatus {
+        store: context.config.store.to_string(),
+        replica_count: context.replica_count,
+        is_replicated: context.store.is_some() || replication.as_ref().is_some_and(is_complete),
+        replication,
+    }
+}
+
+pub(crate) async fn run_when_elected(context: &Context, live_files: &dyn LiveFiles) {
+    loop {
+        wait_for_election(context, true).await;
+        tracing::info!("this node is now the storage controller");
+        tokio::select! {
+            () = wait_for_election(context, false) => {}
+            () = admit_workers(context) => {}
+            () = round::run_rounds(context, live_files) => {}
+            () = fencing::fence_abandoned_uploads(context) => {}
+            () = apply_old_tombstones(context) => {}
+        }
+        context.controller.last_round.send_modify(|(_, status)| *status = None);
+        crate::metrics::UNDER_REPLICATED_FILES.set(0);
+    }
+}
+
+/// Returns when this node's state of being the controller equals `is_elected`.
+async fn wait_for_election(context: &Context, is_elected: bool) {
+    let has_state = |nodes: &Arc<Vec<NodeInfo>>| {
+        find_controller(nodes).is_ok_and(|node| node.id == context.node_id) == is_elected
+    };
+    if context.nodes.clone().wait_for(has_state).await.is_err() {
+        std::future::pending().await
+    }
+}
+
+/// Registers new workers and gives them groups, in at most one change of the map for each interval.
+async fn admit_workers(context: &Context) {
+    let mut node_updates = context.nodes.clone();
+    loop {
+        let nodes = node_updates.borrow_and_update().clone();
+        let (map, replica_count, has_groups) =
+            (context.placement.get_map(), context.replica_count, context.store.is_none());
+        let mut successor = map.create_successor();
+        let successor = run_blocking(move || {
+            let workers = nodes.iter().filter(|node| node.roles.fetch);
+            workers.clone().for_each(|node| successor.register_worker(node.id, &node.address));
+            if has_groups {
+                let workers = workers
+                    .map(|node| node.id)
+                    .filter(|&worker| !successor.is_draining(worker))
+                    .collect();
+                placement::add_missing_groups(
+                    &mut successor,
+                    workers,
+                    replica_count,
+                    &mut rand::rng(),
+                );
+            }
+            successor
+        })
+        .await;
+        if !successor.has_same_content(&map) {
+            if let Err(error) = context.placement.propose_map(successor).await {
+                tracing::warn!(%error, "cannot add workers to the placement map");
+            }
+            context.sleep_intervals(1).await;
+            continue;
+        }
+        tokio::select! {
+            Ok(()) = node_updates.changed() => {}
+            () = context.placement.wait_for_change(&map) => {}
+        }
+    }
+}
+
+/// Applies the tombstones that their writer has not applied by the second check.
+async fn apply_old_tombstones(context: &Context) {
+    let mut checked_revision = 0;
+    loop {
+        context.sleep_intervals(INTERVALS_BETWEEN_TOMBSTONE_CHECKS).await;
+        let Ok((revision, is_found)) =
+            tombstone::find_old_tombstone(&context.catalog, checked_revision).await
+        else {
+            continue;
+        };
+        checked_revision = revision;
+        if is_found && let Err(error) = tombstone::apply_tombstones(context).await {
+            tracing::warn!(%error, "cannot apply tombstones");
+        }
+    }
+}

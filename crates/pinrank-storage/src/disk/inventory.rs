@@ -1,0 +1,78 @@
+//! The in-memory list of a disk's files. File names hold all of its persistent state.
+
+use std::collections::HashMap;
+use std::io;
+use std::path::Path;
+
+use pinrank_core::{FileId, FileRef, GroupId};
+use tokio::time::Instant;
+
+use crate::metrics;
+
+/// The extension of complete files, which is the version of this layout.
+const FILE_SUFFIX: &str = ".v1";
+pub(super) const PARTIAL_SUFFIX: &str = ".partial";
+
+pub(super) struct Entry {
+    pub file: FileRef,
+    /// A damaged file is kept until a repair replaces it, because its other blobs are still valid.
+    pub is_damaged: bool,
+    pub last_access: Instant,
+}
+
+#[derive(Default)]
+pub(super) struct Inventory {
+    /// The durable files.
+    pub entries: HashMap<FileId, Entry>,
+    pub stored_bytes: u64,
+    /// The full length of the files that are being written.
+    pub incoming_bytes: u64,
+}
+
+impl Inventory {
+    /// Lists `directory`, and deletes the partial files of an earlier process.
+    pub fn scan(directory: &Path) -> io::Result<Self> {
+        let mut inventory = Self::default();
+        for entry in std::fs::read_dir(directory)? {
+            let entry = entry?;
+            let name = entry.file_name().to_string_lossy().into_owned();
+            if name.ends_with(PARTIAL_SUFFIX) {
+                std::fs::remove_file(entry.path())?;
+            } else if let Some(file) = parse_file_name(&name) {
+                inventory.insert_file(file, entry.metadata()?.len() != file.length);
+            }
+        }
+        Ok(inventory)
+    }
+
+    pub fn insert_file(&mut self, file: FileRef, is_damaged: bool) {
+        self.remove_file(file.id);
+        self.entries.insert(file.id, Entry { file, is_damaged, last_access: Instant::now() });
+        self.set_stored_bytes(self.stored_bytes + file.length);
+    }
+
+    pub fn remove_file(&mut self, file_id: FileId) {
+        if let Some(entry) = self.entries.remove(&file_id) {
+            self.set_stored_bytes(self.stored_bytes - entry.file.length);
+        }
+    }
+
+    fn set_stored_bytes(&mut self, stored_bytes: u64) {
+        self.stored_bytes = stored_bytes;
+        metrics::STORED_BYTES.set(stored_bytes as i64);
+    }
+}
+
+pub(super) fn format_file_name(file: &FileRef) -> String {
+    format!("{}-{}-{}-{:08x}{FILE_SUFFIX}", file.id, file.group.0, file.length, file.checksum)
+}
+
+fn parse_file_name(name: &str) -> Option<FileRef> {
+    let mut fields = name.strip_suffix(FILE_SUFFIX)?.splitn(4, '-');
+    Some(FileRef {
+        id: fields.next()?.parse().ok()?,
+        group: GroupId(fields.next()?.parse().ok()?),
+        length: fields.next()?.parse().ok()?,
+        checksum: u32::from_str_radix(fields.next()?, 16).ok()?,
+    })
+}

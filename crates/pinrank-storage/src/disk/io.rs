@@ -1,0 +1,145 @@
+//! Blocking file system primitives, shared by workers' disks and directory stores.
+
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use moka::sync::Cache;
+use pinrank_core::{Error, FileId, Result};
+use rustix::process::{Resource, getrlimit};
+
+/// The unit in which files are received, written and verified.
+pub(crate) const CHUNK_BYTES: usize = 1 << 20;
+
+/// Converts a failed operation on `path`. A full disk is `OVERLOADED`.
+pub(crate) fn convert_io_error(path: &Path, error: io::Error) -> Error {
+    let message = format!("{}: {error}", path.display());
+    match error.kind() {
+        ErrorKind::StorageFull | ErrorKind::QuotaExceeded => Error::overloaded(message),
+        _ => Error::unavailable(message),
+    }
+}
+
+/// Makes the creations, renames and deletions in `directory` durable.
+pub(crate) fn sync_directory(directory: &Path) -> io::Result<()> {
+    File::open(directory)?.sync_all()
+}
+
+/// Creates `directory` and its missing ancestors durably.
+pub(crate) fn create_directory(directory: &Path) -> io::Result<()> {
+    let directory = std::path::absolute(directory)?;
+    let missing_count = directory.ancestors().take_while(|path| !path.exists()).count();
+    std::fs::create_dir_all(&directory)?;
+    // An existing directory may come from a process that was killed before its own fsync.
+    directory.ancestors().take(missing_count.max(1) + 1).try_for_each(sync_directory)
+}
+
+/// Writes `bytes` at `offset`. Writeback of each full chunk starts at once, so that the disk works
+/// during the transfer, and so that the fsync of a small file finds few dirty pages ahead of it.
+pub(crate) fn write_chunks(file: &File, mut offset: u64, bytes: &[u8]) -> io::Result<()> {
+    for chunk in bytes.chunks(CHUNK_BYTES) {
+        file.write_all_at(chunk, offset)?;
+        #[cfg(target_os = "linux")]
+        if chunk.len() == CHUNK_BYTES {
+            let descriptor = std::os::fd::AsRawFd::as_raw_fd(file);
+            // SAFETY: the descriptor is open and the call accesses no memory of this process.
+            // Its result is ignored because the final fsync reports any writeback error.
+            unsafe {
+                libc::sync_file_range(
+                    descriptor,
+                    offset as _,
+                    CHUNK_BYTES as _,
+                    libc::SYNC_FILE_RANGE_WRITE,
+                );
+            }
+        }
+        offset += chunk.len() as u64;
+    }
+    Ok(())
+}
+
+/// The space of a file system, or of a quota within it.
+#[derive(Clone, Copy)]
+pub(crate) struct Space {
+    pub total_bytes: u64,
+    pub free_bytes: u64,
+}
+
+/// The purpose of a write, which decides how much of the reserved space it may use.
+#[derive(Clone, Copy)]
+pub(crate) enum WritePurpose {
+    Upload,
+    Repair,
+    Cache,
+}
+
+impl Space {
+    /// Measures the file system of `path`.
+    pub fn measure(path: &Path) -> Result<Self> {
+        let statistics =
+            rustix::fs::statvfs(path).map_err(|error| convert_io_error(path, error.into()))?;
+        Ok(Self {
+            total_bytes: statistics.f_blocks * statistics.f_frsize,
+            free_bytes: statistics.f_bavail * statistics.f_frsize,
+        })
+    }
+
+    /// Returns the configured `reserved_bytes`, capped so that small disks stay usable.
+    pub fn cap_reserve(self, reserved_bytes: u64) -> u64 {
+        reserved_bytes.min(self.total_bytes / 10)
+    }
+
+    /// Fails with `OVERLOADED` unless a file of `length` bytes may be written. Small uploads, such
+    /// as takedowns, may use all of the reserve, and repair half of it.
+    pub fn check_write(
+        self,
+        length: u64,
+        purpose: WritePurpose,
+        reserved_bytes: u64,
+    ) -> Result<()> {
+        let reserved_bytes = match purpose {
+            WritePurpose::Upload if length <= crate::protocol::SMALL_FILE_BYTES => 0,
+            WritePurpose::Repair => self.cap_reserve(reserved_bytes) / 2,
+            WritePurpose::Upload | WritePurpose::Cache => self.cap_reserve(reserved_bytes),
+        };
+        if length.saturating_add(reserved_bytes) > self.free_bytes {
+            return Err(Error::overloaded(format!(
+                "the disk is full: a file of {length} bytes does not fit in {} free bytes \
+                 with a reserve of {reserved_bytes}",
+                self.free_bytes
+            )));
+        }
+        Ok(())
+    }
+}
+
+/// Recently used file descriptors, within a quarter of the process's limit.
+#[derive(Clone)]
+pub(crate) struct OpenFiles(Cache<FileId, Arc<File>>);
+
+impl OpenFiles {
+    pub fn new() -> Self {
+        let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let capacity = (descriptor_limit / 4).min(32_768);
+        Self(Cache::builder().max_capacity(capacity).time_to_live(Duration::from_secs(300)).build())
+    }
+
+    pub fn get_file(&self, file_id: FileId) -> Option<Arc<File>> {
+        self.0.get(&file_id)
+    }
+
+    pub fn open_file(&self, file_id: FileId, path: &Path) -> Result<Arc<File>> {
+        let file = Arc::new(File::open(path).map_err(|error| convert_io_error(path, error))?);
+        self.0.insert(file_id, file.clone());
+        Ok(file)
+    }
+
+    /// Closes descriptors now, because an open descriptor keeps a deleted file's bytes on the disk.
+    pub fn close_files(&self, file_ids: &[FileId]) {
+        file_ids.iter().for_each(|file_id| self.0.invalidate(file_id));
+        self.0.run_pending_tasks();
+    }
+}

@@ -1,0 +1,230 @@
+//! A worker's local files: its replicas, or its cache of an S3 store.
+
+mod incoming;
+mod inventory;
+mod io;
+#[cfg(test)]
+mod tests;
+
+use std::fs::File;
+use std::io::{BufReader, ErrorKind};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use crc_fast::{CrcAlgorithm, Digest};
+pub(crate) use incoming::IncomingFile;
+use inventory::{Inventory, format_file_name};
+pub(crate) use io::{
+    CHUNK_BYTES, OpenFiles, Space, WritePurpose, convert_io_error, create_directory,
+    sync_directory, write_chunks,
+};
+use moka::policy::EvictionPolicy;
+use moka::sync::Cache;
+use parking_lot::{Mutex, MutexGuard};
+use pinrank_core::{Error, FileId, FileRef, Result};
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use crate::context::run_blocking;
+use crate::metrics;
+
+const FILE_LOCK_COUNT: usize = 256;
+const RECENT_TOMBSTONE_COUNT: u64 = 16_384;
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct DiskUsage {
+    /// The size of the stored files and of those being written.
+    pub stored_bytes: u64,
+    /// The free space outside the reserve.
+    pub available_bytes: u64,
+}
+
+/// Methods that access the file system block, unless they are `async`.
+pub(crate) struct Disk {
+    data_directory: PathBuf,
+    directory: PathBuf,
+    capacity_bytes: u64,
+    reserved_bytes: u64,
+    inventory: Mutex<Inventory>,
+    /// Keep a file's directory entry, inventory entry and cached descriptor consistent.
+    file_locks: [Mutex<()>; FILE_LOCK_COUNT],
+    open_files: OpenFiles,
+    /// Stops a write, repair or cache fill that is in progress from restoring a deleted file.
+    recent_tombstones: Cache<FileId, ()>,
+}
+
+impl Disk {
+    /// Succeeds on a full disk too.
+    pub fn open(data_directory: &Path, capacity_bytes: u64, reserved_bytes: u64) -> Result<Self> {
+        let directory = data_directory.join("files");
+        let inventory = match create_directory(&directory) {
+            Err(error) if error.kind() == ErrorKind::StorageFull && !directory.exists() => {
+                Ok(Inventory::default())
+            }
+            outcome => outcome.and_then(|()| Inventory::scan(&directory)),
+        };
+        Ok(Self {
+            inventory: Mutex::new(inventory.map_err(|error| convert_io_error(&directory, error))?),
+            data_directory: data_directory.to_owned(),
+            directory,
+            capacity_bytes,
+            reserved_bytes,
+            file_locks: std::array::from_fn(|_| Mutex::new(())),
+            open_files: OpenFiles::new(),
+            recent_tombstones: Cache::builder()
+                .max_capacity(RECENT_TOMBSTONE_COUNT)
+                .eviction_policy(EvictionPolicy::lru())
+                .build(),
+        })
+    }
+
+    /// Lists all files, damaged ones included.
+    pub fn list_files(&self) -> Vec<FileRef> {
+        self.inventory.lock().entries.values().map(|entry| entry.file).collect()
+    }
+
+    /// Lists the files that were not opened for `min_idle_time`, least recently used first.
+    pub fn list_idle_files(&self, min_idle_time: Duration) -> Vec<FileRef> {
+        let mut files: Vec<_> = self
+            .inventory
+            .lock()
+            .entries
+            .values()
+            .map(|entry| (entry.last_access, entry.file))
+            .collect();
+        files.retain(|(last_access, _)| last_access.elapsed() >= min_idle_time);
+        files.sort_unstable();
+        files.into_iter().map(|(_, file)| file).collect()
+    }
+
+    /// Returns whether the file is durable and not known to be damaged.
+    pub fn is_intact(&self, file_id: FileId) -> bool {
+        self.inventory.lock().entries.get(&file_id).is_some_and(|entry| !entry.is_damaged)
+    }
+
+    pub fn measure_usage(&self) -> Result<DiskUsage> {
+        let file_system = Space::measure(&self.data_directory)?;
+        let inventory = self.inventory.lock();
+        let space = self.limit_space(file_system, &inventory);
+        Ok(DiskUsage {
+            stored_bytes: inventory.stored_bytes + inventory.incoming_bytes,
+            available_bytes: space
+                .free_bytes
+                .saturating_sub(space.cap_reserve(self.reserved_bytes)),
+        })
+    }
+
+    /// Returns a cached descriptor, or `None` if the disk does not have the file.
+    pub async fn open_file(self: &Arc<Self>, file_id: FileId) -> Result<Option<Arc<File>>> {
+        let file = match self.inventory.lock().entries.get_mut(&file_id) {
+            Some(entry) => {
+                entry.last_access = Instant::now();
+                entry.file
+            }
+            None => return Ok(None),
+        };
+        if let Some(open_file) = self.open_files.get_file(file_id) {
+            return Ok(Some(open_file));
+        }
+        let disk = self.clone();
+        run_blocking(move || {
+            let _guard = disk.lock_file(file_id);
+            disk.open_files.open_file(file_id, &disk.get_path(&file)).map(Some)
+        })
+        .await
+    }
+
+    /// Stores `bytes` durably as `file`.
+    pub fn write_file(
+        self: &Arc<Self>,
+        file: FileRef,
+        bytes: &[u8],
+        purpose: WritePurpose,
+    ) -> Result<()> {
+        let mut incoming_file = IncomingFile::create(self, file, purpose)?;
+        incoming_file.append_bytes(bytes)?;
+        incoming_file.publish_file()
+    }
+
+    /// Checks the file's length and checksum. Returns whether it is newly found to be damaged.
+    pub fn detect_damage(&self, file_id: FileId) -> bool {
+        let Some(file) = self.get_file(file_id).filter(|_| self.is_intact(file_id)) else {
+            return false;
+        };
+        let mut digest = create_digest();
+        let length = File::open(self.get_path(&file)).and_then(|open_file| {
+            std::io::copy(&mut BufReader::with_capacity(CHUNK_BYTES, open_file), &mut digest)
+        });
+        metrics::VERIFIED_BYTES.inc_by(file.length);
+        if (length.ok(), digest.finalize()) == (Some(file.length), file.checksum.into()) {
+            return false;
+        }
+        // The entry is gone if the file was deleted during the check.
+        self.inventory
+            .lock()
+            .entries
+            .get_mut(&file_id)
+            .map(|entry| entry.is_damaged = true)
+            .is_some()
+    }
+
+    /// Deletes files that have a tombstone, and refuses writes of them that are still in progress.
+    pub fn apply_tombstones(&self, file_ids: &[FileId]) -> Result<()> {
+        file_ids.iter().for_each(|&file_id| self.recent_tombstones.insert(file_id, ()));
+        self.remove_files(file_ids)
+    }
+
+    /// Durably deletes this disk's copies, which may be written again later.
+    pub fn remove_files(&self, file_ids: &[FileId]) -> Result<()> {
+        let mut removed_ids = Vec::new();
+        let outcome = file_ids.iter().try_for_each(|&file_id| {
+            let _guard = self.lock_file(file_id);
+            let Some(file) = self.get_file(file_id) else { return Ok(()) };
+            match std::fs::remove_file(self.get_path(&file)) {
+                Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
+                _ => self.inventory.lock().remove_file(file_id),
+            }
+            removed_ids.push(file_id);
+            Ok(())
+        });
+        if !removed_ids.is_empty() {
+            self.open_files.close_files(&removed_ids);
+            sync_directory(&self.directory).map_err(|error| self.convert_error(error))?;
+        }
+        outcome.map_err(|error| self.convert_error(error))
+    }
+
+    /// Applies the quota and the space promised to incoming files to `file_system`.
+    fn limit_space(&self, file_system: Space, inventory: &Inventory) -> Space {
+        let quota_bytes = self.capacity_bytes.saturating_sub(inventory.stored_bytes);
+        Space {
+            total_bytes: file_system.total_bytes.min(self.capacity_bytes),
+            free_bytes: file_system
+                .free_bytes
+                .min(quota_bytes)
+                .saturating_sub(inventory.incoming_bytes),
+        }
+    }
+
+    fn get_file(&self, file_id: FileId) -> Option<FileRef> {
+        self.inventory.lock().entries.get(&file_id).map(|entry| entry.file)
+    }
+
+    fn get_path(&self, file: &FileRef) -> PathBuf {
+        self.directory.join(format_file_name(file))
+    }
+
+    fn lock_file(&self, FileId([first_byte, .., last_byte]): FileId) -> MutexGuard<'_, ()> {
+        self.file_locks[usize::from(first_byte ^ last_byte)].lock()
+    }
+
+    fn convert_error(&self, error: std::io::Error) -> Error {
+        convert_io_error(&self.directory, error)
+    }
+}
+
+/// Returns the incremental form of [`pinrank_core::compute_checksum`].
+fn create_digest() -> Digest {
+    Digest::new(CrcAlgorithm::Crc32Iscsi)
+}

@@ -1,0 +1,68 @@
+use pinrank_core::{ErrorCode, GroupId, compute_checksum};
+use tempfile::TempDir;
+
+use super::*;
+
+fn open_disk(directory: &TempDir) -> Arc<Disk> {
+    Arc::new(Disk::open(directory.path(), 10_000_000, 1_000_000).unwrap())
+}
+
+fn describe_file(bytes: &[u8]) -> FileRef {
+    let (length, checksum) = (bytes.len() as u64, compute_checksum(bytes));
+    FileRef { id: FileId::generate(), group: GroupId(7), length, checksum }
+}
+
+fn write_zeros(disk: &Arc<Disk>, length: usize, purpose: WritePurpose) -> Result<FileRef> {
+    let bytes = vec![0; length];
+    let file = describe_file(&bytes);
+    disk.write_file(file, &bytes, purpose).map(|()| file)
+}
+
+#[test]
+fn reopening_finds_complete_files_and_removes_partial_ones() {
+    let directory = TempDir::new().unwrap();
+    let disk = open_disk(&directory);
+    let [intact, truncated] =
+        [100, 200].map(|length| write_zeros(&disk, length, WritePurpose::Upload).unwrap());
+    std::fs::write(disk.get_path(&truncated), [0; 10]).unwrap();
+    std::mem::forget(IncomingFile::create(&disk, describe_file(b"partial"), WritePurpose::Upload));
+
+    let disk = open_disk(&directory);
+    assert_eq!(disk.get_file(intact.id), Some(intact));
+    assert!(disk.is_intact(intact.id) && !disk.is_intact(truncated.id));
+    assert_eq!(std::fs::read_dir(&disk.directory).unwrap().count(), 2);
+}
+
+#[test]
+fn reserve_is_left_for_repair_and_small_files() {
+    let directory = TempDir::new().unwrap();
+    let disk = open_disk(&directory);
+    write_zeros(&disk, 9_000_000, WritePurpose::Upload).unwrap();
+    let error = write_zeros(&disk, 400_000, WritePurpose::Upload).unwrap_err();
+    assert_eq!(error.code, ErrorCode::Overloaded);
+    write_zeros(&disk, 400_000, WritePurpose::Repair).unwrap();
+    write_zeros(&disk, 400_000, WritePurpose::Repair).unwrap_err();
+    write_zeros(&disk, 200_000, WritePurpose::Upload).unwrap();
+    assert_eq!(disk.measure_usage().unwrap().stored_bytes, 9_600_000);
+}
+
+#[test]
+fn corrupted_transfer_is_refused() {
+    let directory = TempDir::new().unwrap();
+    let disk = open_disk(&directory);
+    let error = disk.write_file(describe_file(b"abc"), b"abd", WritePurpose::Upload).unwrap_err();
+    assert_eq!(error.code, ErrorCode::DataCorrupted);
+    assert_eq!(std::fs::read_dir(&disk.directory).unwrap().count(), 0);
+}
+
+#[test]
+fn tombstone_cancels_a_write_in_progress() {
+    let directory = TempDir::new().unwrap();
+    let disk = open_disk(&directory);
+    let file = describe_file(b"abc");
+    let mut incoming_file = IncomingFile::create(&disk, file, WritePurpose::Repair).unwrap();
+    incoming_file.append_bytes(b"abc").unwrap();
+    disk.apply_tombstones(&[file.id]).unwrap();
+    assert_eq!(incoming_file.publish_file().unwrap_err().code, ErrorCode::Conflict);
+    assert_eq!(std::fs::read_dir(&disk.directory).unwrap().count(), 0);
+}

@@ -1,0 +1,37 @@
+//! Prometheus metrics.
+
+use std::sync::LazyLock;
+
+use prometheus::{IntCounter, IntGauge};
+
+macro_rules! define_metrics {
+    ($($name:ident: $kind:ident = $metric:literal, $help:literal;)*) => {
+        $(pub(crate) static $name: LazyLock<$kind> = LazyLock::new(|| {
+            let metric = $kind::new($metric, $help).expect("the metric name is valid");
+            prometheus::register(Box::new(metric.clone())).expect("the metric name is unique");
+            metric
+        });)*
+
+        /// Exports every metric before its first update.
+        pub(crate) fn register_metrics() {
+            $(LazyLock::force(&$name);)*
+        }
+    };
+}
+
+define_metrics! {
+    UPLOADED_BYTES: IntCounter = "pinrank_storage_uploaded_bytes_total",
+        "Bytes of the files that this node stored durably, counting one copy";
+    ABANDONED_WRITES: IntCounter = "pinrank_storage_abandoned_writes_total",
+        "Write attempts that failed or lost to an attempt on another group";
+    REPAIRED_BYTES: IntCounter = "pinrank_storage_repaired_bytes_total",
+        "Bytes that this worker copied from other replicas";
+    VERIFIED_BYTES: IntCounter = "pinrank_storage_verified_bytes_total",
+        "Bytes of local files whose checksum this worker verified";
+    CORRUPTED_FILES: IntCounter = "pinrank_storage_corrupted_files_total",
+        "Local files that failed verification";
+    STORED_BYTES: IntGauge = "pinrank_storage_stored_bytes",
+        "Bytes of replicas or cached files on this worker";
+    UNDER_REPLICATED_FILES: IntGauge = "pinrank_storage_under_replicated_files",
+        "Live files with too few online copies; 0 on every node but the controller";
+}

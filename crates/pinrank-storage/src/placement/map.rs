@@ -1,0 +1,159 @@
+//! The placement map: which workers hold the files of each group.
+
+use std::collections::{BTreeMap, HashMap};
+
+use pinrank_catalog::Revision;
+use pinrank_core::{GroupId, NodeId};
+use serde::{Deserialize, Serialize};
+
+/// Counts the changes of the placement map.
+pub(crate) type Epoch = u64;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct WorkerRecord {
+    /// The last known address.
+    pub address: String,
+    pub is_draining: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Group<Member = NodeId> {
+    /// The epoch of the group's last change.
+    pub epoch: Epoch,
+    /// The workers responsible for every committed file of the group.
+    pub members: Vec<Member>,
+    /// The future members while the group is moving, index by index. A moving group takes no
+    /// new files.
+    pub target: Option<Vec<Member>>,
+}
+
+impl Group {
+    /// Returns the members that the group has once its move, if any, completes.
+    pub fn get_planned_members(&self) -> &[NodeId] {
+        self.target.as_ref().unwrap_or(&self.members)
+    }
+
+    /// Returns the future members that are still catching up.
+    pub fn iter_joiners(&self) -> impl Iterator<Item = NodeId> {
+        self.target.iter().flatten().copied().filter(|node_id| !self.members.contains(node_id))
+    }
+
+    /// Returns the workers that may keep the group's files: the members, then the joiners.
+    pub fn iter_holders(&self) -> impl Iterator<Item = NodeId> {
+        self.members.iter().copied().chain(self.iter_joiners())
+    }
+
+    pub fn has_holder(&self, node_id: NodeId) -> bool {
+        self.iter_holders().any(|holder| holder == node_id)
+    }
+}
+
+impl<Member> Group<Member> {
+    fn convert_members<T>(self, convert: impl Fn(Member) -> Option<T>) -> Option<Group<T>> {
+        let convert_all =
+            |members: Vec<Member>| members.into_iter().map(&convert).collect::<Option<_>>();
+        let target = match self.target {
+            Some(target) => Some(convert_all(target)?),
+            None => None,
+        };
+        Some(Group { epoch: self.epoch, members: convert_all(self.members)?, target })
+    }
+}
+
+/// One catalog value. With a store it has no groups, and only lists the workers.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(into = "EncodedMap", try_from = "EncodedMap")]
+pub(crate) struct PlacementMap {
+    /// The catalog revision that this map was read at or derived from. It is not encoded.
+    pub revision: Revision,
+    pub epoch: Epoch,
+    /// Includes every holder of every group.
+    pub workers: BTreeMap<NodeId, WorkerRecord>,
+    pub groups: BTreeMap<GroupId, Group>,
+    next_group_id: u32,
+}
+
+impl PlacementMap {
+    /// Returns a copy with the next epoch, to be edited and then proposed.
+    pub fn create_successor(&self) -> Self {
+        Self { epoch: self.epoch + 1, ..self.clone() }
+    }
+
+    pub fn has_same_content(&self, other: &Self) -> bool {
+        self.workers == other.workers && self.groups == other.groups
+    }
+
+    pub fn is_draining(&self, node_id: NodeId) -> bool {
+        self.workers.get(&node_id).is_some_and(|worker| worker.is_draining)
+    }
+
+    /// Adds a worker, or updates its address.
+    pub fn register_worker(&mut self, node_id: NodeId, address: &str) {
+        let record =
+            WorkerRecord { address: address.to_owned(), is_draining: self.is_draining(node_id) };
+        self.workers.insert(node_id, record);
+    }
+
+    /// Adds an empty group of registered workers. Group IDs are never reused.
+    pub fn add_group(&mut self, members: Vec<NodeId>) {
+        let group = Group { epoch: self.epoch, members, target: None };
+        self.groups.insert(GroupId(self.next_group_id), group);
+        self.next_group_id += 1;
+    }
+
+    /// Returns the groups of each worker that holds any.
+    pub fn index_groups_by_holder(&self) -> HashMap<NodeId, Vec<GroupId>> {
+        let mut index = HashMap::<_, Vec<_>>::new();
+        for (&group_id, group) in &self.groups {
+            group.iter_holders().for_each(|holder| index.entry(holder).or_default().push(group_id));
+        }
+        index
+    }
+}
+
+/// The stored form, in which a member is an index into `workers`: 1 or 2 bytes instead of 16.
+#[derive(Serialize, Deserialize)]
+struct EncodedMap {
+    epoch: Epoch,
+    workers: Vec<(NodeId, WorkerRecord)>,
+    groups: Vec<(GroupId, Group<usize>)>,
+    next_group_id: u32,
+}
+
+impl From<PlacementMap> for EncodedMap {
+    fn from(map: PlacementMap) -> Self {
+        let workers = Vec::from_iter(map.workers);
+        let find_index = |member| workers.binary_search_by_key(&member, |worker| worker.0).ok();
+        let groups = map.groups.into_iter().map(|(group_id, group)| {
+            (group_id, group.convert_members(find_index).expect("every holder is registered"))
+        });
+        Self {
+            epoch: map.epoch,
+            groups: groups.collect(),
+            workers,
+            next_group_id: map.next_group_id,
+        }
+    }
+}
+
+impl TryFrom<EncodedMap> for PlacementMap {
+    type Error = &'static str;
+
+    fn try_from(
+        EncodedMap { epoch, workers, groups, next_group_id }: EncodedMap,
+    ) -> Result<Self, Self::Error> {
+        let find_worker = |index: usize| Some(workers.get(index)?.0);
+        let groups = groups
+            .into_iter()
+            .map(|(group_id, group)| Some((group_id, group.convert_members(find_worker)?)))
+            .collect::<Option<_>>()
+            .ok_or("a group member's index is out of range")?;
+        Ok(Self {
+            revision: 0,
+            epoch,
+            workers: BTreeMap::from_iter(workers),
+            groups,
+            next_group_id,
+        })
+    }
+}

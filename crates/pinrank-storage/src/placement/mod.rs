@@ -1,0 +1,190 @@
+//! Placement groups: the map, its copy on each node, and the policies that change and use it.
+
+mod growth;
+mod locate;
+mod map;
+mod moves;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+pub(crate) use growth::{add_missing_groups, sample_writable_groups};
+pub(crate) use locate::{choose_store_group, locate_group};
+pub(crate) use map::{Epoch, Group, PlacementMap};
+pub(crate) use moves::{MoveInputs, plan_moves};
+use pinrank_catalog::{
+    Catalog, Compare, Mirror, Operation, Revision, Transaction, TransactionResult, encode_value,
+};
+use pinrank_core::{Error, NodeId, Result};
+use tokio::sync::watch;
+
+use crate::context::Context;
+use crate::tombstone;
+
+const PLACEMENT_KEY: &str = "storage/placement";
+
+/// How long a node waits for its watch before it reads a map that a peer has already seen.
+const WATCH_TIMEOUT: Duration = Duration::from_millis(100);
+
+/// This node's copy of the placement map. It only moves forward.
+#[derive(Clone)]
+pub(crate) struct Placement {
+    catalog: Catalog,
+    current_map: watch::Sender<Arc<PlacementMap>>,
+}
+
+impl Placement {
+    pub fn new(catalog: Catalog) -> Self {
+        Self { catalog, current_map: watch::Sender::default() }
+    }
+
+    /// Loads the map, and returns the task that keeps it current.
+    pub async fn start_watch(&self) -> Result<impl Future<Output = ()> + use<>> {
+        let mirror = Mirror::<PlacementMap>::start(self.catalog.clone(), PLACEMENT_KEY).await?;
+        let mut updates = mirror.subscribe();
+        let placement = self.clone();
+        let copy_mirror = move || {
+            if let Some(entry) = mirror.get_state().entries.values().next() {
+                placement.publish_map(entry.value.clone(), entry.mod_revision);
+            }
+        };
+        copy_mirror();
+        Ok(async move {
+            while updates.changed().await.is_ok() {
+                copy_mirror();
+            }
+        })
+    }
+
+    pub fn get_map(&self) -> Arc<PlacementMap> {
+        self.current_map.borrow().clone()
+    }
+
+    /// Returns the latest map. The catalog sends the value only if it has changed.
+    pub async fn refresh_map(&self) -> Result<Arc<PlacementMap>> {
+        self.transact_if_current(self.get_map().revision, None).await?;
+        Ok(self.get_map())
+    }
+
+    /// Returns once the local map is newer than `map`.
+    pub async fn wait_for_change(&self, map: &PlacementMap) {
+        drop(
+            self.current_map
+                .subscribe()
+                .wait_for(|current_map| current_map.epoch > map.epoch)
+                .await,
+        );
+    }
+
+    /// Returns once the local map has reached `epoch`, which a peer has read from the catalog.
+    pub async fn wait_for_epoch(&self, epoch: Epoch) -> Result<()> {
+        let mut maps = self.current_map.subscribe();
+        let has_arrived =
+            tokio::time::timeout(WATCH_TIMEOUT, maps.wait_for(|map| map.epoch >= epoch))
+                .await
+                .is_ok();
+        if has_arrived || self.refresh_map().await?.epoch >= epoch {
+            return Ok(());
+        }
+        Err(Error::unavailable(format!("the catalog has no placement epoch {epoch}")))
+    }
+
+    /// Stores a [successor](PlacementMap::create_successor) by CAS. Returns false if the map has
+    /// changed since, possibly through an earlier attempt of this call.
+    pub async fn propose_map(&self, map: PlacementMap) -> Result<bool> {
+        let put = Operation::put(PLACEMENT_KEY, encode_value(&map));
+        let result = self.transact_if_current(map.revision, Some(put)).await?;
+        if result.succeeded {
+            self.publish_map(map, result.revision);
+        }
+        Ok(result.succeeded)
+    }
+
+    /// Applies an idempotent `edit` to the latest map, repeating it after a conflict.
+    pub async fn update_map(&self, edit: impl Fn(&mut PlacementMap) -> Result<()>) -> Result<()> {
+        let mut map = self.refresh_map().await?;
+        loop {
+            let mut successor = map.create_successor();
+            edit(&mut successor)?;
+            if successor.has_same_content(&map) || self.propose_map(successor).await? {
+                return Ok(());
+            }
+            map = self.get_map();
+        }
+    }
+
+    /// Runs `operation` if the stored map is at `revision`, and loads the stored map otherwise.
+    async fn transact_if_current(
+        &self,
+        revision: Revision,
+        operation: Option<Operation>,
+    ) -> Result<TransactionResult> {
+        let transaction = Transaction::new([compare_revision(revision)], operation)
+            .with_failure([Operation::get(PLACEMENT_KEY)]);
+        let result = self.catalog.transact_idempotent(transaction).await?;
+        if let Some(entry) = result.get_entry(0) {
+            self.publish_map(entry.decode()?, entry.mod_revision);
+        }
+        if !result.succeeded && self.get_map().revision == revision {
+            return Err(Error::unavailable(format!(
+                "the catalog's placement map is older than revision {revision}, which this node has seen"
+            )));
+        }
+        Ok(result)
+    }
+
+    fn publish_map(&self, mut map: PlacementMap, revision: Revision) {
+        map.revision = revision;
+        self.current_map.send_if_modified(|current_map| {
+            let is_newer = revision > current_map.revision;
+            if is_newer {
+                *current_map = Arc::new(map);
+            }
+            is_newer
+        });
+    }
+}
+
+/// Requires that the placement map, and so every group's epoch, is unchanged since `revision`.
+pub(crate) fn compare_revision(revision: Revision) -> Compare {
+    Compare::mod_revision(PLACEMENT_KEY, revision)
+}
+
+/// Starts or cancels the drain of a worker.
+pub(crate) async fn set_draining(
+    context: &Context,
+    node_id: NodeId,
+    is_draining: bool,
+) -> Result<()> {
+    let nodes = context.get_nodes();
+    let workers = || nodes.iter().filter(|node| node.roles.fetch);
+    let online_worker = workers().find(|node| node.id == node_id);
+    let had_marker = is_draining
+        && online_worker.is_none()
+        && tombstone::discard_marker(&context.catalog, node_id).await?;
+    let edit = |map: &mut PlacementMap| {
+        if let Some(node) = online_worker {
+            map.register_worker(node_id, &node.address);
+        }
+        match map.workers.get_mut(&node_id) {
+            Some(worker) => worker.is_draining = is_draining,
+            None if had_marker => {}
+            None => return Err(Error::not_found(format!("node {node_id} is not a fetch worker"))),
+        }
+        let remaining_count = workers().filter(|node| !map.is_draining(node.id)).count();
+        let removes_replicas = is_draining && online_worker.is_some() && context.store.is_none();
+        if removes_replicas && remaining_count < context.replica_count {
+            return Err(Error::invalid_argument(format!(
+                "draining node {node_id} would leave {remaining_count} online fetch workers for {} replicas",
+                context.replica_count
+            )));
+        }
+        Ok(())
+    };
+    context.placement.update_map(edit).await?;
+    // The controller's periodic round covers a failure of this call.
+    let _ = crate::controller::schedule_round(context).await;
+    Ok(())
+}

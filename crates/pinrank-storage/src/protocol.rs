@@ -1,0 +1,128 @@
+//! The messages between writers, readers, workers and the controller.
+
+use pinrank_catalog::{decode_value, encode_value};
+use pinrank_core::{Error, FileId, FileRef, NodeId, Result, UploadId};
+use pinrank_rpc::{Request, Stream};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use crate::ReplicationStatus;
+use crate::disk::DiskUsage;
+use crate::placement::Epoch;
+
+/// Files up to this size travel in one call and may use a disk's reserve. Larger files each get
+/// their own connection, so that small files never queue behind them.
+pub(crate) const SMALL_FILE_BYTES: u64 = 256 << 10;
+
+/// The limit on [`ReadRange::length`].
+pub(crate) const MAX_READ_BYTES: usize = 2 << 20;
+
+/// The stream service for large files. The writer sends a [`WriteReplica`], receives a `Result`
+/// that admits it, sends the bytes, and receives a `Result` once they are durable.
+pub(crate) const WRITE_SERVICE: &str = "storage.write_stream";
+
+macro_rules! define_requests {
+    ($($request:ident: $method:literal => $response:ty;)*) => {
+        $(impl Request for $request {
+            const METHOD: &'static str = $method;
+            type Response = $response;
+        })*
+    };
+}
+
+define_requests! {
+    WriteReplica: "storage.write_replica" => ();
+    GetUsage: "storage.get_usage" => DiskUsage;
+    VerifyFile: "storage.verify_file" => ();
+    DeleteFiles: "storage.delete_files" => ();
+    Reconcile: "storage.reconcile" => ReconcileReport;
+    ListOpenUploads: "storage.list_open_uploads" => Vec<UploadId>;
+    ScheduleRound: "storage.schedule_round" => ();
+    AwaitRound: "storage.await_round" => Option<ReplicationStatus>;
+}
+
+/// Stores the payload durably.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct WriteReplica {
+    /// The intended worker. Another incarnation at the same address refuses the request.
+    pub node_id: NodeId,
+    /// The epoch of the file's group in the writer's placement map.
+    pub epoch: Epoch,
+    pub file: FileRef,
+}
+
+/// Returns unverified bytes of a worker's file as the payload.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReadRange<const IS_BULK: bool> {
+    pub file_id: FileId,
+    pub offset: u64,
+    pub length: usize,
+}
+
+impl<const IS_BULK: bool> Request for ReadRange<IS_BULK> {
+    const METHOD: &'static str = "storage.read_range";
+    const IS_BULK: bool = IS_BULK;
+    type Response = ();
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct GetUsage;
+
+/// Reports that bytes from this worker's file failed their checksum.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct VerifyFile(pub FileId);
+
+/// Applies tombstones.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct DeleteFiles {
+    pub node_id: NodeId,
+    pub file_ids: Vec<FileId>,
+}
+
+/// Tells a worker which files it must hold.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Reconcile {
+    pub node_id: NodeId,
+    /// The epoch of the placement map from which `files` was derived.
+    pub epoch: Epoch,
+    pub files: Vec<FileRef>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReconcileReport {
+    /// The requested files of which the worker has no intact, durable copy.
+    pub missing_files: Vec<FileRef>,
+    /// The worker's files that the request did not list.
+    pub unlisted_files: Vec<FileRef>,
+    pub usage: DiskUsage,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ListOpenUploads;
+
+/// Asks the controller for a reconciliation round.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ScheduleRound;
+
+/// Asks the controller for a reconciliation round and for its result.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AwaitRound;
+
+/// Sends one length-prefixed message of [`WRITE_SERVICE`].
+pub(crate) async fn send_message(stream: &mut Stream, message: &impl Serialize) -> Result<()> {
+    let body = encode_value(message);
+    let length = u16::try_from(body.len()).map_err(Error::internal)?;
+    send_bytes(stream, &[&length.to_be_bytes(), &body[..]].concat()).await
+}
+
+pub(crate) async fn send_bytes(stream: &mut Stream, bytes: &[u8]) -> Result<()> {
+    stream.write_all(bytes).await.map_err(Error::unavailable)?;
+    stream.flush().await.map_err(Error::unavailable)
+}
+
+pub(crate) async fn receive_message<T: DeserializeOwned>(stream: &mut Stream) -> Result<T> {
+    let mut body = vec![0; stream.read_u16().await.map_err(Error::unavailable)?.into()];
+    stream.read_exact(&mut body).await.map_err(Error::unavailable)?;
+    decode_value(&body)
+}

@@ -1,0 +1,206 @@
+//! Verified reads from the local disk, the store or other workers.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use futures::{StreamExt, TryStreamExt, stream};
+use pinrank_core::{
+    BlobHandle, Error, ErrorCode, FileId, FileRef, GroupId, Result, compute_checksum,
+};
+use pinrank_rpc::hedge;
+use rand::seq::SliceRandom;
+
+use crate::LocalFile;
+use crate::context::{Context, run_sized};
+use crate::placement::locate_group;
+use crate::protocol::{MAX_READ_BYTES, ReadRange, SMALL_FILE_BYTES, VerifyFile};
+use crate::worker::Worker;
+
+const HEDGE_DELAY: Duration = Duration::from_millis(25);
+/// A transfer that is slower than this is hedged.
+const MIN_BYTES_PER_SECOND: f64 = 20e6;
+const CHUNK_TIMEOUT: Duration = Duration::from_secs(10);
+const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
+const CONCURRENT_CHUNK_COUNT: usize = 4;
+const CONCURRENT_EXTENT_COUNT: usize = 16;
+
+/// A contiguous range of one file that consists of checksummed parts.
+struct Extent {
+    file_id: FileId,
+    group: GroupId,
+    offset: u64,
+    length: usize,
+    /// The length and checksum of each part.
+    parts: Vec<(usize, u32)>,
+}
+
+impl Extent {
+    fn new(file_id: FileId, group: GroupId, offset: u64, length: usize, checksum: u32) -> Self {
+        Self { file_id, group, offset, length, parts: vec![(length, checksum)] }
+    }
+
+    /// Splits `bytes`, which came from `source`, into the verified parts.
+    async fn verify_parts(self: &Arc<Self>, mut bytes: Bytes, source: &str) -> Result<Vec<Bytes>> {
+        let extent = self.clone();
+        let parts = run_sized(self.length, move || {
+            let parts = extent.parts.iter().map(|&(length, checksum)| {
+                let part = (length <= bytes.len()).then(|| bytes.split_to(length));
+                part.filter(|part| compute_checksum(part) == checksum)
+            });
+            parts.collect::<Option<_>>()
+        });
+        parts.await.ok_or_else(|| {
+            Error::data_corrupted(format!(
+                "checksum mismatch in {} bytes at offset {} of file {} on {source}",
+                self.length, self.offset, self.file_id
+            ))
+        })
+    }
+}
+
+pub(crate) async fn read_file(context: &Context, file: &FileRef) -> Result<Bytes> {
+    let extent = Extent::new(file.id, file.group, 0, file.length as usize, file.checksum);
+    Ok(read_extent(context, Arc::new(extent)).await?.remove(0))
+}
+
+pub(crate) async fn read_blobs(context: &Context, handles: &[BlobHandle]) -> Result<Vec<Bytes>> {
+    let mut extents: Vec<Extent> = Vec::new();
+    for handle in handles {
+        let (offset, length) = (u64::from(handle.offset), handle.length as usize);
+        let can_extend = |extent: &Extent| {
+            (extent.file_id, extent.offset + extent.length as u64) == (handle.pack, offset)
+                && extent.length + length <= MAX_READ_BYTES
+        };
+        match extents.last_mut() {
+            Some(extent) if can_extend(extent) => {
+                extent.length += length;
+                extent.parts.push((length, handle.checksum));
+            }
+            _ => extents.push(Extent::new(
+                handle.pack,
+                handle.group,
+                offset,
+                length,
+                handle.checksum,
+            )),
+        }
+    }
+    let reads = stream::iter(extents).map(|extent| read_extent(context, Arc::new(extent)));
+    reads.buffered(CONCURRENT_EXTENT_COUNT).try_concat().await
+}
+
+async fn read_extent(context: &Context, extent: Arc<Extent>) -> Result<Vec<Bytes>> {
+    if extent.length == 0 {
+        return Ok(vec![Bytes::new(); extent.parts.len()]);
+    }
+    if let Some(worker) = &context.worker {
+        match read_from_disk(worker, &extent).await {
+            Ok(Some(parts)) => return Ok(parts),
+            Ok(None) => {}
+            Err(_) => worker.schedule_verification(extent.file_id),
+        }
+    }
+    if let Some(store) = &context.store {
+        let bytes = store.read_range(extent.file_id, extent.offset, extent.length).await?;
+        return extent.verify_parts(bytes, "the store").await;
+    }
+    loop {
+        let map = context.placement.get_map();
+        let error = match read_from_replicas(context, &extent).await {
+            Ok(parts) => return Ok(parts),
+            Err(error) => error,
+        };
+        if context.placement.refresh_map().await?.groups.get(&extent.group)
+            == map.groups.get(&extent.group)
+        {
+            return Err(error.with_context(format_args!(
+                "cannot read file {} from any replica",
+                extent.file_id
+            )));
+        }
+    }
+}
+
+async fn read_from_disk(worker: &Worker, extent: &Arc<Extent>) -> Result<Option<Vec<Bytes>>> {
+    let Some(file) = LocalFile::open_on_disk(worker, extent.file_id).await else { return Ok(None) };
+    let bytes = file.read_range(extent.offset, extent.length).await?;
+    extent.verify_parts(bytes, "the local disk").await.map(Some)
+}
+
+async fn read_from_replicas(context: &Context, extent: &Arc<Extent>) -> Result<Vec<Bytes>> {
+    let mut addresses = locate_group(context, extent.group);
+    addresses.shuffle(&mut rand::rng());
+    addresses.sort_by_cached_key(|address| context.rpc_client.is_suspect(address));
+    if extent.length > MAX_READ_BYTES {
+        // The hedge delay of a long transfer is long, so first find a replica that responds.
+        let probe = |address| read_chunk(context, address, extent.file_id, 0, 0);
+        let (index, _) = hedge_replicas(context, &addresses, HEDGE_DELAY, probe).await?;
+        addresses.rotate_left(index);
+    }
+    let delay = HEDGE_DELAY + Duration::from_secs_f64(extent.length as f64 / MIN_BYTES_PER_SECOND);
+    let read = |address| read_from_worker(context, address, extent);
+    Ok(hedge_replicas(context, &addresses, delay, read).await?.1)
+}
+
+/// Returns the first success with its index, and marks the addresses that it overtook as suspect.
+async fn hedge_replicas<'a, T, F: Future<Output = Result<T>>>(
+    context: &Context,
+    addresses: &'a [String],
+    delay: Duration,
+    read: impl Fn(&'a str) -> F,
+) -> Result<(usize, T)> {
+    let attempt = |index: usize| {
+        let outcome = read(&addresses[index]);
+        async move { Ok((index, outcome.await?)) }
+    };
+    let (index, value) = hedge(0..addresses.len(), delay, attempt).await?;
+    addresses[..index].iter().for_each(|address| context.rpc_client.mark_suspect(address));
+    Ok((index, value))
+}
+
+async fn read_from_worker(
+    context: &Context,
+    address: &str,
+    extent: &Arc<Extent>,
+) -> Result<Vec<Bytes>> {
+    let read_at = |start: usize| {
+        let length = MAX_READ_BYTES.min(extent.length - start);
+        read_chunk(context, address, extent.file_id, extent.offset + start as u64, length)
+    };
+    let bytes = if extent.length <= MAX_READ_BYTES {
+        read_at(0).await?
+    } else {
+        let starts = (0..extent.length).step_by(MAX_READ_BYTES);
+        let mut chunks = stream::iter(starts).map(read_at).buffered(CONCURRENT_CHUNK_COUNT);
+        let mut bytes = BytesMut::with_capacity(extent.length);
+        while let Some(chunk) = chunks.try_next().await? {
+            bytes.extend_from_slice(&chunk);
+        }
+        bytes.freeze()
+    };
+    let outcome = extent.verify_parts(bytes, address).await;
+    if outcome.as_ref().is_err_and(|error| error.code == ErrorCode::DataCorrupted) {
+        // Scrubbing finds the damage later if this report is lost.
+        let _ = context.rpc_client.call(address, &VerifyFile(extent.file_id), REPORT_TIMEOUT).await;
+    }
+    outcome
+}
+
+async fn read_chunk(
+    context: &Context,
+    address: &str,
+    file_id: FileId,
+    offset: u64,
+    length: usize,
+) -> Result<Bytes> {
+    let client = &context.rpc_client;
+    let reply = if length as u64 <= SMALL_FILE_BYTES {
+        let request = ReadRange::<false> { file_id, offset, length };
+        client.call_with_payload(address, &request, Bytes::new(), CHUNK_TIMEOUT).await
+    } else {
+        let request = ReadRange::<true> { file_id, offset, length };
+        client.call_with_payload(address, &request, Bytes::new(), CHUNK_TIMEOUT).await
+    };
+    Ok(reply?.1)
+}

@@ -1,0 +1,65 @@
+//! The object that binds a store to one cluster.
+
+use object_store::{ObjectStoreExt, PutMode};
+use pinrank_core::{ClusterId, Error, Result};
+use serde::{Deserialize, Serialize};
+
+use super::{Store, convert_error};
+
+const IDENTITY_PATH: &str = "pinrank-store.json";
+const FORMAT_VERSION: u32 = 1;
+
+#[derive(Serialize, Deserialize)]
+struct StoreIdentity {
+    format_version: u32,
+    cluster_id: ClusterId,
+    /// Distinguishes two stores that misconfigured nodes of a new cluster initialize concurrently.
+    store_id: u64,
+}
+
+impl Store {
+    /// Binds an unused store to `cluster_id`, then behaves like [`Self::read_id`].
+    pub async fn initialize_id(&self, cluster_id: ClusterId) -> Result<Option<u64>> {
+        // Some S3 servers ignore `PutMode::Create`, so it must not be the only check.
+        if let Some(store_id) = self.read_id(cluster_id).await? {
+            return Ok(Some(store_id));
+        }
+        let identity =
+            StoreIdentity { format_version: FORMAT_VERSION, cluster_id, store_id: rand::random() };
+        let bytes = serde_json::to_vec(&identity).map_err(Error::internal)?;
+        match self
+            .objects
+            .put_opts(&IDENTITY_PATH.into(), bytes.into(), PutMode::Create.into())
+            .await
+        {
+            Ok(_) | Err(object_store::Error::AlreadyExists { .. }) => {
+                self.read_id(cluster_id).await
+            }
+            Err(error) => Err(convert_error(error)),
+        }
+    }
+
+    /// Returns the store's ID, or `None` if it is unused. Refuses the store of another cluster.
+    pub async fn read_id(&self, cluster_id: ClusterId) -> Result<Option<u64>> {
+        let bytes = match self.objects.get(&IDENTITY_PATH.into()).await {
+            Ok(object) => object.bytes().await.map_err(convert_error)?,
+            Err(object_store::Error::NotFound { .. }) => return Ok(None),
+            Err(error) => return Err(convert_error(error)),
+        };
+        let identity: StoreIdentity = serde_json::from_slice(&bytes)
+            .map_err(|error| Error::data_corrupted(format!("{IDENTITY_PATH}: {error}")))?;
+        if identity.format_version != FORMAT_VERSION {
+            return Err(Error::invalid_argument(format!(
+                "it has format version {}; this build reads version {FORMAT_VERSION}",
+                identity.format_version
+            )));
+        }
+        if identity.cluster_id != cluster_id {
+            return Err(Error::invalid_argument(format!(
+                "it belongs to cluster {}, but the catalog belongs to cluster {cluster_id}",
+                identity.cluster_id
+            )));
+        }
+        Ok(Some(identity.store_id))
+    }
+}

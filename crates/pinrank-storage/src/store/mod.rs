@@ -1,0 +1,124 @@
+//! Stores that hold the durable copy of every file: S3, a directory, or memory in tests.
+
+mod directory;
+mod identity;
+mod s3;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use directory::StoreDirectory;
+use futures::{Stream, StreamExt, TryStreamExt, future, stream};
+use object_store::local::LocalFileSystem;
+use object_store::memory::InMemory;
+use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt};
+use pinrank_core::{Error, FileId, FileRef, GroupId, Result};
+
+use crate::{StorageConfig, StoreLocation};
+
+const FILES_PREFIX: &str = "files";
+
+#[derive(Clone)]
+pub(crate) struct Store {
+    objects: Arc<dyn ObjectStore>,
+    /// Direct access to the files of a directory store.
+    pub directory: Option<Arc<StoreDirectory>>,
+}
+
+impl Store {
+    /// Returns `None` for [`StoreLocation::None`].
+    pub fn open(config: &StorageConfig) -> Result<Option<Self>> {
+        Ok(match &config.store {
+            StoreLocation::None => None,
+            StoreLocation::Directory(path) => {
+                let directory =
+                    StoreDirectory::open(path.join(FILES_PREFIX), config.reserved_bytes)?;
+                let objects = LocalFileSystem::new_with_prefix(path).map_err(convert_error)?;
+                Some(Self {
+                    objects: Arc::new(objects.with_fsync(true)),
+                    directory: Some(Arc::new(directory)),
+                })
+            }
+            StoreLocation::S3 { bucket, prefix } => {
+                Some(Self { objects: s3::create_client(bucket, prefix, config)?, directory: None })
+            }
+        })
+    }
+
+    pub fn in_memory() -> Self {
+        Self { objects: Arc::new(InMemory::new()), directory: None }
+    }
+
+    /// The file is durable on return.
+    pub async fn write_file(&self, file_id: FileId, bytes: Bytes) -> Result<()> {
+        match &self.directory {
+            Some(directory) => directory.write_file(file_id, bytes).await,
+            None => self
+                .objects
+                .put(&get_path(file_id), bytes.into())
+                .await
+                .map(drop)
+                .map_err(convert_error),
+        }
+    }
+
+    pub async fn get_length(&self, file_id: FileId) -> Result<u64> {
+        Ok(self.objects.head(&get_path(file_id)).await.map_err(convert_error)?.size)
+    }
+
+    /// Reads exactly `length` bytes at `offset`.
+    pub async fn read_range(&self, file_id: FileId, offset: u64, length: usize) -> Result<Bytes> {
+        if length == 0 {
+            return Ok(Bytes::new());
+        }
+        let end = offset.saturating_add(length as u64);
+        let bytes =
+            self.objects.get_range(&get_path(file_id), offset..end).await.map_err(convert_error)?;
+        if bytes.len() != length {
+            return Err(Error::data_corrupted(format!(
+                "file {file_id} in the store ends before offset {end}"
+            )));
+        }
+        Ok(bytes)
+    }
+
+    /// Succeeds for files that do not exist.
+    pub async fn delete_files(&self, file_ids: Vec<FileId>) -> Result<()> {
+        let paths = stream::iter(file_ids).map(|file_id| Ok(get_path(file_id)));
+        let mut outcomes = self.objects.delete_stream(paths.boxed());
+        while let Some(outcome) = outcomes.next().await {
+            match outcome {
+                Ok(_) | Err(object_store::Error::NotFound { .. }) => {}
+                Err(error) => return Err(convert_error(error)),
+            }
+        }
+        match &self.directory {
+            Some(directory) => directory.sync_entries().await,
+            None => Ok(()),
+        }
+    }
+
+    /// Lists all files. A store records neither groups nor checksums, so those fields are 0.
+    pub fn list_files(&self) -> impl Stream<Item = Result<FileRef>> + use<> {
+        self.objects.list(Some(&FILES_PREFIX.into())).map_err(convert_error).try_filter_map(
+            |object| {
+                let file_id = object.location.filename().and_then(|name| name.parse().ok());
+                future::ok(file_id.map(|id| FileRef {
+                    id,
+                    group: GroupId(0),
+                    length: object.size,
+                    checksum: 0,
+                }))
+            },
+        )
+    }
+}
+
+fn get_path(file_id: FileId) -> Path {
+    format!("{FILES_PREFIX}/{file_id}").into()
+}
+
+fn convert_error(error: object_store::Error) -> Error {
+    Error::unavailable(error)
+}

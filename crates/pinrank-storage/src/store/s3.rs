@@ -1,0 +1,63 @@
+//! Configuration of the S3 client.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::prefix::PrefixStore;
+use object_store::{ObjectStore, RetryConfig};
+use pinrank_core::{Error, Result};
+
+use crate::StorageConfig;
+
+/// The library's default of 180 s would hide an outage from callers for too long.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(40);
+const MAX_RETRY_COUNT: usize = 5;
+
+pub(super) fn create_client(
+    bucket: &str,
+    prefix: &str,
+    config: &StorageConfig,
+) -> Result<Arc<dyn ObjectStore>> {
+    let mut builder = AmazonS3Builder::new();
+    for (name, value) in &config.s3_variables {
+        if let Ok(key) = name.to_ascii_lowercase().parse() {
+            builder = builder.with_config(key, value);
+        }
+    }
+    // Without static keys, `object_store` would contact the instance metadata address.
+    let has_static_keys = [AmazonS3ConfigKey::AccessKeyId, AmazonS3ConfigKey::SecretAccessKey]
+        .iter()
+        .all(|key| builder.get_config_value(key).is_some());
+    if !has_static_keys && !config.allow_instance_credentials {
+        return Err(Error::invalid_argument(format!(
+            "store {} needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, \
+             or an explicit opt-in to instance credentials",
+            config.store
+        )));
+    }
+    let retry = RetryConfig {
+        max_retries: MAX_RETRY_COUNT,
+        retry_timeout: RETRY_TIMEOUT,
+        ..RetryConfig::default()
+    };
+    let client = builder.with_bucket_name(bucket).with_retry(retry).build();
+    Ok(Arc::new(PrefixStore::new(client.map_err(Error::invalid_argument)?, prefix)))
+}
+
+#[cfg(test)]
+mod tests {
+    use pinrank_core::ClusterId;
+
+    use super::*;
+
+    /// Creating a client sends no request, so this test contacts nothing even if it fails.
+    #[test]
+    fn missing_credentials_are_refused() {
+        let mut config =
+            StorageConfig::new(ClusterId::generate(), "".into(), "s3://photos".parse().unwrap());
+        config.s3_variables.clear();
+        let error = create_client("photos", "", &config).unwrap_err();
+        assert!(error.message.contains("AWS_ACCESS_KEY_ID"), "{error}");
+    }
+}

@@ -1,0 +1,180 @@
+//! Tombstones, the catalog records that authorize the deletion of files.
+//!
+//! A tombstone is removed as soon as it has been applied to the reachable disks. Each unreachable
+//! worker gets one marker instead, however many tombstones it misses. When it returns, the
+//! controller finds its dead files as orphans and then removes the marker.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::{StreamExt, future, stream};
+use pinrank_catalog::{
+    Catalog, Compare, KeyRange, KeyValue, MAX_TRANSACTION_OPERATIONS, Operation, RangeQuery,
+    Revision, Transaction, encode_value,
+};
+use pinrank_core::{FileId, FileRef, NodeId, Result};
+
+use crate::context::{Context, FAN_OUT_CONCURRENCY};
+use crate::protocol::DeleteFiles;
+use crate::{DeletionReport, OfflineNode, controller};
+
+pub(crate) const FILES_PER_TOMBSTONE: usize = 4096;
+const TOMBSTONES_PER_TRANSACTION: usize = 8;
+const TOMBSTONES_PREFIX: &str = "storage/tombstones/";
+const MARKERS_PREFIX: &str = "storage/unconfirmed/";
+const DELETE_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub(crate) fn create_tombstones(files: &[FileRef]) -> Vec<Operation> {
+    let create_key = || format!("{TOMBSTONES_PREFIX}{:032x}", rand::random::<u128>());
+    files
+        .chunks(FILES_PER_TOMBSTONE)
+        .map(|files| Operation::put(create_key(), encode_value(files)))
+        .collect()
+}
+
+/// Writes tombstones for files that are proved dead, and applies them.
+pub(crate) async fn delete_orphans(context: &Context, files: &[FileRef]) -> Result<()> {
+    run_operations(&context.catalog, &create_tombstones(files), TOMBSTONES_PER_TRANSACTION).await?;
+    apply_tombstones(context).await.map(drop)
+}
+
+/// Returns the catalog's revision, and whether a tombstone from `revision` or earlier remains.
+pub(crate) async fn find_old_tombstone(
+    catalog: &Catalog,
+    revision: Revision,
+) -> Result<(Revision, bool)> {
+    let listing = catalog
+        .read_range(RangeQuery::new(KeyRange::prefix(TOMBSTONES_PREFIX)).with_keys_only())
+        .await?;
+    Ok((listing.revision, listing.entries.iter().any(|entry| entry.mod_revision <= revision)))
+}
+
+/// Applies and removes all tombstones. The report's `offline_nodes` is left empty.
+pub(crate) async fn apply_tombstones(context: &Context) -> Result<DeletionReport> {
+    let mut report = DeletionReport::default();
+    let listing = context.catalog.list(TOMBSTONES_PREFIX).await?;
+    for entries in listing.entries.chunks(MAX_TRANSACTION_OPERATIONS) {
+        let mut files =
+            entries.iter().map(KeyValue::decode).collect::<Result<Vec<Vec<FileRef>>>>()?.concat();
+        files.sort_unstable();
+        files.dedup_by_key(|file| file.id);
+        delete_files(context, &files).await?;
+        let deletions: Vec<_> = entries.iter().map(|entry| Operation::delete(&entry.key)).collect();
+        context.catalog.transact_idempotent(Transaction::new([], deletions)).await?;
+        report.deleted_file_count += files.len() as u64;
+        report.deleted_bytes += files.iter().map(|file| file.length).sum::<u64>();
+    }
+    Ok(report)
+}
+
+/// Deletes `files` from the store and the workers, and marks the workers that do not confirm.
+async fn delete_files(context: &Context, files: &[FileRef]) -> Result<()> {
+    let map = context.placement.refresh_map().await?;
+    let all_file_ids: Vec<_> = files.iter().map(|file| file.id).collect();
+    // `None` stands for all files: any worker may have cached or opened any file of a store.
+    let mut deletions = BTreeMap::<NodeId, Option<Vec<FileId>>>::new();
+    if let Some(store) = &context.store {
+        // The store is first, so that no cache can be refilled.
+        store.delete_files(all_file_ids.clone()).await?;
+        deletions.extend(map.workers.keys().map(|&worker| (worker, None)));
+        deletions.extend(
+            context.get_nodes().iter().filter(|node| node.roles.fetch).map(|node| (node.id, None)),
+        );
+    }
+    for file in files {
+        for holder in map.groups.get(&file.group).into_iter().flat_map(|group| group.iter_holders())
+        {
+            deletions.entry(holder).or_default().get_or_insert_default().push(file.id);
+        }
+    }
+    let calls = stream::iter(deletions).map(|(node_id, file_ids)| {
+        let request =
+            DeleteFiles { node_id, file_ids: file_ids.unwrap_or_else(|| all_file_ids.clone()) };
+        async move {
+            let Some(address) = context.get_address(node_id) else { return Some(node_id) };
+            context.call_node(&address, &request, DELETE_TIMEOUT).await.is_err().then_some(node_id)
+        }
+    });
+    let unconfirmed_workers: Vec<_> =
+        calls.buffer_unordered(FAN_OUT_CONCURRENCY).filter_map(future::ready).collect().await;
+    write_markers(context, unconfirmed_workers).await
+}
+
+/// Records that a worker's disk may hold deleted files.
+pub(crate) struct Marker {
+    pub node: OfflineNode,
+    revision: Revision,
+}
+
+impl Marker {
+    /// Removes the marker, unless the worker has missed another deletion since it was read.
+    pub async fn remove_if_unchanged(&self, catalog: &Catalog) -> Result<()> {
+        let key = get_marker_key(self.node.node_id);
+        let transaction = Transaction::new(
+            [Compare::mod_revision(&key, self.revision)],
+            [Operation::delete(&key)],
+        );
+        catalog.transact_idempotent(transaction).await.map(drop)
+    }
+}
+
+fn get_marker_key(node_id: NodeId) -> String {
+    format!("{MARKERS_PREFIX}{node_id}")
+}
+
+pub(crate) async fn write_markers(context: &Context, workers: Vec<NodeId>) -> Result<()> {
+    if !context.config.store.has_worker_copies() {
+        return Ok(());
+    }
+    let map = context.placement.get_map();
+    let create_marker = |node_id| {
+        let recorded_address = map.workers.get(&node_id).map(|worker| worker.address.clone());
+        let address = context.get_address(node_id).or(recorded_address).unwrap_or_default();
+        Operation::put(get_marker_key(node_id), encode_value(&OfflineNode { node_id, address }))
+    };
+    let operations: Vec<_> = workers.into_iter().map(create_marker).collect();
+    run_operations(&context.catalog, &operations, MAX_TRANSACTION_OPERATIONS).await
+}
+
+/// Lists the markers, newest first.
+pub(crate) async fn list_markers(catalog: &Catalog) -> Result<Vec<Marker>> {
+    let mut entries = catalog.list(MARKERS_PREFIX).await?.entries;
+    entries.sort_by_key(|entry| -entry.mod_revision);
+    entries
+        .iter()
+        .map(|entry| Ok(Marker { node: entry.decode()?, revision: entry.mod_revision }))
+        .collect()
+}
+
+/// Removes the marker of a disk that will not return. Returns whether there was one.
+pub(crate) async fn discard_marker(catalog: &Catalog, node_id: NodeId) -> Result<bool> {
+    let key = get_marker_key(node_id);
+    let exists = catalog.get(&key).await?.is_some();
+    run_operations(catalog, &[Operation::delete(key)], 1).await?;
+    Ok(exists)
+}
+
+/// Lists the workers that may hold deleted files, after giving those that are back online a
+/// reconciliation round.
+pub(crate) async fn list_unconfirmed_nodes(context: &Context) -> Result<Vec<OfflineNode>> {
+    let mut markers = list_markers(&context.catalog).await?;
+    let is_resolvable = |Marker { node, .. }: &Marker| {
+        context.get_address(node.node_id).is_some()
+            || context.is_superseded(node.node_id, &node.address)
+    };
+    if markers.iter().any(is_resolvable) && controller::await_round(context).await.is_some() {
+        markers = list_markers(&context.catalog).await?;
+    }
+    Ok(markers.into_iter().map(|marker| marker.node).collect())
+}
+
+async fn run_operations(
+    catalog: &Catalog,
+    operations: &[Operation],
+    batch_size: usize,
+) -> Result<()> {
+    for batch in operations.chunks(batch_size) {
+        catalog.transact_idempotent(Transaction::new([], batch.to_vec())).await?;
+    }
+    Ok(())
+}

@@ -1,0 +1,114 @@
+//! Uploads: the files that a writer stores before its commit.
+
+mod record;
+mod replicate;
+mod select;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use pinrank_core::{FileId, FileRef, GroupId, Result, UploadId, compute_checksum};
+pub(crate) use record::UploadListing;
+pub use record::UploadTicket;
+
+use crate::context::{Context, run_sized};
+use crate::{metrics, placement, tombstone};
+
+/// The files that one writer stores before a commit. Dropping it fences the upload, unless it has
+/// committed, and only after a successful fence are its files deleted.
+pub struct Upload {
+    context: Arc<Context>,
+    id: UploadId,
+    /// Every file that may exist on some disk.
+    attempted_files: Mutex<Vec<FileRef>>,
+    /// The attempts that `write_file` did not return, so that no commit can reference them.
+    abandoned_files: Mutex<Vec<FileRef>>,
+    is_committed: AtomicBool,
+}
+
+impl Upload {
+    pub(crate) async fn begin(context: Arc<Context>) -> Result<Self> {
+        let id = record::register_upload(&context).await?;
+        context.open_uploads.lock().insert(id);
+        Ok(Self {
+            context,
+            id,
+            attempted_files: Mutex::default(),
+            abandoned_files: Mutex::default(),
+            is_committed: AtomicBool::new(false),
+        })
+    }
+
+    /// Returns the prefix of this upload's file IDs.
+    pub fn id(&self) -> UploadId {
+        self.id
+    }
+
+    /// Stores a file, which is durable on return. Calls may be concurrent. They make no catalog
+    /// request and hold no buffer but `bytes`. A full disk or store is `OVERLOADED`.
+    pub async fn write_file(&self, bytes: Bytes) -> Result<FileRef> {
+        let length = bytes.len() as u64;
+        let checksum_input = bytes.clone();
+        let checksum = run_sized(bytes.len(), move || compute_checksum(&checksum_input)).await;
+        let attempts = Mutex::new(Vec::new());
+        // Each attempt has its own ID, so the tombstone of a failed one cannot hit the stored file.
+        let allocate_file = |group: GroupId| {
+            let mut attempted_files = self.attempted_files.lock();
+            let id = FileId::new(self.id, attempted_files.len() as u32);
+            let file = FileRef { id, group, length, checksum };
+            attempted_files.push(file);
+            attempts.lock().push(file);
+            file
+        };
+        let outcome = match &self.context.store {
+            Some(store) => {
+                let file = allocate_file(placement::choose_store_group());
+                store.write_file(file.id, bytes).await.map(|()| file)
+            }
+            None => replicate::write_replicas(&self.context, bytes, &allocate_file).await,
+        };
+        let mut abandoned_files = attempts.into_inner();
+        abandoned_files.retain(|file| outcome.as_ref() != Ok(file));
+        metrics::ABANDONED_WRITES.inc_by(abandoned_files.len() as u64);
+        self.abandoned_files.lock().extend(abandoned_files);
+        outcome.inspect(|_| metrics::UPLOADED_BYTES.inc_by(length))
+    }
+
+    /// Returns the ticket that commits the upload. The commit must follow the last `write_file`.
+    pub fn create_ticket(&self) -> UploadTicket {
+        UploadTicket::new(self.id, self.abandoned_files.lock().clone())
+    }
+
+    /// Records that the ticket was committed, which saves the catalog transaction on drop.
+    pub fn mark_committed(&self) {
+        self.is_committed.store(true, Ordering::Relaxed);
+    }
+}
+
+impl Drop for Upload {
+    fn drop(&mut self) {
+        self.context.open_uploads.lock().remove(&self.id);
+        if *self.is_committed.get_mut() {
+            return;
+        }
+        // If this fence does not run or fails, the controller fences the upload.
+        let Ok(runtime) = tokio::runtime::Handle::try_current() else { return };
+        let files = std::mem::take(self.attempted_files.get_mut());
+        let (context, upload_id) = (self.context.clone(), self.id);
+        runtime.spawn(async move {
+            if let Err(error) = discard_upload(&context, upload_id, files).await {
+                tracing::warn!(%upload_id, %error, "cannot discard an upload");
+            }
+        });
+    }
+}
+
+async fn discard_upload(context: &Context, upload_id: UploadId, files: Vec<FileRef>) -> Result<()> {
+    let has_files = !files.is_empty();
+    if UploadTicket::new(upload_id, files).fence_upload(&context.catalog).await? && has_files {
+        tombstone::apply_tombstones(context).await?;
+    }
+    Ok(())
+}

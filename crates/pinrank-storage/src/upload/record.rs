@@ -1,0 +1,150 @@
+//! An upload's catalog record. It exists from registration until the commit or the fence.
+//!
+//! An upload ID is a random nonce followed by the revision that registered it. One listing of the
+//! records therefore tells, for any file name, whether its upload was closed at that time.
+
+use std::collections::HashMap;
+
+use pinrank_catalog::{Catalog, Compare, Operation, Revision, Transaction, encode_value};
+use pinrank_core::{FileRef, NodeId, Result, UploadId};
+use serde::{Deserialize, Serialize};
+
+use crate::context::Context;
+use crate::placement::{self, Epoch};
+use crate::tombstone::{FILES_PER_TOMBSTONE, create_tombstones};
+
+const UPLOADS_PREFIX: &str = "storage/uploads/";
+
+/// The width of the nonce and of the revision.
+const FIELD_BITS: u32 = 48;
+const FIELD_MASK: u64 = (1 << FIELD_BITS) - 1;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct UploadRecord {
+    nonce: u64,
+    pub owner: NodeId,
+    /// The upload writes only to groups that are writable at this or a later epoch.
+    pub epoch: Epoch,
+}
+
+fn compose_id(nonce: u64, revision: Revision) -> UploadId {
+    let bits = u128::from(nonce) << FIELD_BITS | revision as u128;
+    let [_, _, _, _, bytes @ ..] = bits.to_be_bytes();
+    UploadId(bytes)
+}
+
+fn split_id(upload_id: UploadId) -> (u64, Revision) {
+    let bits = upload_id.0.iter().fold(0, |bits, &byte| bits << 8 | u128::from(byte));
+    ((bits >> FIELD_BITS) as u64, (bits as u64 & FIELD_MASK) as Revision)
+}
+
+fn get_key(nonce: u64) -> String {
+    format!("{UPLOADS_PREFIX}{nonce:012x}")
+}
+
+/// Registers an upload at the latest placement epoch.
+pub(super) async fn register_upload(context: &Context) -> Result<UploadId> {
+    let mut map = context.placement.get_map();
+    loop {
+        let nonce = rand::random::<u64>() & FIELD_MASK;
+        let key = get_key(nonce);
+        let record = UploadRecord { nonce, owner: context.node_id, epoch: map.epoch };
+        let compares = [placement::compare_revision(map.revision), Compare::absent(&key)];
+        let transaction = Transaction::new(compares, [Operation::put(&key, encode_value(&record))])
+            .with_failure([Operation::get(&key)]);
+        let result = context.catalog.transact_idempotent(transaction).await?;
+        if result.succeeded {
+            return Ok(compose_id(nonce, result.revision));
+        }
+        if let Some(entry) = result.get_entry(0) {
+            return Ok(compose_id(nonce, entry.create_revision));
+        }
+        map = context.placement.refresh_map().await?;
+    }
+}
+
+/// The uploads that were open at one catalog revision.
+pub(crate) struct UploadListing {
+    revision: Revision,
+    pub records: HashMap<UploadId, UploadRecord>,
+}
+
+impl UploadListing {
+    pub async fn read(catalog: &Catalog) -> Result<Self> {
+        let listing = catalog.list(UPLOADS_PREFIX).await?;
+        let records = listing.entries.iter().map(|entry| {
+            let record: UploadRecord = entry.decode()?;
+            Ok((compose_id(record.nonce, entry.create_revision), record))
+        });
+        Ok(Self { revision: listing.revision, records: records.collect::<Result<_>>()? })
+    }
+
+    /// Returns whether the upload was committed or fenced before this listing.
+    pub fn is_closed(&self, upload_id: UploadId) -> bool {
+        split_id(upload_id).1 <= self.revision && !self.records.contains_key(&upload_id)
+    }
+}
+
+/// The part of a commit's transaction that closes an upload. A commit and a fence both use it,
+/// so at most one of them succeeds.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct UploadTicket {
+    upload_id: UploadId,
+    /// The files to delete when the upload closes.
+    discarded_files: Vec<FileRef>,
+}
+
+impl UploadTicket {
+    pub(crate) fn new(upload_id: UploadId, mut discarded_files: Vec<FileRef>) -> Self {
+        // The controller finds the remainder as orphans.
+        discarded_files.truncate(FILES_PER_TOMBSTONE);
+        Self { upload_id, discarded_files }
+    }
+
+    /// Returns the upload's ID.
+    pub fn upload_id(&self) -> UploadId {
+        self.upload_id
+    }
+
+    /// Returns one comparison, which holds until the upload is committed or fenced.
+    pub fn compares(&self) -> Vec<Compare> {
+        let (nonce, revision) = split_id(self.upload_id);
+        vec![Compare::create_revision(get_key(nonce), revision)]
+    }
+
+    /// Returns the one or two operations that close the upload.
+    pub fn operations(&self) -> Vec<Operation> {
+        let mut operations = create_tombstones(&self.discarded_files);
+        operations.push(Operation::delete(get_key(split_id(self.upload_id).0)));
+        operations
+    }
+
+    /// Returns whether the upload is neither committed nor fenced.
+    pub async fn is_open(&self, catalog: &Catalog) -> Result<bool> {
+        let (nonce, revision) = split_id(self.upload_id);
+        Ok(catalog
+            .get(&get_key(nonce))
+            .await?
+            .is_some_and(|entry| entry.create_revision == revision))
+    }
+
+    /// Closes the upload without a commit. Returns false if it was already closed.
+    pub(crate) async fn fence_upload(&self, catalog: &Catalog) -> Result<bool> {
+        let transaction = Transaction::new(self.compares(), self.operations());
+        Ok(catalog.transact_idempotent(transaction).await?.succeeded)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn listing_proves_closure_only_for_earlier_uploads() {
+        let [closed, open, later] = [10, 20, 31].map(|revision| compose_id(FIELD_MASK, revision));
+        assert_eq!(split_id(later), (FIELD_MASK, 31));
+        let record = UploadRecord { nonce: FIELD_MASK, owner: NodeId::generate(), epoch: 0 };
+        let listing = UploadListing { revision: 30, records: HashMap::from([(open, record)]) };
+        assert_eq!([closed, open, later].map(|id| listing.is_closed(id)), [true, false, false]);
+    }
+}

@@ -1,0 +1,174 @@
+//! Writes a file to every member of one group, and hedges to other groups.
+
+use std::collections::{HashMap, HashSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::future::try_join_all;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use pinrank_core::{Error, ErrorCode, FileId, FileRef, GroupId, NodeId, Result};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::select::select_group;
+use crate::context::Context;
+use crate::disk::CHUNK_BYTES;
+use crate::protocol::{
+    SMALL_FILE_BYTES, WRITE_SERVICE, WriteReplica, receive_message, send_bytes, send_message,
+};
+
+/// A member without progress for this long is stalled, and the write is hedged to another group.
+/// The delay of large files is long, because their hedges add load to a busy cluster.
+const SMALL_FILE_HEDGE_DELAY: Duration = Duration::from_millis(40);
+const LARGE_FILE_HEDGE_DELAY: Duration = Duration::from_secs(2);
+const MAX_CONCURRENT_ATTEMPTS: usize = 3;
+
+/// A member without progress for this long has failed.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// How long a write waits for enough workers, for example during a restart.
+const AVAILABILITY_TIMEOUT: Duration = Duration::from_secs(10);
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// Returns the file of the first attempt that every member of its group has made durable.
+pub(super) async fn write_replicas(
+    context: &Context,
+    bytes: Bytes,
+    allocate_file: &(dyn Fn(GroupId) -> FileRef + Sync),
+) -> Result<FileRef> {
+    let is_small = bytes.len() as u64 <= SMALL_FILE_BYTES;
+    let hedge_delay = if is_small { SMALL_FILE_HEDGE_DELAY } else { LARGE_FILE_HEDGE_DELAY };
+    let write = ReplicatedWrite {
+        context,
+        bytes,
+        allocate_file,
+        hedge_delay,
+        failures: Mutex::default(),
+        progress_times: Mutex::default(),
+    };
+    let deadline = Instant::now() + AVAILABILITY_TIMEOUT;
+    loop {
+        if let Some(file) = write.run_attempts().await? {
+            let stalled_addresses = write
+                .list_stalls()
+                .into_iter()
+                .filter_map(|(_, member)| context.get_address(member));
+            stalled_addresses.for_each(|address| context.rpc_client.mark_suspect(&address));
+            return Ok(file);
+        }
+        // Waiting does not help if full disks are the only failures.
+        let failures = std::mem::take(&mut *write.failures.lock()).into_values();
+        let error = failures
+            .min_by_key(|error| error.code == ErrorCode::Overloaded)
+            .unwrap_or_else(|| Error::unavailable("too few fetch workers are online"));
+        if error.code == ErrorCode::Overloaded || Instant::now() >= deadline {
+            return Err(
+                error.with_context(format_args!("cannot write {} replicas", context.replica_count))
+            );
+        }
+        sleep(RETRY_DELAY).await;
+    }
+}
+
+enum AttemptOutcome {
+    Stored(FileRef),
+    MemberFailed,
+    TooFewWorkers,
+}
+
+struct ReplicatedWrite<'a> {
+    context: &'a Context,
+    bytes: Bytes,
+    allocate_file: &'a (dyn Fn(GroupId) -> FileRef + Sync),
+    hedge_delay: Duration,
+    failures: Mutex<HashMap<NodeId, Error>>,
+    /// The time of the last progress of each unfinished transfer.
+    progress_times: Mutex<HashMap<(FileId, NodeId), Instant>>,
+}
+
+impl ReplicatedWrite<'_> {
+    /// Starts an attempt whenever all others have failed or stalled. Returns `None` when too few
+    /// workers are left.
+    async fn run_attempts(&self) -> Result<Option<FileRef>> {
+        let mut attempts = FuturesUnordered::from_iter([self.run_attempt()]);
+        loop {
+            match timeout(self.hedge_delay / 4, attempts.select_next_some()).await {
+                Ok(Ok(AttemptOutcome::Stored(file))) => return Ok(Some(file)),
+                Ok(Ok(AttemptOutcome::MemberFailed)) | Err(_) => {}
+                Ok(outcome) if attempts.is_empty() => return outcome.map(|_| None),
+                Ok(_) => continue,
+            }
+            let stalled_files: HashSet<_> =
+                self.list_stalls().into_iter().map(|(file_id, _)| file_id).collect();
+            if stalled_files.len() == attempts.len() && attempts.len() < MAX_CONCURRENT_ATTEMPTS {
+                attempts.push(self.run_attempt());
+            }
+        }
+    }
+
+    async fn run_attempt(&self) -> Result<AttemptOutcome> {
+        let mut avoided_workers: HashSet<_> = self.failures.lock().keys().copied().collect();
+        avoided_workers.extend(self.list_stalls().into_iter().map(|(_, member)| member));
+        let Some((group_id, group)) =
+            select_group(self.context, self.bytes.len() as u64, &avoided_workers).await?
+        else {
+            return Ok(AttemptOutcome::TooFewWorkers);
+        };
+        let (file, epoch) = ((self.allocate_file)(group_id), group.epoch);
+        let transfers = group.members.into_iter().map(|node_id| async move {
+            let outcome = self.send_replica(WriteReplica { node_id, epoch, file }).await;
+            self.progress_times.lock().remove(&(file.id, node_id));
+            outcome.map_err(|error| (node_id, error))
+        });
+        let Err((node_id, error)) = try_join_all(transfers).await else {
+            return Ok(AttemptOutcome::Stored(file));
+        };
+        tracing::debug!(%node_id, %error, "a replica write failed");
+        self.progress_times.lock().retain(|(file_id, _), _| *file_id != file.id);
+        self.failures.lock().insert(node_id, error.with_context(format_args!("worker {node_id}")));
+        Ok(AttemptOutcome::MemberFailed)
+    }
+
+    async fn send_replica(&self, request: WriteReplica) -> Result<()> {
+        let rpc_client = &self.context.rpc_client;
+        let address = self
+            .context
+            .get_address(request.node_id)
+            .ok_or_else(|| Error::unavailable("it is offline"))?;
+        if request.file.length <= SMALL_FILE_BYTES {
+            let call = rpc_client.call_with_payload(
+                &address,
+                &request,
+                self.bytes.clone(),
+                PROGRESS_TIMEOUT,
+            );
+            return self.track_step(&request, call).await.map(drop);
+        }
+        let mut stream =
+            self.track_step(&request, rpc_client.open_stream(&address, WRITE_SERVICE)).await?;
+        self.track_step(&request, send_message(&mut stream, &request)).await?;
+        self.track_step(&request, receive_message::<Result<()>>(&mut stream)).await??;
+        for chunk in self.bytes.chunks(CHUNK_BYTES) {
+            self.track_step(&request, send_bytes(&mut stream, chunk)).await?;
+        }
+        self.track_step(&request, receive_message(&mut stream)).await?
+    }
+
+    /// Records progress of the transfer for `request`, then runs its next `step`.
+    async fn track_step<T>(
+        &self,
+        request: &WriteReplica,
+        step: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        self.progress_times.lock().insert((request.file.id, request.node_id), Instant::now());
+        let outcome = timeout(PROGRESS_TIMEOUT, step).await;
+        outcome.map_err(|_| Error::unavailable(format!("no progress for {PROGRESS_TIMEOUT:?}")))?
+    }
+
+    fn list_stalls(&self) -> Vec<(FileId, NodeId)> {
+        let progress_times = self.progress_times.lock();
+        let stalls = progress_times.iter().filter(|(_, time)| time.elapsed() >= self.hedge_delay);
+        stalls.map(|(&transfer, _)| transfer).collect()
+    }
+}

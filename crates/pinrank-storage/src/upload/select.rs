@@ -1,0 +1,84 @@
+//! Chooses the group for a new file.
+
+use std::collections::{HashMap, HashSet};
+use std::time::Duration;
+
+use futures::future::join_all;
+use pinrank_catalog::NodeInfo;
+use pinrank_core::{GroupId, NodeId, Result};
+use rand::seq::IndexedRandom;
+
+use crate::context::Context;
+use crate::placement::{Group, PlacementMap, sample_writable_groups};
+use crate::protocol::{GetUsage, SMALL_FILE_BYTES};
+
+/// A large file goes to the emptiest of this many groups. See journal/placement-groups.md.
+const CANDIDATE_COUNT: usize = 4;
+const PROBE_TIMEOUT: Duration = Duration::from_millis(250);
+
+/// Returns a writable group without `avoided_workers`, creating one if necessary, or `None` if too
+/// few workers remain.
+pub(super) async fn select_group(
+    context: &Context,
+    length: u64,
+    avoided_workers: &HashSet<NodeId>,
+) -> Result<Option<(GroupId, Group)>> {
+    let (nodes, map) = (context.get_nodes(), context.placement.get_map());
+    let (suspects, mut workers): (Vec<&NodeInfo>, Vec<_>) = nodes
+        .iter()
+        .filter(|node| {
+            node.roles.fetch && !avoided_workers.contains(&node.id) && !map.is_draining(node.id)
+        })
+        .partition(|node| context.rpc_client.is_suspect(&node.address));
+    if workers.len() < context.replica_count {
+        workers.extend(suspects);
+    }
+    if workers.len() < context.replica_count {
+        return Ok(None);
+    }
+    let worker_ids = workers.iter().map(|node| node.id).collect();
+    let sample_size = if length <= SMALL_FILE_BYTES { 1 } else { CANDIDATE_COUNT };
+    let sample_groups = |map: &PlacementMap| {
+        sample_writable_groups(map, &worker_ids, sample_size, &mut rand::rng())
+    };
+    let mut candidates = sample_groups(&map);
+    if candidates.is_empty() {
+        // The writer adds the group itself, so that writes do not depend on the controller.
+        let add_group = |map: &mut PlacementMap| {
+            if sample_groups(map).is_empty() {
+                let members: Vec<_> =
+                    workers.choose_multiple(&mut rand::rng(), context.replica_count).collect();
+                members.iter().for_each(|node| map.register_worker(node.id, &node.address));
+                map.add_group(members.iter().map(|node| node.id).collect());
+            }
+            Ok(())
+        };
+        context.placement.update_map(add_group).await?;
+        candidates = sample_groups(&context.placement.get_map());
+    }
+    if candidates.len() <= 1 {
+        return Ok(candidates.pop());
+    }
+    Ok(select_emptiest_group(context, length, candidates).await)
+}
+
+/// Asks the members for their usage. A member that is silent or full makes its group the last choice.
+async fn select_emptiest_group(
+    context: &Context,
+    length: u64,
+    candidates: Vec<(GroupId, Group)>,
+) -> Option<(GroupId, Group)> {
+    let members: HashSet<NodeId> =
+        candidates.iter().flat_map(|(_, group)| &group.members).copied().collect();
+    let probes = members.into_iter().map(|member| async move {
+        let usage = context
+            .rpc_client
+            .call(&context.get_address(member)?, &GetUsage, PROBE_TIMEOUT)
+            .await
+            .ok()?;
+        (usage.available_bytes >= length).then_some((member, usage.stored_bytes))
+    });
+    let stored_bytes: HashMap<_, _> = join_all(probes).await.into_iter().flatten().collect();
+    let get_cost = |member: &NodeId| u128::from(*stored_bytes.get(member).unwrap_or(&u64::MAX));
+    candidates.into_iter().min_by_key(|(_, group)| group.members.iter().map(get_cost).sum::<u128>())
+}

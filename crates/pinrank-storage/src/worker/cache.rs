@@ -1,0 +1,65 @@
+//! Fills the disk cache of an S3 store in the background. A miss is served by a ranged read.
+
+use pinrank_core::{FileId, FileRef, GroupId, Result, compute_checksum};
+
+use super::Worker;
+use crate::context::{Context, run_blocking};
+use crate::disk::{Disk, WritePurpose};
+use crate::store::Store;
+
+/// Files used within this many maintenance intervals are not evicted. A working set that exceeds
+/// the cache would otherwise download a whole pack for each blob.
+const MIN_IDLE_INTERVALS: u32 = 60;
+
+pub(super) async fn fill_cache(context: &Context, worker: &Worker, store: &Store) {
+    loop {
+        let (file_id, group) = worker.cache_queue.take_item().await;
+        if worker.disk.is_intact(file_id) {
+            continue;
+        }
+        let is_cached =
+            cache_file(context, worker, store, file_id, group).await.unwrap_or_else(|error| {
+                tracing::warn!(%file_id, %error, "cannot cache a file");
+                false
+            });
+        if !is_cached {
+            context.sleep_intervals(1).await;
+        }
+    }
+}
+
+/// Returns false if the cache has no space for the file.
+async fn cache_file(
+    context: &Context,
+    worker: &Worker,
+    store: &Store,
+    id: FileId,
+    group: GroupId,
+) -> Result<bool> {
+    let length = store.get_length(id).await?;
+    let disk = worker.disk.clone();
+    let idle_files = disk.list_idle_files(context.config.maintenance_interval * MIN_IDLE_INTERVALS);
+    if !run_blocking(move || evict_files(&disk, &idle_files, length)).await? {
+        return Ok(false);
+    }
+    let bytes = store.read_range(id, 0, length as usize).await?;
+    let disk = worker.disk.clone();
+    run_blocking(move || {
+        let file = FileRef { id, group, length, checksum: compute_checksum(&bytes) };
+        disk.write_file(file, &bytes, WritePurpose::Cache).map(|()| true)
+    })
+    .await
+}
+
+/// Evicts the shortest prefix of `candidates` that leaves space for `length` bytes, if any does.
+fn evict_files(disk: &Disk, candidates: &[FileRef], length: u64) -> Result<bool> {
+    let mut available_bytes = disk.measure_usage()?.available_bytes;
+    let mut candidates = candidates.iter();
+    let mut evicted_ids = Vec::new();
+    while available_bytes < length {
+        let Some(file) = candidates.next() else { return Ok(false) };
+        available_bytes += file.length;
+        evicted_ids.push(file.id);
+    }
+    disk.remove_files(&evicted_ids).map(|()| true)
+}

@@ -1,0 +1,144 @@
+//! The fetch worker's side of storage: it serves, reconciles, repairs and verifies its disk.
+
+mod cache;
+mod local_file;
+mod repair;
+mod scrub;
+mod service;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+pub use local_file::LocalFile;
+use parking_lot::Mutex;
+use pinrank_core::{FileId, FileRef, GroupId, Result};
+pub(crate) use service::add_routes;
+use tokio::sync::{Notify, Semaphore};
+use tokio::time::{Instant, sleep_until};
+
+use crate::context::{Context, run_blocking};
+use crate::disk::Disk;
+use crate::{StorageConfig, StoreLocation, controller};
+
+/// These limits bound a worker's buffers at 64 MiB for writes and 64 MiB for reads.
+const MAX_CONCURRENT_STREAMS: usize = 64;
+const MAX_CONCURRENT_READS: usize = 32;
+
+const MAX_QUEUE_LENGTH: usize = 256;
+
+pub(crate) struct Worker {
+    pub disk: Arc<Disk>,
+    stream_permits: Semaphore,
+    read_permits: Semaphore,
+    /// Serializes reconciliations, so that none reports a file that another is about to delete.
+    reconcile_lock: Mutex<()>,
+    repair_queue: WorkQueue<FileRef>,
+    verification_queue: WorkQueue<FileId>,
+    cache_queue: WorkQueue<(FileId, GroupId)>,
+    /// Notified when the controller's view of this disk is out of date.
+    disk_changed: Notify,
+}
+
+impl Worker {
+    /// Returns `None` for a directory store, which is read in place.
+    pub async fn open(config: &StorageConfig) -> Result<Option<Self>> {
+        let capacity_bytes = match config.store {
+            StoreLocation::None => config.capacity_bytes.unwrap_or(u64::MAX),
+            StoreLocation::S3 { .. } => config.cache_bytes,
+            StoreLocation::Directory(_) => return Ok(None),
+        };
+        let (data_directory, reserved_bytes) =
+            (config.data_directory.clone(), config.reserved_bytes);
+        let disk =
+            run_blocking(move || Disk::open(&data_directory, capacity_bytes, reserved_bytes))
+                .await?;
+        Ok(Some(Self {
+            disk: Arc::new(disk),
+            stream_permits: Semaphore::new(MAX_CONCURRENT_STREAMS),
+            read_permits: Semaphore::new(MAX_CONCURRENT_READS),
+            reconcile_lock: Mutex::new(()),
+            repair_queue: WorkQueue::new(),
+            verification_queue: WorkQueue::new(),
+            cache_queue: WorkQueue::new(),
+            disk_changed: Notify::new(),
+        }))
+    }
+
+    pub fn schedule_verification(&self, file_id: FileId) {
+        self.verification_queue.offer_item(file_id);
+    }
+}
+
+/// Runs the worker's background tasks, if this node is a worker.
+pub(crate) async fn run_worker(context: Arc<Context>) {
+    let Some(worker) = &context.worker else { return };
+    let copy_files = async {
+        match &context.store {
+            Some(store) => cache::fill_cache(&context, worker, store).await,
+            None => repair::repair_files(&context, worker).await,
+        }
+    };
+    tokio::join!(
+        copy_files,
+        scrub::scrub_files(&context, worker),
+        scrub::verify_reported_files(&context, worker),
+        request_rounds(&context, worker),
+    );
+}
+
+/// Asks for a reconciliation round at start, since the disk may be old, and after each change.
+async fn request_rounds(context: &Context, worker: &Worker) {
+    loop {
+        while controller::schedule_round(context).await.is_err() {
+            context.sleep_intervals(1).await;
+        }
+        worker.disk_changed.notified().await;
+    }
+}
+
+/// Sleeps until work on `byte_count` bytes that began at `start_time` has met its rate limit.
+async fn limit_rate(start_time: Instant, byte_count: u64, bytes_per_second: u64) {
+    sleep_until(
+        start_time + Duration::from_secs_f64(byte_count as f64 / bytes_per_second.max(1) as f64),
+    )
+    .await;
+}
+
+/// Work for one consumer, newest first. Items are hints: a lost one is offered again later.
+struct WorkQueue<T> {
+    items: Mutex<Vec<T>>,
+    item_added: Notify,
+}
+
+impl<T: PartialEq> WorkQueue<T> {
+    fn new() -> Self {
+        Self { items: Mutex::default(), item_added: Notify::new() }
+    }
+
+    /// Adds `item` unless it is already queued or the queue is full.
+    fn offer_item(&self, item: T) {
+        let mut items = self.items.lock();
+        if items.len() < MAX_QUEUE_LENGTH && !items.contains(&item) {
+            items.push(item);
+            self.item_added.notify_one();
+        }
+    }
+
+    fn replace_items(&self, items: Vec<T>) {
+        *self.items.lock() = items;
+        self.item_added.notify_one();
+    }
+
+    fn is_empty(&self) -> bool {
+        self.items.lock().is_empty()
+    }
+
+    async fn take_item(&self) -> T {
+        loop {
+            if let Some(item) = self.items.lock().pop() {
+                return item;
+            }
+            self.item_added.notified().await;
+        }
+    }
+}
