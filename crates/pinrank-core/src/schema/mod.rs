@@ -81,6 +81,10 @@ impl TableSchema {
     ) -> Result<RecordBatch> {
         todo!()
     }
+    /// Sorts `ids`, and refuses a repeated one.
+    pub fn sort_unique_ids(&self, ids: &[i64], first_row_index: usize) -> Result<Vec<i64>> {
+        todo!()
+    }
     /// Returns this schema with nullable `fields` appended.
     pub fn add_columns(&self, fields: &[Field]) -> Result<Self> {
         todo!()

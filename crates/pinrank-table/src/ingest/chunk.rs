@@ -1,0 +1,125 @@
+//! Chunks: runs of rows whose blobs fill one pack, whatever the sizes of the user's batches.
+
+use std::mem;
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, new_empty_array};
+use arrow::compute::concat;
+use bytes::Bytes;
+use pinrank_core::{FileRef, Result, TableSchema};
+use pinrank_storage::Upload;
+
+use super::pack::{TARGET_PACK_BYTES, write_packs};
+use crate::segment::{MAX_SEGMENT_ROWS, count_array_bytes, encode_handles, run_cpu_task};
+
+/// Segments consist of whole chunks, so this divides their row limit.
+const MAX_CHUNK_ROWS: u64 = MAX_SEGMENT_ROWS / 8;
+
+/// Consecutive normalized rows: one row, or up to [`TARGET_PACK_BYTES`] in all columns.
+#[derive(Default)]
+pub(super) struct Chunk {
+    slices: Vec<RecordBatch>,
+    row_count: u64,
+    byte_count: u64,
+}
+
+/// A chunk in stored form, and the packs that hold its blobs.
+pub(super) struct StoredChunk {
+    pub rows: RecordBatch,
+    pub packs: Vec<FileRef>,
+}
+
+impl Chunk {
+    pub fn is_empty(&self) -> bool {
+        self.row_count == 0
+    }
+
+    /// Appends the rows of `batch`, and returns the chunks that became full. `self` keeps the rest.
+    pub fn append_batch(&mut self, schema: &TableSchema, batch: &RecordBatch) -> Result<Vec<Self>> {
+        let mut full_chunks = Vec::new();
+        if batch.num_rows() == 0 {
+            return Ok(full_chunks);
+        }
+        let blob_columns = Vec::from_iter(
+            schema.blob_columns().iter().map(|&index| batch.column(index).as_binary::<i64>()),
+        );
+        let other_bytes =
+            count_array_bytes(list_non_blob_columns(schema).map(|index| batch.column(index)))?;
+        let mean_other_bytes = other_bytes.div_ceil(batch.num_rows() as u64);
+
+        let mut start = 0;
+        for row in 0..batch.num_rows() {
+            let blob_bytes: i64 = blob_columns.iter().map(|column| column.value_length(row)).sum();
+            let row_bytes = mean_other_bytes + blob_bytes as u64;
+            let is_full = self.row_count == MAX_CHUNK_ROWS
+                || self.byte_count + row_bytes > TARGET_PACK_BYTES as u64;
+            if is_full && !self.is_empty() {
+                self.slices.push(batch.slice(start, row - start));
+                full_chunks.push(mem::take(self));
+                start = row;
+            }
+            self.row_count += 1;
+            self.byte_count += row_bytes;
+        }
+        self.slices.push(batch.slice(start, batch.num_rows() - start));
+        Ok(full_chunks)
+    }
+
+    /// Uploads the blobs and replaces them by handles. The user's batches are released as soon as
+    /// the pack is assembled, before it is uploaded.
+    pub async fn store_blobs(
+        self,
+        upload: &Upload,
+        schema: &Arc<TableSchema>,
+    ) -> Result<StoredChunk> {
+        let (row_count, task_schema) = (self.row_count as usize, schema.clone());
+        let (mut columns, (is_valid, blobs)) = run_cpu_task(self.byte_count, move || {
+            let columns = list_non_blob_columns(&task_schema).map(|index| self.copy_column(index));
+            Ok((columns.collect::<Result<Vec<_>>>()?, self.list_blobs(&task_schema)))
+        })
+        .await?;
+
+        let stored = write_packs(upload, blobs).await?;
+        let mut handles = is_valid
+            .into_iter()
+            .zip(stored.handles)
+            .map(|(is_valid, handle)| is_valid.then_some(handle));
+        for &index in schema.blob_columns() {
+            columns.insert(index, encode_handles(handles.by_ref().take(row_count))?);
+        }
+        let rows = RecordBatch::try_new(schema.stored_schema().clone(), columns)?;
+        Ok(StoredChunk { rows, packs: stored.packs })
+    }
+
+    /// Copies a column into new buffers. The columns of a decoded IPC message share one allocation,
+    /// so a slice would keep the message's blobs in memory until the segment is written.
+    fn copy_column(&self, index: usize) -> Result<ArrayRef> {
+        let mut arrays =
+            Vec::from_iter(self.slices.iter().map(|slice| slice.column(index).as_ref()));
+        // `concat` does not copy a single array.
+        let empty_array = new_empty_array(arrays[0].data_type());
+        arrays.push(&empty_array);
+        Ok(concat(&arrays)?)
+    }
+
+    /// Returns the validity and the bytes of every blob, in column-major order, without copying.
+    fn list_blobs(&self, schema: &TableSchema) -> (Vec<bool>, Vec<Bytes>) {
+        let mut blobs = (Vec::new(), Vec::new());
+        for &index in schema.blob_columns() {
+            for slice in &self.slices {
+                let column = slice.column(index).as_binary::<i64>();
+                let values = Bytes::from(column.values().clone());
+                blobs.extend(
+                    column
+                        .iter()
+                        .map(|blob| (blob.is_some(), values.slice_ref(blob.unwrap_or_default()))),
+                );
+            }
+        }
+        blobs
+    }
+}
+
+fn list_non_blob_columns(schema: &TableSchema) -> impl Iterator<Item = usize> {
+    (0..schema.arrow_schema().fields().len()).filter(|index| !schema.blob_columns().contains(index))
+}

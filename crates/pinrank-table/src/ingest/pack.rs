@@ -1,0 +1,75 @@
+//! Packs: files of concatenated blobs.
+
+use bytes::Bytes;
+use pinrank_core::{BlobHandle, FileRef, Result, compute_checksum};
+use pinrank_storage::Upload;
+
+use crate::segment::run_cpu_task;
+
+/// A magic number, then format version 1 as a little-endian `u32`.
+const PACK_HEADER: &[u8] = b"PRPK\x01\0\0\0";
+
+/// The length of a pack minus the lengths of its blobs. There is no padding.
+pub const PACK_HEADER_BYTES: u64 = PACK_HEADER.len() as u64;
+
+/// The amount of blobs that a streaming writer collects for each call of [`write_packs`].
+pub const TARGET_PACK_BYTES: usize = 32 << 20;
+
+/// The size limit of a pack that holds more than one blob.
+const MAX_PACK_BYTES: usize = 64 << 20;
+
+/// The result of [`write_packs`].
+#[derive(Debug, Default)]
+pub struct StoredBlobs {
+    /// One handle for each blob, in input order.
+    pub handles: Vec<BlobHandle>,
+    /// The packs that were written.
+    pub packs: Vec<FileRef>,
+}
+
+/// Writes `blobs`, none longer than [`pinrank_core::MAX_BLOB_BYTES`], into consecutive packs.
+pub async fn write_packs(upload: &Upload, mut blobs: Vec<Bytes>) -> Result<StoredBlobs> {
+    let mut stored = StoredBlobs::default();
+    while !blobs.is_empty() {
+        let (blob_count, pack_bytes) = measure_first_pack(&blobs);
+        let members = Vec::from_iter(blobs.drain(..blob_count));
+        let encode = move || Ok(encode_pack(members, pack_bytes));
+        let (bytes, mut handles) = run_cpu_task(pack_bytes as u64, encode).await?;
+        if pack_bytes > PACK_HEADER.len() {
+            let pack = upload.write_file(bytes).await?;
+            for handle in handles.iter_mut().filter(|handle| handle.length > 0) {
+                (handle.pack, handle.group) = (pack.id, pack.group);
+            }
+            stored.packs.push(pack);
+        }
+        stored.handles.append(&mut handles);
+    }
+    Ok(stored)
+}
+
+/// Returns how many of `blobs` the first pack holds, and that pack's length.
+fn measure_first_pack(blobs: &[Bytes]) -> (usize, usize) {
+    let mut pack_bytes = PACK_HEADER.len();
+    for (index, blob) in blobs.iter().enumerate() {
+        if index > 0 && pack_bytes + blob.len() > MAX_PACK_BYTES {
+            return (index, pack_bytes);
+        }
+        pack_bytes += blob.len();
+    }
+    (blobs.len(), pack_bytes)
+}
+
+/// Returns a pack and its handles, which still lack the pack's ID and group.
+fn encode_pack(blobs: Vec<Bytes>, pack_bytes: usize) -> (Bytes, Vec<BlobHandle>) {
+    let mut pack = Vec::with_capacity(pack_bytes);
+    pack.extend_from_slice(PACK_HEADER);
+    let handles = Vec::from_iter(blobs.into_iter().map(|blob| {
+        if blob.is_empty() {
+            return BlobHandle::EMPTY;
+        }
+        let (offset, length) = (pack.len() as u32, blob.len() as u32);
+        pack.extend_from_slice(&blob);
+        BlobHandle { offset, length, checksum: compute_checksum(&blob), ..BlobHandle::EMPTY }
+    }));
+    (pack.into(), handles)
+}

@@ -1,0 +1,224 @@
+//! The Parquet encoding of a segment.
+//!
+//! A vector is one fixed-length byte array, not a Parquet list. It has no repetition or definition
+//! levels, so its pages are copied to memory as they are (journal/segment-format.md).
+
+use std::sync::Arc;
+
+use arrow::array::{
+    ArrayRef, AsArray, FixedSizeBinaryArray, FixedSizeListArray, Float32Array, RecordBatch,
+    RecordBatchReader,
+};
+use arrow::buffer::MutableBuffer;
+use arrow::compute::concat_batches;
+use arrow::datatypes::{DataType, Field, Float32Type, Schema};
+use bytes::Bytes;
+use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
+use parquet::arrow::{ArrowWriter, ProjectionMask};
+use parquet::basic::{Compression, Encoding};
+use parquet::errors::{ParquetError, Result as ParquetResult};
+use parquet::file::metadata::{KeyValue, ParquetMetaData};
+use parquet::file::properties::{EnabledStatistics, WriterProperties};
+use parquet::file::serialized_reader::SerializedPageReader;
+use parquet::schema::types::ColumnPath;
+use pinrank_core::{Error, Result, TableSchema};
+use serde::{Deserialize, Serialize};
+
+use super::PackUsage;
+
+const _: () = assert!(cfg!(target_endian = "little"), "vectors are stored in little-endian order");
+
+const FORMAT_VERSION: &str = "1";
+const FORMAT_VERSION_KEY: &str = "pinrank.format_version";
+const FOOTER_KEY: &str = "pinrank.segment";
+
+/// The writer buffers one row group.
+const MAX_ROW_GROUP_BYTES: usize = 16 << 20;
+
+/// The JSON value of [`FOOTER_KEY`] in the file's key-value metadata.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Footer {
+    pub id_column: usize,
+    pub vector_column: usize,
+    /// The pack list, unless it is a separate file.
+    pub packs: Option<Vec<PackUsage>>,
+}
+
+/// Encodes stored batches of `memory_bytes` in total, and frees each one once it is encoded.
+pub(super) fn encode_segment(
+    schema: &TableSchema,
+    batches: Vec<RecordBatch>,
+    packs: Option<Vec<PackUsage>>,
+    memory_bytes: u64,
+) -> Result<Bytes> {
+    let footer =
+        Footer { id_column: schema.id_column(), vector_column: schema.vector_column(), packs };
+    let footer = serde_json::to_string(&footer).map_err(Error::internal)?;
+    let mut output = Vec::with_capacity((memory_bytes + memory_bytes / 16) as usize + 4096);
+    advise_huge_pages(&mut output);
+    write_batches(&mut output, schema, batches, build_properties(schema, footer))
+        .map_err(|error| Error::internal(format!("cannot encode a segment: {error}")))?;
+    Ok(output.into())
+}
+
+fn build_properties(schema: &TableSchema, footer: String) -> WriterProperties {
+    let metadata = vec![
+        KeyValue::new(FORMAT_VERSION_KEY.to_owned(), FORMAT_VERSION.to_owned()),
+        KeyValue::new(FOOTER_KEY.to_owned(), footer),
+    ];
+    // A segment is always read whole, so statistics would have no reader.
+    let mut builder = WriterProperties::builder()
+        .set_key_value_metadata(Some(metadata))
+        .set_max_row_group_bytes(Some(MAX_ROW_GROUP_BYTES))
+        .set_statistics_enabled(EnabledStatistics::None)
+        .set_compression(Compression::LZ4_RAW);
+    for &index in [schema.id_column(), schema.vector_column()].iter().chain(schema.blob_columns()) {
+        let path = ColumnPath::new(vec![schema.stored_schema().field(index).name().clone()]);
+        builder = builder
+            .set_column_dictionary_enabled(path.clone(), false)
+            .set_column_encoding(path.clone(), Encoding::PLAIN)
+            .set_column_compression(path, Compression::UNCOMPRESSED);
+    }
+    builder.build()
+}
+
+fn write_batches(
+    output: &mut Vec<u8>,
+    schema: &TableSchema,
+    batches: Vec<RecordBatch>,
+    properties: WriterProperties,
+) -> ParquetResult<()> {
+    let vector_column = schema.vector_column();
+    let vector_bytes = (schema.dimension() * size_of::<f32>()) as i32;
+    let mut fields = schema.stored_schema().fields().to_vec();
+    fields[vector_column] =
+        Field::new(fields[vector_column].name(), DataType::FixedSizeBinary(vector_bytes), false)
+            .into();
+    let file_schema = Arc::new(Schema::new(fields));
+
+    let mut writer = ArrowWriter::try_new(output, file_schema.clone(), Some(properties))?;
+    for batch in batches {
+        let (_, mut columns, _) = batch.into_parts();
+        let components = columns[vector_column].as_fixed_size_list().values();
+        let buffer = components.as_primitive::<Float32Type>().values().inner().clone();
+        columns[vector_column] =
+            Arc::new(FixedSizeBinaryArray::try_new(vector_bytes, buffer, None)?);
+        writer.write(&RecordBatch::try_new(file_schema.clone(), columns)?)?;
+    }
+    writer.close().map(drop)
+}
+
+/// Checks the format version, and decodes only the footer.
+pub(super) fn decode_footer(
+    bytes: Bytes,
+) -> Result<(Footer, ParquetRecordBatchReaderBuilder<Bytes>)> {
+    let builder = ParquetRecordBatchReaderBuilder::try_new(bytes).map_err(Error::data_corrupted)?;
+    let get_value = |key: &str| {
+        let mut entries =
+            builder.metadata().file_metadata().key_value_metadata().into_iter().flatten();
+        let value = entries.find(|entry| entry.key == key).and_then(|entry| entry.value.as_deref());
+        value.ok_or_else(|| Error::data_corrupted(format!("the Parquet metadata lacks '{key}'")))
+    };
+    let version = get_value(FORMAT_VERSION_KEY)?;
+    if version != FORMAT_VERSION {
+        return Err(Error::data_corrupted(format!(
+            "the segment has format version {version}, but this release reads {FORMAT_VERSION}"
+        )));
+    }
+    let footer = serde_json::from_str(get_value(FOOTER_KEY)?).map_err(Error::data_corrupted)?;
+    Ok((footer, builder))
+}
+
+/// Decodes a segment into one array for each stored column.
+pub(super) fn decode_segment(bytes: Bytes) -> Result<(Footer, Vec<ArrayRef>)> {
+    let (footer, builder) = decode_footer(bytes.clone())?;
+    let columns = read_columns(bytes, builder, &footer).map_err(Error::data_corrupted)?;
+    Ok((footer, columns))
+}
+
+fn read_columns(
+    bytes: Bytes,
+    builder: ParquetRecordBatchReaderBuilder<Bytes>,
+    footer: &Footer,
+) -> ParquetResult<Vec<ArrayRef>> {
+    let descriptor = builder.parquet_schema();
+    let (vector_leaves, other_leaves): (Vec<_>, Vec<_>) = (0..descriptor.num_columns())
+        .partition(|&leaf| descriptor.get_column_root_idx(leaf) == footer.vector_column);
+    let get_type =
+        |index: usize| builder.schema().fields().get(index).map(|field| field.data_type());
+    let (Some(DataType::Int64), Some(&DataType::FixedSizeBinary(vector_bytes)), &[vector_leaf]) =
+        (get_type(footer.id_column), get_type(footer.vector_column), vector_leaves.as_slice())
+    else {
+        return Err(ParquetError::General("the ID or vector column has the wrong type".into()));
+    };
+    let row_count = usize::try_from(builder.metadata().file_metadata().num_rows())?;
+    let dimension = usize::try_from(vector_bytes)? / size_of::<f32>();
+    let components =
+        read_components(bytes, builder.metadata(), vector_leaf, row_count * dimension)?;
+    let item = Field::new_list_field(DataType::Float32, true).into();
+    let vectors = FixedSizeListArray::try_new(item, dimension as i32, Arc::new(components), None)?;
+
+    let projection = ProjectionMask::leaves(descriptor, other_leaves);
+    let reader = builder.with_projection(projection).with_batch_size(row_count).build()?;
+    let schema = reader.schema();
+    let batches = reader.collect::<Result<Vec<_>, _>>()?;
+    let (_, mut columns, _) = concat_batches(&schema, &batches)?.into_parts();
+    // The reader's buffers grow by doubling, and only unshared ones can shrink.
+    drop(batches);
+    columns.iter_mut().for_each(arrow::array::Array::shrink_to_fit);
+    columns.insert(footer.vector_column, Arc::new(vectors));
+    Ok(columns)
+}
+
+/// Concatenates the pages of the vector column.
+fn read_components(
+    bytes: Bytes,
+    metadata: &ParquetMetaData,
+    leaf: usize,
+    component_count: usize,
+) -> ParquetResult<Float32Array> {
+    let mut allocation = Vec::<f32>::with_capacity(component_count.min(bytes.len()));
+    advise_huge_pages(&mut allocation);
+    let mut buffer = MutableBuffer::from(allocation);
+    let bytes = Arc::new(bytes);
+    for row_group in metadata.row_groups() {
+        let row_count = usize::try_from(row_group.num_rows())?;
+        for page in
+            SerializedPageReader::new(bytes.clone(), row_group.column(leaf), row_count, None)?
+        {
+            buffer.extend_from_slice(page?.buffer());
+        }
+    }
+    if buffer.len() != component_count * size_of::<f32>() {
+        return Err(ParquetError::General(format!(
+            "the vector column has {} bytes for {component_count} components",
+            buffer.len()
+        )));
+    }
+    Ok(Float32Array::new(buffer.into(), None))
+}
+
+/// Asks Linux to back the capacity of `buffer` with huge pages, which saves page faults when it is
+/// filled and TLB misses when it is read at random.
+#[cfg(target_os = "linux")]
+fn advise_huge_pages<T>(buffer: &mut Vec<T>) {
+    const HUGE_PAGE_BYTES: usize = 2 << 20;
+    let start = buffer.as_mut_ptr().cast::<u8>();
+    let padding = start.align_offset(HUGE_PAGE_BYTES);
+    let page_count = (buffer.capacity() * size_of::<T>()).saturating_sub(padding) / HUGE_PAGE_BYTES;
+    if page_count == 0 {
+        return;
+    }
+    // SAFETY: The range lies inside the allocation, and this advice does not change its contents.
+    // A kernel without transparent huge pages refuses it, which is harmless.
+    let _ = unsafe {
+        rustix::mm::madvise(
+            start.add(padding).cast(),
+            page_count * HUGE_PAGE_BYTES,
+            rustix::mm::Advice::LinuxHugepage,
+        )
+    };
+}
+
+#[cfg(not(target_os = "linux"))]
+fn advise_huge_pages<T>(_buffer: &mut Vec<T>) {}

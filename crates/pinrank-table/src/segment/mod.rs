@@ -1,0 +1,208 @@
+//! Segments: immutable Parquet files of rows, and their form in memory.
+
+mod encoding;
+mod id_index;
+mod pack_list;
+#[cfg(test)]
+mod tests;
+
+use arrow::array::{
+    ArrayRef, AsArray, RecordBatch, RecordBatchOptions, UInt32Array, new_null_array,
+};
+use arrow::buffer::ScalarBuffer;
+use arrow::compute::take;
+use arrow::datatypes::{Float32Type, Int64Type};
+use pinrank_core::{Error, FileRef, Result, TableSchema};
+use pinrank_storage::{Storage, Upload};
+use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
+
+use self::encoding::{decode_segment, encode_segment};
+use self::id_index::IdIndex;
+pub use self::pack_list::{PackUsage, decode_handles, encode_handles, read_pack_list};
+use self::pack_list::{build_pack_list, encode_pack_list};
+
+/// The row count at which writers start another segment.
+pub const MAX_SEGMENT_ROWS: u64 = 256 << 10;
+
+/// The [`SegmentRef::memory_bytes`] at which writers start another segment.
+pub const MAX_SEGMENT_BYTES: u64 = 192 << 20;
+
+/// A segment up to this size holds its own pack list, so that a takedown writes one file.
+const MAX_EMBEDDING_SEGMENT_BYTES: u64 = 128 << 10;
+
+/// Work on up to this many bytes takes under a millisecond, and runs on the calling task.
+const MAX_INLINE_TASK_BYTES: u64 = 128 << 10;
+
+/// What a snapshot records about a segment. The segment's ID is `file.id`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SegmentRef {
+    /// The Parquet file.
+    pub file: FileRef,
+    /// The pack list, if it is a separate file. A segment without one may still reference packs:
+    /// always use [`read_pack_list`].
+    pub pack_list: Option<FileRef>,
+    /// The number of rows, deleted ones included. At least 1.
+    pub row_count: u32,
+    /// The smallest row ID.
+    pub min_id: i64,
+    /// The largest row ID.
+    pub max_id: i64,
+    /// The total length of the rows' blobs.
+    pub blob_bytes: u64,
+    /// The size of the stored rows as Arrow arrays.
+    pub memory_bytes: u64,
+}
+
+/// A segment in memory. Any row can be read in constant time.
+pub struct Segment {
+    columns: Vec<ArrayRef>,
+    vectors: ScalarBuffer<f32>,
+    id_index: IdIndex,
+}
+
+impl Segment {
+    /// Reads and decodes a segment, and indexes its IDs.
+    pub async fn load(storage: &Storage, segment: &SegmentRef) -> Result<Self> {
+        let bytes = storage.read_file(&segment.file).await?;
+        let decode = move || {
+            let (footer, columns) = decode_segment(bytes)?;
+            let ids = columns[footer.id_column].as_primitive::<Int64Type>().values().clone();
+            let components = columns[footer.vector_column].as_fixed_size_list().values();
+            let vectors = components.as_primitive::<Float32Type>().values().clone();
+            Ok(Self { columns, vectors, id_index: IdIndex::new(ids) })
+        };
+        let result = run_cpu_task(segment.memory_bytes, decode).await;
+        result.map_err(|error| error.with_context(format_args!("segment {}", segment.file.id)))
+    }
+
+    /// Returns the row IDs, by position.
+    pub fn ids(&self) -> &ScalarBuffer<i64> {
+        self.id_index.ids()
+    }
+
+    /// Returns the components of all vectors, in row-major order.
+    pub fn vectors(&self) -> &ScalarBuffer<f32> {
+        &self.vectors
+    }
+
+    /// Returns the number of rows, deleted ones included.
+    pub fn row_count(&self) -> usize {
+        self.ids().len()
+    }
+
+    /// Returns the allocated size of the rows and the ID index.
+    pub fn memory_bytes(&self) -> usize {
+        let column_bytes = self.columns.iter().map(|column| column.get_array_memory_size());
+        column_bytes.sum::<usize>() + self.id_index.memory_bytes()
+    }
+
+    /// Returns all rows in stored form. Columns added after the segment was written are null.
+    ///
+    /// # Panics
+    ///
+    /// Panics if `schema` is not that of a snapshot that contains the segment.
+    pub fn get_rows(&self, schema: &TableSchema) -> RecordBatch {
+        let fields = schema.stored_schema().fields().iter().enumerate();
+        let columns = fields.map(|(index, field)| match self.columns.get(index) {
+            Some(column) => column.clone(),
+            None => new_null_array(field.data_type(), self.row_count()),
+        });
+        RecordBatch::try_new(schema.stored_schema().clone(), columns.collect())
+            .expect("a table's schemas differ only in appended nullable columns")
+    }
+
+    /// Returns the positions of the rows whose ID is in `sorted_ids`, deleted ones included.
+    pub fn find_ids(&self, sorted_ids: &[i64]) -> RoaringBitmap {
+        self.id_index.find_positions(sorted_ids)
+    }
+
+    /// Returns `columns` of the rows at `positions`, in stored form and in the given order.
+    pub fn take_rows(
+        &self,
+        schema: &TableSchema,
+        positions: &[u32],
+        columns: &[usize],
+    ) -> Result<RecordBatch> {
+        let row_count = self.row_count();
+        if let Some(position) = positions.iter().find(|&&position| position as usize >= row_count) {
+            return Err(Error::internal(format!(
+                "position {position} is outside a segment of {row_count} rows"
+            )));
+        }
+        let projection = schema.stored_schema().project(columns)?;
+        let indices = UInt32Array::from(positions.to_vec());
+        let arrays = columns.iter().zip(projection.fields()).map(|(&index, field)| {
+            match self.columns.get(index) {
+                Some(column) => take(column, &indices, None),
+                None => Ok(new_null_array(field.data_type(), positions.len())),
+            }
+        });
+        let arrays = arrays.collect::<Result<_, _>>()?;
+        let options = RecordBatchOptions::new().with_row_count(Some(positions.len()));
+        Ok(RecordBatch::try_new_with_options(projection.into(), arrays, &options)?)
+    }
+}
+
+/// Writes `batches`, which are in stored form and hold at least one row, as one segment.
+/// `known_packs` must include every pack that their handles reference.
+pub async fn write_segment(
+    upload: &Upload,
+    schema: &TableSchema,
+    batches: Vec<RecordBatch>,
+    known_packs: &[FileRef],
+) -> Result<SegmentRef> {
+    let row_count = batches.iter().map(RecordBatch::num_rows).sum::<usize>();
+    let row_count = u32::try_from(row_count).map_err(Error::internal)?;
+    let memory_bytes = count_array_bytes(batches.iter().flat_map(RecordBatch::columns))?;
+    let (min_id, max_id) = compute_id_range(schema, &batches)?;
+
+    let (schema, known_packs) = (schema.clone(), known_packs.to_vec());
+    let encode = move || {
+        let packs = build_pack_list(&schema, &batches, &known_packs)?;
+        let blob_bytes = packs.iter().map(|usage| usage.referenced_bytes).sum();
+        let is_embedded = packs.is_empty() || memory_bytes <= MAX_EMBEDDING_SEGMENT_BYTES;
+        let pack_list = (!is_embedded).then(|| encode_pack_list(&packs)).transpose()?;
+        let segment = encode_segment(&schema, batches, is_embedded.then_some(packs), memory_bytes)?;
+        Ok((segment, pack_list, blob_bytes))
+    };
+    let (segment, pack_list, blob_bytes) = run_cpu_task(memory_bytes, encode).await?;
+
+    let write_pack_list = async {
+        match pack_list {
+            Some(bytes) => upload.write_file(bytes).await.map(Some),
+            None => Ok(None),
+        }
+    };
+    let (file, pack_list) = tokio::try_join!(upload.write_file(segment), write_pack_list)?;
+    Ok(SegmentRef { file, pack_list, row_count, min_id, max_id, blob_bytes, memory_bytes })
+}
+
+fn compute_id_range(schema: &TableSchema, batches: &[RecordBatch]) -> Result<(i64, i64)> {
+    let ids = batches.iter().flat_map(|batch| get_ids(schema, batch)).copied();
+    ids.clone()
+        .min()
+        .zip(ids.max())
+        .ok_or_else(|| Error::internal("a segment needs at least one row"))
+}
+
+/// Returns the row IDs of a batch that has all columns of `schema`.
+pub(crate) fn get_ids<'a>(schema: &TableSchema, batch: &'a RecordBatch) -> &'a [i64] {
+    batch.column(schema.id_column()).as_primitive::<Int64Type>().values()
+}
+
+/// Returns the size of the values of `arrays`, without unused capacity.
+pub(crate) fn count_array_bytes<'a>(arrays: impl IntoIterator<Item = &'a ArrayRef>) -> Result<u64> {
+    arrays.into_iter().map(|array| Ok(array.to_data().get_slice_memory_size()? as u64)).sum()
+}
+
+/// Runs `task`, which processes `byte_count` bytes, on the blocking pool unless it is short.
+pub(crate) async fn run_cpu_task<T: Send + 'static>(
+    byte_count: u64,
+    task: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
+    if byte_count <= MAX_INLINE_TASK_BYTES {
+        return task();
+    }
+    tokio::task::spawn_blocking(task).await.map_err(Error::internal)?
+}
