@@ -1,0 +1,88 @@
+//! Lists every committed file for the storage controller.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use futures::TryStreamExt;
+use pinrank_core::{ErrorCode, FileId, FileRef, Result, TableId};
+use pinrank_storage::LiveFiles;
+
+use super::inventory::{Inventory, collect_segments, read_pack_lists};
+use super::view::TableView;
+use crate::keys::{REGISTRY_PREFIX, parse_key_suffix};
+use crate::log::TableLog;
+use crate::{Tables, run_blocking};
+
+/// What earlier listings read, so that a listing reads only new log records and pack lists.
+#[derive(Default)]
+pub(crate) struct LiveFileCache(HashMap<TableId, TableFiles>);
+
+#[derive(Default)]
+struct TableFiles {
+    inventory: Inventory,
+    pack_lists: HashMap<FileId, Arc<[FileRef]>>,
+}
+
+#[async_trait]
+impl LiveFiles for Tables {
+    /// Garbage is listed until a collector commits a plan for it, because planning reads it.
+    async fn list_live_files(&self) -> Result<Vec<FileRef>> {
+        let mut cache = self.inner.live_files.lock().await;
+        let entries = self.catalog().list(REGISTRY_PREFIX).await?.entries;
+        let table_ids = entries.iter().map(|entry| parse_key_suffix(&entry.key));
+        let table_ids: Vec<TableId> = table_ids.collect::<Result<_>>()?;
+        cache.0.retain(|table_id, _| table_ids.binary_search(table_id).is_ok());
+        let mut lists = Vec::new();
+        for table_id in table_ids {
+            let table = cache.0.entry(table_id).or_default();
+            lists.extend(table.list_files(&self.open_log(table_id)).await?);
+        }
+        run_blocking(move || Ok(lists.concat())).await
+    }
+}
+
+impl TableFiles {
+    async fn list_files(&mut self, log: &TableLog) -> Result<Vec<Arc<[FileRef]>>> {
+        let mut failed_revision = None;
+        loop {
+            let view = match log.read_view().await {
+                Err(error) if error.code == ErrorCode::NotFound => return Ok(Vec::new()),
+                view => view?,
+            };
+            let result = self.list_files_in_view(log, &view).await;
+            // A step of a collector may have deleted a file that the listing was reading.
+            let revision = view.collector_revision;
+            if result.is_ok() || failed_revision.replace(revision) == Some(revision) {
+                return result;
+            }
+        }
+    }
+
+    async fn list_files_in_view(
+        &mut self,
+        log: &TableLog,
+        view: &TableView,
+    ) -> Result<Vec<Arc<[FileRef]>>> {
+        // A checkpoint after the base version has no segment that the base and the log lack.
+        self.inventory.refresh(log, view, view.collector.base_version).await?;
+        let Inventory { checkpoints, records, .. } = &self.inventory;
+        let references = Vec::from_iter(checkpoints.values().chain(records.values()));
+        let segments = collect_segments(&references).await;
+
+        self.pack_lists.retain(|segment_id, _| segments.contains_key(segment_id));
+        let mut unread_segments = Vec::from_iter(segments.values().copied());
+        unread_segments.retain(|segment| !self.pack_lists.contains_key(&segment.file.id));
+        let mut pack_lists = read_pack_lists(&log.storage, unread_segments);
+        while let Some((segment_id, packs)) = pack_lists.try_next().await? {
+            self.pack_lists.insert(segment_id, packs.into());
+        }
+
+        let other_files = (segments.values().map(|segment| segment.file))
+            .chain(segments.values().filter_map(|segment| segment.pack_list))
+            .chain(records.values().filter_map(|record| record.payload_file))
+            .chain(view.checkpoints.values().filter_map(|record| record.payload.get_file()))
+            .chain(view.collector.sweep.as_ref().and_then(|sweep| sweep.files.get_file()));
+        Ok(self.pack_lists.values().cloned().chain([other_files.collect()]).collect())
+    }
+}

@@ -1,0 +1,210 @@
+//! Garbage collection.
+//!
+//! A collection raises the floor, waits briefly for range leases to follow it, and checkpoints the
+//! protected versions that the trimmed log could no longer build. Then it reads the table at one
+//! revision, plans, and sweeps. A stale plan is safe because protection is never regained.
+
+mod inventory;
+mod live_files;
+mod packs;
+mod plan;
+mod sweep;
+mod view;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use pinrank_core::api::{GarbageReport, Retention};
+use pinrank_core::{ErrorCode, Result, TableId};
+use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep};
+
+pub(crate) use self::live_files::LiveFileCache;
+use self::plan::Planner;
+use self::view::TableView;
+use crate::keys::{REGISTRY_PREFIX, parse_key_suffix};
+use crate::lease::decode_first_version;
+use crate::log::{TableLog, TableState};
+use crate::{Tables, metrics};
+
+/// How long a collection waits for running requests to release versions below the floor.
+const RANGE_LEASE_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// How long a node keeps the planner of a table that it does not collect.
+const PLANNER_IDLE_TIMEOUT: Duration = Duration::from_secs(3600);
+
+/// The planner of each table. Its lock serializes this node's collections of that table.
+pub(crate) struct Collectors(moka::sync::Cache<TableId, Arc<Mutex<Planner>>>);
+
+impl Collectors {
+    pub fn new() -> Self {
+        Self(moka::sync::Cache::builder().time_to_idle(PLANNER_IDLE_TIMEOUT).build())
+    }
+}
+
+impl Tables {
+    /// Deletes the files of table `name` that no protected version needs, and trims its log.
+    /// Any number of nodes may call it at once, and it may be cancelled at any point.
+    pub async fn collect_garbage(&self, name: &str) -> Result<GarbageReport> {
+        let head = self.read_head(name).await?;
+        let log = self.open_log(head.table_id);
+        let floor = self.raise_floor(&log, head.version).await?;
+        wait_for_range_leases(&log, floor).await?;
+        let mut report = GarbageReport::default();
+        let view = Box::pin(self.collect_below(&log, floor, &mut report)).await?;
+        report.blockers = list_blockers(&log, &view, floor).await?;
+        let leases = view.holds.iter().filter_map(|hold| self.describe_lease(hold));
+        let oldest_age = leases.map(|lease| lease.age_seconds).max().unwrap_or(0);
+        metrics::OLDEST_LEASE_AGE.with_label_values(&[name]).set(oldest_age as i64);
+        self.delete_files(report).await
+    }
+
+    /// Deletes the files and the catalog keys of every dropped table.
+    pub async fn collect_dropped_tables(&self) -> Result<GarbageReport> {
+        let mut report = GarbageReport::default();
+        let mut outcome = Ok(());
+        for entry in self.catalog().list(REGISTRY_PREFIX).await?.entries {
+            let is_dropped: bool = entry.decode()?;
+            if !is_dropped {
+                continue;
+            }
+            let log = self.open_log(parse_key_suffix(&entry.key)?);
+            match Box::pin(self.collect_below(&log, TableState::DROPPED_FLOOR, &mut report)).await {
+                Ok(view) => {
+                    log.delete_keys().await?;
+                    // The label is absent unless this node collected the table before its drop.
+                    let _ = metrics::OLDEST_LEASE_AGE.remove_label_values(&[&view.state.name]);
+                }
+                Err(error) if error.code == ErrorCode::NotFound => {}
+                Err(error) => outcome = Err(error),
+            }
+            self.inner.collectors.0.invalidate(&log.table_id());
+        }
+        if report.deleted_file_count > 0 {
+            report = self.delete_files(report).await?;
+        }
+        outcome.map(|()| report)
+    }
+
+    /// Raises the floor to the oldest version that the retention rule keeps, and returns it.
+    async fn raise_floor(&self, log: &TableLog, head_version: u64) -> Result<u64> {
+        loop {
+            let (state, revision) = log.read_state().await?;
+            let floor = self.find_first_retained_version(log, &state, head_version).await?;
+            if floor == state.floor {
+                return Ok(floor);
+            }
+            let transaction = log.create_state_update(&TableState { floor, ..state }, revision);
+            if self.catalog().transact_idempotent(transaction).await?.succeeded {
+                return Ok(floor);
+            }
+        }
+    }
+
+    /// Takes steps until no garbage below `floor` remains, and returns the last view.
+    async fn collect_below(
+        &self,
+        log: &TableLog,
+        floor: u64,
+        report: &mut GarbageReport,
+    ) -> Result<TableView> {
+        let planner = self.inner.collectors.0.get_with(log.table_id(), Arc::default);
+        let mut planner = planner.lock().await;
+        let mut view = log.read_view().await?;
+        loop {
+            // Other collectors may keep raising the floor. That garbage is theirs to collect.
+            if view.collector.base_version >= floor {
+                view.first_protected_version = view.collector.base_version;
+            }
+            let result = self.take_step(log, &view, &mut planner, report).await;
+            if result == Ok(false) {
+                return Ok(view);
+            }
+            let previous = std::mem::replace(&mut view, log.read_view().await?);
+            // A step of another collector may have deleted a file that this step was reading.
+            if view.collector_revision == previous.collector_revision {
+                result?;
+            }
+        }
+    }
+
+    /// Attempts the next step that `view` calls for. Returns `false` if there is none.
+    async fn take_step(
+        &self,
+        log: &TableLog,
+        view: &TableView,
+        planner: &mut Planner,
+        report: &mut GarbageReport,
+    ) -> Result<bool> {
+        if let Some(sweep) = view.collector.sweep.clone() {
+            log.run_sweep(view, sweep, report).await?;
+            return Ok(true);
+        }
+        let missing_versions = view.list_missing_checkpoints();
+        for &version in &missing_versions {
+            let snapshot = self.open_cache(log.table_id()).await?.get_version(version).await?;
+            log.write_checkpoint(snapshot).await?;
+        }
+        if !missing_versions.is_empty() {
+            return Ok(true);
+        }
+        let Some(plan) = planner.create_plan(log, view).await? else { return Ok(false) };
+        log.commit_plan(view, plan).await?;
+        Ok(true)
+    }
+
+    /// Applies the tombstones and adds the nodes that could not do so to `report`.
+    async fn delete_files(&self, mut report: GarbageReport) -> Result<GarbageReport> {
+        for node in self.storage().apply_tombstones().await?.offline_nodes {
+            report.blockers.push(format!("offline node {node} may hold copies of deleted files"));
+        }
+        Ok(report)
+    }
+}
+
+/// Returns when no range lease starts below `floor`, or after [`RANGE_LEASE_TIMEOUT`].
+async fn wait_for_range_leases(log: &TableLog, floor: u64) -> Result<()> {
+    let deadline = Instant::now() + RANGE_LEASE_TIMEOUT;
+    let mut delay = Duration::from_millis(2);
+    loop {
+        let mut is_blocked = false;
+        for entry in log.catalog.list(&log.keys.range_lease_prefix()).await?.entries {
+            is_blocked |= decode_first_version(&entry)? < floor;
+        }
+        if !is_blocked || Instant::now() >= deadline {
+            return Ok(());
+        }
+        sleep(delay).await;
+        delay = (delay * 2).min(RANGE_LEASE_TIMEOUT / 10);
+    }
+}
+
+/// Describes what protects a version that has a segment which a later commit removed.
+async fn list_blockers(log: &TableLog, view: &TableView, floor: u64) -> Result<Vec<String>> {
+    let TableView { head_version, first_protected_version, .. } = *view;
+    let head_summary = match view.checkpoints.get(&head_version) {
+        Some(checkpoint) => Some(checkpoint.summary.clone()),
+        None => {
+            let mut records = log.read_records(head_version..=head_version, Some(view.revision));
+            records.try_next().await?.map(|record| record.summary)
+        }
+    };
+    let removal_version = head_summary.map_or(0, |summary| summary.last_removal_version);
+    let holds = view.holds.iter().filter(|hold| hold.snapshot.version < removal_version);
+    let mut blockers: Vec<_> = holds.map(ToString::to_string).collect();
+    let Retention { versions, seconds } = view.state.retention;
+    if floor < removal_version {
+        blockers.push(format!(
+            "retained versions {floor} to {} are within the retention of {versions} versions and \
+             {seconds} seconds",
+            removal_version - 1
+        ));
+    }
+    if first_protected_version < floor.min(removal_version) {
+        blockers.push(format!(
+            "a node's lease for running requests holds the versions from {first_protected_version}"
+        ));
+    }
+    Ok(blockers)
+}

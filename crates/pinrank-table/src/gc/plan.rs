@@ -1,0 +1,92 @@
+//! Decides, from one view of a table, which files, checkpoints and log records are garbage.
+
+use pinrank_core::{FileRef, Result};
+
+use super::inventory::{Inventory, collect_segments};
+use super::packs::PackFilters;
+use super::view::TableView;
+use crate::log::TableLog;
+
+/// Deleting a checkpoint is one of a transaction's 128 operations. The rest wait for the next plan.
+const MAX_DELETED_CHECKPOINTS: usize = 100;
+
+/// Garbage that stays garbage, however late the plan is committed.
+pub(super) struct GarbagePlan {
+    /// The version up to which the log can be trimmed.
+    pub base_version: u64,
+    pub checkpoint_versions: Vec<u64>,
+    pub files: Vec<FileRef>,
+}
+
+/// The caches that make the I/O of a plan proportional to the changes since the last one.
+#[derive(Default)]
+pub(super) struct Planner {
+    inventory: Inventory,
+    pack_filters: PackFilters,
+}
+
+impl Planner {
+    /// Returns `None` if there is nothing to delete.
+    pub async fn create_plan(
+        &mut self,
+        log: &TableLog,
+        view: &TableView,
+    ) -> Result<Option<GarbagePlan>> {
+        let base_version = choose_base_version(view);
+        let checkpoint_versions = list_dead_checkpoints(view, base_version);
+        if base_version == view.collector.base_version && checkpoint_versions.is_empty() {
+            return Ok(None);
+        }
+        self.inventory.refresh(log, view, base_version).await?;
+        let Inventory { checkpoints, records, .. } = &self.inventory;
+
+        // Every protected version consists of a remaining checkpoint and of remaining log records.
+        let (mut dead, mut live) = (Vec::new(), Vec::new());
+        for (version, references) in checkpoints {
+            let is_dead = checkpoint_versions.contains(version);
+            if is_dead { &mut dead } else { &mut live }.push(references);
+        }
+        for (&version, references) in records {
+            if version <= base_version { &mut dead } else { &mut live }.push(references);
+        }
+        let live_segments = collect_segments(&live).await;
+        let mut dead_segments = Vec::from_iter(collect_segments(&dead).await.into_values());
+        dead_segments.retain(|segment| !live_segments.contains_key(&segment.file.id));
+
+        let mut files = Vec::from_iter(dead.iter().filter_map(|source| source.payload_file));
+        files.extend(dead_segments.iter().map(|segment| segment.file));
+        files.extend(dead_segments.iter().filter_map(|segment| segment.pack_list));
+
+        // A commit that removes a segment usually adds the one that takes over its packs.
+        let added = records.range(..=base_version).flat_map(|(_, source)| &source.segments);
+        let successors = Vec::from_iter(
+            added.filter_map(|segment| live_segments.get(&segment.file.id).copied()),
+        );
+        let packs = self.pack_filters.find_dead_packs(
+            &log.storage,
+            dead_segments,
+            successors,
+            live_segments,
+        );
+        files.extend(packs.await?);
+        Ok(Some(GarbagePlan { base_version, checkpoint_versions, files }))
+    }
+}
+
+/// Returns the newest version up to which no protected version needs the log.
+fn choose_base_version(view: &TableView) -> u64 {
+    if view.state.is_dropped() {
+        return view.head_version;
+    }
+    let first_missing = view.list_missing_checkpoints().first().copied();
+    let limit = first_missing.unwrap_or(view.first_protected_version);
+    view.checkpoints.range(..=limit).next_back().map_or(0, |(&version, _)| version)
+}
+
+fn list_dead_checkpoints(view: &TableView, base_version: u64) -> Vec<u64> {
+    let held_versions = view.list_held_versions();
+    let is_dead = |version: &u64| {
+        view.state.is_dropped() || (*version < base_version && !held_versions.contains(version))
+    };
+    view.checkpoints.keys().copied().filter(is_dead).take(MAX_DELETED_CHECKPOINTS).collect()
+}

@@ -1,0 +1,128 @@
+//! Commits a plan and carries it out, in steps that any node can resume.
+//!
+//! The list of dead files is stored before the first tombstone. A new plan could not recompute it
+//! after a crash, because the pack lists that it was computed from are among the deleted files.
+
+use pinrank_catalog::{Compare, Operation, Revision, Transaction, encode_value};
+use pinrank_core::api::GarbageReport;
+use pinrank_core::{FileRef, Result};
+use serde::{Deserialize, Serialize};
+
+use super::plan::GarbagePlan;
+use super::view::TableView;
+use crate::log::{Payload, TableLog};
+use crate::metrics;
+
+/// The number of files in one transaction: about 500 KiB of tombstones.
+const TOMBSTONE_BATCH_LENGTH: usize = 16_384;
+
+/// The number of log records deleted in one transaction. Each is an event for every watcher.
+const TRIM_BATCH_LENGTH: u64 = 2048;
+
+/// The progress of garbage collection. Every step compares its revision, so of two concurrent
+/// collectors only one takes each step.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct CollectorRecord {
+    /// The log has a record for each later version. This one has a checkpoint, unless it is 0.
+    pub base_version: u64,
+    pub(super) sweep: Option<Sweep>,
+}
+
+/// The remaining work of a committed plan.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Sweep {
+    pub files: Payload<Vec<FileRef>>,
+    /// The length of the prefix of `files` that has tombstones.
+    tombstone_count: usize,
+    /// The last version whose log record is deleted.
+    trimmed_version: u64,
+}
+
+impl TableLog {
+    /// Replaces the dead checkpoints and log records with a sweep, unless another collector has
+    /// taken a step since `view`.
+    pub(super) async fn commit_plan(&self, view: &TableView, plan: GarbagePlan) -> Result<()> {
+        let (files, upload) = Payload::write(&self.storage, plan.files).await?;
+        let sweep =
+            Sweep { files, tombstone_count: 0, trimmed_version: view.collector.base_version };
+        let record = CollectorRecord { base_version: plan.base_version, sweep: Some(sweep) };
+        let keys =
+            plan.checkpoint_versions.iter().map(|&version| self.keys.checkpoint_key(version));
+        let transaction = self.create_step(
+            &record,
+            view.collector_revision,
+            keys.map(Operation::delete).collect(),
+        );
+        upload.commit_with(&self.catalog, transaction).await
+    }
+
+    /// Writes the tombstones of `sweep`, which is that of `view`, and trims the log. Returns early
+    /// if another collector takes a step.
+    pub(super) async fn run_sweep(
+        &self,
+        view: &TableView,
+        mut sweep: Sweep,
+        report: &mut GarbageReport,
+    ) -> Result<()> {
+        let base_version = view.collector.base_version;
+        let mut revision = view.collector_revision;
+        let files = sweep.files.read(&self.storage).await?;
+        loop {
+            let remaining_files = files.iter().skip(sweep.tombstone_count);
+            let mut batch = Vec::from_iter(remaining_files.take(TOMBSTONE_BATCH_LENGTH).copied());
+            sweep.tombstone_count += batch.len();
+            sweep.trimmed_version = base_version.min(sweep.trimmed_version + TRIM_BATCH_LENGTH);
+            let is_last =
+                sweep.tombstone_count == files.len() && sweep.trimmed_version == base_version;
+            batch.extend(sweep.files.get_file().filter(|_| is_last));
+
+            let mut operations = self.storage.create_tombstones(&batch);
+            operations.push(Operation::Delete(self.keys.log_range(0..=sweep.trimmed_version)));
+            let record = CollectorRecord { base_version, sweep: (!is_last).then(|| sweep.clone()) };
+            let transaction = self.create_step(&record, revision, operations);
+            let result = self.catalog.transact_idempotent(transaction).await?;
+            if !result.succeeded {
+                return Ok(());
+            }
+            record_deletions(report, &batch);
+            if is_last {
+                return Ok(());
+            }
+            revision = result.revision;
+            if !batch.is_empty() {
+                // Keeps the tombstones of a large table from accumulating in the catalog.
+                self.storage.apply_tombstones().await?;
+            }
+        }
+    }
+
+    /// Deletes the remaining keys of a dropped table that has no garbage left.
+    pub(super) async fn delete_keys(&self) -> Result<()> {
+        let operations = [
+            Operation::delete_prefix(self.keys.table_prefix()),
+            Operation::delete(self.keys.registry_key()),
+        ];
+        self.catalog.transact_idempotent(Transaction::new([], operations)).await.map(drop)
+    }
+
+    fn create_step(
+        &self,
+        record: &CollectorRecord,
+        revision: Revision,
+        mut operations: Vec<Operation>,
+    ) -> Transaction {
+        let key = self.keys.collector_key();
+        operations.push(Operation::put(&key, encode_value(record)));
+        let compares =
+            [Compare::mod_revision(key, revision), Compare::present(self.keys.state_key())];
+        Transaction::new(compares, operations)
+    }
+}
+
+fn record_deletions(report: &mut GarbageReport, files: &[FileRef]) {
+    let byte_count: u64 = files.iter().map(|file| file.length).sum();
+    report.deleted_file_count += files.len() as u64;
+    report.deleted_bytes += byte_count;
+    metrics::COLLECTED_FILES.inc_by(files.len() as u64);
+    metrics::COLLECTED_BYTES.inc_by(byte_count);
+}

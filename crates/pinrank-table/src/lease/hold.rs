@@ -1,0 +1,97 @@
+//! The index of leases and tags by version, and the condition that a version is protected.
+
+use std::fmt;
+
+use pinrank_catalog::{
+    Compare, CompareOperator, CompareTarget, KeyRange, Operation, RangeQuery, Transaction,
+};
+use pinrank_core::{Error, LeaseId, Result, SnapshotId, TableId};
+use serde::{Deserialize, Serialize};
+
+use super::range::{compare_starts_before, decode_first_version};
+use crate::Tables;
+use crate::keys::TableKeys;
+use crate::log::{TableLog, TableState};
+
+/// Protects exactly one version.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Hold {
+    pub snapshot: SnapshotId,
+    pub holder: Holder,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Holder {
+    Lease { id: LeaseId, ttl_seconds: u64, granted_at_ms: u64 },
+    Tag(String),
+}
+
+impl Hold {
+    pub fn format_key(&self) -> String {
+        let prefix = TableKeys(self.snapshot.table_id).version_hold_prefix(self.snapshot.version);
+        match &self.holder {
+            Holder::Lease { id, .. } => format!("{prefix}lease/{id}"),
+            Holder::Tag(tag) => format!("{prefix}tag/{tag}"),
+        }
+    }
+}
+
+impl fmt::Display for Hold {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let version = self.snapshot.version;
+        match &self.holder {
+            Holder::Lease { id, .. } => write!(formatter, "lease {id} holds version {version}"),
+            Holder::Tag(tag) => write!(formatter, "tag '{tag}' holds version {version}"),
+        }
+    }
+}
+
+impl Tables {
+    /// Returns a condition that holds only if no file of `version` has been collected, or
+    /// `SNAPSHOT_EXPIRED`. It can also fail because another protection took over, so create a new
+    /// one for each attempt.
+    pub async fn create_version_guard(&self, table_id: TableId, version: u64) -> Result<Compare> {
+        self.open_log(table_id).create_version_guard(version).await
+    }
+}
+
+impl TableLog {
+    /// See [`Tables::create_version_guard`].
+    pub async fn create_version_guard(&self, version: u64) -> Result<Compare> {
+        let hold_query = self.create_hold_query(version);
+        let reads = [
+            Operation::Get(hold_query.clone()),
+            Operation::get(self.keys.state_key()),
+            Operation::get_prefix(self.keys.range_lease_prefix()),
+        ];
+        let result = self.catalog.transact(Transaction::new([], reads)).await?;
+        if result.get_entry(0).is_some() {
+            let (operator, target) = (CompareOperator::Greater, CompareTarget::CreateRevision(0));
+            return Ok(Compare { range: hold_query.range, operator, target });
+        }
+        if let Some(entry) = result.get_entry(1)
+            && entry.decode::<TableState>()?.floor <= version
+        {
+            return Ok(Compare::mod_revision(&entry.key, entry.mod_revision));
+        }
+        for entry in &result.reads[2].entries {
+            if decode_first_version(entry)? <= version {
+                return Ok(compare_starts_before(&entry.key, version + 1));
+            }
+        }
+        Err(Error::snapshot_expired(format!(
+            "version {version} of table {} is no longer retained",
+            self.table_id()
+        )))
+    }
+
+    /// Returns whether a lease or a tag holds `version`.
+    pub(super) async fn is_held(&self, version: u64) -> Result<bool> {
+        Ok(!self.catalog.read_range(self.create_hold_query(version)).await?.entries.is_empty())
+    }
+
+    fn create_hold_query(&self, version: u64) -> RangeQuery {
+        let range = KeyRange::prefix(self.keys.version_hold_prefix(version));
+        RangeQuery::new(range).with_limit(1).with_keys_only()
+    }
+}

@@ -1,0 +1,193 @@
+//! Resolves a request to one snapshot and protects it while the request runs.
+
+use std::fmt;
+use std::sync::Arc;
+
+use pinrank_core::api::Retention;
+use pinrank_core::{Error, ErrorCode, LeaseId, Result, SnapshotId, TableId};
+
+use super::range::Registration;
+use crate::{Snapshot, Tables};
+
+/// The version of a table that a request reads.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum SnapshotSelector {
+    /// A version with every commit that was acknowledged before the call.
+    Latest,
+    /// A retained, leased or tagged version.
+    Version(u64),
+    /// The version that a tag names.
+    Tag(String),
+    /// The version that a lease holds.
+    Lease(LeaseId),
+}
+
+/// A snapshot that is protected from garbage collection.
+///
+/// Unless it was selected by lease, a pin also protects all later versions. So a long read should
+/// call [`Tables::grant_lease`] and drop the pin.
+#[derive(Clone)]
+pub struct Pin {
+    tables: Tables,
+    table_name: Arc<str>,
+    snapshot: Arc<Snapshot>,
+    protection: Arc<Protection>,
+}
+
+enum Protection {
+    /// This node's range lease.
+    Range(Registration),
+    /// The caller's lease.
+    Lease { id: LeaseId, hold_key: String },
+    /// The version is below the floor, so only tags and other callers' leases protect it.
+    OtherHolds,
+}
+
+impl Pin {
+    /// Returns the pinned snapshot.
+    pub fn snapshot(&self) -> &Arc<Snapshot> {
+        &self.snapshot
+    }
+
+    /// Returns the name of the snapshot's table.
+    pub fn table_name(&self) -> &str {
+        &self.table_name
+    }
+
+    /// Fails with `LEASE_LOST` or `SNAPSHOT_EXPIRED` if the snapshot has lost its protection.
+    /// It needs no I/O while this node's range lease covers the snapshot.
+    pub async fn confirm(&self) -> Result<()> {
+        let SnapshotId { table_id, version, .. } = self.snapshot.id;
+        self.tables.confirm_protection(&self.protection, table_id, version).await
+    }
+}
+
+impl fmt::Debug for Pin {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_tuple("Pin").field(&self.table_name).field(&self.snapshot.id).finish()
+    }
+}
+
+impl Tables {
+    /// Pins a version of table `name`. On a table in use, [`SnapshotSelector::Latest`] costs one
+    /// catalog read, which concurrent calls share, and no write.
+    pub async fn pin(&self, name: &str, selector: SnapshotSelector) -> Result<Pin> {
+        match selector {
+            SnapshotSelector::Latest => self.pin_head(name).await,
+            SnapshotSelector::Version(version) => Box::pin(self.pin_version(name, version)).await,
+            SnapshotSelector::Tag(tag) => Box::pin(self.pin_tag(name, &tag)).await,
+            SnapshotSelector::Lease(lease_id) => Box::pin(self.pin_lease(name, lease_id)).await,
+        }
+    }
+
+    async fn pin_head(&self, name: &str) -> Result<Pin> {
+        let mut head = self.read_head(name).await?;
+        let mut registration = self.register_pin(head.table_id, head.version).await?;
+        // The range lease passed `head` during the read. `registration` stops it for the next one.
+        while registration.version != head.version {
+            head = self.read_head(name).await?;
+            registration = self.register_pin(head.table_id, head.version).await?;
+        }
+        self.load_identified_pin(name, head, Protection::Range(registration)).await
+    }
+
+    async fn pin_version(&self, name: &str, version: u64) -> Result<Pin> {
+        let head = self.read_head(name).await?;
+        if !(1..=head.version).contains(&version) {
+            return Err(Error::not_found(format!(
+                "version {version} of table '{name}' does not exist; the latest is {}",
+                head.version
+            )));
+        }
+        let protection = self.protect_version(head.table_id, version).await?;
+        if version == head.version {
+            return self.load_identified_pin(name, head, protection).await;
+        }
+        let log = self.open_log(head.table_id);
+        let (state, _) = log.read_state().await?;
+        if self.is_retained(&log, &state, version, head.version).await?
+            || log.is_held(version).await?
+        {
+            return self.load_pin(name, head.table_id, version, protection).await;
+        }
+        let Retention { versions, seconds } = state.retention;
+        Err(Error::snapshot_expired(format!(
+            "version {version} of table '{name}' is no longer retained; the latest is {}, and \
+             the retention is {versions} versions and {seconds} seconds",
+            head.version
+        )))
+    }
+
+    async fn pin_tag(&self, name: &str, tag: &str) -> Result<Pin> {
+        let id = self.resolve_tag(name, tag).await?;
+        let protection = self.protect_version(id.table_id, id.version).await?;
+        self.load_identified_pin(name, id, protection).await
+    }
+
+    async fn pin_lease(&self, name: &str, id: LeaseId) -> Result<Pin> {
+        let record = self.read_lease(id).await?;
+        if record.table_name != name {
+            return Err(Error::invalid_argument(format!(
+                "lease {id} is on table '{}', not on table '{name:.255}'",
+                record.table_name
+            )));
+        }
+        let protection = Protection::Lease { id, hold_key: record.hold_key };
+        self.load_identified_pin(name, record.snapshot, protection).await
+    }
+
+    async fn protect_version(&self, table_id: TableId, version: u64) -> Result<Protection> {
+        let registration = self.register_pin(table_id, version).await?;
+        let is_covered = registration.version == version;
+        Ok(if is_covered { Protection::Range(registration) } else { Protection::OtherHolds })
+    }
+
+    /// Like `load_pin`, and also checks the commit ID.
+    async fn load_identified_pin(
+        &self,
+        name: &str,
+        id: SnapshotId,
+        protection: Protection,
+    ) -> Result<Pin> {
+        let pin = self.load_pin(name, id.table_id, id.version, protection).await?;
+        pin.snapshot.check_id(id)?;
+        Ok(pin)
+    }
+
+    async fn load_pin(
+        &self,
+        name: &str,
+        table_id: TableId,
+        version: u64,
+        protection: Protection,
+    ) -> Result<Pin> {
+        let result = async { self.open_cache(table_id).await?.get_version(version).await }.await;
+        if result.is_err() {
+            // If the protection was lost, that is the cause to report.
+            self.confirm_protection(&protection, table_id, version).await?;
+        }
+        let (tables, protection) = (self.clone(), Arc::new(protection));
+        Ok(Pin { tables, table_name: name.into(), snapshot: result?, protection })
+    }
+
+    async fn confirm_protection(
+        &self,
+        protection: &Protection,
+        table_id: TableId,
+        version: u64,
+    ) -> Result<()> {
+        let check_guard = || Box::pin(self.create_version_guard(table_id, version));
+        match protection {
+            Protection::Range(registration) if registration.is_active() => Ok(()),
+            // The range lease ended, but the floor or another lease may still protect the version.
+            Protection::Range(_) => match check_guard().await {
+                Err(error) if error.code == ErrorCode::SnapshotExpired => {
+                    Err(Error::lease_lost(error.message).with_context("the node's lease ended"))
+                }
+                result => result.map(drop),
+            },
+            Protection::Lease { id, hold_key } => self.check_hold(*id, hold_key).await,
+            Protection::OtherHolds => check_guard().await.map(drop),
+        }
+    }
+}

@@ -1,0 +1,251 @@
+//! One node's lease on all versions of a table from some version on.
+//!
+//! The lease starts at the table's floor and follows it, but never passes a registered pin. So a
+//! pin needs no catalog write, and neither does a commit: only a move of the floor does.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use parking_lot::Mutex;
+use pinrank_catalog::{
+    CatalogLeaseId, Compare, CompareOperator, CompareTarget, Event, KeyValue, Operation,
+    Transaction, WatchUpdate, encode_value,
+};
+use pinrank_core::{Error, ErrorCode, LeaseId, Result, TableId};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep};
+
+use super::make_retryable;
+use crate::Tables;
+use crate::log::{TableLog, TableState};
+use crate::tables::{IDLE_TIMEOUT, RETRY_DELAY};
+
+/// How long the range lease of a dead node delays garbage collection.
+const RANGE_LEASE_TTL: Duration = Duration::from_secs(10);
+
+/// This node's range lease on each table that it recently pinned.
+#[derive(Clone, Default)]
+pub(crate) struct RangeLeases {
+    leases: Arc<Mutex<HashMap<TableId, Arc<RangeLease>>>>,
+    acquisition_lock: Arc<tokio::sync::Mutex<()>>,
+}
+
+struct RangeLease {
+    log: TableLog,
+    key: String,
+    catalog_lease: CatalogLeaseId,
+    state: Mutex<RangeState>,
+    /// Notified when the lease may be able to advance.
+    pin_released: Notify,
+}
+
+struct RangeState {
+    /// The oldest version that can be registered. It is raised before the stored value is.
+    first_version: u64,
+    /// The table's floor, as last seen.
+    floor: u64,
+    pin_counts: BTreeMap<u64, usize>,
+    last_used: Instant,
+    is_closed: bool,
+}
+
+/// Keeps a range lease from advancing past `version`.
+pub(super) struct Registration {
+    lease: Arc<RangeLease>,
+    pub version: u64,
+}
+
+impl Registration {
+    /// Returns whether this node has not learned of the end of the lease.
+    pub fn is_active(&self) -> bool {
+        !self.lease.state.lock().is_closed
+    }
+}
+
+impl Drop for Registration {
+    fn drop(&mut self) {
+        let mut state = self.lease.state.lock();
+        state.last_used = Instant::now();
+        let pin_count = state.pin_counts.entry(self.version).or_insert(1);
+        *pin_count -= 1;
+        if *pin_count == 0 {
+            state.pin_counts.remove(&self.version);
+            if self.version < state.floor {
+                self.lease.pin_released.notify_one();
+            }
+        }
+    }
+}
+
+impl RangeLeases {
+    fn try_register(&self, table_id: TableId, version: u64) -> Option<Registration> {
+        self.leases.lock().get(&table_id)?.try_register(version)
+    }
+
+    /// Renews and advances `lease` until it is idle or lost, or its table is dropped.
+    async fn maintain_lease(self, lease: Arc<RangeLease>) {
+        let (catalog, table_id) = (&lease.log.catalog, lease.log.table_id());
+        let follow_floor = async {
+            while let Err(error) = lease.follow_floor().await {
+                if matches!(error.code, ErrorCode::NotFound | ErrorCode::LeaseLost) {
+                    return;
+                }
+                tracing::warn!(%table_id, %error, "cannot advance the range lease");
+                sleep(RETRY_DELAY).await;
+            }
+        };
+        tokio::select! {
+            () = catalog.keep_lease_alive(lease.catalog_lease, RANGE_LEASE_TTL) => {}
+            () = follow_floor => {}
+        }
+        self.leases.lock().retain(|_, other| !Arc::ptr_eq(other, &lease));
+        lease.revoke().await;
+    }
+}
+
+impl Tables {
+    /// Registers `version` under this node's range lease. If the lease has passed `version`, it
+    /// registers the lease's first version instead.
+    pub(super) async fn register_pin(
+        &self,
+        table_id: TableId,
+        version: u64,
+    ) -> Result<Registration> {
+        let leases = &self.inner.range_leases;
+        if let Some(registration) = leases.try_register(table_id, version) {
+            return Ok(registration);
+        }
+        // A separate task, because a cancelled request would leave a lease that nobody advances.
+        let tables = self.clone();
+        let acquisition = tokio::spawn(async move {
+            let leases = &tables.inner.range_leases;
+            let _guard = leases.acquisition_lock.lock().await;
+            loop {
+                if let Some(registration) = leases.try_register(table_id, version) {
+                    return Ok(registration);
+                }
+                let lease = Arc::new(RangeLease::acquire(tables.open_log(table_id)).await?);
+                leases.leases.lock().insert(table_id, lease.clone());
+                tables.spawn_task(leases.clone().maintain_lease(lease));
+            }
+        });
+        acquisition.await.map_err(Error::unavailable)?
+    }
+
+    /// Releases this node's range leases, so that its shutdown does not delay garbage collection.
+    pub async fn release_range_leases(&self) {
+        let leases = std::mem::take(&mut *self.inner.range_leases.leases.lock());
+        futures::future::join_all(leases.values().map(|lease| lease.revoke())).await;
+    }
+}
+
+impl RangeLease {
+    async fn acquire(log: TableLog) -> Result<Self> {
+        let catalog_lease = log.catalog.grant_lease(RANGE_LEASE_TTL).await?;
+        let key = format!("{}{}", log.keys.range_lease_prefix(), LeaseId::generate());
+        let floor = loop {
+            let (TableState { floor, .. }, revision) = log.read_state().await?;
+            let transaction = Transaction::new(
+                [Compare::mod_revision(log.keys.state_key(), revision)],
+                [Operation::put_with_lease(&key, encode_first_version(floor), catalog_lease)],
+            );
+            if log.catalog.transact_idempotent(transaction).await.map_err(make_retryable)?.succeeded
+            {
+                break floor;
+            }
+        };
+        let state = Mutex::new(RangeState {
+            first_version: floor,
+            floor,
+            pin_counts: BTreeMap::new(),
+            last_used: Instant::now(),
+            is_closed: false,
+        });
+        Ok(Self { log, key, catalog_lease, state, pin_released: Notify::new() })
+    }
+
+    fn try_register(self: &Arc<Self>, version: u64) -> Option<Registration> {
+        let mut state = self.state.lock();
+        if state.is_closed {
+            return None;
+        }
+        let version = version.max(state.first_version);
+        *state.pin_counts.entry(version).or_default() += 1;
+        Some(Registration { lease: self.clone(), version })
+    }
+
+    /// Returns `Ok` when the lease is idle, and `NOT_FOUND` when the table is dropped.
+    async fn follow_floor(&self) -> Result<()> {
+        let revision = self.log.catalog.get_revision().await?;
+        let mut updates = self.log.catalog.watch(&self.log.keys.state_key(), revision + 1);
+        let (mut table, _) = self.log.read_state().await?;
+        let mut stored_version = 0;
+        while !table.is_dropped() {
+            let Some(first_version) = self.advance_locally(table.floor) else { return Ok(()) };
+            if first_version > stored_version {
+                self.store_first_version(first_version).await?;
+                stored_version = first_version;
+            }
+            tokio::select! {
+                update = updates.next() => {
+                    let Some(WatchUpdate::Events(events)) = update else {
+                        return Err(Error::unavailable("the watch on the floor was compacted"));
+                    };
+                    let Some(Event::Put(entry)) = events.last() else { break };
+                    table = entry.decode()?;
+                }
+                () = self.pin_released.notified() => {}
+                () = sleep(IDLE_TIMEOUT / 2) => {}
+            }
+        }
+        Err(self.log.create_dropped_error())
+    }
+
+    /// Returns the new first version, or closes the lease and returns `None` if it is idle.
+    fn advance_locally(&self, floor: u64) -> Option<u64> {
+        let mut state = self.state.lock();
+        let oldest_pin = state.pin_counts.keys().next().copied();
+        state.is_closed |= oldest_pin.is_none() && state.last_used.elapsed() >= IDLE_TIMEOUT;
+        state.floor = floor;
+        state.first_version = oldest_pin.map_or(floor, |version| version.min(floor));
+        (!state.is_closed).then_some(state.first_version)
+    }
+
+    async fn store_first_version(&self, version: u64) -> Result<()> {
+        // The condition keeps a delayed write from extending the lease to collected versions.
+        let transaction = Transaction::new(
+            [compare_starts_before(&self.key, version)],
+            [Operation::put_with_lease(
+                &self.key,
+                encode_first_version(version),
+                self.catalog_lease,
+            )],
+        );
+        self.log.catalog.transact_idempotent(transaction).await.map(drop)
+    }
+
+    async fn revoke(&self) {
+        self.state.lock().is_closed = true;
+        if let Err(error) = self.log.catalog.revoke_lease(self.catalog_lease).await {
+            tracing::debug!(%error, "cannot revoke a range lease; it will expire");
+        }
+    }
+}
+
+/// Big-endian, so that the catalog's byte comparison orders versions.
+fn encode_first_version(version: u64) -> Bytes {
+    encode_value(&version.to_be_bytes())
+}
+
+/// Returns the oldest version that the range lease `entry` covers.
+pub(crate) fn decode_first_version(entry: &KeyValue) -> Result<u64> {
+    entry.decode().map(u64::from_be_bytes)
+}
+
+/// Requires that the range lease `key` exists and that its first version is below `version`.
+pub(super) fn compare_starts_before(key: &str, version: u64) -> Compare {
+    Compare::new(key, CompareOperator::Less, CompareTarget::Value(encode_first_version(version)))
+}

@@ -1,0 +1,86 @@
+//! A table's history in the catalog: one entry for each version, and checkpoints.
+
+mod append;
+mod checkpoint;
+mod entry;
+mod payload;
+mod state;
+
+use std::ops::RangeInclusive;
+
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use pinrank_catalog::{Catalog, KeyValue, RangeQuery, Revision};
+use pinrank_core::{Error, Result, SnapshotId, TableId};
+use pinrank_storage::Storage;
+use serde::{Deserialize, Serialize};
+
+pub use self::append::{PreparedAppend, compare_head};
+pub use self::entry::LogEntry;
+pub(crate) use self::payload::Payload;
+pub(crate) use self::state::TableState;
+use crate::keys::TableKeys;
+use crate::{Snapshot, VersionSummary};
+
+/// The number of log records in one catalog read: at most 4 MiB.
+const PAGE_RECORD_COUNT: u64 = 256;
+
+/// A catalog value that describes one version.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(bound = "")]
+pub(crate) struct VersionRecord<T> {
+    pub id: SnapshotId,
+    pub summary: VersionSummary,
+    pub payload: Payload<T>,
+}
+
+pub(crate) type LogRecord = VersionRecord<LogEntry>;
+pub(crate) type CheckpointRecord = VersionRecord<Snapshot>;
+
+/// Uncached access to the stored history of one table.
+#[derive(Clone)]
+pub(crate) struct TableLog {
+    pub catalog: Catalog,
+    pub storage: Storage,
+    pub keys: TableKeys,
+}
+
+impl TableLog {
+    pub fn table_id(&self) -> TableId {
+        self.keys.0
+    }
+
+    /// Streams the records of `versions`, as of `revision` if given. A record that is absent,
+    /// because the log was trimmed, is `SNAPSHOT_EXPIRED`.
+    pub fn read_records(
+        &self,
+        versions: RangeInclusive<u64>,
+        revision: Option<Revision>,
+    ) -> BoxStream<'_, Result<LogRecord>> {
+        let last_version = *versions.end();
+        stream::iter(versions.step_by(PAGE_RECORD_COUNT as usize))
+            .then(move |start| {
+                self.read_page(start, last_version.min(start + PAGE_RECORD_COUNT - 1), revision)
+            })
+            .map_ok(|page| stream::iter(page).map(|entry| entry.decode()))
+            .try_flatten()
+            .boxed()
+    }
+
+    async fn read_page(
+        &self,
+        first_version: u64,
+        last_version: u64,
+        revision: Option<Revision>,
+    ) -> Result<Vec<KeyValue>> {
+        let query = RangeQuery::new(self.keys.log_range(first_version..=last_version));
+        let entries = self.catalog.read_range(RangeQuery { revision, ..query }).await?.entries;
+        if entries.len() as u64 <= last_version - first_version {
+            return Err(Error::snapshot_expired(format!(
+                "the log of table {} no longer has versions {first_version} to {last_version}",
+                self.table_id()
+            )));
+        }
+        Ok(entries)
+    }
+}

@@ -1,0 +1,90 @@
+//! Values that are stored in the catalog when small, and in a file otherwise.
+
+use std::marker::PhantomData;
+
+use bytes::Bytes;
+use pinrank_catalog::{Catalog, Transaction, decode_value, encode_value};
+use pinrank_core::{FileRef, Result};
+use pinrank_storage::{Storage, Upload};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::run_blocking;
+
+/// The size limit of a value that is stored in the catalog itself.
+const MAX_INLINE_BYTES: usize = 16 << 10;
+
+/// An encoded `T`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(bound = "")]
+pub(crate) struct Payload<T> {
+    location: Location,
+    value_type: PhantomData<fn() -> T>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum Location {
+    Inline(Bytes),
+    File(FileRef),
+}
+
+/// The upload of a payload's file, if it has one. Dropping it deletes an uncommitted file.
+pub(crate) struct PayloadUpload(Option<Upload>);
+
+impl<T: Serialize + DeserializeOwned + Send + 'static> Payload<T> {
+    /// Encodes `value`, and uploads it if it is large.
+    pub async fn write(storage: &Storage, value: T) -> Result<(Self, PayloadUpload)> {
+        let bytes = run_blocking(move || Ok(encode_value(&value))).await?;
+        let (location, upload) = if bytes.len() <= MAX_INLINE_BYTES {
+            (Location::Inline(bytes), None)
+        } else {
+            let upload = storage.begin_upload().await?;
+            (Location::File(upload.write_file(bytes).await?), Some(upload))
+        };
+        Ok((Self { location, value_type: PhantomData }, PayloadUpload(upload)))
+    }
+
+    pub async fn read(&self, storage: &Storage) -> Result<T> {
+        match &self.location {
+            Location::Inline(bytes) => decode_value(bytes),
+            Location::File(file) => {
+                let bytes = storage.read_file(file).await?;
+                run_blocking(move || decode_value(&bytes)).await
+            }
+        }
+    }
+
+    pub fn get_file(&self) -> Option<FileRef> {
+        match self.location {
+            Location::Inline(_) => None,
+            Location::File(file) => Some(file),
+        }
+    }
+}
+
+impl PayloadUpload {
+    /// Makes `transaction` commit the upload.
+    pub fn attach_ticket(&self, mut transaction: Transaction) -> Transaction {
+        if let Some(ticket) = self.0.as_ref().map(Upload::create_ticket) {
+            transaction.compares.extend(ticket.compares());
+            transaction.success.extend(ticket.operations());
+        }
+        transaction
+    }
+
+    /// Runs `transaction`, which must fail its compares when repeated, and commits the upload with
+    /// it. A failed comparison is not an error.
+    pub async fn commit_with(self, catalog: &Catalog, transaction: Transaction) -> Result<()> {
+        let result = catalog.transact_idempotent(self.attach_ticket(transaction)).await?;
+        if result.succeeded {
+            self.mark_committed();
+        }
+        Ok(())
+    }
+
+    pub fn mark_committed(self) {
+        if let Some(upload) = self.0 {
+            upload.mark_committed();
+        }
+    }
+}

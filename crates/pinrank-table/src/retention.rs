@@ -1,0 +1,117 @@
+//! The retention rule, which decides the versions that are readable without a lease or a tag.
+
+use futures::TryStreamExt;
+use pinrank_core::api::{Retention, VersionInfo};
+use pinrank_core::{Error, Result, TableId};
+
+use crate::Tables;
+use crate::log::{LogRecord, TableLog, TableState, VersionRecord};
+
+pub(crate) fn validate_retention(retention: Retention) -> Result<()> {
+    if retention.versions == 0 {
+        return Err(Error::invalid_argument("retention versions is 0; it must be at least 1"));
+    }
+    Ok(())
+}
+
+impl Tables {
+    /// Returns the retention rule of a table.
+    pub async fn get_retention(&self, table_id: TableId) -> Result<Retention> {
+        Ok(self.open_log(table_id).read_state().await?.0.retention)
+    }
+
+    /// Changes the given fields of the retention rule of table `name`, and returns the new rule.
+    pub async fn set_retention(
+        &self,
+        name: &str,
+        versions: Option<u64>,
+        seconds: Option<u64>,
+    ) -> Result<Retention> {
+        let log = self.open_log(self.read_head(name).await?.table_id);
+        loop {
+            let (mut state, revision) = log.read_state().await?;
+            state.retention.versions = versions.unwrap_or(state.retention.versions);
+            state.retention.seconds = seconds.unwrap_or(state.retention.seconds);
+            validate_retention(state.retention)?;
+            let transaction = log.create_state_update(&state, revision);
+            if self.catalog().transact_idempotent(transaction).await?.succeeded {
+                return Ok(state.retention);
+            }
+        }
+    }
+
+    /// Lists the retained, leased and tagged versions of table `name`, oldest first.
+    pub async fn list_versions(&self, name: &str) -> Result<Vec<VersionInfo>> {
+        let log = self.open_log(self.read_head(name).await?.table_id);
+        let view = log.read_view().await?;
+        if view.state.is_dropped() {
+            return Err(log.create_dropped_error());
+        }
+        let first_version =
+            self.find_first_retained_version(&log, &view.state, view.head_version).await?;
+        let held_versions = view.list_held_versions();
+        let is_readable =
+            |version: u64| version >= first_version || held_versions.contains(&version);
+        let trimmed = view.checkpoints.range(..=view.collector.base_version);
+        let mut versions: Vec<_> = trimmed.map(|(_, record)| describe_version(record)).collect();
+        let logged_versions = view.collector.base_version + 1..=view.head_version;
+        let mut records = log.read_records(logged_versions, Some(view.revision));
+        while let Some(record) = records.try_next().await? {
+            versions.push(describe_version(&record));
+        }
+        versions.retain(|info| is_readable(info.version));
+        Ok(versions)
+    }
+
+    /// Returns whether the rule retains `version`, which must not be newer than `head_version`.
+    /// The answer does not depend on whether the collector has run.
+    pub(crate) async fn is_retained(
+        &self,
+        log: &TableLog,
+        state: &TableState,
+        version: u64,
+        head_version: u64,
+    ) -> Result<bool> {
+        let Retention { versions, seconds } = state.retention;
+        let is_recent = head_version - version < versions;
+        if version < state.floor || is_recent || seconds == 0 {
+            return Ok(version >= state.floor && is_recent);
+        }
+        let Some(successor) = self.catalog().get(&log.keys.log_key(version + 1)).await? else {
+            return Ok(false);
+        };
+        let superseded_at_ms = successor.decode::<LogRecord>()?.summary.cluster_time_ms;
+        Ok(self.clock().now_ms().saturating_sub(superseded_at_ms) / 1000 < seconds)
+    }
+
+    /// Finds the oldest version that the rule retains, by binary search.
+    pub(crate) async fn find_first_retained_version(
+        &self,
+        log: &TableLog,
+        state: &TableState,
+        head_version: u64,
+    ) -> Result<u64> {
+        let (mut low, mut high) = (state.floor, head_version);
+        // The floor is probed first because it is the answer for an idle table.
+        let mut probe = low;
+        while low < high {
+            if self.is_retained(log, state, probe, head_version).await? {
+                high = probe;
+            } else {
+                low = probe + 1;
+            }
+            probe = low.midpoint(high);
+        }
+        Ok(low)
+    }
+}
+
+fn describe_version<T>(record: &VersionRecord<T>) -> VersionInfo {
+    let committed_at = chrono::DateTime::from_timestamp_millis(record.summary.unix_time_ms);
+    VersionInfo {
+        version: record.id.version,
+        commit_id: record.id.commit_id,
+        committed_at: committed_at.unwrap_or_default(),
+        row_count: record.summary.row_count,
+    }
+}

@@ -1,0 +1,148 @@
+//! Opens a table's cache on first use, follows its log, and closes it when it is idle or dropped.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use futures::StreamExt;
+use parking_lot::Mutex;
+use pinrank_catalog::{Event, KeyRange, RangeQuery, Revision, WatchUpdate};
+use pinrank_core::{ErrorCode, Result, SnapshotId, TableId};
+use tokio::sync::OnceCell;
+use tokio::time::{Instant, sleep};
+
+use super::SnapshotCache;
+use crate::Tables;
+use crate::keys::format_head_key;
+use crate::log::{LogRecord, TableLog, TableState};
+use crate::tables::{IDLE_TIMEOUT, RETRY_DELAY};
+
+/// The tables that this node follows.
+#[derive(Clone, Default)]
+pub(crate) struct OpenTables(Arc<Mutex<HashMap<TableId, OpenTable>>>);
+
+struct OpenTable {
+    cache: Arc<OnceCell<Arc<SnapshotCache>>>,
+    last_used: Instant,
+}
+
+impl OpenTables {
+    /// Returns the cache of `table_id` if the table is open.
+    pub fn find_cache(&self, table_id: TableId) -> Option<Arc<SnapshotCache>> {
+        let mut tables = self.0.lock();
+        let table = tables.get_mut(&table_id)?;
+        table.last_used = Instant::now();
+        table.cache.get().cloned()
+    }
+
+    /// Closes the table if `predicate` holds. Returns whether the table is now closed.
+    fn close_if(&self, table_id: TableId, predicate: impl Fn(&OpenTable) -> bool) -> bool {
+        let mut tables = self.0.lock();
+        let should_close = tables.get(&table_id).is_none_or(predicate);
+        if should_close {
+            tables.remove(&table_id);
+        }
+        should_close
+    }
+
+    async fn run_follower(self, cache: Arc<SnapshotCache>) {
+        let table_id = cache.log.table_id();
+        let is_idle = |table: &OpenTable| {
+            table.last_used.elapsed() >= IDLE_TIMEOUT && cache.head.receiver_count() == 0
+        };
+        let close_when_idle = async {
+            while !self.close_if(table_id, is_idle) {
+                sleep(IDLE_TIMEOUT / 2).await;
+                cache.evict_idle_versions(IDLE_TIMEOUT / 2);
+            }
+        };
+        let close_when_dropped = async {
+            loop {
+                match follow_log(&cache).await {
+                    Err(error) if error.code == ErrorCode::NotFound => break,
+                    Err(error) => tracing::warn!(%table_id, %error, "cannot follow the log"),
+                    Ok(()) => {}
+                }
+                sleep(RETRY_DELAY).await;
+            }
+            self.close_if(table_id, |_| true);
+        };
+        tokio::select! {
+            () = close_when_idle => {}
+            () = close_when_dropped => {}
+        }
+    }
+}
+
+impl Tables {
+    /// Returns the cache of `table_id`, loading its head if the table is not open.
+    pub(crate) async fn open_cache(&self, table_id: TableId) -> Result<Arc<SnapshotCache>> {
+        let open_tables = &self.inner.open_tables;
+        if let Some(cache) = open_tables.find_cache(table_id) {
+            return Ok(cache);
+        }
+        let table = OpenTable { cache: Arc::default(), last_used: Instant::now() };
+        let cell = open_tables.0.lock().entry(table_id).or_insert(table).cache.clone();
+        let result =
+            cell.get_or_try_init(|| Box::pin(self.start_follower(table_id))).await.cloned();
+        drop(cell);
+        open_tables.close_if(table_id, |table| {
+            !table.cache.initialized() && Arc::strong_count(&table.cache) == 1
+        });
+        result
+    }
+
+    async fn start_follower(&self, table_id: TableId) -> Result<Arc<SnapshotCache>> {
+        let log = self.open_log(table_id);
+        let mut head_id = read_head(&log).await?.0;
+        let head = loop {
+            let error = match log.load_snapshot(head_id.version, None).await {
+                Ok(head) => break Arc::new(head),
+                Err(error) => error,
+            };
+            // Nothing protects `head_id`, so it can be collected once it is superseded.
+            if std::mem::replace(&mut head_id, read_head(&log).await?.0) == head_id {
+                return Err(error);
+            }
+        };
+        let cache = Arc::new(SnapshotCache::new(log, head));
+        self.spawn_task(self.inner.open_tables.clone().run_follower(cache.clone()));
+        Ok(cache)
+    }
+}
+
+/// Returns the head and the revision of the read, or `NOT_FOUND` if the table was dropped.
+async fn read_head(log: &TableLog) -> Result<(SnapshotId, Revision)> {
+    let (state, _) = log.read_state().await?;
+    let query = RangeQuery::new(KeyRange::key(format_head_key(&state.name)?));
+    let result = log.catalog.read_range(query).await?;
+    match result.entries.first().map(|entry| entry.decode::<SnapshotId>()).transpose()? {
+        Some(head) if head.table_id == log.table_id() => Ok((head, result.revision)),
+        _ => Err(log.create_dropped_error()),
+    }
+}
+
+/// Catches up, then applies each commit until the watch ends. A drop is `NOT_FOUND`.
+async fn follow_log(cache: &SnapshotCache) -> Result<()> {
+    let log = &cache.log;
+    let (head, revision) = read_head(log).await?;
+    let mut updates = log.catalog.watch(&log.keys.history_prefix(), revision + 1);
+    cache.get_snapshot(head).await?;
+    let state_key = log.keys.state_key();
+    while let Some(WatchUpdate::Events(events)) = updates.next().await {
+        for event in events {
+            let Event::Put(entry) = event else { continue };
+            if entry.key == state_key {
+                if entry.decode::<TableState>()?.is_dropped() {
+                    return Err(log.create_dropped_error());
+                }
+                continue;
+            }
+            let record: LogRecord = entry.decode()?;
+            if record.id.version > cache.head.borrow().id.version {
+                cache.apply_record(record).await?;
+            }
+            tokio::task::consume_budget().await;
+        }
+    }
+    Ok(())
+}

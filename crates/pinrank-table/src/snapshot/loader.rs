@@ -1,0 +1,108 @@
+//! Builds snapshots from checkpoints and log records.
+
+use std::sync::Arc;
+
+use futures::TryStreamExt;
+use pinrank_core::{Error, Result, TableId};
+
+use super::Snapshot;
+use crate::log::{CheckpointRecord, LogRecord, TableLog};
+use crate::{LogEntry, VersionSummary, run_blocking};
+
+/// The number of log entries that are read concurrently and then applied together.
+const REPLAY_BATCH_LENGTH: usize = 32;
+
+impl TableLog {
+    /// Returns the version that `record` creates from `base`.
+    pub(super) async fn apply_record(
+        &self,
+        base: &Snapshot,
+        record: LogRecord,
+    ) -> Result<Snapshot> {
+        let entry = record.payload.read(&self.storage).await?;
+        let (snapshot, _) = base.apply_without_blocking(entry).await?;
+        Ok(Snapshot { summary: record.summary, ..snapshot })
+    }
+
+    /// Builds `version` from the nearest checkpoint, or from the older version `base` if that is
+    /// nearer. Only the result is materialized, not the versions in between.
+    pub(super) async fn load_snapshot(
+        &self,
+        version: u64,
+        base: Option<&Snapshot>,
+    ) -> Result<Snapshot> {
+        let get_id =
+            |checkpoint: &Option<CheckpointRecord>| checkpoint.as_ref().map(|record| record.id);
+        let mut checkpoint = self.find_checkpoint(version).await?;
+        loop {
+            let result = self.replay_log(version, base, checkpoint.as_ref()).await;
+            if result.is_ok() {
+                return result;
+            }
+            // The collector writes a newer checkpoint before it trims what the replay was reading.
+            let previous = std::mem::replace(&mut checkpoint, self.find_checkpoint(version).await?);
+            if get_id(&checkpoint) == get_id(&previous) {
+                return result;
+            }
+        }
+    }
+
+    async fn replay_log(
+        &self,
+        version: u64,
+        base: Option<&Snapshot>,
+        checkpoint: Option<&CheckpointRecord>,
+    ) -> Result<Snapshot> {
+        let mut snapshot = match checkpoint {
+            Some(record) if base.is_none_or(|base| base.id.version < record.id.version) => {
+                Some(record.payload.read(&self.storage).await?)
+            }
+            _ => base.cloned(),
+        };
+        let first_version = snapshot.as_ref().map_or(0, |snapshot| snapshot.id.version) + 1;
+        let mut batches =
+            self.read_records(first_version..=version, None).try_chunks(REPLAY_BATCH_LENGTH);
+        while let Some(records) = batches.try_next().await.map_err(|failure| failure.1)? {
+            let reads = records.into_iter().map(|record| self.read_entry(record));
+            let entries = futures::future::try_join_all(reads).await?;
+            let table_id = self.table_id();
+            snapshot = run_blocking(move || apply_entries(table_id, snapshot, entries)).await?;
+        }
+        snapshot.ok_or_else(|| Error::not_found("version 0 does not exist: versions start at 1"))
+    }
+
+    async fn read_entry(&self, record: LogRecord) -> Result<(LogEntry, VersionSummary)> {
+        Ok((record.payload.read(&self.storage).await?, record.summary))
+    }
+}
+
+/// Applies `entries` to `snapshot`, which is `None` before version 1.
+fn apply_entries(
+    table_id: TableId,
+    mut snapshot: Option<Snapshot>,
+    entries: Vec<(LogEntry, VersionSummary)>,
+) -> Result<Option<Snapshot>> {
+    for (entry, summary) in entries {
+        let next = match snapshot {
+            Some(base) => base.into_next(&entry)?,
+            None => Snapshot::create(table_id, &entry)?,
+        };
+        snapshot = Some(Snapshot { summary, ..next });
+    }
+    Ok(snapshot)
+}
+
+impl Snapshot {
+    /// Replaces each entry that equals one of `other` with that one, which saves memory and
+    /// preserves the identity of unchanged deletion bitmaps.
+    pub(super) fn share_entries(&mut self, other: &Snapshot) {
+        for entry in &mut self.segments {
+            if let Some(candidate) = other.find_segment(entry.segment.file.id)
+                && !Arc::ptr_eq(candidate, entry)
+                && candidate.deleted == entry.deleted
+            {
+                *entry = candidate.clone();
+            }
+        }
+    }
+}

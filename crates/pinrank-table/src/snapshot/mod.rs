@@ -1,0 +1,173 @@
+//! Immutable states of a table, and the cache that builds them from the log.
+
+mod cache;
+mod follower;
+mod heads;
+mod loader;
+
+use std::sync::Arc;
+
+use pinrank_core::{Error, FileId, Result, SnapshotId, TableId, TableSchema};
+use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::cache::SnapshotCache;
+pub(crate) use self::follower::OpenTables;
+pub use self::heads::HeadSnapshots;
+use crate::{LogEntry, SegmentRef, run_blocking};
+
+/// An entry that changes more segments than this is applied on a blocking thread.
+const MAX_INLINE_CHANGE_COUNT: usize = 64;
+
+/// One version of a table.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Snapshot {
+    /// Names this state.
+    pub id: SnapshotId,
+    /// The schema at this version.
+    pub schema: Arc<TableSchema>,
+    /// The segments, sorted by file ID.
+    pub segments: Vec<Arc<SegmentEntry>>,
+    /// The totals of this version and the commit that created it.
+    pub summary: VersionSummary,
+}
+
+/// What is known about a version without loading its segment list.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VersionSummary {
+    /// The [`LogEntry::operation`] of the commit.
+    pub operation: String,
+    /// The number of writes that share this version.
+    pub write_count: u32,
+    /// The number of rows that are not deleted.
+    pub row_count: u64,
+    /// The number of segments.
+    pub segment_count: u64,
+    /// The cluster clock at the commit. It never decreases from one version to the next.
+    pub cluster_time_ms: u64,
+    /// The committer's wall clock, for display only.
+    pub unix_time_ms: i64,
+    /// The last version that removed a segment, or 0. Only older versions can hold garbage.
+    pub last_removal_version: u64,
+}
+
+/// A segment and the rows of it that a snapshot excludes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SegmentEntry {
+    /// The segment.
+    pub segment: SegmentRef,
+    /// The positions of the deleted rows. Versions derived from one another share the allocation
+    /// until the positions change.
+    pub deleted: Arc<RoaringBitmap>,
+}
+
+impl SegmentEntry {
+    /// Returns the number of rows that are not deleted.
+    pub fn count_live_rows(&self) -> u64 {
+        u64::from(self.segment.row_count) - self.deleted.len()
+    }
+}
+
+impl Snapshot {
+    /// Returns version 1 of a table. `entry` must set the schema.
+    pub fn create(table_id: TableId, entry: &LogEntry) -> Result<Self> {
+        let Some(schema) = entry.schema.clone() else {
+            return Err(Error::internal("the first log entry of a table has no schema"));
+        };
+        let id = SnapshotId { table_id, version: 0, commit_id: entry.commit_id };
+        Self { id, schema, segments: Vec::new(), summary: VersionSummary::default() }
+            .into_next(entry)
+    }
+
+    /// Returns the next version. An `entry` that does not fit this version is `INTERNAL`.
+    pub fn apply(&self, entry: &LogEntry) -> Result<Self> {
+        self.clone().into_next(entry)
+    }
+
+    /// Returns the entry of the segment whose file is `segment_id`.
+    pub fn find_segment(&self, segment_id: FileId) -> Option<&Arc<SegmentEntry>> {
+        self.search_segment(segment_id).ok().map(|index| &self.segments[index])
+    }
+
+    /// Fails with `SNAPSHOT_EXPIRED` if `expected` names this version in another history.
+    pub(crate) fn check_id(&self, expected: SnapshotId) -> Result<()> {
+        if self.id == expected {
+            return Ok(());
+        }
+        Err(Error::snapshot_expired(format!(
+            "version {} of table {} is commit {}, not commit {}: the catalog's history changed",
+            expected.version, expected.table_id, self.id.commit_id, expected.commit_id
+        )))
+    }
+
+    /// Like [`Self::apply`], but safe to call on a runtime worker. Returns `entry` too.
+    pub(crate) async fn apply_without_blocking(&self, entry: LogEntry) -> Result<(Self, LogEntry)> {
+        let change_count =
+            entry.removed_segments.len() + entry.added_segments.len() + entry.deleted_rows.len();
+        let base = self.clone();
+        let apply_entry = move || Ok((base.into_next(&entry)?, entry));
+        if change_count <= MAX_INLINE_CHANGE_COUNT {
+            return apply_entry();
+        }
+        run_blocking(apply_entry).await
+    }
+
+    /// Like [`Self::apply`], but without copying the segment list.
+    fn into_next(mut self, entry: &LogEntry) -> Result<Self> {
+        self.id.version += 1;
+        self.id.commit_id = entry.commit_id;
+        if let Some(schema) = &entry.schema {
+            self.schema = schema.clone();
+        }
+        for &segment_id in &entry.removed_segments {
+            let removed = self.segments.remove(self.get_segment_index(segment_id)?);
+            self.summary.row_count -= removed.count_live_rows();
+            self.summary.last_removal_version = self.id.version;
+        }
+        for &segment in &entry.added_segments {
+            let Err(index) = self.search_segment(segment.file.id) else {
+                return Err(self.create_entry_error(segment.file.id, "is already present"));
+            };
+            self.segments
+                .insert(index, Arc::new(SegmentEntry { segment, deleted: Arc::default() }));
+            self.summary.row_count += u64::from(segment.row_count);
+        }
+        for (segment_id, positions) in &entry.deleted_rows {
+            self.delete_rows(*segment_id, positions)?;
+        }
+        self.summary.operation.clone_from(&entry.operation);
+        self.summary.write_count = entry.write_count;
+        self.summary.segment_count = self.segments.len() as u64;
+        Ok(self)
+    }
+
+    fn delete_rows(&mut self, segment_id: FileId, positions: &RoaringBitmap) -> Result<()> {
+        let index = self.get_segment_index(segment_id)?;
+        let entry = &mut self.segments[index];
+        if positions.max() >= Some(entry.segment.row_count) {
+            return Err(self.create_entry_error(segment_id, "lacks a deleted position"));
+        }
+        let new_deletion_count = positions.difference_len(&entry.deleted);
+        if new_deletion_count > 0 {
+            self.summary.row_count -= new_deletion_count;
+            *Arc::make_mut(&mut Arc::make_mut(entry).deleted) |= positions;
+        }
+        Ok(())
+    }
+
+    fn search_segment(&self, segment_id: FileId) -> Result<usize, usize> {
+        self.segments.binary_search_by_key(&segment_id, |entry| entry.segment.file.id)
+    }
+
+    fn get_segment_index(&self, segment_id: FileId) -> Result<usize> {
+        self.search_segment(segment_id)
+            .map_err(|_| self.create_entry_error(segment_id, "is absent"))
+    }
+
+    fn create_entry_error(&self, segment_id: FileId, problem: &str) -> Error {
+        let SnapshotId { table_id, version, .. } = self.id;
+        Error::internal(format!(
+            "log entry {version} of table {table_id} is invalid: segment {segment_id} {problem}"
+        ))
+    }
+}

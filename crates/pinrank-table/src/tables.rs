@@ -1,0 +1,156 @@
+//! One node's entry point to all tables.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use pinrank_catalog::{Catalog, ClusterClock, Operation, encode_value};
+use pinrank_core::{Error, ErrorCode, Result, SnapshotId, TableId};
+use pinrank_storage::Storage;
+use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
+
+use crate::Snapshot;
+use crate::gc::{Collectors, LiveFileCache};
+use crate::keys::{HEAD_PREFIX, TableKeys, format_head_key, parse_key_suffix};
+use crate::lease::RangeLeases;
+use crate::log::{TableLog, TableState};
+use crate::shared_read::SharedReader;
+use crate::snapshot::OpenTables;
+
+/// How long a node keeps the watch and the range lease of a table that it does not use.
+pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The delay before a background task repeats a failed step.
+pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(500);
+
+/// Reads, protects and collects the versions of tables. It does no work for a table until that
+/// table is used, and its background tasks stop when the last clone is dropped.
+#[derive(Clone)]
+pub struct Tables {
+    pub(crate) inner: Arc<TablesInner>,
+}
+
+pub(crate) struct TablesInner {
+    catalog: Catalog,
+    storage: Storage,
+    clock: ClusterClock,
+    shutdown: CancellationToken,
+    pub reader: SharedReader,
+    pub open_tables: OpenTables,
+    pub range_leases: RangeLeases,
+    pub collectors: Collectors,
+    pub live_files: tokio::sync::Mutex<LiveFileCache>,
+}
+
+impl Drop for TablesInner {
+    fn drop(&mut self) {
+        self.shutdown.cancel();
+    }
+}
+
+impl Tables {
+    /// Creates the entry point, without I/O.
+    pub fn new(catalog: Catalog, storage: Storage, clock: ClusterClock) -> Self {
+        let inner = TablesInner {
+            reader: SharedReader::new(catalog.clone()),
+            catalog,
+            storage,
+            clock,
+            shutdown: CancellationToken::new(),
+            open_tables: OpenTables::default(),
+            range_leases: RangeLeases::default(),
+            collectors: Collectors::new(),
+            live_files: tokio::sync::Mutex::default(),
+        };
+        Self { inner: Arc::new(inner) }
+    }
+
+    /// Returns the catalog.
+    pub fn catalog(&self) -> &Catalog {
+        &self.inner.catalog
+    }
+
+    /// Returns the file storage.
+    pub fn storage(&self) -> &Storage {
+        &self.inner.storage
+    }
+
+    /// Returns the cluster clock.
+    pub fn clock(&self) -> &ClusterClock {
+        &self.inner.clock
+    }
+
+    /// Returns the ID of the newest version of table `name`. The read is linearizable.
+    pub async fn read_head(&self, name: &str) -> Result<SnapshotId> {
+        let head = self.inner.reader.read_value(format_head_key(name)?).await?;
+        head.ok_or_else(|| Error::not_found(format!("table '{name}' does not exist")))
+    }
+
+    /// Returns the newest version of table `name`. Unlike [`Self::pin`], it protects no files.
+    pub async fn get_head(&self, name: &str) -> Result<Arc<Snapshot>> {
+        let mut head = self.read_head(name).await?;
+        loop {
+            let result = self.get_snapshot(head).await;
+            if result.is_ok() || std::mem::replace(&mut head, self.read_head(name).await?) == head {
+                return result;
+            }
+        }
+    }
+
+    /// Returns a snapshot that the caller, or the node that sent `id`, has pinned.
+    /// Recent and recently used versions need no I/O.
+    pub async fn get_snapshot(&self, id: SnapshotId) -> Result<Arc<Snapshot>> {
+        self.open_cache(id.table_id).await?.get_snapshot(id).await
+    }
+
+    /// Follows the newest version that this node has seen. The channel closes on a table drop.
+    pub async fn subscribe(&self, table_id: TableId) -> Result<watch::Receiver<Arc<Snapshot>>> {
+        Ok(self.open_cache(table_id).await?.head.subscribe())
+    }
+
+    /// Returns the name and head of every table, sorted by name.
+    pub async fn list_heads(&self) -> Result<Vec<(String, SnapshotId)>> {
+        let entries = self.catalog().list(HEAD_PREFIX).await?.entries;
+        entries.iter().map(|entry| Ok((parse_key_suffix(&entry.key)?, entry.decode()?))).collect()
+    }
+
+    /// Drops table `name` with its tags and returns its ID. Its leases are lost at once. Its files
+    /// are deleted in the background or, if that fails, by [`Self::collect_dropped_tables`].
+    pub async fn drop_table(&self, name: &str) -> Result<TableId> {
+        let log = self.open_log(self.read_head(name).await?.table_id);
+        loop {
+            let (state, revision) = match log.read_state().await {
+                Err(error) if error.code == ErrorCode::NotFound => break,
+                result => result?,
+            };
+            // The name belongs to this table until its state changes, so the head is not compared.
+            let state = TableState { floor: TableState::DROPPED_FLOOR, ..state };
+            let mut transaction = log.create_state_update(&state, revision);
+            transaction.success.extend([
+                Operation::put(log.keys.registry_key(), encode_value(&state.is_dropped())),
+                Operation::delete(format_head_key(name)?),
+                Operation::delete_prefix(log.keys.protection_prefix()),
+            ]);
+            if self.catalog().transact_idempotent(transaction).await?.succeeded {
+                break;
+            }
+        }
+        let tables = self.clone();
+        self.spawn_task(async move {
+            if let Err(error) = tables.collect_dropped_tables().await {
+                tracing::warn!(%error, "cannot delete the files of a dropped table");
+            }
+        });
+        Ok(log.table_id())
+    }
+
+    pub(crate) fn open_log(&self, table_id: TableId) -> TableLog {
+        let (catalog, storage) = (self.catalog().clone(), self.storage().clone());
+        TableLog { catalog, storage, keys: TableKeys(table_id) }
+    }
+
+    /// Runs `task` until it completes or the last clone of `self` is dropped.
+    pub(crate) fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
+        tokio::spawn(self.inner.shutdown.clone().run_until_cancelled_owned(task));
+    }
+}
