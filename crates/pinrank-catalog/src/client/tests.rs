@@ -1,1 +1,86 @@
+//! Failover across three simulated endpoints of one in-memory catalog.
 
+use futures::StreamExt;
+use pinrank_core::ErrorCode;
+
+use super::*;
+use crate::{Compare, WatchUpdate, encode_value};
+
+const FREQUENT_FAULTS: FaultConfig = FaultConfig {
+    max_delay: Duration::from_millis(40),
+    lost_request_probability: 0.1,
+    lost_reply_probability: 0.1,
+    late_apply_probability: 0.1,
+    max_late_delay: Duration::from_secs(3),
+};
+
+fn create_client(
+    server: &Catalog,
+    seed: u64,
+    config: FaultConfig,
+) -> (Catalog, Vec<FaultInjector>) {
+    let backend = &server.shared.pool.endpoints[0].backend;
+    let injectors =
+        Vec::from_iter((0..3).map(|index| FaultInjector::new(seed * 3 + index, config)));
+    let endpoints = injectors
+        .iter()
+        .map(|injector| Endpoint::new("test", injector.wrap_backend(backend.clone())));
+    (Catalog::new(endpoints.collect(), seed), injectors)
+}
+
+#[tokio::test(start_paused = true)]
+async fn read_and_watch_leave_a_silent_endpoint() {
+    let server = Catalog::in_memory();
+    let (client, injectors) = create_client(&server, 1, FaultConfig::default());
+    let mut updates = client.watch("key", server.put("key", "first").await.unwrap());
+    updates.next().await.unwrap();
+    let silent_index = client.shared.pool.get_preferred_index();
+    injectors[silent_index].set_partitioned(true);
+
+    let revision = server.put("key", "second").await.unwrap();
+    assert_eq!(client.get("key").await.unwrap().unwrap().value, "second");
+    assert_ne!(client.shared.pool.get_preferred_index(), silent_index);
+    let Some(WatchUpdate::Events(events)) = updates.next().await else { panic!("no events") };
+    assert_eq!(events[0].revision(), revision);
+}
+
+#[tokio::test(start_paused = true)]
+async fn write_with_a_lost_reply_is_not_repeated() {
+    let server = Catalog::in_memory();
+    let config = FaultConfig { lost_reply_probability: 1.0, ..FaultConfig::default() };
+    let (client, _) = create_client(&server, 1, config);
+    assert_eq!(client.put("key", "value").await.unwrap_err().code, ErrorCode::CommitUnknown);
+    assert_eq!(client.get("key").await.unwrap_err().code, ErrorCode::Unavailable);
+    assert_eq!(server.get_revision().await, Ok(2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn counter_and_watch_stay_exact_under_faults() {
+    for seed in 0..20 {
+        let server = Catalog::in_memory();
+        server.put("counter", encode_value(&0i64)).await.unwrap();
+        let (client, _) = create_client(&server, seed, FREQUENT_FAULTS);
+        let increment_to_limit = || async {
+            loop {
+                let Ok(Some(entry)) = client.get("counter").await else { continue };
+                let count: i64 = entry.decode().unwrap();
+                assert_eq!(entry.mod_revision, count + 2, "seed {seed}");
+                if count == 40 {
+                    return;
+                }
+                let compare = Compare::mod_revision("counter", entry.mod_revision);
+                let put = Operation::put("counter", encode_value(&(count + 1)));
+                let _ = client.transact_idempotent(Transaction::new([compare], [put])).await;
+            }
+        };
+        let watch_revisions = async {
+            let (mut updates, mut revisions) = (client.watch("counter", 2), Vec::new());
+            while revisions.last() != Some(&42) {
+                let Some(WatchUpdate::Events(events)) = updates.next().await else { break };
+                revisions.extend(events.iter().map(|event| event.revision()));
+            }
+            assert_eq!(revisions, Vec::from_iter(2..=42), "seed {seed}");
+        };
+        tokio::join!(increment_to_limit(), increment_to_limit(), watch_revisions);
+    }
+}

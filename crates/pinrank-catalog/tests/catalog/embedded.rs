@@ -1,0 +1,136 @@
+//! Durability and access control of the embedded server, and catalog identity checks.
+
+use std::fs;
+use std::time::Duration;
+
+use pinrank_catalog::*;
+use pinrank_core::ErrorCode;
+
+use crate::servers::*;
+
+#[tokio::test]
+async fn keys_leases_and_clients_survive_a_restart() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("catalog.db");
+    let server = start_embedded(&path, 0).await.unwrap();
+    let port = server.local_address().port();
+    let catalog = Catalog::connect(server.get_client_config()).await.unwrap();
+    let lease = catalog.grant_lease(Duration::from_secs(60)).await.unwrap();
+    let puts = [
+        Operation::put_with_lease("key/leased", encode_value(&1u8), lease),
+        Operation::put("key/deleted", encode_value(&2u8)),
+    ];
+    catalog.transact(Transaction::new([], puts)).await.unwrap();
+    catalog.delete("key/deleted").await.unwrap();
+    let mirror = Mirror::<u8>::start(catalog.clone(), "key/").await.unwrap();
+    catalog.put("empty", "").await.unwrap();
+    let listing = catalog.list("").await.unwrap();
+    assert_error(start_embedded(&path, 0).await, ErrorCode::Conflict, "in use");
+
+    server.stop().await;
+    let _server = retry_until_ok(async || start_embedded(&path, port).await).await;
+    assert_eq!(catalog.list("").await, Ok(listing));
+    assert_ne!(catalog.grant_lease(Duration::from_secs(60)).await.unwrap(), lease);
+    catalog.renew_lease(lease).await.unwrap();
+    catalog.revoke_lease(lease).await.unwrap();
+    mirror.subscribe().wait_for(|state| state.entries.is_empty()).await.unwrap();
+}
+
+#[tokio::test]
+async fn refuses_missing_and_incorrect_credentials() {
+    let directory = tempfile::tempdir().unwrap();
+    let server = start_embedded(&directory.path().join("catalog.db"), 0).await.unwrap();
+    check_credential_required(server.get_client_config()).await;
+}
+
+pub async fn check_credential_required(config: CatalogConfig) {
+    let incorrect = Credential { password: "incorrect".into(), ..create_credential() };
+    for credential in [None, Some(incorrect)] {
+        let result = Catalog::connect(CatalogConfig { credential, ..config.clone() }).await;
+        assert_error(result, ErrorCode::Unauthenticated, "password");
+    }
+}
+
+#[tokio::test]
+async fn write_to_a_stopped_server_is_known_not_to_be_applied() {
+    let directory = tempfile::tempdir().unwrap();
+    let server = start_embedded(&directory.path().join("catalog.db"), 0).await.unwrap();
+    let catalog = Catalog::connect(server.get_client_config()).await.unwrap();
+    server.stop().await;
+    assert_error(catalog.get("key").await, ErrorCode::Unavailable, "127.0.0.1");
+    assert_error(catalog.put("key", "").await, ErrorCode::Unavailable, "refused");
+}
+
+#[tokio::test]
+async fn refuses_corrupted_files_and_other_format_versions() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("catalog.db");
+    start_embedded(&path, 0).await.unwrap().stop().await;
+    rusqlite::Connection::open(&path).unwrap().pragma_update(None, "user_version", 2).unwrap();
+    assert_error(start_embedded(&path, 0).await, ErrorCode::InvalidArgument, "format version 2");
+    fs::write(&path, [1; 4096]).unwrap();
+    assert_error(start_embedded(&path, 0).await, ErrorCode::DataCorrupted, "catalog.db");
+}
+
+#[tokio::test]
+async fn restored_backup_is_refused_while_running_and_at_start() {
+    let directory = tempfile::tempdir().unwrap();
+    let [path, backup_path, node_path] =
+        ["catalog.db", "backup.db", "node"].map(|name| directory.path().join(name));
+    let server = start_embedded(&path, 0).await.unwrap();
+    let (config, port) = (server.get_client_config(), server.local_address().port());
+    let catalog = Catalog::connect(config.clone()).await.unwrap();
+    let identity = open_data_directory(&node_path, &catalog).await.unwrap();
+    server.stop().await;
+    fs::copy(&path, &backup_path).unwrap();
+
+    let server = retry_until_ok(async || start_embedded(&path, port).await).await;
+    retry_until_ok(async || catalog.put("key", "after the backup").await).await;
+    identity.persist_revision().await.unwrap();
+    server.stop().await;
+
+    let _server = retry_until_ok(async || start_embedded(&backup_path, port).await).await;
+    assert_error(catalog.get("key").await, ErrorCode::DataCorrupted, "rolled back");
+    assert_eq!(catalog.put("key", "").await, Err(identity.wait_for_catalog_mismatch().await));
+    drop(identity);
+    let catalog = Catalog::connect(config).await.unwrap();
+    assert_error(
+        reopen_directory(&node_path, &catalog).await,
+        ErrorCode::DataCorrupted,
+        "rolled back",
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn data_directory_keeps_its_identity_and_refuses_other_clusters() {
+    let [first, second, third] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+    let (catalog, other_catalog) = (Catalog::in_memory(), Catalog::in_memory());
+    let identity = open_data_directory(first.path(), &catalog).await.unwrap();
+    let peer = open_data_directory(second.path(), &catalog).await.unwrap();
+    assert!(peer.cluster_id == identity.cluster_id && peer.node_id != identity.node_id);
+    assert_error(open_data_directory(first.path(), &catalog).await, ErrorCode::Conflict, "in use");
+    let node_id = identity.node_id;
+    drop(identity);
+    assert_eq!(reopen_directory(first.path(), &catalog).await.unwrap().node_id, node_id);
+
+    let result = reopen_directory(first.path(), &other_catalog).await;
+    assert_error(result, ErrorCode::InvalidArgument, "has no cluster ID");
+    let other_id = open_data_directory(third.path(), &other_catalog).await.unwrap().cluster_id;
+    let result = reopen_directory(first.path(), &other_catalog).await;
+    assert_error(result, ErrorCode::InvalidArgument, &other_id.to_string());
+
+    catalog.put("cluster/id", encode_value(&other_id)).await.unwrap();
+    assert!(peer.wait_for_catalog_mismatch().await.message.contains(&other_id.to_string()));
+}
+
+/// Waits for the lock, which a child process of another test holds between `fork` and `exec`.
+async fn reopen_directory(
+    path: &std::path::Path,
+    catalog: &Catalog,
+) -> pinrank_core::Result<NodeIdentity> {
+    retry_until_ok(async || match open_data_directory(path, catalog).await {
+        Err(error) if error.code == ErrorCode::Conflict => Err(error),
+        result => Ok(result),
+    })
+    .await
+}

@@ -1,0 +1,104 @@
+//! Failover, authentication and TLS against real etcd processes.
+
+use futures::future::join_all;
+use pinrank_catalog::*;
+use pinrank_core::ErrorCode;
+use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
+use rustix::process::Signal;
+
+use crate::embedded::check_credential_required;
+use crate::servers::*;
+
+#[tokio::test]
+async fn clients_survive_a_killed_leader() {
+    check_leader_failure(Signal::KILL).await;
+}
+
+#[tokio::test]
+async fn clients_survive_a_paused_leader() {
+    check_leader_failure(Signal::STOP).await;
+}
+
+/// Uses enough clients that some prefer each member.
+async fn check_leader_failure(signal: Signal) {
+    let Some(cluster) = EtcdCluster::start(3, "http", &[]) else { return };
+    let clients = join_all((0..16).map(|_| cluster.connect_client())).await;
+    let first_revision = clients[0].put("key/first", "value").await.unwrap();
+    let mut watches =
+        Vec::from_iter(clients.iter().map(|client| client.watch("key/", first_revision)));
+    join_all(watches.iter_mut().map(|updates| receive_events(updates, first_revision))).await;
+
+    cluster.send_signal(cluster.find_leader().await, signal);
+    join_all(clients.iter().zip(&mut watches).map(async |(client, updates)| {
+        assert_eq!(client.get("key/first").await.unwrap().unwrap().value, "value");
+        let revision = retry_until_ok(async || client.put("key/second", "").await).await;
+        let events = receive_events(updates, revision).await;
+        assert!(events.iter().map(Event::revision).eq((first_revision + 1..).take(events.len())));
+    }))
+    .await;
+}
+
+#[tokio::test]
+async fn authenticates_and_replaces_an_invalid_token() {
+    let Some(mut cluster) = EtcdCluster::start(1, "http", &[]) else { return };
+    cluster.config.credential = Some(create_credential());
+    let catalog = cluster.connect_client().await;
+    cluster.run_etcdctl(&["user", "add", &format!("root:{}", create_credential().password)]).await;
+    cluster.run_etcdctl(&["auth", "enable"]).await;
+    check_credential_required(cluster.config.clone()).await;
+    let revision = catalog.put("key", "first").await.unwrap();
+    let mut updates = catalog.watch("key", revision);
+    receive_events(&mut updates, revision).await;
+
+    // A restart invalidates every token.
+    cluster.restart_member(0).await;
+    assert_eq!(retry_until_ok(async || catalog.get_revision().await).await, revision);
+    let revision = catalog.put("key", "second").await.unwrap();
+    assert_eq!(receive_events(&mut updates, revision).await.len(), 1);
+}
+
+#[tokio::test]
+async fn verifies_certificates_in_both_directions() {
+    let directory = tempfile::tempdir().unwrap();
+    let write_file = |name, contents: String| {
+        let path = directory.path().join(name);
+        std::fs::write(&path, contents).unwrap();
+        path
+    };
+    let (authority, key) = (create_authority(), KeyPair::generate().unwrap());
+    let parameters = CertificateParams::new(["127.0.0.1".to_owned()]).unwrap();
+    let certificate_path =
+        write_file("leaf.pem", parameters.signed_by(&key, &authority).unwrap().pem());
+    let key_path = write_file("leaf.key", key.serialize_pem());
+    let ca_path = write_file("ca.pem", authority.pem());
+    let arguments = [
+        "--client-cert-auth".to_owned(),
+        format!("--trusted-ca-file={}", ca_path.display()),
+        format!("--cert-file={}", certificate_path.display()),
+        format!("--key-file={}", key_path.display()),
+    ];
+    let Some(mut cluster) = EtcdCluster::start(1, "https", &arguments) else { return };
+    let tls =
+        CatalogTls { ca_path, certificate_path: Some(certificate_path), key_path: Some(key_path) };
+    cluster.config.tls = Some(tls.clone());
+    assert_eq!(cluster.connect_client().await.put("key", "value").await, Ok(2));
+
+    let connect =
+        |tls| Catalog::connect(CatalogConfig { tls: Some(tls), ..cluster.config.clone() });
+    let other_ca_path = write_file("other-ca.pem", create_authority().pem());
+    let (untrusted_server, anonymous_client, missing_key) = tokio::join!(
+        connect(CatalogTls { ca_path: other_ca_path, ..tls.clone() }),
+        connect(CatalogTls { certificate_path: None, key_path: None, ..tls.clone() }),
+        connect(CatalogTls { key_path: None, ..tls.clone() }),
+    );
+    assert_error(untrusted_server, ErrorCode::Unavailable, "certificate");
+    assert_error(anonymous_client, ErrorCode::Unavailable, "127.0.0.1");
+    assert_error(missing_key, ErrorCode::InvalidArgument, "together");
+}
+
+fn create_authority() -> CertifiedIssuer<'static, KeyPair> {
+    let mut parameters = CertificateParams::default();
+    parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+    parameters.distinguished_name.push(DnType::CommonName, "test authority");
+    CertifiedIssuer::self_signed(parameters, KeyPair::generate().unwrap()).unwrap()
+}
