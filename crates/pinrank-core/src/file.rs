@@ -12,6 +12,14 @@ pub fn compute_checksum(bytes: &[u8]) -> u32 {
     crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32Iscsi, bytes) as u32
 }
 
+/// Returns the checksum of some bytes followed by `suffix`, given the `checksum` of those bytes.
+pub fn extend_checksum(checksum: u32, suffix: &[u8]) -> u32 {
+    let algorithm = crc_fast::CrcAlgorithm::Crc32Iscsi;
+    let mut digest = crc_fast::Digest::new_with_init_state(algorithm, u64::from(!checksum));
+    digest.update(suffix);
+    digest.finalize() as u32
+}
+
 define_id!(
     /// Names an immutable file. It starts with its upload's ID, so the files of a fenced upload
     /// can be deleted without a list of them.
@@ -104,6 +112,7 @@ mod tests {
     #[test]
     fn checksum_is_crc32c() {
         assert_eq!(compute_checksum(b"123456789"), 0xe306_9283);
+        assert_eq!(extend_checksum(extend_checksum(0, b"1234"), b"56789"), 0xe306_9283);
         assert_eq!(compute_checksum(b""), BlobHandle::EMPTY.checksum);
     }
 

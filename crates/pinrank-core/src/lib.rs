@@ -12,7 +12,9 @@ mod score;
 
 pub use assignments::Assignments;
 pub use error::{Error, ErrorCode, Result};
-pub use file::{BlobHandle, FileId, FileRef, GroupId, MAX_BLOB_BYTES, compute_checksum};
+pub use file::{
+    BlobHandle, FileId, FileRef, GroupId, MAX_BLOB_BYTES, compute_checksum, extend_checksum,
+};
 pub use id::{
     ClusterId, CommitId, CursorId, LeaseId, NodeId, SnapshotId, TableId, TokenId, UploadId,
 };

@@ -4,6 +4,7 @@
 //! Each crate defines its own messages by implementing [`Request`].
 
 mod auth;
+pub mod blob;
 mod client;
 mod frame;
 pub mod grpc;

@@ -1,0 +1,176 @@
+//! Turns a coordinator's plan blocks into ordered record batches that include the blobs.
+//!
+//! The plan fixes the position of every row, so nothing here sorts. A background task admits
+//! batches to a window under a byte budget, has their blobs fetched, and emits the complete prefix.
+
+mod block;
+mod driver;
+mod session;
+mod window;
+
+use std::ops::Range;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
+use futures::stream::{self, BoxStream};
+use futures::{Stream, StreamExt};
+use pinrank_core::api::ReadRequest;
+use pinrank_core::{Error, Result, SnapshotId};
+use pinrank_rpc::plan::{OpenRead, PlanService, ReadHeader};
+use tokio::time::{Instant, sleep, timeout};
+
+use self::block::create_result_schema;
+use self::driver::start_driver;
+use self::session::Session;
+use crate::batch_size::split_batch;
+use crate::statistics::Recorder;
+use crate::{BlobFetcher, StreamStatistics};
+
+/// The limits of one [`ResultStream`].
+#[derive(Clone, Copy, Debug)]
+pub struct StreamOptions {
+    /// The memory for rows that the consumer has not taken, whether they are being fetched or
+    /// complete, and for idle buffers. Only a single row that is larger exceeds it.
+    pub buffer_bytes: usize,
+    /// The size limit of a batch with more than one row, without IPC headers and padding.
+    pub max_batch_bytes: usize,
+    /// The blob bytes to request at once. Raise it if the link's bandwidth-delay product is larger.
+    pub max_in_flight_bytes: usize,
+    /// How long the consumer may wait without any progress before the stream fails.
+    pub progress_timeout: Duration,
+    /// Whether dropping an unfinished stream releases its server-held lease. Otherwise the lease
+    /// lasts until its TTL passes, so that the read can be resumed.
+    pub release_lease_on_drop: bool,
+}
+
+impl Default for StreamOptions {
+    fn default() -> Self {
+        Self {
+            buffer_bytes: 256 << 20,
+            max_batch_bytes: 4 << 20,
+            max_in_flight_bytes: 16 << 20,
+            progress_timeout: Duration::from_secs(60),
+            release_lease_on_drop: true,
+        }
+    }
+}
+
+/// The rows of one read, in order and from one snapshot.
+///
+/// The stream ends without an error only after all its rows, and only if its lease was still alive
+/// when the consumer had taken them. It yields nothing after an error.
+pub struct ResultStream {
+    header: ReadHeader,
+    schema: SchemaRef,
+    recorder: Recorder,
+    batches: BoxStream<'static, Result<RecordBatch>>,
+}
+
+impl ResultStream {
+    /// Starts a read. An error of the first call to `service` is returned; later calls are retried.
+    pub async fn open(
+        service: Arc<dyn PlanService>,
+        fetcher: BlobFetcher,
+        request: ReadRequest,
+        options: StreamOptions,
+    ) -> Result<Self> {
+        request.validate()?;
+        let recorder = Recorder::default();
+        let deadline = Deadline { start_time: Instant::now(), timeout_ms: request.timeout_ms };
+        let opening =
+            service.open_read(OpenRead { request: request.clone(), is_server_held: false });
+        let (header, block) = tokio::select! {
+            outcome = timeout(options.progress_timeout, opening) => {
+                outcome.map_err(|_| create_stall_error(&options, &recorder))??
+            }
+            error = deadline.wait_for_expiry() => return Err(error),
+        };
+        let schema = create_result_schema(block.rows.schema_ref(), &header.blob_columns)?;
+        let batches = if let Some(state) = header.session {
+            let session = Session::new(service, request, header.clone(), state, recorder.clone());
+            start_driver(session, block, schema.clone(), fetcher, options, deadline).boxed()
+        } else if header.blob_columns.is_empty()
+            && header.range.start + block.rows.num_rows() as u64 == header.range.end
+        {
+            stream::iter(split_batch(&block.rows, options.max_batch_bytes)).map(Ok).boxed()
+        } else {
+            return Err(Error::internal(
+                "the coordinator sent an incomplete result without a session",
+            ));
+        };
+        Ok(Self { header, schema, recorder, batches })
+    }
+
+    /// Returns the schema of every batch, with the result's metadata.
+    pub fn schema(&self) -> SchemaRef {
+        self.schema.clone()
+    }
+
+    /// Returns the snapshot that every row comes from.
+    pub fn snapshot(&self) -> SnapshotId {
+        self.header.snapshot
+    }
+
+    /// Returns the row count of each query in the whole result, whatever `offset` and `limit` are.
+    pub fn row_counts(&self) -> &[u64] {
+        &self.header.row_counts
+    }
+
+    /// Returns the rows of the whole result that this stream delivers.
+    pub fn row_range(&self) -> Range<u64> {
+        self.header.range.clone()
+    }
+
+    /// Returns the requests, hedges and retries so far.
+    pub fn get_statistics(&self) -> StreamStatistics {
+        self.recorder.get_statistics()
+    }
+}
+
+impl Stream for ResultStream {
+    type Item = Result<RecordBatch>;
+
+    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
+        self.batches.poll_next_unpin(context)
+    }
+}
+
+impl std::fmt::Debug for ResultStream {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter
+            .debug_struct("ResultStream")
+            .field("snapshot", &self.header.snapshot)
+            .field("row_range", &self.header.range)
+            .finish_non_exhaustive()
+    }
+}
+
+/// A request's `timeout_ms`.
+#[derive(Clone, Copy)]
+struct Deadline {
+    start_time: Instant,
+    timeout_ms: Option<u64>,
+}
+
+impl Deadline {
+    async fn wait_for_expiry(self) -> Error {
+        let Some(timeout_ms) = self.timeout_ms else { return std::future::pending().await };
+        sleep(Duration::from_millis(timeout_ms).saturating_sub(self.start_time.elapsed())).await;
+        Error::deadline_exceeded(format!(
+            "the read did not finish within timeout_ms = {timeout_ms}"
+        ))
+    }
+}
+
+fn create_stall_error(options: &StreamOptions, recorder: &Recorder) -> Error {
+    let cause = recorder.get_statistics().last_error.map(|error| format!("; last error: {error}"));
+    Error::unavailable(format!(
+        "the read made no progress for {:?}{}",
+        options.progress_timeout,
+        cause.unwrap_or_default()
+    ))
+}

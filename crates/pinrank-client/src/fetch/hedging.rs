@@ -1,0 +1,103 @@
+//! Decides when a transfer is late enough to repeat on another replica.
+//!
+//! The delay follows the durations of the stream's own transfers. When the receiver's link is the
+//! bottleneck, all of them are slow, so none of them is late.
+
+use std::time::Duration;
+
+/// Shorter silences are ordinary scheduling delays on a busy machine.
+const MIN_HEDGE_DELAY: Duration = Duration::from_millis(40);
+const MAX_HEDGE_DELAY: Duration = Duration::from_secs(4);
+const INITIAL_MEAN_DURATION: Duration = Duration::from_millis(50);
+/// A worker that is silent for this long has failed, and failover needs no credit.
+const MIN_FAILOVER_DELAY: Duration = Duration::from_secs(1);
+/// Hedges add at most one byte for this many received bytes, after an initial burst.
+const RECEIVED_BYTES_PER_CREDIT: usize = 20;
+const MAX_CREDIT_BYTES: isize = 32 << 20;
+
+/// The progress of a running transfer.
+#[derive(Clone, Copy)]
+pub(super) struct TransferTiming {
+    pub byte_count: usize,
+    /// The time since the transfer started.
+    pub age: Duration,
+    /// The time since it last received bytes.
+    pub silence: Duration,
+}
+
+pub(super) struct HedgePolicy {
+    mean_duration: Duration,
+    /// May be overdrawn, so that a blob of any size can be hedged.
+    credit_bytes: isize,
+}
+
+impl HedgePolicy {
+    pub fn new() -> Self {
+        Self { mean_duration: INITIAL_MEAN_DURATION, credit_bytes: MAX_CREDIT_BYTES }
+    }
+
+    pub fn record_success(&mut self, byte_count: usize, duration: Duration) {
+        // The cap keeps one paused worker from raising the delay for the others.
+        let sample = duration.min(2 * self.get_delay());
+        self.mean_duration = (15 * self.mean_duration + sample) / 16;
+        let earned_bytes = (byte_count / RECEIVED_BYTES_PER_CREDIT) as isize;
+        self.credit_bytes = MAX_CREDIT_BYTES.min(self.credit_bytes + earned_bytes);
+    }
+
+    pub fn record_hedge(&mut self, byte_count: usize) {
+        self.credit_bytes = (self.credit_bytes - byte_count as isize).max(-MAX_CREDIT_BYTES);
+    }
+
+    /// A transfer is late if it is silent for the delay, or takes twice the delay for each MiB.
+    pub fn should_hedge(&self, timing: TransferTiming) -> bool {
+        let delay = self.get_delay();
+        let max_age = 2 * delay * timing.byte_count.div_ceil(1 << 20) as u32;
+        let is_late = timing.silence > delay || timing.age > max_age;
+        (is_late && self.credit_bytes > 0) || timing.silence > MIN_FAILOVER_DELAY.max(2 * delay)
+    }
+
+    fn get_delay(&self) -> Duration {
+        (2 * self.mean_duration).clamp(MIN_HEDGE_DELAY, MAX_HEDGE_DELAY)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_policy(transfer_duration_ms: u64) -> HedgePolicy {
+        let mut policy = HedgePolicy::new();
+        for _ in 0..200 {
+            policy.record_success(1 << 20, Duration::from_millis(transfer_duration_ms));
+        }
+        policy
+    }
+
+    fn create_timing(mebibytes: usize, age_ms: u64, silence_ms: u64) -> TransferTiming {
+        let [age, silence] = [age_ms, silence_ms].map(Duration::from_millis);
+        TransferTiming { byte_count: mebibytes << 20, age, silence }
+    }
+
+    #[test]
+    fn delay_adapts_to_a_saturated_link() {
+        assert!(create_policy(2).should_hedge(create_timing(1, 90, 90)));
+        assert!(!create_policy(55).should_hedge(create_timing(1, 90, 90)));
+        assert!(create_policy(55).should_hedge(create_timing(1, 120, 120)));
+    }
+
+    #[test]
+    fn slow_transfer_is_late_unless_it_is_large() {
+        assert!(create_policy(2).should_hedge(create_timing(1, 500, 0)));
+        assert!(!create_policy(2).should_hedge(create_timing(128, 500, 0)));
+    }
+
+    #[test]
+    fn only_failover_proceeds_without_credit() {
+        let mut policy = create_policy(2);
+        policy.record_hedge(MAX_CREDIT_BYTES as usize);
+        assert!(!policy.should_hedge(create_timing(1, 900, 900)));
+        assert!(policy.should_hedge(create_timing(1, 1100, 1100)));
+        policy.record_success(1 << 20, Duration::from_millis(2));
+        assert!(policy.should_hedge(create_timing(1, 900, 900)));
+    }
+}

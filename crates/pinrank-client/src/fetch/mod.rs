@@ -1,0 +1,47 @@
+//! Moves blobs from fetch workers into the buffers that a consumer receives.
+
+mod buffer;
+mod connections;
+mod hedging;
+mod pool;
+mod routing;
+mod scheduler;
+mod transfer;
+
+use std::sync::Arc;
+
+use pinrank_rpc::RpcClient;
+
+pub(crate) use self::buffer::BlobBuffer;
+use self::connections::ConnectionPool;
+use self::pool::BufferPool;
+pub(crate) use self::pool::{Budget, Charge};
+pub(crate) use self::scheduler::Scheduler;
+
+/// The connections to fetch workers, and the buffers, that result streams reuse. Clones share them.
+#[derive(Clone)]
+pub struct BlobFetcher {
+    rpc_client: RpcClient,
+    connections: Arc<ConnectionPool>,
+    buffers: BufferPool,
+}
+
+impl BlobFetcher {
+    /// Creates a fetcher that connects with the token and TLS settings of `rpc_client`.
+    pub fn new(rpc_client: RpcClient) -> Self {
+        Self {
+            rpc_client,
+            connections: Arc::new(ConnectionPool::new()),
+            buffers: BufferPool::default(),
+        }
+    }
+
+    /// Returns the bytes of all blob buffers, idle ones included, except those that consumers hold.
+    pub fn get_buffer_bytes(&self) -> usize {
+        self.buffers.get_total_bytes()
+    }
+
+    pub(crate) fn add_budget(&self, byte_count: usize) -> Arc<Budget> {
+        self.buffers.add_budget(byte_count)
+    }
+}

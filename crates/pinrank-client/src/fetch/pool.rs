@@ -1,0 +1,158 @@
+//! Recycles blob buffers, because faulting in fresh pages costs more than receiving into them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::{Bytes, BytesMut};
+use parking_lot::Mutex;
+
+/// What the pool keeps for the next stream while none is open.
+const RETAINED_BYTES: usize = 64 << 20;
+
+/// Charged and idle buffers together stay within the sum of the open streams' budgets.
+#[derive(Clone, Default)]
+pub(super) struct BufferPool(Arc<Mutex<PoolState>>);
+
+#[derive(Default)]
+struct PoolState {
+    /// Non-empty stacks by capacity. The top of a stack is the most likely to be in a CPU cache.
+    idle_buffers: BTreeMap<usize, Vec<BytesMut>>,
+    /// The capacity of the idle and the charged buffers.
+    total_bytes: usize,
+    budget_bytes: u128,
+}
+
+impl PoolState {
+    fn pop_idle_buffer(&mut self, capacity: usize) -> Option<BytesMut> {
+        let stack = self.idle_buffers.get_mut(&capacity)?;
+        let buffer = stack.pop();
+        if stack.is_empty() {
+            self.idle_buffers.remove(&capacity);
+        }
+        self.total_bytes -= capacity;
+        buffer
+    }
+
+    fn pop_excess_buffer(&mut self) -> Option<BytesMut> {
+        let limit = if self.budget_bytes == 0 { RETAINED_BYTES as u128 } else { self.budget_bytes };
+        if self.total_bytes as u128 <= limit {
+            return None;
+        }
+        let stacks = self.idle_buffers.iter();
+        let (&capacity, _) = stacks.max_by_key(|(capacity, stack)| *capacity * stack.len())?;
+        self.pop_idle_buffer(capacity)
+    }
+}
+
+impl BufferPool {
+    pub fn add_budget(&self, byte_count: usize) -> Arc<Budget> {
+        self.update_state(|state| state.budget_bytes += byte_count as u128);
+        Arc::new(Budget { pool: self.clone(), byte_count })
+    }
+
+    pub fn get_total_bytes(&self) -> usize {
+        self.0.lock().total_bytes
+    }
+
+    /// Applies `change`, then frees the buffers above the limit outside the lock.
+    fn update_state<T>(&self, change: impl FnOnce(&mut PoolState) -> T) -> T {
+        let mut state = self.0.lock();
+        let output = change(&mut state);
+        let _excess_buffers: Vec<_> = std::iter::from_fn(|| state.pop_excess_buffer()).collect();
+        drop(state);
+        output
+    }
+}
+
+/// Rounds `length` up to its size class, which wastes at most an eighth.
+pub(super) fn compute_capacity(length: usize) -> usize {
+    length.next_multiple_of((length.next_power_of_two() / 16).max(1))
+}
+
+/// One stream's share of the pool's limit. The stream itself keeps its charges within it.
+pub(crate) struct Budget {
+    pool: BufferPool,
+    byte_count: usize,
+}
+
+impl Budget {
+    /// Returns an empty buffer for at least `length` bytes.
+    pub(super) fn allocate_buffer(&self, length: usize) -> (BytesMut, Charge) {
+        let capacity = compute_capacity(length);
+        let recycled_buffer = self.pool.update_state(|state| {
+            state.total_bytes += capacity;
+            state.pop_idle_buffer(capacity)
+        });
+        let buffer = recycled_buffer.unwrap_or_else(|| BytesMut::with_capacity(capacity));
+        (buffer, Charge { pool: self.pool.clone(), capacity })
+    }
+}
+
+impl Drop for Budget {
+    fn drop(&mut self) {
+        self.pool.update_state(|state| state.budget_bytes -= self.byte_count as u128);
+    }
+}
+
+/// Counts a buffer against the pool's limit. It is dropped when the consumer takes the buffer.
+pub(crate) struct Charge {
+    pool: BufferPool,
+    capacity: usize,
+}
+
+impl Charge {
+    /// Makes `buffer` immutable. It returns to the pool when its last reference is dropped.
+    pub(super) fn freeze_buffer(&self, buffer: BytesMut) -> Bytes {
+        Bytes::from_owner(RecyclableBuffer { pool: self.pool.clone(), buffer })
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        self.pool.update_state(|state| state.total_bytes -= self.capacity);
+    }
+}
+
+struct RecyclableBuffer {
+    pool: BufferPool,
+    buffer: BytesMut,
+}
+
+impl AsRef<[u8]> for RecyclableBuffer {
+    fn as_ref(&self) -> &[u8] {
+        &self.buffer
+    }
+}
+
+impl Drop for RecyclableBuffer {
+    fn drop(&mut self) {
+        let mut buffer = std::mem::take(&mut self.buffer);
+        buffer.clear();
+        self.pool.update_state(|state| {
+            state.total_bytes += buffer.capacity();
+            state.idle_buffers.entry(buffer.capacity()).or_default().push(buffer);
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn idle_buffers_are_freed_to_stay_within_the_budget() {
+        let pool = BufferPool::default();
+        let budget = pool.add_budget(4096);
+        let consume_buffer = |length| {
+            let (buffer, charge) = budget.allocate_buffer(length);
+            charge.freeze_buffer(buffer)
+        };
+        let consumed_buffers = [1024; 10].map(consume_buffer);
+        assert_eq!(pool.get_total_bytes(), 0);
+        drop(consumed_buffers);
+        assert_eq!(pool.get_total_bytes(), 4096);
+
+        let _allocation = budget.allocate_buffer(2500);
+        assert_eq!(pool.get_total_bytes(), 2560 + 1024);
+    }
+}

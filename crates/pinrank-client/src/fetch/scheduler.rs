@@ -1,0 +1,263 @@
+//! Starts, hedges and retries the transfers of one stream.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use pinrank_core::{Error, Result};
+use pinrank_rpc::plan::{LeaseGrant, Locations};
+use tokio::task::{self, AbortHandle, JoinSet};
+use tokio::time::{Instant, Interval, MissedTickBehavior, interval};
+
+use super::buffer::BlobSlot;
+use super::hedging::{HedgePolicy, TransferTiming};
+use super::routing::{Job, Routes};
+use super::transfer::{BlobErrors, Transfer};
+use super::{BlobBuffer, BlobFetcher};
+use crate::statistics::Recorder;
+
+const INSPECTION_INTERVAL: Duration = Duration::from_millis(10);
+/// The pause before a blob that failed on every replica is tried again.
+const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+/// A transfer that is silent for this long is repeated on a new connection.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(15);
+/// This many transfers may run whatever their size, so that large blobs use several cores.
+const MIN_TRANSFER_COUNT: usize = 8;
+/// Bounds the connections that a stream of small blobs uses at once.
+const MAX_TRANSFER_COUNT: usize = 128;
+/// Leaves a worker a few seconds to replace a corrupt copy.
+const MAX_PERMANENT_FAILURE_COUNT: u32 = 16;
+
+pub(crate) struct Scheduler {
+    fetcher: BlobFetcher,
+    max_in_flight_bytes: usize,
+    recorder: Recorder,
+    routes: Routes,
+    policy: HedgePolicy,
+    tasks: JoinSet<Result<BlobErrors>>,
+    transfers: HashMap<task::Id, RunningTransfer>,
+    inspections: Interval,
+    retry_time: Option<Instant>,
+    has_exhausted_replicas: bool,
+}
+
+struct RunningTransfer {
+    task: AbortHandle,
+    worker_index: usize,
+    /// The jobs that no hedge has taken over.
+    jobs: Vec<Job>,
+    /// The slots of the other jobs. The transfer still competes to fill them.
+    hedged_slots: Vec<BlobSlot>,
+    byte_count: usize,
+    start_time: Instant,
+    progress_time: Instant,
+    has_progressed: Arc<AtomicBool>,
+}
+
+impl RunningTransfer {
+    fn measure_timing(&mut self, now: Instant) -> TransferTiming {
+        if self.has_progressed.swap(false, Ordering::Relaxed) {
+            self.progress_time = now;
+        }
+        let (age, silence) = (now - self.start_time, now - self.progress_time);
+        TransferTiming { byte_count: self.byte_count, age, silence }
+    }
+
+    fn is_hedged(&self) -> bool {
+        !self.hedged_slots.is_empty()
+    }
+
+    fn is_superseded(&self) -> bool {
+        let mut slots = self.hedged_slots.iter().chain(self.jobs.iter().map(|job| &job.slot));
+        self.is_hedged() && slots.all(|slot| slot.is_filled())
+    }
+}
+
+impl Scheduler {
+    pub fn new(fetcher: BlobFetcher, max_in_flight_bytes: usize, recorder: Recorder) -> Self {
+        let mut inspections = interval(INSPECTION_INTERVAL);
+        inspections.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        Self {
+            fetcher,
+            max_in_flight_bytes,
+            recorder,
+            routes: Routes::new(),
+            policy: HedgePolicy::new(),
+            tasks: JoinSet::new(),
+            transfers: HashMap::new(),
+            inspections,
+            retry_time: None,
+            has_exhausted_replicas: false,
+        }
+    }
+
+    pub fn update_locations(&mut self, locations: Locations) {
+        self.routes.update_locations(locations);
+    }
+
+    /// Returns whether, since the previous call, a blob has failed on all its known replicas.
+    pub fn take_exhaustion_flag(&mut self) -> bool {
+        std::mem::take(&mut self.has_exhausted_replicas)
+    }
+
+    /// Queues the blobs of a buffer that starts at `position` in the stream.
+    pub fn queue_blobs(&mut self, buffer: &Arc<BlobBuffer>, position: u64) {
+        let now = Instant::now();
+        for slot in buffer.list_slots(position) {
+            let job = Job { slot, excluded_workers: Vec::new(), permanent_failure_count: 0 };
+            self.routes.queue_job(job, now);
+        }
+    }
+
+    /// Contacts the workers that have a blob at or before `max_position`, in rank order. Each
+    /// request also takes the worker's later blobs, which is what makes requests large.
+    pub fn start_transfers(&mut self, max_position: u64, grant: LeaseGrant) {
+        while self.has_capacity()
+            && let Some(worker_index) = self.routes.find_next_worker(max_position)
+        {
+            let (worker, now) = (&self.routes.workers[worker_index], Instant::now());
+            if worker.avoided_until <= now && self.fetcher.rpc_client.is_suspect(&worker.address) {
+                self.routes.avoid_worker(worker_index, now);
+            } else {
+                self.start_transfer(worker_index, grant, now);
+            }
+        }
+    }
+
+    /// Hedged transfers do not count, or a paused worker would block its own hedges.
+    fn has_capacity(&self) -> bool {
+        let transfers = self.transfers.values().filter(|transfer| !transfer.is_hedged());
+        let (count, byte_count) =
+            transfers.fold((0, 0), |(count, sum), transfer| (count + 1, sum + transfer.byte_count));
+        count < MIN_TRANSFER_COUNT
+            || (count < MAX_TRANSFER_COUNT && byte_count < self.max_in_flight_bytes)
+    }
+
+    fn start_transfer(&mut self, worker_index: usize, grant: LeaseGrant, now: Instant) {
+        let worker = &mut self.routes.workers[worker_index];
+        let mut jobs = worker.take_jobs();
+        jobs.retain(|job| job.excluded_workers.is_empty() || !job.slot.is_filled());
+        if jobs.is_empty() {
+            return;
+        }
+        worker.transfer_count += 1;
+        self.recorder.record_request();
+        let has_progressed = Arc::new(AtomicBool::new(false));
+        let transfer = Transfer {
+            fetcher: self.fetcher.clone(),
+            address: worker.address.clone(),
+            grant,
+            slots: jobs.iter().map(|job| job.slot.clone()).collect(),
+            has_progressed: has_progressed.clone(),
+        };
+        let transfer = RunningTransfer {
+            task: self.tasks.spawn(transfer.run()),
+            worker_index,
+            byte_count: jobs.iter().map(|job| job.slot.length()).sum(),
+            jobs,
+            hedged_slots: Vec::new(),
+            start_time: now,
+            progress_time: now,
+            has_progressed,
+        };
+        self.transfers.insert(transfer.task.id(), transfer);
+    }
+
+    /// Waits until a transfer ends or an inspection is due, and handles that. An error is final.
+    /// The future may be dropped without losing an event.
+    pub async fn handle_next_event(&mut self) -> Result<()> {
+        if self.transfers.is_empty() && !self.routes.has_deferred_jobs() {
+            return std::future::pending().await;
+        }
+        tokio::select! {
+            Some(outcome) = self.tasks.join_next_with_id() => match outcome {
+                Ok((task_id, outcome)) => self.finish_transfer(task_id, outcome),
+                Err(error) if error.is_cancelled() => {
+                    self.finish_transfer(error.id(), Err(Error::unavailable("the worker is silent")))
+                }
+                Err(error) => Err(Error::internal(error)),
+            },
+            _ = self.inspections.tick() => {
+                let now = Instant::now();
+                self.hedge_late_transfers(now);
+                self.retry_deferred_jobs(now);
+                Ok(())
+            }
+        }
+    }
+
+    /// Moves the transfer's unfilled jobs to other replicas.
+    fn finish_transfer(&mut self, task_id: task::Id, outcome: Result<BlobErrors>) -> Result<()> {
+        let transfer = self.transfers.remove(&task_id).expect("each task has a transfer");
+        let (worker, now) = (&mut self.routes.workers[transfer.worker_index], Instant::now());
+        let address = worker.address.clone();
+        worker.transfer_count -= 1;
+        match &outcome {
+            Ok(errors) if errors.is_empty() => {
+                self.policy.record_success(transfer.byte_count, now - transfer.start_time);
+            }
+            Ok(_) => {}
+            Err(_) => {
+                self.fetcher.rpc_client.mark_suspect(&address);
+                self.routes.avoid_worker(transfer.worker_index, now);
+            }
+        }
+        for mut job in transfer.jobs.into_iter().filter(|job| !job.slot.is_filled()) {
+            // A job has no error if a competing transfer emptied its slot after a mismatch.
+            let error = outcome.as_ref().map_or_else(Some, |errors| errors.get(&job.slot.position));
+            if let Some(error) = error {
+                let error = error.clone().with_context(format_args!("fetch worker {address}"));
+                job.excluded_workers.push(transfer.worker_index);
+                job.permanent_failure_count += u32::from(!error.is_retryable());
+                if job.permanent_failure_count == MAX_PERMANENT_FAILURE_COUNT {
+                    return Err(error);
+                }
+                self.recorder.record_error(error);
+            }
+            self.recorder.record_retry();
+            self.routes.queue_job(job, now);
+        }
+        Ok(())
+    }
+
+    fn hedge_late_transfers(&mut self, now: Instant) {
+        for transfer in self.transfers.values_mut() {
+            let timing = transfer.measure_timing(now);
+            if transfer.is_superseded() || timing.silence > SILENCE_TIMEOUT {
+                transfer.task.abort();
+                continue;
+            }
+            if !self.policy.should_hedge(timing) {
+                continue;
+            }
+            let worker_index = transfer.worker_index;
+            let can_hedge = |job: &mut Job| {
+                self.routes.has_alternative(job, worker_index) && !job.slot.is_filled()
+            };
+            let jobs: Vec<_> = transfer.jobs.extract_if(.., can_hedge).collect();
+            if jobs.is_empty() {
+                self.has_exhausted_replicas |= timing.silence > RETRY_INTERVAL;
+                continue;
+            }
+            self.routes.avoid_worker(worker_index, now);
+            for mut job in jobs {
+                self.policy.record_hedge(job.slot.length());
+                self.recorder.record_hedge();
+                transfer.hedged_slots.push(job.slot.clone());
+                job.excluded_workers.push(worker_index);
+                self.routes.queue_job(job, now);
+            }
+        }
+    }
+
+    fn retry_deferred_jobs(&mut self, now: Instant) {
+        if self.routes.has_deferred_jobs()
+            && now >= *self.retry_time.get_or_insert(now + RETRY_INTERVAL)
+        {
+            self.retry_time = None;
+            self.has_exhausted_replicas = true;
+            self.routes.queue_deferred_jobs(now);
+        }
+    }
+}
