@@ -7,6 +7,7 @@ mod file;
 mod id;
 pub mod ipc;
 mod predicate;
+mod scalar;
 mod schema;
 mod score;
 

@@ -1,22 +1,39 @@
-//! SQL predicates over the narrow columns of a table.
+//! SQL predicates over the columns of a table.
+
+mod binder;
+mod column;
+mod comparison;
+mod expression;
+mod matcher;
+mod parser;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::buffer::BooleanBuffer;
 
+use self::expression::Expression;
 use crate::{Result, TableSchema};
 
 /// A parsed and type-checked `where` expression.
 #[derive(Clone, Debug)]
-pub struct Predicate {}
+pub struct Predicate {
+    expression: Arc<Expression>,
+}
 
-#[allow(unused)]
 impl Predicate {
-    /// Parses `text` and checks it against `schema`.
+    /// Parses `text` and checks it against `schema`. Every error in `text` is reported here, as
+    /// `INVALID_ARGUMENT`, and none depends on the rows.
     pub fn parse(text: &str, schema: &TableSchema) -> Result<Self> {
-        todo!()
+        let expression =
+            parser::parse_predicate(text, schema).map_err(|error| error.with_context("where"))?;
+        Ok(Self { expression: Arc::new(expression) })
     }
+
     /// Returns the rows of `batch` (all columns, stored form) for which the predicate is true.
     pub fn evaluate(&self, batch: &RecordBatch) -> Result<BooleanBuffer> {
-        todo!()
+        Ok(self.expression.evaluate(batch)?.is_true)
     }
 }

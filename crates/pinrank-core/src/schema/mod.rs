@@ -1,22 +1,47 @@
 //! The schema of a table, and the conversion of user batches to it.
 
+mod cast;
+mod encoding;
+mod normalize;
+#[cfg(test)]
+pub(crate) mod tests;
+mod types;
+mod vector;
+
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
 use serde::{Deserialize, Serialize};
 
-use crate::{Metric, Result};
+pub(crate) use self::cast::{cast_losslessly, convert_to_large_list};
+use self::encoding::EncodedSchema;
+pub(crate) use self::types::get_list_item;
+use self::types::{create_blob_field, create_id_field, create_narrow_field, create_vector_field};
+use crate::{BlobHandle, Error, Metric, Result};
 
 /// The largest number of components in a vector.
 pub const MAX_DIMENSION: usize = 4096;
 
+const MAX_COLUMN_COUNT: usize = 1024;
+const MAX_COLUMN_NAME_BYTES: usize = 255;
+
+/// The columns that a search adds to its result.
+const RESERVED_COLUMN_NAMES: [&str; 3] = ["_query_index", "_rank", "_score"];
+
 /// The columns of a table and their roles. Columns are only appended, so indexes are stable.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct TableSchema {}
+#[serde(into = "EncodedSchema", try_from = "EncodedSchema")]
+pub struct TableSchema {
+    arrow_schema: SchemaRef,
+    stored_schema: SchemaRef,
+    id_column: usize,
+    vector_column: usize,
+    blob_columns: Vec<usize>,
+    dimension: usize,
+    metric: Metric,
+}
 
-#[allow(unused)]
 impl TableSchema {
     /// Validates a user's schema. `dimension` is required unless the vector is a fixed-size list.
     pub fn new(
@@ -27,66 +52,215 @@ impl TableSchema {
         metric: Metric,
         blob_columns: &[String],
     ) -> Result<Self> {
-        todo!()
+        validate_names(schema.fields())?;
+        let find_role =
+            |role, name| find_field(schema, name).map_err(|error| error.with_context(role));
+        let id_column = find_role("id_column", id_column)?;
+        let vector_column = find_role("vector_column", vector_column)?;
+        let mut blob_columns = blob_columns
+            .iter()
+            .map(|name| find_role("blob_columns", name))
+            .collect::<Result<Vec<_>>>()?;
+        blob_columns.sort_unstable();
+        blob_columns.dedup();
+
+        let fields = schema.fields().iter().enumerate().map(|(index, field)| {
+            let result =
+                match (index == id_column, index == vector_column, blob_columns.contains(&index)) {
+                    (true, false, false) => create_id_field(field),
+                    (false, true, false) => create_vector_field(field, dimension),
+                    (false, false, true) => create_blob_field(field),
+                    (false, false, false) => create_narrow_field(field),
+                    _ => Err(Error::invalid_argument(
+                        "only one of id_column, vector_column and blob_columns may name it",
+                    )),
+                };
+            result.map(Arc::new).map_err(|error| add_column_context(error, field))
+        });
+        Self::from_fields(
+            fields.collect::<Result<_>>()?,
+            id_column,
+            vector_column,
+            blob_columns,
+            metric,
+        )
     }
-    /// Returns the length of the first vector in `batch`, if it has one.
-    pub fn infer_dimension(batch: &RecordBatch, vector_column: &str) -> Option<usize> {
-        todo!()
+
+    /// Builds a schema from fields that already have their final types.
+    fn from_fields(
+        fields: Vec<FieldRef>,
+        id_column: usize,
+        vector_column: usize,
+        blob_columns: Vec<usize>,
+        metric: Metric,
+    ) -> Result<Self> {
+        let Some(&DataType::FixedSizeList(_, dimension)) =
+            fields.get(vector_column).map(|field| field.data_type())
+        else {
+            return Err(Error::data_corrupted(format!(
+                "column {vector_column} is not a vector column"
+            )));
+        };
+        let handle_type = DataType::FixedSizeBinary(BlobHandle::ENCODED_LENGTH as i32);
+        let stored_fields = Vec::from_iter(fields.iter().enumerate().map(|(index, field)| {
+            if !blob_columns.contains(&index) {
+                return field.clone();
+            }
+            Arc::new(Field::new(field.name(), handle_type.clone(), field.is_nullable()))
+        }));
+        Ok(Self {
+            arrow_schema: Arc::new(Schema::new(fields)),
+            stored_schema: Arc::new(Schema::new(stored_fields)),
+            id_column,
+            vector_column,
+            blob_columns,
+            dimension: dimension as usize,
+            metric,
+        })
     }
-    /// Returns the user-facing schema: `Int64` ID, `FixedSizeList<Float32>` vector, `LargeBinary` blobs.
+
+    /// Returns the user-facing schema: an `Int64` ID, a `FixedSizeList<Float32>` vector and
+    /// `LargeBinary` blobs. It has no dictionary or view type.
     pub fn arrow_schema(&self) -> &SchemaRef {
-        todo!()
+        &self.arrow_schema
     }
+
     /// Returns the schema of segments, in which blob columns hold `FixedSizeBinary(32)` handles.
     pub fn stored_schema(&self) -> &SchemaRef {
-        todo!()
+        &self.stored_schema
     }
+
     /// Returns the index of the ID column.
     pub fn id_column(&self) -> usize {
-        todo!()
+        self.id_column
     }
+
     /// Returns the index of the vector column.
     pub fn vector_column(&self) -> usize {
-        todo!()
+        self.vector_column
     }
+
     /// Returns the indexes of the blob columns, ascending.
     pub fn blob_columns(&self) -> &[usize] {
-        todo!()
+        &self.blob_columns
     }
+
     /// Returns the number of components in a vector.
     pub fn dimension(&self) -> usize {
-        todo!()
+        self.dimension
     }
+
     /// Returns the similarity measure.
     pub fn metric(&self) -> Metric {
-        todo!()
+        self.metric
     }
+
     /// Returns the index of the column called `name`.
     pub fn find_column(&self, name: &str) -> Result<usize> {
-        todo!()
+        find_field(&self.arrow_schema, name)
     }
-    /// Resolves the `columns` of a request to indexes, the ID column first.
+
+    /// Resolves the `columns` of a request to distinct indexes, the ID column first. `None` selects
+    /// all but the vector and blob columns, and `"*"` selects all.
     pub fn select_columns(&self, names: Option<&[String]>) -> Result<Vec<usize>> {
-        todo!()
+        let all_columns = 0..self.arrow_schema.fields().len();
+        let mut columns = vec![self.id_column];
+        match names {
+            None => columns.extend(all_columns.filter(|index| {
+                *index != self.vector_column && !self.blob_columns.contains(index)
+            })),
+            Some(names) => {
+                validate_column_count(names.len())?;
+                for name in names {
+                    match name.as_str() {
+                        "*" => columns.extend(all_columns.clone()),
+                        name if RESERVED_COLUMN_NAMES.contains(&name) => {}
+                        name => columns.push(self.find_column(name)?),
+                    }
+                }
+            }
+        }
+        let mut selected = HashSet::new();
+        columns.retain(|&index| selected.insert(index));
+        Ok(columns)
     }
-    /// Checks the length and the components of a query vector.
-    pub fn validate_query(&self, vector: &[f32]) -> Result<()> {
-        todo!()
-    }
-    /// Converts a user's batch to [`Self::arrow_schema`]. Errors number rows from `first_row_index`.
-    pub fn normalize_batch(
-        &self,
-        batch: &RecordBatch,
-        first_row_index: usize,
-    ) -> Result<RecordBatch> {
-        todo!()
-    }
-    /// Sorts `ids`, and refuses a repeated one.
-    pub fn sort_unique_ids(&self, ids: &[i64], first_row_index: usize) -> Result<Vec<i64>> {
-        todo!()
-    }
-    /// Returns this schema with nullable `fields` appended.
+
+    /// Returns this schema with `fields` appended as narrow columns. They must be nullable.
     pub fn add_columns(&self, fields: &[Field]) -> Result<Self> {
-        todo!()
+        if fields.is_empty() {
+            return Err(Error::invalid_argument("the list of columns to add is empty"));
+        }
+        let mut all_fields = self.arrow_schema.fields().to_vec();
+        for field in fields {
+            if !field.is_nullable() {
+                return Err(add_column_context(
+                    Error::invalid_argument("an added column must be nullable"),
+                    field,
+                ));
+            }
+            all_fields.push(
+                create_narrow_field(field)
+                    .map_err(|error| add_column_context(error, field))?
+                    .into(),
+            );
+        }
+        validate_names(&all_fields)?;
+        Self::from_fields(
+            all_fields,
+            self.id_column,
+            self.vector_column,
+            self.blob_columns.clone(),
+            self.metric,
+        )
     }
+}
+
+/// Prefixes the message of `error` with the name of the column `field`.
+pub(crate) fn add_column_context(error: Error, field: &Field) -> Error {
+    error.with_context(format_args!("column '{:.255}'", field.name()))
+}
+
+fn find_field(schema: &Schema, name: &str) -> Result<usize> {
+    const MAX_LISTED_NAMES: usize = 20;
+    if let Some((index, _)) = schema.fields().find(name) {
+        return Ok(index);
+    }
+    let mut names = Vec::from_iter(
+        schema.fields().iter().take(MAX_LISTED_NAMES).map(|field| field.name().as_str()),
+    );
+    if schema.fields().len() > MAX_LISTED_NAMES {
+        names.push("...");
+    }
+    Err(Error::invalid_argument(format!(
+        "column '{name:.255}' does not exist (the columns are {})",
+        names.join(", ")
+    )))
+}
+
+fn validate_column_count(column_count: usize) -> Result<()> {
+    if column_count > MAX_COLUMN_COUNT {
+        return Err(Error::invalid_argument(format!(
+            "{column_count} columns exceed the limit of {MAX_COLUMN_COUNT}"
+        )));
+    }
+    Ok(())
+}
+
+fn validate_names(fields: &[FieldRef]) -> Result<()> {
+    validate_column_count(fields.len())?;
+    let mut names = HashSet::new();
+    for field in fields {
+        let name = field.name().as_str();
+        let reason = if name.is_empty() || name.len() > MAX_COLUMN_NAME_BYTES {
+            &format!("a name must have 1 to {MAX_COLUMN_NAME_BYTES} bytes")
+        } else if name == "*" || RESERVED_COLUMN_NAMES.contains(&name) {
+            "the name is reserved"
+        } else if !names.insert(name) {
+            "the name is repeated"
+        } else {
+            continue;
+        };
+        return Err(add_column_context(Error::invalid_argument(reason), field));
+    }
+    Ok(())
 }

@@ -1,0 +1,68 @@
+//! The new column values of an update.
+
+mod json;
+#[cfg(test)]
+mod tests;
+
+use arrow::array::{ArrayRef, RecordBatch, UInt32Array, new_null_array};
+use arrow::compute::take;
+use serde_json::{Map, Value};
+
+use self::json::convert_value;
+use crate::schema::add_column_context;
+use crate::{Error, Result, TableSchema};
+
+/// The validated `values` of an update.
+#[derive(Clone, Debug)]
+pub struct Assignments {
+    /// A column index, and the new value as one row in stored form.
+    values: Vec<(usize, ArrayRef)>,
+}
+
+impl Assignments {
+    /// Converts a map from column name to JSON value.
+    pub fn parse(values: &Map<String, Value>, schema: &TableSchema) -> Result<Self> {
+        if values.is_empty() {
+            return Err(Error::invalid_argument("values must name at least one column"));
+        }
+        let values = values.iter().map(|(name, value)| {
+            let index = schema.find_column(name)?;
+            let array = parse_value(schema, index, value)
+                .map_err(|error| add_column_context(error, schema.arrow_schema().field(index)))?;
+            Ok((index, array))
+        });
+        let values = values.collect::<Result<_>>().map_err(|error| error.with_context("values"))?;
+        Ok(Self { values })
+    }
+
+    /// Returns `batch` (all columns, stored form) with the assigned columns replaced.
+    pub fn apply(&self, batch: &RecordBatch) -> Result<RecordBatch> {
+        let indices = UInt32Array::from_value(0, batch.num_rows());
+        let mut columns = batch.columns().to_vec();
+        for (index, value) in &self.values {
+            columns[*index] = take(value, &indices, None)?;
+        }
+        Ok(RecordBatch::try_new(batch.schema(), columns)?)
+    }
+}
+
+fn parse_value(schema: &TableSchema, index: usize, value: &Value) -> Result<ArrayRef> {
+    if index == schema.id_column() {
+        return Err(Error::invalid_argument("the ID column cannot be updated"));
+    }
+    let is_blob = schema.blob_columns().contains(&index);
+    if is_blob && !value.is_null() {
+        return Err(Error::invalid_argument(
+            "an update can only set a blob to null: use an upsert",
+        ));
+    }
+    let array = convert_value(value, schema.arrow_schema().field(index).data_type())?;
+    let array = schema
+        .normalize_column(index, &array)
+        .map_err(|error| Error::invalid_argument(error.reason))?;
+    Ok(if is_blob {
+        new_null_array(schema.stored_schema().field(index).data_type(), 1)
+    } else {
+        array
+    })
+}

@@ -1,0 +1,232 @@
+//! Checks the types of a condition's operands, and chooses how it is evaluated.
+
+use std::cmp::Ordering;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, LargeBinaryArray, Scalar, StringArray};
+use arrow::compute::cast;
+use arrow::datatypes::DataType;
+
+use super::column::Column;
+use super::comparison::{ColumnComparison, Operator, is_byte_string};
+use super::expression::Expression;
+use super::matcher::Matcher;
+use crate::scalar::{KeyPosition, Literal, locate_literal};
+use crate::schema::{add_column_context, get_list_item};
+use crate::{Error, Result};
+
+/// A longer pattern could exceed the size limit of the regular expression that Arrow compiles.
+const MAX_PATTERN_BYTES: usize = 1024;
+
+/// A parsed part of a predicate.
+pub(super) enum Operand {
+    Column(Column),
+    Literal(Literal),
+    Condition(Expression),
+}
+
+impl Operand {
+    /// Interprets the operand as a truth value.
+    pub fn into_condition(self) -> Result<Expression> {
+        match self {
+            Self::Condition(expression) => Ok(expression),
+            Self::Literal(Literal::Null) => Ok(Expression::Constant(None)),
+            Self::Literal(Literal::Boolean(value)) => Ok(Expression::Constant(Some(value))),
+            Self::Literal(literal) => Err(literal.create_type_error(&DataType::Boolean)),
+            Self::Column(column) => bind_matcher(&column, |data_type| match data_type {
+                DataType::Boolean => Ok(Matcher::KeyRange(1..=1)),
+                _ => Err(Error::invalid_argument(format!(
+                    "a condition must be Boolean, not {data_type}"
+                ))),
+            }),
+        }
+    }
+
+    fn is_null(&self) -> bool {
+        matches!(self, Self::Literal(Literal::Null))
+    }
+}
+
+pub(super) fn bind_comparison(
+    left: &Operand,
+    operator: Operator,
+    right: &Operand,
+) -> Result<Expression> {
+    match (left, right) {
+        _ if left.is_null() || right.is_null() => Ok(Expression::Constant(None)),
+        (Operand::Column(column), Operand::Literal(literal)) => {
+            bind_matcher(column, |data_type| create_matcher(data_type, operator, literal))
+        }
+        (Operand::Literal(_), Operand::Column(_)) => {
+            bind_comparison(right, operator.swap_operands(), left)
+        }
+        (Operand::Column(left), Operand::Column(right)) => Ok(Expression::Compare(Box::new(
+            ColumnComparison::new(left.clone(), operator, right.clone())?,
+        ))),
+        (Operand::Literal(left), Operand::Literal(right)) => {
+            Ok(Expression::Constant(Some(operator.accepts_order(compare_literals(left, right)?))))
+        }
+        _ => Err(Error::invalid_argument("only columns and literals can be compared")),
+    }
+}
+
+pub(super) fn bind_is_null(operand: Operand) -> Expression {
+    match operand {
+        Operand::Column(column) => Expression::IsNull(column),
+        Operand::Literal(_) => Expression::Constant(Some(operand.is_null())),
+        Operand::Condition(expression) => Expression::Is(Box::new(expression), None),
+    }
+}
+
+/// Returns the alternatives of `operand IN (items)`. A column's literals form one hash set.
+pub(super) fn bind_in_list(operand: &Operand, items: &[Operand]) -> Result<Vec<Expression>> {
+    let mut alternatives =
+        Vec::from_iter(items.iter().any(Operand::is_null).then_some(Expression::Constant(None)));
+    let mut literals = Vec::new();
+    for item in items.iter().filter(|item| !item.is_null()) {
+        match (operand, item) {
+            (Operand::Column(_), Operand::Literal(literal)) => literals.push(literal),
+            _ => alternatives.push(bind_comparison(operand, Operator::Equal, item)?),
+        }
+    }
+    if let Operand::Column(column) = operand
+        && !literals.is_empty()
+    {
+        alternatives
+            .push(bind_matcher(column, |data_type| create_set_matcher(data_type, &literals))?);
+    }
+    Ok(alternatives)
+}
+
+pub(super) fn bind_like(
+    operand: &Operand,
+    pattern: &Operand,
+    escape: Option<char>,
+    ignores_case: bool,
+) -> Result<Expression> {
+    if operand.is_null() || pattern.is_null() {
+        return Ok(Expression::Constant(None));
+    }
+    let (Operand::Column(column), Operand::Literal(Literal::Text(pattern))) = (operand, pattern)
+    else {
+        return Err(Error::invalid_argument("LIKE takes a column and a string literal"));
+    };
+    if pattern.len() > MAX_PATTERN_BYTES {
+        return Err(Error::invalid_argument(format!(
+            "a LIKE pattern of {} bytes exceeds the limit of {MAX_PATTERN_BYTES}",
+            pattern.len()
+        )));
+    }
+    bind_matcher(column, |data_type| {
+        if !matches!(data_type, DataType::Utf8 | DataType::LargeUtf8) {
+            return Err(Error::invalid_argument(format!("LIKE takes a string, not {data_type}")));
+        }
+        let pattern = StringArray::from(vec![convert_escapes(pattern, escape)?]);
+        Ok(Matcher::Like { pattern: Scalar::new(cast(&pattern, data_type)?), ignores_case })
+    })
+}
+
+pub(super) fn bind_array_has(arguments: &[Operand]) -> Result<Expression> {
+    let [Operand::Column(column), Operand::Literal(literal)] = arguments else {
+        return Err(Error::invalid_argument("array_has takes a column and a literal"));
+    };
+    if arguments[1].is_null() {
+        return Ok(Expression::Constant(None));
+    }
+    bind_matcher(column, |data_type| match get_list_item(data_type) {
+        Some(item) => Ok(Matcher::AnyItem(Box::new(create_matcher(
+            item.data_type(),
+            Operator::Equal,
+            literal,
+        )?))),
+        None => Err(Error::invalid_argument(format!("array_has takes a list, not {data_type}"))),
+    })
+}
+
+fn bind_matcher(
+    column: &Column,
+    create: impl FnOnce(&DataType) -> Result<Matcher>,
+) -> Result<Expression> {
+    let matcher = create(column.get_value_type()?)
+        .map_err(|error| add_column_context(error, &column.field))?;
+    Ok(Expression::Match(column.clone(), matcher))
+}
+
+fn create_matcher(data_type: &DataType, operator: Operator, literal: &Literal) -> Result<Matcher> {
+    if is_byte_string(data_type) {
+        let constant: ArrayRef =
+            Arc::new(LargeBinaryArray::from_vec(vec![get_bytes(literal, data_type)?]));
+        return Ok(Matcher::Bytes(operator, Scalar::new(constant)));
+    }
+    let KeyPosition { floor, is_exact } = locate_literal(literal, data_type)?;
+    let ceiling = floor.saturating_add((!is_exact).into());
+    Ok(Matcher::KeyRange(match operator {
+        Operator::Less => i128::MIN..=ceiling.saturating_sub(1),
+        // The range is empty if the literal is not a key.
+        Operator::Equal => ceiling..=floor,
+        Operator::Greater => floor.saturating_add(1)..=i128::MAX,
+    }))
+}
+
+fn create_set_matcher(data_type: &DataType, literals: &[&Literal]) -> Result<Matcher> {
+    if is_byte_string(data_type) {
+        let values = literals.iter().map(|literal| get_bytes(literal, data_type).map(Vec::from));
+        return values.collect::<Result<_>>().map(Matcher::BytesSet);
+    }
+    let positions = literals
+        .iter()
+        .map(|literal| locate_literal(literal, data_type))
+        .collect::<Result<Vec<_>>>()?;
+    Ok(Matcher::KeySet(
+        positions
+            .iter()
+            .filter(|position| position.is_exact)
+            .map(|position| position.floor)
+            .collect(),
+    ))
+}
+
+fn get_bytes<'a>(literal: &'a Literal, data_type: &DataType) -> Result<&'a [u8]> {
+    match literal {
+        Literal::Text(text) => Ok(text.as_bytes()),
+        Literal::Bytes(bytes) => Ok(bytes),
+        _ => Err(literal.create_type_error(data_type)),
+    }
+}
+
+/// Supports the constant conditions that query builders generate, such as `1 = 1`.
+fn compare_literals(left: &Literal, right: &Literal) -> Result<Ordering> {
+    let order = match (left, right) {
+        (Literal::Boolean(left), Literal::Boolean(right)) => Some(left.cmp(right)),
+        (Literal::Text(left), Literal::Text(right)) => Some(left.cmp(right)),
+        (Literal::Number(text), Literal::Number(_)) => {
+            let position = locate_literal(right, &DataType::Int64)?;
+            text.parse::<i64>().ok().map(|key| position.compare_key(key.into()))
+        }
+        _ => None,
+    };
+    order.ok_or_else(|| {
+        Error::invalid_argument(format!(
+            "cannot compare {left} with {right}: one operand must be a column"
+        ))
+    })
+}
+
+/// Rewrites `pattern` for Arrow, whose escape character is always the backslash.
+fn convert_escapes(pattern: &str, escape: Option<char>) -> Result<String> {
+    let mut converted = String::new();
+    let mut characters = pattern.chars();
+    while let Some(character) = characters.next() {
+        if Some(character) == escape {
+            let escaped = characters.next().ok_or_else(|| {
+                Error::invalid_argument("the LIKE pattern ends with its escape character")
+            })?;
+            converted.extend(['\\', escaped]);
+        } else if character == '\\' {
+            converted.push_str(r"\\");
+        } else {
+            converted.push(character);
+        }
+    }
+    Ok(converted)
+}

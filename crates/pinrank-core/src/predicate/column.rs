@@ -1,0 +1,71 @@
+//! References to columns and to the fields of struct columns.
+
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
+use arrow::buffer::NullBuffer;
+use arrow::datatypes::{DataType, FieldRef, Fields};
+use sqlparser::tokenizer::Word;
+
+use crate::{Error, Result, TableSchema};
+
+/// A resolved column name.
+#[derive(Clone, Debug)]
+pub(super) struct Column {
+    /// The index of the column, then the index of a field for each level of structs.
+    pub path: Vec<usize>,
+    pub field: FieldRef,
+    /// False for the vector and blob columns, whose values a predicate cannot read.
+    pub is_narrow: bool,
+}
+
+impl Column {
+    pub fn resolve_name(schema: &TableSchema, name: &Word) -> Result<Self> {
+        let fields = schema.arrow_schema().fields();
+        let index = find_field(fields, name).map_or_else(|| schema.find_column(&name.value), Ok)?;
+        let is_narrow = index != schema.vector_column() && !schema.blob_columns().contains(&index);
+        Ok(Self { path: vec![index], field: fields[index].clone(), is_narrow })
+    }
+
+    pub fn resolve_child(mut self, name: &Word) -> Result<Self> {
+        if let DataType::Struct(fields) = self.field.data_type()
+            && let Some(index) = find_field(fields, name)
+        {
+            self.path.push(index);
+            return Ok(Self { field: fields[index].clone(), ..self });
+        }
+        Err(Error::invalid_argument(format!(
+            "column '{}' has no field '{:.255}'",
+            self.field.name(),
+            name.value
+        )))
+    }
+
+    /// Returns the type of the values, if a predicate may read them.
+    pub fn get_value_type(&self) -> Result<&DataType> {
+        if !self.is_narrow {
+            return Err(Error::invalid_argument(format!(
+                "column '{}' is a vector or blob column, which supports only IS NULL",
+                self.field.name()
+            )));
+        }
+        Ok(self.field.data_type())
+    }
+
+    /// Returns the values, and the rows in which they or an enclosing struct are null.
+    pub fn read_values<'a>(&self, batch: &'a RecordBatch) -> (&'a ArrayRef, Option<NullBuffer>) {
+        let column = batch.column(self.path[0]);
+        self.path[1..].iter().fold((column, column.nulls().cloned()), |(parent, nulls), &index| {
+            let child = parent.as_struct().column(index);
+            (child, NullBuffer::union(nulls.as_ref(), child.nulls()))
+        })
+    }
+}
+
+/// An unquoted name without an exact match may differ in case from exactly one field.
+fn find_field(fields: &Fields, name: &Word) -> Option<usize> {
+    if let Some((index, _)) = fields.find(&name.value) {
+        return Some(index);
+    }
+    let mut matches =
+        (0..fields.len()).filter(|&index| fields[index].name().eq_ignore_ascii_case(&name.value));
+    matches.next().filter(|_| name.quote_style.is_none() && matches.next().is_none())
+}

@@ -1,0 +1,277 @@
+//! A recursive-descent parser for predicates, on the tokens of `sqlparser`.
+//!
+//! `AND` and `OR` chains are flat lists, so only parentheses and `NOT` use the stack, and their
+//! depth is limited (journal/predicates.md).
+
+use sqlparser::dialect::GenericDialect;
+use sqlparser::keywords::Keyword;
+use sqlparser::parser::Parser;
+use sqlparser::tokenizer::{Token, TokenWithSpan, Word};
+
+use super::binder::{
+    Operand, bind_array_has, bind_comparison, bind_in_list, bind_is_null, bind_like,
+};
+use super::column::Column;
+use super::comparison::Operator;
+use super::expression::Expression;
+use crate::scalar::Literal;
+use crate::{Error, Result, TableSchema};
+
+const MAX_PREDICATE_BYTES: usize = 1 << 20;
+const MAX_NESTING_DEPTH: usize = 64;
+
+/// Each condition costs one pass over a column.
+const MAX_CONDITION_COUNT: usize = 10_000;
+
+pub(super) fn parse_predicate(text: &str, schema: &TableSchema) -> Result<Expression> {
+    if text.len() > MAX_PREDICATE_BYTES {
+        return Err(Error::invalid_argument(format!(
+            "{} bytes exceed the limit of {MAX_PREDICATE_BYTES}",
+            text.len()
+        )));
+    }
+    let tokens =
+        Parser::new(&GenericDialect).try_with_sql(text).map_err(Error::invalid_argument)?;
+    let mut parser = PredicateParser { tokens, schema, depth: 0, condition_count: 0 };
+    let operand = parser.parse_disjunction()?;
+    parser.expect_token(&Token::EOF, "AND, OR or the end of the predicate")?;
+    operand.into_condition()
+}
+
+struct PredicateParser<'a> {
+    tokens: Parser<'a>,
+    schema: &'a TableSchema,
+    depth: usize,
+    condition_count: usize,
+}
+
+impl PredicateParser<'_> {
+    fn parse_disjunction(&mut self) -> Result<Operand> {
+        self.parse_chain(Keyword::OR, Expression::Or, |parser| {
+            parser.parse_chain(Keyword::AND, Expression::And, Self::parse_negation)
+        })
+    }
+
+    fn parse_chain(
+        &mut self,
+        separator: Keyword,
+        combine: fn(Vec<Expression>) -> Expression,
+        parse_item: fn(&mut Self) -> Result<Operand>,
+    ) -> Result<Operand> {
+        let first = parse_item(self)?;
+        if !self.tokens.peek_keyword(separator) {
+            return Ok(first);
+        }
+        let mut conditions = vec![first.into_condition()?];
+        while self.tokens.parse_keyword(separator) {
+            conditions.push(parse_item(self)?.into_condition()?);
+        }
+        Ok(Operand::Condition(combine(conditions)))
+    }
+
+    fn parse_negation(&mut self) -> Result<Operand> {
+        if !self.tokens.parse_keyword(Keyword::NOT) {
+            return self.parse_condition();
+        }
+        let condition = self.parse_nested(Self::parse_negation)?.into_condition()?;
+        Ok(Operand::Condition(Expression::Not(Box::new(condition))))
+    }
+
+    /// Parses an operand and the test that follows it, if any.
+    fn parse_condition(&mut self) -> Result<Operand> {
+        self.count_conditions(1)?;
+        let left = self.parse_operand()?;
+        if let Some((operator, is_negated)) = get_operator(&self.tokens.peek_token_ref().token) {
+            self.tokens.advance_token();
+            let comparison = bind_comparison(&left, operator, &self.parse_operand()?)?;
+            return Ok(Operand::Condition(comparison.negate_if(is_negated)));
+        }
+        let has_is = self.tokens.parse_keyword(Keyword::IS);
+        let is_negated = self.tokens.parse_keyword(Keyword::NOT);
+        let condition = if has_is {
+            self.parse_is(left)?
+        } else if self.tokens.parse_keyword(Keyword::IN) {
+            let alternatives = bind_in_list(&left, &self.parse_list()?)?;
+            self.count_conditions(alternatives.len().saturating_sub(1))?;
+            Expression::Or(alternatives)
+        } else if self.tokens.parse_keyword(Keyword::BETWEEN) {
+            self.parse_between(&left)?
+        } else if let Some(keyword) =
+            self.tokens.parse_one_of_keywords(&[Keyword::LIKE, Keyword::ILIKE])
+        {
+            bind_like(
+                &left,
+                &self.parse_operand()?,
+                self.parse_escape()?,
+                keyword == Keyword::ILIKE,
+            )?
+        } else if is_negated {
+            return Err(self.create_error("IN, BETWEEN, LIKE or ILIKE"));
+        } else {
+            return Ok(left);
+        };
+        Ok(Operand::Condition(condition.negate_if(is_negated)))
+    }
+
+    fn parse_is(&mut self, operand: Operand) -> Result<Expression> {
+        let keywords = [Keyword::NULL, Keyword::TRUE, Keyword::FALSE, Keyword::UNKNOWN];
+        let expected = match self.tokens.parse_one_of_keywords(&keywords) {
+            Some(Keyword::NULL) => return Ok(bind_is_null(operand)),
+            Some(Keyword::UNKNOWN) => None,
+            Some(keyword) => Some(keyword == Keyword::TRUE),
+            None => return Err(self.create_error("NULL, TRUE, FALSE or UNKNOWN")),
+        };
+        Ok(Expression::Is(Box::new(operand.into_condition()?), expected))
+    }
+
+    fn parse_between(&mut self, operand: &Operand) -> Result<Expression> {
+        let is_below = bind_comparison(operand, Operator::Less, &self.parse_operand()?)?;
+        if !self.tokens.parse_keyword(Keyword::AND) {
+            return Err(self.create_error("AND"));
+        }
+        let is_above = bind_comparison(operand, Operator::Greater, &self.parse_operand()?)?;
+        Ok(Expression::Not(Box::new(Expression::Or(vec![is_below, is_above]))))
+    }
+
+    fn parse_escape(&mut self) -> Result<Option<char>> {
+        if !self.tokens.parse_keyword(Keyword::ESCAPE) {
+            return Ok(Some('\\'));
+        }
+        let token = self.tokens.next_token();
+        match &token.token {
+            Token::SingleQuotedString(text) if text.chars().count() <= 1 => Ok(text.chars().next()),
+            _ => Err(create_syntax_error("a string of at most one character", &token)),
+        }
+    }
+
+    fn parse_list(&mut self) -> Result<Vec<Operand>> {
+        self.expect_token(&Token::LParen, "'('")?;
+        let mut items = Vec::new();
+        while !self.tokens.consume_token(&Token::RParen) {
+            if !items.is_empty() {
+                self.expect_token(&Token::Comma, "',' or ')'")?;
+            }
+            items.push(self.parse_operand()?);
+        }
+        Ok(items)
+    }
+
+    fn parse_operand(&mut self) -> Result<Operand> {
+        let token = self.tokens.next_token();
+        Ok(Operand::Literal(match token.token {
+            Token::LParen => {
+                let operand = self.parse_nested(Self::parse_disjunction)?;
+                self.expect_token(&Token::RParen, "')'")?;
+                return Ok(operand);
+            }
+            Token::Word(word) => return self.parse_word(&word),
+            Token::Number(digits, _) => Literal::Number(digits),
+            sign @ (Token::Minus | Token::Plus) => match self.tokens.next_token() {
+                TokenWithSpan { token: Token::Number(digits, _), .. } => {
+                    Literal::Number(format!("{sign}{digits}"))
+                }
+                token => return Err(create_syntax_error("a number", &token)),
+            },
+            Token::SingleQuotedString(text) => Literal::Text(text),
+            Token::HexStringLiteral(ref digits) => Literal::Bytes(
+                hex::decode(digits)
+                    .map_err(|_| create_syntax_error("pairs of hexadecimal digits", &token))?,
+            ),
+            _ => return Err(create_syntax_error("a column or a literal", &token)),
+        }))
+    }
+
+    /// Parses the operand that starts with `word`. Only `NULL`, `TRUE` and `FALSE` are reserved.
+    fn parse_word(&mut self, word: &Word) -> Result<Operand> {
+        Ok(match (word.keyword, &self.tokens.peek_token_ref().token) {
+            (Keyword::NULL, _) => Operand::Literal(Literal::Null),
+            (Keyword::TRUE, _) => Operand::Literal(Literal::Boolean(true)),
+            (Keyword::FALSE, _) => Operand::Literal(Literal::Boolean(false)),
+            (
+                Keyword::DATE | Keyword::TIME | Keyword::TIMESTAMP | Keyword::TIMESTAMPTZ,
+                Token::SingleQuotedString(text),
+            ) => {
+                let literal = Literal::Temporal(text.clone());
+                self.tokens.advance_token();
+                Operand::Literal(literal)
+            }
+            (_, Token::LParen) if word.value.eq_ignore_ascii_case("array_has") => {
+                Operand::Condition(bind_array_has(&self.parse_nested(Self::parse_list)?)?)
+            }
+            (_, Token::LParen) => {
+                return Err(Error::invalid_argument(format!(
+                    "function '{:.64}' is not supported (only array_has is)",
+                    word.value
+                )));
+            }
+            _ => Operand::Column(self.parse_column(word)?),
+        })
+    }
+
+    fn parse_column(&mut self, name: &Word) -> Result<Column> {
+        let mut column = Column::resolve_name(self.schema, name)?;
+        while self.tokens.consume_token(&Token::Period) {
+            let token = self.tokens.next_token();
+            let Token::Word(name) = &token.token else {
+                return Err(create_syntax_error("a field name", &token));
+            };
+            column = column.resolve_child(name)?;
+        }
+        Ok(column)
+    }
+
+    /// Every recursion of the grammar goes through this function.
+    fn parse_nested<T>(&mut self, parse: fn(&mut Self) -> Result<T>) -> Result<T> {
+        if self.depth == MAX_NESTING_DEPTH {
+            return Err(Error::invalid_argument(format!(
+                "the nesting depth exceeds the limit of {MAX_NESTING_DEPTH}"
+            )));
+        }
+        self.depth += 1;
+        let result = parse(self);
+        self.depth -= 1;
+        result
+    }
+
+    fn count_conditions(&mut self, added_count: usize) -> Result<()> {
+        self.condition_count += added_count;
+        if self.condition_count > MAX_CONDITION_COUNT {
+            return Err(Error::invalid_argument(format!(
+                "the condition count exceeds the limit of {MAX_CONDITION_COUNT}: use an IN list"
+            )));
+        }
+        Ok(())
+    }
+
+    fn expect_token(&mut self, token: &Token, description: &str) -> Result<()> {
+        if !self.tokens.consume_token(token) {
+            return Err(self.create_error(description));
+        }
+        Ok(())
+    }
+
+    fn create_error(&self, expected: &str) -> Error {
+        create_syntax_error(expected, self.tokens.peek_token_ref())
+    }
+}
+
+/// Returns the operator of a comparison token, and whether the token is its negation.
+fn get_operator(token: &Token) -> Option<(Operator, bool)> {
+    Some(match token {
+        Token::Eq | Token::DoubleEq => (Operator::Equal, false),
+        Token::Neq => (Operator::Equal, true),
+        Token::Lt => (Operator::Less, false),
+        Token::GtEq => (Operator::Less, true),
+        Token::Gt => (Operator::Greater, false),
+        Token::LtEq => (Operator::Greater, true),
+        _ => return None,
+    })
+}
+
+fn create_syntax_error(expected: &str, found: &TokenWithSpan) -> Error {
+    Error::invalid_argument(format!(
+        "expected {expected}, but found {:.64}{}",
+        found.token.to_string(),
+        found.span.start
+    ))
+}
