@@ -1,6 +1,8 @@
 //! Versioned tables: formats, snapshots, commits, leases, compaction and garbage collection.
 
 mod blocking;
+mod commit;
+mod compaction;
 mod gc;
 mod ingest;
 mod keys;
@@ -14,6 +16,7 @@ mod snapshot;
 mod tables;
 
 use blocking::run_blocking;
+pub use commit::{LocalRowSource, Preloader, RowAddress, RowSource, TableWriter, WriterContext};
 pub use ingest::{
     PACK_HEADER_BYTES, StagedRows, StoredBlobs, TARGET_PACK_BYTES, stage_rows, write_packs,
 };

@@ -1,0 +1,117 @@
+//! Executes one write on this node: prepare, preload, then rebase and propose until it commits.
+
+use std::time::Duration;
+
+use pinrank_core::api::Acknowledgment;
+use pinrank_core::{Error, Result};
+use tokio::time::timeout;
+
+use super::change::Change;
+use super::queue::{Outcome, check_table_id};
+use super::request::WriteRequest;
+use super::request_log::{RequestState, mark_outcome_unknown};
+use super::{TableWriter, metrics};
+use crate::{Snapshot, SnapshotSelector};
+
+/// The length of a write's first turn. Each timeout adds as much, so no write starves.
+const TURN_TIMEOUT_STEP: Duration = Duration::from_millis(25);
+/// How often a write is retried after failing on a draft, which may never be committed.
+const MAX_SPECULATIVE_FAILURES: u32 = 8;
+
+const MIN_PRELOAD_TIMEOUT: Duration = Duration::from_millis(20);
+const MAX_PRELOAD_TIMEOUT: Duration = Duration::from_secs(20);
+/// A low estimate of how fast a busy search node loads segments.
+const PRELOAD_BYTES_PER_MS: u64 = 8 << 10;
+
+impl TableWriter {
+    /// Commits `request` through this node's queue, unless it is committed already.
+    pub(super) async fn execute_request(&self, request: &WriteRequest) -> Result<Acknowledgment> {
+        let (catalog, key) = (self.context.tables.catalog(), request.get_key());
+        let pin = self.context.tables.pin(&request.table_name, SnapshotSelector::Latest);
+        let (recorded, pin) = tokio::join!(key.read_acknowledgment(catalog), pin);
+        if let Some(acknowledgment) = recorded? {
+            return Ok(acknowledgment);
+        }
+        // The pin protects the files of this and all later versions while the write reads them.
+        let pin = pin?;
+        check_table_id(pin.snapshot(), &request.table_name, request.table_id)?;
+        match self.commit_request(request, pin.snapshot()).await {
+            // Another execution of the request may have caused the refusal by committing.
+            Err(error) if !error.is_retryable() => {
+                key.read_acknowledgment(catalog).await?.ok_or(error)
+            }
+            result => result,
+        }
+    }
+
+    async fn commit_request(
+        &self,
+        request: &WriteRequest,
+        base: &Snapshot,
+    ) -> Result<Acknowledgment> {
+        let mut change = Change::new(&self.context, request).await?;
+        change.rebase(base).await?;
+        self.preload_segments(&mut change, base).await;
+
+        let mut turn_timeout = TURN_TIMEOUT_STEP;
+        let mut speculative_failure_count = 0;
+        loop {
+            let turn = self.queues.request_turn(&self.context, request, turn_timeout).await?;
+            let snapshot = turn.snapshot.clone();
+            if let Err(error) = change.rebase(&snapshot).await {
+                speculative_failure_count += 1;
+                if !turn.is_speculative || speculative_failure_count > MAX_SPECULATIVE_FAILURES {
+                    return Err(error);
+                }
+                metrics::count_retry("rebase_failed");
+                continue;
+            }
+            match turn.submit_proposal(change.create_proposal(&snapshot)).await? {
+                Outcome::Committed(acknowledgment) => {
+                    change.mark_committed();
+                    return Ok(acknowledgment);
+                }
+                Outcome::TimedOut => {
+                    metrics::count_retry("turn_timeout");
+                    turn_timeout += TURN_TIMEOUT_STEP;
+                    self.preload_segments(&mut change, &snapshot).await;
+                }
+                Outcome::CompareFailed => {
+                    let key = request.get_key();
+                    let state = key
+                        .read_state(self.context.tables.catalog(), change.list_upload_compares());
+                    match state.await.map_err(mark_outcome_unknown)? {
+                        RequestState::Committed(acknowledgment) => return Ok(acknowledgment),
+                        RequestState::Pending => metrics::count_retry("compare_failed"),
+                        RequestState::Refused => {
+                            return Err(Error::conflict(
+                                "the upload expired and nothing was committed; repeat the write",
+                            ));
+                        }
+                    }
+                }
+            }
+        }
+    }
+
+    /// Waits for new segments to load, for a time in proportion to their size. Loading continues
+    /// after the timeout.
+    async fn preload_segments(&self, change: &mut Change<'_>, snapshot: &Snapshot) {
+        let added = change.take_segments_to_preload(snapshot);
+        if added.is_empty() {
+            return;
+        }
+        let retained = change.list_retained_segments(snapshot);
+        let byte_count: u64 = added.iter().map(|segment| segment.memory_bytes).sum();
+        let preload_timeout =
+            MIN_PRELOAD_TIMEOUT + Duration::from_millis(byte_count / PRELOAD_BYTES_PER_MS);
+        let preloader = self.context.preloader.clone();
+        let (table_id, schema) = (snapshot.id.table_id, snapshot.schema.clone());
+        let preload = tokio::spawn(async move {
+            preloader.preload_segments(table_id, &schema, &retained, &added).await
+        });
+        if timeout(preload_timeout.min(MAX_PRELOAD_TIMEOUT), preload).await.is_err() {
+            metrics::PRELOAD_TIMEOUTS.inc();
+        }
+    }
+}

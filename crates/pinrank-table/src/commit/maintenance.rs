@@ -1,0 +1,141 @@
+//! Background work. Each table's coordinator does it; a second node doing it too is harmless.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use pinrank_core::{Result, TableId};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::TableWriter;
+use super::request_log::delete_expired_records;
+use crate::compaction::Policy;
+
+/// The least time between two runs of any task.
+const POLL_INTERVAL: Duration = Duration::from_secs(2);
+/// Leases and retention periods end without a commit, so an unchanged table is collected too.
+const IDLE_COLLECTION_INTERVAL: Duration = Duration::from_secs(10);
+const PACK_SCAN_INTERVAL: Duration = Duration::from_secs(60);
+const REQUEST_EXPIRY_INTERVAL: Duration = Duration::from_secs(300);
+/// The coordinator of this ID does the work that belongs to no existing table.
+const CLUSTER_TASKS_ID: TableId = TableId([0; 16]);
+
+/// A table that this node maintains.
+struct MaintainedTable {
+    head_version: watch::Sender<u64>,
+    _task: AbortOnDropHandle<()>,
+}
+
+impl TableWriter {
+    /// Runs compaction, checkpoints, garbage collection and request ID expiry. Never returns.
+    /// Every coordinator runs it.
+    pub async fn run_maintenance(&self) {
+        let tables = &self.context.tables;
+        tokio::join!(
+            self.supervise_tables(),
+            self.repeat_cluster_task("collecting dropped tables", IDLE_COLLECTION_INTERVAL, || {
+                tables.collect_dropped_tables()
+            }),
+            self.repeat_cluster_task("expiring request IDs", REQUEST_EXPIRY_INTERVAL, || {
+                delete_expired_records(tables.catalog(), tables.clock().now_ms())
+            }),
+        );
+    }
+
+    async fn repeat_cluster_task<T, F: Future<Output = Result<T>>>(
+        &self,
+        task_name: &str,
+        interval: Duration,
+        task: impl Fn() -> F,
+    ) {
+        loop {
+            sleep(interval).await;
+            if self.is_table_coordinator(CLUSTER_TASKS_ID) {
+                log_failure(task_name, None, task().await);
+            }
+        }
+    }
+
+    /// Keeps one task running for each table that this node coordinates. One catalog read tells
+    /// all of them whether their table has changed.
+    async fn supervise_tables(&self) {
+        let mut maintained: HashMap<TableId, MaintainedTable> = HashMap::new();
+        loop {
+            sleep(POLL_INTERVAL).await;
+            if !self.may_coordinate_tables() {
+                maintained.clear();
+                continue;
+            }
+            let Some(heads) =
+                log_failure("listing tables", None, self.context.tables.list_heads().await)
+            else {
+                continue;
+            };
+            let mut previous = std::mem::take(&mut maintained);
+            for (name, head) in
+                heads.into_iter().filter(|(_, head)| self.is_table_coordinator(head.table_id))
+            {
+                let table = previous
+                    .remove(&head.table_id)
+                    .unwrap_or_else(|| self.start_table_maintenance(name));
+                table.head_version.send_if_modified(|version| {
+                    std::mem::replace(version, head.version) != head.version
+                });
+                maintained.insert(head.table_id, table);
+            }
+        }
+    }
+
+    /// The tasks are concurrent, so that a long rewrite does not let small segments accumulate.
+    fn start_table_maintenance(&self, name: String) -> MaintainedTable {
+        let (head_version, changes) = watch::channel(0);
+        let writer = self.clone();
+        let task = tokio::spawn(async move {
+            tokio::join!(
+                writer.repeat_compaction(&name, Policy::SmallSegments, changes.clone()),
+                writer.repeat_compaction(&name, Policy::LargeSegments, changes.clone()),
+                writer.repeat_compaction(&name, Policy::SparsePacks, changes.clone()),
+                writer.repeat_collection(&name, changes),
+            );
+        });
+        MaintainedTable { head_version, _task: AbortOnDropHandle::new(task) }
+    }
+
+    async fn repeat_compaction(
+        &self,
+        name: &str,
+        policy: Policy,
+        mut changes: watch::Receiver<u64>,
+    ) {
+        while changes.changed().await.is_ok() {
+            let start_time = Instant::now();
+            if log_failure("compaction", Some(name), self.run_compaction(name, policy).await)
+                .is_none()
+            {
+                changes.mark_changed();
+                sleep(POLL_INTERVAL).await;
+            }
+            if policy == Policy::SparsePacks {
+                // It reads every pack list, so it runs less often on a larger table.
+                sleep(PACK_SCAN_INTERVAL.max(20 * start_time.elapsed())).await;
+            }
+        }
+    }
+
+    async fn repeat_collection(&self, name: &str, mut changes: watch::Receiver<u64>) {
+        let tables = &self.context.tables;
+        while !matches!(timeout(IDLE_COLLECTION_INTERVAL, changes.changed()).await, Ok(Err(_))) {
+            log_failure("checkpoint", Some(name), tables.write_checkpoint_if_due(name).await);
+            log_failure("garbage collection", Some(name), tables.collect_garbage(name).await);
+        }
+    }
+}
+
+fn log_failure<T>(task: &str, table: Option<&str>, result: Result<T>) -> Option<T> {
+    result
+        .inspect_err(
+            |error| tracing::warn!(task, table, %error, "maintenance failed and will be retried"),
+        )
+        .ok()
+}

@@ -1,0 +1,125 @@
+//! The catalog's record of recent writes, which makes repeating a write harmless.
+
+use pinrank_catalog::{
+    Catalog, Compare, KeyRange, KeyValue, MAX_TRANSACTION_OPERATIONS, Operation, RangeQuery,
+    Transaction, encode_value,
+};
+use pinrank_core::api::Acknowledgment;
+use pinrank_core::{CommitId, Error, Result, TableId};
+use serde::{Deserialize, Serialize};
+
+const KEY_PREFIX: &str = "requests/";
+const MAX_REQUEST_ID_BYTES: usize = 1024;
+/// The promised hour, plus a margin for the time between writing a record and acknowledging it.
+const RETENTION_MS: u64 = 65 * 60 * 1000;
+const EXPIRY_PAGE_LENGTH: usize = 2048;
+
+/// Identifies a write among the writes to one table.
+#[derive(Serialize, Deserialize)]
+pub(super) struct RequestId(String);
+
+impl RequestId {
+    /// Validates the caller's `request_id`, or generates one if there is none.
+    pub fn new(request_id: Option<String>) -> Result<Self> {
+        let text = request_id.unwrap_or_else(|| CommitId::generate().to_string());
+        if !(1..=MAX_REQUEST_ID_BYTES).contains(&text.len()) {
+            return Err(Error::invalid_argument(format!(
+                "request_id has {} bytes; it must have 1 to {MAX_REQUEST_ID_BYTES}",
+                text.len()
+            )));
+        }
+        Ok(Self(text))
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct RequestRecord {
+    acknowledgment: Acknowledgment,
+    cluster_time_ms: u64,
+}
+
+/// The catalog key of a write's record.
+#[derive(Clone, PartialEq, Eq)]
+pub(super) struct RequestKey(String);
+
+/// The state of a write, at one catalog revision.
+pub(super) enum RequestState {
+    Committed(Acknowledgment),
+    /// Not committed, and its preconditions hold.
+    Pending,
+    /// Not committed, and a precondition is false.
+    Refused,
+}
+
+impl RequestKey {
+    pub fn new(table_id: TableId, request_id: &RequestId) -> Self {
+        Self(format!("{KEY_PREFIX}{table_id}/{}", request_id.0))
+    }
+
+    /// Returns the condition that the write has not been committed.
+    pub fn compare_absent(&self) -> Compare {
+        Compare::absent(&self.0)
+    }
+
+    /// Returns the operation that records the write's acknowledgment.
+    pub fn put_record(&self, acknowledgment: Acknowledgment, cluster_time_ms: u64) -> Operation {
+        Operation::put(&self.0, encode_value(&RequestRecord { acknowledgment, cluster_time_ms }))
+    }
+
+    /// Returns the write's acknowledgment if it has been committed.
+    pub async fn read_acknowledgment(&self, catalog: &Catalog) -> Result<Option<Acknowledgment>> {
+        catalog.get(&self.0).await?.as_ref().map(decode_acknowledgment).transpose()
+    }
+
+    /// Reads the record and tests `preconditions` atomically: a commit closes the write's upload,
+    /// so separate reads could mistake a committed write for a refused one.
+    pub async fn read_state(
+        &self,
+        catalog: &Catalog,
+        preconditions: Vec<Compare>,
+    ) -> Result<RequestState> {
+        let read = || [Operation::get(&self.0)];
+        let result =
+            catalog.transact(Transaction::new(preconditions, read()).with_failure(read())).await?;
+        Ok(match result.get_entry(0) {
+            Some(entry) => RequestState::Committed(decode_acknowledgment(entry)?),
+            None if result.succeeded => RequestState::Pending,
+            None => RequestState::Refused,
+        })
+    }
+}
+
+fn decode_acknowledgment(entry: &KeyValue) -> Result<Acknowledgment> {
+    Ok(entry.decode::<RequestRecord>()?.acknowledgment)
+}
+
+/// Reclassifies a transient failure of a write that may have been committed.
+pub(super) fn mark_outcome_unknown(error: Error) -> Error {
+    if error.is_retryable() { Error::commit_unknown(error.message) } else { error }
+}
+
+/// Deletes the expired records of all tables, dropped ones included.
+pub(super) async fn delete_expired_records(catalog: &Catalog, now_ms: u64) -> Result<()> {
+    let mut range = KeyRange::prefix(KEY_PREFIX);
+    loop {
+        let page = catalog
+            .read_range(RangeQuery::new(range.clone()).with_limit(EXPIRY_PAGE_LENGTH))
+            .await?;
+        let Some(last_entry) = page.entries.last() else { return Ok(()) };
+        range.start = KeyRange::key(&last_entry.key).end;
+        let mut expired = Vec::new();
+        for entry in page.entries {
+            if entry.decode::<RequestRecord>()?.cluster_time_ms + RETENTION_MS <= now_ms {
+                expired.push(entry);
+            }
+        }
+        for entries in expired.chunks(MAX_TRANSACTION_OPERATIONS) {
+            // A delayed deletion must not remove the record of a later write with the same ID.
+            let compares =
+                entries.iter().map(|entry| Compare::mod_revision(&entry.key, entry.mod_revision));
+            let deletions = entries.iter().map(|entry| Operation::delete(&entry.key));
+            let transaction = Transaction::new(compares, deletions);
+            catalog.transact(transaction).await?;
+        }
+    }
+}

@@ -1,0 +1,72 @@
+//! Decides which segments and packs to rewrite. Each rewrite is an ordinary write.
+
+mod packs;
+mod policy;
+
+use std::collections::BTreeSet;
+
+use pinrank_core::{Error, FileId, Result};
+
+use self::packs::{find_referencing_segments, find_sparse_packs};
+pub(crate) use self::packs::{move_blobs, read_pack_lists};
+pub(crate) use self::policy::{Policy, get_size_tier};
+use crate::commit::Mutation;
+use crate::{SnapshotSelector, TableWriter};
+
+/// Bounds the rounds that follow rows which concurrent updates move out of the selected segments.
+const MAX_ROUND_COUNT: usize = 100;
+
+impl TableWriter {
+    /// Merges the small segments of table `name`, rewrites segments and packs with many deleted
+    /// rows, and returns the newest version.
+    ///
+    /// With `purge`, no file of the returned version holds any byte of a row or blob that was
+    /// deleted or replaced before the call.
+    pub async fn compact(&self, name: &str, purge: bool) -> Result<u64> {
+        // The last pass covers segments committed during the first. Those can hold the obsolete copy
+        // of a deleted row; later ones cannot, because the copy's source segment is gone.
+        let passes: &[Policy] = match purge {
+            true => &[Policy::Purge, Policy::Purge],
+            false => &[Policy::AllSegments, Policy::SparsePacks, Policy::AllSegments],
+        };
+        for &policy in passes {
+            self.run_compaction(name, policy).await?;
+        }
+        Ok(self.context.tables.read_head(name).await?.version)
+    }
+
+    /// Returns when the segments and packs that `policy` selects in the head are no longer in it.
+    pub(crate) async fn run_compaction(&self, name: &str, policy: Policy) -> Result<()> {
+        let tables = &self.context.tables;
+        let mut packs = BTreeSet::new();
+        for round in 0..MAX_ROUND_COUNT {
+            let pin = tables.pin(name, SnapshotSelector::Latest).await?;
+            if round == 0 {
+                packs = find_sparse_packs(&self.context, pin.snapshot(), policy).await?;
+            }
+            let referencing =
+                find_referencing_segments(tables.storage(), pin.snapshot(), &packs).await?;
+            let round_policy = if round == 0 { policy } else { Policy::SparsePacks };
+            let jobs = round_policy.plan_jobs(&pin.snapshot().segments, |segment_id| {
+                referencing.contains_key(&segment_id)
+            });
+            // Each job pins for itself, so that replaced files can be collected between jobs.
+            drop(pin);
+            for segments in jobs {
+                let packs: BTreeSet<FileId> = segments
+                    .iter()
+                    .filter_map(|id| referencing.get(id))
+                    .flatten()
+                    .copied()
+                    .collect();
+                self.commit_mutation(name, Mutation::Compact { segments, packs }, None).await?;
+            }
+            if referencing.is_empty() {
+                return Ok(());
+            }
+        }
+        Err(Error::conflict(format!(
+            "concurrent updates of table '{name}' moved rows in each of {MAX_ROUND_COUNT} compaction rounds"
+        )))
+    }
+}

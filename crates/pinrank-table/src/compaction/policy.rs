@@ -1,0 +1,122 @@
+//! Selects the segments to rewrite, from their metadata alone.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use pinrank_core::FileId;
+
+use crate::{MAX_SEGMENT_BYTES, MAX_SEGMENT_ROWS, SegmentEntry};
+
+/// The exclusive upper bound of each tier's weight. A heavier segment is full and is never merged.
+const TIER_LIMITS: [u64; 4] = [200, 1600, 12_800, 90_000];
+const FULL_TIER: usize = TIER_LIMITS.len();
+/// Merges below this tier take milliseconds.
+const FIRST_LARGE_TIER: usize = 2;
+/// A tier is merged when it has this many segments.
+const MERGE_SEGMENT_COUNT: usize = 8;
+/// A job takes no more segments once it has this weight, so its output fits one segment.
+const TARGET_WEIGHT: u64 = MAX_SEGMENT_ROWS / 2;
+/// A segment is rewritten automatically when one row in this many is deleted...
+const DELETED_ROW_DIVISOR: u64 = 5;
+/// ...and those rows, with their blobs, take about this much space.
+const MIN_DELETED_BYTES: u64 = 1 << 20;
+
+/// What a compaction rewrites.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Policy {
+    /// The small tiers that have too many segments.
+    SmallSegments,
+    /// The large tiers that have too many segments, and segments with many deleted rows.
+    LargeSegments,
+    /// Every segment that is not full, and full segments with many deleted rows.
+    AllSegments,
+    /// The packs of which segments reference less than half.
+    SparsePacks,
+    /// What `AllSegments` does, and every segment and pack that holds a deleted row or blob.
+    Purge,
+}
+
+impl Policy {
+    /// Returns sets of segments that each become one segment. `references_sparse_pack` selects
+    /// segments besides those of the policy.
+    pub(super) fn plan_jobs(
+        self,
+        segments: &[Arc<SegmentEntry>],
+        references_sparse_pack: impl Fn(FileId) -> bool,
+    ) -> Vec<BTreeSet<FileId>> {
+        let needs_rewrite = |entry: &SegmentEntry| {
+            self.drops_deleted_rows(entry) || references_sparse_pack(entry.segment.file.id)
+        };
+        let mut tiers: [Vec<&SegmentEntry>; FULL_TIER + 1] = Default::default();
+        for entry in segments {
+            tiers[get_size_tier(entry)].push(entry);
+        }
+        let mut jobs = Vec::from_iter(tiers[FULL_TIER].iter().map(|&entry| vec![entry]));
+        let mut candidates = Vec::new();
+        for (tier, entries) in tiers[..FULL_TIER].iter().enumerate() {
+            let merges_tier = self.merges_tier(tier, entries.len());
+            candidates.extend(entries.iter().filter(|entry| merges_tier || needs_rewrite(entry)));
+        }
+        jobs.extend(group_by_weight(candidates));
+        jobs.retain(|job| job.len() > 1 || needs_rewrite(job[0]));
+        jobs.iter().map(|job| job.iter().map(|entry| entry.segment.file.id).collect()).collect()
+    }
+
+    fn merges_tier(self, tier: usize, segment_count: usize) -> bool {
+        match self {
+            Self::SmallSegments => tier < FIRST_LARGE_TIER && segment_count >= MERGE_SEGMENT_COUNT,
+            Self::LargeSegments => tier >= FIRST_LARGE_TIER && segment_count >= MERGE_SEGMENT_COUNT,
+            Self::AllSegments | Self::Purge => true,
+            Self::SparsePacks => false,
+        }
+    }
+
+    fn drops_deleted_rows(self, entry: &SegmentEntry) -> bool {
+        let (segment, deleted_count) = (&entry.segment, entry.deleted.len());
+        let row_count = u64::from(segment.row_count);
+        let has_many = deleted_count * DELETED_ROW_DIVISOR >= row_count;
+        deleted_count > 0
+            && match self {
+                Self::SmallSegments | Self::SparsePacks => false,
+                Self::LargeSegments => {
+                    has_many
+                        && (segment.memory_bytes + segment.blob_bytes) / row_count * deleted_count
+                            >= MIN_DELETED_BYTES
+                }
+                Self::AllSegments => has_many || get_size_tier(entry) < FULL_TIER,
+                Self::Purge => true,
+            }
+    }
+}
+
+/// Returns the size class of a segment's live rows; 0 is the smallest.
+pub(crate) fn get_size_tier(entry: &SegmentEntry) -> usize {
+    let weight = compute_weight(entry);
+    TIER_LIMITS.partition_point(|&limit| limit <= weight)
+}
+
+/// Returns the live row count, scaled up for rows so wide that a segment's byte limit applies.
+fn compute_weight(entry: &SegmentEntry) -> u64 {
+    let live_row_count = entry.count_live_rows();
+    let live_bytes =
+        entry.segment.memory_bytes * live_row_count / u64::from(entry.segment.row_count.max(1));
+    live_row_count.max(live_bytes / (MAX_SEGMENT_BYTES / MAX_SEGMENT_ROWS))
+}
+
+/// Groups segments with nearby IDs, which keeps ID ranges useful for skipping segments.
+fn group_by_weight(mut entries: Vec<&SegmentEntry>) -> Vec<Vec<&SegmentEntry>> {
+    entries.sort_by_key(|entry| entry.segment.min_id);
+    let mut groups: Vec<Vec<&SegmentEntry>> = Vec::new();
+    let mut weight = 0;
+    for entry in entries {
+        match groups.last_mut() {
+            Some(group) if weight < TARGET_WEIGHT => group.push(entry),
+            _ => {
+                groups.push(vec![entry]);
+                weight = 0;
+            }
+        }
+        weight += compute_weight(entry);
+    }
+    groups
+}

@@ -1,0 +1,74 @@
+//! What compaction rewrites, and what it leaves alone.
+
+use std::time::Duration;
+
+use pinrank_table::read_pack_list;
+use tokio::time::{sleep, timeout};
+
+use crate::harness::{COORDINATOR_ROLE, Cluster, TABLE, create_rows, select_ids};
+use crate::model::Write;
+
+#[tokio::test(start_paused = true)]
+async fn purge_removes_blobs_whose_rows_an_earlier_compaction_dropped() {
+    let rows = create_rows(0..10, 0);
+    let (cluster, node) = Cluster::start_with_table(&rows).await;
+    node.commit(Write::Delete(select_ids([3]))).await;
+    node.commit(Write::Upsert(create_rows([4], 0))).await;
+    node.writer.compact(TABLE, false).await.unwrap();
+    cluster.collect_old_versions().await;
+    assert!(cluster.stores_blob(&rows[&3]).await, "ordinary compaction rewrote a dense pack");
+
+    // Two blobs are now referenced twice, so the referenced bytes equal the pack's length.
+    node.commit(Write::SetLabel(select_ids([5, 6]), 1)).await;
+    let expected = cluster.read_head_rows().await;
+    let version = node.writer.compact(TABLE, true).await.unwrap();
+    cluster.collect_old_versions().await;
+    for (id, row) in &rows {
+        assert_eq!(cluster.stores_blob(row).await, ![3, 4].contains(id));
+    }
+    assert_eq!(cluster.read_head_rows().await, expected);
+    assert_eq!(node.writer.compact(TABLE, true).await, Ok(version));
+    assert_eq!(node.writer.compact(TABLE, false).await, Ok(version));
+}
+
+#[tokio::test(start_paused = true)]
+async fn full_segments_are_rewritten_only_for_their_deleted_rows() {
+    let cluster = Cluster::start().await;
+    let node = cluster.add_node_with_roles(0, COORDINATOR_ROLE, "").await;
+    node.create_table(&create_rows(0..100_000, 0), None).await.unwrap();
+    let first_segment = cluster.get_head().await.segments[0].segment;
+    node.commit(Write::Upsert(create_rows(100_000..200_000, 0))).await;
+    let takedown = node.commit(Write::Delete(select_ids([5]))).await;
+    assert_eq!(node.writer.compact(TABLE, false).await, Ok(takedown.version));
+
+    node.commit(Write::Delete(select_ids(101_000..200_000))).await;
+    timeout(Duration::from_secs(90), node.writer.run_maintenance()).await.unwrap_err();
+    let head = cluster.get_head().await;
+    assert!(head.find_segment(first_segment.file.id).is_some());
+    let rewritten = head.segments.iter().find(|entry| entry.segment.min_id == 100_000).unwrap();
+    assert_eq!(rewritten.segment.row_count, 1000);
+    let packs = read_pack_list(&cluster.storage, &rewritten.segment).await.unwrap();
+    assert!(packs.iter().all(|usage| usage.pack.length < 2 * usage.referenced_bytes));
+}
+
+#[tokio::test(start_paused = true)]
+async fn maintenance_bounds_the_segment_and_file_counts() {
+    let cluster = Cluster::start().await;
+    let node = cluster.add_node_with_roles(0, COORDINATOR_ROLE, "").await;
+    node.create_table(&create_rows(0..10_000, 0), None).await.unwrap();
+    let run_takedowns = async {
+        for index in 0..1000 {
+            node.commit(Write::SetLabel(select_ids(4 * index..4 * index + 4), 1)).await;
+            let segment_count = cluster.get_head().await.segments.len();
+            assert!(segment_count <= 36, "{segment_count} segments after {index} takedowns");
+            sleep(Duration::from_millis(200)).await;
+        }
+        sleep(Duration::from_secs(30)).await;
+    };
+    tokio::select! {
+        () = node.writer.run_maintenance() => unreachable!(),
+        () = run_takedowns => {}
+    }
+    assert!(cluster.storage.list_stored_files().await.unwrap().len() < 150);
+    assert_eq!(cluster.read_head_rows().await.values().filter(|row| row.label == 1).count(), 4000);
+}

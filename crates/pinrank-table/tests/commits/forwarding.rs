@@ -1,0 +1,47 @@
+//! Writes that arrive at a node other than the table's coordinator, over loopback sockets.
+
+use std::sync::atomic::Ordering;
+
+use pinrank_rpc::Router;
+use pinrank_rpc::testing::{bind_loopback, start_server_on};
+
+use crate::harness::{COORDINATOR_ROLE, Cluster, Node, TABLE, create_rows, select_ids};
+use crate::model::{Rows, Selector, Write};
+
+async fn commit_and_check_writes(cluster: &Cluster, node: &Node) {
+    assert_eq!(node.commit(Write::Upsert(create_rows(0..10, 0))).await.row_count, 10);
+    assert_eq!(node.commit(Write::SetLabel(select_ids(0..4), 1)).await.row_count, 4);
+    assert_eq!(node.commit(Write::Delete(Selector::Label(1))).await.row_count, 4);
+    assert_eq!(node.commit(Write::Delete(select_ids(9..5000))).await.row_count, 1);
+    node.writer.compact(TABLE, true).await.unwrap();
+    assert!(cluster.read_head_rows().await.into_keys().eq(4..9));
+}
+
+#[tokio::test]
+async fn writes_are_forwarded_until_the_coordinator_stops() {
+    let cluster = Cluster::start().await;
+    let (listener, address) = bind_loopback();
+    let coordinator = cluster.add_node_with_roles(0, COORDINATOR_ROLE, &address).await;
+    let mut router = Router::new();
+    coordinator.writer.add_routes(&mut router);
+    let server = start_server_on(listener, router);
+    let node = cluster.add_node(0).await;
+    node.create_table(&Rows::new(), None).await.unwrap();
+
+    commit_and_check_writes(&cluster, &node).await;
+    assert!(coordinator.source.searched_segment_count.load(Ordering::Relaxed) > 0);
+    drop(server);
+    commit_and_check_writes(&cluster, &node).await;
+}
+
+#[tokio::test]
+async fn takedowns_commit_while_the_coordinator_is_unresponsive() {
+    let (cluster, _) = Cluster::start_with_table(&create_rows(0..3, 0)).await;
+    // Connections to this listener are established but never served, as with a paused process.
+    let (_listener, address) = bind_loopback();
+    let _coordinator = cluster.add_node_with_roles(0, COORDINATOR_ROLE, &address).await;
+    for (selector, expected_row_count) in [(select_ids([0]), 1), (Selector::Label(0), 2)] {
+        let node = cluster.add_node(0).await;
+        assert_eq!(node.commit(Write::Delete(selector)).await.row_count, expected_row_count);
+    }
+}

@@ -1,0 +1,163 @@
+//! Random concurrent writes on several nodes, with compaction, garbage collection and catalog
+//! faults, checked against the sequential model.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use futures::future::join_all;
+use pinrank_catalog::FaultConfig;
+use pinrank_core::ErrorCode;
+use pinrank_core::api::Acknowledgment;
+use pinrank_table::SnapshotSelector;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use tokio::time::sleep;
+
+use crate::harness::{Cluster, Node, TABLE, create_rows};
+use crate::model::{Rows, Selector, Write, get_rows_at, replay_history};
+
+const NODE_COUNT: u64 = 3;
+const CLIENT_COUNT: u64 = 10;
+const WRITES_PER_CLIENT: usize = 20;
+const MAX_LATE_DELAY: Duration = Duration::from_secs(5);
+
+fn generate_write(rng: &mut StdRng, recent_version: u64) -> Write {
+    let ids = Vec::from_iter((0..rng.random_range(1..12)).map(|_| rng.random_range(0..40)));
+    let label = rng.random_range(0..4);
+    let selector = if rng.random() {
+        Selector::Ids(ids.clone())
+    } else {
+        Selector::Label(rng.random_range(0..4))
+    };
+    match rng.random_range(0..20) {
+        0 => Write::Restore(recent_version),
+        1..5 => Write::Delete(selector),
+        5..12 => Write::SetLabel(selector, label),
+        _ => Write::Upsert(create_rows(ids, label)),
+    }
+}
+
+/// Repeats each write, on random nodes, until its outcome is known.
+async fn run_client(nodes: &[Node], seed: u64) -> Vec<(Acknowledgment, Write)> {
+    let mut rng = StdRng::seed_from_u64(seed);
+    let mut history: Vec<(Acknowledgment, Write)> = Vec::new();
+    for index in 0..WRITES_PER_CLIENT {
+        let write = generate_write(&mut rng, history.last().map_or(1, |last| last.0.version));
+        let mut is_outcome_unknown = false;
+        loop {
+            match nodes
+                .choose(&mut rng)
+                .unwrap()
+                .try_commit(&write, Some(&format!("{seed}/{index}")))
+                .await
+            {
+                Ok(acknowledgment) => break history.push((acknowledgment, write)),
+                Err(error) if error.code == ErrorCode::CommitUnknown => is_outcome_unknown = true,
+                Err(error) if error.is_retryable() && is_outcome_unknown => {}
+                // Any other error promises that nothing was committed, so the model omits the write.
+                Err(error) => {
+                    let has_expired = matches!(write, Write::Restore(_))
+                        && error.code == ErrorCode::SnapshotExpired;
+                    break assert!(
+                        error.is_retryable() || has_expired,
+                        "{write:?} failed with {error}"
+                    );
+                }
+            }
+        }
+        sleep(Duration::from_millis(rng.random_range(0..30))).await;
+    }
+    history
+}
+
+async fn run_simulation(seed: u64, fault_probability: f64) {
+    let (cluster, _) = Cluster::start_with_table(&Rows::new()).await;
+    let nodes =
+        join_all((0..NODE_COUNT).map(|index| cluster.add_node(seed * NODE_COUNT + index))).await;
+    for (index, node) in nodes.iter().enumerate() {
+        node.source.delay_ms.store(8 * index as u64, std::sync::atomic::Ordering::Relaxed);
+        node.faults.set_config(FaultConfig {
+            max_delay: Duration::from_millis(4),
+            lost_request_probability: fault_probability,
+            lost_reply_probability: fault_probability,
+            late_apply_probability: fault_probability,
+            max_late_delay: MAX_LATE_DELAY,
+        });
+    }
+    let is_running = Cell::new(true);
+    let run_clients = async {
+        let histories = join_all(
+            (0..CLIENT_COUNT).map(|index| run_client(&nodes, seed * CLIENT_COUNT + index)),
+        )
+        .await;
+        is_running.set(false);
+        histories.concat()
+    };
+    let maintain_table = async |node: &Node| {
+        let mut rng = StdRng::seed_from_u64(seed);
+        while is_running.get() {
+            let compaction = node.writer.compact(TABLE, rng.random()).await.map(drop);
+            let collection = node.tables.collect_garbage(TABLE).await.map(drop);
+            for error in [compaction, collection].into_iter().filter_map(Result::err) {
+                assert!(error.is_retryable(), "maintenance failed with {error}");
+            }
+            sleep(Duration::from_millis(rng.random_range(50..500))).await;
+        }
+    };
+    let observe_versions = async {
+        let mut observations = Vec::new();
+        while is_running.get() {
+            let pin = cluster.tables.pin(TABLE, SnapshotSelector::Latest).await.unwrap();
+            let version = pin.snapshot().id.version;
+            if observations.last().is_none_or(|&(last_version, _)| last_version != version) {
+                observations.push((version, cluster.read_rows(pin.snapshot()).await));
+            }
+            sleep(Duration::from_millis(20)).await;
+        }
+        observations
+    };
+    let (history, observations, _) =
+        tokio::join!(run_clients, observe_versions, join_all(nodes.iter().map(&maintain_table)));
+
+    assert!(
+        history.len() > CLIENT_COUNT as usize * WRITES_PER_CLIENT * 3 / 4,
+        "too many writes failed"
+    );
+    let versions = replay_history(history);
+    for (version, rows) in &observations {
+        assert_eq!(rows, get_rows_at(&versions, *version), "version {version}");
+    }
+    nodes.iter().for_each(|node| node.faults.set_config(FaultConfig::default()));
+    sleep(4 * MAX_LATE_DELAY).await;
+    cluster.collect_old_versions().await;
+    cluster.list_live_files().await;
+    assert_eq!(&cluster.read_head_rows().await, get_rows_at(&versions, u64::MAX));
+}
+
+/// Set `PINRANK_SIMULATION_SEEDS` to run more seeds.
+fn run_seeds(fault_probability: f64) {
+    let seed_count =
+        std::env::var("PINRANK_SIMULATION_SEEDS").map_or(8, |text| text.parse().unwrap());
+    for seed in 0..seed_count {
+        println!("seed {seed}");
+        let runtime =
+            tokio::runtime::Builder::new_current_thread().enable_all().start_paused(true).build();
+        runtime.unwrap().block_on(run_simulation(seed, fault_probability));
+    }
+}
+
+#[test]
+fn concurrent_writes_are_serializable() {
+    run_seeds(0.0);
+}
+
+#[test]
+fn concurrent_writes_are_serializable_under_catalog_faults() {
+    run_seeds(0.02);
+}
+
+#[test]
+fn concurrent_writes_are_serializable_under_frequent_catalog_faults() {
+    run_seeds(0.1);
+}
