@@ -27,7 +27,8 @@ pub(crate) struct Context {
     pub catalog: Catalog,
     pub rpc_client: RpcClient,
     pub node_id: NodeId,
-    /// The live nodes, sorted by ID.
+    /// The live nodes, sorted by ID. Empty on a node with only the fetch role, which uses the
+    /// addresses in the placement map instead.
     pub nodes: watch::Receiver<Arc<Vec<NodeInfo>>>,
     pub placement: Placement,
     /// `None` when the replicas are the durable copies.

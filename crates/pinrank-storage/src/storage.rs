@@ -39,12 +39,18 @@ impl Storage {
         let (store, replica_count) = settings::apply_settings(&config, &catalog).await?;
         let local_node = membership.local_node();
         let worker = if local_node.roles.fetch { Worker::open(&config).await? } else { None };
+        // A watch of the members on every fetch worker would cost nodes x nodes events.
+        let watches_members = local_node.roles.coordinator || local_node.roles.search;
         let context = Arc::new(Context {
             config,
             replica_count,
             rpc_client,
             node_id: local_node.id,
-            nodes: membership.subscribe(),
+            nodes: if watches_members {
+                membership.subscribe()
+            } else {
+                watch::Sender::default().subscribe()
+            },
             placement: Placement::new(catalog.clone()),
             catalog,
             store,
@@ -101,7 +107,7 @@ impl Storage {
         controller::run_when_elected(&self.context, live_files.as_ref()).await;
     }
 
-    /// Registers an upload, with one catalog transaction.
+    /// Registers an upload, with one catalog transaction. Only coordinators upload.
     pub async fn begin_upload(&self) -> Result<Upload> {
         Upload::begin(self.context.clone()).await
     }
@@ -118,6 +124,7 @@ impl Storage {
     }
 
     /// Returns the addresses of the workers that serve `group`, suspects last, without I/O.
+    /// It needs the list of live nodes, which a node with only the fetch role does not have.
     pub fn locate_group(&self, group: GroupId) -> Vec<String> {
         placement::locate_group(&self.context, group)
     }

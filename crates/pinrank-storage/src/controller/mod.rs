@@ -73,25 +73,27 @@ pub(crate) fn add_routes(context: &Arc<Context>, router: &mut Router) {
     });
 }
 
-fn find_controller(nodes: &[NodeInfo]) -> Result<&NodeInfo> {
-    nodes
-        .iter()
-        .find(|node| node.roles.coordinator)
+fn find_controller(nodes: &[NodeInfo]) -> Option<&NodeInfo> {
+    nodes.iter().find(|node| node.roles.coordinator)
+}
+
+fn get_controller_address(context: &Context) -> Result<String> {
+    find_controller(&context.get_nodes())
+        .map(|node| node.address.clone())
+        .or_else(|| context.placement.get_map().controller_address.clone())
         .ok_or_else(|| Error::unavailable("no coordinator is online"))
 }
 
 pub(crate) async fn schedule_round(context: &Context) -> Result<()> {
-    let nodes = context.get_nodes();
     context
         .rpc_client
-        .call(&find_controller(&nodes)?.address, &ScheduleRound, SCHEDULE_TIMEOUT)
+        .call(&get_controller_address(context)?, &ScheduleRound, SCHEDULE_TIMEOUT)
         .await
 }
 
 /// Returns the result of a new round, or `None` if the controller cannot provide one.
 pub(crate) async fn await_round(context: &Context) -> Option<ReplicationStatus> {
-    let nodes = context.get_nodes();
-    let address = &find_controller(&nodes).ok()?.address;
+    let address = &get_controller_address(context).ok()?;
     let timeout = ROUND_TIMEOUT + Duration::from_secs(1);
     context.call_node(address, &AwaitRound, timeout).await.ok()?
 }
@@ -130,7 +132,7 @@ pub(crate) async fn run_when_elected(context: &Context, live_files: &dyn LiveFil
 /// Returns when this node's state of being the controller equals `is_elected`.
 async fn wait_for_election(context: &Context, is_elected: bool) {
     let has_state = |nodes: &Arc<Vec<NodeInfo>>| {
-        find_controller(nodes).is_ok_and(|node| node.id == context.node_id) == is_elected
+        find_controller(nodes).is_some_and(|node| node.id == context.node_id) == is_elected
     };
     if context.nodes.clone().wait_for(has_state).await.is_err() {
         std::future::pending().await
@@ -145,6 +147,7 @@ async fn admit_workers(context: &Context) {
         let (map, replica_count, has_groups) =
             (context.placement.get_map(), context.replica_count, context.store.is_none());
         let mut successor = map.create_successor();
+        successor.controller_address = context.get_address(context.node_id);
         let successor = run_blocking(move || {
             let workers = nodes.iter().filter(|node| node.roles.fetch);
             workers.clone().for_each(|node| successor.register_worker(node.id, &node.address));

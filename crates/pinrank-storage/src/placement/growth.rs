@@ -3,11 +3,11 @@
 //! A new worker gets new, empty groups. These need no catch-up and wait for no upload, so the
 //! worker takes writes after one change of the map. See journal/placement-groups.md.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use pinrank_core::{GroupId, NodeId};
 use rand::Rng;
-use rand::seq::{IteratorRandom, SliceRandom};
+use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::{Group, PlacementMap};
 
@@ -54,31 +54,30 @@ pub(crate) fn add_missing_groups(
     }
 }
 
-/// Returns up to `sample_size` groups that are not moving and whose members are all in
-/// `healthy_workers`. It draws workers first, so that one with few groups is not disadvantaged.
-pub(crate) fn sample_writable_groups(
-    map: &PlacementMap,
-    healthy_workers: &HashSet<NodeId>,
-    sample_size: usize,
-    rng: &mut impl Rng,
-) -> Vec<(GroupId, Group)> {
-    let is_writable = |group: &Group| {
-        group.target.is_none()
-            && group.members.iter().all(|member| healthy_workers.contains(member))
-    };
-    let mut workers: Vec<_> =
-        map.workers.keys().filter(|worker| healthy_workers.contains(worker)).collect();
-    workers.shuffle(rng);
-    let group_ids = workers.into_iter().filter_map(|worker| {
-        let groups = map
-            .groups
-            .iter()
-            .filter(|(_, group)| group.members.contains(worker) && is_writable(group));
-        Some(*groups.choose(rng)?.0)
-    });
-    let group_ids: BTreeSet<_> = group_ids.take(sample_size).collect();
-    let mut groups: Vec<_> =
-        group_ids.into_iter().map(|group_id| (group_id, map.groups[&group_id].clone())).collect();
-    groups.shuffle(rng);
-    groups
+/// The groups that are not moving and have only healthy members, listed under each member.
+pub(crate) struct WritableGroups<'a>(Vec<Vec<(GroupId, &'a Group)>>);
+
+impl<'a> WritableGroups<'a> {
+    pub fn new(map: &'a PlacementMap, healthy_workers: &HashSet<NodeId>) -> Self {
+        let mut groups_by_member = BTreeMap::<_, Vec<_>>::new();
+        for (&group_id, group) in
+            map.groups.iter().filter(|(_, group)| group.is_writable(healthy_workers))
+        {
+            for member in &group.members {
+                groups_by_member
+                    .entry(u128::from_be_bytes(member.0))
+                    .or_default()
+                    .push((group_id, group));
+            }
+        }
+        Self(groups_by_member.into_values().collect())
+    }
+
+    /// Draws up to `sample_size` workers and one group of each, so that a worker with few groups
+    /// is not disadvantaged.
+    pub fn sample_groups(&self, sample_size: usize, rng: &mut impl Rng) -> Vec<(GroupId, Group)> {
+        let groups =
+            self.0.choose_multiple(rng, sample_size).filter_map(|groups| groups.choose(rng));
+        groups.map(|&(group_id, group)| (group_id, group.clone())).collect()
+    }
 }

@@ -30,7 +30,8 @@ fn locate_replicas(context: &Context, group_id: GroupId) -> Vec<String> {
     if !addresses.is_empty() {
         return addresses;
     }
-    // A member that lost only its catalog lease still serves, and a joiner may have the file.
+    // No member is known to be online. One that lost only its catalog lease still serves, and a
+    // joiner may have the file.
     group
         .iter_holders()
         .map(|holder| {

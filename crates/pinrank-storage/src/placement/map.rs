@@ -1,6 +1,6 @@
 //! The placement map: which workers hold the files of each group.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use pinrank_catalog::Revision;
 use pinrank_core::{GroupId, NodeId};
@@ -43,6 +43,10 @@ impl Group {
         self.members.iter().copied().chain(self.iter_joiners())
     }
 
+    pub fn is_writable(&self, healthy_workers: &HashSet<NodeId>) -> bool {
+        self.target.is_none() && self.members.iter().all(|member| healthy_workers.contains(member))
+    }
+
     pub fn has_holder(&self, node_id: NodeId) -> bool {
         self.iter_holders().any(|holder| holder == node_id)
     }
@@ -67,6 +71,8 @@ pub(crate) struct PlacementMap {
     /// The catalog revision that this map was read at or derived from. It is not encoded.
     pub revision: Revision,
     pub epoch: Epoch,
+    /// The last known address of the controller.
+    pub controller_address: Option<String>,
     /// Includes every holder of every group.
     pub workers: BTreeMap<NodeId, WorkerRecord>,
     pub groups: BTreeMap<GroupId, Group>,
@@ -80,7 +86,9 @@ impl PlacementMap {
     }
 
     pub fn has_same_content(&self, other: &Self) -> bool {
-        self.workers == other.workers && self.groups == other.groups
+        self.controller_address == other.controller_address
+            && self.workers == other.workers
+            && self.groups == other.groups
     }
 
     pub fn is_draining(&self, node_id: NodeId) -> bool {
@@ -101,6 +109,17 @@ impl PlacementMap {
         self.next_group_id += 1;
     }
 
+    /// Returns the first writable group from a random ID on, usually without a scan of the map.
+    pub fn find_writable_group(
+        &self,
+        healthy_workers: &HashSet<NodeId>,
+    ) -> Option<(GroupId, Group)> {
+        let start = GroupId(rand::random_range(0..=self.next_group_id));
+        let mut groups = self.groups.range(start..).chain(self.groups.range(..start));
+        let (&group_id, group) = groups.find(|(_, group)| group.is_writable(healthy_workers))?;
+        Some((group_id, group.clone()))
+    }
+
     /// Returns the groups of each worker that holds any.
     pub fn index_groups_by_holder(&self) -> HashMap<NodeId, Vec<GroupId>> {
         let mut index = HashMap::<_, Vec<_>>::new();
@@ -115,6 +134,7 @@ impl PlacementMap {
 #[derive(Serialize, Deserialize)]
 struct EncodedMap {
     epoch: Epoch,
+    controller_address: Option<String>,
     workers: Vec<(NodeId, WorkerRecord)>,
     groups: Vec<(GroupId, Group<usize>)>,
     next_group_id: u32,
@@ -129,6 +149,7 @@ impl From<PlacementMap> for EncodedMap {
         });
         Self {
             epoch: map.epoch,
+            controller_address: map.controller_address,
             groups: groups.collect(),
             workers,
             next_group_id: map.next_group_id,
@@ -140,7 +161,7 @@ impl TryFrom<EncodedMap> for PlacementMap {
     type Error = &'static str;
 
     fn try_from(
-        EncodedMap { epoch, workers, groups, next_group_id }: EncodedMap,
+        EncodedMap { epoch, controller_address, workers, groups, next_group_id }: EncodedMap,
     ) -> Result<Self, Self::Error> {
         let find_worker = |index: usize| Some(workers.get(index)?.0);
         let groups = groups
@@ -151,6 +172,7 @@ impl TryFrom<EncodedMap> for PlacementMap {
         Ok(Self {
             revision: 0,
             epoch,
+            controller_address,
             workers: BTreeMap::from_iter(workers),
             groups,
             next_group_id,

@@ -10,7 +10,7 @@ mod tests;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub(crate) use growth::{add_missing_groups, sample_writable_groups};
+pub(crate) use growth::{WritableGroups, add_missing_groups};
 pub(crate) use locate::{choose_store_group, locate_group};
 pub(crate) use map::{Epoch, Group, PlacementMap};
 pub(crate) use moves::{MoveInputs, plan_moves};

@@ -9,7 +9,7 @@ use pinrank_core::{GroupId, NodeId, Result};
 use rand::seq::IndexedRandom;
 
 use crate::context::Context;
-use crate::placement::{Group, PlacementMap, sample_writable_groups};
+use crate::placement::{Group, PlacementMap, WritableGroups};
 use crate::protocol::{GetUsage, SMALL_FILE_BYTES};
 
 /// A large file goes to the emptiest of this many groups. See journal/placement-groups.md.
@@ -37,9 +37,11 @@ pub(super) async fn select_group(
         return Ok(None);
     }
     let worker_ids = workers.iter().map(|node| node.id).collect();
-    let sample_size = if length <= SMALL_FILE_BYTES { 1 } else { CANDIDATE_COUNT };
     let sample_groups = |map: &PlacementMap| {
-        sample_writable_groups(map, &worker_ids, sample_size, &mut rand::rng())
+        if length <= SMALL_FILE_BYTES {
+            return Vec::from_iter(map.find_writable_group(&worker_ids));
+        }
+        WritableGroups::new(map, &worker_ids).sample_groups(CANDIDATE_COUNT, &mut rand::rng())
     };
     let mut candidates = sample_groups(&map);
     if candidates.is_empty() {

@@ -24,11 +24,16 @@ use crate::{StorageConfig, StoreLocation, controller};
 const MAX_CONCURRENT_STREAMS: usize = 64;
 const MAX_CONCURRENT_READS: usize = 32;
 
+/// Hedged writes are cancelled while they wait for this limit. Without it, they would fill the
+/// blocking thread pool of a worker with a slow disk.
+const MAX_CONCURRENT_SMALL_WRITES: usize = 16;
+
 const MAX_QUEUE_LENGTH: usize = 256;
 
 pub(crate) struct Worker {
     pub disk: Arc<Disk>,
     stream_permits: Semaphore,
+    small_write_permits: Arc<Semaphore>,
     read_permits: Semaphore,
     /// Serializes reconciliations, so that none reports a file that another is about to delete.
     reconcile_lock: Mutex<()>,
@@ -55,6 +60,7 @@ impl Worker {
         Ok(Some(Self {
             disk: Arc::new(disk),
             stream_permits: Semaphore::new(MAX_CONCURRENT_STREAMS),
+            small_write_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_SMALL_WRITES)),
             read_permits: Semaphore::new(MAX_CONCURRENT_READS),
             reconcile_lock: Mutex::new(()),
             repair_queue: WorkQueue::new(),

@@ -2,8 +2,9 @@
 //! disk with the live files of the worker's groups, and copy what is missing.
 
 use std::collections::HashSet;
+use std::time::Duration;
 
-use pinrank_core::{FileRef, Result};
+use pinrank_core::{Error, FileRef, Result};
 use tokio::time::Instant;
 
 use super::{Worker, limit_rate};
@@ -12,13 +13,16 @@ use crate::disk::{IncomingFile, WritePurpose};
 use crate::protocol::ReconcileReport;
 use crate::{metrics, read};
 
+const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
+
 /// Compares the disk with `expected_files` and queues the missing ones for repair. Blocks.
 pub(super) fn reconcile_disk(
     context: &Context,
     worker: &Worker,
     expected_files: Vec<FileRef>,
 ) -> Result<ReconcileReport> {
-    let _guard = worker.reconcile_lock.lock();
+    let guard = worker.reconcile_lock.try_lock_for(LOCK_TIMEOUT);
+    let _guard = guard.ok_or_else(|| Error::overloaded("an earlier reconciliation is running"))?;
     if context.store.is_none() {
         remove_former_groups(context, worker)?;
     }

@@ -65,7 +65,9 @@ async fn write_small_file(
     bytes: Bytes,
 ) -> Result<((), Bytes)> {
     admit_write(&context, &request).await?;
+    let permit = get_worker(&context)?.small_write_permits.clone().acquire_owned().await;
     run_blocking(move || {
+        let _permit = permit;
         get_worker(&context)?.disk.write_file(request.file, &bytes, WritePurpose::Upload)
     })
     .await?;

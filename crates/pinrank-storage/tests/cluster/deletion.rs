@@ -1,0 +1,84 @@
+//! What is deleted, what is not, and what the catalog keeps about it.
+
+use pinrank_storage::StoreLocation;
+
+use crate::harness::{Cluster, generate_bytes, wait_until};
+
+async fn count_catalog_keys(cluster: &Cluster) -> u64 {
+    cluster.table.0.list("storage/").await.unwrap().key_count
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn offline_worker_is_named_and_costs_one_catalog_key() {
+    let mut cluster = Cluster::start_replicated(2, 2).await;
+    let initial_key_count = count_catalog_keys(&cluster).await;
+    let files = cluster.commit_files(1..20).await;
+    cluster.workers[0].kill_process().await;
+    for &file in &files {
+        let offline_nodes = cluster.delete_file(file).await.offline_nodes;
+        assert_eq!(
+            Vec::from_iter(offline_nodes.iter().map(|node| node.node_id)),
+            [cluster.workers[0].info.id]
+        );
+    }
+    assert!(cluster.workers[1].list_paths().is_empty());
+    assert_eq!(count_catalog_keys(&cluster).await, initial_key_count + 1);
+
+    cluster.workers[0].start_process().await.unwrap();
+    wait_until(async || {
+        cluster.get_storage().apply_tombstones().await.unwrap().offline_nodes.is_empty()
+    })
+    .await;
+    assert!(cluster.workers[0].list_paths().is_empty());
+    assert_eq!(count_catalog_keys(&cluster).await, initial_key_count);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn old_disk_loses_deleted_files_and_gains_new_ones() {
+    let mut cluster = Cluster::start_replicated(2, 2).await;
+    let old_file = cluster.commit_files([10]).await[0];
+    let old_path = cluster.workers[0].find_path(old_file.id).unwrap();
+    assert_eq!(cluster.delete_file(old_file).await.offline_nodes, []);
+    let new_files = cluster.commit_files([20]).await;
+
+    let worker = &mut cluster.workers[0];
+    worker.process = None;
+    std::fs::remove_file(worker.find_path(new_files[0].id).unwrap()).unwrap();
+    std::fs::write(&old_path, generate_bytes(10)).unwrap();
+    worker.start_process().await.unwrap();
+    cluster.assert_readable(&new_files).await;
+    cluster.wait_for_copies(&new_files, 2).await;
+    wait_until(async || !old_path.exists()).await;
+}
+
+/// An open upload's files survive any number of rounds, and go once its process is dead.
+async fn check_abandoned_upload(mut cluster: Cluster, owner_restarts: bool) {
+    let upload = cluster.workers[0].get_storage().begin_upload().await.unwrap();
+    let (file, ticket) =
+        (upload.write_file(generate_bytes(10)).await.unwrap(), upload.create_ticket());
+    let observer = cluster.workers[1].get_storage().clone();
+    tokio::time::sleep(cluster.coordinator.config.maintenance_interval * 70).await;
+    assert!(ticket.is_open(&cluster.table.0).await.unwrap());
+    assert_eq!(observer.list_stored_files().await.unwrap(), [file.id]);
+
+    std::mem::forget(upload);
+    cluster.workers[0].kill_process().await;
+    if owner_restarts {
+        cluster.workers[0].start_process().await.unwrap();
+    }
+    wait_until(async || observer.list_stored_files().await.unwrap().is_empty()).await;
+    assert!(!cluster.table.commit_files(&ticket, &[file]).await.unwrap());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn upload_of_a_dead_node_is_removed_from_replicas() {
+    check_abandoned_upload(Cluster::start_replicated(2, 2).await, false).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn upload_of_a_restarted_node_is_removed_from_the_store() {
+    let cluster = Cluster::start(2, |config, directory| {
+        config.store = StoreLocation::Directory(directory.into())
+    });
+    check_abandoned_upload(cluster.await, true).await;
+}

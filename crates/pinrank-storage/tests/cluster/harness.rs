@@ -1,0 +1,329 @@
+//! A cluster in one process. Each node has its own runtime, so it can be paused and killed.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use pinrank_catalog::{
+    Catalog, KeyValue, Membership, NodeInfo, Operation, Roles, Transaction, encode_value,
+};
+use pinrank_core::{ClusterId, FileId, FileRef, NodeId, Result};
+use pinrank_rpc::testing::{create_client, start_server_on};
+use pinrank_rpc::{Router, bind_listener};
+use pinrank_storage::{
+    DeletionReport, LiveFiles, ReplicationStatus, Storage, StorageConfig, StoreLocation,
+    UploadTicket,
+};
+use rand::rngs::StdRng;
+use rand::{RngCore, SeedableRng};
+use tempfile::TempDir;
+use tokio::runtime::Runtime;
+use tokio::task::block_in_place;
+
+/// A length that takes the streaming path and spans several chunks.
+pub const LARGE_BYTES: usize = 2_500_000;
+const LIVE_PREFIX: &str = "live/";
+
+/// A minimal table layer: one catalog key for each live file.
+#[derive(Clone)]
+pub struct FileTable(pub Catalog);
+
+impl FileTable {
+    /// Returns false if the upload is already closed.
+    pub async fn commit_files(&self, ticket: &UploadTicket, files: &[FileRef]) -> Result<bool> {
+        let puts = files
+            .iter()
+            .map(|file| Operation::put(format!("{LIVE_PREFIX}{}", file.id), encode_value(file)));
+        let transaction = Transaction::new(ticket.compares(), puts.chain(ticket.operations()));
+        Ok(self.0.transact(transaction).await?.succeeded)
+    }
+
+    pub async fn delete_file(&self, storage: &Storage, file: FileRef) -> Result<DeletionReport> {
+        let mut operations = storage.create_tombstones(&[file]);
+        operations.push(Operation::delete(format!("{LIVE_PREFIX}{}", file.id)));
+        self.0.transact(Transaction::new([], operations)).await?;
+        storage.apply_tombstones().await
+    }
+}
+
+#[async_trait]
+impl LiveFiles for FileTable {
+    async fn list_live_files(&self) -> Result<Vec<FileRef>> {
+        self.0.list(LIVE_PREFIX).await?.entries.iter().map(KeyValue::decode).collect()
+    }
+}
+
+/// A running node. Dropping it stops every task of the node without leaving the membership.
+pub struct Process {
+    pub storage: Storage,
+    membership: Membership,
+    runtime: Option<Runtime>,
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        block_in_place(|| drop(self.runtime.take()));
+    }
+}
+
+pub struct Node {
+    pub info: NodeInfo,
+    pub config: StorageConfig,
+    pub catalog: Catalog,
+    pub process: Option<Process>,
+}
+
+impl Node {
+    pub fn get_storage(&self) -> &Storage {
+        &self.process.as_ref().expect("the node is running").storage
+    }
+
+    pub async fn start_process(&mut self) -> Result<()> {
+        std::fs::create_dir_all(&self.config.data_directory).unwrap();
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(1)
+            .enable_all()
+            .build()
+            .unwrap();
+        let outcome = runtime
+            .spawn(start_node(self.info.clone(), self.config.clone(), self.catalog.clone()))
+            .await
+            .unwrap();
+        match outcome {
+            Ok((storage, membership)) => {
+                self.info = membership.local_node().clone();
+                self.process = Some(Process { storage, membership, runtime: Some(runtime) });
+                Ok(())
+            }
+            Err(error) => {
+                runtime.shutdown_background();
+                Err(error)
+            }
+        }
+    }
+
+    /// Kills the node, and ends its membership at once instead of after the lease's TTL.
+    pub async fn kill_process(&mut self) {
+        let process = self.process.take().expect("the node is running");
+        // Under injected catalog faults, the lease may have to expire.
+        let _ = process.membership.leave().await;
+    }
+
+    /// Blocks the node's only thread until the returned sender is dropped.
+    pub fn pause_process(&self) -> mpsc::SyncSender<()> {
+        let (sender, receiver) = mpsc::sync_channel(0);
+        let runtime = self.process.as_ref().and_then(|process| process.runtime.as_ref()).unwrap();
+        runtime.spawn(async move { receiver.iter().count() });
+        sender.send(()).unwrap();
+        sender
+    }
+
+    /// Gives a stopped node an empty disk, which makes it a new incarnation.
+    pub fn replace_disk(&mut self) {
+        std::fs::remove_dir_all(&self.config.data_directory).unwrap();
+        self.info.id = NodeId::generate();
+    }
+
+    pub fn list_paths(&self) -> Vec<PathBuf> {
+        let entries = std::fs::read_dir(self.config.data_directory.join("files"));
+        entries.into_iter().flatten().map(|entry| entry.unwrap().path()).collect()
+    }
+
+    pub fn find_path(&self, file_id: FileId) -> Option<PathBuf> {
+        self.list_paths()
+            .into_iter()
+            .find(|path| path.to_str().unwrap().contains(&file_id.to_string()))
+    }
+}
+
+async fn start_node(
+    mut info: NodeInfo,
+    config: StorageConfig,
+    catalog: Catalog,
+) -> Result<(Storage, Membership)> {
+    let listener = bind_listener(info.address.parse().unwrap()).unwrap();
+    info.address = listener.local_addr().unwrap().to_string();
+    let membership = Membership::join(catalog.clone(), info).await?;
+    let storage =
+        Storage::start(config, catalog.clone(), membership.clone(), create_client()).await?;
+    let mut router = Router::new();
+    storage.add_routes(&mut router);
+    let (server, controller) = (start_server_on(listener, router), storage.clone());
+    tokio::spawn(async move {
+        let _server = server;
+        controller.run_maintenance(Arc::new(FileTable(catalog))).await;
+    });
+    Ok((storage, membership))
+}
+
+pub struct Cluster {
+    /// Has no other role, and is the controller while it runs.
+    pub coordinator: Node,
+    pub workers: Vec<Node>,
+    pub table: FileTable,
+    pub directory: TempDir,
+}
+
+impl Cluster {
+    /// `configure` receives the default settings (`--store none`) and a temporary directory.
+    pub async fn start(
+        worker_count: usize,
+        configure: impl FnOnce(&mut StorageConfig, &Path),
+    ) -> Self {
+        let (directory, catalog) = (TempDir::new().unwrap(), Catalog::in_memory());
+        let mut config = StorageConfig::new(
+            ClusterId::generate(),
+            directory.path().join("coordinator"),
+            StoreLocation::None,
+        );
+        config.maintenance_interval = Duration::from_millis(20);
+        config.scrub_bytes_per_second = 0;
+        config.s3_variables.clear();
+        configure(&mut config, directory.path());
+        let info = NodeInfo {
+            id: NodeId([0; 16]),
+            address: String::new(),
+            http_url: String::new(),
+            roles: Roles { coordinator: true, ..Roles::default() },
+            search_group: None,
+        };
+        let mut coordinator = Node { info, config, catalog: catalog.clone(), process: None };
+        coordinator.info.address = choose_loopback_address();
+        coordinator.start_process().await.unwrap();
+        let mut cluster =
+            Self { coordinator, workers: Vec::new(), table: FileTable(catalog), directory };
+        for _ in 0..worker_count {
+            cluster.add_worker().await;
+        }
+        if cluster.coordinator.config.store == StoreLocation::None {
+            cluster.wait_for_status(|status| status.workers.len() == worker_count).await;
+        }
+        cluster
+    }
+
+    pub async fn start_replicated(worker_count: usize, replica_count: usize) -> Self {
+        Self::start(worker_count, |config, _| config.replica_count = Some(replica_count)).await
+    }
+
+    pub fn get_storage(&self) -> &Storage {
+        self.coordinator.get_storage()
+    }
+
+    /// Returns a worker that is not yet running. Those with an even index are coordinators too.
+    pub fn create_worker(&self) -> Node {
+        let id = NodeId::generate();
+        let data_directory = self.directory.path().join(id.to_string());
+        Node {
+            info: NodeInfo {
+                id,
+                address: choose_loopback_address(),
+                roles: Roles {
+                    fetch: true,
+                    coordinator: self.workers.len().is_multiple_of(2),
+                    search: false,
+                },
+                ..self.coordinator.info.clone()
+            },
+            config: StorageConfig { data_directory, ..self.coordinator.config.clone() },
+            catalog: self.table.0.clone(),
+            process: None,
+        }
+    }
+
+    pub async fn add_worker(&mut self) {
+        let mut worker = self.create_worker();
+        worker.start_process().await.unwrap();
+        self.workers.push(worker);
+    }
+
+    /// Commits one file of each length. Its content is `generate_bytes(length)`.
+    pub async fn commit_files(&self, lengths: impl IntoIterator<Item = usize>) -> Vec<FileRef> {
+        let upload = self.get_storage().begin_upload().await.unwrap();
+        let mut files = Vec::new();
+        for length in lengths {
+            files.push(upload.write_file(generate_bytes(length)).await.unwrap());
+        }
+        assert!(self.table.commit_files(&upload.create_ticket(), &files).await.unwrap());
+        files
+    }
+
+    pub async fn delete_file(&self, file: FileRef) -> DeletionReport {
+        self.table.delete_file(self.get_storage(), file).await.unwrap()
+    }
+
+    /// Returns the indexes of the running workers whose disks have `file`.
+    pub fn find_holders(&self, file: &FileRef) -> BTreeSet<usize> {
+        let is_holder =
+            |worker: &Node| worker.process.is_some() && worker.find_path(file.id).is_some();
+        (0..self.workers.len()).filter(|&index| is_holder(&self.workers[index])).collect()
+    }
+
+    pub async fn assert_readable(&self, files: &[FileRef]) {
+        for file in files {
+            assert!(
+                self.get_storage().read_file(file).await.unwrap()
+                    == generate_bytes(file.length as usize)
+            );
+        }
+    }
+
+    pub async fn wait_for_status(&self, condition: impl Fn(&ReplicationStatus) -> bool) {
+        wait_until(async || {
+            self.get_storage()
+                .get_status()
+                .await
+                .unwrap()
+                .replication
+                .as_ref()
+                .is_some_and(&condition)
+        })
+        .await;
+    }
+
+    /// Waits until each file has exactly `copy_count` copies on disks, and the status agrees.
+    pub async fn wait_for_copies(&self, files: &[FileRef], copy_count: usize) {
+        wait_until(async || {
+            self.get_storage().get_status().await.unwrap().is_replicated
+                && files.iter().all(|file| self.find_holders(file).len() == copy_count)
+        })
+        .await;
+    }
+}
+
+/// Each node has its own loopback address, so no other socket takes its port while it is stopped.
+fn choose_loopback_address() -> String {
+    let [second, third, fourth] = std::array::from_fn(|_| rand::random_range(1..255_u8));
+    if cfg!(target_os = "linux") {
+        format!("127.{second}.{third}.{fourth}:0")
+    } else {
+        "127.0.0.1:0".into()
+    }
+}
+
+/// Returns incompressible bytes that depend only on `length`.
+pub fn generate_bytes(length: usize) -> Bytes {
+    let mut bytes = vec![0; length];
+    StdRng::seed_from_u64(length as u64).fill_bytes(&mut bytes);
+    bytes.into()
+}
+
+pub fn corrupt_file(path: &Path) {
+    let mut bytes = std::fs::read(path).unwrap();
+    bytes[0] ^= 1;
+    std::fs::write(path, bytes).unwrap();
+}
+
+#[track_caller]
+pub fn wait_until(mut condition: impl AsyncFnMut() -> bool) -> impl Future<Output = ()> {
+    let caller = std::panic::Location::caller();
+    let deadline = tokio::time::Instant::now() + Duration::from_secs(60);
+    async move {
+        while !condition().await {
+            assert!(tokio::time::Instant::now() < deadline, "the condition at {caller} never held");
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    }
+}

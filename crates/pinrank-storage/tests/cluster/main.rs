@@ -1,0 +1,9 @@
+//! Tests of several nodes with real sockets and disks and an in-memory catalog.
+
+mod benchmark;
+mod conformance;
+mod deletion;
+mod harness;
+mod minio;
+mod replication;
+mod simulation;
