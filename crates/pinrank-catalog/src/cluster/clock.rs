@@ -58,7 +58,12 @@ impl LocalClock {
     async fn run_synchronization(self: Arc<Self>) {
         let publish = || self.synchronize_periodically(PUBLISH_INTERVAL, 0);
         let follow = self.synchronize_periodically(READ_INTERVAL, MAX_LEAD_MS);
-        tokio::join!(self.catalog.run_as_leader("clock", publish), follow);
+        let campaign = async {
+            // Otherwise all nodes that start together would find no leader and request a lease.
+            self.catalog.sleep_between(Duration::ZERO, PUBLISH_INTERVAL / 2).await;
+            self.catalog.run_as_leader("clock", publish).await;
+        };
+        tokio::join!(campaign, follow);
     }
 
     async fn synchronize_periodically(&self, interval: Duration, max_lead_ms: u64) {

@@ -19,7 +19,6 @@ pub(super) const MEMBER_PREFIX: &str = "cluster/members/";
 const EXPIRY_GRACE_PERIOD: Duration = Duration::from_millis(1500);
 /// Coalesces a burst of changes, because each new view costs its subscribers O(nodes).
 const MIN_UPDATE_INTERVAL: Duration = Duration::from_millis(50);
-const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The value of a member's key.
 #[derive(Clone, Serialize, Deserialize)]
@@ -46,9 +45,18 @@ struct Members {
 }
 
 impl MemberView {
-    pub(super) fn new(catalog: Catalog) -> Self {
+    /// Creates a view of `listing`, which was read before `local_node` registered.
+    pub(super) fn new(
+        catalog: Catalog,
+        listing: &MirrorState<MemberRecord>,
+        local_node: NodeInfo,
+    ) -> Self {
         let (members, nodes, first_use) = Default::default();
-        Self { catalog, members, nodes, first_use }
+        let view = Self { catalog, members, nodes, first_use };
+        view.apply_records(listing, Duration::ZERO);
+        view.members.lock().nodes.insert(local_node.id, (local_node, None));
+        view.publish_nodes();
+        view
     }
 
     /// Starts the watch if it is not running, and returns the channel of views.
@@ -62,22 +70,17 @@ impl MemberView {
         let is_watching = self.first_use.initialized();
         let grace_period = if is_watching { EXPIRY_GRACE_PERIOD } else { Duration::ZERO };
         self.apply_records(&MirrorState::load(&self.catalog, MEMBER_PREFIX).await?, grace_period);
+        self.publish_nodes();
         Ok(self.nodes.borrow().clone())
     }
 
-    pub(super) async fn follow_catalog(self: Arc<Self>) {
+    pub(super) async fn follow_catalog(self: Arc<Self>, listing: MirrorState<MemberRecord>) {
         self.first_use.wait().await;
-        let mirror = loop {
-            match Mirror::start(self.catalog.clone(), MEMBER_PREFIX).await {
-                Ok(mirror) => break mirror,
-                Err(error) => tracing::warn!(%error, "cannot list the cluster's members"),
-            }
-            self.catalog.sleep_with_jitter(RETRY_INTERVAL).await;
-        };
+        let mirror = Mirror::resume(self.catalog.clone(), MEMBER_PREFIX, listing);
         let mut states = mirror.subscribe();
         loop {
-            let has_expired_nodes =
-                self.apply_records(&states.borrow_and_update(), EXPIRY_GRACE_PERIOD);
+            self.apply_records(&states.borrow_and_update(), EXPIRY_GRACE_PERIOD);
+            let has_expired_nodes = self.publish_nodes();
             sleep(MIN_UPDATE_INTERVAL).await;
             if !has_expired_nodes {
                 states.changed().await.expect("the mirror owns the sender");
@@ -85,8 +88,7 @@ impl MemberView {
         }
     }
 
-    /// Publishes the view if it changed. Returns whether a node is in its grace period.
-    fn apply_records(&self, records: &MirrorState<MemberRecord>, grace_period: Duration) -> bool {
+    fn apply_records(&self, records: &MirrorState<MemberRecord>, grace_period: Duration) {
         let now = Instant::now();
         let Members { revision, nodes } = &mut *self.members.lock();
         if records.revision > *revision {
@@ -99,6 +101,11 @@ impl MemberView {
                 nodes.insert(node.id, (node.clone(), has_left.then_some(now)));
             }
         }
+    }
+
+    /// Publishes the view if it changed. Returns whether a node is in its grace period.
+    fn publish_nodes(&self) -> bool {
+        let (nodes, now) = (&mut self.members.lock().nodes, Instant::now());
         nodes.retain(|_, (_, removal_time)| removal_time.is_none_or(|time| time > now));
         self.nodes.send_if_modified(|published| {
             let current = nodes.values().map(|(node, _)| node);

@@ -9,13 +9,16 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use super::member_view::{MEMBER_PREFIX, MemberRecord, MemberView};
-use super::{SharedTask, spawn_shared_task};
-use crate::{Catalog, Compare, Operation, Transaction, encode_value};
+use super::{MirrorState, SharedTask, spawn_shared_task};
+use crate::{Catalog, Compare, KeyRange, Operation, RangeQuery, Transaction, encode_value};
 
 const MEMBER_TTL: Duration = Duration::from_secs(3);
 const RECORD_CHECK_INTERVAL: Duration = Duration::from_secs(20);
 const REJOIN_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 const JOIN_ATTEMPT_COUNT: usize = 4;
+/// A join waits for a random part of this for each member beyond [`SMALL_CLUSTER_SIZE`].
+const JOIN_DELAY_PER_MEMBER: Duration = Duration::from_millis(5);
+const SMALL_CLUSTER_SIZE: u64 = 64;
 
 /// The roles of a node.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,17 +68,18 @@ pub struct Membership {
 }
 
 impl Membership {
-    /// Registers `node`, replacing any earlier record with its ID, and lists the members.
+    /// Registers `node`, replacing any earlier record with its ID. In a large cluster it first
+    /// waits for a random time: up to 5 s at 1,000 members.
     pub async fn join(catalog: Catalog, node: NodeInfo) -> Result<Self> {
+        let listing = list_members_after_delay(&catalog).await?;
+        let view = Arc::new(MemberView::new(catalog.clone(), &listing, node.clone()));
         let record = Mutex::new(register_with_retries(&catalog, &node).await?);
-        let registration = Arc::new(Registration { catalog: catalog.clone(), node, record });
+        let registration = Arc::new(Registration { catalog, node, record });
         let registration_task = spawn_shared_task(registration.clone().maintain_record());
-        let view = Arc::new(MemberView::new(catalog));
-        view.reload_nodes().await?;
         if registration.node.roles.coordinator || registration.node.roles.search {
             view.start_watch();
         }
-        let _view_task = spawn_shared_task(view.clone().follow_catalog());
+        let _view_task = spawn_shared_task(view.clone().follow_catalog(listing));
         Ok(Self { registration, view, registration_task, _view_task })
     }
 
@@ -154,6 +158,17 @@ impl Registration {
             }
         }
     }
+}
+
+/// The cost of a listing and the delay both grow with the number of members, which bounds the
+/// load of nodes that start together.
+async fn list_members_after_delay(catalog: &Catalog) -> Result<MirrorState<MemberRecord>> {
+    let count_query = RangeQuery::new(KeyRange::prefix(MEMBER_PREFIX)).with_limit(0);
+    let member_count = catalog.read_range(count_query).await?.key_count;
+    if let Some(excess_count) = member_count.checked_sub(SMALL_CLUSTER_SIZE) {
+        catalog.sleep_between(Duration::ZERO, JOIN_DELAY_PER_MEMBER * excess_count as u32).await;
+    }
+    MirrorState::load(catalog, MEMBER_PREFIX).await
 }
 
 /// Retries because a busy catalog can let the lease expire before the record is written.

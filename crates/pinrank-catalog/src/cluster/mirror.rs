@@ -70,9 +70,15 @@ struct Replica<T> {
 impl<T: DeserializeOwned + Clone + Send + Sync + 'static> Mirror<T> {
     /// Lists `prefix` and starts to watch it.
     pub async fn start(catalog: Catalog, prefix: &str) -> Result<Self> {
-        let state = watch::Sender::new(Arc::new(MirrorState::load(&catalog, prefix).await?));
+        let state = MirrorState::load(&catalog, prefix).await?;
+        Ok(Self::resume(catalog, prefix, state))
+    }
+
+    /// Starts to watch `prefix` from an earlier listing of it.
+    pub(super) fn resume(catalog: Catalog, prefix: &str, state: MirrorState<T>) -> Self {
+        let state = watch::Sender::new(Arc::new(state));
         let replica = Arc::new(Replica { catalog, prefix: prefix.to_owned(), state });
-        Ok(Self { _task: spawn_shared_task(replica.clone().follow_catalog()), replica })
+        Self { _task: spawn_shared_task(replica.clone().follow_catalog()), replica }
     }
 
     /// Returns the current state, which may lag behind the catalog.

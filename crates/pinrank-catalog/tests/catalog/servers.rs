@@ -73,7 +73,8 @@ impl EtcdCluster {
         let is_installed = |name| std::env::split_paths(&path).any(|path| path.join(name).exists());
         if !is_installed("etcd") || !is_installed("etcdctl") {
             let test = std::thread::current().name().unwrap_or_default().to_owned();
-            writeln!(std::io::stderr(), "skipped {test}: etcd or etcdctl is not on PATH").unwrap();
+            // Unlike `eprintln!`, this is not captured by the test harness.
+            let _ = writeln!(std::io::stderr(), "skipped {test}: etcd or etcdctl is not on PATH");
             return None;
         }
         let directory = tempfile::tempdir().unwrap();
