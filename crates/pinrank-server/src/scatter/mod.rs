@@ -1,0 +1,69 @@
+//! The coordinator's side of search: divides requests among search nodes and merges the replies.
+
+mod coverage;
+mod health;
+mod hedging;
+mod merge;
+mod metrics;
+mod node_choice;
+mod preload;
+mod quota;
+mod rank;
+mod routes;
+mod rows;
+#[cfg(test)]
+mod tests;
+mod waves;
+
+use std::sync::Arc;
+
+use moka::sync::Cache;
+use parking_lot::Mutex;
+use pinrank_catalog::Membership;
+use pinrank_core::TableId;
+use pinrank_rpc::RpcClient;
+
+use self::coverage::Scatterer;
+use self::health::NodeHealth;
+use self::quota::QuotaPolicy;
+pub use self::rank::{RankRequest, RankedRow, Ranking};
+use self::routes::RouteCache;
+pub use crate::search::Priority;
+use crate::search::protocol::{FindPart, RankPart, TakePart};
+
+const MAX_QUOTA_POLICY_COUNT: u64 = 10_000;
+
+/// All search nodes as one service. It ranks, and implements [`pinrank_table::RowSource`] and
+/// [`pinrank_table::Preloader`]. Concurrent requests through its clones share messages.
+#[derive(Clone)]
+pub struct SearchCluster {
+    state: Arc<ClusterState>,
+}
+
+struct ClusterState {
+    routes: Arc<RouteCache>,
+    health: Arc<NodeHealth>,
+    ranks: Scatterer<RankPart>,
+    takes: Scatterer<TakePart>,
+    finds: Scatterer<FindPart>,
+    /// By table and the logarithm of K.
+    quota_policies: Cache<(TableId, u32), Arc<Mutex<QuotaPolicy>>>,
+}
+
+impl SearchCluster {
+    /// Creates the client of the search nodes in `membership`. It needs a Tokio runtime, and sends
+    /// nothing while it is idle.
+    pub fn new(membership: Membership, rpc_client: RpcClient) -> Self {
+        let routes = Arc::new(RouteCache::new(membership));
+        let health = Arc::new(NodeHealth::new(rpc_client));
+        let state = ClusterState {
+            ranks: Scatterer::start(routes.clone(), health.clone()),
+            takes: Scatterer::start(routes.clone(), health.clone()),
+            finds: Scatterer::start(routes.clone(), health.clone()),
+            quota_policies: Cache::new(MAX_QUOTA_POLICY_COUNT),
+            routes,
+            health,
+        };
+        Self { state: Arc::new(state) }
+    }
+}

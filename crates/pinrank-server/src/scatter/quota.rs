@@ -1,0 +1,88 @@
+//! How many rows each node returns in the first round. See journal/search-quota.md.
+
+/// The quota covers this many standard deviations of a node's share of a random top K.
+const DEVIATION_COUNT: f64 = 4.0;
+const MIN_SLACK: f64 = 4.0;
+/// The slack settles where this fraction of queries needs a second round: below the p99.
+const TARGET_SECOND_ROUND_RATE: f64 = 0.005;
+const LEARNING_RATE: f64 = 0.2;
+
+/// Learns how unevenly the top rows of one table are spread over nodes. Near-duplicates that were
+/// written together, and tables sorted by topic, concentrate them far more than chance would.
+#[derive(Clone, Copy)]
+pub(super) struct QuotaPolicy {
+    slack: f64,
+}
+
+impl Default for QuotaPolicy {
+    fn default() -> Self {
+        Self { slack: 2.0 * MIN_SLACK }
+    }
+}
+
+impl QuotaPolicy {
+    /// Returns the quota, from 1 to `k`, of a part with the fraction `share` of the live rows.
+    pub fn compute_quota(self, k: usize, share: f64) -> usize {
+        let mean = k as f64 * share;
+        let deviation = (mean * (1.0 - share)).sqrt();
+        k.min((mean + DEVIATION_COUNT * deviation + self.slack).ceil() as usize)
+    }
+
+    /// Records that `second_round_count` of `query_count` queries for `k` rows had too few.
+    pub fn record_outcome(&mut self, k: usize, query_count: usize, second_round_count: usize) {
+        let excess = second_round_count as f64 - TARGET_SECOND_ROUND_RATE * query_count as f64;
+        let factor = (LEARNING_RATE * excess).min(1.0).exp();
+        self.slack = (self.slack * factor).min(k as f64).max(MIN_SLACK);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    const NODE_COUNT: usize = 62;
+    const QUERY_COUNT: usize = 10_000;
+
+    /// Returns the mean number of returned rows and the rate of second rounds, if half of the
+    /// queries find a burst of geometric length on one node, and all other rows are spread evenly.
+    fn simulate_queries(k: usize, mean_burst_length: f64, is_adaptive: bool) -> (usize, f64) {
+        let (mut policy, mut rng) = (QuotaPolicy::default(), StdRng::seed_from_u64(1));
+        let (mut row_count, mut second_round_count) = (0, 0);
+        for query_index in 0..QUERY_COUNT {
+            let mut counts = [0; NODE_COUNT];
+            let max_burst_length = k * (query_index % 2);
+            let continuation_probability = mean_burst_length / (mean_burst_length + 1.0);
+            counts[0] = (0..max_burst_length)
+                .take_while(|_| rng.random_bool(continuation_probability))
+                .count();
+            (counts[0]..k).for_each(|_| counts[rng.random_range(0..NODE_COUNT)] += 1);
+            let quota = policy.compute_quota(k, 1.0 / NODE_COUNT as f64);
+            let is_short = quota < k && counts.iter().any(|&count| count >= quota);
+            row_count += quota * NODE_COUNT;
+            second_round_count += usize::from(is_short);
+            if is_adaptive {
+                policy.record_outcome(k, 1, is_short.into());
+            }
+        }
+        (row_count / QUERY_COUNT, second_round_count as f64 / QUERY_COUNT as f64)
+    }
+
+    #[test]
+    fn slack_keeps_second_rounds_below_one_percent() {
+        for (k, burst_length, max_row_count) in [
+            (50, 0.0, 700),
+            (50, 12.0, 3100),
+            (1000, 0.0, 2500),
+            (1000, 12.0, 5500),
+            (1000, 1000.0, 62_000),
+        ] {
+            let fixed = simulate_queries(k, burst_length, false);
+            let adaptive = simulate_queries(k, burst_length, true);
+            println!("k {k}, burst length {burst_length}: fixed {fixed:?}, adaptive {adaptive:?}");
+            assert!(adaptive.0 <= max_row_count && adaptive.1 < 0.01);
+        }
+    }
+}

@@ -1,0 +1,170 @@
+//! Finds and takes rows on the search nodes that hold their segments.
+
+use std::collections::HashMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::{RecordBatch, RecordBatchOptions};
+use arrow::compute::{concat_batches, interleave_record_batch};
+use async_trait::async_trait;
+use futures::{StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
+use pinrank_core::Result;
+use pinrank_core::api::RowSelector;
+use pinrank_core::ipc::decode_batch;
+use pinrank_table::{RowAddress, RowSource, SegmentRef, Snapshot};
+use roaring::RoaringBitmap;
+
+use super::SearchCluster;
+use super::coverage::ScatterRequest;
+use crate::search::blocking::run_computation;
+use crate::search::get_segment_entry;
+use crate::search::protocol::{EncodedSchema, FindPart, TakePart};
+
+/// A take is divided into chunks that bound the size of a message.
+const MAX_CHUNK_BYTES: u64 = 16 << 20;
+const MAX_CHUNK_ROW_COUNT: u64 = 16_384;
+const CONCURRENT_CHUNK_COUNT: usize = 4;
+/// Larger requests get messages of their own, so that interactive ones do not wait for them.
+const MAX_SHARED_TAKE_BYTES: u64 = 1 << 20;
+const MAX_SHARED_ID_COUNT: usize = 4096;
+
+#[async_trait]
+impl RowSource for SearchCluster {
+    async fn find_rows(
+        &self,
+        snapshot: &Snapshot,
+        segments: &[SegmentRef],
+        selector: &RowSelector,
+    ) -> Result<Vec<RoaringBitmap>> {
+        let (output_indexes, candidates): (Vec<_>, Vec<_>) = (segments.iter().copied().enumerate())
+            .filter(|(_, segment)| match selector {
+                RowSelector::Ids(ids) => !find_id_range(ids, segment).is_empty(),
+                RowSelector::Predicate(_) => true,
+            })
+            .unzip();
+        let (is_bulk, size) = match selector {
+            RowSelector::Ids(ids) => (ids.len() > MAX_SHARED_ID_COUNT, ids.len() as u64),
+            RowSelector::Predicate(_) => {
+                (true, segments.iter().map(|segment| segment.memory_bytes).sum())
+            }
+        };
+        let schema = EncodedSchema::encode(&snapshot.schema)?;
+        let create_part = |indexes: &[usize]| {
+            let segments = select_items(&candidates, indexes);
+            FindPart {
+                schema: schema.clone(),
+                selector: restrict_selector(selector, &segments),
+                segments,
+            }
+        };
+        let request = ScatterRequest { snapshot, segments: &candidates, is_bulk, size };
+        let mut matches = vec![RoaringBitmap::new(); segments.len()];
+        for reply in self.state.finds.cover_segments(request, create_part).await? {
+            // Replies that overlap are equal on the segments that they share.
+            for (index, positions) in reply.segment_indexes.into_iter().zip(reply.output) {
+                let deleted = &get_segment_entry(snapshot, candidates[index].file.id)?.deleted;
+                matches[output_indexes[index]] = positions - &**deleted;
+            }
+        }
+        Ok(matches)
+    }
+
+    async fn take_rows(
+        &self,
+        snapshot: &Snapshot,
+        addresses: &[RowAddress],
+        columns: &[usize],
+    ) -> Result<RecordBatch> {
+        let schema = Arc::new(snapshot.schema.stored_schema().project(columns)?);
+        if columns.is_empty() {
+            let options = RecordBatchOptions::new().with_row_count(Some(addresses.len()));
+            return Ok(RecordBatch::try_new_with_options(schema, Vec::new(), &options)?);
+        }
+        let mut row_bytes = 1;
+        for segment_id in addresses.iter().map(|address| address.segment).dedup() {
+            let segment = get_segment_entry(snapshot, segment_id)?.segment;
+            row_bytes = row_bytes.max(segment.memory_bytes / u64::from(segment.row_count.max(1)));
+        }
+        let chunk_length = (MAX_CHUNK_BYTES / row_bytes).clamp(1, MAX_CHUNK_ROW_COUNT) as usize;
+        let is_bulk = addresses.len() as u64 * row_bytes > MAX_SHARED_TAKE_BYTES;
+        let chunks: Vec<_> = addresses
+            .chunks(chunk_length)
+            .map(|chunk| self.take_chunk(snapshot, chunk, columns, is_bulk))
+            .collect();
+        let batches: Vec<_> =
+            stream::iter(chunks).buffered(CONCURRENT_CHUNK_COUNT).try_collect().await?;
+        run_computation(batches.len() > 1, move || Ok(concat_batches(&schema, &batches)?)).await
+    }
+}
+
+impl SearchCluster {
+    async fn take_chunk(
+        &self,
+        snapshot: &Snapshot,
+        addresses: &[RowAddress],
+        columns: &[usize],
+        is_bulk: bool,
+    ) -> Result<RecordBatch> {
+        // For each segment: the positions to take, and the index of each in the output.
+        let mut rows_by_segment: HashMap<_, (Vec<u32>, Vec<usize>)> = HashMap::new();
+        for (output_index, address) in addresses.iter().enumerate() {
+            rows_by_segment
+                .entry(address.segment)
+                .or_default()
+                .extend([(address.position, output_index)]);
+        }
+        let (segment_ids, (positions, output_indexes)): (Vec<_>, (Vec<_>, Vec<_>)) =
+            rows_by_segment.into_iter().unzip();
+        let segments: Vec<_> = segment_ids
+            .into_iter()
+            .map(|id| Ok(get_segment_entry(snapshot, id)?.segment))
+            .collect::<Result<_>>()?;
+        let schema = EncodedSchema::encode(&snapshot.schema)?;
+        let create_part = |indexes: &[usize]| TakePart {
+            schema: schema.clone(),
+            segments: select_items(&segments, indexes),
+            positions: select_items(&positions, indexes),
+            columns: columns.to_vec(),
+        };
+        let row_count = addresses.len();
+        let request =
+            ScatterRequest { snapshot, segments: &segments, is_bulk, size: row_count as u64 };
+        let replies = self.state.takes.cover_segments(request, create_part).await?;
+        run_computation(is_bulk, move || {
+            let mut sources = vec![(0, 0); row_count];
+            let mut batches = Vec::with_capacity(replies.len());
+            for (batch_index, reply) in replies.into_iter().enumerate() {
+                let reply_rows =
+                    reply.segment_indexes.iter().flat_map(|&index| &output_indexes[index]);
+                for (row_index, &output_index) in reply_rows.enumerate() {
+                    sources[output_index] = (batch_index, row_index);
+                }
+                batches.push(decode_batch(reply.output)?);
+            }
+            Ok(interleave_record_batch(&batches.iter().collect_vec(), &sources)?)
+        })
+        .await
+    }
+}
+
+fn select_items<T: Clone>(items: &[T], indexes: &[usize]) -> Vec<T> {
+    indexes.iter().map(|&index| items[index].clone()).collect()
+}
+
+/// Returns the range of the sorted `ids` that lie within the ID bounds of `segment`.
+fn find_id_range(ids: &[i64], segment: &SegmentRef) -> Range<usize> {
+    ids.partition_point(|&id| id < segment.min_id)..ids.partition_point(|&id| id <= segment.max_id)
+}
+
+/// Omits the IDs that none of `segments` can contain.
+fn restrict_selector(selector: &RowSelector, segments: &[SegmentRef]) -> RowSelector {
+    let RowSelector::Ids(ids) = selector else { return selector.clone() };
+    let ranges = segments.iter().map(|segment| find_id_range(ids, segment));
+    let (mut restricted_ids, mut end) = (Vec::new(), 0);
+    for range in ranges.sorted_by_key(|range| range.start) {
+        restricted_ids.extend(&ids[range.start.max(end)..range.end.max(end)]);
+        end = range.end.max(end);
+    }
+    RowSelector::Ids(restricted_ids)
+}

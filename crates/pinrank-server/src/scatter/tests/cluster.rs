@@ -1,0 +1,126 @@
+//! An in-process cluster of real and mock search nodes.
+
+use std::time::Duration;
+
+use pinrank_catalog::{Catalog, ClusterClock, Membership, NodeInfo, Roles};
+use pinrank_core::NodeId;
+use pinrank_rpc::Router;
+use pinrank_rpc::testing::{
+    TestServer, bind_loopback, create_client, start_server, start_server_on,
+};
+use pinrank_storage::Storage;
+use pinrank_table::Tables;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use tokio::time::{sleep, timeout};
+
+use crate::scatter::SearchCluster;
+use crate::search::{SearchConfig, SearchNode};
+
+/// Far below the timeout of a call, so that a test fails if a request waits for a faulty node.
+pub const TEST_TIMEOUT: Duration = Duration::from_secs(25);
+
+pub struct TestNode {
+    pub search: SearchNode,
+    pub membership: Membership,
+    /// Dropping it kills the node without removing it from the membership.
+    pub server: Option<TestServer>,
+}
+
+pub struct TestCluster {
+    pub tables: Tables,
+    pub search: SearchCluster,
+    pub membership: Membership,
+    mock_memberships: Vec<Membership>,
+    mock_servers: Vec<TestServer>,
+    rng: StdRng,
+}
+
+pub fn create_config() -> SearchConfig {
+    SearchConfig {
+        thread_count: 1,
+        interactive_queue_budget: TEST_TIMEOUT,
+        ..SearchConfig::default()
+    }
+}
+
+pub async fn wait_until(mut condition: impl FnMut() -> bool) {
+    let polling = async {
+        while !condition() {
+            sleep(Duration::from_millis(5)).await;
+        }
+    };
+    timeout(TEST_TIMEOUT, polling).await.expect("the condition did not become true");
+}
+
+async fn join_node(
+    catalog: &Catalog,
+    id: NodeId,
+    address: &str,
+    search_group: Option<u32>,
+) -> Membership {
+    let roles = Roles { search: !address.is_empty(), ..Roles::ALL };
+    let node =
+        NodeInfo { id, address: address.into(), http_url: String::new(), roles, search_group };
+    Membership::join(catalog.clone(), node).await.unwrap()
+}
+
+impl TestCluster {
+    /// Starts a coordinator without search nodes.
+    pub async fn start() -> Self {
+        let catalog = Catalog::in_memory();
+        let clock = ClusterClock::start(catalog.clone()).await.unwrap();
+        let membership = join_node(&catalog, NodeId([0; 16]), "", None).await;
+        Self {
+            tables: Tables::new(catalog.clone(), Storage::in_memory(catalog), clock),
+            search: SearchCluster::new(membership.clone(), create_client()),
+            membership,
+            mock_memberships: Vec::new(),
+            mock_servers: Vec::new(),
+            rng: StdRng::seed_from_u64(1),
+        }
+    }
+
+    pub async fn add_nodes(&mut self, count: usize, search_group: Option<u32>) -> Vec<TestNode> {
+        let mut nodes = Vec::new();
+        for _ in 0..count {
+            nodes.push(self.add_node(search_group, create_config()).await);
+        }
+        nodes
+    }
+
+    pub async fn add_node(&mut self, search_group: Option<u32>, config: SearchConfig) -> TestNode {
+        let (listener, address) = bind_loopback();
+        let membership = self.register_node(&address, search_group).await;
+        let storage = self.tables.storage().clone();
+        let tables = Tables::new(
+            self.tables.catalog().clone(),
+            storage.clone(),
+            self.tables.clock().clone(),
+        );
+        let search = SearchNode::start(tables, storage, membership.clone(), config).await.unwrap();
+        let mut router = Router::new();
+        search.add_routes(&mut router);
+        TestNode { search, membership, server: Some(start_server_on(listener, router)) }
+    }
+
+    /// Adds a member that answers pings and the methods of `router`.
+    pub async fn add_mock_node(&mut self, search_group: u32, router: Router) {
+        let server = start_server(router);
+        self.add_mock_address(search_group, &server.address).await;
+        self.mock_servers.push(server);
+    }
+
+    pub async fn add_mock_address(&mut self, search_group: u32, address: &str) {
+        let membership = self.register_node(address, Some(search_group)).await;
+        self.mock_memberships.push(membership);
+    }
+
+    async fn register_node(&mut self, address: &str, search_group: Option<u32>) -> Membership {
+        let membership =
+            join_node(self.tables.catalog(), NodeId(self.rng.random()), address, search_group)
+                .await;
+        self.membership.refresh().await.unwrap();
+        membership
+    }
+}

@@ -1,0 +1,171 @@
+use std::future::pending;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use pinrank_core::{Error, ErrorCode};
+use pinrank_rpc::Router;
+use pinrank_rpc::testing::{bind_loopback, create_client};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use tokio::time::sleep;
+
+use super::cluster::{TestCluster, wait_until};
+use super::table::TestTable;
+use crate::search::protocol::{Part, PartBatch, RankPart, Refusal, TakePart};
+
+/// Creates a node that answers pings but no request.
+fn create_stalled_router() -> Router {
+    let mut router = Router::new();
+    router.add(|_: PartBatch<RankPart>| pending());
+    router.add(|_: PartBatch<TakePart>| pending());
+    router
+}
+
+/// Refuses every part of type `P` at once, or never answers if it is asked to wait.
+fn add_refusing_route<P: Part>(router: &mut Router, refuse_part: fn(&P) -> Refusal) {
+    router.add(move |batch: PartBatch<P>| async move {
+        if batch.waits_for_loads {
+            pending::<()>().await;
+        }
+        Ok(batch.parts.iter().map(|part| Err(refuse_part(part))).collect())
+    });
+}
+
+/// Forwards parts of type `P` to `address`, and delays some for about as long as a hedge takes.
+fn add_delaying_route<P: Part>(router: &mut Router, address: &str, seed: u64) {
+    let (client, address) = (create_client(), address.to_owned());
+    let rng = Mutex::new(StdRng::seed_from_u64(seed));
+    router.add(move |batch: PartBatch<P>| {
+        let delay = Duration::from_millis(rng.lock().random_range(0..400_u64).saturating_sub(340));
+        let (client, address) = (client.clone(), address.clone());
+        async move {
+            sleep(delay).await;
+            client.call(&address, &batch, Duration::from_secs(60)).await
+        }
+    });
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn dead_silent_stalled_and_loading_groups_are_avoided() {
+    let mut cluster = TestCluster::start().await;
+    let _healthy_nodes = cluster.add_nodes(3, Some(0)).await;
+    let mut table = TestTable::create_random(&cluster, &[200; 12]).await;
+    let mut killed_nodes = cluster.add_nodes(2, Some(1)).await;
+    table.verify_mixed_requests().await;
+    killed_nodes[0].server = None;
+    let (_silent_listener, silent_address) = bind_loopback();
+    for _ in 0..3 {
+        cluster.add_mock_address(2, &silent_address).await;
+        cluster.add_mock_node(3, create_stalled_router()).await;
+        let mut router = Router::new();
+        add_refusing_route(&mut router, |part: &RankPart| {
+            Refusal::Loading(part.segments[..1].to_vec())
+        });
+        add_refusing_route(&mut router, |part: &TakePart| {
+            Refusal::Loading(vec![part.segments[0].file.id])
+        });
+        cluster.add_mock_node(4, router).await;
+    }
+    for _ in 0..5 {
+        table.verify_mixed_requests().await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_live_node_serves_the_segments_of_unreachable_owners() {
+    let mut cluster = TestCluster::start().await;
+    let mut nodes = cluster.add_nodes(3, Some(0)).await;
+    let (_silent_listener, silent_address) = bind_loopback();
+    cluster.add_mock_address(0, &silent_address).await;
+    let mut table = TestTable::create_random(&cluster, &[100; 30]).await;
+    nodes[1..].iter_mut().for_each(|node| node.server = None);
+    table.verify_mixed_requests().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn request_fails_explicitly_when_no_node_can_serve_it() {
+    let mut cluster = TestCluster::start().await;
+    let mut nodes = cluster.add_nodes(2, Some(0)).await;
+    let request = TestTable::create_random(&cluster, &[10; 5]).await.create_request(1, 5, 100);
+    nodes.iter_mut().for_each(|node| node.server = None);
+    assert_eq!(
+        cluster.search.rank(request.clone()).await.unwrap_err().code,
+        ErrorCode::Unavailable
+    );
+
+    let mut router = Router::new();
+    add_refusing_route(&mut router, |_: &RankPart| Error::overloaded("the queue is full").into());
+    cluster.add_mock_node(1, router).await;
+    assert_eq!(cluster.search.rank(request).await.unwrap_err().code, ErrorCode::Overloaded);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn late_replies_that_overlap_hedges_cause_no_duplicate_or_gap() {
+    let mut cluster = TestCluster::start().await;
+    let backend = cluster.add_nodes(1, None).await.remove(0);
+    backend.membership.leave().await.unwrap();
+    for index in 0..8 {
+        let (mut router, address) = (Router::new(), &backend.membership.local_node().address);
+        add_delaying_route::<RankPart>(&mut router, address, index);
+        add_delaying_route::<TakePart>(&mut router, address, index + 8);
+        cluster.add_mock_node(index as u32 % 2, router).await;
+    }
+    let mut table = TestTable::create_random(&cluster, &[50; 24]).await;
+    for _ in 0..80 {
+        let request = table.create_request(1, 100, 100);
+        table.verify_request(request).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_request_fails_while_nodes_are_replaced_and_commits_land() {
+    let mut cluster = TestCluster::start().await;
+    let mut nodes = cluster.add_nodes(4, None).await;
+    let mut table = TestTable::create_random(&cluster, &[17_000, 17_000, 9000]).await;
+    let is_finished = AtomicBool::new(false);
+    let requests = async {
+        for step in 0..6 {
+            table.append_random_segments(&[5]).await;
+            table.delete_rows(|id| id % 50 == step).await;
+            table.verify_mixed_requests().await;
+        }
+        is_finished.store(true, Ordering::Relaxed);
+    };
+    let replacements = async {
+        while !is_finished.load(Ordering::Relaxed) {
+            nodes[0].server = None;
+            sleep(Duration::from_millis(20)).await;
+            nodes.remove(0).membership.leave().await.unwrap();
+            nodes.extend(cluster.add_nodes(1, None).await);
+        }
+    };
+    tokio::join!(requests, replacements);
+}
+
+#[tokio::test]
+async fn concurrent_requests_share_a_message_that_is_cancelled_with_them() {
+    let mut cluster = TestCluster::start().await;
+    let part_counts: Arc<Mutex<Vec<Arc<usize>>>> = Arc::default();
+    let (mut router, recorded_counts) = (Router::new(), part_counts.clone());
+    router.add(move |batch: PartBatch<RankPart>| {
+        let part_count = Arc::new(batch.parts.len());
+        recorded_counts.lock().push(part_count.clone());
+        async move {
+            let _part_count = part_count;
+            pending().await
+        }
+    });
+    cluster.add_mock_node(0, router).await;
+    let mut table = TestTable::create_random(&cluster, &[10; 3]).await;
+    let requests =
+        join_all((0..20).map(|percent| cluster.search.rank(table.create_request(1, 5, percent))));
+    tokio::select! {
+        _ = requests => unreachable!("the node never answers"),
+        () = wait_until(|| !part_counts.lock().is_empty()) => {}
+    }
+    wait_until(|| Arc::strong_count(&part_counts.lock()[0]) == 1).await;
+    assert_eq!(*part_counts.lock(), [Arc::new(20)]);
+}

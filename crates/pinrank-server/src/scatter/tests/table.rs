@@ -1,0 +1,201 @@
+//! A table with a copy of its rows, from which brute force computes the expected results.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, FixedSizeListArray, Int64Array, RecordBatch, StringArray};
+use arrow::datatypes::{Float32Type, Int64Type};
+use pinrank_catalog::Transaction;
+use pinrank_core::api::Retention;
+use pinrank_core::{FileId, Metric, TableSchema, compare_ranks, compute_score};
+use pinrank_storage::Upload;
+use pinrank_table::{
+    LogEntry, PreparedAppend, RowAddress, RowSource, SegmentRef, Snapshot, Tables, write_segment,
+};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use tokio::time::timeout;
+
+use super::cluster::{TEST_TIMEOUT, TestCluster};
+use crate::scatter::{Priority, RankRequest, RankedRow, SearchCluster};
+
+const TABLE_NAME: &str = "photos";
+const DIMENSION: usize = 33;
+
+pub struct TestTable {
+    pub snapshot: Arc<Snapshot>,
+    tables: Tables,
+    search: SearchCluster,
+    upload: Upload,
+    /// By row ID. A segment holds consecutive IDs.
+    vectors: Vec<Vec<f32>>,
+    rng: StdRng,
+}
+
+fn create_batch(first_id: i64, vectors: &[Vec<f32>]) -> RecordBatch {
+    let ids = || (first_id..).take(vectors.len());
+    let lists = vectors.iter().map(|vector| Some(vector.iter().copied().map(Some)));
+    let embeddings =
+        FixedSizeListArray::from_iter_primitive::<Float32Type, _, _>(lists, DIMENSION as i32);
+    let columns: [(_, ArrayRef); _] = [
+        ("id", Arc::new(Int64Array::from_iter_values(ids()))),
+        ("embedding", Arc::new(embeddings)),
+        ("bucket", Arc::new(Int64Array::from_iter_values(ids().map(|id| id % 100)))),
+        ("caption", Arc::new(StringArray::from_iter_values(ids().map(|id| format!("photo {id}"))))),
+    ];
+    RecordBatch::try_from_iter(columns).unwrap()
+}
+
+async fn commit_version(tables: &Tables, prepared: PreparedAppend) -> Arc<Snapshot> {
+    let transaction = Transaction {
+        compares: prepared.compares(),
+        success: prepared.operations(),
+        ..Transaction::default()
+    };
+    assert!(tables.catalog().transact(transaction).await.unwrap().succeeded);
+    tables.publish(prepared)
+}
+
+impl TestTable {
+    pub async fn create(cluster: &TestCluster, metric: Metric) -> Self {
+        let tables = cluster.tables.clone();
+        let schema =
+            TableSchema::new(&create_batch(0, &[]).schema(), "id", "embedding", None, metric, &[]);
+        let entry = LogEntry { schema: Some(Arc::new(schema.unwrap())), ..LogEntry::new("create") };
+        let retention = Retention { versions: 1000, seconds: 3600 };
+        let prepared = tables.prepare_create(TABLE_NAME, retention, entry).await.unwrap();
+        Self {
+            snapshot: commit_version(&tables, prepared).await,
+            upload: tables.storage().begin_upload().await.unwrap(),
+            tables,
+            search: cluster.search.clone(),
+            vectors: Vec::new(),
+            rng: StdRng::seed_from_u64(2),
+        }
+    }
+
+    /// Creates a table with one segment of random vectors for each of `row_counts`.
+    pub async fn create_random(cluster: &TestCluster, row_counts: &[usize]) -> Self {
+        let mut table = Self::create(cluster, Metric::Dot).await;
+        table.append_random_segments(row_counts).await;
+        table
+    }
+
+    pub fn generate_vectors(&mut self, count: usize) -> Vec<Vec<f32>> {
+        (0..count)
+            .map(|_| (0..DIMENSION).map(|_| self.rng.random_range(-1.0..1.0)).collect())
+            .collect()
+    }
+
+    /// Writes a segment without committing it.
+    pub async fn write_segment(&mut self, vectors: Vec<Vec<f32>>) -> SegmentRef {
+        let schema = &self.snapshot.schema;
+        let batch =
+            schema.normalize_batch(&create_batch(self.vectors.len() as i64, &vectors), 0).unwrap();
+        self.vectors.extend(vectors);
+        write_segment(&self.upload, schema, vec![batch], &[]).await.unwrap()
+    }
+
+    pub async fn append_segment(&mut self, vectors: Vec<Vec<f32>>) {
+        let added_segments = vec![self.write_segment(vectors).await];
+        self.commit_entry(LogEntry { added_segments, ..LogEntry::new("upsert") }).await;
+    }
+
+    pub async fn append_random_segments(&mut self, row_counts: &[usize]) {
+        for &row_count in row_counts {
+            let vectors = self.generate_vectors(row_count);
+            self.append_segment(vectors).await;
+        }
+    }
+
+    pub async fn delete_rows(&mut self, is_deleted: impl Fn(i64) -> bool) {
+        let mut positions: HashMap<FileId, roaring::RoaringBitmap> = HashMap::new();
+        for (_, address) in list_live_rows(&self.snapshot).filter(|(id, _)| is_deleted(*id)) {
+            positions.entry(address.segment).or_default().insert(address.position);
+        }
+        self.commit_entry(LogEntry {
+            deleted_rows: positions.into_iter().collect(),
+            ..LogEntry::new("delete")
+        })
+        .await;
+    }
+
+    pub async fn commit_entry(&mut self, entry: LogEntry) {
+        let prepared = self.tables.prepare_append(TABLE_NAME, &self.snapshot, entry).await.unwrap();
+        self.snapshot = commit_version(&self.tables, prepared).await;
+    }
+
+    /// Creates a request on the latest version whose filter selects `percent` of the rows.
+    pub fn create_request(&mut self, query_count: usize, k: usize, percent: i64) -> RankRequest {
+        RankRequest {
+            snapshot: self.snapshot.clone(),
+            vectors: self.generate_vectors(query_count),
+            k,
+            filter: (percent < 100).then(|| format!("bucket < {percent}")),
+            priority: Priority::Interactive,
+        }
+    }
+
+    /// Asserts that the ranking equals brute force bit for bit, and that a take returns its rows.
+    pub async fn verify_request(&self, request: RankRequest) {
+        let ranking =
+            timeout(TEST_TIMEOUT, self.search.rank(request.clone())).await.unwrap().unwrap();
+        assert_eq!(ranking.hits.len(), request.vectors.len());
+        let convert_to_bits = |rows: &[RankedRow]| -> Vec<_> {
+            rows.iter().map(|row| (row.score.to_bits(), row.id, row.address)).collect()
+        };
+        for (rows, vector) in ranking.hits.iter().zip(&request.vectors) {
+            assert_eq!(
+                convert_to_bits(rows),
+                convert_to_bits(&self.rank_by_brute_force(&request, vector))
+            );
+        }
+        let (ids, addresses): (Vec<_>, Vec<_>) =
+            ranking.hits.iter().flatten().map(|row| (row.id, row.address)).unzip();
+        let take = self.search.take_rows(&request.snapshot, &addresses, &[3, 0]);
+        let batch = timeout(TEST_TIMEOUT, take).await.unwrap().unwrap();
+        assert_eq!(batch.column(1).as_primitive::<Int64Type>().values(), &ids);
+        let captions = batch.column(0).as_string::<i32>().iter().flatten();
+        assert!(captions.eq(ids.iter().map(|id| format!("photo {id}"))));
+    }
+
+    /// Verifies concurrent requests of several sizes and selectivities on the latest version.
+    pub async fn verify_mixed_requests(&mut self) {
+        let requests =
+            [(1, 1, 100), (1, 50, 100), (3, 50, 15), (2, 200, 1), (1, 5, 0), (40, 100, 90)]
+                .map(|(query_count, k, percent)| self.create_request(query_count, k, percent));
+        futures::future::join_all(requests.map(|request| self.verify_request(request))).await;
+    }
+
+    fn rank_by_brute_force(&self, request: &RankRequest, query: &[f32]) -> Vec<RankedRow> {
+        let percent = request
+            .filter
+            .as_ref()
+            .map_or(100, |filter| filter.trim_start_matches("bucket < ").parse().unwrap());
+        let metric = request.snapshot.schema.metric();
+        let mut rows: Vec<_> = list_live_rows(&request.snapshot)
+            .filter(|(id, _)| id % 100 < percent)
+            .map(|(id, address)| RankedRow {
+                score: compute_score(metric, query, &self.vectors[id as usize]),
+                id,
+                address,
+            })
+            .collect();
+        rows.sort_unstable_by(|left, right| {
+            compare_ranks((left.score, left.id), (right.score, right.id))
+        });
+        rows.truncate(request.k);
+        rows
+    }
+}
+
+/// Lists the ID and address of each row that is not deleted.
+pub fn list_live_rows(snapshot: &Snapshot) -> impl Iterator<Item = (i64, RowAddress)> {
+    snapshot.segments.iter().flat_map(|entry| {
+        let SegmentRef { file, row_count, min_id, .. } = entry.segment;
+        let positions = (0..row_count).filter(|&position| !entry.deleted.contains(position));
+        positions.map(move |position| {
+            (min_id + i64::from(position), RowAddress { segment: file.id, position })
+        })
+    })
+}

@@ -1,0 +1,46 @@
+//! The resource limits of a search node.
+
+use std::time::Duration;
+
+use sysinfo::System;
+
+/// The assumed memory of a machine that does not report it.
+const FALLBACK_MEMORY_BYTES: u64 = 4 << 30;
+
+/// The resource limits of a [`SearchNode`](super::SearchNode).
+#[derive(Clone, Debug)]
+pub struct SearchConfig {
+    /// The number of threads of a scan pass. Default: the available cores.
+    pub thread_count: usize,
+    /// The memory for segments, indexes and masks. Default: 60% of the machine or container.
+    pub memory_budget_bytes: usize,
+    /// The estimated scan time of waiting interactive queries above which new ones are refused.
+    pub interactive_queue_budget: Duration,
+    /// The same limit for batch queries.
+    pub batch_queue_budget: Duration,
+    /// Whether flat indexes are replaced by clustered ones in the background.
+    pub optimizes_indexes: bool,
+}
+
+impl Default for SearchConfig {
+    fn default() -> Self {
+        let memory_bytes = System::new().map_or(FALLBACK_MEMORY_BYTES, |mut system| {
+            system.refresh_memory();
+            system.cgroup_limits().map_or(system.total_memory(), |limits| limits.total_memory)
+        });
+        Self {
+            thread_count: std::thread::available_parallelism().map_or(1, usize::from),
+            memory_budget_bytes: (memory_bytes / 10 * 6) as usize,
+            interactive_queue_budget: Duration::from_millis(250),
+            batch_queue_budget: Duration::from_secs(30),
+            optimizes_indexes: true,
+        }
+    }
+}
+
+impl SearchConfig {
+    /// Returns how many large segments are loaded at the same time.
+    pub(super) fn get_load_concurrency(&self) -> usize {
+        self.thread_count.clamp(2, 8)
+    }
+}

@@ -1,0 +1,128 @@
+//! A segment in memory with its scan index, and the loader that builds both.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use parking_lot::Mutex;
+use pinrank_core::{Error, FileId, Result, TableSchema};
+use pinrank_index::{RowMask, SegmentIndex};
+use pinrank_storage::Storage;
+use pinrank_table::{Segment, SegmentRef};
+use roaring::RoaringBitmap;
+use tokio::sync::Semaphore;
+
+use super::blocking::run_computation;
+use super::{SearchConfig, metrics};
+
+/// Returns whether `segment` loads within a few milliseconds.
+pub(super) fn is_quick_to_load(segment: &SegmentRef) -> bool {
+    segment.memory_bytes <= 2 << 20
+}
+
+/// The mask of the rows that are not in `deleted`.
+#[derive(Clone)]
+pub(super) struct LiveMask {
+    pub deleted: Arc<RoaringBitmap>,
+    pub mask: Arc<RowMask>,
+}
+
+pub(super) struct LoadedSegment {
+    pub id: FileId,
+    pub rows: Segment,
+    /// The base from which the next live mask is derived.
+    pub last_live_mask: Mutex<Option<LiveMask>>,
+    index: Mutex<Arc<SegmentIndex>>,
+    is_optimizing: AtomicBool,
+}
+
+impl LoadedSegment {
+    /// Returns the best index that has been built so far. All of them accept the same masks.
+    pub fn get_index(&self) -> Arc<SegmentIndex> {
+        self.index.lock().clone()
+    }
+
+    pub fn is_optimizing(&self) -> bool {
+        self.is_optimizing.load(Ordering::Relaxed)
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.rows.memory_bytes() + self.get_index().memory_bytes()
+    }
+}
+
+pub(super) struct SegmentLoader {
+    storage: Storage,
+    /// Bounds the memory of files that are read but not yet decoded.
+    load_permits: Semaphore,
+    optimizer_pool: Option<rayon::ThreadPool>,
+}
+
+impl SegmentLoader {
+    pub fn new(storage: Storage, config: &SearchConfig) -> Result<Self> {
+        let optimizer_pool = config.optimizes_indexes.then(|| {
+            rayon::ThreadPoolBuilder::new()
+                .num_threads(config.thread_count.div_ceil(2))
+                .thread_name(|index| format!("optimize-{index}"))
+                .start_handler(|_| lower_thread_priority())
+                .panic_handler(|_| tracing::error!("optimizing an index panicked; it stays flat"))
+                .build()
+        });
+        let optimizer_pool = optimizer_pool.transpose().map_err(Error::internal)?;
+        Ok(Self {
+            storage,
+            load_permits: Semaphore::new(config.get_load_concurrency()),
+            optimizer_pool,
+        })
+    }
+
+    /// Reads `segment`, builds its flat index and schedules the optimization of that index.
+    pub async fn load_segment(
+        &self,
+        schema: &TableSchema,
+        segment: &SegmentRef,
+    ) -> Result<Arc<LoadedSegment>> {
+        // The segment of a small commit takes no permit, so it never waits behind large ones.
+        let is_large = !is_quick_to_load(segment);
+        let _permit = self.load_permits.acquire_many(is_large.into()).await;
+        let _timer = metrics::LOAD_SECONDS.start_timer();
+        let rows = Segment::load(&self.storage, segment).await?;
+        let (metric, dimension) = (schema.metric(), schema.dimension());
+        let (vectors, ids) = (rows.vectors().clone(), rows.ids().clone());
+        let build_index = move || Ok(SegmentIndex::build(metric, dimension, vectors, ids));
+        let index = Mutex::new(Arc::new(run_computation(true, build_index).await?));
+        let loaded = Arc::new(LoadedSegment {
+            id: segment.file.id,
+            rows,
+            last_live_mask: Mutex::default(),
+            index,
+            is_optimizing: false.into(),
+        });
+        self.schedule_optimization(&loaded);
+        Ok(loaded)
+    }
+
+    fn schedule_optimization(&self, segment: &Arc<LoadedSegment>) {
+        let Some(pool) = &self.optimizer_pool else { return };
+        segment.is_optimizing.store(true, Ordering::Relaxed);
+        // A weak reference lets the cache evict the segment meanwhile.
+        let segment = Arc::downgrade(segment);
+        pool.spawn_fifo(move || {
+            let flat = segment.upgrade().map(|segment| segment.get_index());
+            let optimized = flat.and_then(|flat| flat.optimize());
+            let Some(segment) = segment.upgrade() else { return };
+            if let Some(index) = optimized {
+                *segment.index.lock() = Arc::new(index);
+            }
+            segment.is_optimizing.store(false, Ordering::Relaxed);
+        });
+    }
+}
+
+/// Leaves the calling thread about a tenth of a busy core. Only Linux has per-thread niceness.
+fn lower_thread_priority() {
+    if cfg!(target_os = "linux")
+        && let Err(error) = rustix::process::nice(10)
+    {
+        tracing::warn!(%error, "index optimization runs at normal priority");
+    }
+}

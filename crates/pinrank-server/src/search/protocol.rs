@@ -1,0 +1,174 @@
+//! The messages between coordinators and search nodes.
+
+use std::sync::Arc;
+
+use bytes::{Buf, BufMut, Bytes};
+use pinrank_core::api::RowSelector;
+use pinrank_core::{Error, FileId, Result, SnapshotId, TableSchema};
+use pinrank_index::Hit;
+use pinrank_rpc::Request;
+use pinrank_table::SegmentRef;
+use roaring::RoaringBitmap;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+/// How a search node schedules a query.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Priority {
+    /// Latency matters: the query joins the next scan pass.
+    Interactive,
+    /// Throughput matters: the query yields to interactive ones.
+    Batch,
+}
+
+/// One node's share of a request. It names its segments, and covers all of them or none.
+pub(crate) trait Part: Serialize + DeserializeOwned + Send + Sync + 'static {
+    const METHOD: &'static str;
+    type Output: Serialize + DeserializeOwned + Send + 'static;
+}
+
+/// The parts of concurrent requests that go to one node in one message.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PartBatch<P, const IS_BULK: bool = false> {
+    pub parts: Vec<P>,
+    /// Whether the node waits for missing segments instead of answering [`Refusal::Loading`].
+    pub waits_for_loads: bool,
+}
+
+impl<P: Part, const IS_BULK: bool> Request for PartBatch<P, IS_BULK> {
+    const METHOD: &'static str = P::METHOD;
+    const IS_BULK: bool = IS_BULK;
+    type Response = Vec<Result<P::Output, Refusal>>;
+}
+
+/// Why a part has no output.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Refusal {
+    /// The node is still loading these segments, or the snapshot that they belong to.
+    Loading(Vec<FileId>),
+    Failed(Error),
+}
+
+impl From<Error> for Refusal {
+    fn from(error: Error) -> Self {
+        Self::Failed(error)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RankQuery {
+    pub vector: Vec<f32>,
+    pub min_score: Option<f64>,
+}
+
+/// Requests the best `quota` live matching rows of `segments` for each query.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RankPart {
+    pub snapshot: SnapshotId,
+    pub segments: Vec<FileId>,
+    pub filter: Option<Arc<str>>,
+    pub queries: Arc<[RankQuery]>,
+    pub quota: usize,
+    pub priority: Priority,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RankOutput {
+    /// The part's quota. A shorter hit list holds every matching row.
+    pub quota: usize,
+    pub hit_lists: Vec<HitList>,
+}
+
+impl Part for RankPart {
+    const METHOD: &'static str = "search.rank";
+    type Output = RankOutput;
+}
+
+/// The hits of one query in rank order, at a fixed width so that a merge decodes only those that
+/// it uses. [`Hit::target_index`] is an index into [`RankPart::segments`].
+#[derive(Serialize, Deserialize)]
+pub(crate) struct HitList(Bytes);
+
+impl HitList {
+    const HIT_BYTES: usize = 24;
+
+    pub fn encode(hits: &[Hit]) -> Self {
+        let mut bytes = Vec::with_capacity(hits.len() * Self::HIT_BYTES);
+        for hit in hits {
+            bytes.put_f64_le(hit.score);
+            bytes.put_i64_le(hit.id);
+            bytes.put_u32_le(hit.target_index);
+            bytes.put_u32_le(hit.position);
+        }
+        Self(bytes.into())
+    }
+
+    pub fn get(&self, index: usize) -> Option<Hit> {
+        let mut bytes = self.0.chunks_exact(Self::HIT_BYTES).nth(index)?;
+        Some(Hit {
+            score: bytes.get_f64_le(),
+            id: bytes.get_i64_le(),
+            target_index: bytes.get_u32_le(),
+            position: bytes.get_u32_le(),
+        })
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = Hit> {
+        (0..).map_while(|index| self.get(index))
+    }
+}
+
+/// A serialized table schema. A coordinator encodes it once for all parts of a request, and a
+/// search node caches the decoded form.
+#[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct EncodedSchema(Bytes);
+
+impl EncodedSchema {
+    pub fn encode(schema: &TableSchema) -> Result<Self> {
+        Ok(Self(postcard::to_stdvec(schema).map_err(Error::internal)?.into()))
+    }
+
+    pub fn decode(&self) -> Result<Arc<TableSchema>> {
+        postcard::from_bytes(&self.0).map_err(Error::internal)
+    }
+}
+
+/// Requests `columns` of the rows at `positions[i]` of `segments[i]`, for each `i`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct TakePart {
+    pub schema: EncodedSchema,
+    pub segments: Vec<SegmentRef>,
+    pub positions: Vec<Vec<u32>>,
+    pub columns: Vec<usize>,
+}
+
+impl Part for TakePart {
+    const METHOD: &'static str = "search.take_rows";
+    /// One encoded record batch, in the order of the request.
+    type Output = Bytes;
+}
+
+/// Requests the positions that match `selector` in each segment, deleted rows included.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FindPart {
+    pub schema: EncodedSchema,
+    pub segments: Vec<SegmentRef>,
+    pub selector: RowSelector,
+}
+
+impl Part for FindPart {
+    const METHOD: &'static str = "search.find_rows";
+    type Output = Vec<RoaringBitmap>;
+}
+
+/// Asks a node to load segments, and returns when it has. Cancellation does not stop the loads.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PreloadRequest {
+    pub schema: EncodedSchema,
+    pub segments: Vec<SegmentRef>,
+}
+
+impl Request for PreloadRequest {
+    const METHOD: &'static str = "search.preload";
+    type Response = ();
+}

@@ -1,0 +1,218 @@
+//! The scheduling policy: which queries are admitted, and which form the next pass.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use pinrank_core::{Error, Result};
+use pinrank_index::{Hit, ScanQuery};
+use tokio::sync::oneshot;
+
+use crate::search::{Priority, SearchConfig};
+
+/// The limit on the interactive work of a pass. Longer passes are no more efficient.
+const INTERACTIVE_PASS_BUDGET: Duration = Duration::from_millis(40);
+/// The limit on the batch work of a foreground pass, which interactive queries wait for.
+const FOREGROUND_BATCH_BUDGET: Duration = Duration::from_millis(8);
+/// The limit on a background pass, which cancellation cannot interrupt.
+const BACKGROUND_PASS_BUDGET: Duration = Duration::from_millis(400);
+/// Batch work stays in the foreground lane for this long after an interactive query.
+const INTERACTIVE_TRAFFIC_WINDOW: Duration = Duration::from_millis(100);
+/// Batch queries stay in the background lane unless a foreground pass can hold this many.
+const MIN_FOREGROUND_BATCH_QUERY_COUNT: f64 = 4.0;
+
+/// Selecting and rescoring one hit takes about as long as scanning this many rows.
+const ROWS_PER_HIT: usize = 750;
+/// The cost that one thread scans per second: 1.5 billion rows of 128 dimensions.
+const NOMINAL_THREAD_RATE: f64 = 1.5e9 * 128.0;
+/// Smaller passes are limited by memory bandwidth or overhead, and do not show the scan rate.
+const MIN_MEASURED_QUERY_COUNT: usize = 16;
+const MIN_MEASURED_SECONDS: f64 = 0.002;
+
+/// A thread that runs passes. The two lanes run concurrently, so the operating system preempts a
+/// long background pass for an interactive query.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Lane {
+    /// Short passes of interactive queries, shared with a few batch queries.
+    Foreground,
+    /// Long passes of batch queries.
+    Background,
+}
+
+pub(super) struct Task {
+    pub query: ScanQuery,
+    /// The estimated work, in rows times dimensions.
+    pub cost: u64,
+    pub sender: oneshot::Sender<Vec<Hit>>,
+}
+
+#[derive(Default)]
+struct TaskQueue {
+    tasks: VecDeque<Task>,
+    total_cost: u64,
+}
+
+impl TaskQueue {
+    /// Moves tasks of up to `max_cost`, but at least one, to `pass`. Drops cancelled tasks.
+    fn move_tasks(&mut self, max_cost: f64, pass: &mut Vec<Task>) {
+        let mut moved_cost = 0;
+        while let Some(task) = (self.tasks)
+            .pop_front_if(|task| moved_cost == 0 || (moved_cost + task.cost) as f64 <= max_cost)
+        {
+            self.total_cost -= task.cost;
+            if !task.sender.is_closed() {
+                moved_cost += task.cost;
+                pass.push(task);
+            }
+        }
+    }
+}
+
+pub(super) struct ScanQueue {
+    config: SearchConfig,
+    interactive: TaskQueue,
+    batch: TaskQueue,
+    last_interactive_time: Option<Instant>,
+    /// The measured scan time divided by the nominal one.
+    slowdown: f64,
+}
+
+impl ScanQueue {
+    pub fn new(config: SearchConfig) -> Self {
+        let (interactive, batch) = Default::default();
+        Self { config, interactive, batch, last_interactive_time: None, slowdown: 1.0 }
+    }
+
+    /// Enqueues all of `queries`, or none if the queue of `priority` is past its budget.
+    pub fn push_queries(
+        &mut self,
+        queries: Vec<ScanQuery>,
+        priority: Priority,
+    ) -> Result<Vec<oneshot::Receiver<Vec<Hit>>>> {
+        let rate = self.get_scan_rate();
+        let (queue, budget) = match priority {
+            Priority::Interactive => (&mut self.interactive, self.config.interactive_queue_budget),
+            Priority::Batch => (&mut self.batch, self.config.batch_queue_budget),
+        };
+        if queue.total_cost as f64 > budget.as_secs_f64() * rate {
+            return Err(Error::overloaded(format!(
+                "the {} waiting queries of a search node exceed its queue budget of {budget:?}",
+                queue.tasks.len()
+            )));
+        }
+        let push_query = |query: ScanQuery| {
+            let (sender, receiver) = oneshot::channel();
+            let row_count = query.targets.iter().map(|target| target.index.row_count()).sum();
+            let cost = estimate_scan_cost(row_count, query.vector.len(), query.k);
+            queue.total_cost += cost;
+            queue.tasks.push_back(Task { query, cost, sender });
+            receiver
+        };
+        Ok(queries.into_iter().map(push_query).collect())
+    }
+
+    /// Removes the tasks that `lane` should run at `now`, possibly none.
+    pub fn take_pass(&mut self, lane: Lane, now: Instant) -> Vec<Task> {
+        let rate = self.get_scan_rate();
+        let convert_to_cost = |budget: Duration| budget.as_secs_f64() * rate;
+        let mut pass = Vec::new();
+        if lane == Lane::Foreground && !self.interactive.tasks.is_empty() {
+            self.last_interactive_time = Some(now);
+            self.interactive.move_tasks(convert_to_cost(INTERACTIVE_PASS_BUDGET), &mut pass);
+        }
+        let has_interactive_traffic =
+            self.last_interactive_time.is_some_and(|time| now < time + INTERACTIVE_TRAFFIC_WINDOW);
+        let max_cost = convert_to_cost(FOREGROUND_BATCH_BUDGET) / MIN_FOREGROUND_BATCH_QUERY_COUNT;
+        let is_short = self.batch.tasks.front().is_some_and(|task| task.cost as f64 <= max_cost);
+        let (batch_lane, budget) = match has_interactive_traffic && is_short {
+            true => (Lane::Foreground, FOREGROUND_BATCH_BUDGET),
+            false => (Lane::Background, BACKGROUND_PASS_BUDGET),
+        };
+        if lane == batch_lane {
+            self.batch.move_tasks(convert_to_cost(budget), &mut pass);
+        }
+        pass
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.interactive.tasks.is_empty() && self.batch.tasks.is_empty()
+    }
+
+    /// Calibrates the scan rate with a finished pass.
+    pub fn record_pass(&mut self, query_count: usize, cost: u64, duration: Duration) {
+        let nominal_seconds = cost as f64 / self.get_nominal_rate();
+        let is_measurable = nominal_seconds * self.slowdown >= MIN_MEASURED_SECONDS;
+        if query_count >= MIN_MEASURED_QUERY_COUNT && is_measurable {
+            // The limit keeps a pause of the process from distorting the estimate.
+            let slowdown = (duration.as_secs_f64() / nominal_seconds).min(3.0 * self.slowdown);
+            self.slowdown += 0.2 * (slowdown - self.slowdown);
+        }
+    }
+
+    fn get_nominal_rate(&self) -> f64 {
+        NOMINAL_THREAD_RATE * self.config.thread_count as f64
+    }
+
+    fn get_scan_rate(&self) -> f64 {
+        self.get_nominal_rate() / self.slowdown
+    }
+}
+
+/// Estimates the work of one query, in rows times dimensions.
+pub(crate) fn estimate_scan_cost(row_count: usize, dimension: usize, k: usize) -> u64 {
+    ((row_count + ROWS_PER_HIT * k.min(row_count)) * dimension) as u64
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use pinrank_core::{ErrorCode, Metric};
+    use pinrank_index::{ScanTarget, SegmentIndex};
+
+    use super::*;
+
+    /// Creates queries with an estimated scan time of 0.5003 ms each.
+    fn create_queries(count: usize) -> Vec<ScanQuery> {
+        let index =
+            SegmentIndex::build(Metric::Dot, 128, vec![1.0; 128_000].into(), (0..1000).collect());
+        let targets = [ScanTarget { index: Arc::new(index), filter: None, live: None }].into();
+        vec![ScanQuery { vector: vec![1.0; 128], k: 1000, min_score: None, targets }; count]
+    }
+
+    fn create_queue() -> ScanQueue {
+        ScanQueue::new(SearchConfig { thread_count: 1, ..SearchConfig::default() })
+    }
+
+    #[test]
+    fn batch_work_is_sliced_only_during_interactive_traffic() {
+        let (mut queue, now) = (create_queue(), Instant::now());
+        let _batch = queue.push_queries(create_queries(500), Priority::Batch).unwrap();
+        let _interactive = queue.push_queries(create_queries(3), Priority::Interactive).unwrap();
+        assert_eq!(queue.take_pass(Lane::Foreground, now).len(), 3 + 15);
+        assert_eq!(queue.take_pass(Lane::Background, now).len(), 0);
+        assert_eq!(queue.take_pass(Lane::Foreground, now).len(), 15);
+        let later = now + INTERACTIVE_TRAFFIC_WINDOW;
+        assert_eq!(queue.take_pass(Lane::Foreground, later).len(), 0);
+        assert_eq!(queue.take_pass(Lane::Background, later).len(), 470);
+    }
+
+    #[test]
+    fn cancelled_queries_are_skipped() {
+        let mut queue = create_queue();
+        drop(queue.push_queries(create_queries(200), Priority::Interactive).unwrap());
+        let _receivers = queue.push_queries(create_queries(2), Priority::Interactive).unwrap();
+        assert_eq!(queue.take_pass(Lane::Foreground, Instant::now()).len(), 2);
+        assert!(queue.is_empty());
+    }
+
+    #[test]
+    fn each_priority_is_refused_past_its_own_budget() {
+        let mut queue = create_queue();
+        let _receivers = queue.push_queries(create_queries(510), Priority::Interactive).unwrap();
+        let error = queue.push_queries(create_queries(1), Priority::Interactive).unwrap_err();
+        assert_eq!(error.code, ErrorCode::Overloaded);
+        assert!(queue.push_queries(create_queries(1), Priority::Batch).is_ok());
+        queue.take_pass(Lane::Foreground, Instant::now());
+        assert!(queue.push_queries(create_queries(1), Priority::Interactive).is_ok());
+    }
+}

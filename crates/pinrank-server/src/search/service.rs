@@ -1,0 +1,216 @@
+//! The handlers of the requests that coordinators send to a search node.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::compute::concat_batches;
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{join_all, try_join_all};
+use moka::sync::Cache;
+use pinrank_core::api::RowSelector;
+use pinrank_core::ipc::encode_batch;
+use pinrank_core::{Error, FileId, Predicate, Result, TableSchema};
+use pinrank_index::ScanQuery;
+use pinrank_rpc::Router;
+use pinrank_table::{SegmentEntry, SegmentRef, Snapshot, Tables};
+use roaring::RoaringBitmap;
+use tokio::time::timeout;
+
+use super::blocking::run_computation;
+use super::loaded_segment::{LoadedSegment, is_quick_to_load};
+use super::masks::MaskCache;
+use super::protocol::{
+    EncodedSchema, FindPart, HitList, PartBatch, PreloadRequest, RankOutput, RankPart, Refusal,
+    TakePart,
+};
+use super::scheduler::Scheduler;
+use super::segment_cache::{LoadReason, SegmentCache};
+
+/// How long a part waits for the snapshot or the small segments of a recent commit, which other
+/// groups are unlikely to have sooner.
+const QUICK_LOAD_TIMEOUT: Duration = Duration::from_millis(25);
+/// Takes of at most this many rows run without a thread switch.
+const MAX_INLINE_TAKE_ROW_COUNT: usize = 256;
+
+pub(super) struct SearchService {
+    pub tables: Tables,
+    pub segments: Arc<SegmentCache>,
+    pub schemas: Cache<EncodedSchema, Arc<TableSchema>>,
+    pub masks: MaskCache,
+    pub scheduler: Scheduler,
+}
+
+impl SearchService {
+    pub fn add_routes(self: &Arc<Self>, router: &mut Router) {
+        let service = self.clone();
+        router.add(move |batch: PartBatch<RankPart>| service.clone().rank_parts(batch).map(Ok));
+        let service = self.clone();
+        router.add(move |PartBatch { parts, waits_for_loads }: PartBatch<TakePart>| {
+            let serve_part = |part| service.clone().take_rows(part, waits_for_loads);
+            join_all(parts.into_iter().map(serve_part)).map(Ok)
+        });
+        let service = self.clone();
+        router.add(move |PartBatch { parts, waits_for_loads }: PartBatch<FindPart>| {
+            let serve_part = |part| service.clone().find_rows(part, waits_for_loads);
+            join_all(parts.into_iter().map(serve_part)).map(Ok)
+        });
+        let service = self.clone();
+        router.add(move |request| service.clone().preload_segments(request));
+    }
+
+    async fn rank_parts(
+        self: Arc<Self>,
+        batch: PartBatch<RankPart>,
+    ) -> Vec<Result<RankOutput, Refusal>> {
+        let prepare_part = |part| self.create_scan_queries(part, batch.waits_for_loads);
+        let query_lists = join_all(batch.parts.iter().map(prepare_part)).await;
+        let receiver_lists: Vec<Result<_, Refusal>> =
+            self.scheduler.submit_queries(|push_queries| {
+                let parts = query_lists.into_iter().zip(&batch.parts);
+                parts.map(|(queries, part)| Ok(push_queries(queries?, part.priority)?)).collect()
+            });
+        let outputs =
+            receiver_lists.into_iter().zip(batch.parts).map(|(receivers, part)| async move {
+                let mut hit_lists = Vec::with_capacity(part.queries.len());
+                for receiver in receivers? {
+                    let hits =
+                        receiver.await.map_err(|_| Error::internal("a scan pass panicked"))?;
+                    hit_lists.push(HitList::encode(&hits));
+                }
+                Ok(RankOutput { quota: part.quota, hit_lists })
+            });
+        join_all(outputs).await
+    }
+
+    async fn create_scan_queries(
+        &self,
+        part: &RankPart,
+        waits_for_loads: bool,
+    ) -> Result<Vec<ScanQuery>, Refusal> {
+        let snapshot = self.get_snapshot(part, waits_for_loads).await?;
+        let entries: Vec<_> = part
+            .segments
+            .iter()
+            .map(|&id| get_segment_entry(&snapshot, id))
+            .collect::<Result<_>>()?;
+        let segments: Vec<_> = entries.iter().map(|entry| entry.segment).collect();
+        let segments = self.get_segments(&snapshot.schema, &segments, waits_for_loads).await?;
+        let targets = (0..segments.len()).map(|index| {
+            let (filter, deleted) = (part.filter.as_ref(), &entries[index].deleted);
+            self.masks.get_target(&segments[index], &snapshot.schema, filter, deleted)
+        });
+        let targets: Arc<[_]> = try_join_all(targets).await?.into();
+        let queries = part.queries.iter().map(|query| ScanQuery {
+            vector: query.vector.clone(),
+            k: part.quota,
+            min_score: query.min_score,
+            targets: targets.clone(),
+        });
+        Ok(queries.collect())
+    }
+
+    async fn take_rows(
+        self: Arc<Self>,
+        part: TakePart,
+        waits_for_loads: bool,
+    ) -> Result<Bytes, Refusal> {
+        let schema = self.get_schema(&part.schema)?;
+        let segments = self.get_segments(&schema, &part.segments, waits_for_loads).await?;
+        let row_count: usize = part.positions.iter().map(Vec::len).sum();
+        let encode_rows = move || {
+            let batches: Vec<_> = (segments.iter().zip(&part.positions))
+                .map(|(segment, positions)| {
+                    segment.rows.take_rows(&schema, positions, &part.columns)
+                })
+                .collect::<Result<_>>()?;
+            let schema = Arc::new(schema.stored_schema().project(&part.columns)?);
+            encode_batch(&concat_batches(&schema, &batches)?)
+        };
+        Ok(run_computation(row_count > MAX_INLINE_TAKE_ROW_COUNT, encode_rows).await?)
+    }
+
+    async fn find_rows(
+        self: Arc<Self>,
+        part: FindPart,
+        waits_for_loads: bool,
+    ) -> Result<Vec<RoaringBitmap>, Refusal> {
+        let schema = self.get_schema(&part.schema)?;
+        let segments = self.get_segments(&schema, &part.segments, waits_for_loads).await?;
+        let match_rows = move || match &part.selector {
+            RowSelector::Ids(ids) => {
+                Ok(segments.iter().map(|segment| segment.rows.find_ids(ids)).collect())
+            }
+            RowSelector::Predicate(text) => {
+                let predicate = Predicate::parse(text, &schema)?;
+                let match_segment = |segment: &Arc<LoadedSegment>| {
+                    let selection = predicate.evaluate(&segment.rows.get_rows(&schema))?;
+                    Ok(selection.set_indices_u32().collect())
+                };
+                segments.iter().map(match_segment).collect()
+            }
+        };
+        Ok(run_computation(true, match_rows).await?)
+    }
+
+    async fn preload_segments(self: Arc<Self>, request: PreloadRequest) -> Result<()> {
+        let schema = self.get_schema(&request.schema)?;
+        let loads: Vec<_> = (request.segments.iter())
+            .map(|segment| self.segments.start_load(&schema, segment, LoadReason::Preload))
+            .collect::<Result<_>>()?;
+        try_join_all(loads).await.map(drop)
+    }
+
+    fn get_schema(&self, encoded: &EncodedSchema) -> Result<Arc<TableSchema>> {
+        self.schemas.try_get_with_by_ref(encoded, || encoded.decode()).map_err(Arc::unwrap_or_clone)
+    }
+
+    async fn get_snapshot(
+        &self,
+        part: &RankPart,
+        waits_for_loads: bool,
+    ) -> Result<Arc<Snapshot>, Refusal> {
+        let (tables, snapshot_id) = (self.tables.clone(), part.snapshot);
+        let mut load = Box::pin(async move { tables.get_snapshot(snapshot_id).await });
+        if waits_for_loads {
+            return Ok(load.await?);
+        }
+        if let Ok(snapshot) = timeout(QUICK_LOAD_TIMEOUT, &mut load).await {
+            return Ok(snapshot?);
+        }
+        // The load continues, so that later requests find the snapshot cached.
+        tokio::spawn(load);
+        Err(Refusal::Loading(part.segments.clone()))
+    }
+
+    async fn get_segments(
+        &self,
+        schema: &Arc<TableSchema>,
+        segments: &[SegmentRef],
+        waits_for_loads: bool,
+    ) -> Result<Vec<Arc<LoadedSegment>>, Refusal> {
+        let loads: Vec<_> = (segments.iter())
+            .map(|segment| self.segments.start_load(schema, segment, LoadReason::Request))
+            .collect::<Result<_>>()?;
+        let missing: Vec<_> = (segments.iter().zip(&loads))
+            .filter_map(|(segment, load)| load.peek().is_none().then_some(*segment))
+            .collect();
+        let all_loads = try_join_all(loads);
+        if waits_for_loads || missing.is_empty() {
+            return Ok(all_loads.await?);
+        }
+        if missing.iter().all(is_quick_to_load)
+            && let Ok(loaded) = timeout(QUICK_LOAD_TIMEOUT, all_loads).await
+        {
+            return Ok(loaded?);
+        }
+        Err(Refusal::Loading(missing.iter().map(|segment| segment.file.id).collect()))
+    }
+}
+
+/// Returns the entry of a segment that a request names as part of `snapshot`.
+pub(crate) fn get_segment_entry(snapshot: &Snapshot, id: FileId) -> Result<&Arc<SegmentEntry>> {
+    snapshot.find_segment(id).ok_or_else(|| {
+        Error::internal(format!("segment {id} is not part of version {}", snapshot.id.version))
+    })
+}
