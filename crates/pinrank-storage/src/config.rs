@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::str::FromStr;
 use std::time::Duration;
 
-use pinrank_core::{ClusterId, Error, Result};
+use pinrank_core::{Error, Result};
 
 /// Where the durable copy of each file is kept: the parsed value of `--store`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -62,8 +62,6 @@ impl fmt::Display for StoreLocation {
 /// Storage settings of one node.
 #[derive(Clone)]
 pub struct StorageConfig {
-    /// The cluster that owns the store.
-    pub cluster_id: ClusterId,
     /// The node's data directory. Replicas and cached files are in its `files` subdirectory.
     pub data_directory: PathBuf,
     /// Where durable copies are kept. Its kind must be the same on every node.
@@ -98,13 +96,12 @@ pub struct StorageConfig {
 
 impl StorageConfig {
     /// Returns the default settings.
-    pub fn new(cluster_id: ClusterId, data_directory: PathBuf, store: StoreLocation) -> Self {
+    pub fn new(data_directory: PathBuf, store: StoreLocation) -> Self {
         let s3_variables = std::env::vars_os()
             .filter_map(|(name, value)| Some((name.into_string().ok()?, value.into_string().ok()?)))
             .filter(|(name, _)| name.starts_with("AWS_"))
             .collect();
         Self {
-            cluster_id,
             data_directory,
             store,
             replica_count: None,

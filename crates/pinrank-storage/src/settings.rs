@@ -1,7 +1,7 @@
 //! The storage settings that all nodes of a cluster must share. The first node records them.
 
 use pinrank_catalog::{Catalog, Compare, Operation, Transaction, encode_value};
-use pinrank_core::{Error, Result};
+use pinrank_core::{ClusterId, Error, Result};
 use serde::{Deserialize, Serialize};
 
 use crate::store::Store;
@@ -31,6 +31,7 @@ struct Settings {
 /// the cluster's settings.
 pub(crate) async fn apply_settings(
     config: &StorageConfig,
+    cluster_id: ClusterId,
     catalog: &Catalog,
 ) -> Result<(Option<Store>, usize)> {
     let replica_count = config.replica_count.unwrap_or(DEFAULT_REPLICA_COUNT);
@@ -47,8 +48,8 @@ pub(crate) async fn apply_settings(
     let existing_entry = catalog.get(SETTINGS_KEY).await?;
     let store = Store::open(config)?;
     let store_id = match &store {
-        Some(store) if existing_entry.is_none() => store.initialize_id(config.cluster_id).await,
-        Some(store) => store.read_id(config.cluster_id).await,
+        Some(store) if existing_entry.is_none() => store.initialize_id(cluster_id).await,
+        Some(store) => store.read_id(cluster_id).await,
         None => Ok(None),
     };
     let store_id =

@@ -20,6 +20,8 @@ pub struct StorageStatus {
 /// The result of comparing every worker's disk with the live files.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ReplicationStatus {
+    /// Whether the comparison began before the request, because a new one did not finish in time.
+    pub is_stale: bool,
     /// How many more worker disks can be lost without losing a file.
     pub fault_tolerance: usize,
     /// The number of live files.

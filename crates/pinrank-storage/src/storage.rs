@@ -31,12 +31,14 @@ impl Storage {
     /// Refuses a store or a replica count that is not the cluster's.
     pub async fn start(
         config: StorageConfig,
+        cluster_id: ClusterId,
         catalog: Catalog,
         membership: Membership,
         rpc_client: RpcClient,
     ) -> Result<Self> {
         metrics::register_metrics();
-        let (store, replica_count) = settings::apply_settings(&config, &catalog).await?;
+        let (store, replica_count) =
+            settings::apply_settings(&config, cluster_id, &catalog).await?;
         let local_node = membership.local_node();
         let worker = if local_node.roles.fetch { Worker::open(&config).await? } else { None };
         // A watch of the members on every fetch worker would cost nodes x nodes events.
@@ -80,7 +82,7 @@ impl Storage {
         };
         let location = StoreLocation::Directory("memory".into());
         let context = Context {
-            config: StorageConfig::new(ClusterId::generate(), Default::default(), location),
+            config: StorageConfig::new(Default::default(), location),
             replica_count: 1,
             rpc_client: pinrank_rpc::testing::create_client(),
             node_id: node.id,

@@ -15,6 +15,7 @@ use pinrank_catalog::{
 use pinrank_core::{FileId, FileRef, NodeId, Result};
 
 use crate::context::{Context, FAN_OUT_CONCURRENCY};
+use crate::placement::PlacementMap;
 use crate::protocol::DeleteFiles;
 use crate::{DeletionReport, OfflineNode, controller};
 
@@ -97,7 +98,7 @@ async fn delete_files(context: &Context, files: &[FileRef]) -> Result<()> {
     });
     let unconfirmed_workers: Vec<_> =
         calls.buffer_unordered(FAN_OUT_CONCURRENCY).filter_map(future::ready).collect().await;
-    write_markers(context, unconfirmed_workers).await
+    write_markers(context, &map, unconfirmed_workers).await
 }
 
 /// Records that a worker's disk may hold deleted files.
@@ -122,11 +123,16 @@ fn get_marker_key(node_id: NodeId) -> String {
     format!("{MARKERS_PREFIX}{node_id}")
 }
 
-pub(crate) async fn write_markers(context: &Context, workers: Vec<NodeId>) -> Result<()> {
+/// `map` is the map that `workers` came from: the latest one may no longer have their addresses.
+pub(crate) async fn write_markers(
+    context: &Context,
+    map: &PlacementMap,
+    workers: Vec<NodeId>,
+) -> Result<()> {
     if !context.config.store.has_worker_copies() {
         return Ok(());
     }
-    let map = context.placement.get_map();
+
     let create_marker = |node_id| {
         let recorded_address = map.workers.get(&node_id).map(|worker| worker.address.clone());
         let address = context.get_address(node_id).or(recorded_address).unwrap_or_default();

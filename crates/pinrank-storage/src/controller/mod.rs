@@ -24,7 +24,7 @@ use crate::{ReplicationStatus, StorageStatus, placement, tombstone};
 
 const SCHEDULE_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// After this long, a status request gets the result of the previous round.
+/// After this long, a status request gets the result of the previous round, marked as stale.
 const ROUND_TIMEOUT: Duration = Duration::from_secs(4);
 
 const INTERVALS_BETWEEN_TOMBSTONE_CHECKS: u32 = 5;
@@ -55,8 +55,8 @@ impl ControllerSignals {
         self.round_requested.notify_one();
         let mut rounds = self.last_round.subscribe();
         let next_round = rounds.wait_for(|(number, _)| *number > started_round_count);
-        drop(tokio::time::timeout(ROUND_TIMEOUT, next_round).await);
-        self.last_round.borrow().1.clone()
+        let is_stale = tokio::time::timeout(ROUND_TIMEOUT, next_round).await.is_err();
+        self.last_round.borrow().1.clone().map(|status| ReplicationStatus { is_stale, ..status })
     }
 }
 
@@ -101,7 +101,8 @@ pub(crate) async fn await_round(context: &Context) -> Option<ReplicationStatus> 
 pub(crate) async fn get_status(context: &Context) -> StorageStatus {
     let replication = if context.store.is_none() { await_round(context).await } else { None };
     let is_complete = |status: &ReplicationStatus| {
-        status.under_replicated_file_count == 0
+        !status.is_stale
+            && status.under_replicated_file_count == 0
             && status.fault_tolerance + 1 == context.replica_count
             && status.workers.iter().all(|worker| !worker.is_draining || worker.group_count == 0)
     };

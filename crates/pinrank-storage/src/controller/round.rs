@@ -66,7 +66,7 @@ pub(super) async fn run_rounds(context: &Context, live_files: &dyn LiveFiles) {
         // files. It uses the shorter of two listings, because one may have waited for a fault.
         let listing_cost = listing_duration.min(previous_listing_duration);
         previous_listing_duration = listing_duration;
-        sleep(interval * node_count / 200 + listing_cost * 4).await;
+        sleep(interval * node_count / 500 + listing_cost * 4).await;
         let period =
             interval.max(listing_cost) * if is_busy { BUSY_INTERVALS } else { IDLE_INTERVALS };
         tokio::select! {
@@ -108,8 +108,12 @@ impl Controller<'_> {
         if !successor.has_same_content(&survey.map) {
             // Tombstones no longer reach a worker that leaves a group, so it is marked until a
             // later round has seen it delete the group's files.
-            tombstone::write_markers(context, list_removed_holders(context, &survey, &successor))
-                .await?;
+            tombstone::write_markers(
+                context,
+                &survey.map,
+                list_removed_holders(context, &survey, &successor),
+            )
+            .await?;
             context.placement.propose_map(successor).await?;
             context.controller.round_requested.notify_one();
         }

@@ -47,15 +47,13 @@ pub(super) fn create_client(
 
 #[cfg(test)]
 mod tests {
-    use pinrank_core::ClusterId;
 
     use super::*;
 
     /// Creating a client sends no request, so this test contacts nothing even if it fails.
     #[test]
     fn missing_credentials_are_refused() {
-        let mut config =
-            StorageConfig::new(ClusterId::generate(), "".into(), "s3://photos".parse().unwrap());
+        let mut config = StorageConfig::new("".into(), "s3://photos".parse().unwrap());
         config.s3_variables.clear();
         let error = create_client("photos", "", &config).unwrap_err();
         assert!(error.message.contains("AWS_ACCESS_KEY_ID"), "{error}");

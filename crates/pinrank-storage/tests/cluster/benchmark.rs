@@ -1,12 +1,16 @@
 //! Measurements of the write path:
 //! `cargo test --release -p pinrank-storage --test cluster -- --ignored --nocapture --test-threads 1`
 
+use std::fs::File;
 use std::io::Write;
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use pinrank_storage::Upload;
+use tempfile::TempDir;
+use tokio::task::spawn_blocking;
 
 use crate::harness::{Cluster, generate_bytes};
 
@@ -31,6 +35,17 @@ async fn measure_throughput(label: &str, writes: impl Future<Output = ()>) {
     println!("{label}: {rate:.2} GB/s to disk, {cpu_cost:.2} CPU s/GB");
 }
 
+async fn write_plain_files(directory: &Path, pack: &Bytes) {
+    let write_file = |index: usize| {
+        let (mut file, pack) =
+            (File::create(directory.join(index.to_string())).unwrap(), pack.clone());
+        let write = spawn_blocking(move || file.write_all(&pack).and_then(|()| file.sync_all()));
+        async { write.await.unwrap().unwrap() }
+    };
+    let indexes = stream::iter(0..PACK_COUNT * REPLICA_COUNT);
+    indexes.for_each_concurrent(CONCURRENT_PACK_COUNT * REPLICA_COUNT, write_file).await;
+}
+
 async fn time_small_write(upload: &Upload) -> Duration {
     let start_time = Instant::now();
     upload.write_file(generate_bytes(4096)).await.unwrap();
@@ -52,20 +67,11 @@ fn print_latencies(label: &str, mut latencies: Vec<Duration>) {
 async fn measure_bulk_upload() {
     let (cluster, pack) =
         (Cluster::start_replicated(4, REPLICA_COUNT).await, generate_bytes(PACK_BYTES));
-    let write_plain_file = |(index, pack): (usize, Bytes)| {
-        let mut file =
-            std::fs::File::create(cluster.directory.path().join(index.to_string())).unwrap();
-        let write = tokio::task::spawn_blocking(move || {
-            file.write_all(&pack).and_then(|()| file.sync_all())
-        });
-        async { write.await.unwrap().unwrap() }
-    };
-    let copies = stream::repeat(pack.clone()).take(PACK_COUNT * REPLICA_COUNT).enumerate();
-    measure_throughput(
-        "write and fsync",
-        copies.for_each_concurrent(CONCURRENT_PACK_COUNT * REPLICA_COUNT, write_plain_file),
-    )
-    .await;
+    // In a virtual machine, the first use of a page cache page costs several times as much.
+    for label in ["warm-up", "write and fsync"] {
+        let directory = TempDir::new().unwrap();
+        measure_throughput(label, write_plain_files(directory.path(), &pack)).await;
+    }
 
     let upload = &cluster.get_storage().begin_upload().await.unwrap();
     let write_pack = |pack| async move {

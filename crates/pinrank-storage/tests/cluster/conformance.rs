@@ -2,7 +2,7 @@
 
 use pinrank_catalog::Catalog;
 use pinrank_core::{BlobHandle, ClusterId, ErrorCode, FileRef, compute_checksum};
-use pinrank_storage::{Storage, StorageConfig, StoreLocation};
+use pinrank_storage::{Storage, StoreLocation};
 
 use crate::harness::{
     Cluster, FileTable, LARGE_BYTES, Node, corrupt_file, generate_bytes, wait_until,
@@ -67,10 +67,10 @@ async fn check_blob_reads(storage: &Storage, pack: FileRef) {
 async fn assert_refused(
     cluster: &Cluster,
     expected_message: &str,
-    configure: impl FnOnce(&mut StorageConfig),
+    configure: impl FnOnce(&mut Node),
 ) {
     let mut node = cluster.create_worker();
-    configure(&mut node.config);
+    configure(&mut node);
     let error = node.start_process().await.unwrap_err();
     assert!(
         error.code == ErrorCode::InvalidArgument && error.message.contains(expected_message),
@@ -96,7 +96,7 @@ async fn replicas_conform() {
     let cluster = Cluster::start_replicated(3, 3).await;
     check_conformance(cluster.workers[0].get_storage(), &cluster.table).await;
     check_blob_reads(cluster.get_storage(), cluster.commit_files([LARGE_BYTES]).await[0]).await;
-    assert_refused(&cluster, "created with 3", |config| config.replica_count = Some(2)).await;
+    assert_refused(&cluster, "created with 3", |node| node.config.replica_count = Some(2)).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -114,13 +114,12 @@ async fn directory_store_conforms_and_is_read_in_place() {
 async fn misconfigured_nodes_are_refused() {
     let cluster = start_directory_cluster(0).await;
     let other_store = StoreLocation::Directory(cluster.directory.path().join("other"));
-    assert_refused(&cluster, "is not the store", |config| config.store = other_store).await;
-    assert_refused(&cluster, "is not the store", |config| config.store = StoreLocation::None).await;
-    assert_refused(&cluster, "belongs to cluster", |config| {
-        config.cluster_id = ClusterId::generate()
-    })
-    .await;
-    assert_refused(&cluster, "from 1 to", |config| config.replica_count = Some(0)).await;
+    assert_refused(&cluster, "is not the store", |node| node.config.store = other_store).await;
+    assert_refused(&cluster, "is not the store", |node| node.config.store = StoreLocation::None)
+        .await;
+    assert_refused(&cluster, "belongs to cluster", |node| node.cluster_id = ClusterId::generate())
+        .await;
+    assert_refused(&cluster, "from 1 to", |node| node.config.replica_count = Some(0)).await;
 }
 
 async fn wait_until_cached(worker: &Node, file: FileRef) {
@@ -163,8 +162,6 @@ async fn s3_store_conforms_and_its_cache_is_limited_verified_and_purged() {
     assert!(cluster.workers[0].find_path(files[2].id).is_some());
     cluster.workers[0].start_process().await.unwrap();
     wait_until(async || cluster.workers[0].list_paths().is_empty()).await;
-    assert_refused(&cluster, "belongs to cluster", |config| {
-        config.cluster_id = ClusterId::generate()
-    })
-    .await;
+    assert_refused(&cluster, "belongs to cluster", |node| node.cluster_id = ClusterId::generate())
+        .await;
 }

@@ -72,6 +72,7 @@ impl Drop for Process {
 pub struct Node {
     pub info: NodeInfo,
     pub config: StorageConfig,
+    pub cluster_id: ClusterId,
     pub catalog: Catalog,
     pub process: Option<Process>,
 }
@@ -89,7 +90,12 @@ impl Node {
             .build()
             .unwrap();
         let outcome = runtime
-            .spawn(start_node(self.info.clone(), self.config.clone(), self.catalog.clone()))
+            .spawn(start_node(
+                self.info.clone(),
+                self.config.clone(),
+                self.cluster_id,
+                self.catalog.clone(),
+            ))
             .await
             .unwrap();
         match outcome {
@@ -142,13 +148,15 @@ impl Node {
 async fn start_node(
     mut info: NodeInfo,
     config: StorageConfig,
+    cluster_id: ClusterId,
     catalog: Catalog,
 ) -> Result<(Storage, Membership)> {
     let listener = bind_listener(info.address.parse().unwrap()).unwrap();
     info.address = listener.local_addr().unwrap().to_string();
     let membership = Membership::join(catalog.clone(), info).await?;
     let storage =
-        Storage::start(config, catalog.clone(), membership.clone(), create_client()).await?;
+        Storage::start(config, cluster_id, catalog.clone(), membership.clone(), create_client())
+            .await?;
     let mut router = Router::new();
     storage.add_routes(&mut router);
     let (server, controller) = (start_server_on(listener, router), storage.clone());
@@ -174,11 +182,8 @@ impl Cluster {
         configure: impl FnOnce(&mut StorageConfig, &Path),
     ) -> Self {
         let (directory, catalog) = (TempDir::new().unwrap(), Catalog::in_memory());
-        let mut config = StorageConfig::new(
-            ClusterId::generate(),
-            directory.path().join("coordinator"),
-            StoreLocation::None,
-        );
+        let mut config =
+            StorageConfig::new(directory.path().join("coordinator"), StoreLocation::None);
         config.maintenance_interval = Duration::from_millis(20);
         config.scrub_bytes_per_second = 0;
         config.s3_variables.clear();
@@ -190,7 +195,13 @@ impl Cluster {
             roles: Roles { coordinator: true, ..Roles::default() },
             search_group: None,
         };
-        let mut coordinator = Node { info, config, catalog: catalog.clone(), process: None };
+        let mut coordinator = Node {
+            info,
+            config,
+            cluster_id: ClusterId::generate(),
+            catalog: catalog.clone(),
+            process: None,
+        };
         coordinator.info.address = choose_loopback_address();
         coordinator.start_process().await.unwrap();
         let mut cluster =
@@ -228,6 +239,7 @@ impl Cluster {
                 ..self.coordinator.info.clone()
             },
             config: StorageConfig { data_directory, ..self.coordinator.config.clone() },
+            cluster_id: self.coordinator.cluster_id,
             catalog: self.table.0.clone(),
             process: None,
         }

@@ -97,6 +97,27 @@ async fn inject_node_fault(cluster: &mut Cluster, replica_count: usize, rng: &mu
     }
 }
 
+/// Describes what separates the cluster from its final state, in which the disks hold exactly the
+/// live files and the catalog holds only the settings and the placement map.
+async fn find_difference(cluster: &Cluster, replica_count: usize) -> Option<String> {
+    let live_files = cluster.table.list_live_files().await.unwrap();
+    for file in &live_files {
+        let copy_count = cluster.find_holders(file).len();
+        if copy_count != replica_count {
+            return Some(format!("{file:?} with {copy_count} copies"));
+        }
+    }
+    let path_count: usize = cluster.workers.iter().map(|worker| worker.list_paths().len()).sum();
+    if path_count != live_files.len() * replica_count {
+        return Some(format!("{path_count} paths for {} live files", live_files.len()));
+    }
+    let entries = cluster.table.0.list("storage/").await.unwrap().entries;
+    entries
+        .into_iter()
+        .map(|entry| entry.key)
+        .find(|key| key != "storage/settings" && key != "storage/placement")
+}
+
 async fn run_simulation(seed: u64, replica_count: usize) {
     let mut rng = StdRng::seed_from_u64(seed);
     let mut cluster = Cluster::start(WORKER_COUNT, |config, _| {
@@ -138,15 +159,14 @@ async fn run_simulation(seed: u64, replica_count: usize) {
     }
     injectors.iter().for_each(|injector| injector.set_config(FaultConfig::default()));
 
-    // The disks end with exactly the live files, and the catalog with only settings and placement.
+    let mut last_difference = None;
     wait_until(async || {
-        let live_files = cluster.table.list_live_files().await.unwrap();
-        let path_count: usize =
-            cluster.workers.iter().map(|worker| worker.list_paths().len()).sum();
-        let key_count = cluster.table.0.list("storage/").await.unwrap().key_count;
-        let is_replicated =
-            live_files.iter().all(|file| cluster.find_holders(file).len() == replica_count);
-        is_replicated && path_count == live_files.len() * replica_count && key_count == 2
+        let difference = find_difference(&cluster, replica_count).await;
+        if difference != last_difference {
+            println!("seed {seed}: waiting for {difference:?}");
+        }
+        last_difference = difference;
+        last_difference.is_none()
     })
     .await;
     let files = Vec::from_iter(files.into_inner());
