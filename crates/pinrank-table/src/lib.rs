@@ -14,6 +14,8 @@ mod segment;
 mod shared_read;
 mod snapshot;
 mod tables;
+#[cfg(test)]
+mod tests;
 
 use blocking::run_blocking;
 pub use commit::{LocalRowSource, Preloader, RowAddress, RowSource, TableWriter, WriterContext};

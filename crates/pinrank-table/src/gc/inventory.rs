@@ -22,7 +22,7 @@ pub(super) struct References {
     pub segments: Vec<SegmentRef>,
 }
 
-/// Every committed file of a table that the collector has not condemned is reachable from here.
+/// Every committed file of a table that is not in a committed plan is reachable from here.
 #[derive(Default)]
 pub(super) struct Inventory {
     pub checkpoints: BTreeMap<u64, References>,

@@ -179,7 +179,7 @@ impl Tables {
         let check_guard = || Box::pin(self.create_version_guard(table_id, version));
         match protection {
             Protection::Range(registration) if registration.is_active() => Ok(()),
-            // The range lease ended, but the floor or another lease may still protect the version.
+            // The range lease may have ended, and the floor or another lease may have taken over.
             Protection::Range(_) => match check_guard().await {
                 Err(error) if error.code == ErrorCode::SnapshotExpired => {
                     Err(Error::lease_lost(error.message).with_context("the node's lease ended"))

@@ -49,7 +49,16 @@ struct RangeState {
     floor: u64,
     pin_counts: BTreeMap<u64, usize>,
     last_used: Instant,
+    /// When the last successful grant or renewal was sent.
+    renewed_at: Instant,
     is_closed: bool,
+}
+
+impl RangeState {
+    /// Returns `false` also if the lease may have expired during a pause or a partition.
+    fn is_active(&self) -> bool {
+        !self.is_closed && self.renewed_at.elapsed() < RANGE_LEASE_TTL
+    }
 }
 
 /// Keeps a range lease from advancing past `version`.
@@ -59,9 +68,9 @@ pub(super) struct Registration {
 }
 
 impl Registration {
-    /// Returns whether this node has not learned of the end of the lease.
+    /// Returns whether the lease is known to be live.
     pub fn is_active(&self) -> bool {
-        !self.lease.state.lock().is_closed
+        self.lease.state.lock().is_active()
     }
 }
 
@@ -87,7 +96,7 @@ impl RangeLeases {
 
     /// Renews and advances `lease` until it is idle or lost, or its table is dropped.
     async fn maintain_lease(self, lease: Arc<RangeLease>) {
-        let (catalog, table_id) = (&lease.log.catalog, lease.log.table_id());
+        let table_id = lease.log.table_id();
         let follow_floor = async {
             while let Err(error) = lease.follow_floor().await {
                 if matches!(error.code, ErrorCode::NotFound | ErrorCode::LeaseLost) {
@@ -98,7 +107,7 @@ impl RangeLeases {
             }
         };
         tokio::select! {
-            () = catalog.keep_lease_alive(lease.catalog_lease, RANGE_LEASE_TTL) => {}
+            () = lease.renew_until_lost() => {}
             () = follow_floor => {}
         }
         self.leases.lock().retain(|_, other| !Arc::ptr_eq(other, &lease));
@@ -144,6 +153,7 @@ impl Tables {
 
 impl RangeLease {
     async fn acquire(log: TableLog) -> Result<Self> {
+        let renewed_at = Instant::now();
         let catalog_lease = log.catalog.grant_lease(RANGE_LEASE_TTL).await?;
         let key = format!("{}{}", log.keys.range_lease_prefix(), LeaseId::generate());
         let floor = loop {
@@ -162,6 +172,7 @@ impl RangeLease {
             floor,
             pin_counts: BTreeMap::new(),
             last_used: Instant::now(),
+            renewed_at,
             is_closed: false,
         });
         Ok(Self { log, key, catalog_lease, state, pin_released: Notify::new() })
@@ -169,12 +180,28 @@ impl RangeLease {
 
     fn try_register(self: &Arc<Self>, version: u64) -> Option<Registration> {
         let mut state = self.state.lock();
-        if state.is_closed {
+        if !state.is_active() {
             return None;
         }
         let version = version.max(state.first_version);
         *state.pin_counts.entry(version).or_default() += 1;
         Some(Registration { lease: self.clone(), version })
+    }
+
+    async fn renew_until_lost(&self) {
+        let mut delay = RANGE_LEASE_TTL / 4;
+        loop {
+            sleep(delay).await;
+            let sent_at = Instant::now();
+            delay = match self.log.catalog.renew_lease(self.catalog_lease).await {
+                Ok(()) => {
+                    self.state.lock().renewed_at = sent_at;
+                    RANGE_LEASE_TTL / 4
+                }
+                Err(error) if error.code == ErrorCode::LeaseLost => return,
+                Err(_) => RETRY_DELAY,
+            };
+        }
     }
 
     /// Returns `Ok` when the lease is idle, and `NOT_FOUND` when the table is dropped.

@@ -19,8 +19,9 @@ use serde::{Deserialize, Serialize};
 
 use self::encoding::{decode_segment, encode_segment};
 use self::id_index::IdIndex;
+use self::pack_list::build_pack_list;
+pub(crate) use self::pack_list::encode_pack_list;
 pub use self::pack_list::{PackUsage, decode_handles, encode_handles, read_pack_list};
-use self::pack_list::{build_pack_list, encode_pack_list};
 
 /// The row count at which writers start another segment.
 pub const MAX_SEGMENT_ROWS: u64 = 256 << 10;

@@ -75,7 +75,7 @@ pub(super) fn build_pack_list(
     usages.collect()
 }
 
-pub(super) fn encode_pack_list(packs: &[PackUsage]) -> Result<Bytes> {
+pub(crate) fn encode_pack_list(packs: &[PackUsage]) -> Result<Bytes> {
     postcard::to_extend(packs, PACK_LIST_HEADER.to_vec()).map(Bytes::from).map_err(Error::internal)
 }
 

@@ -1,0 +1,8 @@
+//! Tests of the log, leases and garbage collection, on segments that consist only of metadata.
+
+mod fixture;
+mod gc;
+mod leases;
+mod log;
+mod scale;
+mod simulation;
