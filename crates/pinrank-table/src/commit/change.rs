@@ -15,7 +15,7 @@ use super::matches::RowMatches;
 use super::queue::{Proposal, check_table_id};
 use super::request::WriteRequest;
 use super::rewrite::Transform;
-use super::{Mutation, WriterContext};
+use super::{Mutation, TableWriter};
 use crate::{LogEntry, Pin, SegmentRef, Snapshot, SnapshotSelector};
 
 /// Bounds the recursion of Arrow's type parser.
@@ -24,7 +24,7 @@ const MAX_TYPE_BYTES: usize = 1024;
 /// A write, resolved against the snapshot of its last [`Self::rebase`]. Its proposal has exactly
 /// the effect of executing the write on that snapshot, whatever earlier snapshots it has seen.
 pub(super) struct Change<'a> {
-    context: &'a WriterContext,
+    writer: &'a TableWriter,
     mutation: &'a Mutation,
     /// The schema at the last rebase.
     schema: Option<Arc<TableSchema>>,
@@ -40,16 +40,19 @@ pub(super) struct Change<'a> {
 }
 
 impl<'a> Change<'a> {
-    pub async fn new(context: &'a WriterContext, request: &'a WriteRequest) -> Result<Self> {
+    pub async fn new(writer: &'a TableWriter, request: &'a WriteRequest) -> Result<Self> {
         let mut restored = None;
         if let Mutation::Restore { version } = request.mutation {
-            let pin =
-                context.tables.pin(&request.table_name, SnapshotSelector::Version(version)).await?;
+            let pin = writer
+                .context
+                .tables
+                .pin(&request.table_name, SnapshotSelector::Version(version))
+                .await?;
             check_table_id(pin.snapshot(), &request.table_name, request.table_id)?;
             restored = Some(pin);
         }
         Ok(Self {
-            context,
+            writer,
             mutation: &request.mutation,
             schema: None,
             matches: RowMatches::default(),
@@ -67,10 +70,11 @@ impl<'a> Change<'a> {
         self.set_schema(&snapshot.schema)?;
         if let Some(pin) = &self.restored {
             let id = pin.snapshot().id;
-            self.restored_guard =
-                Some(self.context.tables.create_version_guard(id.table_id, id.version).await?);
+            self.restored_guard = Some(
+                self.writer.context.tables.create_version_guard(id.table_id, id.version).await?,
+            );
         }
-        self.matches.rebase(self.mutation, snapshot, &*self.context.row_source).await?;
+        self.matches.rebase(self.mutation, snapshot, &*self.writer.context.row_source).await?;
         let transform = match self.mutation {
             Mutation::Update { values_json, .. } => Transform::Assign {
                 assignments: parse_assignments(values_json, &snapshot.schema)?,
@@ -81,7 +85,7 @@ impl<'a> Change<'a> {
         };
         // After a failure the upload may hold files that nothing lists, so all of it is dropped.
         let mut copies = std::mem::take(&mut self.copies);
-        copies.rebase(self.context, snapshot, &self.matches, &transform).await?;
+        copies.rebase(self.writer, snapshot, &self.matches, &transform).await?;
         self.copies = copies;
         Ok(())
     }
@@ -126,7 +130,7 @@ impl<'a> Change<'a> {
             entry = LogEntry::restore(snapshot, pin.snapshot());
             row_count = pin.snapshot().summary.row_count;
         }
-        let mut operations = self.copies.create_tombstones(self.context.tables.storage());
+        let mut operations = self.copies.create_tombstones(self.writer.context.tables.storage());
         operations.extend(self.get_ticket().iter().flat_map(UploadTicket::operations));
         let mut preconditions = self.list_upload_compares();
         preconditions.extend(self.restored_guard.clone());

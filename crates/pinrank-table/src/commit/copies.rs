@@ -7,7 +7,7 @@ use pinrank_core::{FileId, FileRef, Result};
 use pinrank_storage::{Storage, Upload, UploadTicket};
 use roaring::RoaringBitmap;
 
-use super::WriterContext;
+use super::TableWriter;
 use super::matches::{RowMatches, SegmentMatches};
 use super::rewrite::{CopiedSegment, Transform, rewrite_rows};
 use crate::{SegmentRef, Snapshot};
@@ -28,7 +28,7 @@ impl RowCopies {
     /// Copies the rows of `matches` that have no copy yet.
     pub async fn rebase(
         &mut self,
-        context: &WriterContext,
+        writer: &TableWriter,
         snapshot: &Snapshot,
         matches: &RowMatches,
         transform: &Transform<'_>,
@@ -43,9 +43,9 @@ impl RowCopies {
         }
         let upload = match &self.upload {
             Some(upload) => upload,
-            None => self.upload.insert(context.tables.storage().begin_upload().await?),
+            None => self.upload.insert(writer.context.tables.storage().begin_upload().await?),
         };
-        self.segments.extend(rewrite_rows(context, upload, snapshot, transform, missing).await?);
+        self.segments.extend(rewrite_rows(writer, upload, snapshot, transform, missing).await?);
         Ok(())
     }
 

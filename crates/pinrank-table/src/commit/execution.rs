@@ -49,7 +49,7 @@ impl TableWriter {
         request: &WriteRequest,
         base: &Snapshot,
     ) -> Result<Acknowledgment> {
-        let mut change = Change::new(&self.context, request).await?;
+        let mut change = Change::new(self, request).await?;
         change.rebase(base).await?;
         self.preload_segments(&mut change, base).await;
 

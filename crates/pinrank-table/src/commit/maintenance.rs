@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use pinrank_core::{Result, TableId};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::TableWriter;
@@ -15,7 +15,7 @@ use crate::compaction::Policy;
 /// The least time between two runs of any task.
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// Leases and retention periods end without a commit, so an unchanged table is collected too.
-const IDLE_COLLECTION_INTERVAL: Duration = Duration::from_secs(10);
+const COLLECTION_INTERVAL: Duration = Duration::from_secs(15);
 const PACK_SCAN_INTERVAL: Duration = Duration::from_secs(60);
 const REQUEST_EXPIRY_INTERVAL: Duration = Duration::from_secs(300);
 /// The coordinator of this ID does the work that belongs to no existing table.
@@ -34,7 +34,7 @@ impl TableWriter {
         let tables = &self.context.tables;
         tokio::join!(
             self.supervise_tables(),
-            self.repeat_cluster_task("collecting dropped tables", IDLE_COLLECTION_INTERVAL, || {
+            self.repeat_cluster_task("collecting dropped tables", COLLECTION_INTERVAL, || {
                 tables.collect_dropped_tables()
             }),
             self.repeat_cluster_task("expiring request IDs", REQUEST_EXPIRY_INTERVAL, || {
@@ -96,7 +96,8 @@ impl TableWriter {
                 writer.repeat_compaction(&name, Policy::SmallSegments, changes.clone()),
                 writer.repeat_compaction(&name, Policy::LargeSegments, changes.clone()),
                 writer.repeat_compaction(&name, Policy::SparsePacks, changes.clone()),
-                writer.repeat_collection(&name, changes),
+                writer.repeat_checkpoints(&name, changes),
+                writer.repeat_collection(&name),
             );
         });
         MaintainedTable { head_version, _task: AbortOnDropHandle::new(task) }
@@ -123,11 +124,24 @@ impl TableWriter {
         }
     }
 
-    async fn repeat_collection(&self, name: &str, mut changes: watch::Receiver<u64>) {
-        let tables = &self.context.tables;
-        while !matches!(timeout(IDLE_COLLECTION_INTERVAL, changes.changed()).await, Ok(Err(_))) {
-            log_failure("checkpoint", Some(name), tables.write_checkpoint_if_due(name).await);
-            log_failure("garbage collection", Some(name), tables.collect_garbage(name).await);
+    async fn repeat_checkpoints(&self, name: &str, mut changes: watch::Receiver<u64>) {
+        while changes.changed().await.is_ok() {
+            log_failure(
+                "checkpoint",
+                Some(name),
+                self.context.tables.write_checkpoint_if_due(name).await,
+            );
+        }
+    }
+
+    async fn repeat_collection(&self, name: &str) {
+        loop {
+            sleep(COLLECTION_INTERVAL).await;
+            log_failure(
+                "garbage collection",
+                Some(name),
+                self.context.tables.collect_garbage(name).await,
+            );
         }
     }
 }

@@ -10,10 +10,12 @@ use pinrank_storage::Upload;
 use roaring::RoaringBitmap;
 
 use super::matches::SegmentMatches;
-use super::{LocalRowSource, RowAddress, RowSource, WriterContext};
+use super::{LocalRowSource, RowAddress, RowSource, TableWriter, WriterContext};
 use crate::compaction::{get_size_tier, move_blobs, read_pack_lists};
 use crate::{MAX_SEGMENT_BYTES, MAX_SEGMENT_ROWS, SegmentRef, Snapshot, write_segment};
 
+/// An output up to this size never waits for another rewrite.
+const MAX_SMALL_OUTPUT_BYTES: u64 = 8 << 20;
 const SLICE_BYTES: u64 = 2 << 20;
 const CONCURRENT_SLICE_COUNT: usize = 4;
 /// An update of at most this many rows is cheap to repeat, so it writes a single segment.
@@ -45,31 +47,24 @@ struct OutputPlan {
 
 /// Writes a copy of each of `rows`, which are rows of `snapshot`, into `upload`.
 pub(super) async fn rewrite_rows(
-    context: &WriterContext,
+    writer: &TableWriter,
     upload: &Upload,
     snapshot: &Snapshot,
     transform: &Transform<'_>,
     rows: Vec<SegmentMatches>,
 ) -> Result<Vec<CopiedSegment>> {
-    let storage = context.tables.storage();
+    let storage = writer.context.tables.storage();
     let mut copies = Vec::new();
     for plan in plan_outputs(rows, transform) {
-        let source_segments: Vec<SegmentRef> = plan.sources.iter().map(|source| source.0).collect();
-        let pack_lists: Vec<_> = read_pack_lists(storage, source_segments).try_collect().await?;
-        let (batches, new_packs) = match transform {
-            Transform::Assign { assignments, .. } => (
-                read_rows(&*context.row_source, snapshot, &plan, Some(assignments)).await?,
-                Vec::new(),
-            ),
-            // A compaction reads whole segments, which would take CPU time from searches.
-            Transform::MoveBlobs { packs } => {
-                let mut batches =
-                    read_rows(&LocalRowSource::new(storage.clone()), snapshot, &plan, None).await?;
-                let new_packs =
-                    move_blobs(storage, upload, &snapshot.schema, &mut batches, packs).await?;
-                (batches, new_packs)
-            }
+        let _permit = match plan.byte_count > MAX_SMALL_OUTPUT_BYTES {
+            true => Some(writer.rewrite_permits.acquire().await),
+            false => None,
         };
+        let source_segments = plan.sources.iter().map(|source| source.0).collect();
+        let (pack_lists, (batches, new_packs)) = tokio::try_join!(
+            read_pack_lists(storage, source_segments).try_collect::<Vec<_>>(),
+            transform_rows(&writer.context, upload, snapshot, transform, &plan),
+        )?;
         let old_packs = pack_lists.iter().flat_map(|(_, usages)| usages).map(|usage| usage.pack);
         let packs: Vec<FileRef> = old_packs.chain(new_packs.iter().copied()).collect();
         let segment = write_segment(upload, &snapshot.schema, batches, &packs).await?;
@@ -78,6 +73,31 @@ pub(super) async fn rewrite_rows(
         copies.push(CopiedSegment { segment, sources: sources.collect(), new_packs });
     }
     Ok(copies)
+}
+
+/// Returns the rows of one output segment, and the packs written for them.
+async fn transform_rows(
+    context: &WriterContext,
+    upload: &Upload,
+    snapshot: &Snapshot,
+    transform: &Transform<'_>,
+    plan: &OutputPlan,
+) -> Result<(Vec<RecordBatch>, Vec<FileRef>)> {
+    let storage = context.tables.storage();
+    match transform {
+        Transform::Assign { assignments, .. } => Ok((
+            read_rows(&*context.row_source, snapshot, plan, Some(assignments)).await?,
+            Vec::new(),
+        )),
+        // A compaction reads whole segments, which would take CPU time from searches.
+        Transform::MoveBlobs { packs } => {
+            let mut batches =
+                read_rows(&LocalRowSource::new(storage.clone()), snapshot, plan, None).await?;
+            let new_packs =
+                move_blobs(storage, upload, &snapshot.schema, &mut batches, packs).await?;
+            Ok((batches, new_packs))
+        }
+    }
 }
 
 /// Splits `rows` into segments within the size limits.
@@ -156,4 +176,35 @@ async fn read_rows(
         tokio::task::yield_now().await;
     }
     Ok(batches)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::compaction::create_entry;
+
+    #[test]
+    fn outputs_cover_each_row_once_within_the_segment_limits() {
+        for (row_count, row_bytes, expected_count) in
+            [(600_000, 8, 3), (30_000, 16 << 10, 3), (2, 1 << 30, 2)]
+        {
+            let rows = SegmentMatches {
+                entry: create_entry(row_count, row_bytes),
+                positions: (0..row_count).collect(),
+            };
+            let plans = plan_outputs(vec![rows], &Transform::MoveBlobs { packs: &BTreeSet::new() });
+            assert_eq!(plans.len(), expected_count);
+            assert!(
+                plans
+                    .iter()
+                    .flat_map(|plan| &plan.sources)
+                    .flat_map(|source| &source.1)
+                    .eq(0..row_count)
+            );
+            for plan in plans {
+                assert!(plan.row_count <= MAX_SEGMENT_ROWS);
+                assert!(plan.byte_count <= MAX_SEGMENT_BYTES || plan.row_count == 1);
+            }
+        }
+    }
 }

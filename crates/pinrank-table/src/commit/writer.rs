@@ -11,6 +11,7 @@ use pinrank_core::api::{
 use pinrank_core::{Error, ErrorCode, Result, TableSchema};
 use pinrank_rpc::RpcClient;
 use serde_json::Value;
+use tokio::sync::Semaphore;
 
 use super::change::validate_mutation;
 use super::matches::RowMatches;
@@ -19,6 +20,9 @@ use super::request::WriteRequest;
 use super::request_log::{RequestId, RequestKey, mark_outcome_unknown};
 use super::{Mutation, Preloader, RowSource, metrics};
 use crate::{LogEntry, SnapshotSelector, Tables, stage_rows};
+
+/// Bounds the memory of updates and compactions: each rewrite holds its output segment.
+const MAX_LARGE_REWRITES: usize = 2;
 
 /// The parts of a node that a [`TableWriter`] uses.
 pub struct WriterContext {
@@ -42,12 +46,17 @@ pub struct WriterContext {
 pub struct TableWriter {
     pub(crate) context: Arc<WriterContext>,
     pub(super) queues: CommitQueues,
+    pub(super) rewrite_permits: Arc<Semaphore>,
 }
 
 impl TableWriter {
     /// Creates a writer, without I/O.
     pub fn new(context: WriterContext) -> Self {
-        Self { context: Arc::new(context), queues: CommitQueues::default() }
+        Self {
+            context: Arc::new(context),
+            queues: CommitQueues::default(),
+            rewrite_permits: Arc::new(Semaphore::new(MAX_LARGE_REWRITES)),
+        }
     }
 
     /// Creates table `name`, with the rows of `batches` as version 1.

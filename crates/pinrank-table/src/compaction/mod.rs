@@ -9,6 +9,8 @@ use pinrank_core::{Error, FileId, Result};
 
 use self::packs::{find_referencing_segments, find_sparse_packs};
 pub(crate) use self::packs::{move_blobs, read_pack_lists};
+#[cfg(test)]
+pub(crate) use self::policy::tests::create_entry;
 pub(crate) use self::policy::{Policy, get_size_tier};
 use crate::commit::Mutation;
 use crate::{SnapshotSelector, TableWriter};

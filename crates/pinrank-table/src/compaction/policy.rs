@@ -120,3 +120,65 @@ fn group_by_weight(mut entries: Vec<&SegmentEntry>) -> Vec<Vec<&SegmentEntry>> {
     }
     groups
 }
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use pinrank_core::{FileRef, GroupId};
+
+    use super::*;
+    use crate::SegmentRef;
+
+    /// Returns the metadata of a segment without deleted rows.
+    pub fn create_entry(row_count: u32, row_bytes: u64) -> Arc<SegmentEntry> {
+        let memory_bytes = u64::from(row_count) * row_bytes;
+        let file = FileRef {
+            id: FileId::generate(),
+            group: GroupId(0),
+            length: memory_bytes,
+            checksum: 0,
+        };
+        let segment = SegmentRef {
+            file,
+            pack_list: None,
+            row_count,
+            min_id: 0,
+            max_id: 0,
+            blob_bytes: 0,
+            memory_bytes,
+        };
+        Arc::new(SegmentEntry { segment, deleted: Arc::default() })
+    }
+
+    #[test]
+    fn a_day_of_ingest_keeps_few_small_segments_and_rewrites_rows_few_times() {
+        let mut segments = Vec::new();
+        let (mut written_rows, mut rewritten_rows, mut max_small_count) = (0, 0, 0);
+        for poll_index in 0..43_200 {
+            let row_counts = [1; 10].into_iter().chain((poll_index % 5 == 0).then_some(1000));
+            written_rows += row_counts.clone().sum::<u32>();
+            segments.extend(row_counts.map(|row_count| create_entry(row_count, 700)));
+            max_small_count = segments.len().max(max_small_count);
+            for policy in [Policy::SmallSegments, Policy::LargeSegments] {
+                for job in policy.plan_jobs(&segments, |_| false) {
+                    let inputs =
+                        segments.extract_if(.., |entry| job.contains(&entry.segment.file.id));
+                    let row_count = inputs.map(|entry| entry.segment.row_count).sum();
+                    assert!(u64::from(row_count) <= MAX_SEGMENT_ROWS);
+                    segments.push(create_entry(row_count, 700));
+                    rewritten_rows += row_count;
+                }
+            }
+            segments.retain(|entry| get_size_tier(entry) < FULL_TIER);
+        }
+        println!(
+            "{max_small_count} small segments; {rewritten_rows} rewrites of {written_rows} rows"
+        );
+        assert!(max_small_count <= 40 && rewritten_rows < 4 * written_rows);
+    }
+
+    #[test]
+    fn segments_of_wide_rows_are_full_at_fewer_rows() {
+        let segments = Vec::from_iter((0..20).map(|_| create_entry(8000, 16 << 10)));
+        assert!(Policy::AllSegments.plan_jobs(&segments, |_| false).is_empty());
+    }
+}

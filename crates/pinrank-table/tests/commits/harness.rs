@@ -1,6 +1,7 @@
 //! In-process nodes that share an in-memory catalog and storage.
 
 use std::collections::BTreeSet;
+use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
 use std::time::Duration;
@@ -77,6 +78,7 @@ impl Cluster {
             searched_segment_count: AtomicU64::new(0),
             taken_row_count: AtomicU64::new(0),
             preload_started: Notify::new(),
+            read_started: Notify::new(),
         });
         let writer = TableWriter::new(WriterContext {
             tables: tables.clone(),
@@ -243,28 +245,40 @@ impl Node {
     }
 
     /// Runs `write` until it has uploaded its files. Awaiting the result resumes it.
-    pub async fn pause_before_commit<F: Future>(&self, write: F) -> std::pin::Pin<Box<F>> {
-        let mut write = Box::pin(write);
-        tokio::select! {
-            biased;
-            () = self.source.preload_started.notified() => write,
-            _ = &mut write => panic!("the write finished without preloading a segment"),
-        }
+    pub async fn pause_before_commit<F: Future>(&self, write: F) -> Pin<Box<F>> {
+        run_until_notified(write, &self.source.preload_started).await
+    }
+
+    /// Runs `write` until it next reads rows. Awaiting the result resumes it.
+    pub async fn pause_in_rebase<F: Future>(&self, write: F) -> Pin<Box<F>> {
+        self.source.delay_ms.fetch_max(1, Ordering::Relaxed);
+        run_until_notified(write, &self.source.read_started).await
     }
 }
 
-/// Stands in for the search nodes: it adds latency and counts the work requested.
+async fn run_until_notified<F: Future>(write: F, event: &Notify) -> Pin<Box<F>> {
+    let mut write = Box::pin(write);
+    tokio::select! {
+        biased;
+        () = event.notified() => write,
+        _ = &mut write => panic!("the write finished before it could be paused"),
+    }
+}
+
+/// Replaces the search nodes: it adds latency and counts the work requested.
 pub struct InstrumentedSource {
     inner: LocalRowSource,
     pub delay_ms: AtomicU64,
     pub searched_segment_count: AtomicU64,
     pub taken_row_count: AtomicU64,
     preload_started: Notify,
+    read_started: Notify,
 }
 
 impl InstrumentedSource {
     async fn record_call(&self, counter: &AtomicU64, count: usize) {
         counter.fetch_add(count as u64, Ordering::Relaxed);
+        self.read_started.notify_waiters();
         let delay_ms = self.delay_ms.load(Ordering::Relaxed);
         if delay_ms > 0 {
             sleep(Duration::from_millis(delay_ms)).await;

@@ -1,5 +1,6 @@
 //! Tests of the commit path and of compaction, through `TableWriter`.
 
+mod benchmarks;
 mod compaction;
 mod forwarding;
 mod harness;

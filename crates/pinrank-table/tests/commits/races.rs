@@ -120,6 +120,9 @@ async fn a_transaction_applied_after_its_timeout_commits_once_with_its_files() {
         let rows = create_rows(0..3, 0);
         let write = Write::Upsert(rows.clone());
         let upsert = node.pause_before_commit(node.try_commit(&write, Some("late"))).await;
+        // This commit makes the upsert read rows in its turn, when only its transaction remains.
+        other_node.commit(Write::Upsert(create_rows([1], 1))).await;
+        let upsert = node.pause_in_rebase(upsert).await;
         let max_late_delay = Duration::from_secs(max_late_seconds);
         node.faults.set_config(FaultConfig {
             late_apply_probability: 1.0,
@@ -127,11 +130,11 @@ async fn a_transaction_applied_after_its_timeout_commits_once_with_its_files() {
             ..FaultConfig::default()
         });
         assert_eq!(upsert.await.unwrap_err().code, ErrorCode::CommitUnknown);
-        assert_eq!(other_node.try_commit(&write, Some("late")).await.unwrap().version, 2);
+        assert_eq!(other_node.try_commit(&write, Some("late")).await.unwrap().version, 3);
         node.faults.set_config(FaultConfig::default());
         sleep(max_late_delay).await;
         cluster.collect_old_versions().await;
-        assert_eq!(cluster.get_head().await.id.version, 2);
+        assert_eq!(cluster.get_head().await.id.version, 3);
         assert_eq!(cluster.read_head_rows().await, rows);
     }
 }
