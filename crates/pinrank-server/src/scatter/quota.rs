@@ -32,7 +32,8 @@ impl QuotaPolicy {
     pub fn record_outcome(&mut self, k: usize, query_count: usize, second_round_count: usize) {
         let excess = second_round_count as f64 - TARGET_SECOND_ROUND_RATE * query_count as f64;
         let factor = (LEARNING_RATE * excess).min(1.0).exp();
-        self.slack = (self.slack * factor).min(k as f64).max(MIN_SLACK);
+        // A limit of `k` would cut short the step after each second round, and so raise their rate.
+        self.slack = (self.slack * factor).min(2.0 * k as f64).max(MIN_SLACK);
     }
 }
 
