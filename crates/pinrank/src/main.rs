@@ -1,3 +1,45 @@
 //! The pinrank command line.
 
-fn main() {}
+mod cluster;
+mod node;
+mod process;
+
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Exact, ranked vector search over versioned tables.
+#[derive(Parser)]
+#[command(name = "pinrank", version)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run a cluster on this machine.
+    #[command(subcommand)]
+    Cluster(cluster::ClusterCommand),
+    /// Run one node of a cluster.
+    Node(Box<node::NodeCommand>),
+}
+
+#[tokio::main]
+async fn main() -> ExitCode {
+    process::raise_file_limit();
+    let outcome = match Arguments::parse().command {
+        Command::Cluster(command) => command.run().await,
+        Command::Node(command) => command.run().await,
+    };
+    match outcome {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}

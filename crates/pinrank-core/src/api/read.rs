@@ -1,5 +1,7 @@
 //! The request that starts a search, a lookup by ID or a scan.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 use super::encoding::{row_ids, vectors};
@@ -56,12 +58,58 @@ pub struct ReadRequest {
     pub timeout_ms: Option<u64>,
     /// The number of endpoints that Flight's `GetFlightInfo` may return.
     pub partitions: Option<usize>,
+    /// In a partition: how many queries of the whole result precede and follow `vectors`.
+    pub omitted_queries: [u16; 2],
 }
 
 impl ReadRequest {
     /// Returns the number of query vectors, or `None` if the request is not a search.
     pub fn query_count(&self) -> Option<usize> {
+        let [preceding, following] = self.omitted_queries.map(usize::from);
+        Some(preceding + self.count_included_queries()? + following)
+    }
+
+    fn count_included_queries(&self) -> Option<usize> {
         self.vectors.as_ref().map(Vec::len).or(self.vector_ids.as_ref().map(Vec::len))
+    }
+
+    /// Returns the size of the query vectors.
+    pub fn count_vector_bytes(&self) -> usize {
+        self.vectors.iter().flatten().map(|vector| size_of_val(&vector[..])).sum()
+    }
+
+    /// Returns the rows that `offset` and `limit` select, which may extend past the result.
+    pub fn row_range(&self) -> Range<u64> {
+        let offset = self.offset.unwrap_or(0);
+        offset..offset.saturating_add(self.limit.unwrap_or(u64::MAX))
+    }
+
+    /// Returns an upper bound on the number of rows in the whole result.
+    pub fn max_row_count(&self) -> usize {
+        let ranked_row_count =
+            self.query_count().zip(self.k).map(|(count, k)| count.saturating_mul(k));
+        ranked_row_count.or(self.ids.as_ref().map(Vec::len)).unwrap_or(usize::MAX)
+    }
+
+    /// Returns a request for `rows` of a result with `rows_per_query` rows for each query. It
+    /// carries only the query vectors that those rows need, so that many partitions stay small.
+    pub fn select_rows(&self, rows: Range<u64>, rows_per_query: u64) -> Self {
+        let mut request = Self {
+            offset: Some(rows.start),
+            limit: Some(rows.end - rows.start),
+            partitions: None,
+            ..self.clone()
+        };
+        if let Some(vectors) = &mut request.vectors
+            && !rows.is_empty()
+            && self.omitted_queries == [0, 0]
+        {
+            let start = (rows.start / rows_per_query) as usize;
+            let end = rows.end.div_ceil(rows_per_query) as usize;
+            request.omitted_queries = [start as u16, (vectors.len() - end) as u16];
+            *vectors = vectors[start..end].to_vec();
+        }
+        request
     }
 
     /// Checks everything that does not depend on the table.
@@ -98,14 +146,17 @@ impl ReadRequest {
             (None, None) => None,
             (None, Some(_)) => Some("k requires vectors or vector_ids".into()),
             (Some(_), None) => Some("k is required".into()),
+            _ if self.count_included_queries() == Some(0) => {
+                Some("the request has 0 query vectors".into())
+            }
             (Some(query_count), Some(k)) => self.find_search_violation(query_count, k),
         }
     }
 
     fn find_search_violation(&self, query_count: usize, k: usize) -> Option<String> {
-        if !(1..=MAX_QUERY_COUNT).contains(&query_count) {
+        if query_count > MAX_QUERY_COUNT {
             return Some(format!(
-                "the request has {query_count} query vectors; it must have from 1 to {MAX_QUERY_COUNT}"
+                "the request has {query_count} query vectors; the limit is {MAX_QUERY_COUNT}"
             ));
         }
         if !(1..=MAX_K).contains(&k) {
@@ -116,8 +167,7 @@ impl ReadRequest {
                 "{query_count} query vectors times k = {k} exceeds the limit of {MAX_RESULT_ROWS} rows"
             ));
         }
-        let byte_count: usize =
-            self.vectors.iter().flatten().map(|vector| size_of_val(&vector[..])).sum();
+        let byte_count = self.count_vector_bytes();
         (byte_count > MAX_REQUEST_BYTES)
             .then(|| format!("vectors has {byte_count} bytes; the limit is {MAX_REQUEST_BYTES}"))
     }

@@ -1,0 +1,118 @@
+//! Dispatches actions: calls with a JSON body and one JSON result.
+
+use std::time::Duration;
+
+use arrow::datatypes::Field;
+use pinrank_core::api::*;
+use pinrank_core::{Error, Result};
+use pinrank_table::SnapshotSelector;
+
+use super::read::create_selector;
+use super::{Coordinator, metrics};
+use crate::node::{status, tokens};
+
+const DEFAULT_LEASE_TTL_SECONDS: u64 = 60;
+
+impl Coordinator {
+    /// Runs action `name` if the token in the header value `authorization` allows it.
+    pub async fn run_action(
+        &self,
+        authorization: Option<&[u8]>,
+        name: &str,
+        body: &[u8],
+    ) -> Result<Vec<u8>> {
+        let (context, tables, writer) = (&*self.context, &self.context.tables, &self.writer);
+        let body = if body.is_empty() { b"{}" } else { body };
+
+        macro_rules! dispatch {
+            ($($action:ident($binding:pat) => $output:expr,)*) => {
+                match name {
+                    $($action::NAME => {
+                        context.authenticator.authorize_header(authorization, $action::ROLE)?;
+                        let $binding: $action = parse_json(name, body)?;
+                        let output: <$action as Action>::Output =
+                            Box::pin(metrics::observe_request(name, async { $output })).await?;
+                        serde_json::to_vec(&output).map_err(Error::internal)
+                    })*
+                    _ => Err(Error::invalid_argument(format!("action '{name:.100}' does not exist"))),
+                }
+            };
+        }
+
+        dispatch! {
+            Delete(action) => writer.delete(action).await,
+            Update(action) => writer.update(action).await,
+            RestoreVersion(action) => writer.restore_version(action).await,
+            AddColumns(action) => writer.add_columns(action).await,
+            Compact(action) => Ok(Compacted { version: writer.compact(&action.table, action.purge).await? }),
+            CollectGarbage(action) => tables.collect_garbage(&action.table).await,
+
+            PinSnapshot(action) => self.pin_snapshot(action).await,
+            RenewLease(action) => tables.renew_lease(action.lease).await.map(|()| Empty {}),
+            ReleaseLease(action) => tables.release_lease(action.lease).await.map(|()| Empty {}),
+            DescribeLease(action) => tables.check_lease(action.lease).await,
+            ListLeases(action) => Ok(LeaseList { leases: tables.list_leases(&action.table).await? }),
+
+            DescribeTable(action) => self.describe_table(action).await,
+            ListTables(_) => self.list_tables().await,
+            ListVersions(action) => Ok(VersionList { versions: tables.list_versions(&action.table).await? }),
+            DropTable(action) => tables.drop_table(&action.table).await.map(|_| Empty {}),
+            SetRetention(action) => tables.set_retention(&action.table, action.versions, action.seconds).await,
+
+            CreateTag(action) => tables.create_tag(&action.table, &action.tag, action.version).await,
+            ListTags(action) => Ok(TagList { tags: tables.list_tags(&action.table).await? }),
+            DeleteTag(action) => tables.delete_tag(&action.table, &action.tag).await.map(|()| Empty {}),
+
+            GetClusterStatus(_) => status::get_cluster_status(context).await,
+            DrainNode(action) => tables.storage().drain_node(action.node_id).await.map(|()| Empty {}),
+            CreateToken(action) => tokens::create_token(context, action).await,
+            ListTokens(_) => tokens::list_tokens(context).await,
+            RevokeToken(action) => tokens::revoke_token(context, action.token_id).await.map(|()| Empty {}),
+        }
+    }
+
+    async fn pin_snapshot(&self, action: PinSnapshot) -> Result<PinnedSnapshot> {
+        let tables = &self.context.tables;
+        let pin =
+            tables.pin(&action.table, create_selector(action.version, action.tag, None)?).await?;
+        let ttl = Duration::from_secs(action.ttl_seconds.unwrap_or(DEFAULT_LEASE_TTL_SECONDS));
+        tables.grant_lease(&pin, ttl).await
+    }
+
+    async fn list_tables(&self) -> Result<TableList> {
+        let heads = self.context.tables.list_heads().await?;
+        Ok(TableList { tables: heads.into_iter().map(|(name, _)| name).collect() })
+    }
+
+    async fn describe_table(&self, action: DescribeTable) -> Result<TableDescription> {
+        let tables = &self.context.tables;
+        let selector = action.version.map_or(SnapshotSelector::Latest, SnapshotSelector::Version);
+        let pin = tables.pin(&action.table, selector).await?;
+        let (snapshot, schema) = (pin.snapshot(), &pin.snapshot().schema);
+        let get_name = |index: &usize| schema.arrow_schema().field(*index).name().clone();
+        Ok(TableDescription {
+            table: action.table,
+            table_id: snapshot.id.table_id,
+            version: snapshot.id.version,
+            retention: tables.get_retention(snapshot.id.table_id).await?,
+            row_count: snapshot.summary.row_count,
+            deleted_row_count: snapshot.segments.iter().map(|entry| entry.deleted.len()).sum(),
+            segment_count: snapshot.segments.len(),
+            id_column: get_name(&schema.id_column()),
+            vector_column: get_name(&schema.vector_column()),
+            dimension: schema.dimension(),
+            metric: schema.metric(),
+            blob_columns: schema.blob_columns().iter().map(get_name).collect(),
+            columns: schema
+                .arrow_schema()
+                .fields()
+                .iter()
+                .map(|field| describe_column(field))
+                .collect(),
+        })
+    }
+}
+
+fn describe_column(field: &Field) -> ColumnDefinition {
+    ColumnDefinition { name: field.name().clone(), data_type: field.data_type().to_string() }
+}

@@ -1,0 +1,55 @@
+//! The coordinator's Prometheus metrics and request logs.
+
+use std::sync::LazyLock;
+
+use pinrank_core::{ErrorCode, Result};
+use prometheus::{HistogramVec, exponential_buckets, register_histogram_vec};
+use tokio::time::Instant;
+use tracing::Instrument;
+
+static REQUEST_SECONDS: LazyLock<HistogramVec> = LazyLock::new(|| {
+    register_latency(
+        "pinrank_request_seconds",
+        "Time to answer a request",
+        &["operation", "status"],
+    )
+});
+
+static PHASE_SECONDS: LazyLock<HistogramVec> = LazyLock::new(|| {
+    register_latency("pinrank_read_phase_seconds", "Time in one phase of a read", &["phase"])
+});
+
+fn register_latency(name: &str, help: &str, labels: &[&str]) -> HistogramVec {
+    let buckets = exponential_buckets(0.0005, 2.0, 18).expect("the bucket parameters are valid");
+    register_histogram_vec!(name, help, labels, buckets).expect("the metric name is unique")
+}
+
+/// Runs `request` in a span with a new request ID, and records its latency and status.
+pub(super) async fn observe_request<T>(
+    operation: &str,
+    request: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    let span = tracing::info_span!("request", operation, id = rand::random::<u32>());
+    let start_time = Instant::now();
+    let outcome = request.instrument(span.clone()).await;
+    let seconds = start_time.elapsed().as_secs_f64();
+    let status = outcome.as_ref().map_or_else(|error| error.code.as_str(), |_| "OK");
+    REQUEST_SECONDS.with_label_values(&[operation, status]).observe(seconds);
+    match &outcome {
+        Err(error) if is_server_fault(error.code) => {
+            tracing::warn!(parent: &span, seconds, %error, "request failed")
+        }
+        _ => tracing::debug!(parent: &span, seconds, status, "request finished"),
+    }
+    outcome
+}
+
+fn is_server_fault(code: ErrorCode) -> bool {
+    use ErrorCode::{CommitUnknown, DataCorrupted, Internal, Unavailable};
+    matches!(code, CommitUnknown | DataCorrupted | Internal | Unavailable)
+}
+
+pub(super) async fn observe_phase<T>(phase: &str, work: impl Future<Output = T>) -> T {
+    let _timer = PHASE_SECONDS.with_label_values(&[phase]).start_timer();
+    work.await
+}

@@ -1,0 +1,109 @@
+//! The coordinator role: everything that a client can ask for, independent of the transport.
+
+mod actions;
+mod admission;
+mod metrics;
+mod read;
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::Schema;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use pinrank_client::BlobFetcher;
+use pinrank_core::api::{Acknowledgment, CreateTable, Retention, WriteCommand};
+use pinrank_core::{Result, TableSchema};
+use pinrank_rpc::Router;
+use pinrank_table::{TableWriter, WriterContext};
+
+use self::admission::MemoryBudget;
+use self::read::Cursors;
+use crate::node::NodeContext;
+use crate::scatter::SearchCluster;
+
+const DEFAULT_ID_COLUMN: &str = "id";
+
+/// Serves reads, writes and actions. It holds nothing that another coordinator cannot recompute.
+pub(crate) struct Coordinator {
+    context: Arc<NodeContext>,
+    search: SearchCluster,
+    writer: TableWriter,
+    fetcher: BlobFetcher,
+    cursors: Cursors,
+    memory: MemoryBudget,
+    default_retention: Retention,
+}
+
+impl Coordinator {
+    pub fn new(context: Arc<NodeContext>, default_retention: Retention) -> Arc<Self> {
+        let search = SearchCluster::new(context.membership.clone(), context.rpc_client.clone());
+        let writer = TableWriter::new(WriterContext {
+            tables: context.tables.clone(),
+            membership: context.membership.clone(),
+            rpc_client: context.rpc_client.clone(),
+            row_source: Arc::new(search.clone()),
+            preloader: Arc::new(search.clone()),
+        });
+        let fetcher = BlobFetcher::new(context.rpc_client.clone());
+        let (cursors, memory) = (Cursors::default(), MemoryBudget::default());
+        Arc::new(Self { context, search, writer, fetcher, cursors, memory, default_retention })
+    }
+
+    pub fn add_routes(self: &Arc<Self>, router: &mut Router) {
+        self.writer.add_routes(router);
+        self.add_read_routes(router);
+    }
+
+    /// Maintains the tables for which this node is elected, and expires cursors. Never returns.
+    pub async fn run_maintenance(self: Arc<Self>) {
+        tokio::join!(self.writer.run_maintenance(), self.cursors.expire_abandoned());
+    }
+
+    /// Commits all of `batches`, or nothing if the stream yields an error.
+    pub async fn write_rows(
+        &self,
+        command: WriteCommand,
+        schema: &Schema,
+        batches: impl Stream<Item = Result<RecordBatch>> + Send + Unpin,
+    ) -> Result<Acknowledgment> {
+        match command {
+            WriteCommand::Create(definition) => {
+                metrics::observe_request("create", self.create_table(definition, schema, batches))
+                    .await
+            }
+            WriteCommand::Upsert { table, request_id } => {
+                metrics::observe_request("upsert", self.writer.upsert(&table, batches, request_id))
+                    .await
+            }
+        }
+    }
+
+    async fn create_table(
+        &self,
+        definition: CreateTable,
+        schema: &Schema,
+        batches: impl Stream<Item = Result<RecordBatch>> + Send + Unpin,
+    ) -> Result<Acknowledgment> {
+        let CreateTable {
+            table,
+            id_column,
+            vector_column,
+            dimension,
+            metric,
+            blob_columns,
+            request_id,
+        } = definition;
+        let mut batches =
+            batches.try_filter(|batch| std::future::ready(batch.num_rows() > 0)).fuse();
+        let first_batch = batches.try_next().await?;
+        let dimension = dimension
+            .or_else(|| TableSchema::infer_dimension(first_batch.as_ref()?, &vector_column));
+        let id_column = id_column.as_deref().unwrap_or(DEFAULT_ID_COLUMN);
+        let schema =
+            TableSchema::new(schema, id_column, &vector_column, dimension, metric, &blob_columns)?;
+        let batches = stream::iter(first_batch.map(Ok)).chain(batches);
+        self.writer
+            .create_table(&table, Arc::new(schema), self.default_retention, batches, request_id)
+            .await
+    }
+}

@@ -1,0 +1,56 @@
+//! The open reads of one coordinator. A cursor is only a cache: a lost one is opened again.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use pinrank_core::{CursorId, Error, LeaseId, Result};
+use pinrank_rpc::plan::ReadSession;
+use tokio::time::{Instant, sleep};
+
+use super::cursor::Cursor;
+
+/// An assembler renews its cursor every second.
+const CURSOR_TTL: Duration = Duration::from_secs(15);
+
+#[derive(Default)]
+pub(in crate::coordinator) struct Cursors(Mutex<HashMap<CursorId, Entry>>);
+
+struct Entry {
+    cursor: Arc<Cursor>,
+    lease: LeaseId,
+    renewal_time: Instant,
+}
+
+impl Cursors {
+    pub(super) fn insert_cursor(&self, session: &ReadSession, cursor: Cursor) {
+        let entry =
+            Entry { cursor: Arc::new(cursor), lease: session.lease, renewal_time: Instant::now() };
+        self.0.lock().insert(session.cursor, entry);
+    }
+
+    pub(super) fn get_cursor(&self, id: CursorId) -> Result<(Arc<Cursor>, LeaseId)> {
+        let cursor = self.0.lock().get(&id).map(|entry| (entry.cursor.clone(), entry.lease));
+        cursor.ok_or_else(|| {
+            Error::unavailable(format!("cursor {id} is not open on this coordinator"))
+        })
+    }
+
+    pub(super) fn renew_cursor(&self, id: CursorId) {
+        self.0.lock().entry(id).and_modify(|entry| entry.renewal_time = Instant::now());
+    }
+
+    pub(super) fn remove_cursor(&self, id: CursorId) {
+        // Bound to a name, so that the ranking is freed after the lock is released.
+        let _entry = self.0.lock().remove(&id);
+    }
+
+    /// Frees the cursors of clients that vanished. Never returns.
+    pub async fn expire_abandoned(&self) {
+        loop {
+            sleep(CURSOR_TTL / 3).await;
+            self.0.lock().retain(|_, entry| entry.renewal_time.elapsed() < CURSOR_TTL);
+        }
+    }
+}

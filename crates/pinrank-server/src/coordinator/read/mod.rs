@@ -1,0 +1,232 @@
+//! The life of a read: pin a snapshot, fix the order of its rows, and hand out plan blocks.
+
+mod cursor;
+mod cursors;
+mod plan;
+mod ranked;
+mod selected;
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use futures::TryStreamExt;
+use futures::future::maybe_done;
+use pinrank_client::{ResultStream, StreamOptions};
+use pinrank_core::api::ReadRequest;
+use pinrank_core::ipc::encode_batch;
+use pinrank_core::{CursorId, Error, LeaseId, Result, TableId};
+use pinrank_rpc::Router;
+use pinrank_rpc::plan::{
+    CloseRead, KeepRead, LeaseGrant, NextBlock, OpenRead, PlanBlock, PlanService, ReadHeader,
+    ReadSession,
+};
+use pinrank_table::{Pin, SnapshotSelector};
+use tokio::time::timeout;
+
+use self::cursor::Cursor;
+pub(super) use self::cursors::Cursors;
+use self::plan::create_plan_block;
+use super::Coordinator;
+use super::admission::Reservation;
+use super::metrics::{observe_phase, observe_request};
+
+/// A read that takes longer gets its own lease, because its pin holds back all later versions.
+const SHORT_READ_DURATION: Duration = Duration::from_secs(5);
+const SERVER_LEASE_TTL: Duration = Duration::from_secs(60);
+/// Outlasts a catalog failover, so that blobs keep flowing while leases cannot be confirmed.
+const GRANT_TTL_MS: u64 = 30_000;
+/// The buffers of a stream that this node assembles for a Flight or HTTP client.
+const MAX_STREAM_BUFFER_BYTES: usize = 32 << 20;
+const STREAM_BUFFER_BYTES_PER_ROW: usize = 32 << 10;
+const STREAM_BATCH_BYTES: usize = 1 << 20;
+
+pub(super) fn create_selector(
+    version: Option<u64>,
+    tag: Option<String>,
+    lease: Option<LeaseId>,
+) -> Result<SnapshotSelector> {
+    match (version, tag, lease) {
+        (None, None, None) => Ok(SnapshotSelector::Latest),
+        (Some(version), None, None) => Ok(SnapshotSelector::Version(version)),
+        (None, Some(tag), None) => Ok(SnapshotSelector::Tag(tag)),
+        (None, None, Some(lease)) => Ok(SnapshotSelector::Lease(lease)),
+        _ => Err(Error::invalid_argument("at most one of version, lease and tag is allowed")),
+    }
+}
+
+#[async_trait]
+impl PlanService for Coordinator {
+    async fn open_read(&self, open: OpenRead) -> Result<(ReadHeader, PlanBlock)> {
+        observe_request("read", self.start_read(open)).await
+    }
+
+    async fn next_block(&self, request: NextBlock) -> Result<PlanBlock> {
+        let (cursor, lease) = self.cursors.get_cursor(request.cursor)?;
+        match cursor.read_rows(request.offset).await {
+            Ok(rows) => create_plan_block(&self.context, rows, cursor.blob_columns(), lease).await,
+            // If the lease was lost, that is the cause to report.
+            Err(error) => self.context.tables.check_lease(lease).await.and(Err(error)),
+        }
+    }
+
+    async fn keep_read(&self, KeepRead(session): KeepRead) -> Result<LeaseGrant> {
+        self.cursors.renew_cursor(session.cursor);
+        if session.is_server_held {
+            self.context.tables.renew_lease(session.lease).await?;
+        } else {
+            self.context.tables.check_lease(session.lease).await?;
+        }
+        Ok(self.sign_grant(&session))
+    }
+
+    async fn close_read(&self, CloseRead { session, release_lease }: CloseRead) -> Result<()> {
+        self.cursors.remove_cursor(session.cursor);
+        self.context.tables.check_lease(session.lease).await?;
+        if release_lease && session.is_server_held {
+            self.context.tables.release_lease(session.lease).await?;
+        }
+        Ok(())
+    }
+}
+
+impl Coordinator {
+    /// Runs the assembler on this node. The caller keeps the reservation as long as the stream.
+    /// A stream that is dropped early leaves its lease for a resume.
+    pub async fn open_stream(
+        self: &Arc<Self>,
+        request: ReadRequest,
+    ) -> Result<(ResultStream, Reservation)> {
+        let buffer_bytes = (request.max_row_count().saturating_mul(STREAM_BUFFER_BYTES_PER_ROW))
+            .clamp(STREAM_BATCH_BYTES, MAX_STREAM_BUFFER_BYTES);
+        let reservation = self.memory.reserve_bytes(buffer_bytes)?;
+        let options = StreamOptions {
+            buffer_bytes,
+            max_batch_bytes: STREAM_BATCH_BYTES,
+            release_lease_on_drop: false,
+            ..StreamOptions::default()
+        };
+        Ok((
+            ResultStream::open(self.clone(), self.fetcher.clone(), request, options).await?,
+            reservation,
+        ))
+    }
+
+    /// Returns a finished stream with the schema, snapshot and row counts of `request`'s result.
+    pub async fn describe_result(self: &Arc<Self>, request: ReadRequest) -> Result<ResultStream> {
+        let (mut stream, _) = self.open_stream(ReadRequest { limit: Some(0), ..request }).await?;
+        while stream.try_next().await?.is_some() {}
+        Ok(stream)
+    }
+
+    /// Leases the snapshot that `request` selects, for a result that is read in several requests.
+    pub async fn lease_snapshot(&self, request: &ReadRequest, ttl: Duration) -> Result<LeaseId> {
+        request.validate()?;
+        let pin = self.pin_request(request).await?;
+        Cursor::validate_request(&pin.snapshot().schema, request)?;
+        Ok(self.context.tables.grant_lease(&pin, ttl).await?.lease)
+    }
+
+    pub(super) fn add_read_routes(self: &Arc<Self>, router: &mut Router) {
+        let [opener, reader, keeper, closer] = std::array::from_fn(|_| self.clone());
+        router.add_with_payload(move |request: OpenRead, _| {
+            let coordinator = opener.clone();
+            async move {
+                let (header, block) = coordinator.open_read(request).await?;
+                Ok(((header, block.locations), encode_batch(&block.rows)?))
+            }
+        });
+        router.add_with_payload(move |request: NextBlock, _| {
+            let coordinator = reader.clone();
+            async move {
+                let block = coordinator.next_block(request).await?;
+                Ok((block.locations, encode_batch(&block.rows)?))
+            }
+        });
+        router.add(move |request: KeepRead| {
+            let coordinator = keeper.clone();
+            async move { coordinator.keep_read(request).await }
+        });
+        router.add(move |request: CloseRead| {
+            let coordinator = closer.clone();
+            async move { coordinator.close_read(request).await }
+        });
+    }
+
+    async fn start_read(
+        &self,
+        OpenRead { request, is_server_held }: OpenRead,
+    ) -> Result<(ReadHeader, PlanBlock)> {
+        request.validate()?;
+        let reservation = self.memory.reserve_bytes(Cursor::estimate_bytes(&request))?;
+        let pin = observe_phase("pin", self.pin_request(&request)).await?;
+        let (snapshot, caller_lease) = (pin.snapshot().clone(), request.lease);
+        let table_id = snapshot.id.table_id;
+
+        let mut opening =
+            pin!(maybe_done(Cursor::open(self.search.clone(), snapshot, request, reservation)));
+        let _ = timeout(SHORT_READ_DURATION, opening.as_mut()).await;
+        pin.confirm().await?;
+        match opening.as_mut().output_mut() {
+            Some(Err(error)) => return Err(error.clone()),
+            Some(Ok((cursor, rows))) if cursor.is_complete_result(rows) => {
+                let block = PlanBlock { rows: rows.clone(), locations: Default::default() };
+                return Ok((cursor.header().clone(), block));
+            }
+            _ => {}
+        }
+
+        let lease = match caller_lease {
+            Some(lease) => lease,
+            None => self.context.tables.grant_lease(&pin, SERVER_LEASE_TTL).await?.lease,
+        };
+        drop(pin);
+        opening.as_mut().await;
+        let (cursor, rows) = opening.take_output().expect("the future has completed")?;
+        let block = create_plan_block(&self.context, rows, cursor.blob_columns(), lease).await?;
+        let is_server_held = is_server_held || caller_lease.is_none();
+        let session = ReadSession { cursor: CursorId::generate(), table_id, lease, is_server_held };
+        let header = ReadHeader {
+            session: Some((session, self.sign_grant(&session))),
+            ..cursor.header().clone()
+        };
+        self.cursors.insert_cursor(&session, cursor);
+        Ok((header, block))
+    }
+
+    async fn pin_request(&self, request: &ReadRequest) -> Result<Pin> {
+        let (tables, name) = (&self.context.tables, &request.table);
+        let check_table_id = |actual: TableId| match request.table_id {
+            Some(expected) if expected != actual => {
+                Err(Error::not_found(format!("table '{name}' has ID {actual}, not {expected}")))
+            }
+            _ => Ok(()),
+        };
+        let selector = create_selector(request.version, request.tag.clone(), request.lease)?;
+        let pin = tables.pin(name, selector).await;
+        if pin.as_ref().is_err_and(|error| !error.is_retryable()) && request.lease.is_none() {
+            // The versions of a table that replaced the expected one are irrelevant.
+            check_table_id(tables.read_head(name).await?.table_id)?;
+        }
+        let id = pin.as_ref().map_err(Error::clone)?.snapshot().id;
+        check_table_id(id.table_id)?;
+        match request.commit_id {
+            Some(expected) if expected != id.commit_id => Err(Error::not_found(format!(
+                "version {} of table '{name}' has commit ID {}, not {expected}",
+                id.version, id.commit_id
+            ))),
+            _ => pin,
+        }
+    }
+
+    fn sign_grant(&self, session: &ReadSession) -> LeaseGrant {
+        let expiry_ms = self.context.tables.clock().now_ms() + GRANT_TTL_MS;
+        LeaseGrant::sign(
+            self.context.authenticator.secret(),
+            session.table_id,
+            session.lease,
+            expiry_ms,
+        )
+    }
+}

@@ -1,0 +1,66 @@
+//! Turns stored blob handles into what an assembler needs to fetch the blobs itself.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, AsArray, FixedSizeBinaryArray, RecordBatch};
+use arrow::datatypes::SchemaBuilder;
+use pinrank_core::{BlobHandle, LeaseId, Result};
+use pinrank_rpc::plan::{Locations, PlanBlock, SignedHandle};
+
+use crate::node::NodeContext;
+use crate::search::blocking::run_computation;
+
+/// Signing this many rows takes about half a millisecond.
+const MAX_INLINE_ROW_COUNT: usize = 1024;
+
+pub(super) async fn create_plan_block(
+    context: &Arc<NodeContext>,
+    rows: RecordBatch,
+    blob_columns: &[usize],
+    lease: LeaseId,
+) -> Result<PlanBlock> {
+    let is_expensive = rows.num_rows() * blob_columns.len() > MAX_INLINE_ROW_COUNT;
+    let mut block = run_computation(is_expensive, {
+        let (context, blob_columns) = (context.clone(), blob_columns.to_vec());
+        move || sign_handles(&context, rows, &blob_columns, lease)
+    })
+    .await?;
+    // A pack can be in a group that is newer than this node's placement map.
+    if block.locations.values().any(Vec::is_empty) {
+        let storage = context.tables.storage();
+        storage.refresh_placement().await?;
+        for (group, addresses) in &mut block.locations {
+            *addresses = storage.locate_group(*group);
+        }
+    }
+    Ok(block)
+}
+
+fn sign_handles(
+    context: &NodeContext,
+    rows: RecordBatch,
+    blob_columns: &[usize],
+    lease: LeaseId,
+) -> Result<PlanBlock> {
+    let (secret, storage) = (context.authenticator.secret(), context.tables.storage());
+    let mut locations = Locations::new();
+    let mut sign_handle = |bytes: &[u8]| {
+        let handle = BlobHandle::from_bytes(bytes);
+        if handle.length > 0 {
+            locations.entry(handle.group).or_insert_with(|| storage.locate_group(handle.group));
+        }
+        SignedHandle::sign(secret, lease, handle).to_bytes()
+    };
+    let (schema, mut columns, _) = rows.into_parts();
+    let mut schema = SchemaBuilder::from(&*schema);
+    for &index in blob_columns {
+        let handles = columns[index].as_fixed_size_binary().iter();
+        let signed_handles = FixedSizeBinaryArray::try_from_sparse_iter_with_size(
+            handles.map(|handle| handle.map(&mut sign_handle)),
+            SignedHandle::ENCODED_LENGTH as i32,
+        )?;
+        Arc::make_mut(schema.field_mut(index)).set_data_type(signed_handles.data_type().clone());
+        columns[index] = Arc::new(signed_handles);
+    }
+    Ok(PlanBlock { rows: RecordBatch::try_new(Arc::new(schema.finish()), columns)?, locations })
+}

@@ -1,0 +1,123 @@
+//! The order of results that are not ranked: lookups by ID, and scans.
+
+use std::collections::HashMap;
+
+use arrow::array::AsArray;
+use arrow::datatypes::{Float32Type, Int64Type};
+use pinrank_core::api::{ReadRequest, RowSelector};
+use pinrank_core::{Error, Result};
+use pinrank_table::{RowAddress, RowSource, SegmentRef, Snapshot};
+use roaring::RoaringBitmap;
+
+use crate::scatter::SearchCluster;
+
+/// The matching positions of each segment, in the snapshot's order.
+type Matches = Vec<(SegmentRef, RoaringBitmap)>;
+
+pub(super) enum SelectedRows {
+    Lookup(Vec<RowAddress>),
+    Scan(Matches),
+}
+
+impl SelectedRows {
+    pub async fn open(
+        search: &SearchCluster,
+        snapshot: &Snapshot,
+        request: ReadRequest,
+    ) -> Result<Self> {
+        let predicate = request.filter.map(RowSelector::Predicate);
+        let Some(ids) = request.ids else {
+            return Ok(Self::Scan(match predicate {
+                Some(predicate) => find_matches(search, snapshot, &predicate).await?,
+                None => list_live_rows(snapshot),
+            }));
+        };
+        let addresses = locate_ids(search, snapshot, &ids, predicate).await?;
+        Ok(Self::Lookup(ids.iter().filter_map(|id| addresses.get(id).copied()).collect()))
+    }
+
+    pub fn row_count(&self) -> u64 {
+        match self {
+            Self::Lookup(addresses) => addresses.len() as u64,
+            Self::Scan(matches) => matches.iter().map(|(_, positions)| positions.len()).sum(),
+        }
+    }
+
+    pub fn get_addresses(&self, offset: u64, row_count: usize) -> Vec<RowAddress> {
+        match self {
+            Self::Lookup(addresses) => addresses[offset as usize..][..row_count].to_vec(),
+            Self::Scan(matches) => list_addresses(matches, offset, row_count),
+        }
+    }
+}
+
+/// Returns the vectors of the rows `ids`, all of which must exist.
+pub(super) async fn read_vectors(
+    search: &SearchCluster,
+    snapshot: &Snapshot,
+    ids: &[i64],
+) -> Result<Vec<Vec<f32>>> {
+    let addresses_by_id = locate_ids(search, snapshot, ids, None).await?;
+    let get_address = |id| {
+        addresses_by_id.get(id).copied().ok_or_else(|| {
+            Error::not_found(format!("vector_ids: version {} has no row {id}", snapshot.id.version))
+        })
+    };
+    let addresses: Vec<_> = ids.iter().map(get_address).collect::<Result<_>>()?;
+    let rows = search.take_rows(snapshot, &addresses, &[snapshot.schema.vector_column()]).await?;
+    let components = rows.column(0).as_fixed_size_list().values().as_primitive::<Float32Type>();
+    Ok(components.values().chunks(snapshot.schema.dimension()).map(Vec::from).collect())
+}
+
+async fn locate_ids(
+    search: &SearchCluster,
+    snapshot: &Snapshot,
+    ids: &[i64],
+    predicate: Option<RowSelector>,
+) -> Result<HashMap<i64, RowAddress>> {
+    let selector = RowSelector::from_fields(Some(ids.to_vec()), None)?;
+    let mut matches = find_matches(search, snapshot, &selector).await?;
+    if let Some(predicate) = predicate {
+        let segments: Vec<_> = matches.iter().map(|(segment, _)| *segment).collect();
+        let allowed_positions = search.find_rows(snapshot, &segments, &predicate).await?;
+        for ((_, positions), allowed) in matches.iter_mut().zip(allowed_positions) {
+            *positions &= allowed;
+        }
+    }
+    let addresses = list_addresses(&matches, 0, usize::MAX);
+    let rows = search.take_rows(snapshot, &addresses, &[snapshot.schema.id_column()]).await?;
+    Ok(rows.column(0).as_primitive::<Int64Type>().values().iter().copied().zip(addresses).collect())
+}
+
+async fn find_matches(
+    search: &SearchCluster,
+    snapshot: &Snapshot,
+    selector: &RowSelector,
+) -> Result<Matches> {
+    let segments: Vec<_> = snapshot.segments.iter().map(|entry| entry.segment).collect();
+    let positions = search.find_rows(snapshot, &segments, selector).await?;
+    Ok(segments.into_iter().zip(positions).filter(|(_, positions)| !positions.is_empty()).collect())
+}
+
+fn list_live_rows(snapshot: &Snapshot) -> Matches {
+    let matches = snapshot.segments.iter().map(|entry| {
+        let mut positions = RoaringBitmap::new();
+        positions.insert_range(0..entry.segment.row_count);
+        (entry.segment, positions - &*entry.deleted)
+    });
+    matches.collect()
+}
+
+fn list_addresses(matches: &Matches, mut offset: u64, max_row_count: usize) -> Vec<RowAddress> {
+    let mut addresses = Vec::new();
+    for (segment, positions) in matches {
+        if offset < positions.len() {
+            let selected =
+                positions.iter().skip(offset as usize).take(max_row_count - addresses.len());
+            addresses
+                .extend(selected.map(|position| RowAddress { segment: segment.file.id, position }));
+        }
+        offset = offset.saturating_sub(positions.len());
+    }
+    addresses
+}

@@ -1,0 +1,136 @@
+//! Arrow Flight, for stock clients and for the writes and actions of our own.
+
+mod partitions;
+mod put;
+mod service;
+
+use std::io;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use arrow_flight::flight_service_server::FlightServiceServer;
+use axum::extract::{Request, State};
+use axum::http::header::AUTHORIZATION;
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::Response;
+use futures::StreamExt;
+use pinrank_core::Error;
+use pinrank_core::api::MAX_REQUEST_BYTES;
+use pinrank_rpc::{Authenticator, Role, Stream, grpc};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::sync::mpsc;
+use tokio_stream::wrappers::ReceiverStream;
+use tonic::transport::Server;
+use tonic::transport::server::Connected;
+use tonic::{Code, Status};
+
+use self::service::Service;
+use crate::coordinator::Coordinator;
+
+/// Stock clients send each chunk of a table as one message, however large it is.
+const MAX_PUT_MESSAGE_BYTES: usize = i32::MAX as usize;
+const MAX_ENVELOPE_BYTES: usize = 4096;
+/// Detects a vanished client whose stream still holds a lease and buffers.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(60);
+
+/// Serves `connections` until `shutdown` completes and the open calls have ended.
+pub(crate) async fn serve_flight(
+    coordinator: Arc<Coordinator>,
+    authenticator: Authenticator,
+    connections: mpsc::Receiver<Stream>,
+    shutdown: impl Future<Output = ()>,
+) {
+    let service =
+        FlightServiceServer::new(Service { coordinator, authenticator: authenticator.clone() });
+    let routes = axum::Router::new()
+        .route_service(
+            "/arrow.flight.protocol.FlightService/DoPut",
+            service.clone().max_decoding_message_size(MAX_PUT_MESSAGE_BYTES),
+        )
+        .fallback_service(service.max_decoding_message_size(MAX_REQUEST_BYTES + MAX_ENVELOPE_BYTES))
+        .layer(from_fn_with_state(authenticator, guard_call));
+    let connections =
+        ReceiverStream::new(connections).map(|stream| io::Result::Ok(Connection(stream)));
+    let outcome = Server::builder()
+        .max_frame_size(grpc::HTTP2_FRAME_BYTES)
+        .initial_stream_window_size(grpc::HTTP2_STREAM_WINDOW_BYTES)
+        .initial_connection_window_size(grpc::HTTP2_CONNECTION_WINDOW_BYTES)
+        .http2_keepalive_interval(Some(KEEPALIVE_INTERVAL))
+        .http2_keepalive_timeout(Some(KEEPALIVE_INTERVAL))
+        .add_routes(routes.into())
+        .serve_with_incoming_shutdown(connections, shutdown)
+        .await;
+    if let Err(error) = outcome {
+        tracing::error!(%error, "the Flight server stopped");
+    }
+}
+
+/// Authenticates a call before its body is read, and gives tonic's own errors an error code.
+async fn guard_call(
+    State(authenticator): State<Authenticator>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let header = request.headers().get(AUTHORIZATION).map(|value| value.as_bytes());
+    if let Err(error) = authenticator.authorize_header(header, Role::Read) {
+        return grpc::convert_to_status(error).into_http();
+    }
+    let response = next.run(request).await;
+    match Status::from_header_map(response.headers()) {
+        Some(status) if status.code() == Code::OutOfRange => {
+            grpc::convert_to_status(Error::invalid_argument(status.message())).into_http()
+        }
+        _ => response,
+    }
+}
+
+/// Implements tonic's [`Connected`] for a foreign type.
+struct Connection(Stream);
+
+impl Connected for Connection {
+    type ConnectInfo = ();
+
+    fn connect_info(&self) {}
+}
+
+impl AsyncRead for Connection {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_read(context, buffer)
+    }
+}
+
+impl AsyncWrite for Connection {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.0).poll_write(context, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        slices: &[io::IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.0).poll_write_vectored(context, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.0.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_shutdown(context)
+    }
+}

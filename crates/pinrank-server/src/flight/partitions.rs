@@ -1,0 +1,50 @@
+//! `GetFlightInfo`: divides one result into tickets for contiguous ranges.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use arrow_flight::{FlightEndpoint, FlightInfo, Ticket};
+use pinrank_core::api::ReadRequest;
+use pinrank_core::{Error, Result};
+
+use crate::coordinator::Coordinator;
+
+const TICKET_TTL: Duration = Duration::from_secs(600);
+
+/// A ticket names a version, which a lease retains until the ticket expires. A stream that starts
+/// before then takes its own lease, so it can outlast the ticket.
+pub(super) async fn plan_partitions(
+    coordinator: &Arc<Coordinator>,
+    request: ReadRequest,
+) -> Result<FlightInfo> {
+    let expiration_time = prost_types::Timestamp::from(SystemTime::now() + TICKET_TTL);
+    let lease = coordinator.lease_snapshot(&request, TICKET_TTL).await?;
+    let request = ReadRequest { version: None, tag: None, lease: Some(lease), ..request };
+    let result = coordinator.describe_result(request.clone()).await?;
+    let snapshot = result.snapshot();
+    let request = ReadRequest {
+        lease: None,
+        version: Some(snapshot.version),
+        table_id: Some(snapshot.table_id),
+        commit_id: Some(snapshot.commit_id),
+        ..request
+    };
+
+    let range = request.row_range();
+    let row_count = range.end.min(result.row_counts().iter().sum()).saturating_sub(range.start);
+    let partition_count = (request.partitions.unwrap_or(1) as u64).min(row_count.max(1));
+    let get_boundary = |index: u64| range.start + row_count * index / partition_count;
+    let mut info = FlightInfo::new()
+        .try_with_schema(&result.schema())?
+        .with_ordered(true)
+        .with_total_records(row_count as i64);
+    for index in 0..partition_count {
+        let partition = request
+            .select_rows(get_boundary(index)..get_boundary(index + 1), result.row_counts()[0]);
+        let ticket = Ticket::new(serde_json::to_vec(&partition).map_err(Error::internal)?);
+        info = info.with_endpoint(
+            FlightEndpoint::new().with_ticket(ticket).with_expiration_time(expiration_time),
+        );
+    }
+    Ok(info)
+}

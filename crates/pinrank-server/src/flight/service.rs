@@ -1,0 +1,144 @@
+//! Maps each Flight method to the coordinator.
+
+use std::sync::Arc;
+
+use arrow_flight::encode::FlightDataEncoderBuilder;
+use arrow_flight::flight_service_server::FlightService;
+use arrow_flight::{
+    Action, ActionType, Criteria, Empty, FlightData, FlightDescriptor, FlightInfo,
+    HandshakeRequest, HandshakeResponse, PollInfo, PutResult, SchemaAsIpc, SchemaResult, Ticket,
+};
+use async_trait::async_trait;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use pinrank_core::api::{ACTIONS, ReadRequest, parse_json};
+use pinrank_core::{Error, Result};
+use pinrank_rpc::grpc::convert_to_status;
+use pinrank_rpc::{Authenticator, Role};
+use tonic::{Request, Response, Status, Streaming};
+
+use super::partitions::plan_partitions;
+use super::put::commit_stream;
+use crate::coordinator::Coordinator;
+use crate::search::blocking::run_computation;
+
+/// Parsing this much JSON takes about half a millisecond.
+const MAX_INLINE_JSON_BYTES: usize = 128 << 10;
+
+type Reply<T> = Result<Response<T>, Status>;
+type ReplyStream<T> = BoxStream<'static, Result<T, Status>>;
+
+pub(super) struct Service {
+    pub coordinator: Arc<Coordinator>,
+    pub authenticator: Authenticator,
+}
+
+#[async_trait]
+impl FlightService for Service {
+    type DoGetStream = ReplyStream<FlightData>;
+    type DoPutStream = ReplyStream<PutResult>;
+    type DoActionStream = ReplyStream<arrow_flight::Result>;
+    type ListActionsStream = ReplyStream<ActionType>;
+    type HandshakeStream = ReplyStream<HandshakeResponse>;
+    type ListFlightsStream = ReplyStream<FlightInfo>;
+    type DoExchangeStream = ReplyStream<FlightData>;
+
+    async fn do_get(&self, call: Request<Ticket>) -> Reply<Self::DoGetStream> {
+        create_reply(async {
+            let request = parse_read_request(call.into_inner().ticket).await?;
+            let (rows, reservation) = self.coordinator.open_stream(request).await?;
+            // The assembler bounds the size of a batch, and knows it better than the encoder.
+            let encoder = FlightDataEncoderBuilder::new()
+                .with_schema(rows.schema())
+                .with_max_flight_data_size(usize::MAX);
+            let rows = rows.map_err(move |error| {
+                let _held_by_stream = &reservation;
+                convert_to_status(error).into()
+            });
+            Ok(encoder.build(rows).err_into().boxed())
+        })
+        .await
+    }
+
+    async fn get_flight_info(&self, call: Request<FlightDescriptor>) -> Reply<FlightInfo> {
+        create_reply(async {
+            plan_partitions(&self.coordinator, parse_read_request(call.into_inner().cmd).await?)
+                .await
+        })
+        .await
+    }
+
+    async fn get_schema(&self, call: Request<FlightDescriptor>) -> Reply<SchemaResult> {
+        create_reply(async {
+            let request = parse_read_request(call.into_inner().cmd).await?;
+            let schema = self.coordinator.describe_result(request).await?.schema();
+            Ok(SchemaAsIpc::new(&schema, &Default::default()).try_into()?)
+        })
+        .await
+    }
+
+    async fn do_put(&self, call: Request<Streaming<FlightData>>) -> Reply<Self::DoPutStream> {
+        create_reply(async {
+            self.authenticator.authorize_header(get_authorization(&call), Role::Write)?;
+            let acknowledgment = commit_stream(&self.coordinator, call.into_inner()).await?;
+            let app_metadata = serde_json::to_vec(&acknowledgment).map_err(Error::internal)?.into();
+            Ok(stream::iter([Ok(PutResult { app_metadata })]).boxed())
+        })
+        .await
+    }
+
+    async fn do_action(&self, call: Request<Action>) -> Reply<Self::DoActionStream> {
+        create_reply(async {
+            let Action { r#type: name, body } = call.get_ref();
+            let output = self.coordinator.run_action(get_authorization(&call), name, body).await?;
+            Ok(stream::iter([Ok(arrow_flight::Result::new(output))]).boxed())
+        })
+        .await
+    }
+
+    async fn list_actions(&self, _: Request<Empty>) -> Reply<Self::ListActionsStream> {
+        let actions = ACTIONS.iter().map(|&(name, description)| {
+            Ok(ActionType { r#type: name.into(), description: description.into() })
+        });
+        Ok(Response::new(stream::iter(actions).boxed()))
+    }
+
+    async fn handshake(
+        &self,
+        _: Request<Streaming<HandshakeRequest>>,
+    ) -> Reply<Self::HandshakeStream> {
+        refuse_method("Handshake", "the header 'authorization: Bearer TOKEN'")
+    }
+
+    async fn list_flights(&self, _: Request<Criteria>) -> Reply<Self::ListFlightsStream> {
+        refuse_method("ListFlights", "the action list_tables")
+    }
+
+    async fn poll_flight_info(&self, _: Request<FlightDescriptor>) -> Reply<PollInfo> {
+        refuse_method("PollFlightInfo", "GetFlightInfo")
+    }
+
+    async fn do_exchange(
+        &self,
+        _: Request<Streaming<FlightData>>,
+    ) -> Reply<Self::DoExchangeStream> {
+        refuse_method("DoExchange", "DoGet or DoPut")
+    }
+}
+
+async fn create_reply<T>(handler: impl Future<Output = Result<T>>) -> Reply<T> {
+    handler.await.map(Response::new).map_err(convert_to_status)
+}
+
+async fn parse_read_request(json: bytes::Bytes) -> Result<ReadRequest> {
+    run_computation(json.len() > MAX_INLINE_JSON_BYTES, move || parse_json("request", &json)).await
+}
+
+fn get_authorization<T>(call: &Request<T>) -> Option<&[u8]> {
+    call.metadata().get("authorization").map(|value| value.as_bytes())
+}
+
+fn refuse_method<T>(method: &str, alternative: &str) -> Reply<T> {
+    let error = Error::invalid_argument(format!("{method} is not supported; use {alternative}"));
+    Err(Status::unimplemented(error.to_string()))
+}

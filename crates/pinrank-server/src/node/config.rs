@@ -1,0 +1,84 @@
+//! The settings of one node.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use pinrank_catalog::{CatalogConfig, Roles};
+use pinrank_core::api::Retention;
+use pinrank_core::{Error, Result};
+use pinrank_rpc::Secret;
+use pinrank_storage::StorageConfig;
+
+use crate::search::SearchConfig;
+
+/// The settings of [`Node::start`](crate::Node::start).
+pub struct NodeConfig {
+    /// The address of Flight and the native protocol.
+    pub listen_address: SocketAddr,
+    /// The address of HTTP.
+    pub http_address: SocketAddr,
+    /// The host by which clients and other nodes reach this node. The default is the listen address.
+    pub advertised_host: Option<String>,
+    /// What the node does.
+    pub roles: Roles,
+    /// The search group to join. By default, groups form automatically.
+    pub search_group: Option<u32>,
+    /// The secret that all nodes share.
+    pub secret: Secret,
+    /// Enables TLS on both ports and on connections to other nodes.
+    pub tls: Option<TlsPaths>,
+    /// Allows plaintext on an address other than loopback.
+    pub is_insecure: bool,
+    /// The retention of the tables that this node creates.
+    pub retention: Retention,
+    /// How to reach the catalog.
+    pub catalog: CatalogConfig,
+    /// The data directory and the store.
+    pub storage: StorageConfig,
+    /// The budgets of the search role.
+    pub search: SearchConfig,
+}
+
+/// The PEM files of a node.
+#[derive(Clone, Debug)]
+pub struct TlsPaths {
+    /// The certificate chain, which must be valid for the advertised host.
+    pub certificate: PathBuf,
+    /// The certificate's private key.
+    pub key: PathBuf,
+    /// The authority that signed all nodes' certificates. The default is the system's authorities.
+    pub authority: Option<PathBuf>,
+}
+
+impl NodeConfig {
+    /// Refuses settings that would expose tokens or advertise an unreachable address.
+    pub fn validate(&self) -> Result<()> {
+        let exposed_address = [self.listen_address, self.http_address]
+            .into_iter()
+            .find(|address| !address.ip().is_loopback());
+        if let Some(address) = exposed_address
+            && self.tls.is_none()
+            && !self.is_insecure
+        {
+            return Err(Error::invalid_argument(format!(
+                "{address} is not a loopback address, so it requires TLS (--tls-cert and --tls-key) or --insecure"
+            )));
+        }
+        if self.listen_address.ip().is_unspecified() && self.advertised_host.is_none() {
+            return Err(Error::invalid_argument(format!(
+                "--listen {} requires --advertise HOST",
+                self.listen_address
+            )));
+        }
+        Ok(())
+    }
+
+    /// Returns the `host:port` by which others reach a listener bound to `address`.
+    pub(super) fn format_advertised_address(&self, address: SocketAddr) -> String {
+        let Some(host) = &self.advertised_host else { return address.to_string() };
+        match host.parse() {
+            Ok(ip) => SocketAddr::new(ip, address.port()).to_string(),
+            Err(_) => format!("{host}:{}", address.port()),
+        }
+    }
+}

@@ -1,0 +1,190 @@
+//! Starts and stops one node: connects its roles to the catalog, the storage and the network.
+
+mod config;
+pub(crate) mod status;
+pub(crate) mod tokens;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use pinrank_catalog::{
+    Catalog, ClusterClock, Membership, NodeIdentity, NodeInfo, open_data_directory,
+};
+use pinrank_core::{ClusterId, Error, Result, TokenId};
+use pinrank_rpc::{
+    Authenticator, ClientTls, Role, Router, RpcClient, RpcServer, ServerTls, bind_listener,
+};
+use pinrank_storage::Storage;
+use pinrank_table::Tables;
+use tokio::net::TcpListener;
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+pub use self::config::{NodeConfig, TlsPaths};
+use self::status::Readiness;
+use crate::coordinator::Coordinator;
+use crate::http::HttpServer;
+use crate::search::SearchNode;
+use crate::flight;
+
+/// How long a departing node keeps answering while the others learn that it left.
+const DEPARTURE_DELAY: Duration = Duration::from_millis(250);
+const LEAVE_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long open Flight and HTTP calls may delay a shutdown.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
+const GRPC_ACCEPT_QUEUE_LENGTH: usize = 128;
+
+/// What all roles of a node share.
+pub(crate) struct NodeContext {
+    pub cluster_id: ClusterId,
+    pub authenticator: Authenticator,
+    pub membership: Membership,
+    pub rpc_client: RpcClient,
+    pub tables: Tables,
+}
+
+/// A running node.
+pub struct Node {
+    context: Arc<NodeContext>,
+    identity: NodeIdentity,
+    shutdown: CancellationToken,
+    /// The Flight and HTTP servers, which end after `shutdown` once their calls have ended.
+    client_servers: JoinSet<()>,
+    _background_tasks: JoinSet<()>,
+}
+
+impl Node {
+    /// Joins the cluster and starts serving. An unreachable catalog gives a retryable error.
+    pub async fn start(config: &NodeConfig) -> Result<Self> {
+        config.validate()?;
+        let tls = config
+            .tls
+            .as_ref()
+            .map(|paths| ServerTls::load(&paths.certificate, &paths.key))
+            .transpose()?;
+        let catalog = Catalog::connect(config.catalog.clone()).await?;
+        let identity = open_data_directory(&config.storage.data_directory, &catalog).await?;
+        let (listener, address) = bind_port(config, config.listen_address)?;
+        let (http_listener, http_address) = bind_port(config, config.http_address)?;
+        let info = NodeInfo {
+            id: identity.node_id,
+            address,
+            http_url: format!("{}://{http_address}", if tls.is_some() { "https" } else { "http" }),
+            roles: config.roles,
+            search_group: config.search_group,
+        };
+        let context = Arc::new(join_cluster(config, &catalog, identity.cluster_id, info).await?);
+        let NodeContext { authenticator, membership, tables, .. } = &*context;
+        let storage = tables.storage();
+
+        let mut router = Router::new();
+        let mut background_tasks = JoinSet::new();
+        background_tasks.spawn(tokens::follow_revocations(catalog, authenticator.clone()).await?);
+        background_tasks.spawn(run_maintenance(tables.clone()));
+        storage.add_routes(&mut router);
+        let mut search = None;
+        if config.roles.search {
+            let node = SearchNode::start(
+                tables.clone(),
+                storage.clone(),
+                membership.clone(),
+                config.search.clone(),
+            )
+            .await?;
+            search.insert(node).add_routes(&mut router);
+        }
+        let shutdown = CancellationToken::new();
+        let readiness =
+            Readiness { membership: membership.clone(), search, shutdown: shutdown.clone() };
+        readiness.add_routes(&mut router);
+
+        let mut client_servers = JoinSet::new();
+        let (grpc_connections, accepted_connections) = mpsc::channel(GRPC_ACCEPT_QUEUE_LENGTH);
+        let coordinator =
+            config.roles.coordinator.then(|| Coordinator::new(context.clone(), config.retention));
+        if let Some(coordinator) = coordinator.clone() {
+            coordinator.add_routes(&mut router);
+            background_tasks.spawn(coordinator.clone().run_maintenance());
+            let shutdown = shutdown.clone().cancelled_owned();
+            client_servers.spawn(flight::serve_flight(
+                coordinator,
+                authenticator.clone(),
+                accepted_connections,
+                shutdown,
+            ));
+        }
+        let http_server = HttpServer { readiness, tls: tls.clone() };
+        client_servers.spawn(http_server.serve(http_listener, shutdown.clone().cancelled_owned()));
+        let rpc_server =
+            RpcServer { router, authenticator: authenticator.clone(), tls, grpc_connections };
+        background_tasks.spawn(rpc_server.serve(listener));
+        Ok(Self {
+            context,
+            identity,
+            shutdown,
+            client_servers,
+            _background_tasks: background_tasks,
+        })
+    }
+
+    /// Returns the node's ID, addresses and roles.
+    pub fn info(&self) -> &NodeInfo {
+        self.context.membership.local_node()
+    }
+
+    /// Serves until `stop_signal` completes, then leaves the cluster and lets open calls finish.
+    /// Fails at once if the catalog turns out to be replaced or rolled back.
+    pub async fn run_until(self, stop_signal: impl Future<Output = ()>) -> Result<()> {
+        tokio::select! {
+            error = self.identity.wait_for_catalog_mismatch() => return Err(error),
+            () = stop_signal => {}
+        }
+        self.shutdown.cancel();
+        if !matches!(timeout(LEAVE_TIMEOUT, self.context.membership.leave()).await, Ok(Ok(()))) {
+            tracing::warn!("the catalog is unreachable; the member record expires by itself");
+        }
+        let _ = tokio::join!(
+            timeout(DRAIN_TIMEOUT, self.client_servers.join_all()),
+            sleep(DEPARTURE_DELAY)
+        );
+        let _ = timeout(LEAVE_TIMEOUT, self.context.tables.release_range_leases()).await;
+        self.identity.persist_revision().await
+    }
+}
+
+/// Returns a listener on `address` and the address to advertise for it.
+fn bind_port(config: &NodeConfig, address: SocketAddr) -> Result<(TcpListener, String)> {
+    let (bound_address, listener) = bind_listener(address)
+        .and_then(|listener| Ok((listener.local_addr()?, listener)))
+        .map_err(|error| Error::invalid_argument(format!("cannot listen on {address}: {error}")))?;
+    Ok((listener, config.format_advertised_address(bound_address)))
+}
+
+async fn join_cluster(
+    config: &NodeConfig,
+    catalog: &Catalog,
+    cluster_id: ClusterId,
+    info: NodeInfo,
+) -> Result<NodeContext> {
+    let tls =
+        config.tls.as_ref().map(|paths| ClientTls::load(paths.authority.as_deref())).transpose()?;
+    let rpc_client =
+        RpcClient::new(config.secret.create_token(Role::Node, TokenId::generate()), tls);
+    let clock = ClusterClock::start(catalog.clone()).await?;
+    let membership = Membership::join(catalog.clone(), info).await?;
+    let storage_config = pinrank_storage::StorageConfig { cluster_id, ..config.storage.clone() };
+    let storage =
+        Storage::start(storage_config, catalog.clone(), membership.clone(), rpc_client.clone())
+            .await?;
+    let tables = Tables::new(catalog.clone(), storage, clock);
+    let authenticator = Authenticator::new(config.secret.clone());
+    Ok(NodeContext { cluster_id, authenticator, membership, rpc_client, tables })
+}
+
+async fn run_maintenance(tables: Tables) {
+    let live_files = Arc::new(tables.clone());
+    tokio::join!(tables.catalog().run_maintenance(), tables.storage().run_maintenance(live_files));
+}

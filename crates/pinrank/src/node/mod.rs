@@ -1,0 +1,141 @@
+//! `pinrank node`: runs one node in the foreground.
+
+mod options;
+
+use std::io::IsTerminal;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::pin::pin;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use clap::{Args, ValueEnum};
+use pinrank_catalog::Roles;
+use pinrank_rpc::Secret;
+use pinrank_server::{Node, NodeConfig};
+use pinrank_storage::StoreLocation;
+use tracing::level_filters::LevelFilter;
+use tracing_subscriber::EnvFilter;
+
+use self::options::LogFormat;
+pub use self::options::NodeOptions;
+use crate::process::listen_for_stop_signal;
+
+const START_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+#[derive(Args)]
+pub struct NodeCommand {
+    /// The catalog: etcd://HOST:PORT,HOST:PORT,...
+    #[arg(long, value_name = "URL")]
+    catalog: String,
+    /// Where files are durable: s3://BUCKET/PREFIX, a directory, or `none` for the workers' disks
+    #[arg(long, value_name = "URL")]
+    store: StoreLocation,
+    /// This node's own directory
+    #[arg(long, value_name = "DIR")]
+    data_dir: PathBuf,
+    /// A file with the secret that all nodes share: 32 or more random characters
+    #[arg(long, value_name = "FILE", env = "PINRANK_SECRET_FILE")]
+    secret_file: PathBuf,
+    /// The address for clients and other nodes
+    #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:7400")]
+    listen: SocketAddr,
+    /// The address for HTTP [default: the port after --listen]
+    #[arg(long, value_name = "ADDRESS")]
+    http_listen: Option<SocketAddr>,
+    /// The host by which clients and other nodes reach this node
+    #[arg(long, value_name = "HOST")]
+    advertise: Option<String>,
+    /// What this node does
+    #[arg(long, value_delimiter = ',', default_value = "coordinator,search,fetch")]
+    roles: Vec<NodeRole>,
+    /// The search group to join [default: groups form automatically]
+    #[arg(long, value_name = "N")]
+    search_group: Option<u32>,
+    #[command(flatten)]
+    options: NodeOptions,
+}
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+enum NodeRole {
+    Coordinator,
+    Search,
+    Fetch,
+}
+
+impl NodeCommand {
+    pub async fn run(self) -> Result<()> {
+        initialize_logging(self.options.log_format);
+        let mut stop_signal = pin!(listen_for_stop_signal()?);
+        let config = self.into_config()?;
+        let node = tokio::select! {
+            node = start_node(&config) => node?,
+            () = &mut stop_signal => return Ok(()),
+        };
+        let info = node.info();
+        tracing::info!(node_id = %info.id, info.address, info.http_url, "node started");
+        Ok(node.run_until(stop_signal).await?)
+    }
+
+    fn into_config(self) -> Result<NodeConfig> {
+        let http_port =
+            if self.listen.port() == 0 { 0 } else { self.listen.port().saturating_add(1) };
+        Ok(NodeConfig {
+            listen_address: self.listen,
+            http_address: self.http_listen.unwrap_or(SocketAddr::new(self.listen.ip(), http_port)),
+            advertised_host: self.advertise,
+            roles: Roles {
+                coordinator: self.roles.contains(&NodeRole::Coordinator),
+                search: self.roles.contains(&NodeRole::Search),
+                fetch: self.roles.contains(&NodeRole::Fetch),
+            },
+            search_group: self.search_group,
+            secret: read_secret(&self.secret_file)?,
+            tls: self.options.get_tls_paths(),
+            is_insecure: self.options.insecure,
+            retention: self.options.get_retention(),
+            catalog: self.options.create_catalog_config(&self.catalog)?,
+            storage: self.options.create_storage_config(self.data_dir, self.store),
+            search: self.options.create_search_config(),
+        })
+    }
+}
+
+/// Reads the cluster's secret from the file at `path`.
+pub fn read_secret(path: &Path) -> Result<Secret> {
+    Ok(Secret::from_text(&read_credential(path)?)?)
+}
+
+/// Reads a secret, a password or a token, without its surrounding whitespace.
+pub fn read_credential(path: &Path) -> Result<String> {
+    let text =
+        std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    Ok(text.trim().to_owned())
+}
+
+/// Retries while the catalog is unreachable, because machines start in any order.
+async fn start_node(config: &NodeConfig) -> pinrank_core::Result<Node> {
+    loop {
+        match Node::start(config).await {
+            Err(error) if error.is_retryable() => {
+                tracing::warn!(%error, "cannot start yet; retrying")
+            }
+            outcome => return outcome,
+        }
+        tokio::time::sleep(START_RETRY_DELAY).await;
+    }
+}
+
+fn initialize_logging(format: LogFormat) {
+    let filter =
+        EnvFilter::builder().with_default_directive(LevelFilter::INFO.into()).from_env_lossy();
+    // Reporting a failed log write would panic when the log's disk is full.
+    let logger = tracing_subscriber::fmt()
+        .log_internal_errors(false)
+        .with_env_filter(filter)
+        .with_writer(std::io::stderr);
+    match format {
+        LogFormat::Text => logger.with_ansi(std::io::stderr().is_terminal()).init(),
+        LogFormat::Json => logger.json().init(),
+    }
+}

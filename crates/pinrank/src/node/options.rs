@@ -1,0 +1,155 @@
+//! The options that `pinrank node` and `pinrank cluster up` share.
+
+use std::num::{NonZeroU64, NonZeroUsize};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Result;
+use bytesize::ByteSize;
+use clap::{Args, ValueEnum};
+use pinrank_catalog::{CatalogConfig, CatalogTls, Credential};
+use pinrank_core::api::Retention;
+use pinrank_server::{SearchConfig, TlsPaths};
+use pinrank_storage::{StorageConfig, StoreLocation};
+
+use super::read_credential;
+
+#[derive(Args)]
+#[command(next_help_heading = "Node options")]
+pub struct NodeOptions {
+    /// The number of workers that hold each file [default: 3]
+    #[arg(long, value_name = "N")]
+    replicas: Option<NonZeroUsize>,
+    /// The number of newest versions that a new table retains [default: 6]
+    #[arg(long, value_name = "N")]
+    retain_versions: Option<NonZeroU64>,
+    /// How long a new table retains a superseded version
+    #[arg(long, value_name = "SECONDS", default_value_t = Retention::default().seconds)]
+    retain_seconds: u64,
+    /// The size limit of the disk cache in front of S3, such as 50GiB
+    #[arg(long, value_name = "SIZE")]
+    cache_size: Option<ByteSize>,
+    /// The size limit of this worker's replicas [default: the free space]
+    #[arg(long, value_name = "SIZE")]
+    disk_capacity: Option<ByteSize>,
+    /// How long a worker may be offline before other workers copy its files
+    #[arg(long, value_name = "SECONDS")]
+    replace_after_seconds: Option<u64>,
+    /// The bytes per second that this worker copies for repair and rebalancing
+    #[arg(long, value_name = "SIZE")]
+    repair_rate: Option<ByteSize>,
+    /// The bytes per second that this worker reads to verify checksums
+    #[arg(long, value_name = "SIZE")]
+    scrub_rate: Option<ByteSize>,
+    /// Ask the cloud's instance metadata service for S3 credentials
+    #[arg(long)]
+    allow_instance_credentials: bool,
+    /// The number of scan threads [default: one for each core]
+    #[arg(long, value_name = "N")]
+    search_threads: Option<NonZeroUsize>,
+    /// The memory for loaded segments, such as 3GiB
+    #[arg(long, value_name = "SIZE")]
+    search_memory: Option<ByteSize>,
+    /// The node's PEM certificate chain
+    #[arg(long, value_name = "FILE", requires = "tls_key")]
+    tls_cert: Option<PathBuf>,
+    /// The PEM private key of --tls-cert
+    #[arg(long, value_name = "FILE", requires = "tls_cert")]
+    tls_key: Option<PathBuf>,
+    /// The authority that signed the nodes' certificates [default: the system's authorities]
+    #[arg(long, value_name = "FILE", requires = "tls_cert")]
+    tls_ca: Option<PathBuf>,
+    /// Allow plaintext on an address other than loopback
+    #[arg(long)]
+    pub(super) insecure: bool,
+    /// The etcd user
+    #[arg(long, value_name = "NAME", requires = "catalog_password_file")]
+    catalog_user: Option<String>,
+    /// A file with the password of --catalog-user
+    #[arg(long, value_name = "FILE", requires = "catalog_user")]
+    catalog_password_file: Option<PathBuf>,
+    /// The authority that signed etcd's certificates; enables TLS to etcd
+    #[arg(long, value_name = "FILE")]
+    catalog_ca: Option<PathBuf>,
+    /// The client certificate for etcd
+    #[arg(long, value_name = "FILE", requires_all = ["catalog_ca", "catalog_key"])]
+    catalog_cert: Option<PathBuf>,
+    /// The private key of --catalog-cert
+    #[arg(long, value_name = "FILE", requires = "catalog_cert")]
+    catalog_key: Option<PathBuf>,
+    /// The format of the log on standard error; RUST_LOG sets its level
+    #[arg(long, value_name = "FORMAT", default_value = "text")]
+    pub(super) log_format: LogFormat,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+pub(super) enum LogFormat {
+    Text,
+    Json,
+}
+
+impl NodeOptions {
+    pub fn get_tls_paths(&self) -> Option<TlsPaths> {
+        Some(TlsPaths {
+            certificate: self.tls_cert.clone()?,
+            key: self.tls_key.clone()?,
+            authority: self.tls_ca.clone(),
+        })
+    }
+
+    pub(super) fn get_retention(&self) -> Retention {
+        let versions = self.retain_versions.map_or(Retention::default().versions, u64::from);
+        Retention { versions, seconds: self.retain_seconds }
+    }
+
+    pub(super) fn create_catalog_config(&self, url: &str) -> Result<CatalogConfig> {
+        let password = self.catalog_password_file.as_deref().map(read_credential).transpose()?;
+        Ok(CatalogConfig {
+            credential: self
+                .catalog_user
+                .clone()
+                .zip(password)
+                .map(|(user, password)| Credential { user, password }),
+            tls: self.catalog_ca.clone().map(|ca_path| CatalogTls {
+                ca_path,
+                certificate_path: self.catalog_cert.clone(),
+                key_path: self.catalog_key.clone(),
+            }),
+            ..CatalogConfig::parse_url(url)?
+        })
+    }
+
+    pub(super) fn create_storage_config(
+        &self,
+        data_directory: PathBuf,
+        store: StoreLocation,
+    ) -> StorageConfig {
+        let defaults = StorageConfig::new(pinrank_core::ClusterId([0; 16]), data_directory, store);
+        let get_bytes = |size: Option<ByteSize>| size.map(|size| size.as_u64());
+        StorageConfig {
+            replica_count: self.replicas.map(usize::from),
+            capacity_bytes: get_bytes(self.disk_capacity),
+            cache_bytes: get_bytes(self.cache_size).unwrap_or(defaults.cache_bytes),
+            replacement_delay: self
+                .replace_after_seconds
+                .map_or(defaults.replacement_delay, Duration::from_secs),
+            repair_bytes_per_second: get_bytes(self.repair_rate)
+                .unwrap_or(defaults.repair_bytes_per_second),
+            scrub_bytes_per_second: get_bytes(self.scrub_rate)
+                .unwrap_or(defaults.scrub_bytes_per_second),
+            allow_instance_credentials: self.allow_instance_credentials,
+            ..defaults
+        }
+    }
+
+    pub(super) fn create_search_config(&self) -> SearchConfig {
+        let defaults = SearchConfig::default();
+        SearchConfig {
+            thread_count: self.search_threads.map_or(defaults.thread_count, usize::from),
+            memory_budget_bytes: self
+                .search_memory
+                .map_or(defaults.memory_budget_bytes, |size| size.as_u64() as usize),
+            ..defaults
+        }
+    }
+}
