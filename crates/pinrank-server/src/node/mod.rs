@@ -26,9 +26,9 @@ use tokio_util::sync::CancellationToken;
 pub use self::config::{NodeConfig, TlsPaths};
 use self::status::Readiness;
 use crate::coordinator::Coordinator;
+use crate::flight;
 use crate::http::HttpServer;
 use crate::search::SearchNode;
-use crate::flight;
 
 /// How long a departing node keeps answering while the others learn that it left.
 const DEPARTURE_DELAY: Duration = Duration::from_millis(250);
@@ -175,10 +175,14 @@ async fn join_cluster(
         RpcClient::new(config.secret.create_token(Role::Node, TokenId::generate()), tls);
     let clock = ClusterClock::start(catalog.clone()).await?;
     let membership = Membership::join(catalog.clone(), info).await?;
-    let storage_config = pinrank_storage::StorageConfig { cluster_id, ..config.storage.clone() };
-    let storage =
-        Storage::start(storage_config, catalog.clone(), membership.clone(), rpc_client.clone())
-            .await?;
+    let storage = Storage::start(
+        config.storage.clone(),
+        cluster_id,
+        catalog.clone(),
+        membership.clone(),
+        rpc_client.clone(),
+    )
+    .await?;
     let tables = Tables::new(catalog.clone(), storage, clock);
     let authenticator = Authenticator::new(config.secret.clone());
     Ok(NodeContext { cluster_id, authenticator, membership, rpc_client, tables })

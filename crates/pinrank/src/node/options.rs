@@ -124,7 +124,7 @@ impl NodeOptions {
         data_directory: PathBuf,
         store: StoreLocation,
     ) -> StorageConfig {
-        let defaults = StorageConfig::new(pinrank_core::ClusterId([0; 16]), data_directory, store);
+        let defaults = StorageConfig::new(data_directory, store);
         let get_bytes = |size: Option<ByteSize>| size.map(|size| size.as_u64());
         StorageConfig {
             replica_count: self.replicas.map(usize::from),
