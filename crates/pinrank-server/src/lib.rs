@@ -1,6 +1,7 @@
 //! The coordinator, search and fetch roles, with the Flight and HTTP interfaces.
 
 mod coordinator;
+pub mod fetch;
 mod flight;
 mod http;
 mod node;

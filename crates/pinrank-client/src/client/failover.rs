@@ -1,0 +1,143 @@
+//! Spreads calls over the coordinators, and repeats a failed call on another one.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use pinrank_core::{Error, ErrorCode, Result};
+use tokio::time::Instant;
+
+use super::coordinator::Coordinator;
+use crate::backoff::wait_before_retry;
+
+/// Whether a call may be sent again.
+#[derive(Clone, Copy)]
+pub(super) enum CallKind<'a> {
+    /// A repeat is harmless, and a lost reply is an ordinary failure.
+    Idempotent,
+    /// A write with a request ID.
+    Write,
+    /// A write with a request ID. The function tells whether its data can be read again.
+    StreamedWrite(&'a (dyn Fn() -> bool + Sync)),
+    /// A change without a request ID. It is sent again only after a refusal.
+    AtMostOnce,
+}
+
+impl CallKind<'_> {
+    fn can_repeat(self, is_outcome_unknown: bool) -> bool {
+        match self {
+            Self::Idempotent | Self::Write => true,
+            Self::StreamedWrite(can_replay) => can_replay(),
+            Self::AtMostOnce => !is_outcome_unknown,
+        }
+    }
+
+    /// Returns the error of a call that may have reached its coordinator but got no reply.
+    pub fn convert_lost_reply(self, error: Error) -> Error {
+        match self {
+            Self::Idempotent => error,
+            _ => Error::commit_unknown(error.message),
+        }
+    }
+}
+
+pub(super) struct CoordinatorSet {
+    coordinators: Vec<Arc<Coordinator>>,
+    next_index: AtomicUsize,
+    retry_timeout: Duration,
+}
+
+impl CoordinatorSet {
+    pub fn new(coordinators: Vec<Arc<Coordinator>>, retry_timeout: Duration) -> Self {
+        let next_index = rand::random_range(0..coordinators.len()).into();
+        Self { coordinators, next_index, retry_timeout }
+    }
+
+    /// Orders the coordinators for one call: healthy ones first, in rotation or from `preferred`.
+    fn order_coordinators(&self, preferred: Option<&Arc<Coordinator>>) -> Vec<&Arc<Coordinator>> {
+        let (suspect, mut healthy): (Vec<_>, Vec<_>) =
+            self.coordinators.iter().partition(|coordinator| coordinator.is_suspect());
+        let first_index = preferred
+            .and_then(|preferred| healthy.iter().position(|other| Arc::ptr_eq(other, preferred)))
+            .unwrap_or_else(|| {
+                self.next_index.fetch_add(1, Ordering::Relaxed) % healthy.len().max(1)
+            });
+        healthy.rotate_left(first_index);
+        healthy.extend(suspect);
+        healthy
+    }
+
+    /// Runs `attempt` on one coordinator after another, until the retry timeout has passed since
+    /// the first failure. Overload ends the call after one round, because retries would add to it.
+    pub async fn call_any<T, F: Future<Output = Result<T>>>(
+        &self,
+        kind: CallKind<'_>,
+        preferred: Option<&Arc<Coordinator>>,
+        attempt: impl Fn(Arc<Coordinator>) -> F,
+    ) -> Result<T> {
+        let (mut first_failure_time, mut is_outcome_unknown, mut round_index) = (None, false, 0);
+        let error = 'rounds: loop {
+            let mut overload_error = None;
+            let mut coordinators = self.order_coordinators(preferred).into_iter().peekable();
+            while let Some(coordinator) = coordinators.next() {
+                let error = tokio::select! {
+                    biased;
+                    outcome = attempt(coordinator.clone()) => match outcome {
+                        Ok(value) => return Ok(value),
+                        Err(error) => error,
+                    },
+                    error = self.wait_for_loss(coordinator, kind) => kind.convert_lost_reply(error),
+                };
+                is_outcome_unknown |= error.code == ErrorCode::CommitUnknown;
+                let has_expired = first_failure_time.get_or_insert_with(Instant::now).elapsed()
+                    >= self.retry_timeout;
+                if has_expired || !error.is_retryable() || !kind.can_repeat(is_outcome_unknown) {
+                    break 'rounds error;
+                }
+                tracing::debug!(%error, address = coordinator.address, "repeating a call");
+                if error.code == ErrorCode::Overloaded {
+                    overload_error = Some(error);
+                }
+                let has_healthy_candidate =
+                    coordinators.peek().is_some_and(|next| !next.is_suspect());
+                if let Some(error) =
+                    overload_error.take_if(|_| !has_healthy_candidate && !is_outcome_unknown)
+                {
+                    break 'rounds error;
+                }
+            }
+            wait_before_retry(round_index).await;
+            round_index += 1;
+        };
+        Err(if is_outcome_unknown { describe_unknown_outcome(error) } else { error })
+    }
+
+    /// Returns when it is time to abandon a silent coordinator. A call that cannot be repeated
+    /// waits for the retry timeout, because the coordinator may only be paused.
+    async fn wait_for_loss(&self, coordinator: &Coordinator, kind: CallKind<'_>) -> Error {
+        loop {
+            let error = coordinator.wait_for_silence().await;
+            if kind.can_repeat(true) {
+                return error;
+            }
+            let start_time = Instant::now();
+            while coordinator.send_ping(self.retry_timeout).await.is_err() {
+                if start_time.elapsed() >= self.retry_timeout {
+                    return error;
+                }
+                wait_before_retry(u32::MAX).await;
+            }
+        }
+    }
+}
+
+/// A failed repeat says nothing about an earlier attempt, unless the request itself is at fault.
+fn describe_unknown_outcome(last_error: Error) -> Error {
+    use ErrorCode::*;
+    match last_error.code {
+        InvalidArgument | NotFound | AlreadyExists | CommitUnknown => last_error,
+        _ => Error::commit_unknown(format!(
+            "the write may have been applied; its retry failed with {last_error}"
+        )),
+    }
+}

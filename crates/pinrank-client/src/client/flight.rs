@@ -1,0 +1,112 @@
+//! Flight calls: actions and schemas.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{Schema, SchemaRef};
+use arrow_flight::FlightDescriptor;
+use arrow_flight::flight_service_client::FlightServiceClient;
+use pinrank_core::api::{Action, CreateTag, CreateToken, DeleteTag, DropTable, ReadRequest};
+use pinrank_core::{Error, ErrorCode, Result};
+use pinrank_rpc::grpc::convert_from_status;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tonic::transport::Channel;
+use tonic::{Response, Status, Streaming};
+
+use super::Client;
+use super::coordinator::Coordinator;
+use super::failover::CallKind;
+
+/// The actions that have no request ID and whose repeat would fail or have a second effect.
+const AT_MOST_ONCE_ACTIONS: [&str; 4] =
+    [DropTable::NAME, CreateTag::NAME, DeleteTag::NAME, CreateToken::NAME];
+
+impl Client {
+    /// Performs an action on any coordinator. If the action takes a `request_id` and has none, it
+    /// gets a random one, so that a retry cannot apply it twice.
+    pub async fn call_action<A: Action>(&self, action: &A) -> Result<A::Output> {
+        let mut body = serde_json::to_value(action).map_err(Error::invalid_argument)?;
+        let kind = match body.get_mut("request_id") {
+            Some(request_id) => {
+                if request_id.is_null() {
+                    *request_id = generate_request_id().into();
+                }
+                CallKind::Write
+            }
+            None if AT_MOST_ONCE_ACTIONS.contains(&A::NAME) => CallKind::AtMostOnce,
+            None => CallKind::Idempotent,
+        };
+        let action = &arrow_flight::Action::new(A::NAME, encode_json(&body)?);
+        let attempt = |mut flight: FlightServiceClient<Channel>| async move {
+            read_result(flight.do_action(self.create_request(action.clone())).await?).await
+        };
+        decode_result(&self.call_flight(kind, attempt).await?.body)
+    }
+
+    /// Returns the schema of the batches that `request` would yield, without running it.
+    pub async fn get_schema(&self, request: &ReadRequest) -> Result<SchemaRef> {
+        let descriptor = &FlightDescriptor::new_cmd(encode_json(request)?);
+        let attempt = |mut flight: FlightServiceClient<Channel>| async move {
+            flight.get_schema(self.create_request(descriptor.clone())).await
+        };
+        let result = self.call_flight(CallKind::Idempotent, attempt).await?.into_inner();
+        Ok(Arc::new(Schema::try_from(result)?))
+    }
+
+    pub(super) async fn call_flight<T, F: Future<Output = Result<T, Status>>>(
+        &self,
+        kind: CallKind<'_>,
+        attempt: impl Fn(FlightServiceClient<Channel>) -> F,
+    ) -> Result<T> {
+        let attempt = |coordinator: Arc<Coordinator>| {
+            let call = attempt(coordinator.get_flight_client());
+            async move { call.await.map_err(|status| convert_failure(status, &coordinator, kind)) }
+        };
+        self.coordinators.call_any(kind, None, attempt).await
+    }
+
+    pub(super) fn create_request<T>(&self, message: T) -> tonic::Request<T> {
+        let mut request = tonic::Request::new(message);
+        request.metadata_mut().insert("authorization", self.authorization.clone());
+        request
+    }
+}
+
+/// A status without an error code came from the transport, so the call's outcome is unknown.
+fn convert_failure(status: Status, coordinator: &Coordinator, kind: CallKind<'_>) -> Error {
+    let has_code = Error::parse(status.message()).is_some();
+    let error = convert_from_status(status);
+    if error.code != ErrorCode::Unavailable {
+        return error;
+    }
+    coordinator.mark_suspect();
+    if has_code {
+        return error;
+    }
+    kind.convert_lost_reply(
+        error.with_context(format_args!("no reply from {}", coordinator.address)),
+    )
+}
+
+pub(super) fn generate_request_id() -> String {
+    format!("{:032x}", rand::random::<u128>())
+}
+
+pub(super) fn encode_json(value: &impl Serialize) -> Result<Vec<u8>> {
+    serde_json::to_vec(value).map_err(Error::invalid_argument)
+}
+
+/// Reads the one message of a reply.
+pub(super) async fn read_result<T>(response: Response<Streaming<T>>) -> Result<T, Status> {
+    let mut messages = response.into_inner();
+    let result = messages.message().await?.ok_or_else(|| Status::unknown("the reply is empty"))?;
+    // Dropping the stream before its trailers would reset it, and HTTP/2 peers limit resets.
+    let _ = messages.trailers().await;
+    Ok(result)
+}
+
+pub(super) fn decode_result<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
+    serde_json::from_slice(body).map_err(|error| {
+        Error::internal(format!("cannot decode the coordinator's result: {error}"))
+    })
+}

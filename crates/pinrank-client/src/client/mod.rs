@@ -1,0 +1,125 @@
+//! The connection to a cluster. Writes and actions use Flight; reads use the native protocol.
+
+mod coordinator;
+mod failover;
+mod flight;
+mod remote_plan;
+mod write;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::select_ok;
+use pinrank_core::api::ReadRequest;
+use pinrank_core::{Error, Result};
+use pinrank_rpc::{ClientTls, RpcClient};
+use tonic::metadata::AsciiMetadataValue;
+
+use self::coordinator::{Coordinator, parse_url};
+use self::failover::CoordinatorSet;
+use self::remote_plan::RemotePlanService;
+pub use self::write::WriteData;
+use crate::{BlobFetcher, ResultStream, StreamOptions};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The settings of a [`Client`].
+#[derive(Clone)]
+pub struct ClientOptions {
+    /// The access token.
+    pub token: String,
+    /// The authorities to trust for `grpc+tls` URLs. The default is those of the operating system.
+    pub tls: Option<ClientTls>,
+    /// How long a call is retried after its first failure.
+    pub retry_timeout: Duration,
+    /// The limits of each result stream.
+    pub stream: StreamOptions,
+}
+
+impl ClientOptions {
+    /// Returns the default settings with `token`.
+    pub fn new(token: impl Into<String>) -> Self {
+        Self {
+            token: token.into(),
+            tls: None,
+            retry_timeout: Duration::from_secs(30),
+            stream: StreamOptions::default(),
+        }
+    }
+}
+
+/// A connection to a cluster. Clones share sockets and buffers.
+#[derive(Clone)]
+pub struct Client {
+    coordinators: Arc<CoordinatorSet>,
+    fetcher: BlobFetcher,
+    authorization: AsciiMetadataValue,
+    stream_options: StreamOptions,
+}
+
+impl Client {
+    /// Connects to the coordinators at `urls`, which are all `grpc://HOST:PORT` or all
+    /// `grpc+tls://HOST:PORT`. Succeeds once one of them accepts the token.
+    pub async fn connect(urls: &[impl AsRef<str>], options: ClientOptions) -> Result<Self> {
+        let (addresses, tls_flags): (Vec<_>, Vec<_>) =
+            urls.iter().map(|url| parse_url(url.as_ref())).collect::<Result<_>>()?;
+        let tls = match (tls_flags.contains(&false), tls_flags.contains(&true)) {
+            (false, false) => return Err(Error::invalid_argument("at least one URL is required")),
+            (true, true) => {
+                return Err(Error::invalid_argument("the URLs mix grpc:// and grpc+tls://"));
+            }
+            (true, false) => None,
+            (false, true) => Some(options.tls.map_or_else(|| ClientTls::load(None), Ok)?),
+        };
+        let token = options.token.trim();
+        let mut authorization = AsciiMetadataValue::try_from(format!("Bearer {token}"))
+            .map_err(|_| Error::unauthenticated("the token contains an invalid character"))?;
+        authorization.set_sensitive(true);
+
+        let [rpc_client, ping_client] =
+            [(); 2].map(|()| RpcClient::new(token.to_owned(), tls.clone()));
+        let create_coordinator = |address| {
+            Coordinator::new(address, rpc_client.clone(), ping_client.clone()).map(Arc::new)
+        };
+        let coordinators =
+            addresses.into_iter().map(create_coordinator).collect::<Result<Vec<_>>>()?;
+        ping_any(&coordinators).await?;
+        Ok(Self {
+            coordinators: Arc::new(CoordinatorSet::new(coordinators, options.retry_timeout)),
+            fetcher: BlobFetcher::new(rpc_client),
+            authorization,
+            stream_options: options.stream,
+        })
+    }
+
+    /// Returns a client with the same connections and other limits for its result streams.
+    pub fn with_stream_options(&self, stream_options: StreamOptions) -> Self {
+        Self { stream_options, ..self.clone() }
+    }
+
+    /// Starts a search, a lookup or a scan. Blobs come directly from the fetch workers.
+    pub async fn read_rows(&self, request: ReadRequest) -> Result<ResultStream> {
+        let service = Arc::new(RemotePlanService::new(self.clone()));
+        ResultStream::open(service, self.fetcher.clone(), request, self.stream_options).await
+    }
+}
+
+impl std::fmt::Debug for Client {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("Client").finish_non_exhaustive()
+    }
+}
+
+/// Returns the first answer of any coordinator, which may be a refusal of the token.
+async fn ping_any(coordinators: &[Arc<Coordinator>]) -> Result<()> {
+    let mut pings = Vec::new();
+    for coordinator in coordinators {
+        pings.push(Box::pin(async {
+            match coordinator.send_ping(CONNECT_TIMEOUT).await {
+                Err(error) if error.is_retryable() => Err(error),
+                answer => Ok(answer),
+            }
+        }));
+    }
+    select_ok(pings).await?.0
+}

@@ -1,0 +1,188 @@
+//! Sends record batches in one `DoPut` stream, which is one atomic commit.
+
+use std::sync::{Arc, OnceLock};
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
+use arrow_flight::encode::{DictionaryHandling, FlightDataEncoderBuilder};
+use arrow_flight::error::FlightError;
+use arrow_flight::flight_service_client::FlightServiceClient;
+use arrow_flight::{FlightData, FlightDescriptor};
+use futures::future::ready;
+use futures::stream::{self, BoxStream};
+use futures::{Stream, StreamExt, TryStreamExt};
+use parking_lot::Mutex;
+use pinrank_core::api::{Acknowledgment, CommitMarker, WriteCommand};
+use pinrank_core::{Error, Result};
+use tonic::transport::Channel;
+
+use super::Client;
+use super::failover::CallKind;
+use super::flight::{decode_result, encode_json, generate_request_id, read_result};
+use crate::batch_size::{measure_rows, split_batch};
+
+const MESSAGE_BYTES: usize = 1 << 20;
+/// A stream's first bytes are kept, so that a refused or small write can be sent again.
+const REPLAY_BYTES: usize = 32 << 20;
+
+type BatchStream = BoxStream<'static, Result<RecordBatch>>;
+
+/// The rows of one write.
+pub struct WriteData {
+    schema: SchemaRef,
+    /// The batches that can be sent any number of times.
+    batches: Vec<RecordBatch>,
+    /// The batches after those, which can be read once.
+    remainder: Option<BatchStream>,
+}
+
+impl WriteData {
+    /// Rows in memory, possibly none. The write is repeated on another coordinator if one fails.
+    pub fn from_batches(schema: SchemaRef, batches: Vec<RecordBatch>) -> Self {
+        Self { schema, batches, remainder: None }
+    }
+
+    /// Rows that are read once, in bounded memory. If the stream yields an error, the write returns
+    /// it and commits nothing. The write is repeated only if it fails within its first 32 MiB.
+    pub fn from_stream(
+        schema: SchemaRef,
+        batches: impl Stream<Item = Result<RecordBatch>> + Send + 'static,
+    ) -> Self {
+        Self { schema, batches: Vec::new(), remainder: Some(batches.boxed()) }
+    }
+
+    async fn buffer_prefix(&mut self) -> Result<()> {
+        let mut byte_count = 0;
+        while byte_count < REPLAY_BYTES
+            && let Some(remainder) = &mut self.remainder
+        {
+            match remainder.try_next().await? {
+                Some(batch) => {
+                    byte_count += measure_rows(&batch, 0..batch.num_rows());
+                    self.batches.push(batch);
+                }
+                None => self.remainder = None,
+            }
+        }
+        Ok(())
+    }
+}
+
+impl From<RecordBatch> for WriteData {
+    fn from(batch: RecordBatch) -> Self {
+        Self::from_batches(batch.schema(), vec![batch])
+    }
+}
+
+impl Client {
+    /// Creates a table or upserts rows, in one commit. A missing `request_id` gets a random value.
+    pub async fn write_rows(
+        &self,
+        mut command: WriteCommand,
+        mut data: WriteData,
+    ) -> Result<Acknowledgment> {
+        let request_id = match &mut command {
+            WriteCommand::Create(definition) => &mut definition.request_id,
+            WriteCommand::Upsert { request_id, .. } => request_id,
+        };
+        request_id.get_or_insert_with(generate_request_id);
+        data.buffer_prefix().await?;
+        let source = &Arc::new(MessageSource {
+            descriptor: FlightDescriptor::new_cmd(encode_json(&command)?),
+            commit_marker: FlightData::new()
+                .with_app_metadata(encode_json(&CommitMarker { commit: true })?),
+            schema: data.schema,
+            batches: data.batches,
+            remainder: data.remainder.map(|remainder| Mutex::new(Some(remainder))),
+        });
+        let input_error = Mutex::new(Arc::<OnceLock<Error>>::default());
+        let attempt = |mut flight: FlightServiceClient<Channel>| {
+            // The transport may still poll the messages of an abandoned attempt.
+            *input_error.lock() = Arc::default();
+            let request =
+                self.create_request(source.clone().encode_messages(input_error.lock().clone()));
+            async move { read_result(flight.do_put(request).await?).await }
+        };
+        let outcome =
+            self.call_flight(CallKind::StreamedWrite(&|| source.can_replay()), attempt).await;
+        match (outcome, input_error.into_inner().get()) {
+            (_, Some(error)) => Err(error.clone()),
+            (outcome, None) => decode_result(&outcome?.app_metadata),
+        }
+    }
+}
+
+/// Produces the messages of each attempt of one write.
+struct MessageSource {
+    descriptor: FlightDescriptor,
+    commit_marker: FlightData,
+    schema: SchemaRef,
+    batches: Vec<RecordBatch>,
+    /// Emptied by the first attempt that gets past `batches`.
+    remainder: Option<Mutex<Option<BatchStream>>>,
+}
+
+impl MessageSource {
+    fn can_replay(&self) -> bool {
+        self.remainder.as_ref().is_none_or(|remainder| remainder.lock().is_some())
+    }
+
+    fn take_remainder(&self) -> Result<BatchStream> {
+        let Some(remainder) = &self.remainder else { return Ok(stream::empty().boxed()) };
+        remainder.lock().take().ok_or_else(|| {
+            Error::commit_unknown("an attempt that got no reply consumed the stream")
+        })
+    }
+
+    /// An error in the input ends the messages before the commit marker, and goes to `input_error`.
+    fn encode_messages(
+        self: Arc<Self>,
+        input_error: Arc<OnceLock<Error>>,
+    ) -> BoxStream<'static, FlightData> {
+        let encoder = FlightDataEncoderBuilder::new()
+            .with_flight_descriptor(Some(self.descriptor.clone()))
+            .with_dictionary_handling(DictionaryHandling::Resend)
+            .with_max_flight_data_size(usize::MAX)
+            .with_schema(self.schema.clone());
+        let (schema, commit_marker) = (self.schema.clone(), self.commit_marker.clone());
+        let batches = stream::iter(self.batches.clone())
+            .map(Ok)
+            .chain(stream::once(async move { self.take_remainder() }).try_flatten())
+            .and_then(move |batch| ready(check_columns(batch, &schema)))
+            .map_ok(|batch| stream::iter(split_batch(&batch, MESSAGE_BYTES)).map(Ok))
+            .try_flatten()
+            .map_err(|error: Error| FlightError::ExternalError(error.into()));
+        let messages = encoder.build(batches).chain(stream::iter([Ok(commit_marker)]));
+        let stop_at_error = move |(): &mut (), message: Result<FlightData, FlightError>| {
+            ready(message.map_err(|error| input_error.set(convert_input_error(error))).ok())
+        };
+        messages.scan((), stop_at_error).boxed()
+    }
+}
+
+/// IPC messages carry no column names or types, so a mismatch would be decoded as other values.
+fn check_columns(batch: RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
+    let list_columns = |schema: &SchemaRef| -> Vec<_> {
+        schema
+            .fields()
+            .iter()
+            .map(|field| (field.name().clone(), field.data_type().clone()))
+            .collect()
+    };
+    let (actual, expected) = (list_columns(batch.schema_ref()), list_columns(schema));
+    if actual != expected {
+        return Err(Error::invalid_argument(format!(
+            "a batch has columns {actual:?}, but the write's schema has {expected:?}"
+        )));
+    }
+    Ok(batch)
+}
+
+fn convert_input_error(error: FlightError) -> Error {
+    match error {
+        FlightError::ExternalError(cause) => {
+            cause.downcast().map_or_else(Error::invalid_argument, |error| *error)
+        }
+        error => Error::invalid_argument(format!("cannot encode a batch: {error}")),
+    }
+}

@@ -1,0 +1,126 @@
+//! Handles to tables, snapshots and partitions: conveniences over [`Client`]'s calls.
+
+mod partition;
+mod query;
+mod snapshot;
+
+use arrow::datatypes::SchemaRef;
+use pinrank_core::Result;
+use pinrank_core::api::{
+    Acknowledgment, CreateTable, Delete, DescribeTable, PinSnapshot, ReadRequest, RowSelector,
+    TableDescription, Update, WriteCommand,
+};
+use serde_json::{Map, Value};
+
+pub use self::partition::Partition;
+pub use self::query::{Query, Reader};
+pub use self::snapshot::Snapshot;
+use crate::{Client, WriteData};
+
+impl Client {
+    /// Creates a table with the schema and the rows of `data`.
+    pub async fn create_table(
+        &self,
+        definition: CreateTable,
+        data: impl Into<WriteData>,
+    ) -> Result<Table> {
+        let table = Table::new(self.clone(), &definition.table);
+        self.write_rows(WriteCommand::Create(definition), data.into()).await?;
+        Ok(table)
+    }
+
+    /// Returns a handle to a table, or `NOT_FOUND`.
+    pub async fn open_table(&self, name: &str) -> Result<Table> {
+        let table = Table::new(self.clone(), name);
+        table.describe().await?;
+        Ok(table)
+    }
+}
+
+/// A table, by name. It dereferences to a [`Reader`] of the latest version.
+#[derive(Clone, Debug)]
+pub struct Table {
+    reader: Reader,
+}
+
+/// Selects the version that [`Table::pin_with`] leases.
+#[derive(Clone, Debug, Default)]
+pub struct PinOptions {
+    /// The version. The default is the latest.
+    pub version: Option<u64>,
+    /// A tag, in place of `version`.
+    pub tag: Option<String>,
+    /// How long the lease lasts without renewal. The default is 60.
+    pub ttl_seconds: Option<u64>,
+}
+
+impl Table {
+    /// Returns a handle without checking that the table exists.
+    pub fn new(client: Client, name: &str) -> Self {
+        let request = ReadRequest { table: name.to_owned(), ..ReadRequest::default() };
+        Self { reader: Reader { client, request } }
+    }
+
+    /// Returns the table's name.
+    pub fn name(&self) -> &str {
+        &self.request.table
+    }
+
+    /// Describes the latest version.
+    pub async fn describe(&self) -> Result<TableDescription> {
+        self.client
+            .call_action(&DescribeTable { table: self.name().to_owned(), version: None })
+            .await
+    }
+
+    /// Returns the Arrow schema of the latest version.
+    pub async fn get_schema(&self) -> Result<SchemaRef> {
+        self.client.get_schema(&self.scan().columns(["*"]).request).await
+    }
+
+    /// Inserts rows, replacing those with equal IDs, in one commit.
+    pub async fn upsert(&self, data: impl Into<WriteData>) -> Result<Acknowledgment> {
+        let command = WriteCommand::Upsert { table: self.name().to_owned(), request_id: None };
+        self.client.write_rows(command, data.into()).await
+    }
+
+    /// Sets columns of the selected rows to constant `values`.
+    pub async fn update(
+        &self,
+        values: Map<String, Value>,
+        rows: RowSelector,
+    ) -> Result<Acknowledgment> {
+        let ((ids, filter), table) = (rows.into_fields(), self.name().to_owned());
+        self.client
+            .call_action(&Update { table, ids, filter, values, request_id: None, dry_run: false })
+            .await
+    }
+
+    /// Deletes the selected rows.
+    pub async fn delete(&self, rows: RowSelector) -> Result<Acknowledgment> {
+        let ((ids, filter), table) = (rows.into_fields(), self.name().to_owned());
+        self.client
+            .call_action(&Delete { table, ids, filter, request_id: None, dry_run: false })
+            .await
+    }
+
+    /// Leases the latest version.
+    pub async fn pin(&self) -> Result<Snapshot> {
+        self.pin_with(PinOptions::default()).await
+    }
+
+    /// Leases the version that `options` selects.
+    pub async fn pin_with(&self, options: PinOptions) -> Result<Snapshot> {
+        let PinOptions { version, tag, ttl_seconds } = options;
+        let action = PinSnapshot { table: self.name().to_owned(), version, tag, ttl_seconds };
+        Ok(Snapshot::new(self.client.clone(), self.client.call_action(&action).await?))
+    }
+}
+
+impl std::ops::Deref for Table {
+    type Target = Reader;
+
+    fn deref(&self) -> &Reader {
+        &self.reader
+    }
+}

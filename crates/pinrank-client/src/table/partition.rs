@@ -1,0 +1,88 @@
+//! Divides one result among processes.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use pinrank_core::api::ReadRequest;
+use pinrank_core::{Error, Result};
+use serde::{Deserialize, Serialize};
+
+use super::{Query, Snapshot};
+use crate::{Client, ResultStream};
+
+impl Snapshot {
+    /// Divides a search of this snapshot into at most `partition_count` partitions of whole
+    /// queries. Reading them in order gives the whole result.
+    pub async fn plan_search(
+        &self,
+        search: Query,
+        partition_count: usize,
+    ) -> Result<Vec<Partition>> {
+        let request = Arc::new(search.request);
+        if request.lease != Some(self.lease())
+            || request.offset.is_some()
+            || request.limit.is_some()
+        {
+            return Err(Error::invalid_argument(
+                "plan_search needs a search of the same snapshot, without offset or limit",
+            ));
+        }
+        if partition_count == 0 {
+            return Err(Error::invalid_argument("partitions is 0; it must be at least 1"));
+        }
+        let header =
+            self.client.read_rows(ReadRequest { limit: Some(0), ..(*request).clone() }).await?;
+        let ranges = split_between_queries(header.row_counts(), partition_count);
+        Ok(ranges.map(|row_range| Partition { request: request.clone(), row_range }).collect())
+    }
+}
+
+/// Returns the row ranges of groups of consecutive queries, whose sizes differ by at most 1.
+fn split_between_queries(
+    row_counts: &[u64],
+    partition_count: usize,
+) -> impl Iterator<Item = Range<u64>> {
+    let partition_count = partition_count.min(row_counts.len());
+    let mut end_row = 0;
+    (0..partition_count).map(move |index| {
+        let [start, end] =
+            [index, index + 1].map(|index| index * row_counts.len() / partition_count);
+        let start_row = end_row;
+        end_row += row_counts[start..end].iter().sum::<u64>();
+        start_row..end_row
+    })
+}
+
+/// Consecutive rows of a result, which any process can read while the snapshot's lease lives.
+/// `_query_index` and `_rank` are those of the whole result.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Partition {
+    request: Arc<ReadRequest>,
+    row_range: Range<u64>,
+}
+
+impl Partition {
+    /// Returns the partition's rows in the whole result.
+    pub fn row_range(&self) -> Range<u64> {
+        self.row_range.clone()
+    }
+
+    /// Reads the partition, skipping its first `offset` rows.
+    pub async fn read(&self, client: &Client, offset: u64) -> Result<ResultStream> {
+        let start_row = self.row_range.start.saturating_add(offset).min(self.row_range.end);
+        let (offset, limit) = (Some(start_row), Some(self.row_range.end - start_row));
+        client.read_rows(ReadRequest { offset, limit, ..(*self.request).clone() }).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn partitions_cover_the_result_and_keep_queries_whole() {
+        let split = |count| split_between_queries(&[10; 5], count).collect::<Vec<_>>();
+        assert_eq!(split(3), [0..10, 10..30, 30..50]);
+        assert_eq!(split(usize::MAX), [0..10, 10..20, 20..30, 30..40, 40..50]);
+    }
+}

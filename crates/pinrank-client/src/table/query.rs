@@ -1,0 +1,108 @@
+//! Builds read requests.
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use pinrank_core::Result;
+use pinrank_core::api::ReadRequest;
+
+use crate::{Client, ResultStream};
+
+/// Starts reads of a [`Table`](crate::Table) or a [`Snapshot`](crate::Snapshot).
+#[derive(Clone, Debug)]
+pub struct Reader {
+    pub(super) client: Client,
+    /// Has only the fields that select the table and the snapshot.
+    pub(super) request: ReadRequest,
+}
+
+impl Reader {
+    /// Finds the best `k` rows for each of `vectors`.
+    pub fn search(&self, vectors: Vec<Vec<f32>>, k: usize) -> Query {
+        self.create_query(ReadRequest {
+            vectors: Some(vectors),
+            k: Some(k),
+            ..self.request.clone()
+        })
+    }
+
+    /// Finds the best `k` rows for the vector of each of the rows `ids`.
+    pub fn search_by_ids(&self, ids: Vec<i64>, k: usize) -> Query {
+        self.create_query(ReadRequest { vector_ids: Some(ids), k: Some(k), ..self.request.clone() })
+    }
+
+    /// Reads the rows `ids` in that order, omitting those that do not exist.
+    pub fn get(&self, ids: Vec<i64>) -> Query {
+        self.create_query(ReadRequest { ids: Some(ids), ..self.request.clone() })
+    }
+
+    /// Reads every row, in an order that is fixed for each version.
+    pub fn scan(&self) -> Query {
+        self.create_query(ReadRequest { scan: true, ..self.request.clone() })
+    }
+
+    fn create_query(&self, request: ReadRequest) -> Query {
+        Query { client: self.client.clone(), request }
+    }
+}
+
+/// A read that starts when it is awaited, and then gives a [`ResultStream`].
+#[derive(Clone, Debug)]
+#[must_use = "a query runs only when it is awaited"]
+pub struct Query {
+    client: Client,
+    /// The request so far.
+    pub request: ReadRequest,
+}
+
+impl Query {
+    /// Keeps only the rows for which the SQL `predicate` is true, before ranking.
+    pub fn filter(mut self, predicate: impl Into<String>) -> Self {
+        self.request.filter = Some(predicate.into());
+        self
+    }
+
+    /// Selects the columns. The default omits the vector and blob columns; `["*"]` selects all.
+    pub fn columns(mut self, columns: impl IntoIterator<Item = impl Into<String>>) -> Self {
+        self.request.columns = Some(columns.into_iter().map(Into::into).collect());
+        self
+    }
+
+    /// Reads `version` of a table instead of the latest.
+    pub fn version(mut self, version: u64) -> Self {
+        self.request.version = Some(version);
+        self
+    }
+
+    /// Reads the version of a table that `tag` names.
+    pub fn tag(mut self, tag: impl Into<String>) -> Self {
+        self.request.tag = Some(tag.into());
+        self
+    }
+
+    /// Skips `row_count` rows of the result. It needs a snapshot, a version or a tag.
+    pub fn offset(mut self, row_count: u64) -> Self {
+        self.request.offset = Some(row_count);
+        self
+    }
+
+    /// Ends the stream after `row_count` rows.
+    pub fn limit(mut self, row_count: u64) -> Self {
+        self.request.limit = Some(row_count);
+        self
+    }
+
+    /// Sets a deadline for the whole read, including the time that the consumer takes.
+    pub fn timeout_ms(mut self, timeout_ms: u64) -> Self {
+        self.request.timeout_ms = Some(timeout_ms);
+        self
+    }
+}
+
+impl IntoFuture for Query {
+    type Output = Result<ResultStream>;
+    type IntoFuture = BoxFuture<'static, Self::Output>;
+
+    fn into_future(self) -> Self::IntoFuture {
+        async move { self.client.read_rows(self.request).await }.boxed()
+    }
+}

@@ -1,0 +1,105 @@
+//! A leased version of a table.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{TryStreamExt, stream};
+use pinrank_core::api::{DescribeLease, PinnedSnapshot, ReadRequest, ReleaseLease, RenewLease};
+use pinrank_core::{ErrorCode, LeaseId, Result};
+use tokio::time::sleep;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::Reader;
+use crate::Client;
+
+/// A lease survives several failed renewals in a row.
+const RENEWALS_PER_TTL: u32 = 5;
+
+impl Client {
+    /// Attaches to an existing lease, for example after a restart, and renews it from now on.
+    pub async fn open_snapshot(&self, lease: LeaseId) -> Result<Snapshot> {
+        self.call_action(&RenewLease { lease }).await?;
+        Ok(Snapshot::new(self.clone(), self.call_action(&DescribeLease { lease }).await?))
+    }
+}
+
+/// One version of a table, which a lease protects from garbage collection. It dereferences to a
+/// [`Reader`] of that version.
+///
+/// A background task renews the lease until it is released or the last clone is dropped. Dropping
+/// leaves the lease until its TTL passes, so that [`Client::open_snapshot`] can attach to it.
+#[derive(Clone, Debug)]
+pub struct Snapshot {
+    reader: Reader,
+    description: PinnedSnapshot,
+    renewal_task: Arc<AbortOnDropHandle<()>>,
+}
+
+impl Snapshot {
+    pub(super) fn new(client: Client, description: PinnedSnapshot) -> Self {
+        let PinnedSnapshot { lease, table_id, ttl_seconds, .. } = description;
+        let renewals =
+            renew_lease_periodically(client.clone(), lease, Duration::from_secs(ttl_seconds));
+        let request = ReadRequest {
+            table: description.table.clone(),
+            table_id: Some(table_id),
+            lease: Some(lease),
+            ..ReadRequest::default()
+        };
+        let renewal_task = Arc::new(AbortOnDropHandle::new(tokio::spawn(renewals)));
+        Self { reader: Reader { client, request }, description, renewal_task }
+    }
+
+    /// Returns the leased version.
+    pub fn version(&self) -> u64 {
+        self.description.version
+    }
+
+    /// Returns the lease's ID.
+    pub fn lease(&self) -> LeaseId {
+        self.description.lease
+    }
+
+    /// Returns the table, the version and the lease.
+    pub fn description(&self) -> &PinnedSnapshot {
+        &self.description
+    }
+
+    /// Ends the lease, unless it has ended. Its open streams then fail with `LEASE_LOST`.
+    pub async fn release(&self) -> Result<()> {
+        self.renewal_task.abort();
+        match self.client.call_action(&ReleaseLease { lease: self.lease() }).await {
+            Err(error) if error.code != ErrorCode::LeaseLost => Err(error),
+            _ => Ok(()),
+        }
+    }
+}
+
+impl std::ops::Deref for Snapshot {
+    type Target = Reader;
+
+    fn deref(&self) -> &Reader {
+        &self.reader
+    }
+}
+
+/// Renewals overlap, so that one sent to a silent coordinator does not delay the next.
+async fn renew_lease_periodically(client: Client, lease: LeaseId, ttl: Duration) {
+    let ticks = stream::unfold((), |()| async move {
+        sleep(ttl / RENEWALS_PER_TTL).await;
+        Some((Ok(()), ()))
+    });
+    let renewals = ticks.try_for_each_concurrent(RENEWALS_PER_TTL as usize, |()| async {
+        match client.call_action(&RenewLease { lease }).await {
+            Err(error)
+                if matches!(error.code, ErrorCode::LeaseLost | ErrorCode::Unauthenticated) =>
+            {
+                Err(error)
+            }
+            _ => Ok(()),
+        }
+    });
+    if let Err(error) = renewals.await {
+        tracing::warn!(%lease, %error, "stopped renewing a lease");
+    }
+}

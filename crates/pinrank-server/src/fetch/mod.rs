@@ -1,0 +1,148 @@
+//! The fetch role: sends the blobs of this worker's packs directly to assemblers.
+
+mod metrics;
+mod send;
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use pinrank_catalog::ClusterClock;
+use pinrank_core::{BlobHandle, Error, FileId, MAX_BLOB_BYTES, Result};
+use pinrank_rpc::blob::{
+    BLOB_SERVICE, FetchBlobs, FetchReply, MAX_FETCH_BLOB_COUNT, ReportMismatch, encode_frame,
+    read_frame,
+};
+use pinrank_rpc::plan::{LeaseGrant, SignedHandle};
+use pinrank_rpc::{Role, Router, Secret, Stream};
+use pinrank_storage::{LocalFile, Storage};
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::timeout;
+
+use self::send::{Part, UnreadableBlob, send_parts};
+
+/// Longer than the time for which an assembler keeps an idle connection.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+/// The memory for blobs that were read from the object store and are not sent yet.
+const STORE_BUFFER_BYTES: usize = 4 * MAX_BLOB_BYTES;
+/// The concurrent reads from the object store for one request.
+const STORE_READ_CONCURRENCY: usize = 16;
+
+/// Adds the blob service and the handler of checksum mismatch reports.
+pub fn add_routes(router: &mut Router, storage: Storage, secret: Secret, clock: ClusterClock) {
+    let store_buffer = Semaphore::new(STORE_BUFFER_BYTES);
+    let service = Arc::new(FetchService { storage, secret, clock, store_buffer });
+    let stream_service = service.clone();
+    router.add_stream_service(BLOB_SERVICE, Role::Read, move |stream| {
+        let service = stream_service.clone();
+        async move {
+            let Err(error) = service.serve_connection(stream).await;
+            service.handle_connection_error(error);
+        }
+    });
+    router.add(move |report| std::future::ready(service.handle_mismatch(report)));
+}
+
+struct FetchService {
+    storage: Storage,
+    secret: Secret,
+    clock: ClusterClock,
+    store_buffer: Semaphore,
+}
+
+impl FetchService {
+    async fn serve_connection(&self, mut stream: Stream) -> io::Result<std::convert::Infallible> {
+        loop {
+            let (request_id, request) = timeout(IDLE_TIMEOUT, read_frame(&mut stream)).await??;
+            let (reply, parts, _buffer_permit): (FetchReply, _, _) =
+                match self.open_blobs(&request).await {
+                    Ok((parts, permit)) => {
+                        let statuses =
+                            parts.iter().map(|part| part.as_ref().map(drop).map_err(Error::clone));
+                        (Ok(statuses.collect()), parts, Some(permit))
+                    }
+                    Err(refusal) => (Err(refusal), Vec::new(), None),
+                };
+            let header = Part::Memory(encode_frame(request_id, &reply).await?);
+            let byte_count: usize = parts.iter().flatten().map(Part::length).sum();
+            let parts = std::iter::once(header).chain(parts.into_iter().flatten()).collect();
+            stream = send_parts(stream, parts).await?;
+            metrics::FETCH_REQUESTS.inc();
+            metrics::SENT_BLOB_BYTES.inc_by(byte_count as u64);
+        }
+    }
+
+    fn authorize_handles(&self, grant: &LeaseGrant, handles: &[SignedHandle]) -> Result<()> {
+        grant.verify(&self.secret, self.clock.now_ms())?;
+        handles.iter().try_for_each(|handle| handle.verify(&self.secret, grant))
+    }
+
+    /// Returns the source of each blob, and the permit for those that are in memory.
+    async fn open_blobs(
+        &self,
+        request: &FetchBlobs,
+    ) -> Result<(Vec<Result<Part>>, SemaphorePermit<'_>)> {
+        let handles: Vec<_> = request.handles.iter().map(|signed| signed.handle).collect();
+        check_request_size(&handles)?;
+        self.authorize_handles(&request.grant, &request.handles)?;
+        let packs = self.open_packs(&handles).await;
+        let is_in_store = |handle: &&BlobHandle| {
+            packs[&handle.pack].as_ref().is_ok_and(|pack| pack.as_file().is_none())
+        };
+        let store_bytes = handles.iter().filter(is_in_store).map(|handle| handle.length).sum();
+        let permit = self.store_buffer.acquire_many(store_bytes).await.map_err(Error::internal)?;
+        let parts = stream::iter(handles).map(|handle| open_blob(&packs[&handle.pack], handle));
+        Ok((parts.buffered(STORE_READ_CONCURRENCY).collect().await, permit))
+    }
+
+    async fn open_packs(&self, handles: &[BlobHandle]) -> HashMap<FileId, Result<LocalFile>> {
+        let groups: HashMap<_, _> =
+            handles.iter().map(|handle| (handle.pack, handle.group)).collect();
+        let open_pack =
+            |(pack, group)| async move { (pack, self.storage.open_local(pack, group).await) };
+        join_all(groups.into_iter().map(open_pack)).await.into_iter().collect()
+    }
+
+    fn handle_mismatch(&self, ReportMismatch { grant, handle }: ReportMismatch) -> Result<()> {
+        self.authorize_handles(&grant, &[handle])?;
+        self.report_corruption(handle.handle);
+        Ok(())
+    }
+
+    /// A reply cannot report an error after its header, so an unreadable blob ends the connection.
+    fn handle_connection_error(&self, error: io::Error) {
+        tracing::debug!(%error, "blob connection closed");
+        if let Ok(unreadable) = error.downcast::<UnreadableBlob>() {
+            self.report_corruption(unreadable.handle);
+        }
+    }
+
+    fn report_corruption(&self, handle: BlobHandle) {
+        metrics::DAMAGED_BLOBS.inc();
+        self.storage.report_corruption(handle.pack, handle.group);
+    }
+}
+
+fn check_request_size(handles: &[BlobHandle]) -> Result<()> {
+    let byte_count: u64 = handles.iter().map(|handle| u64::from(handle.length)).sum();
+    if handles.len() > MAX_FETCH_BLOB_COUNT || byte_count > MAX_BLOB_BYTES as u64 {
+        return Err(Error::invalid_argument(format!(
+            "the request has {} blobs of {byte_count} bytes; the limits are {MAX_FETCH_BLOB_COUNT} and {MAX_BLOB_BYTES}",
+            handles.len()
+        )));
+    }
+    Ok(())
+}
+
+async fn open_blob(pack: &Result<LocalFile>, handle: BlobHandle) -> Result<Part> {
+    let pack = pack.as_ref().map_err(Error::clone)?;
+    match pack.as_file() {
+        Some(file) => Ok(Part::File(file.clone(), handle)),
+        None => {
+            pack.read_range(handle.offset.into(), handle.length as usize).await.map(Part::Memory)
+        }
+    }
+}
