@@ -56,7 +56,10 @@ impl TableWriter {
         let mut turn_timeout = TURN_TIMEOUT_STEP;
         let mut speculative_failure_count = 0;
         loop {
-            let turn = self.queues.request_turn(&self.context, request, turn_timeout).await?;
+            let turn = self
+                .queues
+                .request_turn(&self.context, request, base.id.version, turn_timeout)
+                .await?;
             let snapshot = turn.snapshot.clone();
             if let Err(error) = change.rebase(&snapshot).await {
                 speculative_failure_count += 1;

@@ -70,6 +70,8 @@ impl Turn {
 struct TurnRequest {
     key: RequestKey,
     timeout: Duration,
+    /// The version that the write pinned. A group that began earlier may have an older base.
+    min_version: u64,
     /// A restore could remove a segment of its own group, which no log entry would then name.
     must_start_group: bool,
     reply: oneshot::Sender<Result<Turn>>,
@@ -82,16 +84,18 @@ pub(super) struct CommitQueues {
 }
 
 impl CommitQueues {
-    /// Waits for a turn that lasts `timeout`.
+    /// Waits for a turn that lasts `timeout`, on a draft based on `min_version` or a later version.
     pub async fn request_turn(
         &self,
         context: &Arc<WriterContext>,
         request: &WriteRequest,
+        min_version: u64,
         timeout: Duration,
     ) -> Result<Turn> {
         let (reply, turn) = oneshot::channel();
         let must_start_group = matches!(request.mutation, Mutation::Restore { .. });
-        let turn_request = TurnRequest { key: request.get_key(), timeout, must_start_group, reply };
+        let turn_request =
+            TurnRequest { key: request.get_key(), timeout, min_version, must_start_group, reply };
         {
             let mut senders = self.senders.lock();
             if senders.get(&request.table_id).is_none_or(|sender| sender.is_closed()) {
@@ -129,6 +133,7 @@ impl Group {
         let operation_count = self.transaction.compares.len().max(self.transaction.success.len())
             + self.members.len();
         operation_count + RESERVED_OPERATION_COUNT <= MAX_TRANSACTION_OPERATIONS
+            && request.min_version <= self.draft.base().id.version
             && self
                 .members
                 .iter()

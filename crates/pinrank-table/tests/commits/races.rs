@@ -176,3 +176,19 @@ async fn a_large_update_and_continuous_takedowns_both_progress() {
     );
     assert_eq!(&cluster.read_head_rows().await, get_rows_at(&replay_history(history), u64::MAX));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_write_is_not_validated_against_a_version_older_than_its_start() {
+    let (cluster, node) = Cluster::start_with_table(&Rows::new()).await;
+    let other_node = cluster.add_node(0).await;
+    let upsert = node.pause_before_commit(node.commit(Write::Upsert(create_rows([1], 0)))).await;
+    other_node.commit(Write::Upsert(create_rows(0..3, 0))).await;
+    // The upsert keeps a group open whose base version lacks the new column.
+    let upsert = node.pause_in_rebase(upsert).await;
+    node.source.delay_ms.store(0, Ordering::Relaxed);
+    other_node.add_column("note", "Utf8", None).await.unwrap();
+    let delete = serde_json::json!({"table": TABLE, "where": "note IS NULL AND id = 2"});
+    let (_, result) =
+        tokio::join!(upsert, node.writer.delete(serde_json::from_value(delete).unwrap()));
+    assert_eq!(result.unwrap().row_count, 1);
+}

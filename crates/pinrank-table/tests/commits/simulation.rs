@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use pinrank_catalog::FaultConfig;
-use pinrank_core::ErrorCode;
 use pinrank_core::api::Acknowledgment;
+use pinrank_core::{ErrorCode, Result};
 use pinrank_table::SnapshotSelector;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -38,21 +38,47 @@ fn generate_write(rng: &mut StdRng, recent_version: u64) -> Write {
     }
 }
 
-/// Repeats each write, on random nodes, until its outcome is known.
-async fn run_client(nodes: &[Node], seed: u64) -> Vec<(Acknowledgment, Write)> {
+/// Sends `write` to one node or, as a hedged forward does, to two at once.
+async fn send_write(
+    nodes: &[Node],
+    rng: &mut StdRng,
+    write: &Write,
+    request_id: &str,
+) -> Result<Acknowledgment> {
+    let node_count = if rng.random_bool(0.25) { 2 } else { 1 };
+    let attempts =
+        nodes.choose_multiple(rng, node_count).map(|node| node.try_commit(write, Some(request_id)));
+    let mut results = join_all(attempts).await;
+    results.sort_by_key(|result| {
+        result.as_ref().err().map(|error| error.code != ErrorCode::CommitUnknown)
+    });
+    assert!(results.iter().all(|result| result.is_err() || *result == results[0]), "{results:?}");
+    results.swap_remove(0)
+}
+
+/// Repeats each write until its outcome is known. `last_version` is the newest version that any
+/// client has seen acknowledged.
+async fn run_client(
+    nodes: &[Node],
+    last_version: &Cell<u64>,
+    seed: u64,
+) -> Vec<(Acknowledgment, Write)> {
     let mut rng = StdRng::seed_from_u64(seed);
-    let mut history: Vec<(Acknowledgment, Write)> = Vec::new();
+    let mut history = Vec::new();
     for index in 0..WRITES_PER_CLIENT {
-        let write = generate_write(&mut rng, history.last().map_or(1, |last| last.0.version));
+        let start_version = last_version.get();
+        let write = generate_write(&mut rng, start_version.saturating_sub(2).max(1));
         let mut is_outcome_unknown = false;
         loop {
-            match nodes
-                .choose(&mut rng)
-                .unwrap()
-                .try_commit(&write, Some(&format!("{seed}/{index}")))
-                .await
-            {
-                Ok(acknowledgment) => break history.push((acknowledgment, write)),
+            match send_write(nodes, &mut rng, &write, &format!("{seed}/{index}")).await {
+                Ok(acknowledgment) => {
+                    assert!(
+                        acknowledgment.version >= start_version,
+                        "{write:?} is ordered before its start"
+                    );
+                    last_version.update(|version| version.max(acknowledgment.version));
+                    break history.push((acknowledgment, write));
+                }
                 Err(error) if error.code == ErrorCode::CommitUnknown => is_outcome_unknown = true,
                 Err(error) if error.is_retryable() && is_outcome_unknown => {}
                 // Any other error promises that nothing was committed, so the model omits the write.
@@ -85,10 +111,11 @@ async fn run_simulation(seed: u64, fault_probability: f64) {
             max_late_delay: MAX_LATE_DELAY,
         });
     }
-    let is_running = Cell::new(true);
+    let (is_running, last_version) = (Cell::new(true), Cell::new(1));
     let run_clients = async {
         let histories = join_all(
-            (0..CLIENT_COUNT).map(|index| run_client(&nodes, seed * CLIENT_COUNT + index)),
+            (0..CLIENT_COUNT)
+                .map(|index| run_client(&nodes, &last_version, seed * CLIENT_COUNT + index)),
         )
         .await;
         is_running.set(false);
