@@ -26,9 +26,9 @@ use tokio_util::sync::CancellationToken;
 pub use self::config::{NodeConfig, TlsPaths};
 use self::status::Readiness;
 use crate::coordinator::Coordinator;
-use crate::flight;
 use crate::http::HttpServer;
 use crate::search::SearchNode;
+use crate::{fetch, flight};
 
 /// How long a departing node keeps answering while the others learn that it left.
 const DEPARTURE_DELAY: Duration = Duration::from_millis(250);
@@ -85,6 +85,10 @@ impl Node {
         background_tasks.spawn(tokens::follow_revocations(catalog, authenticator.clone()).await?);
         background_tasks.spawn(run_maintenance(tables.clone()));
         storage.add_routes(&mut router);
+        if config.roles.fetch {
+            let (secret, clock) = (authenticator.secret().clone(), tables.clock().clone());
+            fetch::add_routes(&mut router, storage.clone(), secret, clock);
+        }
         let mut search = None;
         if config.roles.search {
             let node = SearchNode::start(
