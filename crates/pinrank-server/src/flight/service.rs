@@ -62,8 +62,9 @@ impl FlightService for Service {
 
     async fn get_flight_info(&self, call: Request<FlightDescriptor>) -> Reply<FlightInfo> {
         create_reply(async {
-            plan_partitions(&self.coordinator, parse_read_request(call.into_inner().cmd).await?)
-                .await
+            let descriptor = call.into_inner();
+            let request = parse_read_request(descriptor.cmd.clone()).await?;
+            Ok(plan_partitions(&self.coordinator, request).await?.with_descriptor(descriptor))
         })
         .await
     }
