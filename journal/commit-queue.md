@@ -47,6 +47,10 @@ hedged after a fixed 100 ms. A predicate's cost is unknown in advance, and hedgi
 update, so such a write is repeated only after a failed probe. Upserts use probes of 1.5 s, so that hundreds
 of bulk loaders with saturated cores do not all fall back and compete for the head (reasoned, not measured).
 
+One check on `pinrank cluster up --nodes 4` (debug build, data on tmpfs, 101,000 rows, sequential single-row
+updates from pyarrow): 200 updates had a p50 of 16 ms and a maximum of 32 ms. With each node stopped by SIGSTOP
+in turn, the slowest of 48 updates took 130 ms.
+
 ## Compaction tiers
 
 Four tiers, each about 8 times the last, are merged at 8 segments. Replaying a day of 5 takedowns a second and
