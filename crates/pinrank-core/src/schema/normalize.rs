@@ -5,7 +5,7 @@ use arrow::datatypes::{Int64Type, Schema};
 
 use super::cast::{ValueError, cast_to_field};
 use super::types::create_type_error;
-use super::{add_column_context, validate_names};
+use super::validate_names;
 use crate::{Error, MAX_BLOB_BYTES, Result, TableSchema};
 
 impl TableSchema {

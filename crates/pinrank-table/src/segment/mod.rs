@@ -4,7 +4,7 @@ mod encoding;
 mod id_index;
 mod pack_list;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
 use arrow::array::{
     ArrayRef, AsArray, RecordBatch, RecordBatchOptions, UInt32Array, new_null_array,

@@ -1,1 +1,136 @@
+use std::sync::Arc;
 
+use arrow::datatypes::{DataType, Field, Schema};
+use arrow::json::ReaderBuilder;
+use bytes::Bytes;
+use pinrank_catalog::Catalog;
+use pinrank_core::{ErrorCode, Metric};
+use serde_json::{Value, json};
+
+use super::*;
+use crate::write_packs;
+
+/// Returns rows in stored form that have a column of every supported type. Odd IDs have nulls.
+fn create_rows(ids: &[i64]) -> (TableSchema, RecordBatch) {
+    let columns = [
+        ("Boolean", json!(true)),
+        ("Int8", json!(-1)),
+        ("UInt64", json!(u64::MAX)),
+        ("Float16", json!(0.5)),
+        ("Decimal32(1, 1)", json!("0.5")),
+        ("Decimal64(12, 2)", json!("-1.25")),
+        ("Decimal128(5, 2)", json!("-1.25")),
+        ("Decimal256(60, 2)", json!("-1.25")),
+        ("Utf8", json!("caption")),
+        ("LargeUtf8", json!("")),
+        ("LargeBinary", json!("00ff")),
+        ("FixedSizeBinary(2)", json!("00ff")),
+        ("Date32", json!(-1)),
+        ("Date64", json!(86_400_000)),
+        ("Time32(s)", json!(1)),
+        ("Time64(ns)", json!(1)),
+        ("Duration(s)", json!(1)),
+        (r#"Timestamp(s, "Europe/Paris")"#, json!(1)),
+        ("Timestamp(ns)", json!(1)),
+        ("LargeList(List(non-null Utf8, field: 'element'))", json!([["a"], [], null])),
+        ("FixedSizeList(2 x Float64)", json!([1, null])),
+        (r#"Struct("a": non-null Int8, "b": List(Utf8View))"#, json!({"a": 1, "b": ["c"]})),
+        (
+            r#"Map("pairs": non-null Struct("k": non-null Utf8, "v": Int8), unsorted)"#,
+            json!({"a": 1}),
+        ),
+    ];
+    let mut fields = vec![Field::new("image", DataType::Binary, true)];
+    fields.extend(columns.iter().map(|(name, _)| Field::new(*name, name.parse().unwrap(), true)));
+    fields.push(Field::new("vector", DataType::new_list(DataType::Float32, true), true));
+    fields.push(Field::new("id", DataType::Int64, true));
+    let arrow_schema = Arc::new(Schema::new(fields));
+    let schema =
+        TableSchema::new(&arrow_schema, "id", "vector", Some(3), Metric::Dot, &["image".into()])
+            .unwrap();
+
+    let mut decoder =
+        ReaderBuilder::new(arrow_schema).with_batch_size(ids.len()).build_decoder().unwrap();
+    for id in ids {
+        let mut row = Value::from_iter(columns.iter().filter(|_| id % 2 == 0).cloned());
+        (row["id"], row["vector"]) = (json!(id), json!([id, 0.5, -1]));
+        decoder.decode(row.to_string().as_bytes()).unwrap();
+    }
+    let rows = schema.normalize_batch(&decoder.flush().unwrap().unwrap(), 0).unwrap();
+    let rows = replace_handles(&schema, &rows, encode_handles(ids.iter().map(|_| None)).unwrap());
+    (schema, rows)
+}
+
+fn replace_handles(schema: &TableSchema, rows: &RecordBatch, handles: ArrayRef) -> RecordBatch {
+    let columns = [&[handles], &rows.columns()[1..]].concat();
+    RecordBatch::try_new(schema.stored_schema().clone(), columns).unwrap()
+}
+
+pub async fn begin_upload() -> (Storage, Upload) {
+    let storage = Storage::in_memory(Catalog::in_memory());
+    let upload = storage.begin_upload().await.unwrap();
+    (storage, upload)
+}
+
+#[tokio::test]
+async fn every_supported_type_round_trips() {
+    let (storage, upload) = begin_upload().await;
+    let (schema, rows) = create_rows(&[4, -7, 10, 1]);
+    let batches = vec![rows.slice(0, 1), rows.slice(1, 3)];
+    let reference = write_segment(&upload, &schema, batches, &[]).await.unwrap();
+    assert_eq!((reference.row_count, reference.min_id, reference.max_id), (4, -7, 10));
+
+    let segment = Segment::load(&storage, &reference).await.unwrap();
+    assert_eq!(segment.get_rows(&schema), rows);
+    assert_eq!(segment.vectors()[3..6], [-7.0, 0.5, -1.0]);
+    assert_eq!(segment.find_ids(&[-7, 5, 10]), [1, 2].into());
+    assert_eq!(segment.find_ids(&Vec::from_iter(0..10)), [0, 3].into());
+
+    let extended = schema.add_columns(&[Field::new("added", DataType::Utf8, true)]).unwrap();
+    assert_eq!(segment.get_rows(&extended)["added"].null_count(), 4);
+    let taken = segment
+        .take_rows(&extended, &[2, 0, 2], &[schema.id_column(), rows.num_columns()])
+        .unwrap();
+    assert_eq!(taken["id"].as_primitive::<Int64Type>().values(), &[10, 4, 10]);
+    assert_eq!(taken["added"].null_count(), 3);
+    assert!(segment.take_rows(&schema, &[4], &[0]).is_err());
+}
+
+#[tokio::test]
+async fn pack_list_is_a_separate_file_only_for_a_large_segment() {
+    for (row_count, expected_file_count) in [(2, 1), (2000, 2)] {
+        let (storage, upload) = begin_upload().await;
+        let used = write_packs(&upload, vec![Bytes::from("blob"); row_count]).await.unwrap();
+        let unused = write_packs(&upload, vec![Bytes::from("other")]).await.unwrap();
+        let (schema, rows) = create_rows(&Vec::from_iter(0..row_count as i64));
+        let rows = replace_handles(
+            &schema,
+            &rows,
+            encode_handles(used.handles.into_iter().map(Some)).unwrap(),
+        );
+
+        let error =
+            write_segment(&upload, &schema, vec![rows.clone()], &unused.packs).await.unwrap_err();
+        assert!(error.message.contains("unknown pack"), "{error}");
+        let packs = [unused.packs[0], used.packs[0]];
+        let segment = write_segment(&upload, &schema, vec![rows], &packs).await.unwrap();
+        assert_eq!(
+            storage.list_stored_files().await.unwrap().len(),
+            packs.len() + expected_file_count
+        );
+        let expected = PackUsage { pack: used.packs[0], referenced_bytes: 4 * row_count as u64 };
+        assert_eq!(read_pack_list(&storage, &segment).await.unwrap(), [expected]);
+    }
+}
+
+#[test]
+fn unknown_format_version_is_refused() {
+    let (schema, rows) = create_rows(&[1]);
+    let mut bytes = encode_segment(&schema, vec![rows], None, 0).unwrap().to_vec();
+    let entry = b"pinrank.format_version\x18\x011";
+    let offset = bytes.windows(entry.len()).position(|window| window == entry).unwrap();
+    bytes[offset + entry.len() - 1] = b'2';
+    let error = decode_segment(bytes.into()).err().unwrap();
+    assert_eq!(error.code, ErrorCode::DataCorrupted);
+    assert!(error.message.contains("format version 2"), "{error}");
+}
