@@ -13,7 +13,7 @@ use rand::seq::SliceRandom;
 
 use crate::LocalFile;
 use crate::context::{Context, run_sized};
-use crate::placement::locate_group;
+use crate::placement::{locate_group, locate_holders};
 use crate::protocol::{MAX_READ_BYTES, ReadRange, SMALL_FILE_BYTES, VerifyFile};
 use crate::worker::Worker;
 
@@ -105,21 +105,17 @@ async fn read_extent(context: &Context, extent: Arc<Extent>) -> Result<Vec<Bytes
         let bytes = store.read_range(extent.file_id, extent.offset, extent.length).await?;
         return extent.verify_parts(bytes, "the store").await;
     }
-    loop {
-        let map = context.placement.get_map();
-        let error = match read_from_replicas(context, &extent).await {
-            Ok(parts) => return Ok(parts),
-            Err(error) => error,
-        };
-        if context.placement.refresh_map().await?.groups.get(&extent.group)
-            == map.groups.get(&extent.group)
-        {
-            return Err(error.with_context(format_args!(
-                "cannot read file {} from any replica",
-                extent.file_id
-            )));
-        }
+    let mut addresses = locate_group(context, extent.group);
+    addresses.shuffle(&mut rand::rng());
+    if let Ok(parts) = read_from_replicas(context, &extent, addresses).await {
+        return Ok(parts);
     }
+    // The map, the list of live nodes or a pooled connection may have been stale.
+    context.placement.refresh_map().await?;
+    let outcome = read_from_replicas(context, &extent, locate_holders(context, extent.group)).await;
+    outcome.map_err(|error| {
+        error.with_context(format_args!("cannot read file {} from any replica", extent.file_id))
+    })
 }
 
 async fn read_from_disk(worker: &Worker, extent: &Arc<Extent>) -> Result<Option<Vec<Bytes>>> {
@@ -128,9 +124,11 @@ async fn read_from_disk(worker: &Worker, extent: &Arc<Extent>) -> Result<Option<
     extent.verify_parts(bytes, "the local disk").await.map(Some)
 }
 
-async fn read_from_replicas(context: &Context, extent: &Arc<Extent>) -> Result<Vec<Bytes>> {
-    let mut addresses = locate_group(context, extent.group);
-    addresses.shuffle(&mut rand::rng());
+async fn read_from_replicas(
+    context: &Context,
+    extent: &Arc<Extent>,
+    mut addresses: Vec<String>,
+) -> Result<Vec<Bytes>> {
     addresses.sort_by_cached_key(|address| context.rpc_client.is_suspect(address));
     if extent.length > MAX_READ_BYTES {
         // The hedge delay of a long transfer is long, so first find a replica that responds.

@@ -105,12 +105,16 @@ impl Survey {
             workers: self.summarize_workers(),
             ..ReplicationStatus::default()
         };
-        let mut min_copy_count = replica_count.min(self.reports.len());
+        let count_online_members = |group_id| {
+            get_members(group_id).iter().filter(|member| self.reports.contains_key(member)).count()
+        };
+        // An open upload may have files in any group, which its commit will make live.
+        let upload_groups = self.map.groups.keys().filter(|_| !self.uploads.records.is_empty());
+        let mut min_copy_count = upload_groups
+            .map(count_online_members)
+            .fold(replica_count.min(self.reports.len()), usize::min);
         for (group_id, files) in &self.live_files {
-            let online_count = get_members(group_id)
-                .iter()
-                .filter(|member| self.reports.contains_key(member))
-                .count();
+            let online_count = count_online_members(group_id);
             for file in files {
                 let copy_count = online_count - missing_counts.get(&file.id).unwrap_or(&0);
                 min_copy_count = min_copy_count.min(copy_count);

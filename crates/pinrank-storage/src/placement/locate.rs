@@ -27,11 +27,14 @@ fn locate_replicas(context: &Context, group_id: GroupId) -> Vec<String> {
     let Some(group) = map.groups.get(&group_id) else { return Vec::new() };
     let addresses: Vec<_> =
         group.members.iter().filter_map(|&member| context.get_address(member)).collect();
-    if !addresses.is_empty() {
-        return addresses;
-    }
-    // No member is known to be online. One that lost only its catalog lease still serves, and a
-    // joiner may have the file.
+    if addresses.is_empty() { locate_holders(context, group_id) } else { addresses }
+}
+
+/// Returns every address that may have the group's files. An offline member may have lost only its
+/// catalog lease, and a joiner may have copied the file already.
+pub(crate) fn locate_holders(context: &Context, group_id: GroupId) -> Vec<String> {
+    let map = context.placement.get_map();
+    let Some(group) = map.groups.get(&group_id) else { return Vec::new() };
     group
         .iter_holders()
         .map(|holder| {

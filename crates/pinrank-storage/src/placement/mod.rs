@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub(crate) use growth::{WritableGroups, add_missing_groups};
-pub(crate) use locate::{choose_store_group, locate_group};
+pub(crate) use locate::{choose_store_group, locate_group, locate_holders};
 pub(crate) use map::{Epoch, Group, PlacementMap};
 pub(crate) use moves::{MoveInputs, plan_moves};
 use pinrank_catalog::{

@@ -178,3 +178,17 @@ async fn full_disks_refuse_packs_but_serve_reads_and_small_files() {
     }
     cluster.assert_readable(&files).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn status_counts_a_lost_copy_of_an_uncommitted_file() {
+    let mut cluster = Cluster::start_replicated(2, 2).await;
+    let upload = cluster.get_storage().begin_upload().await.unwrap();
+    let files = [upload.write_file(generate_bytes(10)).await.unwrap()];
+    cluster.workers[0].kill_process().await;
+    cluster.workers[0].replace_disk();
+    cluster.workers[0].start_process().await.unwrap();
+    cluster.wait_for_status(|status| status.moving_group_count > 0).await;
+    assert!(!cluster.get_storage().get_status().await.unwrap().is_replicated);
+    assert!(cluster.table.commit_files(&upload.create_ticket(), &files).await.unwrap());
+    cluster.wait_for_copies(&files, 2).await;
+}
