@@ -135,8 +135,10 @@ impl Window {
     }
 
     /// Returns the middle of the window. Blobs after it wait to share a request with others.
+    /// The first incomplete batch never waits, however large it is.
     pub fn get_dispatch_position(&self) -> u64 {
-        self.consumed_position + self.capacity / 2
+        let head_end = self.admitted_batches.front().map_or(0, |batch| batch.end_position);
+        head_end.max(self.consumed_position + self.capacity / 2)
     }
 
     /// Returns a position that advances whenever the first incomplete batch receives bytes.

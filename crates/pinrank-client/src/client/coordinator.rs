@@ -17,6 +17,18 @@ const SUSPICION_DELAY: Duration = Duration::from_millis(150);
 /// Running calls leave a coordinator whose ping takes longer than this.
 const PING_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// New calls avoid a coordinator for this long after it failed one. It may answer pings, but be
+/// draining or cut off from the catalog.
+const AVOIDANCE_DURATION: Duration = Duration::from_secs(10);
+
+/// In order of preference.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Health {
+    Healthy,
+    RecentlyFailed,
+    Silent,
+}
+
 pub(super) struct Coordinator {
     pub address: String,
     pub rpc_client: RpcClient,
@@ -24,6 +36,7 @@ pub(super) struct Coordinator {
     ping_client: RpcClient,
     /// Concurrent calls share one ping.
     last_ping: tokio::sync::Mutex<Option<(Instant, Result<()>)>>,
+    avoided_until: parking_lot::Mutex<Instant>,
     endpoint: Endpoint,
     channel: parking_lot::Mutex<Option<Channel>>,
 }
@@ -38,13 +51,25 @@ impl Coordinator {
             rpc_client,
             ping_client,
             last_ping: None.into(),
+            avoided_until: Instant::now().into(),
             endpoint,
             channel: None.into(),
         })
     }
 
-    pub fn is_suspect(&self) -> bool {
-        self.rpc_client.is_suspect(&self.address)
+    pub fn get_health(&self) -> Health {
+        if self.rpc_client.is_suspect(&self.address) {
+            Health::Silent
+        } else if Instant::now() < *self.avoided_until.lock() {
+            Health::RecentlyFailed
+        } else {
+            Health::Healthy
+        }
+    }
+
+    pub fn record_failure(&self) {
+        *self.avoided_until.lock() = Instant::now() + AVOIDANCE_DURATION;
+        self.rpc_client.mark_suspect(&self.address);
     }
 
     pub fn get_flight_client(&self) -> FlightServiceClient<Channel> {
@@ -67,17 +92,12 @@ impl Coordinator {
         }))
     }
 
-    /// Makes new calls prefer other coordinators until this one answers a probe.
-    pub fn mark_suspect(&self) {
-        self.rpc_client.mark_suspect(&self.address);
-    }
-
     pub async fn send_ping(&self, ping_timeout: Duration) -> Result<()> {
         let mut ping = std::pin::pin!(self.ping_client.ping(&self.address, ping_timeout));
         if let Ok(outcome) = timeout(SUSPICION_DELAY, &mut ping).await {
             return outcome;
         }
-        self.mark_suspect();
+        self.rpc_client.mark_suspect(&self.address);
         ping.await
     }
 

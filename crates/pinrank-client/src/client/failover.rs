@@ -7,7 +7,7 @@ use std::time::Duration;
 use pinrank_core::{Error, ErrorCode, Result};
 use tokio::time::Instant;
 
-use super::coordinator::Coordinator;
+use super::coordinator::{Coordinator, Health};
 use crate::backoff::wait_before_retry;
 
 /// Whether a call may be sent again.
@@ -53,18 +53,26 @@ impl CoordinatorSet {
         Self { coordinators, next_index, retry_timeout }
     }
 
-    /// Orders the coordinators for one call: healthy ones first, in rotation or from `preferred`.
-    fn order_coordinators(&self, preferred: Option<&Arc<Coordinator>>) -> Vec<&Arc<Coordinator>> {
-        let (suspect, mut healthy): (Vec<_>, Vec<_>) =
-            self.coordinators.iter().partition(|coordinator| coordinator.is_suspect());
+    /// Orders the coordinators by health. The healthiest rotate, or start with `preferred`.
+    fn order_coordinators(
+        &self,
+        preferred: Option<&Arc<Coordinator>>,
+    ) -> Vec<(Health, &Arc<Coordinator>)> {
+        let mut order: Vec<_> = self
+            .coordinators
+            .iter()
+            .map(|coordinator| (coordinator.get_health(), coordinator))
+            .collect();
+        order.sort_by_key(|&(health, _)| health);
+        let healthiest_count = order.partition_point(|&(health, _)| health == order[0].0);
+        let healthiest = &mut order[..healthiest_count];
         let first_index = preferred
-            .and_then(|preferred| healthy.iter().position(|other| Arc::ptr_eq(other, preferred)))
-            .unwrap_or_else(|| {
-                self.next_index.fetch_add(1, Ordering::Relaxed) % healthy.len().max(1)
-            });
-        healthy.rotate_left(first_index);
-        healthy.extend(suspect);
-        healthy
+            .and_then(|preferred| {
+                healthiest.iter().position(|(_, other)| Arc::ptr_eq(other, preferred))
+            })
+            .unwrap_or_else(|| self.next_index.fetch_add(1, Ordering::Relaxed) % healthiest_count);
+        healthiest.rotate_left(first_index);
+        order
     }
 
     /// Runs `attempt` on one coordinator after another, until the retry timeout has passed since
@@ -79,7 +87,7 @@ impl CoordinatorSet {
         let error = 'rounds: loop {
             let mut overload_error = None;
             let mut coordinators = self.order_coordinators(preferred).into_iter().peekable();
-            while let Some(coordinator) = coordinators.next() {
+            while let Some((_, coordinator)) = coordinators.next() {
                 let error = tokio::select! {
                     biased;
                     outcome = attempt(coordinator.clone()) => match outcome {
@@ -88,6 +96,9 @@ impl CoordinatorSet {
                     },
                     error = self.wait_for_loss(coordinator, kind) => kind.convert_lost_reply(error),
                 };
+                if matches!(error.code, ErrorCode::Unavailable | ErrorCode::CommitUnknown) {
+                    coordinator.record_failure();
+                }
                 is_outcome_unknown |= error.code == ErrorCode::CommitUnknown;
                 let has_expired = first_failure_time.get_or_insert_with(Instant::now).elapsed()
                     >= self.retry_timeout;
@@ -99,7 +110,7 @@ impl CoordinatorSet {
                     overload_error = Some(error);
                 }
                 let has_healthy_candidate =
-                    coordinators.peek().is_some_and(|next| !next.is_suspect());
+                    coordinators.peek().is_some_and(|&(health, _)| health == Health::Healthy);
                 if let Some(error) =
                     overload_error.take_if(|_| !has_healthy_candidate && !is_outcome_unknown)
                 {

@@ -76,11 +76,7 @@ impl Client {
 fn convert_failure(status: Status, coordinator: &Coordinator, kind: CallKind<'_>) -> Error {
     let has_code = Error::parse(status.message()).is_some();
     let error = convert_from_status(status);
-    if error.code != ErrorCode::Unavailable {
-        return error;
-    }
-    coordinator.mark_suspect();
-    if has_code {
+    if has_code || error.code != ErrorCode::Unavailable {
         return error;
     }
     kind.convert_lost_reply(

@@ -7,14 +7,15 @@ use arrow::datatypes::SchemaRef;
 use arrow_flight::encode::{DictionaryHandling, FlightDataEncoderBuilder};
 use arrow_flight::error::FlightError;
 use arrow_flight::flight_service_client::FlightServiceClient;
-use arrow_flight::{FlightData, FlightDescriptor};
-use futures::future::ready;
+use arrow_flight::{FlightData, FlightDescriptor, PutResult};
+use futures::future::{BoxFuture, ready};
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use pinrank_core::api::{Acknowledgment, CommitMarker, WriteCommand};
 use pinrank_core::{Error, Result};
 use tonic::transport::Channel;
+use tonic::{Request, Status};
 
 use super::Client;
 use super::failover::CallKind;
@@ -96,12 +97,12 @@ impl Client {
             remainder: data.remainder.map(|remainder| Mutex::new(Some(remainder))),
         });
         let input_error = Mutex::new(Arc::<OnceLock<Error>>::default());
-        let attempt = |mut flight: FlightServiceClient<Channel>| {
+        let attempt = |flight| {
             // The transport may still poll the messages of an abandoned attempt.
             *input_error.lock() = Arc::default();
             let request =
                 self.create_request(source.clone().encode_messages(input_error.lock().clone()));
-            async move { read_result(flight.do_put(request).await?).await }
+            send_messages(flight, request)
         };
         let outcome =
             self.call_flight(CallKind::StreamedWrite(&|| source.can_replay()), attempt).await;
@@ -110,6 +111,14 @@ impl Client {
             (outcome, None) => decode_result(&outcome?.app_metadata),
         }
     }
+}
+
+/// Returns a boxed future, because the compiler cannot prove the unboxed one to be `Send`.
+fn send_messages(
+    mut flight: FlightServiceClient<Channel>,
+    request: Request<impl Stream<Item = FlightData> + Send + 'static>,
+) -> BoxFuture<'static, Result<PutResult, Status>> {
+    Box::pin(async move { read_result(flight.do_put(request).await?).await })
 }
 
 /// Produces the messages of each attempt of one write.

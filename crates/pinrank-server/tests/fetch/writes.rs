@@ -1,0 +1,302 @@
+//! The client's Flight calls against a mock that records them and fails on demand.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::array::{ArrayRef, Int64Array, RecordBatch};
+use arrow_flight::flight_service_server::{FlightService, FlightServiceServer};
+use arrow_flight::utils::flight_data_to_batches;
+use arrow_flight::{self as flight, FlightData};
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use parking_lot::Mutex;
+use pinrank_client::{Partition, Table, WriteData};
+use pinrank_core::api::{DropTable, RowSelector};
+use pinrank_core::{Error, ErrorCode, LeaseId};
+use pinrank_rpc::grpc::convert_to_status;
+use serde_json::{Value, json};
+use tokio_stream::wrappers::ReceiverStream;
+use tonic::{Request, Response, Status, Streaming};
+
+use crate::cluster::{Cluster, ClusterConfig, wait_until};
+use crate::coordinator::{QUERY_COUNT, TABLE_ID};
+use crate::proxy::Condition;
+
+const LEASE: LeaseId = LeaseId([5; 16]);
+
+#[derive(Debug, PartialEq)]
+struct Call {
+    /// The action's name, or `put`.
+    name: String,
+    body: Value,
+    /// The rows before the commit marker, if one was sent.
+    committed_row_count: Option<usize>,
+}
+
+#[derive(Default)]
+struct MockState {
+    calls: Vec<Call>,
+    /// The replies to the next calls.
+    failures: VecDeque<Status>,
+    delay: Duration,
+}
+
+#[derive(Clone, Default)]
+struct MockFlight(Arc<Mutex<MockState>>);
+
+type Reply<T> = Result<Response<T>, Status>;
+type Messages<T> = BoxStream<'static, Result<T, Status>>;
+
+impl MockFlight {
+    /// Replies with an object that has the fields of every result that these tests need.
+    async fn answer_call<T: Send + 'static>(
+        &self,
+        call: Call,
+        create_message: fn(String) -> T,
+    ) -> Reply<Messages<T>> {
+        self.0.lock().calls.push(call);
+        let delay = self.0.lock().delay;
+        tokio::time::sleep(delay).await;
+        self.0.lock().failures.pop_front().map_or(Ok(()), Err)?;
+        let result = json!({
+            "version": 7, "sequence": 0, "row_count": 1,
+            "lease": LEASE, "table": "photos", "table_id": TABLE_ID, "ttl_seconds": 2,
+        });
+        Ok(Response::new(stream::iter([Ok(create_message(result.to_string()))]).boxed()))
+    }
+
+    fn take_calls(&self) -> Vec<Call> {
+        std::mem::take(&mut self.0.lock().calls)
+    }
+}
+
+macro_rules! implement_flight_service {
+    ($($unused_method:ident($request:ty) -> $response:ty;)*) => {
+        #[tonic::async_trait]
+        impl FlightService for MockFlight {
+            type HandshakeStream = Messages<flight::HandshakeResponse>;
+            type ListFlightsStream = Messages<flight::FlightInfo>;
+            type DoGetStream = Messages<FlightData>;
+            type DoPutStream = Messages<flight::PutResult>;
+            type DoExchangeStream = Messages<FlightData>;
+            type DoActionStream = Messages<flight::Result>;
+            type ListActionsStream = Messages<flight::ActionType>;
+
+            async fn do_action(&self, request: Request<flight::Action>) -> Reply<Self::DoActionStream> {
+                let flight::Action { r#type: name, body } = request.into_inner();
+                let body = serde_json::from_slice(&body).unwrap();
+                let call = Call { name, body, committed_row_count: None };
+                self.answer_call(call, flight::Result::new).await
+            }
+
+            async fn do_put(&self, request: Request<Streaming<FlightData>>) -> Reply<Self::DoPutStream> {
+                let call = decode_put(request.into_inner().try_collect().await?);
+                self.answer_call(call, |result| flight::PutResult { app_metadata: result.into() }).await
+            }
+
+            $(async fn $unused_method(&self, _: Request<$request>) -> Reply<$response> {
+                Err(Status::unimplemented(stringify!($unused_method)))
+            })*
+        }
+    };
+}
+
+implement_flight_service! {
+    handshake(Streaming<flight::HandshakeRequest>) -> Self::HandshakeStream;
+    list_flights(flight::Criteria) -> Self::ListFlightsStream;
+    get_flight_info(flight::FlightDescriptor) -> flight::FlightInfo;
+    poll_flight_info(flight::FlightDescriptor) -> flight::PollInfo;
+    get_schema(flight::FlightDescriptor) -> flight::SchemaResult;
+    do_get(flight::Ticket) -> Self::DoGetStream;
+    do_exchange(Streaming<FlightData>) -> Self::DoExchangeStream;
+    list_actions(flight::Empty) -> Self::ListActionsStream;
+}
+
+fn decode_put(mut messages: Vec<FlightData>) -> Call {
+    let body =
+        serde_json::from_slice(&messages[0].flight_descriptor.as_ref().unwrap().cmd).unwrap();
+    let marker = messages.pop_if(|message| message.app_metadata == r#"{"commit":true}"#);
+    let row_count =
+        flight_data_to_batches(&messages).unwrap().iter().map(RecordBatch::num_rows).sum();
+    Call { name: "put".into(), body, committed_row_count: marker.map(|_| row_count) }
+}
+
+async fn start_cluster() -> (Cluster, MockFlight, Table) {
+    let (mut cluster, mock) =
+        (Cluster::start(ClusterConfig::default()).await, MockFlight::default());
+    let sockets =
+        ReceiverStream::new(cluster.grpc_connections.take().unwrap()).map(|stream| match stream {
+            pinrank_rpc::Stream::Left(socket) => Ok(socket),
+            pinrank_rpc::Stream::Right(_) => Err("the mock does not use TLS"),
+        });
+    let service = FlightServiceServer::new(mock.clone());
+    tokio::spawn(tonic::transport::Server::builder().serve_with_incoming(service, sockets));
+    let table = Table::new(cluster.connect().await, "photos");
+    (cluster, mock, table)
+}
+
+fn create_batch(column: &str, row_count: i64) -> RecordBatch {
+    RecordBatch::try_from_iter([(
+        column,
+        Arc::new(Int64Array::from_iter_values(0..row_count)) as ArrayRef,
+    )])
+    .unwrap()
+}
+
+/// Returns 8 MB for each batch, followed by `error`.
+fn create_stream(batch_count: usize, error: Option<Error>) -> WriteData {
+    let batch = create_batch("id", 1_000_000);
+    WriteData::from_stream(
+        batch.schema(),
+        stream::repeat(Ok(batch)).take(batch_count).chain(stream::iter(error.map(Err))),
+    )
+}
+
+fn create_lost_reply() -> Status {
+    Status::unknown("connection reset")
+}
+
+#[tokio::test]
+async fn write_is_repeated_with_the_same_request_id() {
+    let (_cluster, mock, table) = start_cluster().await;
+    let failures =
+        || [create_lost_reply(), convert_to_status(Error::overloaded("the queue is full"))].into();
+    let assert_repeated = |committed_row_count| {
+        let calls = mock.take_calls();
+        assert!(calls.len() == 3 && calls.iter().all(|call| *call == calls[0]), "{calls:?}");
+        assert!(calls[0].body["request_id"].is_string());
+        assert_eq!(calls[0].committed_row_count, committed_row_count);
+    };
+
+    mock.0.lock().failures = failures();
+    table.delete(RowSelector::Ids(vec![1])).await.unwrap();
+    assert_repeated(None);
+    for data in [create_batch("id", 2_000_000).into(), create_stream(2, None)] {
+        mock.0.lock().failures = failures();
+        table.upsert(data).await.unwrap();
+        assert_repeated(Some(2_000_000));
+    }
+}
+
+#[tokio::test]
+async fn call_that_cannot_be_repeated_has_an_unknown_outcome() {
+    let (cluster, mock, table) = start_cluster().await;
+    mock.0.lock().failures = [create_lost_reply(), create_lost_reply()].into();
+    assert_eq!(
+        table.upsert(create_stream(6, None)).await.unwrap_err().code,
+        ErrorCode::CommitUnknown
+    );
+    let outcome = cluster.connect().await.call_action(&DropTable { table: "photos".into() }).await;
+    assert_eq!(outcome.unwrap_err().code, ErrorCode::CommitUnknown);
+    let row_counts: Vec<_> =
+        mock.take_calls().iter().map(|call| call.committed_row_count).collect();
+    assert_eq!(row_counts, [Some(6_000_000), None]);
+}
+
+#[tokio::test]
+async fn refusals_after_a_lost_reply_leave_the_outcome_unknown() {
+    let (cluster, mock, _) = start_cluster().await;
+    let mut options = cluster.create_options();
+    options.retry_timeout = Duration::from_millis(100);
+    let table = Table::new(cluster.connect_with(options).await.unwrap(), "photos");
+    mock.0.lock().failures = vec![convert_to_status(Error::unavailable("no catalog")); 1000].into();
+    assert_eq!(
+        table.delete(RowSelector::Ids(vec![1])).await.unwrap_err().code,
+        ErrorCode::Unavailable
+    );
+    mock.0.lock().failures.push_front(create_lost_reply());
+    assert_eq!(
+        table.delete(RowSelector::Ids(vec![1])).await.unwrap_err().code,
+        ErrorCode::CommitUnknown
+    );
+}
+
+#[tokio::test]
+async fn invalid_input_sends_no_commit_marker() {
+    let (_cluster, mock, table) = start_cluster().await;
+    let error = Error::invalid_argument("line 9 is not JSON");
+    assert_eq!(table.upsert(create_stream(6, Some(error.clone()))).await, Err(error));
+    let data =
+        WriteData::from_batches(create_batch("id", 0).schema(), vec![create_batch("other", 1)]);
+    assert!(table.upsert(data).await.unwrap_err().message.contains("other"));
+    let calls = mock.take_calls();
+    assert!(
+        calls.len() == 2 && calls.iter().all(|call| call.committed_row_count.is_none()),
+        "{calls:?}"
+    );
+}
+
+#[tokio::test]
+async fn writes_succeed_while_one_coordinator_is_healthy() {
+    let (cluster, _, table) = start_cluster().await;
+    cluster.coordinators[0].set_condition(Condition::Killed);
+    cluster.coordinators[1].set_condition(Condition::Paused);
+    for _ in 0..10 {
+        assert_eq!(table.upsert(create_batch("id", 10)).await.unwrap().version, 7);
+    }
+}
+
+#[tokio::test]
+async fn refused_connection_is_not_an_unknown_outcome() {
+    let (mut cluster, mock, _) = start_cluster().await;
+    let client = cluster.connect().await;
+    let stopped_address = cluster.coordinators.pop().unwrap().address.parse().unwrap();
+    // A bound socket that does not listen refuses connections, and keeps other tests off the port.
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.set_reuseaddr(true).unwrap();
+    wait_until(|| socket.bind(stopped_address).is_ok()).await;
+    for _ in 0..3 {
+        client.call_action(&DropTable { table: "photos".into() }).await.unwrap();
+    }
+    assert_eq!(mock.take_calls().len(), 3);
+}
+
+#[tokio::test]
+async fn long_call_to_a_responsive_coordinator_is_not_repeated() {
+    let (_cluster, mock, table) = start_cluster().await;
+    mock.0.lock().delay = Duration::from_secs(4);
+    table.delete(RowSelector::Predicate("agency_id = 7".into())).await.unwrap();
+    assert_eq!(mock.take_calls().len(), 1);
+}
+
+#[tokio::test]
+async fn snapshot_renews_its_lease_and_its_partitions_form_the_result() {
+    let (cluster, mock, table) = start_cluster().await;
+    cluster.plan.lock().leases.insert(LEASE);
+    let snapshot = table.pin().await.unwrap();
+    let partitions =
+        snapshot.plan_search(snapshot.search(vec![vec![0.1]; QUERY_COUNT], 100), 3).await;
+    let text = serde_json::to_string(&partitions.unwrap()).unwrap();
+    let partitions: [Partition; 3] = serde_json::from_str(&text).unwrap();
+
+    let other_client = cluster.connect().await;
+    for (partition, rows) in partitions.iter().zip([5..300, 305..600, 605..1000]) {
+        cluster
+            .verify_stream(&mut partition.read(&other_client, 5).await.unwrap(), rows)
+            .await
+            .unwrap();
+    }
+    wait_until(|| {
+        mock.0.lock().calls.iter().filter(|call| call.name == "renew_lease").count() >= 2
+    })
+    .await;
+    snapshot.release().await.unwrap();
+    assert!(mock.take_calls().iter().any(|call| call.name == "release_lease"));
+}
+
+#[tokio::test]
+async fn calls_can_run_in_spawned_tasks() {
+    let (_cluster, mock, table) = start_cluster().await;
+    let task = tokio::spawn(async move {
+        table.upsert(create_stream(1, None)).await?;
+        table
+            .update(
+                json!({"rights": "revoked"}).as_object().unwrap().clone(),
+                RowSelector::Ids(vec![1]),
+            )
+            .await
+    });
+    task.await.unwrap().unwrap();
+    assert_eq!(mock.take_calls()[1].body["values"], json!({"rights": "revoked"}));
+}
