@@ -135,10 +135,13 @@ impl Window {
     }
 
     /// Returns the middle of the window. Blobs after it wait to share a request with others.
-    /// The first incomplete batch never waits, however large it is.
+    /// The batch that the consumer needs next never waits, however large it is.
     pub fn get_dispatch_position(&self) -> u64 {
-        let head_end = self.admitted_batches.front().map_or(0, |batch| batch.end_position);
-        head_end.max(self.consumed_position + self.capacity / 2)
+        let middle = self.consumed_position + self.capacity / 2;
+        match self.admitted_batches.front() {
+            Some(head) if !self.has_unconsumed_batch() => middle.max(head.end_position),
+            _ => middle,
+        }
     }
 
     /// Returns a position that advances whenever the first incomplete batch receives bytes.

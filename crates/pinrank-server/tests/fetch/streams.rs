@@ -88,6 +88,27 @@ async fn stalled_consumer_stops_its_own_fetches_only() {
 }
 
 #[tokio::test]
+async fn requests_stay_large_with_a_slow_consumer() {
+    // A batch holds 2 blobs for each worker, and the window 28.
+    let config = ClusterConfig {
+        get_lengths: |_| [Some(4096), None],
+        result_row_count: 5000,
+        worker_count: 32,
+        replica_count: 1,
+        ..Default::default()
+    };
+    let cluster = Cluster::start(config).await;
+    // Blocks fill the window at once, so that the consumer is the bottleneck and not the plan.
+    cluster.plan.lock().block_row_count = 1024;
+    let mut stream = create_search(&cluster.connect().await).await.unwrap();
+    while stream.try_next().await.unwrap().is_some() {
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    let request_count = stream.get_statistics().request_count;
+    assert!(request_count <= 5000 / 8, "{request_count} requests");
+}
+
+#[tokio::test]
 async fn hot_row_is_read_from_all_its_replicas() {
     let get_lengths = |_| [Some(64 << 10), None];
     let cluster =
