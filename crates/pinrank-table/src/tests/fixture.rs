@@ -28,12 +28,15 @@ pub struct Cluster {
 
 impl Cluster {
     pub async fn start(retention: Retention) -> Result<Self> {
-        let catalog = Catalog::in_memory();
-        let clock = ClusterClock::start(catalog.clone()).await?;
-        let cluster =
-            Self { node: Tables::new(catalog.clone(), Storage::in_memory(catalog), clock) };
+        let cluster = Self::open(Catalog::in_memory()).await?;
         assert!(cluster.create_table(TABLE, retention).await?);
         Ok(cluster)
+    }
+
+    /// Uses the tables of `catalog`, with an empty storage.
+    pub async fn open(catalog: Catalog) -> Result<Self> {
+        let clock = ClusterClock::start(catalog.clone()).await?;
+        Ok(Self { node: Tables::new(catalog.clone(), Storage::in_memory(catalog), clock) })
     }
 
     /// Returns whether the table was created.

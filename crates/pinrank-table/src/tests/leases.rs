@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pinrank_catalog::FaultConfig;
+use pinrank_catalog::{Catalog, Credential, EmbeddedServer, FaultConfig};
 use pinrank_core::ErrorCode::{
     AlreadyExists, InvalidArgument, LeaseLost, NotFound, SnapshotExpired,
 };
@@ -193,5 +193,30 @@ async fn tag_retains_its_version_below_the_floor() -> Result<()> {
     assert_error_code(pin.confirm().await, SnapshotExpired);
     assert_error_code(node.grant_lease(&pin, TTL).await, SnapshotExpired);
     assert_eq!(node.collect_garbage(TABLE).await?.deleted_file_count, 3);
+    Ok(())
+}
+
+#[tokio::test]
+async fn lease_survives_a_restart_of_the_catalog_and_all_nodes() -> Result<()> {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("catalog.db");
+    let start_cluster = async || -> Result<_> {
+        let credential = Credential { user: "test".into(), password: "test".into() };
+        let server = EmbeddedServer::start(&path, ([127, 0, 0, 1], 0).into(), credential).await?;
+        let cluster = Cluster::open(Catalog::connect(server.get_client_config()).await?).await?;
+        Ok((server, cluster))
+    };
+    let (server, cluster) = start_cluster().await?;
+    cluster.create_table(TABLE, HEAD_ONLY).await?;
+    let node = &cluster.node;
+    let lease = node.grant_lease(&node.pin(TABLE, Latest).await?, MAX_LEASE_TTL).await?.lease;
+    Draft::begin(node).await?.commit().await?;
+    node.collect_garbage(TABLE).await?;
+    drop(cluster);
+    server.stop().await;
+
+    let (_server, Cluster { node }) = start_cluster().await?;
+    node.renew_lease(lease).await?;
+    assert_eq!(node.pin(TABLE, Lease(lease)).await?.snapshot().id.version, 1);
     Ok(())
 }

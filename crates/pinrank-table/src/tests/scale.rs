@@ -1,7 +1,7 @@
 //! Measurements at the design's scale, on the in-memory catalog and storage. Run each by itself:
 //! `cargo test --release -p pinrank-table --lib tests::scale::NAME -- --ignored --nocapture`
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use pinrank_core::api::Retention;
 use pinrank_core::{FileId, FileRef, GroupId, Result};
@@ -9,8 +9,8 @@ use pinrank_storage::LiveFiles;
 use rand::prelude::*;
 
 use super::fixture::*;
-use crate::SnapshotSelector;
 use crate::metrics::PACK_LIST_READS;
+use crate::{MAX_LEASE_TTL, SnapshotSelector};
 
 const RETENTION: Retention = Retention { versions: 6, seconds: 0 };
 const SEGMENT_COUNT: usize = 8000;
@@ -56,17 +56,19 @@ async fn measure_six_million_packs() -> Result<()> {
     Ok(())
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 #[ignore = "a measurement"]
 async fn measure_long_history() -> Result<()> {
     let (cluster, mut rng) = (Cluster::start(RETENTION).await?, StdRng::seed_from_u64(0));
     let node = &cluster.node;
+    // The catalog shares this process, so its history must be compacted as in a cluster.
+    let catalog = node.catalog().clone();
+    tokio::spawn(async move { catalog.run_maintenance().await });
     for _ in 0..200 {
         cluster.append_segment(1).await?;
     }
     node.create_tag(TABLE, "old", Some(200)).await?;
-    node.grant_lease(&node.pin(TABLE, SnapshotSelector::Latest).await?, Duration::from_secs(3600))
-        .await?;
+    node.grant_lease(&node.pin(TABLE, SnapshotSelector::Latest).await?, MAX_LEASE_TTL).await?;
     let mut key_counts = Vec::new();
     for round in 1..=100 {
         let start = Instant::now();
@@ -80,6 +82,7 @@ async fn measure_long_history() -> Result<()> {
             node.write_checkpoint_if_due(TABLE).await?;
         }
         let commit_duration = start.elapsed() / 1000;
+        sleep_seconds(100).await;
         node.collect_garbage(TABLE).await?;
         if [10, 50, 100].contains(&round) {
             let (key_count, byte_count) = cluster.measure_catalog("tables/").await?;
