@@ -18,6 +18,7 @@ const COMPACTED: &str = "etcdserver: mvcc: required revision has been compacted"
 const FUTURE_REVISION: &str = "etcdserver: mvcc: required revision is a future revision";
 const LEASE_NOT_FOUND: &str = "etcdserver: requested lease not found";
 const NO_LEADER: &str = "etcdserver: no leader";
+const NOT_SUPPORTED_FOR_LEARNER: &str = "etcdserver: rpc not supported for learner";
 const TOO_MANY_REQUESTS: &str = "etcdserver: too many requests";
 
 /// A status is `Unknown` unless it proves that the request was not applied.
@@ -31,7 +32,9 @@ impl From<Status> for CallError {
             (_, INVALID_TOKEN | MISSING_TOKEN | OUTDATED_TOKEN | OUTDATED_TOKEN_V3_4) => {
                 Self::InvalidToken
             }
-            (_, NO_LEADER | TOO_MANY_REQUESTS) => Self::NotApplied(status.message().to_owned()),
+            (_, NO_LEADER | NOT_SUPPORTED_FOR_LEARNER | TOO_MANY_REQUESTS) => {
+                Self::NotApplied(status.message().to_owned())
+            }
             (_, AUTHENTICATION_FAILED) => Self::Rejected(Error::unauthenticated(describe())),
             (Code::PermissionDenied, _) if status.source().is_none() => {
                 Self::Rejected(Error::permission_denied(describe()))
@@ -60,5 +63,16 @@ impl From<CallError> for Status {
             CallError::LeaseNotFound => Self::not_found(LEASE_NOT_FOUND),
             CallError::Rejected(error) => Self::invalid_argument(error.message),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_write_refused_by_a_learner_was_not_applied() {
+        let status = Status::unavailable("etcdserver: rpc not supported for learner");
+        assert!(matches!(status.into(), CallError::NotApplied(_)));
     }
 }

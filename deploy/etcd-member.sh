@@ -1,0 +1,129 @@
+# shellcheck shell=bash disable=SC2154
+# Runs this host's etcd member, using the settings that pinrank-host has parsed.
+#
+# Raft assumes that a voter remembers its votes and log entries, and an old disk looks the same as
+# a current one. So whenever the other members have a quorum, a starting member discards its state,
+# joins as a learner, and is promoted once it has caught up. See docs/deployment.md.
+
+readonly ETCD_RETRY_SECONDS=1
+readonly ETCD_QUOTA_BYTES=$((8 << 30))
+
+format_etcd_url() {
+    local address=$1 port_offset=$2
+    echo "$etcd_scheme://${address%:*}:$((${address#*:} + port_offset))"
+}
+
+run_etcdctl() {
+    local options=(--endpoints="$(join_addresses etcd "$etcd_scheme://" "$ETCD_CLIENT_PORT_OFFSET")")
+    [[ ! ${etcd_endpoint-} ]] || options=(--endpoints="$etcd_endpoint" --dial-timeout=1s --command-timeout=2s)
+    $is_insecure || options+=(--cacert="$ca_path" --cert="$certificate_path" --key="$key_path")
+    etcdctl "${options[@]}" "$@"
+}
+
+# Prints the client URL of another member that answers a linearizable read, which needs a quorum.
+find_quorum_endpoint() {
+    local address etcd_endpoint
+    read -r etcd_endpoint < <(
+        for address in "${addresses[@]}"; do
+            [[ $address != "$local_address" ]] && has_role "$address" etcd || continue
+            etcd_endpoint=$(format_etcd_url "$address" "$ETCD_CLIENT_PORT_OFFSET")
+            { run_etcdctl get health &>/dev/null && echo "$etcd_endpoint"; } 2>/dev/null &
+        done
+    ) && echo "$etcd_endpoint"
+}
+
+# Prints this host's member ID and whether it is a learner, or nothing if it is not a member.
+describe_local_member() {
+    run_etcdctl member list | awk -F ', ' -v url="$peer_url" '$4 == url { print $1, $6 }'
+}
+
+# Replaces this host's member with an empty learner, and sets `initial_cluster` for it.
+register_learner() {
+    local member output
+    member=$(describe_local_member) || return
+    [[ ! $member ]] || run_etcdctl member remove "${member% *}" >/dev/null || return
+    # A quorum without this member has committed its removal, and so holds every earlier entry.
+    rm -rf "$etcd_directory"
+    output=$(run_etcdctl member add "$local_address" --learner --peer-urls="$peer_url") || return
+    [[ $output =~ ETCD_INITIAL_CLUSTER=\"([^\"]+)\" ]] && initial_cluster=${BASH_REMATCH[1]}
+}
+
+# Returns once this member votes. etcd refuses to promote a learner that has not caught up.
+promote_local_member() {
+    local etcd_endpoint member
+    while sleep "$ETCD_RETRY_SECONDS"; do
+        [[ ! -d $etcd_directory/member/wal ]] || rm -f "$bootstrap_marker"
+        etcd_endpoint=$(format_etcd_url "$local_address" "$ETCD_CLIENT_PORT_OFFSET")
+        # A learner refuses linearizable reads.
+        run_etcdctl get health &>/dev/null && break
+        etcd_endpoint=$(find_quorum_endpoint) && member=$(describe_local_member) || continue
+        [[ $member == *true ]] && run_etcdctl member promote "${member% *}" >/dev/null && break
+    done
+    log_message "etcd member $local_address is a voter"
+}
+
+# Waits until the member may start, and sets `initial_cluster` and `initial_state`.
+prepare_etcd_member() {
+    local etcd_endpoint address
+    initial_cluster= initial_state=new
+    for address in "${addresses[@]}"; do
+        has_role "$address" etcd || continue
+        initial_cluster+=${initial_cluster:+,}$address=$(format_etcd_url "$address" "$ETCD_PEER_PORT_OFFSET")
+    done
+    if [[ -e $bootstrap_marker && ! -d $etcd_directory/member/wal ]]; then
+        log_message "starting a member of a new etcd cluster"
+        return
+    fi
+    rm -f "$bootstrap_marker"
+    initial_state=existing
+    while true; do
+        if etcd_endpoint=$(find_quorum_endpoint); then
+            log_message "rejoining etcd as a learner"
+            register_learner && return
+        elif [[ -d $etcd_directory/member/wal ]] && ! $is_disk_restored; then
+            log_message "the other etcd members have no quorum; starting from $etcd_directory"
+            return
+        else
+            log_message "waiting for a quorum of the other etcd members; a new cluster needs --bootstrap"
+        fi
+        sleep "$ETCD_RETRY_SECONDS"
+    done
+}
+
+exec_etcd() {
+    local listen_address=$listen_ip:${local_address#*:} prefix
+    local options=(
+        --name="$local_address" --data-dir="$etcd_directory"
+        --initial-cluster="$initial_cluster" --initial-cluster-state="$initial_state"
+        --listen-client-urls="$(format_etcd_url "$listen_address" "$ETCD_CLIENT_PORT_OFFSET")"
+        --advertise-client-urls="$(format_etcd_url "$local_address" "$ETCD_CLIENT_PORT_OFFSET")"
+        --listen-peer-urls="$(format_etcd_url "$listen_address" "$ETCD_PEER_PORT_OFFSET")"
+        --initial-advertise-peer-urls="$peer_url"
+        --quota-backend-bytes="$ETCD_QUOTA_BYTES" --snapshot-count=10000
+        --pre-vote --enable-grpc-gateway=false --logger=zap --log-level=warn
+    )
+    $is_insecure || for prefix in -- --peer-; do
+        options+=("${prefix}client-cert-auth" "${prefix}trusted-ca-file=$ca_path")
+        options+=("${prefix}cert-file=$certificate_path" "${prefix}key-file=$key_path")
+    done
+    exec etcd "${options[@]}"
+}
+
+# Restarts etcd whenever it exits, because a corrupted or removed member recovers by rejoining.
+supervise_etcd_member() {
+    local etcd_directory=$data_directory/etcd bootstrap_marker=$data_directory/bootstrap
+    local peer_url initial_cluster initial_state etcd_pid
+    peer_url=$(format_etcd_url "$local_address" "$ETCD_PEER_PORT_OFFSET")
+    stop_jobs_on_exit
+    ! $is_bootstrap || touch "$bootstrap_marker"
+    while true; do
+        prepare_etcd_member
+        is_disk_restored=false
+        exec_etcd &
+        etcd_pid=$!
+        promote_local_member &
+        wait "$etcd_pid" || log_message "etcd exited with status $?"
+        stop_jobs
+        sleep "$ETCD_RETRY_SECONDS"
+    done
+}
