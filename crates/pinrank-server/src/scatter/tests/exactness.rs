@@ -75,7 +75,8 @@ async fn find_rows_returns_the_live_matches() {
     let mut table = TestTable::create_random(&cluster, &[1000; 12]).await;
     table.delete_rows(|id| id % 3 == 0).await;
     let segments: Vec<_> = table.snapshot.segments.iter().map(|entry| entry.segment).collect();
-    let cases: [(_, fn(i64) -> bool); _] = [
+    type IdPredicate = fn(i64) -> bool;
+    let cases: [(_, IdPredicate); _] = [
         (RowSelector::Ids(vec![-1, 3, 4, 1999, 2000, 50_000]), |id| [4, 1999, 2000].contains(&id)),
         (RowSelector::Ids((0..20_000).step_by(2).collect()), |id| id % 2 == 0),
         (RowSelector::Ids(Vec::new()), |_| false),
