@@ -1,6 +1,7 @@
 //! The pinrank command line.
 
 mod cluster;
+mod demo;
 mod node;
 mod process;
 
@@ -21,6 +22,8 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Stream a verified batch from a temporary cluster, under writes and a paused worker.
+    Demo(demo::DemoCommand),
     /// Run a cluster on this machine.
     #[command(subcommand)]
     Cluster(cluster::ClusterCommand),
@@ -32,6 +35,7 @@ enum Command {
 async fn main() -> ExitCode {
     process::raise_file_limit();
     let outcome = match Arguments::parse().command {
+        Command::Demo(command) => command.run().await,
         Command::Cluster(command) => command.run().await,
         Command::Node(command) => command.run().await,
     };

@@ -1,0 +1,125 @@
+//! Converts between generated rows and Arrow.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use arrow::array::{
+    Array, ArrayRef, Date32Array, FixedSizeListArray, Float32Array, Int32Array, Int64Array,
+    LargeBinaryArray, ListBuilder, RecordBatch, StringArray, StringBuilder, UInt8Array,
+};
+use arrow::buffer::OffsetBuffer;
+use arrow::datatypes::{DataType, Field};
+use futures::{StreamExt, stream};
+use pinrank_client::{Error, WriteData};
+
+use super::{Attributes, Dataset, Row, RowState};
+
+pub const VECTOR_COLUMN: &str = "embedding";
+pub const BLOB_COLUMN: &str = "image";
+const BATCH_BYTES: usize = 2 << 20;
+const NARROW_ROW_BYTES: usize = 128;
+/// The number of batches that are generated ahead of the upload.
+const PREFETCH_BATCH_COUNT: usize = 2;
+
+impl Dataset {
+    /// Returns a write that generates `rows` as they are sent.
+    pub fn stream_rows(
+        self: &Arc<Self>,
+        rows: impl Iterator<Item = Row> + Send + 'static,
+    ) -> WriteData {
+        let row_bytes = NARROW_ROW_BYTES + 4 * self.dimension + self.options.blob_bytes as usize;
+        let dataset = self.clone();
+        let batches = stream::iter(rows)
+            .chunks(BATCH_BYTES.div_ceil(row_bytes))
+            .map(move |rows| {
+                let dataset = dataset.clone();
+                tokio::task::spawn_blocking(move || dataset.build_batch(&rows))
+            })
+            .buffered(PREFETCH_BATCH_COUNT)
+            .map(|batch| batch.map_err(Error::internal));
+        WriteData::from_stream(self.build_batch(&[]).schema(), batches)
+    }
+
+    /// Builds all columns of `rows`.
+    pub fn build_batch(&self, rows: &[Row]) -> RecordBatch {
+        let ids: ArrayRef =
+            Arc::new(Int64Array::from_iter_values(rows.iter().map(|row| row.id as i64)));
+        let mut columns = vec![("id", ids), (VECTOR_COLUMN, self.build_vectors(rows))];
+        columns.extend(self.build_narrow_columns(rows));
+        if self.options.blob_bytes > 0 {
+            columns.push((BLOB_COLUMN, self.build_blobs(rows)));
+        }
+        RecordBatch::try_from_iter_with_nullable(
+            columns.into_iter().map(|(name, array)| (name, array, true)),
+        )
+        .expect("all columns have one value for each row")
+    }
+
+    /// Builds the columns other than the ID, the vector and the blob.
+    pub fn build_narrow_columns(&self, rows: &[Row]) -> [(&'static str, ArrayRef); 8] {
+        let list_rows = || rows.iter().map(|&row| self.get_attributes(row));
+        let mut keywords = ListBuilder::new(StringBuilder::new());
+        keywords.extend(list_rows().map(|row| Some(row.get_keywords().map(Some))));
+        let generations = UInt8Array::from_iter_values(rows.iter().map(|row| row.state.generation));
+        let shoot_ids = Int64Array::from_iter_values(list_rows().map(Attributes::get_shoot_id));
+        let statuses =
+            StringArray::from_iter_values(list_rows().map(Attributes::get_rights_status));
+        let agency_ids = Int32Array::from_iter(list_rows().map(Attributes::get_agency_id));
+        let fees = Int32Array::from_iter_values(list_rows().map(Attributes::get_license_fee));
+        let dates = Date32Array::from_iter_values(list_rows().map(Attributes::get_date));
+        let captions = StringArray::from_iter_values(list_rows().map(Attributes::format_caption));
+        [
+            ("generation", Arc::new(generations)),
+            ("shoot_id", Arc::new(shoot_ids)),
+            ("rights_status", Arc::new(statuses)),
+            ("agency_id", Arc::new(agency_ids)),
+            ("license_fee", Arc::new(fees)),
+            ("taken_on", Arc::new(dates)),
+            ("caption", Arc::new(captions)),
+            ("keywords", Arc::new(keywords.finish())),
+        ]
+    }
+
+    fn build_vectors(&self, rows: &[Row]) -> ArrayRef {
+        let mut values = vec![0.0; rows.len() * self.dimension];
+        for (&row, vector) in rows.iter().zip(values.chunks_mut(self.dimension)) {
+            self.fill_vector(row, vector);
+        }
+        let field = Arc::new(Field::new_list_field(DataType::Float32, true));
+        Arc::new(FixedSizeListArray::new(
+            field,
+            self.dimension as i32,
+            Arc::new(Float32Array::from(values)),
+            None,
+        ))
+    }
+
+    fn build_blobs(&self, rows: &[Row]) -> ArrayRef {
+        let length = self.options.blob_bytes as usize;
+        let mut bytes = vec![0u8; rows.len() * length];
+        for (&row, output) in rows.iter().zip(bytes.chunks_mut(length)) {
+            self.get_blob(row).write_bytes(output);
+        }
+        let offsets = OffsetBuffer::from_lengths(std::iter::repeat_n(length, rows.len()));
+        Arc::new(LargeBinaryArray::new(offsets, bytes.into(), None))
+    }
+}
+
+/// Returns the column `name`, which must have type `A` and no nulls.
+pub fn get_column<'a, A: Array + 'static>(batch: &'a RecordBatch, name: &str) -> Result<&'a A> {
+    let column = batch.column_by_name(name).with_context(|| format!("column {name} is missing"))?;
+    anyhow::ensure!(column.null_count() == 0, "column {name} has nulls");
+    column
+        .as_any()
+        .downcast_ref()
+        .with_context(|| format!("column {name} has type {}", column.data_type()))
+}
+
+/// Returns the state that each row of `batch` claims through its narrow columns.
+pub fn read_row_states(batch: &RecordBatch) -> Result<Vec<RowState>> {
+    let generations = get_column::<UInt8Array>(batch, "generation")?.values();
+    let statuses = get_column::<StringArray>(batch, "rights_status")?;
+    let create_state =
+        |(&generation, status)| RowState { generation, is_revoked: status == Some("revoked") };
+    Ok(generations.iter().zip(statuses).map(create_state).collect())
+}

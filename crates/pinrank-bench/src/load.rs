@@ -1,0 +1,138 @@
+//! Creates the table and loads a shard of its rows.
+
+use std::num::{NonZeroU64, NonZeroUsize};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use clap::Parser;
+use futures::{StreamExt, TryStreamExt, stream};
+use pinrank_client::api::{Acknowledgment, CreateTable, WriteCommand};
+use pinrank_client::{Client, ErrorCode};
+
+use crate::clock::parse_seconds;
+use crate::dataset::{BLOB_COLUMN, Dataset, DatasetOptions, Row, VECTOR_COLUMN};
+use crate::options::Shard;
+
+const MEAN_RETRY_DELAY: Duration = Duration::from_secs(2);
+
+/// Which rows to load, and in how many commits.
+#[derive(Clone, Debug, Parser)]
+pub struct LoadOptions {
+    /// The part of the rows that this process loads
+    #[arg(long, value_name = "INDEX/COUNT", default_value = "0/1")]
+    shard: Shard,
+    /// The number of commits into which the shard is divided
+    #[arg(long, value_name = "N", default_value = "1")]
+    commits: NonZeroU64,
+    /// The number of commits in flight
+    #[arg(long, value_name = "N", default_value = "4")]
+    concurrency: NonZeroUsize,
+    /// How long after its first failure a commit is still retried
+    #[arg(long, value_name = "SECONDS", default_value = "300", value_parser = parse_seconds)]
+    retry_timeout: Duration,
+}
+
+/// The size and the duration of a load.
+pub struct LoadSummary {
+    row_count: u64,
+    /// The size of the vectors and the blobs.
+    byte_count: f64,
+    duration: Duration,
+}
+
+impl std::fmt::Display for LoadSummary {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let (row_count, size, seconds) =
+            (self.row_count, self.byte_count / 1e9, self.duration.as_secs_f64());
+        write!(
+            formatter,
+            "loaded {row_count} rows ({size:.2} GB) in {seconds:.2} s: {:.3} GB/s",
+            size / seconds
+        )
+    }
+}
+
+/// Creates the table unless it exists, and loads the shard. Request IDs depend only on the rows, so
+/// a repeat within the hour for which the cluster remembers them changes nothing.
+pub async fn load_table(
+    client: &Client,
+    dataset: &DatasetOptions,
+    options: &LoadOptions,
+) -> Result<LoadSummary> {
+    let (dataset, start_time) = (&Arc::new(Dataset::open(dataset)?), Instant::now());
+    retry_write(options.retry_timeout, || create_table(client, dataset))
+        .await
+        .context("cannot create the table")?;
+
+    let shard_ids = options.shard.select_range(dataset.options.row_count);
+    let (row_count, count) = (shard_ids.end - shard_ids.start, options.commits.get());
+    let load_range = |offsets: Range<u64>| async move {
+        let ids = shard_ids.start + offsets.start..shard_ids.start + offsets.end;
+        let write = || {
+            upsert_rows(client, dataset, ids.clone().map(Row::new), format!("bench-load-{ids:?}"))
+        };
+        retry_write(options.retry_timeout, write)
+            .await
+            .map(drop)
+            .with_context(|| format!("cannot load rows {ids:?}"))
+    };
+    let ranges = (0..count).map(|index| Shard { index, count }.select_range(row_count));
+    stream::iter(ranges)
+        .map(load_range)
+        .buffer_unordered(options.concurrency.get())
+        .try_collect::<()>()
+        .await?;
+
+    let byte_count =
+        row_count as f64 * (4.0 * dataset.dimension as f64 + f64::from(dataset.options.blob_bytes));
+    Ok(LoadSummary { row_count, byte_count, duration: start_time.elapsed() })
+}
+
+pub(crate) async fn upsert_rows(
+    client: &Client,
+    dataset: &Arc<Dataset>,
+    rows: impl Iterator<Item = Row> + Send + 'static,
+    request_id: String,
+) -> pinrank_client::Result<Acknowledgment> {
+    let command =
+        WriteCommand::Upsert { table: dataset.options.table.clone(), request_id: Some(request_id) };
+    client.write_rows(command, dataset.stream_rows(rows)).await
+}
+
+async fn create_table(client: &Client, dataset: &Dataset) -> pinrank_client::Result<()> {
+    let definition = CreateTable {
+        table: dataset.options.table.clone(),
+        vector_column: VECTOR_COLUMN.to_owned(),
+        metric: dataset.options.metric,
+        blob_columns: Vec::from_iter(
+            (dataset.options.blob_bytes > 0).then(|| BLOB_COLUMN.to_owned()),
+        ),
+        ..CreateTable::default()
+    };
+    match client.create_table(definition, dataset.build_batch(&[])).await {
+        Err(error) if error.code != ErrorCode::AlreadyExists => Err(error),
+        _ => Ok(()),
+    }
+}
+
+async fn retry_write<T, F: Future<Output = pinrank_client::Result<T>>>(
+    timeout: Duration,
+    write: impl Fn() -> F,
+) -> Result<T> {
+    let mut first_failure_time = None;
+    loop {
+        let error = match write().await {
+            Ok(value) => return Ok(value),
+            Err(error) => error,
+        };
+        let is_retryable = error.is_retryable() || error.code == ErrorCode::Conflict;
+        if !is_retryable || first_failure_time.get_or_insert_with(Instant::now).elapsed() >= timeout
+        {
+            return Err(error.into());
+        }
+        eprintln!("retrying a write: {error}");
+        tokio::time::sleep(MEAN_RETRY_DELAY.mul_f64(rand::random_range(0.5..1.5))).await;
+    }
+}

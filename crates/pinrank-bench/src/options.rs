@@ -1,0 +1,67 @@
+//! Command-line values that several commands share.
+
+use std::ops::Range;
+use std::path::PathBuf;
+use std::str::FromStr;
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use pinrank_client::{Client, ClientOptions, ClientTls};
+
+/// How to reach a cluster.
+#[derive(Args)]
+#[command(next_help_heading = "Connection")]
+pub struct ConnectionOptions {
+    /// The coordinators: grpc://HOST:PORT,...
+    #[arg(long, env = "PINRANK_URL", value_delimiter = ',', required = true)]
+    url: Vec<String>,
+    /// A file with the access token [default: the value of PINRANK_TOKEN]
+    #[arg(long, value_name = "FILE")]
+    token_file: Option<PathBuf>,
+    /// The authority that signed the nodes' certificates
+    #[arg(long, value_name = "FILE")]
+    tls_ca: Option<PathBuf>,
+}
+
+impl ConnectionOptions {
+    /// Connects to the cluster.
+    pub async fn connect(&self) -> Result<Client> {
+        let token = match &self.token_file {
+            Some(path) => std::fs::read_to_string(path)
+                .with_context(|| format!("cannot read --token-file {}", path.display()))?,
+            None => std::env::var("PINRANK_TOKEN")
+                .context("--token-file or PINRANK_TOKEN is required")?,
+        };
+        let tls = self.tls_ca.as_deref().map(|path| ClientTls::load(Some(path))).transpose()?;
+        Ok(Client::connect(&self.url, ClientOptions { tls, ..ClientOptions::new(token) }).await?)
+    }
+}
+
+/// One of `count` equal parts of some work, written `INDEX/COUNT`.
+#[derive(Clone, Copy, Debug)]
+pub struct Shard {
+    pub index: u64,
+    pub count: u64,
+}
+
+impl Shard {
+    pub const WHOLE: Self = Self { index: 0, count: 1 };
+
+    /// Returns this shard's part of `0..item_count`.
+    pub fn select_range(self, item_count: u64) -> Range<u64> {
+        let find_start =
+            |index| (u128::from(item_count) * u128::from(index) / u128::from(self.count)) as u64;
+        find_start(self.index)..find_start(self.index + 1)
+    }
+}
+
+impl FromStr for Shard {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let (index, count) = text.split_once('/').context("expected INDEX/COUNT")?;
+        let (index, count) = (index.parse()?, count.parse()?);
+        ensure!(index < count, "index {index} must be less than count {count}");
+        Ok(Self { index, count })
+    }
+}

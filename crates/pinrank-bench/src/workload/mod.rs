@@ -1,0 +1,39 @@
+//! What clients ask for: searches, their filters, and the schedule of writes.
+
+mod filter;
+mod schedule;
+mod search;
+#[cfg(test)]
+mod tests;
+
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+
+pub use self::filter::{Filter, FilterChoice};
+pub use self::schedule::{Progress, Schedule, Step, Write, Writer};
+pub use self::search::{Columns, QuerySeed, Search};
+use crate::dataset::{Dataset, DatasetOptions, VectorFile};
+
+/// Everything that is needed to generate a request or to check its answer.
+pub struct Workload {
+    pub dataset: Arc<Dataset>,
+    pub schedule: Schedule,
+    query_file: Option<VectorFile>,
+}
+
+impl Workload {
+    pub fn open(options: &DatasetOptions, query_path: Option<&Path>) -> Result<Self> {
+        let dataset = Arc::new(Dataset::open(options)?);
+        let query_file = query_path.map(VectorFile::open).transpose()?;
+        if let Some(VectorFile { dimension, .. }) = query_file {
+            let expected = dataset.dimension;
+            ensure!(
+                dimension == expected,
+                "--query-file has dimension {dimension}; expected {expected}"
+            );
+        }
+        Ok(Self { dataset, schedule: Schedule::new(options), query_file })
+    }
+}
