@@ -2,6 +2,7 @@
 
 mod cluster;
 mod demo;
+mod commands;
 mod node;
 mod process;
 
@@ -29,6 +30,8 @@ enum Command {
     Cluster(cluster::ClusterCommand),
     /// Run one node of a cluster.
     Node(Box<node::NodeCommand>),
+    #[command(flatten)]
+    Client(commands::ClientCommand),
 }
 
 #[tokio::main]
@@ -38,6 +41,7 @@ async fn main() -> ExitCode {
         Command::Demo(command) => command.run().await,
         Command::Cluster(command) => command.run().await,
         Command::Node(command) => command.run().await,
+        Command::Client(command) => command.run().await,
     };
     match outcome {
         Ok(()) => ExitCode::SUCCESS,
