@@ -1,8 +1,8 @@
 //! The pinrank command line.
 
 mod cluster;
-mod demo;
 mod commands;
+mod demo;
 mod node;
 mod process;
 
