@@ -64,6 +64,13 @@ pub struct ReadHeader {
     pub session: Option<(ReadSession, LeaseGrant)>,
 }
 
+impl ReadHeader {
+    /// Returns whether the whole result continues after `range`.
+    pub fn has_later_rows(&self) -> bool {
+        self.range.end < self.row_counts.iter().sum()
+    }
+}
+
 /// Identifies an open read and the lease that protects it.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ReadSession {

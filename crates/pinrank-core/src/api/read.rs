@@ -54,6 +54,8 @@ pub struct ReadRequest {
     pub offset: Option<u64>,
     /// Ends the stream after this many rows.
     pub limit: Option<u64>,
+    /// Over HTTP: continues the result of the page that returned this token.
+    pub page_token: Option<String>,
     /// The deadline for the whole request.
     pub timeout_ms: Option<u64>,
     /// The number of endpoints that Flight's `GetFlightInfo` may return.
@@ -125,6 +127,9 @@ impl ReadRequest {
         let id_count = self.ids.as_ref().map_or(0, Vec::len);
         if self.table.is_empty() {
             return Some("table is required".into());
+        }
+        if self.page_token.is_some() {
+            return Some("page_token is for HTTP; use lease and offset".into());
         }
         if count_true(&kinds) != 1 {
             return Some("exactly one of vectors, vector_ids, ids and scan is required".into());

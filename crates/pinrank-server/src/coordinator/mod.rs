@@ -16,8 +16,9 @@ use pinrank_core::{Result, TableSchema};
 use pinrank_rpc::Router;
 use pinrank_table::{TableWriter, WriterContext};
 
-use self::admission::MemoryBudget;
+use self::admission::{MemoryBudget, Reservation};
 use self::read::Cursors;
+pub(crate) use self::read::{LeasePolicy, count_batch_bytes, parse_read_request};
 use crate::node::NodeContext;
 use crate::scatter::SearchCluster;
 
@@ -57,6 +58,11 @@ impl Coordinator {
     /// Maintains the tables for which this node is elected, and expires cursors. Never returns.
     pub async fn run_maintenance(self: Arc<Self>) {
         tokio::join!(self.writer.run_maintenance(), self.cursors.expire_abandoned());
+    }
+
+    /// Takes `byte_count` from the budget that all reads share, or fails with `OVERLOADED`.
+    pub fn reserve_memory(&self, byte_count: usize) -> Result<Reservation> {
+        self.memory.reserve_bytes(byte_count)
     }
 
     /// Commits all of `batches`, or nothing if the stream yields an error.

@@ -11,7 +11,7 @@ use arrow_flight::{
 use async_trait::async_trait;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use pinrank_core::api::{ACTIONS, ReadRequest, parse_json};
+use pinrank_core::api::ACTIONS;
 use pinrank_core::{Error, Result};
 use pinrank_rpc::grpc::convert_to_status;
 use pinrank_rpc::{Authenticator, Role};
@@ -19,11 +19,7 @@ use tonic::{Request, Response, Status, Streaming};
 
 use super::partitions::plan_partitions;
 use super::put::commit_stream;
-use crate::coordinator::Coordinator;
-use crate::search::blocking::run_computation;
-
-/// Parsing this much JSON takes about half a millisecond.
-const MAX_INLINE_JSON_BYTES: usize = 128 << 10;
+use crate::coordinator::{Coordinator, parse_read_request};
 
 type Reply<T> = Result<Response<T>, Status>;
 type ReplyStream<T> = BoxStream<'static, Result<T, Status>>;
@@ -129,10 +125,6 @@ impl FlightService for Service {
 
 async fn create_reply<T>(handler: impl Future<Output = Result<T>>) -> Reply<T> {
     handler.await.map(Response::new).map_err(convert_to_status)
-}
-
-async fn parse_read_request(json: bytes::Bytes) -> Result<ReadRequest> {
-    run_computation(json.len() > MAX_INLINE_JSON_BYTES, move || parse_json("request", &json)).await
 }
 
 fn get_authorization<T>(call: &Request<T>) -> Option<&[u8]> {

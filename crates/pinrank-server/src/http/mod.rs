@@ -1,16 +1,47 @@
-//! HTTP: health checks and metrics.
+//! HTTP: health checks and metrics on every node; the JSON API and the web page on coordinators.
+
+mod blobs;
+mod error;
+mod listener;
+mod rows;
+mod search;
+
+use std::sync::Arc;
 
 use axum::Router;
-use axum::http::StatusCode;
-use axum::routing::get;
-use pinrank_rpc::ServerTls;
+use axum::body::Bytes;
+use axum::extract::{DefaultBodyLimit, Path, Request, State};
+use axum::http::HeaderMap;
+use axum::http::header::{AUTHORIZATION, CONTENT_SECURITY_POLICY, CONTENT_TYPE};
+use axum::middleware::{map_request_with_state, map_response};
+use axum::response::IntoResponse;
+use axum::routing::{MethodRouter, get, post};
+use pinrank_core::Error;
+use pinrank_core::api::MAX_REQUEST_BYTES;
+use pinrank_rpc::{Role, ServerTls};
 use tokio::net::TcpListener;
 
+use self::error::{HttpResult, complete_response};
+use self::listener::HttpListener;
+use crate::coordinator::Coordinator;
+use crate::node::NodeContext;
 use crate::node::status::Readiness;
 
+const JSON_TYPE: &str = "application/json";
+const PAGE_POLICY: &str =
+    "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+
 pub(crate) struct HttpServer {
+    pub context: Arc<NodeContext>,
+    pub coordinator: Option<Arc<Coordinator>>,
     pub readiness: Readiness,
     pub tls: Option<ServerTls>,
+}
+
+#[derive(Clone)]
+struct Api {
+    context: Arc<NodeContext>,
+    coordinator: Arc<Coordinator>,
 }
 
 impl HttpServer {
@@ -20,27 +51,70 @@ impl HttpServer {
         listener: TcpListener,
         shutdown: impl Future<Output = ()> + Send + 'static,
     ) {
-        let readiness = self.readiness;
-        let router = Router::new()
-            .route("/healthz", get(async || "ok\n"))
-            .route(
-                "/readyz",
-                get(async move || {
-                    if readiness.is_ready() {
-                        StatusCode::OK
-                    } else {
-                        StatusCode::SERVICE_UNAVAILABLE
-                    }
-                }),
-            )
-            .route(
-                "/metrics",
-                get(async || {
-                    prometheus::TextEncoder::new()
-                        .encode_to_string(&prometheus::gather())
-                        .unwrap_or_default()
-                }),
-            );
-        let _ = axum::serve(listener, router).with_graceful_shutdown(shutdown).await;
+        let Self { context, coordinator, readiness, tls } = self;
+        let api_routes =
+            coordinator.map(|coordinator| create_api_routes(Api { context, coordinator }));
+        let routes = Router::new()
+            .route("/healthz", get("ok\n"))
+            .route("/readyz", get(check_readiness).with_state(readiness))
+            .route("/metrics", get(encode_metrics))
+            .merge(api_routes.unwrap_or_default())
+            .layer(map_response(complete_response));
+        let server = axum::serve(HttpListener::new(listener, tls), routes);
+        if let Err(error) = server.with_graceful_shutdown(shutdown).await {
+            tracing::error!(%error, "the HTTP server stopped");
+        }
     }
+}
+
+fn create_api_routes(api: Api) -> Router {
+    Router::new()
+        .route("/v1/tables/{table}/search", post(search::search_table))
+        .route("/v1/tables/{table}/rows/{id}/blobs/{column}", get(blobs::get_latest_blob))
+        .route("/v1/actions/{action}", post(run_action))
+        .route_layer(map_request_with_state(api.clone(), require_token))
+        // The routes below need no token: a blob URL is signed, and the assets hold no data.
+        .route("/v1/blobs/{reference}", get(blobs::get_signed_blob))
+        .route("/v1/openapi.json", serve_asset(JSON_TYPE, include_str!("assets/openapi.json")))
+        .route("/", serve_asset("text/html; charset=utf-8", include_str!("assets/index.html")))
+        .route("/page.css", serve_asset("text/css", include_str!("assets/page.css")))
+        .route("/page.js", serve_asset("text/javascript", include_str!("assets/page.js")))
+        .layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES))
+        .with_state(api)
+}
+
+fn serve_asset(content_type: &'static str, body: &'static str) -> MethodRouter<Api> {
+    get(([(CONTENT_TYPE, content_type), (CONTENT_SECURITY_POLICY, PAGE_POLICY)], body))
+}
+
+/// Runs before the body is read.
+async fn require_token(State(api): State<Api>, request: Request) -> HttpResult<Request> {
+    api.context.authenticator.authorize_header(get_authorization(request.headers()), Role::Read)?;
+    Ok(request)
+}
+
+fn get_authorization(headers: &HeaderMap) -> Option<&[u8]> {
+    headers.get(AUTHORIZATION).map(|value| value.as_bytes())
+}
+
+async fn run_action(
+    State(api): State<Api>,
+    Path(action): Path<String>,
+    headers: HeaderMap,
+    body: Bytes,
+) -> HttpResult<impl IntoResponse> {
+    let output = api.coordinator.run_action(get_authorization(&headers), &action, &body).await?;
+    Ok(([(CONTENT_TYPE, JSON_TYPE)], output))
+}
+
+async fn check_readiness(State(readiness): State<Readiness>) -> HttpResult<&'static str> {
+    if !readiness.is_ready() {
+        return Err(Error::unavailable("the node is loading segments or shutting down").into());
+    }
+    Ok("ok\n")
+}
+
+async fn encode_metrics() -> HttpResult<impl IntoResponse> {
+    let text = prometheus::TextEncoder::new().encode_to_string(&prometheus::gather());
+    Ok(([(CONTENT_TYPE, prometheus::TEXT_FORMAT)], text.map_err(Error::internal)?))
 }

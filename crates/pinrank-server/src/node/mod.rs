@@ -120,7 +120,8 @@ impl Node {
                 shutdown,
             ));
         }
-        let http_server = HttpServer { readiness, tls: tls.clone() };
+        let http_server =
+            HttpServer { context: context.clone(), coordinator, readiness, tls: tls.clone() };
         client_servers.spawn(http_server.serve(http_listener, shutdown.clone().cancelled_owned()));
         let rpc_server =
             RpcServer { router, authenticator: authenticator.clone(), tls, grpc_connections };

@@ -152,8 +152,7 @@ impl Cursor {
             }
         };
         let rows = RecordBatch::try_new(self.schema.clone(), arrays)?;
-        let sizes = rows.columns().iter().map(|array| array.to_data().get_slice_memory_size());
-        let row_bytes = sizes.sum::<Result<usize, _>>()?.div_ceil(rows.num_rows());
+        let row_bytes = count_batch_bytes(&rows)?.div_ceil(rows.num_rows());
         self.block_row_count.store(BLOCK_BYTES.div_ceil(row_bytes), Ordering::Relaxed);
         Ok(rows)
     }
@@ -189,6 +188,11 @@ impl Cursor {
             .await?;
         Ok(rows.into_parts().1)
     }
+}
+
+/// Returns the size of the values of `rows`, however their buffers are shared.
+pub(crate) fn count_batch_bytes(rows: &RecordBatch) -> Result<usize> {
+    rows.columns().iter().map(|array| Ok(array.to_data().get_slice_memory_size()?)).sum()
 }
 
 fn create_schema(

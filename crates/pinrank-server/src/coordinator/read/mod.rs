@@ -10,11 +10,12 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use arrow::array::RecordBatch;
 use async_trait::async_trait;
 use futures::TryStreamExt;
 use futures::future::maybe_done;
 use pinrank_client::{ResultStream, StreamOptions};
-use pinrank_core::api::ReadRequest;
+use pinrank_core::api::{ReadRequest, parse_json};
 use pinrank_core::ipc::encode_batch;
 use pinrank_core::{CursorId, Error, LeaseId, Result, TableId};
 use pinrank_rpc::Router;
@@ -26,21 +27,37 @@ use pinrank_table::{Pin, SnapshotSelector};
 use tokio::time::timeout;
 
 use self::cursor::Cursor;
+pub(crate) use self::cursor::count_batch_bytes;
 pub(super) use self::cursors::Cursors;
 use self::plan::create_plan_block;
 use super::Coordinator;
 use super::admission::Reservation;
 use super::metrics::{observe_phase, observe_request};
+use crate::search::blocking::run_computation;
 
 /// A read that takes longer gets its own lease, because its pin holds back all later versions.
 const SHORT_READ_DURATION: Duration = Duration::from_secs(5);
-const SERVER_LEASE_TTL: Duration = Duration::from_secs(60);
+const STREAM_LEASE_POLICY: LeasePolicy =
+    LeasePolicy { ttl: Duration::from_secs(60), covers_later_rows: false };
 /// Outlasts a catalog failover, so that blobs keep flowing while leases cannot be confirmed.
 const GRANT_TTL_MS: u64 = 30_000;
 /// The buffers of a stream that this node assembles for a Flight or HTTP client.
 const MAX_STREAM_BUFFER_BYTES: usize = 32 << 20;
 const STREAM_BUFFER_BYTES_PER_ROW: usize = 32 << 10;
 const STREAM_BATCH_BYTES: usize = 1 << 20;
+/// Parsing this much JSON takes about half a millisecond.
+const MAX_INLINE_JSON_BYTES: usize = 128 << 10;
+
+/// The lease that the server holds for a read that is not complete after its first block.
+pub(crate) struct LeasePolicy {
+    pub ttl: Duration,
+    /// Whether rows beyond the request's `limit` also call for a lease, for the next page.
+    pub covers_later_rows: bool,
+}
+
+pub(crate) async fn parse_read_request(json: bytes::Bytes) -> Result<ReadRequest> {
+    run_computation(json.len() > MAX_INLINE_JSON_BYTES, move || parse_json("request", &json)).await
+}
 
 pub(super) fn create_selector(
     version: Option<u64>,
@@ -59,7 +76,7 @@ pub(super) fn create_selector(
 #[async_trait]
 impl PlanService for Coordinator {
     async fn open_read(&self, open: OpenRead) -> Result<(ReadHeader, PlanBlock)> {
-        observe_request("read", self.start_read(open)).await
+        self.start_read(open, STREAM_LEASE_POLICY).await
     }
 
     async fn next_block(&self, request: NextBlock) -> Result<PlanBlock> {
@@ -100,7 +117,7 @@ impl Coordinator {
     ) -> Result<(ResultStream, Reservation)> {
         let buffer_bytes = (request.max_row_count().saturating_mul(STREAM_BUFFER_BYTES_PER_ROW))
             .clamp(STREAM_BATCH_BYTES, MAX_STREAM_BUFFER_BYTES);
-        let reservation = self.memory.reserve_bytes(buffer_bytes)?;
+        let reservation = self.reserve_memory(buffer_bytes)?;
         let options = StreamOptions {
             buffer_bytes,
             max_batch_bytes: STREAM_BATCH_BYTES,
@@ -154,13 +171,34 @@ impl Coordinator {
         });
     }
 
-    async fn start_read(
+    pub async fn start_read(
+        &self,
+        open: OpenRead,
+        policy: LeasePolicy,
+    ) -> Result<(ReadHeader, PlanBlock)> {
+        observe_request("read", self.open_cursor(open, policy)).await
+    }
+
+    /// Returns the first rows of a result, with stored blob handles that the pin keeps readable.
+    pub async fn read_first_block(&self, request: ReadRequest) -> Result<(Pin, RecordBatch)> {
+        let (pin, reservation) = self.admit_request(&request).await?;
+        let (_, rows) =
+            Cursor::open(self.search.clone(), pin.snapshot().clone(), request, reservation).await?;
+        Ok((pin, rows))
+    }
+
+    async fn admit_request(&self, request: &ReadRequest) -> Result<(Pin, Reservation)> {
+        request.validate()?;
+        let reservation = self.reserve_memory(Cursor::estimate_bytes(request))?;
+        Ok((observe_phase("pin", self.pin_request(request)).await?, reservation))
+    }
+
+    async fn open_cursor(
         &self,
         OpenRead { request, is_server_held }: OpenRead,
+        policy: LeasePolicy,
     ) -> Result<(ReadHeader, PlanBlock)> {
-        request.validate()?;
-        let reservation = self.memory.reserve_bytes(Cursor::estimate_bytes(&request))?;
-        let pin = observe_phase("pin", self.pin_request(&request)).await?;
+        let (pin, reservation) = self.admit_request(&request).await?;
         let (snapshot, caller_lease) = (pin.snapshot().clone(), request.lease);
         let table_id = snapshot.id.table_id;
 
@@ -170,7 +208,10 @@ impl Coordinator {
         pin.confirm().await?;
         match opening.as_mut().output_mut() {
             Some(Err(error)) => return Err(error.clone()),
-            Some(Ok((cursor, rows))) if cursor.is_complete_result(rows) => {
+            Some(Ok((cursor, rows)))
+                if cursor.is_complete_result(rows)
+                    && !(policy.covers_later_rows && cursor.header().has_later_rows()) =>
+            {
                 let block = PlanBlock { rows: rows.clone(), locations: Default::default() };
                 return Ok((cursor.header().clone(), block));
             }
@@ -179,7 +220,7 @@ impl Coordinator {
 
         let lease = match caller_lease {
             Some(lease) => lease,
-            None => self.context.tables.grant_lease(&pin, SERVER_LEASE_TTL).await?.lease,
+            None => self.context.tables.grant_lease(&pin, policy.ttl).await?.lease,
         };
         drop(pin);
         opening.as_mut().await;

@@ -1,0 +1,131 @@
+//! Blobs over HTTP: by signed URL from one snapshot, or by row ID from the latest version.
+
+use std::sync::Arc;
+
+use arrow::array::AsArray;
+use axum::extract::{Path, State};
+use axum::http::header::{
+    CACHE_CONTROL, CONTENT_DISPOSITION, CONTENT_SECURITY_POLICY, CONTENT_TYPE, ETAG, IF_NONE_MATCH,
+};
+use axum::http::{HeaderMap, StatusCode};
+use axum::response::{IntoResponse, Response};
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
+use pinrank_core::api::ReadRequest;
+use pinrank_core::{BlobHandle, Error, LeaseId, Result};
+use pinrank_rpc::Signature;
+use serde::{Deserialize, Serialize};
+
+use super::Api;
+use super::error::HttpResult;
+use super::search::PAGE_TTL;
+use crate::node::NodeContext;
+
+/// Image formats that cannot contain scripts. Any other blob is served as a download.
+const INLINE_TYPES: [&str; 5] =
+    ["image/avif", "image/gif", "image/jpeg", "image/png", "image/webp"];
+
+#[derive(Serialize, Deserialize)]
+struct BlobReference {
+    lease: LeaseId,
+    handle: BlobHandle,
+    expiry_ms: u64,
+}
+
+impl BlobReference {
+    fn compute_signature(&self, context: &NodeContext) -> Signature {
+        let parts: [&[u8]; _] =
+            [&self.lease.0, &self.handle.to_bytes(), &self.expiry_ms.to_le_bytes()];
+        context.authenticator.secret().sign("blob URL", &parts)
+    }
+}
+
+/// Creates URLs that work, without a token, until they expire or their lease ends.
+pub(super) struct BlobLinker {
+    context: Arc<NodeContext>,
+    lease: LeaseId,
+    expiry_ms: u64,
+}
+
+impl BlobLinker {
+    pub fn new(context: Arc<NodeContext>, lease: LeaseId) -> Self {
+        let expiry_ms = context.tables.clock().now_ms() + PAGE_TTL.as_millis() as u64;
+        Self { context, lease, expiry_ms }
+    }
+
+    pub fn create_url(&self, handle: BlobHandle) -> String {
+        let reference = BlobReference { lease: self.lease, handle, expiry_ms: self.expiry_ms };
+        let bytes = postcard::to_stdvec(&(&reference, reference.compute_signature(&self.context)));
+        let text = BASE64_URL_SAFE_NO_PAD.encode(bytes.expect("a reference consists of integers"));
+        format!("{}/v1/blobs/{text}", self.context.membership.local_node().http_url)
+    }
+}
+
+pub(super) async fn get_signed_blob(
+    State(Api { context, .. }): State<Api>,
+    Path(text): Path<String>,
+) -> HttpResult<Response> {
+    let bytes = BASE64_URL_SAFE_NO_PAD.decode(text).unwrap_or_default();
+    let reference = match postcard::from_bytes::<(BlobReference, Signature)>(&bytes) {
+        Ok((reference, signature)) if signature == reference.compute_signature(&context) => {
+            reference
+        }
+        _ => return Err(Error::permission_denied("the blob URL has an invalid signature").into()),
+    };
+    if context.tables.clock().now_ms() > reference.expiry_ms {
+        return Err(Error::lease_lost("the blob URL has expired").into());
+    }
+    context.tables.check_lease(reference.lease).await?;
+    Ok(serve_blob(&context, reference.handle).await?)
+}
+
+pub(super) async fn get_latest_blob(
+    State(api): State<Api>,
+    Path((table, id, column)): Path<(String, i64, String)>,
+    headers: HeaderMap,
+) -> HttpResult<Response> {
+    let request = ReadRequest {
+        table,
+        ids: Some(vec![id]),
+        columns: Some(vec![column.clone()]),
+        ..Default::default()
+    };
+    let (pin, rows) = api.coordinator.read_first_block(request).await?;
+    let schema = &pin.snapshot().schema;
+    if !schema.blob_columns().contains(&schema.find_column(&column)?) {
+        return Err(
+            Error::invalid_argument(format!("column '{column}' is not a blob column")).into()
+        );
+    }
+    let handle = match rows.column(1).as_fixed_size_binary().iter().next() {
+        Some(Some(bytes)) => BlobHandle::from_bytes(bytes),
+        Some(None) => {
+            return Err(Error::not_found(format!("column '{column}' of row {id} is null")).into());
+        }
+        None => return Err(Error::not_found(format!("row {id} does not exist")).into()),
+    };
+    // Packs are immutable, so a position in one identifies the bytes.
+    let etag = format!("\"{}-{}\"", handle.pack, handle.offset);
+    let cached_etags = headers.get(IF_NONE_MATCH).and_then(|value| value.to_str().ok());
+    let response = match cached_etags {
+        Some(etags) if etags.contains(&etag) => Ok(StatusCode::NOT_MODIFIED.into_response()),
+        _ => serve_blob(&api.context, handle).await,
+    };
+    pin.confirm().await?;
+    Ok(([(ETAG, etag)], response?).into_response())
+}
+
+async fn serve_blob(context: &NodeContext, handle: BlobHandle) -> Result<Response> {
+    let bytes = context.tables.storage().read_blobs(&[handle]).await?.remove(0);
+    let (content_type, disposition) = match infer::get(&bytes).map(|kind| kind.mime_type()) {
+        Some(content_type) if INLINE_TYPES.contains(&content_type) => (content_type, "inline"),
+        _ => ("application/octet-stream", "attachment"),
+    };
+    let headers = [
+        (CONTENT_TYPE, content_type),
+        (CONTENT_DISPOSITION, disposition),
+        (CONTENT_SECURITY_POLICY, "sandbox; default-src 'none'"),
+        // A cache must not outlive a takedown.
+        (CACHE_CONTROL, "private, no-cache"),
+    ];
+    Ok((headers, bytes).into_response())
+}
