@@ -1,0 +1,52 @@
+# Garbage collection
+
+**Problem.** Updates and compaction copy blob handles, so any segment may share a pack with a dead
+one. Marking all 6 million packs in each collection reads 8,000 pack lists.
+
+## Finding dead packs
+
+| Option | Outcome |
+| --- | --- |
+| Stored reference counts | Reasoned only. No cold cost, but one wrong count deletes live data, and nothing detects it |
+| All pack lists in memory | Listing live files needs this, and it takes 187 MB. Too much for each coordinator that collects |
+| Fingerprints of upload IDs | Reasoned only. After a bulk load in one upload, they rule out no segment |
+| **Check the segments added in the same period first, then cached 4-byte pack fingerprints** | Chosen. It takes 23 MB, and a false match costs one read |
+
+`cargo test --release -p pinrank-table --lib measure_six_million_packs -- --ignored --nocapture`:
+8,000 segments with 750 packs each, in-memory catalog and storage, 8 cores of a shared AMD EPYC, one
+run. Each collection follows a merge of two segments.
+
+| Operation | Time | Pack lists read | Shows |
+| --- | --- | --- | --- |
+| 5 dead packs, cold cache | 812 ms | 7,999 | The cost of a full mark |
+| No dead pack, cold cache | 33 ms | 3 | The gain of checking the added segments first |
+| 5 dead packs, warm cache (3 times) | 41-42 ms | 3 | The gain of the fingerprints |
+| List live files, cold | 792 ms | 7,996 | |
+| List live files, warm | 219 ms | 1 | It still copies 6 million references |
+
+A node pays the cold cost once, when it first finds a dead pack. A warm collection still does CPU
+work for each segment, but none for each pack.
+
+## Crashes
+
+Writing tombstones and then trimming the log cannot be repeated after a crash: the pack lists from
+which the plan was computed may already be deleted. So the list of dead files is committed together
+with the new base version, and any node can finish it.
+
+## Simulation
+
+Three nodes commit, restore, pin, lease, tag and collect for 60 simulated seconds. 8% of catalog calls
+are lost, unanswered or applied up to 8 s late, and collectors are cancelled at random. Every protected
+version must load, match its commit, and have all its files stored and listed as live. At the end only
+the head's files may remain. Seeds 0 to 130 pass (a time limit ended that run); the default is 12.
+IDs are not seeded, so a seed fixes the faults and choices but not the exact interleaving.
+
+Each of these planted bugs fails the simulation at seed 0:
+
+| Planted bug | Detected as |
+| --- | --- |
+| The version guard always holds | A protected version cannot be loaded |
+| A delayed write can move a range lease back | A protected version cannot be loaded |
+| A range lease ignores running pins | A protected file was deleted |
+| Packs shared with older segments are ignored | A protected file was deleted |
+| Collector steps do not compare their revision | A protected file is not listed as live |
