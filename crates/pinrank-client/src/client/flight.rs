@@ -25,7 +25,17 @@ impl Client {
     /// Performs an action on any coordinator. If the action takes a `request_id` and has none, it
     /// gets a random one, so that a retry cannot apply it twice.
     pub async fn call_action<A: Action>(&self, action: &A) -> Result<A::Output> {
-        let mut body = serde_json::to_value(action).map_err(Error::invalid_argument)?;
+        let body = serde_json::to_value(action).map_err(Error::invalid_argument)?;
+        self.call_action_by_name(A::NAME, body).await
+    }
+
+    /// Performs the action `name` with a JSON `body`. A write is retried safely only if `body` has
+    /// the field `request_id`; a null there gets a random value.
+    pub async fn call_action_by_name<T: DeserializeOwned>(
+        &self,
+        name: &str,
+        mut body: serde_json::Value,
+    ) -> Result<T> {
         let kind = match body.get_mut("request_id") {
             Some(request_id) => {
                 if request_id.is_null() {
@@ -33,10 +43,10 @@ impl Client {
                 }
                 CallKind::Write
             }
-            None if AT_MOST_ONCE_ACTIONS.contains(&A::NAME) => CallKind::AtMostOnce,
+            None if AT_MOST_ONCE_ACTIONS.contains(&name) => CallKind::AtMostOnce,
             None => CallKind::Idempotent,
         };
-        let action = &arrow_flight::Action::new(A::NAME, encode_json(&body)?);
+        let action = &arrow_flight::Action::new(name, encode_json(&body)?);
         let attempt = |mut flight: FlightServiceClient<Channel>| async move {
             read_result(flight.do_action(self.create_request(action.clone())).await?).await
         };

@@ -1,7 +1,6 @@
 //! Divides one result among processes.
 
 use std::ops::Range;
-use std::sync::Arc;
 
 use pinrank_core::api::ReadRequest;
 use pinrank_core::{Error, Result};
@@ -18,7 +17,7 @@ impl Snapshot {
         search: Query,
         partition_count: usize,
     ) -> Result<Vec<Partition>> {
-        let request = Arc::new(search.request);
+        let request = search.request;
         if request.lease != Some(self.lease())
             || request.offset.is_some()
             || request.limit.is_some()
@@ -31,9 +30,13 @@ impl Snapshot {
             return Err(Error::invalid_argument("partitions is 0; it must be at least 1"));
         }
         let header =
-            self.client.read_rows(ReadRequest { limit: Some(0), ..(*request).clone() }).await?;
+            self.client.read_rows(ReadRequest { limit: Some(0), ..request.clone() }).await?;
         let ranges = split_between_queries(header.row_counts(), partition_count);
-        Ok(ranges.map(|row_range| Partition { request: request.clone(), row_range }).collect())
+        let create_partition = |row_range: Range<u64>| Partition {
+            request: request.select_rows(row_range.clone(), header.row_counts()[0]),
+            row_range,
+        };
+        Ok(ranges.map(create_partition).collect())
     }
 }
 
@@ -57,7 +60,7 @@ fn split_between_queries(
 /// `_query_index` and `_rank` are those of the whole result.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Partition {
-    request: Arc<ReadRequest>,
+    request: ReadRequest,
     row_range: Range<u64>,
 }
 
@@ -71,7 +74,7 @@ impl Partition {
     pub async fn read(&self, client: &Client, offset: u64) -> Result<ResultStream> {
         let start_row = self.row_range.start.saturating_add(offset).min(self.row_range.end);
         let (offset, limit) = (Some(start_row), Some(self.row_range.end - start_row));
-        client.read_rows(ReadRequest { offset, limit, ..(*self.request).clone() }).await
+        client.read_rows(ReadRequest { offset, limit, ..self.request.clone() }).await
     }
 }
 

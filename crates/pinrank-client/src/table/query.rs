@@ -40,7 +40,8 @@ impl Reader {
         self.create_query(ReadRequest { scan: true, ..self.request.clone() })
     }
 
-    fn create_query(&self, request: ReadRequest) -> Query {
+    /// Returns a query for any request.
+    pub fn create_query(&self, request: ReadRequest) -> Query {
         Query { client: self.client.clone(), request }
     }
 }

@@ -1,0 +1,72 @@
+"""The client of pinrank: exact, snapshot-pinned top-K vector search."""
+
+import os
+
+from . import _native
+from .client import Client, connect
+from .errors import (
+    AlreadyExistsError,
+    CommitUnknownError,
+    ConflictError,
+    DataCorruptedError,
+    DeadlineExceededError,
+    InternalError,
+    InvalidArgumentError,
+    LeaseLostError,
+    NotFoundError,
+    OverloadedError,
+    PermissionDeniedError,
+    PinrankError,
+    SnapshotExpiredError,
+    UnauthenticatedError,
+    UnavailableError,
+)
+from .records import (
+    Commit,
+    CreatedToken,
+    GarbageReport,
+    LeaseInfo,
+    Retention,
+    TableDescription,
+    TagInfo,
+    TokenInfo,
+    VersionInfo,
+)
+from .result import Result
+from .snapshot import Partition, Snapshot
+from .table import Table
+
+__all__ = [
+    "AlreadyExistsError",
+    "Client",
+    "Commit",
+    "CommitUnknownError",
+    "ConflictError",
+    "CreatedToken",
+    "DataCorruptedError",
+    "DeadlineExceededError",
+    "GarbageReport",
+    "InternalError",
+    "InvalidArgumentError",
+    "LeaseInfo",
+    "LeaseLostError",
+    "NotFoundError",
+    "OverloadedError",
+    "Partition",
+    "PermissionDeniedError",
+    "PinrankError",
+    "Result",
+    "Retention",
+    "Snapshot",
+    "SnapshotExpiredError",
+    "Table",
+    "TableDescription",
+    "TagInfo",
+    "TokenInfo",
+    "UnauthenticatedError",
+    "UnavailableError",
+    "VersionInfo",
+    "connect",
+]
+
+os.register_at_fork(after_in_child=_native.reset_after_fork)

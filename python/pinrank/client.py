@@ -1,0 +1,146 @@
+"""The connection to a cluster."""
+
+import json
+import os
+from collections.abc import Callable, Sequence
+from functools import partial
+from typing import Any, cast
+
+from . import _native
+from ._encoding import encode_json
+from ._sources import ArrowData, open_reader
+from .errors import InvalidArgumentError
+from .records import Commit, CreatedToken, Metric, Role, TokenInfo
+from .snapshot import Snapshot
+from .table import Table
+
+
+class Client:
+    """A connection to a cluster, which `connect` returns.
+
+    Threads may share it. A process that inherits it through a fork, or unpickles it, opens its own
+    connections at the first call. Its pickled form includes the token.
+    """
+
+    def __init__(self, open_connection: Callable[[], _native.Client]) -> None:
+        self._open_connection = open_connection
+        self._connection: _native.Client | None = None
+
+    def create_table(
+        self,
+        name: str,
+        data: ArrowData,
+        *,
+        vector_column: str,
+        id_column: str = "id",
+        metric: Metric = "cosine",
+        blob_columns: Sequence[str] = (),
+        dimension: int | None = None,
+        request_id: str | None = None,
+    ) -> Table:
+        """Create a table from a `pyarrow.Schema`, or from any rows that `Table.upsert` accepts.
+
+        `dimension` is needed only if the vector column is not a fixed-size list and has no rows.
+        """
+        self._write_rows(
+            data,
+            mode="create",
+            table=name,
+            id_column=id_column,
+            vector_column=vector_column,
+            metric=metric,
+            blob_columns=blob_columns,
+            dimension=dimension,
+            request_id=request_id,
+        )
+        return Table(self, name)
+
+    def open_table(self, name: str) -> Table:
+        """Return the table `name`, or raise `NotFoundError`."""
+        table = Table(self, name)
+        table.describe()
+        return table
+
+    def list_tables(self) -> list[str]:
+        """List the names of the tables."""
+        return list(self._call_action("list_tables")["tables"])
+
+    def drop_table(self, name: str) -> None:
+        """Drop a table with all its versions."""
+        self._call_action("drop_table", table=name)
+
+    def open_snapshot(self, lease: str) -> Snapshot:
+        """Attach to a `Snapshot.lease`, for example after a restart, and renew it from now on."""
+        return Snapshot(self, self._get_connection().open_snapshot(lease))
+
+    def get_status(self) -> dict[str, Any]:
+        """Report the nodes and the health of the replicas."""
+        return dict(self._call_action("get_cluster_status"))
+
+    def drain_node(self, node_id: str) -> None:
+        """Start moving a fetch worker's files to the other workers."""
+        self._call_action("drain_node", node_id=node_id)
+
+    def create_token(self, role: Role, name: str = "") -> CreatedToken:
+        """Create an access token. `name` describes it in `list_tokens`."""
+        return cast(CreatedToken, self._call_action("create_token", role=role, name=name))
+
+    def list_tokens(self) -> list[TokenInfo]:
+        """List the access tokens, without their secrets."""
+        return list(self._call_action("list_tokens")["tokens"])
+
+    def revoke_token(self, token_id: str) -> None:
+        """Revoke an access token."""
+        self._call_action("revoke_token", token_id=token_id)
+
+    def _get_connection(self) -> _native.Client:
+        if self._connection is None or self._connection.is_inherited():
+            self._connection = self._open_connection()
+        return self._connection
+
+    def _call_action(self, action: str, **body: object) -> Any:
+        return json.loads(self._get_connection().call_action(action, encode_json(body)))
+
+    def _write_rows(self, data: ArrowData, **command: object) -> Commit:
+        acknowledgment = self._get_connection().write_rows(encode_json(command), open_reader(data))
+        return Commit(**json.loads(acknowledgment))
+
+    def __reduce__(self) -> tuple[object, ...]:
+        return Client, (self._open_connection,)
+
+
+def connect(
+    urls: str | Sequence[str] | None = None,
+    token: str | None = None,
+    *,
+    tls_ca: str | os.PathLike[str] | None = None,
+    retry_timeout: float | None = None,
+    buffer_bytes: int | None = None,
+) -> Client:
+    """Connect to a cluster, and return once a coordinator has accepted the token.
+
+    Args:
+        urls: Coordinators as `grpc://HOST:PORT` or `grpc+tls://HOST:PORT`, in a sequence or
+            separated by commas. Calls fail over among them. The default is `PINRANK_URL`.
+        token: The access token. The default is `PINRANK_TOKEN`.
+        tls_ca: A PEM file of the authorities to trust. The default is `PINRANK_TLS_CA`, or else the
+            authorities of the operating system.
+        retry_timeout: The seconds for which a call is retried after its first failure (default 30).
+        buffer_bytes: The memory limit of each open result (default 256 MiB).
+    """
+    if urls is None:
+        urls = _read_default("urls", "PINRANK_URL")
+    if token is None:
+        token = _read_default("token", "PINRANK_TOKEN")
+    if isinstance(urls, str):
+        urls = [url.strip() for url in urls.split(",")]
+    tls_ca = tls_ca or os.environ.get("PINRANK_TLS_CA") or None
+    client = Client(partial(_native.Client, list(urls), token, tls_ca, retry_timeout, buffer_bytes))
+    client._get_connection()
+    return client
+
+
+def _read_default(parameter: str, variable: str) -> str:
+    if not (value := os.environ.get(variable)):
+        raise InvalidArgumentError(f"{parameter} is required, because {variable} is not set")
+    return value

@@ -1,0 +1,75 @@
+"""The reads that tables and snapshots share."""
+
+from __future__ import annotations
+
+from collections.abc import Mapping, Sequence
+from typing import TYPE_CHECKING
+
+import pyarrow as pa
+
+from ._encoding import RowIds, Vectors, encode_request
+from .result import Result
+
+if TYPE_CHECKING:
+    from typing_extensions import TypedDict, Unpack
+
+    from .client import Client
+
+    class ReadOptions(TypedDict, total=False):
+        """The keyword arguments of every read."""
+
+        where: str | None
+        columns: Sequence[str] | None
+        version: int | None
+        tag: str | None
+        offset: int | None
+        limit: int | None
+        timeout_ms: int | None
+
+
+class Reader:
+    """Reads a table or a snapshot. Every read takes these keyword arguments:
+
+    - `where`: a SQL predicate, applied before ranking.
+    - `columns`: the default omits vector and blob columns. `["*"]` is all, `[]` only the ID.
+    - `version` or `tag`: the version of a table to read instead of the latest.
+    - `offset`, `limit`: a page of the result. `offset` needs a snapshot, `version` or `tag`.
+    - `timeout_ms`: a deadline for the whole read, including the consumer's time.
+    """
+
+    def __init__(self, client: Client, selector: Mapping[str, object]) -> None:
+        self._client = client
+        self._selector = selector
+
+    def search(
+        self,
+        vectors: Vectors | None = None,
+        k: int = 10,
+        *,
+        vector_ids: RowIds | None = None,
+        **options: Unpack[ReadOptions],
+    ) -> Result:
+        """Find exactly the best `k` rows for each query, in rank order.
+
+        The queries are `vectors`, which is one vector or a matrix with one in each row, or else the
+        vectors of the rows `vector_ids`.
+        """
+        return self._read_rows({"k": k, "vector_ids": vector_ids, **options}, vectors)
+
+    def get(self, ids: RowIds, **options: Unpack[ReadOptions]) -> Result:
+        """Read the rows `ids` in that order, omitting those that do not exist."""
+        return self._read_rows({"ids": ids, **options})
+
+    def scan(self, **options: Unpack[ReadOptions]) -> Result:
+        """Read every matching row, in an order that is fixed for each version."""
+        return self._read_rows({"scan": True, **options})
+
+    def get_schema(self) -> pa.Schema:
+        """Return the Arrow schema of all columns, with the ID column first."""
+        request = encode_request({"scan": True, "columns": ["*"], **self._selector})
+        schema = pa.record_batch(self._client._get_connection().describe_result(request)).schema
+        return schema.remove_metadata()
+
+    def _read_rows(self, fields: Mapping[str, object], vectors: Vectors | None = None) -> Result:
+        request = encode_request({**fields, **self._selector}, vectors)
+        return Result(self._client._get_connection().read_rows(request))

@@ -1,0 +1,99 @@
+"""The results of writes and actions."""
+
+from dataclasses import dataclass
+from typing import Literal, TypedDict
+
+Metric = Literal["cosine", "dot", "l2"]
+Role = Literal["read", "write", "admin"]
+
+
+@dataclass(frozen=True)
+class Commit:
+    """Confirms that a write is durable and visible."""
+
+    version: int
+    """The first version that includes the write."""
+    sequence: int
+    """The order of the write among those that share `version`."""
+    row_count: int
+    """The number of rows affected."""
+
+
+class Retention(TypedDict):
+    """How many of the newest versions are retained, and for how long a superseded one is."""
+
+    versions: int
+    seconds: int
+
+
+class ColumnDefinition(TypedDict):
+    """A column's name and Arrow type."""
+
+    name: str
+    type: str
+
+
+class TableDescription(TypedDict):
+    """One version of a table."""
+
+    table: str
+    table_id: str
+    version: int
+    row_count: int
+    deleted_row_count: int
+    segment_count: int
+    id_column: str
+    vector_column: str
+    dimension: int
+    metric: Metric
+    blob_columns: list[str]
+    columns: list[ColumnDefinition]
+    retention: Retention
+
+
+class VersionInfo(TypedDict):
+    """A retained version."""
+
+    version: int
+    commit_id: str
+    committed_at: str
+    row_count: int
+
+
+class LeaseInfo(TypedDict):
+    """A live lease."""
+
+    lease: str
+    version: int
+    ttl_seconds: int
+    age_seconds: int
+
+
+class TagInfo(TypedDict):
+    """A named version."""
+
+    tag: str
+    version: int
+
+
+class GarbageReport(TypedDict):
+    """What a garbage collection deleted, and what keeps other superseded data on a disk."""
+
+    deleted_file_count: int
+    deleted_bytes: int
+    blockers: list[str]
+
+
+class TokenInfo(TypedDict):
+    """An access token, without its secret."""
+
+    token_id: str
+    role: Role
+    name: str
+
+
+class CreatedToken(TypedDict):
+    """A new access token. The cluster does not store `token`."""
+
+    token_id: str
+    token: str

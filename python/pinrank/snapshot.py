@@ -1,0 +1,87 @@
+"""Leased versions, and the partitions of their results."""
+
+from __future__ import annotations
+
+import json
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from typing import TYPE_CHECKING
+
+from . import _native
+from ._encoding import RowIds, Vectors, encode_request
+from .errors import InvalidArgumentError
+from .reader import Reader
+from .result import Result
+
+if TYPE_CHECKING:
+    from .client import Client
+
+
+class Snapshot(Reader):
+    """One version of a table, which a lease protects from garbage collection.
+
+    A background thread renews the lease. Leaving a `with` block releases it. If the object or its
+    process ends without that, `Client.open_snapshot` can attach to `lease` for `ttl_seconds`.
+    """
+
+    def __init__(self, client: Client, handle: _native.Snapshot) -> None:
+        description = json.loads(handle.get_description())
+        super().__init__(client, {key: description[key] for key in ("table", "table_id", "lease")})
+        self._handle = handle
+        self.table_name: str = description["table"]
+        self.table_id: str = description["table_id"]
+        self.version: int = description["version"]
+        self.lease: str = description["lease"]
+        self.ttl_seconds: int = description["ttl_seconds"]
+
+    def plan_search(
+        self,
+        vectors: Vectors | None = None,
+        k: int = 10,
+        *,
+        partitions: int = 1,
+        vector_ids: RowIds | None = None,
+        where: str | None = None,
+        columns: Sequence[str] | None = None,
+    ) -> list[Partition]:
+        """Divide a search into at most `partitions` groups of consecutive queries.
+
+        Reading the partitions in order gives the same rows as `search`.
+        """
+        if partitions < 1:
+            raise InvalidArgumentError(f"partitions is {partitions}; it must be at least 1")
+        fields = {"k": k, "vector_ids": vector_ids, "where": where, "columns": columns}
+        request = encode_request({**fields, **self._selector}, vectors)
+        return [Partition(*parts) for parts in self._handle.plan_search(request, partitions)]
+
+    def release(self) -> None:
+        """End the lease, unless it has ended. Its open reads then raise `LeaseLostError`."""
+        self._handle.release_lease()
+
+    def __enter__(self) -> Snapshot:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.release()
+
+    def __repr__(self) -> str:
+        return f"Snapshot(table={self.table_name!r}, version={self.version}, lease={self.lease!r})"
+
+
+@dataclass(frozen=True)
+class Partition:
+    """Consecutive rows of a result, which any process can read while the snapshot's lease lives.
+
+    It is picklable, and holds no token. `_query_index` and `_rank` are those of the whole result.
+    """
+
+    _ticket: str = field(repr=False)
+    start_row: int
+    """The index of the partition's first row in the whole result."""
+    row_count: int
+
+    def read(self, client: Client, offset: int = 0) -> Result:
+        """Read the partition, skipping its first `offset` rows without fetching them."""
+        if offset < 0:
+            raise InvalidArgumentError(f"offset is {offset}; it must be at least 0")
+        return Result(client._get_connection().read_partition(self._ticket, offset))

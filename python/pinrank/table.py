@@ -1,0 +1,154 @@
+"""The writes, versions and maintenance of one table."""
+
+from __future__ import annotations
+
+from collections.abc import Mapping
+from typing import TYPE_CHECKING, Any, cast
+
+import pyarrow as pa
+
+from . import _native
+from ._encoding import RowIds, convert_value, encode_json
+from ._sources import ArrowData
+from .reader import Reader
+from .records import (
+    Commit,
+    GarbageReport,
+    LeaseInfo,
+    Retention,
+    TableDescription,
+    TagInfo,
+    VersionInfo,
+)
+from .snapshot import Snapshot
+
+if TYPE_CHECKING:
+    from .client import Client
+
+
+class Table(Reader):
+    """A table, by name. Its reads use the latest version by default.
+
+    Each write is one atomic commit, and is applied once however often the client retries it. To
+    extend that to retries of your own, pass a `request_id`: repeating it within an hour returns the
+    first acknowledgment and changes nothing.
+    """
+
+    def __init__(self, client: Client, name: str) -> None:
+        super().__init__(client, {"table": name})
+        self.name = name
+
+    def upsert(self, data: ArrowData, *, request_id: str | None = None) -> Commit:
+        """Insert whole rows, replacing those with equal IDs.
+
+        `data` is an Arrow stream (pyarrow, Polars, pandas), a Lance or pyarrow scanner or dataset,
+        a mapping of columns, or an iterable of these. It is streamed, and if reading it raises an
+        exception, that exception propagates and nothing is committed.
+        """
+        return self._client._write_rows(data, mode="upsert", table=self.name, request_id=request_id)
+
+    def update(
+        self,
+        values: Mapping[str, object],
+        *,
+        ids: RowIds | None = None,
+        where: str | None = None,
+        dry_run: bool = False,
+        request_id: str | None = None,
+    ) -> Commit:
+        """Set columns to constant `values` in the rows that `ids` or `where` selects.
+
+        With `dry_run`, count those rows and change nothing.
+        """
+        values = convert_value(values)
+        return self._commit_action(
+            "update", request_id, values=values, ids=ids, where=where, dry_run=dry_run
+        )
+
+    def delete(
+        self,
+        ids: RowIds | None = None,
+        *,
+        where: str | None = None,
+        dry_run: bool = False,
+        request_id: str | None = None,
+    ) -> Commit:
+        """Delete the rows that `ids` or `where` selects. With `dry_run`, only count them."""
+        return self._commit_action("delete", request_id, ids=ids, where=where, dry_run=dry_run)
+
+    def add_columns(
+        self, columns: pa.Schema | Mapping[str, pa.DataType], *, request_id: str | None = None
+    ) -> Commit:
+        """Append nullable columns without rewriting any file. Old versions keep their schema."""
+        column_types = _native.list_column_types(pa.schema(columns))
+        definitions = [{"name": name, "type": type_name} for name, type_name in column_types]
+        return self._commit_action("add_columns", request_id, columns=definitions)
+
+    def restore_version(self, version: int, *, request_id: str | None = None) -> Commit:
+        """Commit a new version with the rows of the retained `version`."""
+        return self._commit_action("restore_version", request_id, version=version)
+
+    def pin(
+        self, version: int | None = None, *, tag: str | None = None, ttl_seconds: int | None = None
+    ) -> Snapshot:
+        """Lease `version`, the version that `tag` names, or else the latest.
+
+        The lease outlives its last renewal by `ttl_seconds` (default 60, at least 2).
+        """
+        body = {"table": self.name, "version": version, "tag": tag, "ttl_seconds": ttl_seconds}
+        handle = self._client._get_connection().pin_snapshot(encode_json(body))
+        return Snapshot(self._client, handle)
+
+    def describe(self, version: int | None = None) -> TableDescription:
+        """Describe `version`, or else the latest."""
+        return cast(TableDescription, self._call_action("describe_table", version=version))
+
+    def list_versions(self) -> list[VersionInfo]:
+        """List the retained versions."""
+        return list(self._call_action("list_versions")["versions"])
+
+    def list_leases(self) -> list[LeaseInfo]:
+        """List the live leases."""
+        return list(self._call_action("list_leases")["leases"])
+
+    def create_tag(self, tag: str, version: int | None = None) -> TagInfo:
+        """Name `version`, or else the latest, and retain it until the tag is deleted."""
+        return cast(TagInfo, self._call_action("create_tag", tag=tag, version=version))
+
+    def list_tags(self) -> list[TagInfo]:
+        """List the tags."""
+        return list(self._call_action("list_tags")["tags"])
+
+    def delete_tag(self, tag: str) -> None:
+        """Delete a tag."""
+        self._call_action("delete_tag", tag=tag)
+
+    def set_retention(
+        self, *, versions: int | None = None, seconds: int | None = None
+    ) -> Retention:
+        """Retain the newest `versions`, and those superseded less than `seconds` ago.
+
+        An omitted value stays unchanged.
+        """
+        retention = self._call_action("set_retention", versions=versions, seconds=seconds)
+        return cast(Retention, retention)
+
+    def compact(self, *, purge: bool = False) -> int:
+        """Merge small segments, and return a version that includes the compaction.
+
+        With `purge`, rewrite every file that holds a deleted row.
+        """
+        return int(self._call_action("compact", purge=purge)["version"])
+
+    def collect_garbage(self) -> GarbageReport:
+        """Delete the files that no retained version needs."""
+        return cast(GarbageReport, self._call_action("collect_garbage"))
+
+    def _call_action(self, action: str, **body: object) -> Any:
+        return self._client._call_action(action, table=self.name, **body)
+
+    def _commit_action(self, action: str, request_id: str | None, **body: object) -> Commit:
+        return Commit(**self._call_action(action, request_id=request_id, **body))
+
+    def __repr__(self) -> str:
+        return f"Table({self.name!r})"

@@ -1,0 +1,1 @@
+"""Clusters, data and reference results that the tests share."""

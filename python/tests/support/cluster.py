@@ -1,0 +1,99 @@
+"""Runs `pinrank cluster up` and injects faults into its processes."""
+
+import json
+import os
+import signal
+import socket
+import subprocess
+import time
+from contextlib import contextmanager
+from pathlib import Path
+from urllib.parse import urlsplit
+
+import pinrank
+
+REPOSITORY_ROOT = Path(__file__).parents[3]
+BINARY_PATH = Path(os.environ.get("PINRANK_BINARY", REPOSITORY_ROOT / "target/debug/pinrank"))
+
+
+def wait_until(condition, timeout=60):
+    """Return the first true value of `condition()`."""
+    deadline = time.monotonic() + timeout
+    while not (value := condition()):
+        assert time.monotonic() < deadline, f"the condition was still false after {timeout} s"
+        time.sleep(0.05)
+    return value
+
+
+def is_listening(url):
+    address = urlsplit(url)
+    with socket.socket() as connection:
+        return connection.connect_ex((address.hostname, address.port)) == 0
+
+
+@contextmanager
+def pause_processes(process_ids):
+    for process_id in process_ids:
+        os.kill(process_id, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        for process_id in process_ids:
+            os.kill(process_id, signal.SIGCONT)
+
+
+class Cluster:
+    def __init__(self, data_directory, *options, node_count=3):
+        self.data_directory = data_directory
+        self.manifest_path = data_directory / "cluster.json"
+        self.command = [BINARY_PATH, "cluster", "up", "--port=0", "--search-threads=2", *options]
+        self.command += [f"--nodes={node_count}", f"--data-dir={data_directory}"]
+        self.restarted_nodes = []
+
+    def __enter__(self):
+        self.start_processes()
+        return self
+
+    def __exit__(self, *exception_info):
+        self.kill_processes()
+
+    def start_processes(self):
+        self.manifest_path.unlink(missing_ok=True)
+        self.process = subprocess.Popen(self.command, stdout=subprocess.DEVNULL)
+        try:
+            wait_until(lambda: self.manifest_path.exists() or self.process.poll() is not None)
+            manifest = json.loads(self.manifest_path.read_text())
+        except BaseException:
+            self.process.kill()
+            raise
+        self.token, self.nodes = manifest["token"], manifest["nodes"]
+        self.urls = [node["flight"] for node in self.nodes]
+
+    def kill_processes(self):
+        """Send SIGKILL to the supervisor, which holds the catalog. Its nodes then get SIGKILL."""
+        for process in [*self.restarted_nodes, self.process]:
+            process.kill()
+            process.wait()
+        wait_until(lambda: not any(map(is_listening, self.urls)))
+
+    def kill_node(self, index):
+        os.kill(self.nodes[index]["pid"], signal.SIGKILL)
+        wait_until(lambda: not is_listening(self.urls[index]))
+
+    def start_node(self, index):
+        process = subprocess.Popen(self.nodes[index]["command"], env={})
+        self.restarted_nodes.append(process)
+        self.nodes[index]["pid"] = process.pid
+        wait_until(lambda: is_listening(self.urls[index]))
+
+    def pause_nodes(self, *indexes):
+        return pause_processes([self.nodes[index]["pid"] for index in indexes])
+
+    def pause_catalog(self):
+        return pause_processes([self.process.pid])
+
+    def connect_client(self, **options):
+        return pinrank.connect(self.urls, token=self.token, **options)
+
+    def get_environment(self):
+        return {"PINRANK_URL": ",".join(self.urls), "PINRANK_TOKEN": self.token}

@@ -1,0 +1,70 @@
+"""Runs the programs in examples/ and benchmarks/ as a user would."""
+
+import os
+import signal
+import subprocess
+import sys
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from support.cluster import REPOSITORY_ROOT, wait_until
+from support.data import create_table, generate_vectors
+from support.oracle import assert_rows_equal, search_rows
+
+
+@pytest.fixture(autouse=True)
+def set_connection_variables(cluster, monkeypatch):
+    for variable, value in cluster.get_environment().items():
+        monkeypatch.setenv(variable, value)
+
+
+def create_command(script, *arguments):
+    return [sys.executable, REPOSITORY_ROOT / script, *arguments]
+
+
+def test_quick_start():
+    output = subprocess.check_output(create_command("examples/quick_start.py"), text=True)
+    assert "version 1, rank 0: photo 42, score 1.000, 1024 bytes" in output
+    assert (output.count("version 2"), output.count("photo 42,")) == (3, 1)
+
+
+def test_killed_batch_job_resumes_on_its_snapshot(client, table_name, large_photos, tmp_path):
+    table = create_table(client, table_name, large_photos)
+    queries, queries_path, output_directory = (
+        generate_vectors(8),
+        tmp_path / "q.npy",
+        tmp_path / "out",
+    )
+    np.save(queries_path, queries)
+    command = create_command(
+        "examples/batch_job.py", table_name, queries_path, output_directory, "--processes=2"
+    )
+    with subprocess.Popen(command, start_new_session=True) as job:
+        try:
+            wait_until(lambda: any(output_directory.glob("*.parquet")))
+        finally:
+            os.killpg(job.pid, signal.SIGKILL)
+    saved_row_count = len(pq.read_table(output_directory, columns=["id"]))
+    assert 0 < saved_row_count < 8000
+
+    table.set_retention(versions=1, seconds=0)
+    table.delete(where="id >= 0")
+    table.compact(purge=True)
+    table.collect_garbage()
+    output = subprocess.check_output(command, text=True)
+    assert output == f"wrote {8000 - saved_row_count} of the 8000 rows from version 1\n"
+    rows = pa.concat_tables(map(pq.read_table, sorted(output_directory.glob("*.parquet"))))
+    assert_rows_equal(rows, search_rows(large_photos, queries, 1000))
+    assert table.list_leases() == []
+
+
+@pytest.mark.parametrize("metric", ["dot", "cosine", "l2"])
+def test_exactness_benchmark(tmp_path, metric):
+    paths = [tmp_path / "vectors.npy", tmp_path / "queries.npy"]
+    np.save(paths[0], generate_vectors(5000))
+    np.save(paths[1], generate_vectors(10, seed=1))
+    command = create_command("benchmarks/verify_exactness.py", *paths, f"--metric={metric}")
+    assert "10 of 10 queries match" in subprocess.check_output(command, text=True)
