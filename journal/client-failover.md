@@ -37,3 +37,10 @@ A coordinator that fails a call is now avoided for 10 s, whatever its pings say.
 
 The write future compiled and worked, but was not `Send`, because of a higher-ranked lifetime in the
 streaming request. Only a caller that spawned it would have noticed. A test now spawns one.
+
+## Known cost
+
+A running call leaves its coordinator only after a ping has gone unanswered for 2 s. When the main
+job paused a node with all roles for 2 s, one stream had a gap of 2,087 ms and one delete took 2.0 s.
+The likely cause is that the node was their coordinator. Hedging a call once its ping is 150 ms late
+should shorten that, and has not been tried.
