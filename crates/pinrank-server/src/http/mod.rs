@@ -28,8 +28,8 @@ use crate::node::NodeContext;
 use crate::node::status::Readiness;
 
 const JSON_TYPE: &str = "application/json";
-const PAGE_POLICY: &str =
-    "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+const PAGE_POLICY: &str = "default-src 'self'; img-src 'self' data:; \
+    base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
 pub(crate) struct HttpServer {
     pub context: Arc<NodeContext>,

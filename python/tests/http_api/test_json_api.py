@@ -1,0 +1,131 @@
+"""The HTTP API, through an ordinary HTTP client."""
+
+import pyarrow as pa
+import pytest
+import requests
+from openapi_spec_validator import validate
+
+from support.data import PHOTOS, QUERIES, create_rows, create_table, generate_photos, get_ids
+from support.oracle import search_rows
+
+PNG_SIGNATURE = b"\x89PNG\r\n\x1a\n"
+
+
+@pytest.fixture
+def send_request(cluster):
+    def send(method, path, node_index=0, token=cluster.token, headers=(), **options):
+        headers = {"authorization": f"Bearer {token}", **dict(headers)}
+        url = cluster.nodes[node_index]["http"] + path
+        return requests.request(method, url, headers=headers, timeout=60, **options)
+
+    return send
+
+
+@pytest.fixture
+def search_table(send_request, table_name):
+    def search(node_index=0, **body):
+        response = send_request("POST", f"/v1/tables/{table_name}/search", node_index, json=body)
+        assert response.status_code == 200, response.text
+        return response.json()
+
+    return search
+
+
+def assert_error(response, status, code):
+    assert (response.status_code, response.json()["code"]) == (status, code)
+    assert response.json()["message"].startswith(f"{code}: ")
+
+
+def test_search_equals_the_oracle_and_leaves_no_lease(table, search_table):
+    page = search_table(vectors=QUERIES, k=7, limit=35)
+    expected = search_rows(PHOTOS, QUERIES, 7).drop_columns(["embedding", "image"]).to_pylist()
+    assert page["rows"] == [{**row, "id": str(row["id"])} for row in expected]
+    assert (page["version"], page["row_counts"]) == (1, [7] * 5)
+    assert "next_page_token" not in page
+    assert search_table(vectors=QUERIES, k=7, where="id < 0")["rows"] == []
+    assert len(search_table(vectors=QUERIES * 10, k=100)["rows"]) == 5000
+    assert table.list_leases() == []
+
+
+def test_pages_keep_their_snapshot_on_any_node(table, search_table):
+    table.set_retention(versions=1, seconds=0)
+    pages = [search_table(vectors=QUERIES, k=10, limit=12)]
+    table.delete(where="id >= 0")
+    table.compact(purge=True)
+    table.collect_garbage()
+    while token := pages[-1].get("next_page_token"):
+        pages.append(search_table(len(pages) % 3, page_token=token))
+    assert [len(page["rows"]) for page in pages] == [12, 12, 12, 12, 2]
+    ids = [int(row["id"]) for page in pages for row in page["rows"]]
+    assert ids == get_ids(search_rows(PHOTOS, QUERIES, 10))
+
+
+def test_blob_url_is_signed_and_bound_to_its_snapshot(table, search_table, send_request):
+    url = search_table(ids=["3"], columns=["image"])["rows"][0]["image"]
+    table.upsert(generate_photos(5, seed=1))
+    assert requests.get(url, timeout=60).content == PHOTOS["image"][3].as_py()
+    assert_error(requests.get(url[:-8] + "A" * 8, timeout=60), 403, "PERMISSION_DENIED")
+    [lease] = table.list_leases()
+    send_request("POST", "/v1/actions/release_lease", json={"lease": lease["lease"]})
+    assert_error(requests.get(url, timeout=60), 410, "LEASE_LOST")
+
+
+def test_latest_blob_is_revalidated_by_etag(table, table_name, send_request):
+    path = f"/v1/tables/{table_name}/rows/3/blobs/image"
+    headers = {"if-none-match": send_request("GET", path).headers["etag"]}
+    assert send_request("GET", path, headers=headers).status_code == 304
+    rows = generate_photos(5, seed=1)
+    table.upsert(rows)
+    assert send_request("GET", path, headers=headers).content == rows["image"][3].as_py()
+    table.delete(ids=[3])
+    assert_error(send_request("GET", path, headers=headers), 404, "NOT_FOUND")
+    assert_error(send_request("GET", path.replace("image", "id")), 400, "INVALID_ARGUMENT")
+
+
+def test_blobs_are_never_active_content(client, table_name, search_table):
+    blobs = [PNG_SIGNATURE, b"<html><script></script>", b"<svg></svg>", b"", None]
+    create_table(client, table_name, create_rows(range(5), QUERIES, image=pa.array(blobs)))
+    *rows, null_row = search_table(ids=[0, 1, 2, 3, 4], columns=["image"])["rows"]
+    responses = [requests.get(row["image"], timeout=60) for row in rows]
+    assert [response.content for response in responses] + [null_row["image"]] == blobs
+    types = [response.headers["content-type"] for response in responses]
+    assert types == ["image/png"] + ["application/octet-stream"] * 3
+    assert {response.headers["x-content-type-options"] for response in responses} == {"nosniff"}
+
+
+def test_large_ids_round_trip_as_strings(client, table_name, search_table, send_request):
+    ids = [2**53, 2**53 + 1, 2**63 - 1]
+    create_table(client, table_name, create_rows(ids, QUERIES[:3]))
+    send_request("POST", "/v1/actions/delete", json={"table": table_name, "ids": [str(ids[1])]})
+    assert search_table(scan=True)["rows"] == [{"id": str(ids[0])}, {"id": str(ids[2])}]
+
+
+def test_errors_have_a_status_and_a_code(table, table_name, send_request):
+    path = f"/v1/tables/{table_name}/search"
+    for body in ["", "[" * 100_000, '{"page_token": "x"}', '{"vectors": [[1]], "k": 1}']:
+        assert_error(send_request("POST", path, data=body), 400, "INVALID_ARGUMENT")
+    oversized_page = {"vectors": QUERIES * 201, "k": 100}
+    assert_error(send_request("POST", path, json=oversized_page), 400, "INVALID_ARGUMENT")
+    assert_error(send_request("POST", path, data=" " * (2**26 + 1)), 413, "INVALID_ARGUMENT")
+    assert_error(send_request("POST", path, token="invalid"), 401, "UNAUTHENTICATED")
+    assert_error(send_request("POST", path, json={"scan": True, "version": 9}), 404, "NOT_FOUND")
+    assert_error(send_request("GET", "/v2"), 404, "NOT_FOUND")
+    token = send_request("POST", "/v1/actions/create_token", json={"role": "read"}).json()["token"]
+    assert_error(send_request("POST", "/v1/actions/delete", token=token), 403, "PERMISSION_DENIED")
+
+
+def test_operational_endpoints_need_no_token(table, search_table, send_request):
+    search_table(vectors=QUERIES, k=1)
+    assert send_request("GET", "/healthz", token="none").status_code == 200
+    assert send_request("GET", "/readyz", token="none").status_code == 200
+    metrics = send_request("GET", "/metrics", token="none").text
+    assert 'pinrank_read_phase_seconds_count{phase="rank"}' in metrics
+
+
+def test_openapi_document_is_valid_and_its_actions_exist(send_request):
+    document = send_request("GET", "/v1/openapi.json").json()
+    validate(document)
+    [parameter] = document["paths"]["/v1/actions/{action}"]["post"]["parameters"]
+    for action in parameter["schema"]["enum"]:
+        response = send_request("POST", f"/v1/actions/{action}", json={"unknown": 1})
+        assert "unknown field" in response.json()["message"]
