@@ -3,6 +3,15 @@ from typing import TypeAlias, final
 
 import pyarrow as pa
 
+__all__ = [
+    "Client",
+    "ExportedBatch",
+    "ResultStream",
+    "Snapshot",
+    "list_column_types",
+    "reset_after_fork",
+]
+
 # A read request as JSON, its query vectors as a row-major float32 matrix, and their dimension.
 _EncodedRequest: TypeAlias = tuple[str, bytes, int]
 

@@ -20,7 +20,13 @@ pub(super) async fn plan_partitions(
     let expiration_time = prost_types::Timestamp::from(SystemTime::now() + TICKET_TTL);
     let lease = coordinator.lease_snapshot(&request, TICKET_TTL).await?;
     let request = ReadRequest { version: None, tag: None, lease: Some(lease), ..request };
-    let result = coordinator.describe_result(request.clone()).await?;
+    let result = match coordinator.describe_result(request.clone()).await {
+        Ok(result) => result,
+        Err(error) => {
+            coordinator.abandon_lease(lease).await;
+            return Err(error);
+        }
+    };
     let snapshot = result.snapshot();
     let request = ReadRequest {
         lease: None,

@@ -145,6 +145,11 @@ impl Coordinator {
         Ok(self.context.tables.grant_lease(&pin, ttl).await?.lease)
     }
 
+    /// Releases a lease that no caller received. If that fails, the lease expires after its TTL.
+    pub async fn abandon_lease(&self, lease: LeaseId) {
+        let _ = self.context.tables.release_lease(lease).await;
+    }
+
     pub(super) fn add_read_routes(self: &Arc<Self>, router: &mut Router) {
         let [opener, reader, keeper, closer] = std::array::from_fn(|_| self.clone());
         router.add_with_payload(move |request: OpenRead, _| {
