@@ -47,3 +47,13 @@ impl RowMask {
 pub(crate) fn create_full_word(row_count: usize, tile_index: usize) -> u64 {
     u64::MAX >> ((tile_index + 1) * TILE_ROWS).saturating_sub(row_count)
 }
+
+/// Returns the indexes of the set bits of `word`, in ascending order.
+#[inline(always)]
+pub(crate) fn iter_set_bits(mut word: u64) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let index = (word != 0).then(|| word.trailing_zeros() as usize)?;
+        word &= word - 1;
+        Some(index)
+    })
+}

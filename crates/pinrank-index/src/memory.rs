@@ -34,15 +34,16 @@ fn advise_huge_pages<T>(elements: &mut [T]) {
     }
 }
 
-/// Starts loading the cache line that holds the first byte of `value`.
+/// Starts loading the cache line that holds the start of `elements[index]`. Any index is harmless.
 #[inline(always)]
-pub fn prefetch_line<T>(value: &T) {
+pub fn prefetch_element<T>(elements: &[T], index: usize) {
+    let address = elements.as_ptr().wrapping_add(index);
     #[cfg(target_arch = "x86_64")]
     // SAFETY: Every x86-64 CPU has SSE, and a prefetch has no visible effect.
     unsafe {
         use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-        _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(value).cast());
+        _mm_prefetch::<_MM_HINT_T0>(address.cast());
     }
     #[cfg(not(target_arch = "x86_64"))]
-    let _ = value;
+    let _ = address;
 }

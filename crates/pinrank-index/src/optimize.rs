@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use crate::codes::{Basis, Frame, NibbleCodes, Prefilter, PrefixCodes, RowCodes, sample_rows};
 use crate::kernel::{TILE_ROWS, TileBuffer};
-use crate::scan::cost::{TileCost, estimate_refine_cycles};
+use crate::scan::cost::estimate_relative_cost;
 use crate::{Kernel, ScanQuery, ScanTarget, Scanner, SegmentIndex};
 
 /// Below this, encoding a second form of each query costs about as much as a prefilter saves.
@@ -15,8 +15,10 @@ const SAMPLE_ROWS: usize = 4096;
 const PROBE_QUERIES: usize = 60;
 /// A probe query asks for one row in this many.
 const PROBE_SELECTIVITY: usize = 4096;
+/// About this many times more rows survive a scan's rising threshold than its final one.
+const THRESHOLD_SLACK: f64 = 2.0;
 /// The batch sizes whose costs count equally.
-const BATCH_SIZES: [usize; 2] = [4, 256];
+const BATCH_SIZES: [usize; 3] = [1, 16, 256];
 /// A prefilter must reduce the estimated cost to at most this fraction.
 const MAX_RELATIVE_COST: f64 = 0.97;
 
@@ -91,10 +93,10 @@ impl Probe {
     fn estimate_relative_cost(&self, frame: &Frame, prefilter: &Prefilter) -> f64 {
         let survival_rate = self.measure_survival_rate(frame, prefilter);
         let estimate_ratio = |query_count: usize| {
-            let cycles = TileCost::for_prefilter(prefilter).estimate_cycles(query_count)
-                + estimate_refine_cycles(frame.dimension(), survival_rate * query_count as f64);
+            let pairs_per_row = THRESHOLD_SLACK * survival_rate * query_count as f64;
             // A scan bypasses a prefilter that does not pay for its batch.
-            (cycles / TileCost::for_rows(frame.dimension()).estimate_cycles(query_count)).min(1.0)
+            estimate_relative_cost(prefilter, frame.dimension(), query_count, pairs_per_row)
+                .min(1.0)
         };
         BATCH_SIZES.map(estimate_ratio).iter().sum::<f64>() / BATCH_SIZES.len() as f64
     }

@@ -10,7 +10,7 @@ pub use frame::{Frame, LinearQuery, sample_rows};
 pub use nibbles::NibbleCodes;
 pub use prefix::{Basis, PrefixCodes};
 pub use quantize::QueryCode;
-pub use rows::{Precision, RowCodes};
+pub use rows::{Precision, RowCodes, RowTerms};
 
 use crate::kernel::{Kernel, Tile, TileBuffer};
 use crate::memory::Line;
@@ -81,8 +81,15 @@ fn compute_dot(left: &[f64], right: &[f64]) -> f64 {
             sums[lane] += left[lane] * right[lane];
         }
     }
-    let rest = left_rest.iter().zip(right_rest).map(|(left, right)| left * right);
-    sums.into_iter().chain(rest).sum()
+    for width in [8, 4, 2, 1] {
+        for lane in 0..width {
+            sums[lane] += sums[lane + width];
+        }
+    }
+    for (left, right) in left_rest.iter().zip(right_rest) {
+        sums[0] += left * right;
+    }
+    sums[0]
 }
 
 /// Returns 2 to the power of `exponent`, which must be in the normal range of `f64`.

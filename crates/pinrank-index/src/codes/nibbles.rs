@@ -59,7 +59,7 @@ impl NibbleCodes {
         buffer.fill_tile(self.dimension(), |codes, terms| {
             kernel.vectorize(
                 #[inline(always)]
-                || {
+                |_| {
                     for (&packed, pair) in packed_lines.iter().zip(codes.as_chunks_mut().0) {
                         *pair = unpack_line(packed);
                     }

@@ -57,7 +57,7 @@ impl PrefixCodes {
         for (rows, lines) in tiles.zip(lines.chunks_exact_mut(lines_per_tile)) {
             Kernel::get_default().vectorize(
                 #[inline(always)]
-                || encode_tile(frame, &basis, rows, lines),
+                |_| encode_tile(frame, &basis, rows, lines),
             );
         }
         Self { basis, lines_per_tile, lines }

@@ -1,7 +1,7 @@
 //! Scalar quantization and the error norms of docs/exact-search.md, "Quantization".
 
 use super::{LinearQuery, compute_dot, power_of_two};
-use crate::kernel::{Kernel, TileQuery};
+use crate::kernel::{Kernel, QueryTerms, TileQuery};
 use crate::memory::{LINE_BYTES, Line, allocate_zeroed};
 
 /// The stored byte of the row code 0.
@@ -31,6 +31,8 @@ pub struct QueryCode {
     initial_dot: i32,
     bias_weight: f32,
     error_weight: f32,
+    /// Times a row's error norm, the distance from its key down to its lower estimate.
+    width_weight: f32,
     /// The score difference that corresponds to a key difference of 1.
     scale: f64,
     offset: f64,
@@ -98,8 +100,11 @@ impl CodeFormat {
         .sqrt();
         let error_weight =
             error_norm * (1.0 + power_of_two(-10)) + query.bias_error * inverse_scale;
+        // Errors in independent directions use about 0.7 / sqrt(dimension) of the proved width.
+        let likely_fraction = (4.0 / (direction.len() as f64).sqrt()).min(1.0);
         QueryCode {
             codes,
+            width_weight: (error_weight * self.error_unit * (1.0 + likely_fraction)) as f32,
             initial_dot: -code_sum * i32::from(self.zero_point),
             bias_weight: (query.bias_weight * inverse_scale) as f32,
             error_weight: (error_weight * self.error_unit) as f32,
@@ -116,13 +121,13 @@ impl QueryCode {
     pub fn with_threshold(&self, threshold: f64) -> TileQuery<'_> {
         let key = (threshold - (self.offset + self.margin)) / self.scale;
         let key = key.clamp(-power_of_two(100), power_of_two(100));
-        TileQuery {
-            codes: &self.codes,
+        let terms = QueryTerms {
             initial_dot: self.initial_dot,
             bias_weight: self.bias_weight,
             error_weight: self.error_weight,
             min_key: (key - key.abs() * power_of_two(-20)) as f32,
-        }
+        };
+        TileQuery { codes: &self.codes, terms }
     }
 
     /// Returns a proved upper bound of the score of a row with this `key`.
@@ -130,10 +135,10 @@ impl QueryCode {
         self.offset + self.margin + self.scale * f64::from(key)
     }
 
-    /// Returns a score that a row reaches unless rounding interferes. Exactness does not depend
-    /// on it, because the thresholds derived from it are verified.
+    /// Returns a score that a row almost certainly reaches. Exactness does not depend on it,
+    /// because the thresholds derived from it are verified.
     pub fn estimate_lower_bound(&self, key: f32, row_error: f32) -> f64 {
-        let width = 2.0 * self.error_weight * row_error + key.abs() * power_of_two(-17) as f32;
+        let width = self.width_weight * row_error + key.abs() * power_of_two(-17) as f32;
         self.offset - self.margin + self.scale * f64::from(key - width)
     }
 }

@@ -6,7 +6,8 @@ use pinrank_core::Metric;
 use super::quantize::{CodeFormat, INT8_RELATIVE_ERROR, ZERO_POINT, quantize_row};
 use super::{Frame, LinearQuery, QueryCode};
 use crate::kernel::{CodeMatrix, Kernel, TILE_ROWS, Tile, TileBuffer, TileTerms};
-use crate::memory::{LINE_BYTES, Line, allocate_zeroed, prefetch_line};
+
+use crate::memory::{LINE_BYTES, Line, allocate_zeroed, prefetch_element};
 
 const TERM_LINES_PER_TILE: usize = TILE_ROWS * size_of::<RowTerms>() / LINE_BYTES;
 
@@ -83,7 +84,7 @@ impl RowCodes {
         let mut term_lines = allocate_zeroed(row_count.div_ceil(TILE_ROWS) * TERM_LINES_PER_TILE);
         let frame = Kernel::get_default().vectorize(
             #[inline(always)]
-            || {
+            |_| {
                 let frame = Frame::fit(metric, dimension, vectors);
                 encode_rows(&frame, vectors, &mut lines, bytemuck::cast_slice_mut(&mut term_lines));
                 frame
@@ -127,11 +128,13 @@ impl RowCodes {
     }
 
     #[inline(always)]
-    pub fn prefetch_rows(&self, positions: &[u32]) {
-        let (matrix, terms) = (self.matrix(), self.terms());
-        for &position in positions {
-            matrix.get_row(position).iter().for_each(prefetch_line);
-            prefetch_line(&terms[position as usize]);
+    pub fn prefetch_rows(&self, positions: impl Iterator<Item = usize>) {
+        let terms = self.terms();
+        for position in positions {
+            let start = position * self.lines_per_row;
+            (start..start + self.lines_per_row)
+                .for_each(|index| prefetch_element(&self.lines, index));
+            prefetch_element(terms, position);
         }
     }
 
@@ -150,7 +153,7 @@ impl RowCodes {
             let terms = padded_positions.map(|position| all_terms[position as usize]);
             kernel.vectorize(
                 #[inline(always)]
-                || unpack_terms(&terms, Precision::Byte, tile_terms),
+                |_| unpack_terms(&terms, Precision::Byte, tile_terms),
             );
         })
     }

@@ -5,8 +5,10 @@ use std::array;
 
 use bytemuck::{cast, cast_ref, cast_slice, cast_slice_mut};
 
-pub use super::avx2::score_rows;
-use super::{CodeMatrix, DOT_LANES, GROUP_LINES, TILE_ROWS, Tile, TileQuery, avx2};
+use super::{
+    CodeMatrix, ExactQuery, GROUP_LINES, InstructionSet, Kernel, QUERY_GROUP, SCORE_LANES,
+    TILE_ROWS, Tile, TileQuery, avx2,
+};
 use crate::memory::Line;
 
 const LANES: usize = 16;
@@ -20,22 +22,23 @@ pub fn is_supported() -> bool {
 }
 
 #[target_feature(enable = "avx512bw,avx512dq,avx512vl,avx512vnni,bmi1,popcnt")]
-pub fn vectorize<T>(function: impl FnOnce() -> T) -> T {
-    function()
+pub fn vectorize<T>(function: impl FnOnce(Kernel) -> T) -> T {
+    function(Kernel(InstructionSet::Avx512))
 }
 
 #[target_feature(enable = "avx512bw,avx512vnni")]
 pub fn scan_tile(tile: Tile, queries: &[TileQuery], words: &mut [u64]) {
-    // Six queries use 24 of the 32 registers as accumulators.
-    for (queries, words) in queries.chunks(6).zip(words.chunks_mut(6)) {
-        match queries.len() {
-            6 => scan_queries::<6>(tile, queries, words),
-            5 => scan_queries::<5>(tile, queries, words),
-            4 => scan_queries::<4>(tile, queries, words),
-            3 => scan_queries::<3>(tile, queries, words),
-            2 => scan_queries::<2>(tile, queries, words),
-            _ => scan_queries::<1>(tile, queries, words),
-        }
+    // Four queries take 16 accumulators. More would spill registers while computing the keys.
+    let (query_groups, queries) = queries.as_chunks::<QUERY_GROUP>();
+    let (word_groups, words) = words.as_chunks_mut::<QUERY_GROUP>();
+    for (queries, words) in query_groups.iter().zip(word_groups) {
+        scan_queries::<QUERY_GROUP>(tile, queries, words);
+    }
+    match queries.len() {
+        3 => scan_queries::<3>(tile, queries, words),
+        2 => scan_queries::<2>(tile, queries, words),
+        1 => scan_queries::<1>(tile, queries, words),
+        _ => {}
     }
 }
 
@@ -48,7 +51,7 @@ fn scan_queries<const COUNT: usize>(tile: Tile, queries: &[TileQuery], words: &m
     let mut dots = [[_mm512_setzero_si512(); GROUP_LINES]; COUNT];
     for index in 0..COUNT {
         codes[index] = &cast_slice(queries[index].codes)[..groups.len()];
-        dots[index] = [_mm512_set1_epi32(queries[index].initial_dot); GROUP_LINES];
+        dots[index] = [_mm512_set1_epi32(queries[index].terms.initial_dot); GROUP_LINES];
     }
     for (group_index, group) in groups.iter().enumerate() {
         for index in 0..COUNT {
@@ -60,14 +63,13 @@ fn scan_queries<const COUNT: usize>(tile: Tile, queries: &[TileQuery], words: &m
     }
     let [scales, biases, errors]: &[[__m512; GROUP_LINES]; 3] = cast_ref(tile.terms);
     let masks: &mut [[u16; GROUP_LINES]] = cast_slice_mut(words);
-    for index in 0..COUNT {
-        let query = &queries[index];
+    for ((query, dots), masks) in queries.iter().zip(&dots).zip(masks) {
         for line in 0..GROUP_LINES {
-            let key = _mm512_mul_ps(biases[line], _mm512_set1_ps(query.bias_weight));
-            let key = _mm512_fmadd_ps(errors[line], _mm512_set1_ps(query.error_weight), key);
-            let key = _mm512_fmadd_ps(scales[line], _mm512_cvtepi32_ps(dots[index][line]), key);
-            masks[index][line] =
-                _mm512_cmp_ps_mask::<_CMP_GE_OQ>(key, _mm512_set1_ps(query.min_key));
+            let key = _mm512_mul_ps(biases[line], _mm512_set1_ps(query.terms.bias_weight));
+            let key = _mm512_fmadd_ps(errors[line], _mm512_set1_ps(query.terms.error_weight), key);
+            let key = _mm512_fmadd_ps(scales[line], _mm512_cvtepi32_ps(dots[line]), key);
+            masks[line] =
+                _mm512_cmp_ps_mask::<_CMP_GE_OQ>(key, _mm512_set1_ps(query.terms.min_key));
         }
     }
 }
@@ -90,33 +92,17 @@ pub fn transpose_rows(matrix: CodeMatrix, positions: &[u32; TILE_ROWS], output: 
 
 #[target_feature(enable = "avx512vnni")]
 #[inline]
-pub fn multiply_rows(
-    matrix: CodeMatrix,
-    positions: &[u32; DOT_LANES],
-    query: &[Line],
-) -> [i32; DOT_LANES] {
-    let mut dots = [_mm512_setzero_si512(); DOT_LANES];
-    for (line_index, &codes) in cast_slice(query).iter().enumerate() {
-        for (dot, &position) in dots.iter_mut().zip(positions) {
-            *dot = _mm512_dpbusd_epi32(*dot, load_line(matrix, position, line_index), codes);
-        }
+pub fn multiply_row(row: &[Line], query: &[Line]) -> [i32; 4] {
+    let mut sums = _mm512_setzero_si512();
+    for (&row, &query) in row.iter().zip(query) {
+        sums = _mm512_dpbusd_epi32(sums, cast(row), cast(query));
     }
-    // Each step halves the number of partial sums for a row and interleaves two registers.
-    let add_lanes = |first, second| {
-        _mm512_add_epi32(_mm512_unpacklo_epi32(first, second), _mm512_unpackhi_epi32(first, second))
-    };
-    let add_quad =
-        |dots: &[__m512i]| add_lanes(add_lanes(dots[0], dots[2]), add_lanes(dots[1], dots[3]));
-    let add_quarters = |first, second| {
-        let [even, odd] = deinterleave_quarters(first, second);
-        _mm512_add_epi32(even, odd)
-    };
-    let sums = add_quarters(add_quad(&dots[..4]), add_quad(&dots[4..]));
-    cast(_mm512_castsi512_si256(add_quarters(sums, sums)))
+    let [low, high] = cast(sums);
+    avx2::add_halves(_mm256_add_epi32(low, high))
 }
 
 #[target_feature(enable = "avx512bw,bmi1,popcnt")]
-pub fn expand_words(words: impl ExactSizeIterator<Item = u64>, start: u32, output: &mut Vec<u32>) {
+pub fn expand_words(words: &[u64], start: u32, output: &mut Vec<u32>) {
     if is_x86_feature_detected!("avx512vbmi2") {
         // SAFETY: The one additional CPU feature was just detected.
         unsafe { compress_bit_indexes(words, start, output) }
@@ -125,39 +111,56 @@ pub fn expand_words(words: impl ExactSizeIterator<Item = u64>, start: u32, outpu
     }
 }
 
+#[target_feature(enable = "avx512vl")]
+pub fn score_rows(query: &ExactQuery, rows: [&[f32]; SCORE_LANES]) -> [f64; SCORE_LANES] {
+    query.score_rows(
+        rows,
+        #[inline]
+        |block| cast(avx2::transpose_block(cast(block))),
+    )
+}
+
 /// Expands words of up to 16 set bits without a branch that depends on their contents.
 #[target_feature(enable = "avx512bw,avx512vbmi2,popcnt")]
-fn compress_bit_indexes(
-    words: impl ExactSizeIterator<Item = u64>,
-    start: u32,
-    output: &mut Vec<u32>,
-) {
+fn compress_bit_indexes(words: &[u64], start: u32, output: &mut Vec<u32>) {
     let bit_indexes: __m512i = cast(array::from_fn::<u8, TILE_ROWS, _>(|index| index as u8));
     output.reserve(words.len() * TILE_ROWS);
     let spare = output.spare_capacity_mut();
-    let mut word_start = _mm512_set1_epi32(start as i32);
     let mut length = 0;
-    for word in words {
-        let end = length + word.count_ones() as usize;
-        let mut indexes = _mm512_maskz_compress_epi8(word, bit_indexes);
-        loop {
-            let offsets = _mm512_cvtepu8_epi32(_mm512_castsi512_si128(indexes));
-            let destination = spare[length..length + LANES].as_mut_ptr();
-            // SAFETY: `destination` points to 16 elements of 4 bytes.
-            unsafe {
-                _mm512_storeu_si512(destination.cast(), _mm512_add_epi32(word_start, offsets))
-            };
-            length += LANES;
-            if length >= end {
-                break;
+    for (chunk_index, chunk) in words.chunks(u64::BITS as usize).enumerate() {
+        let mut nonzero_words = find_nonzero_words(chunk);
+        while nonzero_words != 0 {
+            let word_index = nonzero_words.trailing_zeros();
+            nonzero_words &= nonzero_words - 1;
+            let word = chunk[word_index as usize];
+            let first_bit = start + (chunk_index as u32 * u64::BITS + word_index) * u64::BITS;
+            let end = length + word.count_ones() as usize;
+            let mut indexes = _mm512_maskz_compress_epi8(word, bit_indexes);
+            while length < end {
+                let offsets = _mm512_cvtepu8_epi32(_mm512_castsi512_si128(indexes));
+                let values = _mm512_add_epi32(_mm512_set1_epi32(first_bit as i32), offsets);
+                let destination = spare[length..length + LANES].as_mut_ptr();
+                // SAFETY: `destination` points to 16 elements of 4 bytes.
+                unsafe { _mm512_storeu_si512(destination.cast(), values) };
+                length += LANES;
+                indexes = _mm512_alignr_epi32::<4>(indexes, indexes);
             }
-            indexes = _mm512_alignr_epi32::<4>(indexes, indexes);
+            length = end;
         }
-        length = end;
-        word_start = _mm512_add_epi32(word_start, _mm512_set1_epi32(TILE_ROWS as i32));
     }
     // SAFETY: The loop initialized the first `length` spare elements.
     unsafe { output.set_len(output.len() + length) };
+}
+
+/// Returns one bit for each of up to 64 `words`.
+#[target_feature(enable = "avx512f")]
+#[inline]
+fn find_nonzero_words(words: &[u64]) -> u64 {
+    let (registers, rest) = words.as_chunks::<8>();
+    let rest_bits = rest.iter().rfold(0, |bits, &word| bits << 1 | u64::from(word != 0));
+    registers.iter().rfold(rest_bits, |bits, &words| {
+        bits << 8 | u64::from(_mm512_test_epi64_mask(cast(words), cast(words)))
+    })
 }
 
 #[inline(always)]

@@ -4,6 +4,7 @@
 mod avx2;
 #[cfg(target_arch = "x86_64")]
 mod avx512;
+mod exact;
 mod portable;
 mod tile;
 
@@ -11,15 +12,14 @@ use std::fmt;
 use std::str::FromStr;
 use std::sync::LazyLock;
 
-use pinrank_core::{Error, Metric, Result};
+pub(crate) use exact::{ExactQuery, SCORE_LANES};
+use pinrank_core::{Error, Result};
 pub(crate) use tile::*;
 
 use crate::memory::Line;
 
-/// The number of rows that [`Kernel::score_rows`] scores at once.
-pub(crate) const SCORE_LANES: usize = 8;
-/// The number of rows that [`Kernel::multiply_rows`] multiplies at once.
-pub(crate) const DOT_LANES: usize = 8;
+/// [`Kernel::scan_tile`] is fastest for multiples of this many queries.
+pub(crate) const QUERY_GROUP: usize = 4;
 
 /// An instruction set that this CPU supports. Every kernel gives the same results.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -92,9 +92,10 @@ impl Kernel {
         i8::MAX
     }
 
-    /// Calls `function`. Code that is inlined into it is compiled for this instruction set.
+    /// Calls `function` with this kernel as a compile-time constant. Code that is inlined into
+    /// `function` is compiled for the kernel's instruction set.
     #[inline(always)]
-    pub(crate) fn vectorize<T>(self, function: impl FnOnce() -> T) -> T {
+    pub(crate) fn vectorize<T>(self, function: impl FnOnce(Self) -> T) -> T {
         dispatch!(self, vectorize(function))
     }
 
@@ -113,35 +114,25 @@ impl Kernel {
         dispatch!(self, transpose_rows(matrix, positions, output))
     }
 
-    /// Returns the inner products of the signed codes `query` and the rows at `positions`.
+    /// Returns four partial sums of the inner product of the unsigned codes `row` and the signed
+    /// codes `query`. Adding them up is cheaper for many rows at once.
     #[inline(always)]
-    pub(crate) fn multiply_rows(
-        self,
-        matrix: CodeMatrix,
-        positions: &[u32; DOT_LANES],
-        query: &[Line],
-    ) -> [i32; DOT_LANES] {
-        dispatch!(self, multiply_rows(matrix, positions, query))
+    pub(crate) fn multiply_row(self, row: &[Line], query: &[Line]) -> [i32; 4] {
+        dispatch!(self, multiply_row(row, query))
     }
 
     /// Appends `start` plus the index of each set bit of `words` to `output`, in ascending order.
-    pub(crate) fn expand_words(
-        self,
-        words: impl ExactSizeIterator<Item = u64>,
-        start: u32,
-        output: &mut Vec<u32>,
-    ) {
+    pub(crate) fn expand_words(self, words: &[u64], start: u32, output: &mut Vec<u32>) {
         dispatch!(self, expand_words(words, start, output))
     }
 
     /// Returns `compute_score` of each row, bit for bit.
     pub(crate) fn score_rows(
         self,
-        metric: Metric,
-        query: &[f32],
+        query: &ExactQuery,
         rows: [&[f32]; SCORE_LANES],
     ) -> [f64; SCORE_LANES] {
-        dispatch!(self, score_rows(metric, query, rows))
+        dispatch!(self, score_rows(query, rows))
     }
 }
 

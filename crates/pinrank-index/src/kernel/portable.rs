@@ -1,15 +1,14 @@
 //! The kernel for any CPU, and the definition of what the others compute.
 
-use pinrank_core::{Metric, compute_score};
-
 use super::{
-    CodeMatrix, DOT_LANES, GROUP_DIMENSIONS, SCORE_LANES, TILE_ROWS, Tile, TileQuery,
-    write_tile_row,
+    CodeMatrix, ExactQuery, GROUP_DIMENSIONS, InstructionSet, Kernel, SCORE_LANES, TILE_ROWS, Tile,
+    TileQuery, write_tile_row,
 };
+use crate::mask::iter_set_bits;
 use crate::memory::Line;
 
-pub fn vectorize<T>(function: impl FnOnce() -> T) -> T {
-    function()
+pub fn vectorize<T>(function: impl FnOnce(Kernel) -> T) -> T {
+    function(Kernel(InstructionSet::Portable))
 }
 
 pub fn scan_tile(tile: Tile, queries: &[TileQuery], words: &mut [u64]) {
@@ -24,9 +23,13 @@ pub fn scan_tile(tile: Tile, queries: &[TileQuery], words: &mut [u64]) {
             }
         }
         *word = dots.into_iter().enumerate().fold(0, |word, (lane, dot)| {
-            let key =
-                query.compute_key(dot, terms.scales[lane], terms.biases[lane], terms.errors[lane]);
-            word | u64::from(key >= query.min_key) << lane
+            let key = query.terms.compute_key(
+                dot,
+                terms.scales[lane],
+                terms.biases[lane],
+                terms.errors[lane],
+            );
+            word | u64::from(key >= query.terms.min_key) << lane
         });
     }
 }
@@ -37,32 +40,19 @@ pub fn transpose_rows(matrix: CodeMatrix, positions: &[u32; TILE_ROWS], output: 
     }
 }
 
-pub fn multiply_rows(
-    matrix: CodeMatrix,
-    positions: &[u32; DOT_LANES],
-    query: &[Line],
-) -> [i32; DOT_LANES] {
-    positions.map(|position| {
-        multiply_codes(bytemuck::cast_slice(matrix.get_row(position)), bytemuck::cast_slice(query))
-    })
+pub fn multiply_row(row: &[Line], query: &[Line]) -> [i32; 4] {
+    [multiply_codes(bytemuck::cast_slice(row), bytemuck::cast_slice(query)), 0, 0, 0]
 }
 
 #[inline(always)]
-pub fn expand_words(words: impl Iterator<Item = u64>, start: u32, output: &mut Vec<u32>) {
-    for (mut word, word_start) in words.zip((start..).step_by(TILE_ROWS)) {
-        while word != 0 {
-            output.push(word_start + word.trailing_zeros());
-            word &= word - 1;
-        }
+pub fn expand_words(words: &[u64], start: u32, output: &mut Vec<u32>) {
+    for (&word, word_start) in words.iter().zip((start..).step_by(TILE_ROWS)) {
+        iter_set_bits(word).for_each(|index| output.push(word_start + index as u32));
     }
 }
 
-pub fn score_rows(
-    metric: Metric,
-    query: &[f32],
-    rows: [&[f32]; SCORE_LANES],
-) -> [f64; SCORE_LANES] {
-    rows.map(|row| compute_score(metric, query, row))
+pub fn score_rows(query: &ExactQuery, rows: [&[f32]; SCORE_LANES]) -> [f64; SCORE_LANES] {
+    query.score_rows(rows, |block| std::array::from_fn(|index| block.map(|row| row[index])))
 }
 
 #[inline(always)]

@@ -75,6 +75,12 @@ impl<'a> CodeMatrix<'a> {
 pub struct TileQuery<'a> {
     /// Signed codes, padded with zeros.
     pub codes: &'a [Line],
+    pub terms: QueryTerms,
+}
+
+/// The per-query terms of the bound.
+#[derive(Clone, Copy, Zeroable)]
+pub struct QueryTerms {
     /// Cancels the zero point of the row codes.
     pub initial_dot: i32,
     pub bias_weight: f32,
@@ -83,11 +89,11 @@ pub struct TileQuery<'a> {
     pub min_key: f32,
 }
 
-impl TileQuery<'_> {
+impl QueryTerms {
     /// Returns a row's key, which is the upper bound of its score in the query's units.
     #[inline(always)]
     pub fn compute_key(&self, code_dot: i32, scale: f32, bias: f32, error: f32) -> f32 {
-        (code_dot + self.initial_dot) as f32 * scale
+        code_dot.wrapping_add(self.initial_dot) as f32 * scale
             + (bias * self.bias_weight + error * self.error_weight)
     }
 }

@@ -1,110 +1,122 @@
-//! Runs the tile kernel over a block of tiles, with loads overlapping arithmetic.
+//! Runs the tile kernel over one block of rows, with loads overlapping arithmetic.
 
+use super::plan::EncodedMember;
+use super::refine::{Block, CHUNK_PAIRS, PAIRS_PER_TILE, Refiner};
+use super::source::TileSource;
 use crate::Kernel;
-use crate::codes::{Prefilter, RowCodes};
-use crate::kernel::{TILE_ROWS, Tile, TileBuffer, TileQuery};
-use crate::memory::prefetch_line;
+use crate::kernel::{QUERY_GROUP, TileBuffer, TileQuery};
 
 /// The number of tiles by which prefetching runs ahead.
 const PREFETCH_DISTANCE: usize = 2;
-/// The kernels are fastest for multiples of this many queries.
-const QUERY_GROUP: usize = 6;
-/// A tile's prefetches are issued in up to this many parts, between groups of queries.
+/// Long bursts of prefetches stall, so a tile's are spread between up to this many kernel calls.
 const MAX_PREFETCH_PARTS: usize = 8;
 
-/// Where the tiles of a block come from. Tile indexes are relative to the block.
-#[derive(Clone, Copy)]
-pub enum TileSource<'a> {
-    /// The row codes at `positions`.
-    Rows { codes: &'a RowCodes, positions: &'a [u32] },
-    /// Consecutive tiles of a prefilter.
-    Prefilter { prefilter: &'a Prefilter, first_tile: usize },
-}
-
-impl<'a> TileSource<'a> {
-    fn load_tile(self, kernel: Kernel, tile_index: usize, buffer: &'a mut TileBuffer) -> Tile<'a> {
-        match self {
-            Self::Rows { codes, positions } => {
-                codes.gather_tile(kernel, get_chunk(positions, TILE_ROWS, tile_index), buffer)
-            }
-            Self::Prefilter { prefilter, first_tile } => {
-                prefilter.load_tile(kernel, first_tile + tile_index, buffer)
-            }
-        }
-    }
-
-    fn prefetch_part(self, tile_index: usize, part_index: usize, part_count: usize) {
-        match self {
-            Self::Rows { codes, positions } => {
-                let positions = get_chunk(positions, TILE_ROWS, tile_index);
-                codes.prefetch_rows(get_chunk(
-                    positions,
-                    TILE_ROWS.div_ceil(part_count),
-                    part_index,
-                ));
-            }
-            Self::Prefilter { prefilter, first_tile } => {
-                for lines in prefilter.get_tile_lines(first_tile + tile_index) {
-                    let part = get_chunk(lines, lines.len().div_ceil(part_count), part_index);
-                    part.iter().for_each(prefetch_line);
-                }
-            }
-        }
-    }
-}
-
-/// Finds, for each query, the rows of a block that its bound cannot discard.
-#[derive(Default)]
-pub struct BlockScanner {
-    buffer: TileBuffer,
-    query_count: usize,
-    /// Indexed by tile, then query.
+/// One thread's buffers for scanning blocks.
+pub struct BlockScanner<'a> {
+    kernel: Kernel,
+    pub refiner: Refiner<'a>,
+    tile_buffer: TileBuffer,
+    /// For each query, the surviving rows of the current tile.
     words: Vec<u64>,
+    /// The pairs that survived their tile and await refinement.
+    pairs: Vec<u32>,
 }
 
-impl BlockScanner {
-    /// Scans the tiles at `tile_indexes` of a block of `tile_count` tiles. The words of the other
-    /// tiles are unspecified.
-    pub fn scan_tiles(
+/// What to load while a tile is scanned.
+#[derive(Default)]
+struct Prefetches {
+    upcoming_tile: Option<usize>,
+    /// The previous tile and its rows whose row codes are needed.
+    survivors: Option<(usize, u64)>,
+}
+
+impl<'a> BlockScanner<'a> {
+    pub fn new(kernel: Kernel, refiner: Refiner<'a>) -> Self {
+        let (tile_buffer, words, pairs) = Default::default();
+        Self { kernel, refiner, tile_buffer, words, pairs }
+    }
+
+    /// Scans `block` with `queries`, which are encoded for its source, and returns the number of
+    /// pairs that had to be refined. `selections` holds, for each tile, each mask group's rows.
+    pub fn scan_block(
         &mut self,
-        kernel: Kernel,
-        source: TileSource,
-        tile_count: usize,
-        tile_indexes: &[usize],
+        block: &Block,
         queries: &[TileQuery],
-    ) {
-        self.query_count = queries.len();
-        self.words.resize(tile_count * queries.len(), 0);
-        let part_length = queries.len().div_ceil(MAX_PREFETCH_PARTS).next_multiple_of(QUERY_GROUP);
-        let part_count = queries.len().div_ceil(part_length);
-        for &tile_index in tile_indexes.iter().take(PREFETCH_DISTANCE) {
-            source.prefetch_part(tile_index, 0, 1);
+        selections: &[u64],
+    ) -> usize {
+        let source = block.source;
+        let tiles = selections.chunks(selections.len() / source.tile_count()).enumerate();
+        let tiles: Vec<_> =
+            tiles.filter(|(_, words)| words.iter().any(|&word| word != 0)).collect();
+        // With hardly any arithmetic, the hardware prefetcher alone streams a prefilter faster.
+        let is_prefetched = source.prefilter.is_none() || queries.len() > 2;
+        let mut upcoming_tiles = tiles.iter().map(|tile| tile.0).take_while(|_| is_prefetched);
+        for tile_index in upcoming_tiles.by_ref().take(PREFETCH_DISTANCE) {
+            source.prefetch_tile(tile_index, 0, 1);
         }
-        for (step, &tile_index) in tile_indexes.iter().enumerate() {
-            let tile = source.load_tile(kernel, tile_index, &mut self.buffer);
-            let words = &mut self.words[tile_index * queries.len()..][..queries.len()];
-            let parts = queries.chunks(part_length).zip(words.chunks_mut(part_length));
-            for (part_index, (queries, words)) in parts.enumerate() {
-                if let Some(&upcoming_index) = tile_indexes.get(step + PREFETCH_DISTANCE) {
-                    source.prefetch_part(upcoming_index, part_index, part_count);
-                }
-                kernel.scan_tile(tile, queries, words);
+
+        self.words.resize(queries.len(), 0);
+        let mut prefetches = Prefetches::default();
+        let mut pair_count = 0;
+        for &(tile_index, selection) in &tiles {
+            prefetches.upcoming_tile = upcoming_tiles.next();
+            self.scan_tile(source, tile_index, queries, &prefetches);
+            let surviving_rows = self.kernel.vectorize(
+                #[inline(always)]
+                |_| apply_selection(&mut self.words, block.members, selection),
+            );
+            let needs_row_codes = surviving_rows != 0 && source.prefilter.is_some();
+            prefetches.survivors = needs_row_codes.then_some((tile_index, surviving_rows));
+            if surviving_rows != 0 {
+                // Only earlier tiles' pairs are refined now: their rows have been prefetched.
+                pair_count +=
+                    self.refine_pairs(block, self.pairs.len() / CHUNK_PAIRS * CHUNK_PAIRS);
+                let first_pair = (tile_index * PAIRS_PER_TILE) as u32;
+                self.kernel.expand_words(&self.words, first_pair, &mut self.pairs);
             }
         }
+        pair_count + self.refine_pairs(block, self.pairs.len())
     }
 
-    /// Returns the surviving rows of one query that are also in `selection`, one word a tile.
-    pub fn intersect_survivors(
-        &self,
-        query_index: usize,
-        selection: &[u64],
-    ) -> impl ExactSizeIterator<Item = u64> {
-        let (words, stride) = (&self.words[query_index..], self.query_count);
-        selection.iter().enumerate().map(move |(index, selected)| words[index * stride] & selected)
+    fn scan_tile(
+        &mut self,
+        source: TileSource,
+        tile_index: usize,
+        queries: &[TileQuery],
+        prefetches: &Prefetches,
+    ) {
+        let tile = source.load_tile(self.kernel, tile_index, &mut self.tile_buffer);
+        let part_count = 1 << queries.len().div_ceil(QUERY_GROUP).min(MAX_PREFETCH_PARTS).ilog2();
+        let part_length = queries.len().div_ceil(part_count).next_multiple_of(QUERY_GROUP);
+        for part_index in 0..part_count {
+            if let Some(upcoming_index) = prefetches.upcoming_tile {
+                source.prefetch_tile(upcoming_index, part_index, part_count);
+            }
+            if let Some((previous_index, word)) = prefetches.survivors {
+                source.prefetch_survivors(previous_index, word, part_index, part_count);
+            }
+            let [start, end] =
+                [0, 1].map(|step| queries.len().min((part_index + step) * part_length));
+            self.kernel.scan_tile(tile, &queries[start..end], &mut self.words[start..end]);
+        }
+    }
+
+    /// Refines and removes the oldest `count` pairs, and returns `count`.
+    fn refine_pairs(&mut self, block: &Block, count: usize) -> usize {
+        self.refiner.refine_pairs(block, self.pairs.drain(..count).as_slice());
+        count
     }
 }
 
-/// Returns chunk `index` of `elements`, which is short or empty at the end.
-fn get_chunk<T>(elements: &[T], chunk_length: usize, index: usize) -> &[T] {
-    elements.chunks(chunk_length).nth(index).unwrap_or_default()
+/// Intersects each member's word with its group's `selection`, and returns their union.
+#[inline(always)]
+fn apply_selection(words: &mut [u64], members: &[EncodedMember], selection: &[u64]) -> u64 {
+    if selection.len() > 1 {
+        for (word, member) in words.iter_mut().zip(members) {
+            *word &= selection[member.group_index];
+        }
+    } else if selection[0] != u64::MAX {
+        words.iter_mut().for_each(|word| *word &= selection[0]);
+    }
+    words.iter().fold(0, |union, word| union | word)
 }

@@ -1,7 +1,7 @@
 //! One query's threshold and best rows, shared by all threads and segments.
 
-use std::mem;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::{cmp, mem};
 
 use parking_lot::Mutex;
 use rayon::prelude::*;
@@ -10,23 +10,36 @@ use super::rescore::rescore_candidates;
 use crate::{Hit, Kernel, ScanQuery};
 
 /// Rescoring is split among threads in parts of this many rows.
-const RESCORE_PART_ROWS: usize = 2048;
+const RESCORE_PART_ROWS: usize = 4096;
 
-/// A row that has bounds but no exact score yet.
+/// A typical candidate count at `k` = 1,000. Reserving it avoids repeated copies.
+const MAX_RESERVED_CANDIDATES: usize = 4096;
+
+/// A row that has a bound but no exact score yet.
 #[derive(Clone, Copy)]
 pub struct Candidate {
     pub upper_bound: f64,
-    pub lower_estimate: f64,
+
     pub target_index: u32,
     pub position: u32,
 }
 
-/// What may raise a collector's threshold.
+/// What one thread has found for one query and not yet handed to the collector.
+#[derive(Clone, Default)]
+pub struct CandidateBuffer {
+    pub candidates: Vec<Candidate>,
+    /// Scores that distinct rows almost certainly reach.
+    pub lower_estimates: Vec<f64>,
+}
+
+/// What a collector keeps, and what raises its threshold.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Thresholds {
-    /// Estimates too, which defers rescoring to the end but may overshoot the k-th best score.
+pub enum Mode {
+    /// It keeps no rows, and only estimates the k-th best score.
+    Sampling,
+    /// Estimates raise it, which defers rescoring to the end but may overshoot the k-th best score.
     Speculative,
-    /// Only exact scores.
+    /// Only exact scores raise it.
     Exact,
 }
 
@@ -36,7 +49,7 @@ pub struct Collector<'a> {
     pub query: &'a ScanQuery,
     pub k: usize,
     kernel: Kernel,
-    thresholds: Thresholds,
+    mode: Mode,
     /// The bits of an `f64` that never decreases.
     threshold: AtomicU64,
     /// Boxed, so that locking it does not invalidate the cache line of `threshold`.
@@ -46,19 +59,20 @@ pub struct Collector<'a> {
 #[derive(Default)]
 struct State {
     candidates: Vec<Candidate>,
-    /// The length of `candidates` after it was last pruned.
-    retained_count: usize,
+
+    /// The candidates' lower estimates that may exceed the threshold.
+    lower_estimates: Vec<f64>,
     hits: Vec<Hit>,
 }
 
 impl<'a> Collector<'a> {
-    pub fn new(kernel: Kernel, query: &'a ScanQuery, k: usize, thresholds: Thresholds) -> Self {
+    pub fn new(kernel: Kernel, query: &'a ScanQuery, k: usize, mode: Mode) -> Self {
         for target in query.targets.iter() {
             assert_eq!(target.index.dimension, query.vector.len(), "dimensions must be equal");
             assert_eq!(target.index.metric, query.targets[0].index.metric, "metrics must be equal");
         }
         let threshold = AtomicU64::new(get_min_score(query).to_bits());
-        Self { query, k, kernel, thresholds, threshold, state: Box::default() }
+        Self { query, k, kernel, mode, threshold, state: Box::default() }
     }
 
     /// Returns the score below which rows are discarded.
@@ -72,25 +86,35 @@ impl<'a> Collector<'a> {
         let _ = self.threshold.fetch_update(Ordering::Relaxed, Ordering::Relaxed, raise);
     }
 
-    /// Drains `candidates` into the collector, whose memory stays proportional to `k`.
-    pub fn add_candidates(&self, candidates: &mut Vec<Candidate>) {
-        if candidates.is_empty() {
+    /// Drains `buffer` into the collector, whose memory stays proportional to `k`.
+    pub fn add_candidates(&self, buffer: &mut CandidateBuffer) {
+        if buffer.candidates.is_empty() {
             return;
         }
         let mut state = self.state.lock();
-        state.candidates.append(candidates);
-        if state.candidates.len() < self.k.max(state.retained_count * 3 / 2) {
+        if self.mode != Mode::Exact {
+            state.lower_estimates.extend(&buffer.lower_estimates);
+            if state.lower_estimates.len() >= self.k.saturating_add(self.k / 8) {
+                self.apply_estimates(&mut state.lower_estimates);
+            }
+        }
+        buffer.lower_estimates.clear();
+        let max_retained_count = match self.mode {
+            Mode::Sampling => return buffer.candidates.clear(),
+            Mode::Speculative => self.k.saturating_mul(6).saturating_add(512),
+            Mode::Exact => self.k,
+        };
+        if state.candidates.capacity() == 0 {
+            state.candidates.reserve(max_retained_count.min(MAX_RESERVED_CANDIDATES));
+        }
+        state.candidates.append(&mut buffer.candidates);
+        if state.candidates.len() / 2 < max_retained_count {
             return;
         }
-        self.prune_candidates(&mut state);
+        self.prune_candidates(&mut state.candidates);
         // Bounds cannot separate ties and near-ties. Exact scores and IDs can.
-        let max_retained_count = match self.thresholds {
-            Thresholds::Speculative => self.k.saturating_mul(8).saturating_add(1024),
-            Thresholds::Exact => self.k,
-        };
-        if state.retained_count > max_retained_count {
+        if state.candidates.len() > max_retained_count {
             let retained = mem::take(&mut state.candidates);
-            state.retained_count = 0;
             drop(state);
             let hits = self.rescore(&retained);
             self.merge_hits(&mut self.state.lock().hits, hits);
@@ -99,7 +123,7 @@ impl<'a> Collector<'a> {
 
     /// Returns the threshold that all candidates so far justify.
     pub fn into_threshold(self) -> f64 {
-        self.prune_candidates(&mut self.state.lock());
+        self.apply_estimates(&mut self.state.lock().lower_estimates);
         self.get_threshold()
     }
 
@@ -110,11 +134,12 @@ impl<'a> Collector<'a> {
         }
         let State { mut candidates, mut hits, .. } = mem::take(&mut *self.state.lock());
         self.merge_hits(&mut hits, self.rescore(&list_unencoded_rows(self.query)));
+        self.prune_candidates(&mut candidates);
         // The exact scores of the `k` most promising candidates discard most of the others.
         let split_index = self.k.min(candidates.len());
         if split_index < candidates.len() {
             candidates.select_nth_unstable_by(split_index, |left, right| {
-                right.upper_bound.total_cmp(&left.upper_bound)
+                compare_descending(left.upper_bound, right.upper_bound)
             });
         }
         for round in [&candidates[..split_index], &candidates[split_index..]] {
@@ -124,22 +149,25 @@ impl<'a> Collector<'a> {
         // Every hit reaches the threshold, and every discarded row is below it.
         let is_verified = hits.len() == self.k || self.get_threshold() == get_min_score(self.query);
         is_verified.then(|| {
-            hits.sort_unstable_by(Hit::compare_rank);
+            sort_hits(&mut hits);
             hits
         })
     }
 
-    fn prune_candidates(&self, state: &mut State) {
-        let candidates = &mut state.candidates;
-        if self.thresholds == Thresholds::Speculative && candidates.len() >= self.k {
-            let (_, kth, _) = candidates.select_nth_unstable_by(self.k - 1, |left, right| {
-                right.lower_estimate.total_cmp(&left.lower_estimate)
+    /// Raises the threshold to the k-th best of `estimates`, and keeps only the better ones.
+    fn apply_estimates(&self, estimates: &mut Vec<f64>) {
+        if estimates.len() >= self.k {
+            let (_, kth, _) = estimates.select_nth_unstable_by(self.k - 1, |&left, &right| {
+                compare_descending(left, right)
             });
-            self.raise_threshold(kth.lower_estimate);
+            self.raise_threshold(*kth);
+            estimates.truncate(self.k - 1);
         }
+    }
+
+    fn prune_candidates(&self, candidates: &mut Vec<Candidate>) {
         let threshold = self.get_threshold();
         candidates.retain(|candidate| candidate.upper_bound >= threshold);
-        state.retained_count = candidates.len();
     }
 
     fn rescore(&self, candidates: &[Candidate]) -> Vec<Hit> {
@@ -156,6 +184,25 @@ impl<'a> Collector<'a> {
         }
         let threshold = self.get_threshold();
         hits.retain(|hit| hit.score >= threshold);
+    }
+}
+
+/// Orders scores, which are never NaN, with one comparison instruction.
+fn compare_descending(left: f64, right: f64) -> cmp::Ordering {
+    if left > right {
+        cmp::Ordering::Less
+    } else if left < right {
+        cmp::Ordering::Greater
+    } else {
+        cmp::Ordering::Equal
+    }
+}
+
+/// Sorting by score alone and then ordering the rare ties is faster than comparing ranks.
+fn sort_hits(hits: &mut [Hit]) {
+    hits.sort_unstable_by(|left, right| compare_descending(left.score, right.score));
+    for ties in hits.chunk_by_mut(|left, right| left.score == right.score) {
+        ties.sort_unstable_by(Hit::compare_rank);
     }
 }
 
@@ -176,7 +223,7 @@ fn list_unencoded_rows(query: &ScanQuery) -> Vec<Candidate> {
         let matches = (0..target.index.row_count()).filter(|&position| target.contains(position));
         candidates.extend(matches.map(|position| Candidate {
             upper_bound: f64::INFINITY,
-            lower_estimate: f64::NEG_INFINITY,
+
             target_index,
             position: position as u32,
         }));
@@ -200,11 +247,13 @@ mod tests {
         let index = Arc::new(SegmentIndex::build(Metric::Dot, 1, vec![1.0; row_count].into(), ids));
         let targets = Arc::new([ScanTarget { index, filter: None, live: None }]);
         let query = ScanQuery { vector: vec![1.0], k: 3, min_score: None, targets };
-        let collector = Collector::new(Kernel::get_default(), &query, 3, Thresholds::Speculative);
+        let collector = Collector::new(Kernel::get_default(), &query, 3, Mode::Speculative);
         for position in 0..row_count as u32 {
-            let candidate =
-                Candidate { upper_bound: 1.5, lower_estimate: 0.5, target_index: 0, position };
-            collector.add_candidates(&mut vec![candidate]);
+            let candidate = Candidate { upper_bound: 1.5, target_index: 0, position };
+            collector.add_candidates(&mut CandidateBuffer {
+                candidates: vec![candidate],
+                lower_estimates: vec![0.5],
+            });
             let state = collector.state.lock();
             assert!(state.candidates.len() + state.hits.len() < 2_000);
         }

@@ -1,10 +1,12 @@
-//! A cost model, in approximate CPU cycles for each row, that chooses between equally exact ways
-//! to scan. journal/scan-layout.md has the measurements behind the constants.
+//! A cost model, in approximate CPU cycles for each row of a segment, that chooses between equally
+//! exact ways to scan. journal/scan-layout.md has the measurements behind the constants.
 
 use crate::codes::Prefilter;
 
 /// Memory bandwidth of one core while the other cores also read.
 const BYTES_PER_CYCLE: f64 = 3.0;
+/// An isolated row costs this many times more memory time than a row of a sequential read.
+const RANDOM_ACCESS_PENALTY: f64 = 5.0;
 /// Two 64-byte multiply-add instructions.
 const PRODUCTS_PER_CYCLE: f64 = 128.0;
 /// The floating-point part of a bound costs as much as this many more dimensions.
@@ -42,18 +44,30 @@ impl TileCost {
         }
     }
 
-    /// Returns the cycles for `query_count` queries. Loads and arithmetic partly overlap.
-    pub fn estimate_cycles(self, query_count: usize) -> f64 {
-        if query_count == 0 {
-            return 0.0;
-        }
-        self.memory_cycles.hypot(self.decode_cycles + query_count as f64 * self.query_cycles)
+    /// Returns the cycles of scanning the fraction `density` of the rows for `query_count` queries.
+    pub fn estimate_cycles(self, query_count: usize, density: f64) -> f64 {
+        let compute_cycles = self.decode_cycles + query_count as f64 * self.query_cycles;
+        self.add_memory_cycles(density, density * compute_cycles)
+    }
+
+    fn add_memory_cycles(self, density: f64, compute_cycles: f64) -> f64 {
+        let loaded_fraction = 1.0 - (-density * RANDOM_ACCESS_PENALTY).exp();
+        // Loads and arithmetic partly overlap.
+        compute_cycles.hypot(self.memory_cycles * loaded_fraction)
     }
 }
 
-/// Returns the cycles of bounding a row from its row code for `pairs_per_row` queries on average.
-pub fn estimate_refine_cycles(dimension: usize, pairs_per_row: f64) -> f64 {
-    let loaded_fraction = 1.0 - (-pairs_per_row).exp();
-    let memory_cycles = loaded_fraction * (dimension + 32) as f64 / BYTES_PER_CYCLE;
-    memory_cycles.hypot(pairs_per_row * (5.0 + dimension as f64 / 40.0))
+/// Returns the cost of a sequential scan with `prefilter` over that without it, if `pairs_per_row`
+/// row-query pairs survive the prefilter and must be refined.
+pub fn estimate_relative_cost(
+    prefilter: &Prefilter,
+    dimension: usize,
+    query_count: usize,
+    pairs_per_row: f64,
+) -> f64 {
+    let row_cost = TileCost::for_rows(dimension);
+    let pair_cycles = 20.0 + dimension as f64 / 20.0;
+    let cycles = TileCost::for_prefilter(prefilter).estimate_cycles(query_count, 1.0)
+        + row_cost.add_memory_cycles(pairs_per_row, pairs_per_row * pair_cycles);
+    cycles / row_cost.estimate_cycles(query_count, 1.0)
 }

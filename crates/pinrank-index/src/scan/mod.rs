@@ -5,8 +5,10 @@ mod collector;
 pub(crate) mod cost;
 mod metrics;
 mod plan;
+mod refine;
 mod rescore;
 mod sample;
+mod source;
 mod worker;
 
 use std::sync::atomic::AtomicUsize;
@@ -14,8 +16,9 @@ use std::sync::atomic::AtomicUsize;
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
-use self::collector::{Collector, Thresholds};
+use self::collector::{Collector, Mode};
 use self::plan::{Coverage, plan_passes};
+use self::sample::Sample;
 use self::worker::Worker;
 use crate::{Hit, Kernel, ScanQuery};
 
@@ -62,14 +65,14 @@ impl Scanner {
     fn rank_batch(&self, queries: &[ScanQuery]) -> Vec<Vec<Hit>> {
         let collectors: Vec<_> = queries
             .iter()
-            .map(|query| Collector::new(self.kernel, query, query.k, Thresholds::Speculative))
+            .map(|query| Collector::new(self.kernel, query, query.k, Mode::Speculative))
             .collect();
         self.seed_thresholds(&collectors);
         let results = self.collect_hits(collectors);
 
         let unverified = queries.iter().zip(&results).filter(|(_, hits)| hits.is_none());
         let retries: Vec<_> = unverified
-            .map(|(query, _)| Collector::new(self.kernel, query, query.k, Thresholds::Exact))
+            .map(|(query, _)| Collector::new(self.kernel, query, query.k, Mode::Exact))
             .collect();
         metrics::THRESHOLD_RETRIES.inc_by(retries.len() as u64);
         let mut retried = self.collect_hits(retries).into_iter();
@@ -81,15 +84,19 @@ impl Scanner {
 
     /// Raises each threshold to a score that `k` rows almost certainly reach.
     fn seed_thresholds(&self, collectors: &[Collector]) {
+        let sample = Sample::for_batch(collectors.len());
         let (seeded, samplers): (Vec<_>, Vec<_>) = collectors
             .iter()
             .filter_map(|collector| {
-                let rank = sample::choose_rank(collector.query)?;
-                let thresholds = Thresholds::Speculative;
-                Some((collector, Collector::new(self.kernel, collector.query, rank, thresholds)))
+                let rank = sample.choose_rank(collector.query)?;
+
+                Some((
+                    collector,
+                    Collector::new(self.kernel, collector.query, rank, Mode::Sampling),
+                ))
             })
             .unzip();
-        self.scan_rows(&samplers, Coverage::Sample);
+        self.scan_rows(&samplers, Coverage::Sample(sample));
         for (collector, sampler) in seeded.into_iter().zip(samplers) {
             collector.raise_threshold(sampler.into_threshold());
         }

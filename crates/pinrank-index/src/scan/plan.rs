@@ -8,17 +8,20 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 
 use super::collector::Collector;
-use super::cost::TileCost;
-use super::sample::SAMPLE_STRIDE;
+use super::cost::{TileCost, estimate_relative_cost};
+use super::sample::Sample;
 use crate::codes::{Precision, Prefilter, QueryCode, RowCodes};
 use crate::kernel::TILE_ROWS;
 use crate::{Kernel, ScanTarget};
+
+/// A pass tries a prefilter only if its relative cost without any survivors is below this.
+const MAX_PREFILTER_COST: f64 = 0.9;
 
 /// The rows that a scan covers.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Coverage {
     /// The matching rows of the sample.
-    Sample,
+    Sample(Sample),
     /// All matching rows.
     Full,
 }
@@ -73,9 +76,17 @@ impl<'a> Pass<'a> {
     fn new(access: Access, groups: Vec<MaskGroup<'a>>) -> Self {
         let MaskGroup { target, codes, density, .. } = groups[0];
         let (prefilter, density) = match access {
-            Access::Sequential => (target.index.prefilter.as_deref(), 1.0),
+            Access::Sequential => {
+                let (index, query_count) = (&target.index, count_members(&groups));
+                let prefilter = index.prefilter.as_deref();
+                let can_pay = |prefilter: &&Prefilter| {
+                    estimate_relative_cost(prefilter, index.dimension, query_count, 0.0)
+                        < MAX_PREFILTER_COST
+                };
+                (prefilter.filter(can_pay), 1.0)
+            }
             Access::Gather(Coverage::Full) => (None, density),
-            Access::Gather(Coverage::Sample) => (None, density / SAMPLE_STRIDE as f64),
+            Access::Gather(Coverage::Sample(sample)) => (None, density / sample.stride as f64),
         };
         let (next_position, encoded_members) = Default::default();
         Self { access, codes, prefilter, groups, density, next_position, encoded_members }
@@ -121,7 +132,7 @@ impl<'a> Pass<'a> {
     fn encode_query(&self, kernel: Kernel, vector: &[f32]) -> (QueryCode, Option<QueryCode>) {
         kernel.vectorize(
             #[inline(always)]
-            || {
+            |_| {
                 let query = self.codes.frame.transform_query(vector);
                 let row_code = self.codes.encode_query(kernel, &query, Precision::Byte);
                 match self.prefilter {
@@ -139,7 +150,7 @@ pub fn plan_passes<'a>(collectors: &[Collector<'a>], coverage: Coverage) -> Vec<
     for mut groups in group_targets(collectors) {
         groups.sort_by(|left, right| right.density.total_cmp(&left.density));
         let sequential_count = match coverage {
-            Coverage::Sample => 0,
+            Coverage::Sample(_) => 0,
             Coverage::Full => count_sequential_groups(&groups),
         };
         let gathered = groups.drain(sequential_count..);
@@ -189,15 +200,12 @@ fn count_sequential_groups(groups: &[MaskGroup]) -> usize {
     let index = &groups[0].target.index;
     let row_cost = TileCost::for_rows(index.dimension);
     let sequential_cost = index.prefilter.as_deref().map_or(row_cost, TileCost::for_prefilter);
-    // Gathering defeats the hardware prefetcher and reads whole lines of terms.
-    let gather_penalty = |density: f64| 1.6 - 0.5 * density;
     let (mut best_count, mut best_saving) = (0, 0.0);
     let (mut query_count, mut gather_cycles) = (0, 0.0);
     for (group_index, MaskGroup { density, members, .. }) in groups.iter().enumerate() {
         query_count += members.len();
-        gather_cycles +=
-            density * gather_penalty(*density) * row_cost.estimate_cycles(members.len());
-        let saving = gather_cycles - sequential_cost.estimate_cycles(query_count);
+        gather_cycles += row_cost.estimate_cycles(members.len(), *density);
+        let saving = gather_cycles - sequential_cost.estimate_cycles(query_count, 1.0);
         if saving > best_saving {
             (best_count, best_saving) = (group_index + 1, saving);
         }

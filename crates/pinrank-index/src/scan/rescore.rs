@@ -4,12 +4,14 @@ use std::array;
 
 use super::collector::Candidate;
 use super::metrics::RESCORED_ROWS;
-use crate::kernel::SCORE_LANES;
-use crate::memory::{LINE_BYTES, prefetch_line};
+use crate::kernel::{ExactQuery, SCORE_LANES};
+use crate::memory::{LINE_BYTES, prefetch_element};
 use crate::{Hit, Kernel, ScanQuery};
 
+/// The number of groups of rows by which prefetching runs ahead.
+const PREFETCH_DISTANCE: usize = 2;
 /// The hardware prefetcher takes over in longer rows.
-const MAX_PREFETCHED_LINES: usize = 16;
+const MAX_PREFETCHED_VALUES: usize = 256;
 
 /// Returns the hits of the `candidates` that score at least `threshold`.
 pub fn rescore_candidates(
@@ -27,23 +29,37 @@ pub fn rescore_candidates(
             (index.get_vector(position), &index.ids[position], candidate)
         })
         .collect();
-    RESCORED_ROWS.inc_by(rows.len() as u64);
-    let mut hits = Vec::with_capacity(rows.len());
-    for (chunk_index, chunk) in rows.chunks(SCORE_LANES).enumerate() {
-        for &(vector, id, _) in rows.iter().skip((chunk_index + 1) * SCORE_LANES).take(SCORE_LANES)
-        {
-            let lines = vector.iter().step_by(LINE_BYTES / size_of::<f32>());
-            lines.take(MAX_PREFETCHED_LINES).chain(vector.last()).for_each(prefetch_line);
-            prefetch_line(id);
-        }
-        let vectors = array::from_fn(|lane| chunk[lane.min(chunk.len() - 1)].0);
-        let scores = kernel.score_rows(query.targets[0].index.metric, &query.vector, vectors);
-        for (&(_, &id, candidate), score) in chunk.iter().zip(scores) {
-            if score >= threshold {
-                let Candidate { target_index, position, .. } = *candidate;
-                hits.push(Hit { score, id, target_index, position });
-            }
-        }
+    if rows.is_empty() {
+        return Vec::new();
     }
-    hits
+    let exact_query = ExactQuery::new(query.targets[0].index.metric, &query.vector);
+    RESCORED_ROWS.inc_by(rows.len() as u64);
+    let mut scores = Vec::with_capacity(rows.len().next_multiple_of(SCORE_LANES));
+    let get_vectors = |chunk_index: usize| {
+        array::from_fn(|lane| rows[(chunk_index * SCORE_LANES + lane).min(rows.len() - 1)].0)
+    };
+    for chunk_index in 0..rows.len().div_ceil(SCORE_LANES) {
+        prefetch_vectors(get_vectors(chunk_index + PREFETCH_DISTANCE));
+
+        scores.extend(kernel.score_rows(&exact_query, get_vectors(chunk_index)));
+    }
+    let mut kept: Vec<_> = rows.into_iter().zip(scores).collect();
+    kept.retain(|&(_, score)| score >= threshold);
+    // Without a branch in this loop, the cache misses on the IDs overlap.
+    let create_hit = |((_, &id, &Candidate { target_index, position, .. }), score)| Hit {
+        score,
+        id,
+        target_index,
+        position,
+    };
+    kept.into_iter().map(create_hit).collect()
+}
+
+/// Interleaves the rows, so that their page table walks overlap.
+
+fn prefetch_vectors(vectors: [&[f32]; SCORE_LANES]) {
+    let length = vectors[0].len().min(MAX_PREFETCHED_VALUES);
+    for index in (0..length).step_by(LINE_BYTES / size_of::<f32>()).chain([length - 1]) {
+        vectors.iter().for_each(|vector| prefetch_element(vector, index));
+    }
 }

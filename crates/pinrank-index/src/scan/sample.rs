@@ -4,32 +4,43 @@ use std::ops::Range;
 
 use crate::{ScanQuery, ScanTarget};
 
-/// The sample has one row from each run of this many positions.
-pub const SAMPLE_STRIDE: usize = 128;
-
-/// Returns the rank in the sample whose score is a likely lower bound of the query's k-th best
-/// score, or `None` if sampling would not pay.
-pub fn choose_rank(query: &ScanQuery) -> Option<usize> {
-    // The number of sampled rows among the best `k` is at most Poisson-dispersed. It reaches this
-    // rank for fewer than 1 query in 10,000.
-    let mean = query.k as f64 / SAMPLE_STRIDE as f64;
-    let rank = (mean + 4.0 * mean.sqrt() + 3.0) as usize;
-    let estimate_matches =
-        |target: &ScanTarget| target.estimate_density() * target.index.row_count() as f64;
-    let match_count: f64 = query.targets.iter().map(estimate_matches).sum();
-    let is_selective = 4.0 * rank as f64 <= match_count / SAMPLE_STRIDE as f64;
-    (is_selective && 4 * rank <= query.k).then_some(rank)
+/// One row from each run of `stride` positions.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Sample {
+    /// A power of two.
+    pub stride: usize,
 }
 
-/// Returns the sampled positions in `range`.
-pub fn sample_positions(range: Range<usize>) -> impl Iterator<Item = usize> {
-    let strata = range.start / SAMPLE_STRIDE..range.end.div_ceil(SAMPLE_STRIDE);
-    let choose_position = |stratum: usize| {
-        // Fibonacci hashing keeps the sample from aligning with periodic data.
-        let hash = (stratum as u64).wrapping_mul(0x9E37_79B9_7F4A_7C15);
-        stratum * SAMPLE_STRIDE + (hash >> (u64::BITS - SAMPLE_STRIDE.ilog2())) as usize
-    };
-    strata.map(choose_position).filter(move |position| range.contains(position))
+impl Sample {
+    /// Returns a sample that is denser the more queries share its cache misses.
+    pub fn for_batch(query_count: usize) -> Self {
+        Self { stride: (1024 / query_count.isqrt()).next_power_of_two() }
+    }
+
+    /// Returns the rank in the sample whose score is a likely lower bound of the query's k-th best
+    /// score, or `None` if sampling would not pay.
+    pub fn choose_rank(self, query: &ScanQuery) -> Option<usize> {
+        // The number of sampled rows among the best `k` is at most Poisson-dispersed. It reaches
+        // this rank for at most about 1 query in 10,000.
+        let mean = query.k as f64 / self.stride as f64;
+        let rank = (mean + 4.0 * mean.sqrt() + 3.0).floor();
+        let estimate_matches =
+            |target: &ScanTarget| target.estimate_density() * target.index.row_count() as f64;
+        let match_count: f64 = query.targets.iter().map(estimate_matches).sum();
+        let max_rank = (match_count / self.stride as f64).min(query.k as f64) / 4.0;
+        (rank <= max_rank).then_some(rank as usize)
+    }
+
+    /// Returns the sampled positions in `range`.
+    pub fn list_positions(self, range: Range<usize>) -> impl Iterator<Item = usize> {
+        let strata = range.start / self.stride..range.end.div_ceil(self.stride);
+        let choose_position = move |stratum: usize| {
+            // Fibonacci hashing keeps the sample from aligning with periodic data.
+            let hash = (stratum as u64).wrapping_mul(0x9E37_79B9_7F4A_7C15);
+            stratum * self.stride + (hash >> (u64::BITS - self.stride.ilog2())) as usize
+        };
+        strata.map(choose_position).filter(move |position| range.contains(position))
+    }
 }
 
 #[cfg(test)]
@@ -44,9 +55,10 @@ mod tests {
 
     #[test]
     fn a_sample_of_only_the_best_rows_causes_an_exact_retry() {
-        let row_count = 100 * SAMPLE_STRIDE;
+        let sample = Sample::for_batch(1);
+        let row_count = 100 * sample.stride;
         let mut values: Vec<f32> = (0..row_count).map(|position| position as f32).collect();
-        sample_positions(0..row_count).for_each(|position| values[position] += 1e5);
+        sample.list_positions(0..row_count).for_each(|position| values[position] += 1e6);
         let ids = (0..row_count as i64).collect();
         let index = Arc::new(SegmentIndex::build(Metric::Dot, 1, values.clone().into(), ids));
         let targets = Arc::new([ScanTarget { index, filter: None, live: None }]);

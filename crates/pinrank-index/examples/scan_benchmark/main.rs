@@ -1,0 +1,101 @@
+//! Prints the hardware limits and the rates that `Scanner::rank` achieves, and checks results.
+//!
+//! `cargo run --release -p pinrank-index --example scan_benchmark -- 500x1000 1x50 16x50:mixed`
+
+mod dataset;
+mod roofline;
+mod workload;
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use clap::Parser;
+use pinrank_index::{Kernel, Scanner};
+
+use self::dataset::{Dataset, DatasetOptions};
+use self::workload::Workload;
+
+/// The allocator of the server.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+#[derive(Parser)]
+struct Options {
+    #[command(flatten)]
+    dataset: DatasetOptions,
+    /// The number of scan threads [default: one for each available core]
+    #[arg(long)]
+    threads: Option<usize>,
+    /// The minimum measuring time for each workload.
+    #[arg(long, default_value_t = 1.0)]
+    seconds: f64,
+    /// QUERIESxK, optionally followed by :filter=RATE, :deleted=RATE, :mixed (filters of 100%,
+    /// 90%, 15% and 1% in turn), :distant (a filter without the best 10%) or :foreign (queries
+    /// from another distribution).
+    #[arg(default_values = ["500x1000", "500x50", "16x50", "1x50"])]
+    workloads: Vec<Workload>,
+}
+
+fn main() -> Result<()> {
+    let options = Options::parse();
+    let thread_count = options.threads.unwrap_or_else(rayon::current_num_threads);
+    let dataset = Dataset::create(&options.dataset)?;
+    println!("kernel {}, {thread_count} threads", Kernel::get_default());
+    roofline::print_limits(thread_count, &dataset);
+    let scanner = Scanner::new(thread_count);
+    println!(
+        "workload                 ms/call   G pairs/s/core (worst-best)   refined  rescored  retries"
+    );
+    for workload in &options.workloads {
+        let duration = Duration::from_secs_f64(options.seconds);
+        measure_workload(&scanner, thread_count, &dataset, workload, duration)?;
+    }
+    Ok(())
+}
+
+fn measure_workload(
+    scanner: &Scanner,
+    thread_count: usize,
+    dataset: &Dataset,
+    workload: &Workload,
+    duration: Duration,
+) -> Result<()> {
+    let (queries, expected_ids) = workload.create_queries(dataset);
+    let hits = scanner.rank(&queries[..workload.query_count]).swap_remove(0);
+    ensure!(hits.iter().map(|hit| hit.id).eq(expected_ids), "query 0 differs from brute force");
+
+    let counter_names = ["refined_rows", "rescored_rows", "threshold_retries"];
+    let initial_counts = counter_names.map(read_counter);
+    let (start, mut seconds) = (Instant::now(), Vec::new());
+    for batch in queries.chunks_exact(workload.query_count).cycle() {
+        let call_start = Instant::now();
+        scanner.rank(batch);
+        seconds.push(call_start.elapsed().as_secs_f64());
+        if seconds.len() >= 3 && start.elapsed() >= duration {
+            break;
+        }
+    }
+    seconds.sort_by(f64::total_cmp);
+    let [refined, rescored, retries] =
+        std::array::from_fn(|index| read_counter(counter_names[index]) - initial_counts[index]);
+    let total_queries = (seconds.len() * workload.query_count) as f64;
+    let pairs = (dataset.row_count() * workload.query_count) as f64 / 1e9 / thread_count as f64;
+    let median = seconds[seconds.len() / 2];
+    println!(
+        "{:<22} {:>9.2} {:>14.3} ({:>6.3}-{:>6.3}) {:>9.0} {:>9.0} {retries:>8}",
+        workload.name,
+        median * 1e3,
+        pairs / median,
+        pairs / seconds[seconds.len() - 1],
+        pairs / seconds[0],
+        refined / total_queries,
+        rescored / total_queries,
+    );
+    Ok(())
+}
+
+fn read_counter(name: &str) -> f64 {
+    let name = format!("pinrank_scan_{name}_total");
+    let family = prometheus::gather().into_iter().find(|family| family.name() == name);
+    family.map_or(0.0, |family| family.get_metric()[0].get_counter().get_value())
+}

@@ -1,0 +1,149 @@
+//! Bounds the row-query pairs that survive a tile again, from the row codes.
+
+use bytemuck::Zeroable;
+
+use super::MAX_BATCH_QUERIES;
+use super::collector::{Candidate, CandidateBuffer, Collector};
+use super::metrics::REFINED_ROWS;
+use super::plan::EncodedMember;
+use super::source::TileSource;
+use crate::Kernel;
+use crate::codes::{Precision, RowTerms};
+use crate::kernel::{CodeMatrix, QueryTerms, TILE_ROWS, TileQuery};
+use crate::mask::iter_set_bits;
+
+/// The number of pair indexes that one tile spans.
+pub const PAIRS_PER_TILE: usize = MAX_BATCH_QUERIES * TILE_ROWS;
+/// The number of pairs that are bounded at once: one for each bit of a word.
+pub const CHUNK_PAIRS: usize = 64;
+/// Candidates are handed to a collector in batches of at most this size.
+const MAX_BUFFERED_CANDIDATES: usize = 64;
+
+/// The rows and queries to which pair indexes refer. The index of a pair is
+/// `tile_index * PAIRS_PER_TILE + member_index * TILE_ROWS + lane`.
+#[derive(Clone, Copy)]
+pub struct Block<'a> {
+    pub source: TileSource<'a>,
+    pub members: &'a [EncodedMember],
+    /// Each member's row code with its threshold.
+    pub queries: &'a [TileQuery<'a>],
+}
+
+impl Block<'_> {
+    /// Returns the member index and the position of a pair.
+    #[inline(always)]
+    fn decode_pair(&self, pair: u32) -> (usize, u32) {
+        let (tile_index, offset) = (pair as usize / PAIRS_PER_TILE, pair as usize % PAIRS_PER_TILE);
+        (offset / TILE_ROWS, self.source.positions[tile_index * TILE_ROWS + offset % TILE_ROWS])
+    }
+}
+
+/// Turns one thread's surviving pairs into candidates.
+pub struct Refiner<'a> {
+    kernel: Kernel,
+    collectors: &'a [Collector<'a>],
+    /// One for each collector.
+    buffers: Vec<CandidateBuffer>,
+    chunk: PairChunk,
+    refined_count: usize,
+}
+
+impl<'a> Refiner<'a> {
+    pub fn new(kernel: Kernel, collectors: &'a [Collector<'a>]) -> Self {
+        let buffers = vec![CandidateBuffer::default(); collectors.len()];
+        Self { kernel, collectors, buffers, chunk: PairChunk::zeroed(), refined_count: 0 }
+    }
+
+    pub fn refine_pairs(&mut self, block: &Block, pairs: &[u32]) {
+        self.refined_count += pairs.len();
+        for pairs in pairs.chunks(CHUNK_PAIRS) {
+            let chunk = &mut self.chunk;
+            let kept_pairs = self.kernel.vectorize(
+                #[inline(always)]
+                |kernel| {
+                    // A constant length removes the loop over a short row.
+                    match block.source.codes.matrix().lines_per_row {
+                        1 => chunk.load_pairs(kernel, 1, block, pairs),
+                        2 => chunk.load_pairs(kernel, 2, block, pairs),
+                        line_count => chunk.load_pairs(kernel, line_count, block, pairs),
+                    }
+                    chunk.compute_keys()
+                },
+            );
+            for index in iter_set_bits(kept_pairs & u64::MAX >> (CHUNK_PAIRS - pairs.len())) {
+                let (member_index, position) = block.decode_pair(pairs[index]);
+                self.add_candidate(&block.members[member_index], position, index);
+            }
+        }
+    }
+
+    /// Buffers the pair at `index` of the current chunk.
+    fn add_candidate(&mut self, encoded: &EncodedMember, position: u32, index: usize) {
+        let EncodedMember { member, row_code, .. } = encoded;
+        let (key, error) = (self.chunk.keys[index], self.chunk.rows[index].error(Precision::Byte));
+        let collector = &self.collectors[member.query_index];
+        let buffer = &mut self.buffers[member.query_index];
+        let (upper_bound, target_index) = (row_code.compute_upper_bound(key), member.target_index);
+        buffer.candidates.push(Candidate { upper_bound, target_index, position });
+        let lower_estimate = row_code.estimate_lower_bound(key, error);
+        if lower_estimate > collector.get_threshold() {
+            buffer.lower_estimates.push(lower_estimate);
+        }
+        // Buffered estimates delay the threshold, and a handover costs cache misses.
+        if buffer.lower_estimates.len() > collector.k.min(4 + collector.k / 8) / 2
+            || buffer.candidates.len() >= MAX_BUFFERED_CANDIDATES
+        {
+            collector.add_candidates(buffer);
+        }
+    }
+
+    /// Hands the remaining candidates to their collectors.
+    pub fn finish(mut self) {
+        for (collector, buffer) in self.collectors.iter().zip(&mut self.buffers) {
+            collector.add_candidates(buffer);
+        }
+        REFINED_ROWS.inc_by(self.refined_count as u64);
+    }
+}
+
+/// The inputs and keys of up to [`CHUNK_PAIRS`] pairs. Two short loops, the second vectorized,
+/// avoid the long dependency chain of bounding one pair at a time.
+#[derive(Zeroable)]
+#[repr(align(64))]
+struct PairChunk {
+    partial_dots: [[i32; 4]; CHUNK_PAIRS],
+    rows: [RowTerms; CHUNK_PAIRS],
+    queries: [QueryTerms; CHUNK_PAIRS],
+    keys: [f32; CHUNK_PAIRS],
+}
+
+impl PairChunk {
+    #[inline(always)]
+    fn load_pairs(&mut self, kernel: Kernel, lines_per_row: usize, block: &Block, pairs: &[u32]) {
+        let block = *block;
+        let matrix = CodeMatrix { lines_per_row, ..block.source.codes.matrix() };
+        let row_terms = block.source.codes.terms();
+        for (index, &pair) in (0..CHUNK_PAIRS).zip(pairs) {
+            let (member_index, position) = block.decode_pair(pair);
+            let query = &block.queries[member_index];
+            self.partial_dots[index] =
+                kernel.multiply_row(matrix.get_row(position), &query.codes[..lines_per_row]);
+            self.rows[index] = row_terms[position as usize];
+            self.queries[index] = query.terms;
+        }
+    }
+
+    /// Returns one bit for each pair, which is set if the pair's key reaches its threshold.
+    #[inline(always)]
+    fn compute_keys(&mut self) -> u64 {
+        let mut word = 0;
+        for index in 0..CHUNK_PAIRS {
+            let (row, query) = (self.rows[index], &self.queries[index]);
+            let dot = self.partial_dots[index].into_iter().fold(0, i32::wrapping_add);
+            let key = query.compute_key(dot, row.scale(), row.bias(), row.error(Precision::Byte));
+            self.keys[index] = key;
+            word |= u64::from(key >= query.min_key) << index;
+        }
+        word
+    }
+}
