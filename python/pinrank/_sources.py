@@ -22,7 +22,7 @@ def open_reader(data: ArrowData) -> pa.RecordBatchReader:
     if isinstance(data, pa.Schema):
         return pa.RecordBatchReader.from_batches(data, [])
     if isinstance(data, Mapping):
-        return pa.table({name: convert_column(column) for name, column in data.items()}).to_reader()
+        return pa.table({name: convert_column(name, data[name]) for name in data}).to_reader()
     if "pandas" in sys.modules and isinstance(data, sys.modules["pandas"].DataFrame):
         return pa.Table.from_pandas(data, preserve_index=any(data.index.names)).to_reader()
     if hasattr(data, "__arrow_c_stream__"):
@@ -44,8 +44,12 @@ def concatenate_readers(readers: Iterator[pa.RecordBatchReader]) -> pa.RecordBat
     return pa.RecordBatchReader.from_batches(first_reader.schema, batches)
 
 
-def convert_column(column: Any) -> Any:
+def convert_column(name: str, column: Any) -> Any:
     """Convert a NumPy matrix to a fixed-size list array, and leave the rest to pyarrow."""
+    if column is None or np.isscalar(column):
+        raise InvalidArgumentError(
+            f"column {name!r} is a single value; convert rows with pyarrow.Table.from_pylist"
+        )
     if isinstance(column, np.ndarray) and column.ndim == 2:
         return pa.FixedSizeListArray.from_arrays(column.reshape(-1), column.shape[1])
     return column

@@ -97,9 +97,11 @@ def test_refused_write_stops_reading_its_source(table):
         table.upsert(generate_batches())
 
 
-@pytest.mark.parametrize("data", [7, "photos.parquet", [], [PHOTOS[:1], PHOTOS[1:].select([0, 1])]])
+@pytest.mark.parametrize(
+    "data", [7, "photos.parquet", [], [{"id": 1}], [PHOTOS[:1], PHOTOS[1:].select([0, 1])]]
+)
 def test_bad_source_is_refused(table, data):
-    with pytest.raises(ValueError, match=r"Arrow data|schema"):
+    with pytest.raises(ValueError, match=r"Arrow data|schema|from_pylist"):
         table.upsert(data)
     assert table.describe()["version"] == 1
 

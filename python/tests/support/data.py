@@ -34,7 +34,7 @@ def replace_column(rows, name, values):
 
 
 def create_table(client, name, rows, metric="dot"):
-    blob_columns = [name for name in rows.column_names if name == "image"]
+    blob_columns = [name for name in rows.schema.names if name == "image"]
     return client.create_table(
         name, rows, vector_column="embedding", metric=metric, blob_columns=blob_columns
     )
