@@ -5,29 +5,29 @@
 
 use std::ops::Range;
 
-use arrow::array::{Array, AsArray, OffsetSizeTrait, RecordBatch};
+use arrow::array::{AnyDictionaryArray, Array, AsArray, OffsetSizeTrait, RecordBatch};
 use arrow::datatypes::DataType;
 
 /// Returns the end of the longest range from `rows.start` that measures at most `max_bytes`, or
-/// that has one row. `rows` must not be empty.
+/// that has one row. `rows` must not be empty. `measure` must be additive; it is called only
+/// on rows near the range, because its cost can be linear.
 pub(crate) fn find_batch_end(
     rows: Range<usize>,
     max_bytes: usize,
     measure: impl Fn(Range<usize>) -> usize,
 ) -> usize {
-    if measure(rows.clone()) <= max_bytes {
-        return rows.end;
-    }
-    let (mut accepted_end, mut rejected_end) = (rows.start + 1, rows.end);
-    while accepted_end + 1 < rejected_end {
-        let end = accepted_end.midpoint(rejected_end);
-        if measure(rows.start..end) <= max_bytes {
-            accepted_end = end;
+    let (mut end, mut byte_count) = (rows.start + 1, measure(rows.start..rows.start + 1));
+    let (mut step, mut growth_factor) = (1, 8);
+    while step > 0 && end < rows.end {
+        step = step.min(rows.end - end);
+        let extended_bytes = byte_count + measure(end..end + step);
+        if extended_bytes <= max_bytes {
+            (end, byte_count, step) = (end + step, extended_bytes, step * growth_factor);
         } else {
-            rejected_end = end;
+            (step, growth_factor) = (step / 2, 1);
         }
     }
-    accepted_end
+    end
 }
 
 /// Slices `batch` into batches of at most `max_bytes`, or of one row.
@@ -43,7 +43,7 @@ pub(crate) fn split_batch(batch: &RecordBatch, max_bytes: usize) -> Vec<RecordBa
     slices
 }
 
-/// Returns the bytes of `rows`, without padding and without the values of dictionaries.
+/// Returns the bytes of `rows`, without padding, once dictionaries are replaced by their values.
 pub(crate) fn measure_rows(batch: &RecordBatch, rows: Range<usize>) -> usize {
     batch.columns().iter().map(|column| measure_array(column, rows.clone())).sum()
 }
@@ -69,7 +69,9 @@ fn measure_array(array: &dyn Array, rows: Range<usize>) -> usize {
         DataType::Struct(_) => {
             array.as_struct().columns().iter().map(|field| measure_array(field, rows.clone())).sum()
         }
-        DataType::Dictionary(..) => measure_array(array.as_any_dictionary().keys(), rows),
+        DataType::Dictionary(..) => {
+            measure_dictionary(array.slice(rows.start, rows.len()).as_any_dictionary())
+        }
         DataType::FixedSizeBinary(width) => rows.len() * *width as usize,
         DataType::Boolean | DataType::Null => validity_bytes,
         data_type => match data_type.primitive_width() {
@@ -81,6 +83,14 @@ fn measure_array(array: &dyn Array, rows: Range<usize>) -> usize {
         },
     };
     validity_bytes + value_bytes
+}
+
+fn measure_dictionary(dictionary: &dyn AnyDictionaryArray) -> usize {
+    let values = dictionary.values();
+    if values.is_empty() {
+        return measure_array(dictionary.keys(), 0..dictionary.len());
+    }
+    dictionary.normalized_keys().into_iter().map(|key| measure_array(values, key..key + 1)).sum()
 }
 
 fn measure_list<O: OffsetSizeTrait>(array: &dyn Array, rows: Range<usize>) -> usize {
@@ -108,11 +118,23 @@ fn measure_views(views: &[u128]) -> usize {
 mod tests {
     use std::sync::Arc;
 
-    use arrow::array::{ArrayRef, Int64Array, ListBuilder, StringArray, StringBuilder};
+    use arrow::array::{
+        ArrayRef, DictionaryArray, Int64Array, ListBuilder, StringArray, StringBuilder,
+    };
     use arrow::compute::concat_batches;
     use pinrank_core::ipc::encode_batch;
 
     use super::*;
+
+    #[test]
+    fn dictionary_rows_are_measured_by_their_values() {
+        let values = Arc::new(StringArray::from_iter_values(["x".repeat(10_000), "y".into()]));
+        let keys = Int64Array::from_iter_values((0..1000).map(|row| i64::from(row >= 100)));
+        let column: ArrayRef = Arc::new(DictionaryArray::new(keys, values));
+        let batch = RecordBatch::try_from_iter([("caption", column)]).unwrap();
+        let slices = split_batch(&batch, 405_000);
+        assert_eq!(Vec::from_iter(slices.iter().map(RecordBatch::num_rows)), [40, 40, 920]);
+    }
 
     #[test]
     fn slices_of_uneven_rows_fit_the_limit_when_encoded() {

@@ -31,6 +31,11 @@ pub trait PlanService: Send + Sync {
     async fn open_read(&self, request: OpenRead) -> Result<(ReadHeader, PlanBlock)>;
     /// Returns the block that follows the previous one. A lost cursor gives `UNAVAILABLE`.
     async fn next_block(&self, request: NextBlock) -> Result<PlanBlock>;
+    /// Returns when the coordinator of `cursor` seems paused or cut off, and another one could
+    /// continue the read. A service in the same process is never late.
+    async fn wait_until_late(&self, _cursor: CursorId) {
+        std::future::pending().await
+    }
     /// Confirms the lease, renews it if the server holds it, and returns a fresh grant.
     /// Any coordinator can answer.
     async fn keep_read(&self, request: KeepRead) -> Result<LeaseGrant>;

@@ -55,9 +55,22 @@ impl Session {
     }
 
     /// Returns the block at row `offset`, which is where the previous block ended.
+    /// If the cursor's coordinator is late, a new cursor on another one competes with it.
     pub async fn pull_block(self: Arc<Self>, offset: u64) -> Result<PlanBlock> {
-        match self.service.next_block(NextBlock { cursor: self.get_current().cursor, offset }).await
-        {
+        let (cursor, close_cursor) = (self.get_current().cursor, self.close_read(false));
+        let hedge = async {
+            self.service.wait_until_late(cursor).await;
+            self.open_cursor(offset).await
+        };
+        let outcome = tokio::select! {
+            biased;
+            outcome = self.service.next_block(NextBlock { cursor, offset }) => outcome,
+            outcome = hedge => {
+                tokio::spawn(close_cursor);
+                return outcome;
+            }
+        };
+        match outcome {
             Err(error) if error.is_retryable() => {
                 self.recorder.record_error(error);
                 // A reopened read may start with an empty block and then fail in the same way.
@@ -71,6 +84,11 @@ impl Session {
     /// Replaces the cursor with one at row `offset`, and returns its first block.
     pub async fn reopen_read(self: Arc<Self>, offset: u64) -> Result<PlanBlock> {
         tokio::spawn(self.close_read(false));
+        self.open_cursor(offset).await
+    }
+
+    /// Changes nothing unless it succeeds, so the future may be dropped.
+    async fn open_cursor(&self, offset: u64) -> Result<PlanBlock> {
         let request = OpenRead::resume_at(&self.request, &self.header, &self.get_current(), offset);
         let (header, block) = self.retry_call(|| self.service.open_read(request.clone())).await?;
         if header.snapshot != self.header.snapshot

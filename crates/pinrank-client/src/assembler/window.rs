@@ -60,7 +60,7 @@ impl Window {
         budget: Arc<Budget>,
         options: &StreamOptions,
     ) -> Self {
-        // The remaining sixteenth is for the plan block that waits outside the window.
+        // The remaining sixteenth is for the plan blocks that wait outside the window.
         let mut capacity = options.buffer_bytes / 16 * 15;
         let max_batch_bytes = options.max_batch_bytes.min(capacity / MIN_BATCH_COUNT);
         if blob_columns.is_empty() {
@@ -88,9 +88,10 @@ impl Window {
         }
     }
 
-    /// Returns whether all appended rows have been admitted.
+    /// Returns whether admission has reached the last block. Requesting the next one only after
+    /// that block would drain the window for the duration of the call.
     pub fn needs_rows(&self) -> bool {
-        self.next_batch.is_none()
+        self.blocks.len() < 2
     }
 
     /// An empty window admits a batch of any size.

@@ -1,4 +1,4 @@
-//! The connections to one coordinator, and the detection of its silence.
+//! The connections to one coordinator, and its health.
 
 use std::io;
 use std::time::Duration;
@@ -7,15 +7,10 @@ use arrow_flight::flight_service_client::FlightServiceClient;
 use hyper_util::rt::TokioIo;
 use pinrank_core::{Error, Result};
 use pinrank_rpc::RpcClient;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::Instant;
 use tonic::transport::{Channel, Endpoint, Uri};
 
-/// A call that lasts this long makes the client ping its coordinator, at this interval.
-const PING_INTERVAL: Duration = Duration::from_millis(250);
-/// New calls avoid a coordinator whose ping takes longer than this.
-const SUSPICION_DELAY: Duration = Duration::from_millis(150);
-/// Running calls leave a coordinator whose ping takes longer than this.
-const PING_TIMEOUT: Duration = Duration::from_secs(2);
+use super::pinger::Pinger;
 
 /// New calls avoid a coordinator for this long after it failed one. It may answer pings, but be
 /// draining or cut off from the catalog.
@@ -32,10 +27,7 @@ pub(super) enum Health {
 pub(super) struct Coordinator {
     pub address: String,
     pub rpc_client: RpcClient,
-    /// Has its own connections, so that a ping never queues behind a large request.
-    ping_client: RpcClient,
-    /// Concurrent calls share one ping.
-    last_ping: tokio::sync::Mutex<Option<(Instant, Result<()>)>>,
+    pub pinger: Pinger,
     avoided_until: parking_lot::Mutex<Instant>,
     endpoint: Endpoint,
     channel: parking_lot::Mutex<Option<Channel>>,
@@ -47,10 +39,9 @@ impl Coordinator {
         let endpoint =
             Endpoint::from_shared(format!("http://{address}")).map_err(Error::invalid_argument)?;
         Ok(Self {
+            pinger: Pinger::new(&address, ping_client),
             address,
             rpc_client,
-            ping_client,
-            last_ping: None.into(),
             avoided_until: Instant::now().into(),
             endpoint,
             channel: None.into(),
@@ -92,40 +83,19 @@ impl Coordinator {
         }))
     }
 
-    pub async fn send_ping(&self, ping_timeout: Duration) -> Result<()> {
-        let mut ping = std::pin::pin!(self.ping_client.ping(&self.address, ping_timeout));
-        if let Ok(outcome) = timeout(SUSPICION_DELAY, &mut ping).await {
-            return outcome;
-        }
+    /// Returns when a ping is late. New calls then avoid the coordinator until it answers.
+    pub async fn wait_until_late(&self) {
+        self.pinger.wait_for_late_ping().await;
         self.rpc_client.mark_suspect(&self.address);
-        ping.await
     }
 
     /// Returns when the coordinator misses a ping. This bounds a call without limiting how long a
     /// responsive coordinator may work on it.
     pub async fn wait_for_silence(&self) -> Error {
-        loop {
-            sleep(PING_INTERVAL).await;
-            if let Err(error) = self.check_liveness().await {
-                return error;
-            }
-        }
-    }
-
-    async fn check_liveness(&self) -> Result<()> {
-        let mut last_ping = self.last_ping.lock().await;
-        if let Some((_, outcome)) =
-            last_ping.as_ref().filter(|(time, _)| time.elapsed() < PING_INTERVAL)
-        {
-            return outcome.clone();
-        }
-        let outcome = self.send_ping(PING_TIMEOUT).await;
-        if outcome.is_err() {
-            // After a partition, a new connection recovers sooner than TCP's retransmissions.
-            self.channel.lock().take();
-        }
-        *last_ping = Some((Instant::now(), outcome.clone()));
-        outcome
+        let error = self.pinger.wait_for_failed_ping().await;
+        // After a partition, a new connection recovers sooner than TCP's retransmissions.
+        self.channel.lock().take();
+        error
     }
 }
 

@@ -1,9 +1,11 @@
-//! Spreads calls over the coordinators, and repeats a failed call on another one.
+//! Spreads calls over the coordinators, and repeats a failed or late call on another one.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use pinrank_core::{Error, ErrorCode, Result};
 use tokio::time::Instant;
 
@@ -15,6 +17,8 @@ use crate::backoff::wait_before_retry;
 pub(super) enum CallKind<'a> {
     /// A repeat is harmless, and a lost reply is an ordinary failure.
     Idempotent,
+    /// Like `Idempotent`, but too expensive to run twice at once.
+    Maintenance,
     /// A write with a request ID.
     Write,
     /// A write with a request ID. The function tells whether its data can be read again.
@@ -24,9 +28,13 @@ pub(super) enum CallKind<'a> {
 }
 
 impl CallKind<'_> {
+    fn can_hedge(self) -> bool {
+        matches!(self, Self::Idempotent | Self::Write)
+    }
+
     fn can_repeat(self, is_outcome_unknown: bool) -> bool {
         match self {
-            Self::Idempotent | Self::Write => true,
+            Self::Idempotent | Self::Maintenance | Self::Write => true,
             Self::StreamedWrite(can_replay) => can_replay(),
             Self::AtMostOnce => !is_outcome_unknown,
         }
@@ -35,7 +43,7 @@ impl CallKind<'_> {
     /// Returns the error of a call that may have reached its coordinator but got no reply.
     pub fn convert_lost_reply(self, error: Error) -> Error {
         match self {
-            Self::Idempotent => error,
+            Self::Idempotent | Self::Maintenance => error,
             _ => Error::commit_unknown(error.message),
         }
     }
@@ -88,18 +96,11 @@ impl CoordinatorSet {
             let mut overload_error = None;
             let mut coordinators = self.order_coordinators(preferred).into_iter().peekable();
             while let Some((_, coordinator)) = coordinators.next() {
-                let error = tokio::select! {
-                    biased;
-                    outcome = attempt(coordinator.clone()) => match outcome {
-                        Ok(value) => return Ok(value),
-                        Err(error) => error,
-                    },
-                    error = self.wait_for_loss(coordinator, kind) => kind.convert_lost_reply(error),
+                let call = self.call_hedged(kind, coordinator, &attempt, &mut is_outcome_unknown);
+                let error = match call.await {
+                    Ok(value) => return Ok(value),
+                    Err(error) => error,
                 };
-                if matches!(error.code, ErrorCode::Unavailable | ErrorCode::CommitUnknown) {
-                    coordinator.record_failure();
-                }
-                is_outcome_unknown |= error.code == ErrorCode::CommitUnknown;
                 let has_expired = first_failure_time.get_or_insert_with(Instant::now).elapsed()
                     >= self.retry_timeout;
                 if has_expired || !error.is_retryable() || !kind.can_repeat(is_outcome_unknown) {
@@ -123,6 +124,77 @@ impl CoordinatorSet {
         Err(if is_outcome_unknown { describe_unknown_outcome(error) } else { error })
     }
 
+    /// Runs `attempt` on `first`, and on one more coordinator whenever the latest one is late.
+    /// Returns the first success or permanent error, or else the last error.
+    async fn call_hedged<'a, T, F: Future<Output = Result<T>>>(
+        &'a self,
+        kind: CallKind<'_>,
+        first: &'a Arc<Coordinator>,
+        attempt: &impl Fn(Arc<Coordinator>) -> F,
+        is_outcome_unknown: &mut bool,
+    ) -> Result<T> {
+        let mut targets = vec![first];
+        let mut attempts = FuturesUnordered::new();
+        attempts.push(self.watch_attempt(kind, first, attempt(first.clone())));
+        loop {
+            let error = tokio::select! {
+                biased;
+                Some(outcome) = attempts.next() => match outcome {
+                    Ok(value) => return Ok(value),
+                    Err(error) => error,
+                },
+                target = self.wait_for_hedge_target(&targets), if kind.can_hedge() => {
+                    targets.push(target);
+                    attempts.push(self.watch_attempt(kind, target, attempt(target.clone())));
+                    continue;
+                }
+            };
+            *is_outcome_unknown |= error.code == ErrorCode::CommitUnknown;
+            if attempts.is_empty() || !error.is_retryable() {
+                // An abandoned attempt may still commit.
+                *is_outcome_unknown |= matches!(kind, CallKind::Write) && !attempts.is_empty();
+                return Err(error);
+            }
+        }
+    }
+
+    /// Waits until the last of `targets` is late, and returns a responsive coordinator that is not
+    /// among them. So nothing is hedged while all coordinators are late, as under overload.
+    pub async fn wait_for_hedge_target(&self, targets: &[&Arc<Coordinator>]) -> &Arc<Coordinator> {
+        let Some(latest) = targets.last().filter(|_| targets.len() < self.coordinators.len())
+        else {
+            return std::future::pending().await;
+        };
+        loop {
+            latest.wait_until_late().await;
+            for (health, candidate) in self.order_coordinators(None) {
+                let is_target = targets.iter().any(|target| Arc::ptr_eq(target, candidate));
+                if health != Health::Silent && !is_target {
+                    return candidate;
+                }
+            }
+        }
+    }
+
+    /// Awaits `attempt` unless its coordinator is lost first.
+    async fn watch_attempt<T>(
+        &self,
+        kind: CallKind<'_>,
+        coordinator: &Coordinator,
+        attempt: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let outcome = tokio::select! {
+            biased;
+            outcome = attempt => outcome,
+            error = self.wait_for_loss(coordinator, kind) => Err(kind.convert_lost_reply(error)),
+        };
+        outcome.inspect_err(|error| {
+            if matches!(error.code, ErrorCode::Unavailable | ErrorCode::CommitUnknown) {
+                coordinator.record_failure();
+            }
+        })
+    }
+
     /// Returns when it is time to abandon a silent coordinator. A call that cannot be repeated
     /// waits for the retry timeout, because the coordinator may only be paused.
     async fn wait_for_loss(&self, coordinator: &Coordinator, kind: CallKind<'_>) -> Error {
@@ -132,7 +204,7 @@ impl CoordinatorSet {
                 return error;
             }
             let start_time = Instant::now();
-            while coordinator.send_ping(self.retry_timeout).await.is_err() {
+            while coordinator.pinger.send_ping(self.retry_timeout).await.is_err() {
                 if start_time.elapsed() >= self.retry_timeout {
                     return error;
                 }

@@ -3,9 +3,12 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{Schema, SchemaRef};
-use arrow_flight::FlightDescriptor;
 use arrow_flight::flight_service_client::FlightServiceClient;
-use pinrank_core::api::{Action, CreateTag, CreateToken, DeleteTag, DropTable, ReadRequest};
+use arrow_flight::{Empty, FlightDescriptor};
+use pinrank_core::api::{
+    Action, CollectGarbage, Compact, CreateTag, CreateToken, DeleteTag, DropTable, ReadRequest,
+    SetRetention,
+};
 use pinrank_core::{Error, ErrorCode, Result};
 use pinrank_rpc::grpc::convert_from_status;
 use serde::Serialize;
@@ -18,8 +21,9 @@ use super::coordinator::Coordinator;
 use super::failover::CallKind;
 
 /// The actions that have no request ID and whose repeat would fail or have a second effect.
-const AT_MOST_ONCE_ACTIONS: [&str; 4] =
-    [DropTable::NAME, CreateTag::NAME, DeleteTag::NAME, CreateToken::NAME];
+const AT_MOST_ONCE_ACTIONS: [&str; 5] =
+    [DropTable::NAME, CreateTag::NAME, DeleteTag::NAME, CreateToken::NAME, SetRetention::NAME];
+const MAINTENANCE_ACTIONS: [&str; 2] = [Compact::NAME, CollectGarbage::NAME];
 
 impl Client {
     /// Performs an action on any coordinator. If the action takes a `request_id` and has none, it
@@ -44,6 +48,7 @@ impl Client {
                 CallKind::Write
             }
             None if AT_MOST_ONCE_ACTIONS.contains(&name) => CallKind::AtMostOnce,
+            None if MAINTENANCE_ACTIONS.contains(&name) => CallKind::Maintenance,
             None => CallKind::Idempotent,
         };
         let action = &arrow_flight::Action::new(name, encode_json(&body)?);
@@ -71,6 +76,26 @@ impl Client {
         let attempt = |coordinator: Arc<Coordinator>| {
             let call = attempt(coordinator.get_flight_client());
             async move { call.await.map_err(|status| convert_failure(status, &coordinator, kind)) }
+        };
+        let preferred = match kind {
+            CallKind::AtMostOnce => Some(self.find_serving_coordinator().await?),
+            _ => None,
+        };
+        self.coordinators.call_any(kind, preferred.as_ref(), attempt).await
+    }
+
+    /// Returns a coordinator that has just answered a Flight call. A node refuses calls for a while
+    /// before it closes its connections, so a graceful shutdown cannot lose the next call's reply.
+    async fn find_serving_coordinator(&self) -> Result<Arc<Coordinator>> {
+        let kind = CallKind::Idempotent;
+        let attempt = |coordinator: Arc<Coordinator>| async move {
+            let mut flight = coordinator.get_flight_client();
+            let call = async {
+                let response = flight.list_actions(self.create_request(Empty {})).await?;
+                response.into_inner().trailers().await
+            };
+            call.await.map_err(|status| convert_failure(status, &coordinator, kind))?;
+            Ok(coordinator)
         };
         self.coordinators.call_any(kind, None, attempt).await
     }

@@ -89,6 +89,12 @@ impl PlanService for RemotePlanService {
         Ok(PlanBlock { rows: decode_batch(payload)?, locations })
     }
 
+    async fn wait_until_late(&self, cursor: CursorId) {
+        if let Some(owner) = self.get_owner(cursor) {
+            self.client.coordinators.wait_for_hedge_target(&[&owner]).await;
+        }
+    }
+
     async fn keep_read(&self, request: KeepRead) -> Result<LeaseGrant> {
         self.call_about_lease(request.0.cursor, &request).await
     }

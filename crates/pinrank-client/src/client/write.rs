@@ -150,7 +150,7 @@ impl MessageSource {
     ) -> BoxStream<'static, FlightData> {
         let encoder = FlightDataEncoderBuilder::new()
             .with_flight_descriptor(Some(self.descriptor.clone()))
-            .with_dictionary_handling(DictionaryHandling::Resend)
+            .with_dictionary_handling(DictionaryHandling::Hydrate)
             .with_max_flight_data_size(usize::MAX)
             .with_schema(self.schema.clone());
         let (schema, commit_marker) = (self.schema.clone(), self.commit_marker.clone());

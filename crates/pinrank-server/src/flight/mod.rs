@@ -21,7 +21,9 @@ use pinrank_core::api::MAX_REQUEST_BYTES;
 use pinrank_rpc::{Authenticator, Role, Stream, grpc};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::mpsc;
+use tokio::time::sleep;
 use tokio_stream::wrappers::ReceiverStream;
+use tokio_util::sync::CancellationToken;
 use tonic::transport::Server;
 use tonic::transport::server::Connected;
 use tonic::{Code, Status};
@@ -34,13 +36,16 @@ const MAX_PUT_MESSAGE_BYTES: usize = i32::MAX as usize;
 const MAX_ENVELOPE_BYTES: usize = 4096;
 /// Detects a vanished client whose stream still holds a lease and buffers.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(60);
+/// How long a stopping node refuses new calls before it closes connections. Unlike a closed
+/// connection, a refusal tells the client that its call had no effect.
+const REFUSAL_DURATION: Duration = Duration::from_millis(250);
 
-/// Serves `connections` until `shutdown` completes and the open calls have ended.
+/// Serves `connections` until `shutdown` is cancelled and the open calls have ended.
 pub(crate) async fn serve_flight(
     coordinator: Arc<Coordinator>,
     authenticator: Authenticator,
     connections: mpsc::Receiver<Stream>,
-    shutdown: impl Future<Output = ()>,
+    shutdown: CancellationToken,
 ) {
     let service =
         FlightServiceServer::new(Service { coordinator, authenticator: authenticator.clone() });
@@ -50,7 +55,7 @@ pub(crate) async fn serve_flight(
             service.clone().max_decoding_message_size(MAX_PUT_MESSAGE_BYTES),
         )
         .fallback_service(service.max_decoding_message_size(MAX_REQUEST_BYTES + MAX_ENVELOPE_BYTES))
-        .layer(from_fn_with_state(authenticator, guard_call));
+        .layer(from_fn_with_state((authenticator, shutdown.clone()), guard_call));
     let connections =
         ReceiverStream::new(connections).map(|stream| io::Result::Ok(Connection(stream)));
     let outcome = Server::builder()
@@ -60,7 +65,10 @@ pub(crate) async fn serve_flight(
         .http2_keepalive_interval(Some(KEEPALIVE_INTERVAL))
         .http2_keepalive_timeout(Some(KEEPALIVE_INTERVAL))
         .add_routes(routes.into())
-        .serve_with_incoming_shutdown(connections, shutdown)
+        .serve_with_incoming_shutdown(connections, async {
+            shutdown.cancelled().await;
+            sleep(REFUSAL_DURATION).await;
+        })
         .await;
     if let Err(error) = outcome {
         tracing::error!(%error, "the Flight server stopped");
@@ -69,13 +77,17 @@ pub(crate) async fn serve_flight(
 
 /// Authenticates a call before its body is read, and gives tonic's own errors an error code.
 async fn guard_call(
-    State(authenticator): State<Authenticator>,
+    State((authenticator, shutdown)): State<(Authenticator, CancellationToken)>,
     request: Request,
     next: Next,
 ) -> Response {
     let header = request.headers().get(AUTHORIZATION).map(|value| value.as_bytes());
     if let Err(error) = authenticator.authorize_header(header, Role::Read) {
         return grpc::convert_to_status(error).into_http();
+    }
+    if shutdown.is_cancelled() {
+        return grpc::convert_to_status(Error::unavailable("the node is shutting down"))
+            .into_http();
     }
     let response = next.run(request).await;
     match Status::from_header_map(response.headers()) {

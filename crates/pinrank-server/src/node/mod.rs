@@ -112,12 +112,11 @@ impl Node {
         if let Some(coordinator) = coordinator.clone() {
             coordinator.add_routes(&mut router);
             background_tasks.spawn(coordinator.clone().run_maintenance());
-            let shutdown = shutdown.clone().cancelled_owned();
             client_servers.spawn(flight::serve_flight(
                 coordinator,
                 authenticator.clone(),
                 accepted_connections,
-                shutdown,
+                shutdown.clone(),
             ));
         }
         let http_server =

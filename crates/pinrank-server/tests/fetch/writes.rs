@@ -95,6 +95,10 @@ macro_rules! implement_flight_service {
                 self.answer_call(call, |result| flight::PutResult { app_metadata: result.into() }).await
             }
 
+            async fn list_actions(&self, _: Request<flight::Empty>) -> Reply<Self::ListActionsStream> {
+                Ok(Response::new(stream::empty().boxed()))
+            }
+
             $(async fn $unused_method(&self, _: Request<$request>) -> Reply<$response> {
                 Err(Status::unimplemented(stringify!($unused_method)))
             })*
@@ -110,7 +114,6 @@ implement_flight_service! {
     get_schema(flight::FlightDescriptor) -> flight::SchemaResult;
     do_get(flight::Ticket) -> Self::DoGetStream;
     do_exchange(Streaming<FlightData>) -> Self::DoExchangeStream;
-    list_actions(flight::Empty) -> Self::ListActionsStream;
 }
 
 fn decode_put(mut messages: Vec<FlightData>) -> Call {
@@ -234,6 +237,20 @@ async fn writes_succeed_while_one_coordinator_is_healthy() {
     cluster.coordinators[1].set_condition(Condition::Paused);
     for _ in 0..10 {
         assert_eq!(table.upsert(create_batch("id", 10)).await.unwrap().version, 7);
+    }
+}
+
+#[tokio::test]
+async fn action_is_hedged_instead_of_failing_on_a_paused_coordinator() {
+    let (cluster, _, _) = start_cluster().await;
+    cluster.coordinators[..2].iter().for_each(|proxy| proxy.set_condition(Condition::Paused));
+    let mut options = cluster.create_options();
+    // Without retries, only a hedge can reach the healthy coordinator.
+    options.retry_timeout = Duration::ZERO;
+    for _ in 0..5 {
+        let connect = async || cluster.connect_with(options.clone()).await.unwrap();
+        Table::new(connect().await, "photos").delete(RowSelector::Ids(vec![1])).await.unwrap();
+        connect().await.call_action(&DropTable { table: "photos".into() }).await.unwrap();
     }
 }
 

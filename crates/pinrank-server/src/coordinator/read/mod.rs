@@ -223,6 +223,10 @@ impl Coordinator {
             _ => {}
         }
 
+        if !policy.covers_later_rows {
+            // Unlike a page, a stream keeps its reservations until its consumer has finished.
+            self.memory.check_headroom(0)?;
+        }
         let lease = match caller_lease {
             Some(lease) => lease,
             None => self.context.tables.grant_lease(&pin, policy.ttl).await?.lease,
