@@ -1,5 +1,6 @@
 //! Assigns a stream's blobs to replicas, and queues them by worker in rank order.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
@@ -95,10 +96,16 @@ impl Routes {
         })
     }
 
-    /// Queues `job` on a random healthy replica, which spreads hot rows, or else on any replica.
+    /// Queues `job` on the healthy replica whose next request is closest to full, or else on any
+    /// replica. Ties are broken at random, which spreads hot rows.
     pub fn queue_job(&mut self, job: Job, now: Instant) {
+        let jobs_per_request =
+            (MAX_TRANSFER_BYTES / job.slot.length()).clamp(1, MAX_FETCH_BLOB_COUNT);
         let choice = list_candidates(&self.replicas, &job).min_by_key(|&index| {
-            (self.workers[index].avoided_until.max(now), self.random.random::<u32>())
+            let worker = &self.workers[index];
+            let full_request_count = worker.queue.len() / jobs_per_request;
+            let preference = (full_request_count, Reverse(worker.queue.len()));
+            (worker.avoided_until.max(now), preference, self.random.random::<u32>())
         });
         match choice {
             Some(index) => drop(self.workers[index].queue.insert(job.slot.position, job)),

@@ -1,4 +1,4 @@
-//! Writes a reply to a connection: with `sendfile` on plaintext, through a buffer on TLS.
+//! Writes a reply to a connection: with `sendfile`, or through a buffer for TLS and small blobs.
 //!
 //! Any file access can wait for the disk, so all of it runs on blocking threads. Those never wait
 //! for the socket, so a slow receiver holds no thread.
@@ -22,6 +22,7 @@ const SEND_TIMEOUT: Duration = Duration::from_secs(30);
 const COPY_BUFFER_BYTES: usize = 512 << 10;
 
 /// Bytes of a reply that have not been sent.
+#[derive(Clone)]
 pub(super) enum Part {
     Memory(Bytes),
     /// The handle's offset and length shrink to the unsent range.
@@ -96,17 +97,34 @@ impl Reply {
         }
     }
 
+    /// Prefetches only after a page cache miss, because the advice costs as much as a small read.
+    fn read_file(&mut self, file: &File, destination: &mut [u8], offset: u64) -> io::Result<()> {
+        #[cfg(target_os = "linux")]
+        if !self.has_prefetched {
+            let (length, slices) = (destination.len(), &mut [io::IoSliceMut::new(destination)]);
+            let flags = rustix::io::ReadWriteFlags::NOWAIT;
+            if rustix::io::preadv2(file, slices, offset, flags) == Ok(length) {
+                return Ok(());
+            }
+        }
+        self.prefetch_files();
+        file.read_exact_at(destination, offset)
+    }
+
+    fn count_unsent_bytes(&self) -> usize {
+        self.parts.iter().map(Part::length).sum()
+    }
+
     /// Copies the next bytes to `buffer`, and returns their count.
     fn fill_buffer(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        self.prefetch_files();
         let mut filled_count = 0;
         while let Some(part) = self.get_next_part().filter(|_| filled_count < buffer.len()) {
             let byte_count = part.length().min(buffer.len() - filled_count);
             let destination = &mut buffer[filled_count..][..byte_count];
-            match *part {
-                Part::Memory(ref bytes) => destination.copy_from_slice(&bytes[..byte_count]),
-                Part::File(ref file, handle) => file
-                    .read_exact_at(destination, handle.offset.into())
+            match part.clone() {
+                Part::Memory(bytes) => destination.copy_from_slice(&bytes[..byte_count]),
+                Part::File(file, handle) => self
+                    .read_file(&file, destination, handle.offset.into())
                     .map_err(|cause| io::Error::other(UnreadableBlob { handle, cause }))?,
             }
             self.advance_part(byte_count);
@@ -121,13 +139,15 @@ pub(super) async fn send_parts(stream: Stream, parts: VecDeque<Part>) -> io::Res
     let reply = Reply { parts, has_prefetched: false };
     match stream {
         #[cfg(target_os = "linux")]
-        Stream::Left(socket) => zero_copy::send_reply(socket, reply).await.map(Stream::Left),
+        Stream::Left(socket) if zero_copy::is_cheaper(&reply) => {
+            zero_copy::send_reply(socket, reply).await.map(Stream::Left)
+        }
         stream => copy_reply(stream, reply).await,
     }
 }
 
 async fn copy_reply(mut stream: Stream, mut reply: Reply) -> io::Result<Stream> {
-    let mut buffer = vec![0; COPY_BUFFER_BYTES.min(reply.parts.iter().map(Part::length).sum())];
+    let mut buffer = vec![0; COPY_BUFFER_BYTES.min(reply.count_unsent_bytes())];
     while reply.get_next_part().is_some() {
         let byte_count;
         (byte_count, reply, buffer) =
@@ -146,6 +166,13 @@ mod zero_copy {
     use tokio::net::TcpStream;
 
     use super::*;
+
+    /// Below this mean part size, copying costs less than a `sendfile` call for each part.
+    const MIN_MEAN_PART_BYTES: usize = 8 << 10;
+
+    pub fn is_cheaper(reply: &Reply) -> bool {
+        reply.count_unsent_bytes() >= MIN_MEAN_PART_BYTES * reply.parts.len()
+    }
 
     pub async fn send_reply(mut socket: TcpStream, mut reply: Reply) -> io::Result<TcpStream> {
         // Without the cork, the end of every part would leave in a small packet.

@@ -1,5 +1,6 @@
 //! Arrow Flight, for stock clients and for the writes and actions of our own.
 
+mod get;
 mod partitions;
 mod put;
 mod service;
@@ -15,6 +16,7 @@ use axum::extract::{Request, State};
 use axum::http::header::AUTHORIZATION;
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
+use axum::routing::post;
 use futures::StreamExt;
 use pinrank_core::Error;
 use pinrank_core::api::MAX_REQUEST_BYTES;
@@ -33,7 +35,8 @@ use crate::coordinator::Coordinator;
 
 /// Stock clients send each chunk of a table as one message, however large it is.
 const MAX_PUT_MESSAGE_BYTES: usize = i32::MAX as usize;
-const MAX_ENVELOPE_BYTES: usize = 4096;
+/// Any other call has one request and a small envelope.
+const MAX_MESSAGE_BYTES: usize = MAX_REQUEST_BYTES + 4096;
 /// Detects a vanished client whose stream still holds a lease and buffers.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(60);
 /// How long a stopping node refuses new calls before it closes connections. Unlike a closed
@@ -47,14 +50,16 @@ pub(crate) async fn serve_flight(
     connections: mpsc::Receiver<Stream>,
     shutdown: CancellationToken,
 ) {
+    let get_route = post(get::serve_get).with_state(coordinator.clone());
     let service =
         FlightServiceServer::new(Service { coordinator, authenticator: authenticator.clone() });
     let routes = axum::Router::new()
+        .route("/arrow.flight.protocol.FlightService/DoGet", get_route)
         .route_service(
             "/arrow.flight.protocol.FlightService/DoPut",
             service.clone().max_decoding_message_size(MAX_PUT_MESSAGE_BYTES),
         )
-        .fallback_service(service.max_decoding_message_size(MAX_REQUEST_BYTES + MAX_ENVELOPE_BYTES))
+        .fallback_service(service.max_decoding_message_size(MAX_MESSAGE_BYTES))
         .layer(from_fn_with_state((authenticator, shutdown.clone()), guard_call));
     let connections =
         ReceiverStream::new(connections).map(|stream| io::Result::Ok(Connection(stream)));
