@@ -137,6 +137,7 @@ impl Output {
 
     fn read_file(path: &Path) -> Result<Self> {
         let bytes = std::fs::read(path)?;
+        ensure!(!bytes.is_empty(), "the file is empty, because its process has not finished");
         let body = bytes
             .strip_prefix(FILE_HEADER)
             .context("not an output of this version of pinrank-bench")?;

@@ -117,7 +117,7 @@ impl LoadDriver {
         let wait_for_end = async {
             match options.duration {
                 Some(duration) => {
-                    drop(self.stop.run_until_cancelled(sleep_until(start_time + duration)).await)
+                    self.stop.run_until_cancelled(sleep_until(start_time + duration)).await;
                 }
                 None => self.stop.cancelled().await,
             }

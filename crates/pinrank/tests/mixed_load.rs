@@ -1,0 +1,87 @@
+//! The mixed load of `pinrank-bench` on a cluster of processes.
+
+use std::path::Path;
+
+use anyhow::Result;
+use clap::Parser;
+use pinrank_bench::{
+    ClusterHarness, DatasetOptions, LoadDriver, LoadOptions, Measurement, RunOptions, load_table,
+};
+use pinrank_client::api::RowSelector;
+
+async fn start_loaded_cluster(directory: &Path) -> Result<(ClusterHarness, DatasetOptions)> {
+    let binary = Path::new(env!("CARGO_BIN_EXE_pinrank"));
+    let cluster = ClusterHarness::start(binary, directory, 3, &["--search-threads=2"]).await?;
+    let dataset = DatasetOptions::parse_from(
+        "dataset --rows=4000 --dimension=33 --metric=l2 --blob-bytes=999 --ingest-rows=50"
+            .split(' '),
+    );
+    for shard in ["--shard=0/2", "--shard=1/2", "--shard=1/2"] {
+        load_table(&cluster.connect().await?, &dataset, &LoadOptions::parse_from(["load", shard]))
+            .await?;
+    }
+    Ok((cluster, dataset))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn consecutive_runs_are_right_while_a_node_restarts() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let (mut cluster, dataset) = start_loaded_cluster(directory.path()).await?;
+    let output_path = directory.path().join("run.bench");
+    let output_argument = format!("--output={}", output_path.display());
+    let arguments = "run --batch-jobs=1 --batch-queries=10 --editor-rate=50 --takedown-rate=20 --ingest-interval=0.2 --monitor";
+    for _ in 0..2 {
+        let options = RunOptions::parse_from(
+            arguments.split(' ').chain(["--query-seed=1", &output_argument]),
+        );
+        let driver = LoadDriver::prepare(cluster.connect().await?, &dataset, options).await?;
+        let restart_node = async {
+            driver.wait_for_batch_rows(25_000).await;
+            cluster.kill_node(1).await?;
+            driver.wait_for_batch_rows(50_000).await;
+            cluster.restart_node(1).await?;
+            driver.wait_for_batch_rows(100_000).await;
+            driver.stop();
+            Ok(())
+        };
+        tokio::try_join!(driver.run(), restart_node)?;
+        let report = Measurement::read_files(std::slice::from_ref(&output_path))?
+            .verify_and_report()
+            .await?;
+        report.check_answers()?;
+        for kind in ["batch", "ingest", "takedown"] {
+            assert!(report.get_figure(&format!("{kind} successes"))? > 0.0, "{report}");
+            assert_eq!(report.get_figure(&format!("{kind} errors"))?, 0.0, "{report}");
+        }
+        assert_eq!(report.get_figure("server processes")?, 3.0);
+    }
+    cluster.stop().await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rows_that_are_missing_from_the_table_are_reported() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let (cluster, dataset) = start_loaded_cluster(directory.path()).await?;
+    let client = cluster.connect().await?;
+    client
+        .open_table(&dataset.table)
+        .await?
+        .delete(RowSelector::Predicate("id >= 3000".to_owned()))
+        .await?;
+    let options = RunOptions::parse_from(
+        "run --batch-jobs=1 --batch-count=1 --batch-queries=4 --query-seed=1".split(' '),
+    );
+    let report = LoadDriver::prepare(client, &dataset, options)
+        .await?
+        .run()
+        .await?
+        .verify_and_report()
+        .await?;
+    assert_eq!(report.get_figure("wrong answers")?, 4.0);
+    assert!(
+        report
+            .check_answers()
+            .is_err_and(|error| error.to_string().contains("not the exact top K"))
+    );
+    cluster.stop().await
+}
