@@ -11,7 +11,7 @@ use arrow::datatypes::DataType;
 /// Returns the end of the longest range from `rows.start` that measures at most `max_bytes`, or
 /// that has one row. `rows` must not be empty. `measure` must be additive; it is called only
 /// on rows near the range, because its cost can be linear.
-pub(crate) fn find_batch_end(
+pub fn find_batch_end(
     rows: Range<usize>,
     max_bytes: usize,
     measure: impl Fn(Range<usize>) -> usize,
@@ -44,7 +44,7 @@ pub(crate) fn split_batch(batch: &RecordBatch, max_bytes: usize) -> Vec<RecordBa
 }
 
 /// Returns the bytes of `rows`, without padding, once dictionaries are replaced by their values.
-pub(crate) fn measure_rows(batch: &RecordBatch, rows: Range<usize>) -> usize {
+pub fn measure_rows(batch: &RecordBatch, rows: Range<usize>) -> usize {
     batch.columns().iter().map(|column| measure_array(column, rows.clone())).sum()
 }
 

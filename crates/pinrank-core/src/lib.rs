@@ -11,7 +11,7 @@ mod scalar;
 mod schema;
 mod score;
 
-pub use assignments::Assignments;
+pub use assignments::{Assignments, convert_value};
 pub use error::{Error, ErrorCode, Result};
 pub use file::{
     BlobHandle, FileId, FileRef, GroupId, MAX_BLOB_BYTES, compute_checksum, extend_checksum,

@@ -24,5 +24,6 @@ pub use config::{StorageConfig, StoreLocation};
 pub use controller::LiveFiles;
 pub use status::{DeletionReport, OfflineNode, ReplicationStatus, StorageStatus, WorkerStatus};
 pub use storage::Storage;
+pub use store::create_s3_client;
 pub use upload::{Upload, UploadTicket};
 pub use worker::LocalFile;

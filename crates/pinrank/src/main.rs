@@ -31,7 +31,7 @@ enum Command {
     /// Run one node of a cluster.
     Node(Box<node::NodeCommand>),
     #[command(flatten)]
-    Client(commands::ClientCommand),
+    Client(Box<commands::ClientCommand>),
 }
 
 #[tokio::main]
@@ -45,8 +45,9 @@ async fn main() -> ExitCode {
     };
     match outcome {
         Ok(()) => ExitCode::SUCCESS,
+        Err(error) if error.is::<commands::OutputClosed>() => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            commands::print_message(format_args!("error: {error:#}"));
             ExitCode::FAILURE
         }
     }

@@ -1,5 +1,10 @@
-//! Signals and resource limits of this process.
+//! Signals, resource limits and the state directory of this process.
 
+use std::fs::DirBuilder;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -20,4 +25,17 @@ pub fn listen_for_stop_signal() -> std::io::Result<impl Future<Output = ()>> {
 pub fn raise_file_limit() {
     let maximum = getrlimit(Resource::Nofile).maximum;
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}
+
+/// Creates the private directory `$XDG_STATE_HOME/pinrank/{name}`, and returns its path.
+pub fn create_state_directory(name: &str) -> Result<PathBuf> {
+    let state_home = std::env::var_os("XDG_STATE_HOME")
+        .map(PathBuf::from)
+        .filter(|path| path.is_absolute())
+        .or_else(|| Some(std::env::home_dir()?.join(".local/state")))
+        .context("neither XDG_STATE_HOME nor HOME is set")?;
+    let path = state_home.join("pinrank").join(name);
+    let outcome = DirBuilder::new().recursive(true).mode(0o700).create(&path);
+    outcome.with_context(|| format!("cannot create {}", path.display()))?;
+    Ok(path)
 }

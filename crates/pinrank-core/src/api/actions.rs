@@ -242,6 +242,12 @@ define_actions! {
         pub node_id: NodeId,
     } -> Empty;
 
+    /// Lets a draining or drained fetch worker hold files again.
+    "cancel_drain", Admin: CancelDrain {
+        /// The node.
+        pub node_id: NodeId,
+    } -> Empty;
+
     /// Creates an access token.
     "create_token", Admin: CreateToken {
         /// What the token may do.

@@ -19,7 +19,8 @@ use crate::{Error, Result};
 /// From this magnitude on, a JSON number that is not a 64-bit integer may have been rounded.
 const MIN_INEXACT_INTEGER: f64 = (1_u64 << f64::MANTISSA_DIGITS) as f64;
 
-pub(super) fn convert_value(value: &Value, data_type: &DataType) -> Result<ArrayRef> {
+/// Converts a JSON `value` to a one-row array of `data_type`, or fails if that would change it.
+pub fn convert_value(value: &Value, data_type: &DataType) -> Result<ArrayRef> {
     let array: Option<ArrayRef> = match (value, data_type) {
         (Value::Null, _) => Some(new_null_array(data_type, 1)),
         (&Value::Bool(value), _) => Some(Arc::new(BooleanArray::from(vec![value]))),

@@ -8,7 +8,7 @@ use arrow::array::{ArrayRef, RecordBatch, UInt32Array, new_null_array};
 use arrow::compute::take;
 use serde_json::{Map, Value};
 
-use self::json::convert_value;
+pub use self::json::convert_value;
 use crate::schema::add_column_context;
 use crate::{Error, Result, TableSchema};
 

@@ -65,6 +65,7 @@ impl Coordinator {
 
             GetClusterStatus(_) => status::get_cluster_status(context).await,
             DrainNode(action) => tables.storage().drain_node(action.node_id).await.map(|()| Empty {}),
+            CancelDrain(action) => tables.storage().cancel_drain(action.node_id).await.map(|()| Empty {}),
             CreateToken(action) => tokens::create_token(context, action).await,
             ListTokens(_) => tokens::list_tokens(context).await,
             RevokeToken(action) => tokens::revoke_token(context, action.token_id).await.map(|()| Empty {}),

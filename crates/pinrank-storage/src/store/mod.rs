@@ -15,6 +15,7 @@ use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
 use pinrank_core::{Error, FileId, FileRef, GroupId, Result};
 
+pub use self::s3::create_s3_client;
 use crate::{StorageConfig, StoreLocation};
 
 const FILES_PREFIX: &str = "files";
@@ -41,7 +42,7 @@ impl Store {
                 })
             }
             StoreLocation::S3 { bucket, prefix } => {
-                Some(Self { objects: s3::create_client(bucket, prefix, config)?, directory: None })
+                Some(Self { objects: create_s3_client(bucket, prefix, config)?, directory: None })
             }
         })
     }

@@ -14,7 +14,8 @@ use crate::StorageConfig;
 const RETRY_TIMEOUT: Duration = Duration::from_secs(40);
 const MAX_RETRY_COUNT: usize = 5;
 
-pub(super) fn create_client(
+/// Returns a client for the objects under `prefix`, with the S3 settings of `config`.
+pub fn create_s3_client(
     bucket: &str,
     prefix: &str,
     config: &StorageConfig,
@@ -31,9 +32,8 @@ pub(super) fn create_client(
         .all(|key| builder.get_config_value(key).is_some());
     if !has_static_keys && !config.allow_instance_credentials {
         return Err(Error::invalid_argument(format!(
-            "store {} needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, \
-             or an explicit opt-in to instance credentials",
-            config.store
+            "s3://{bucket}/{prefix} needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, \
+             or an explicit opt-in to instance credentials"
         )));
     }
     let retry = RetryConfig {

@@ -19,7 +19,8 @@ use tokio::process::{Child, Command};
 use tokio::time::timeout;
 
 use super::ClusterOptions;
-use super::manifest::{Manifest, ManifestNode, load_credential, write_private_file};
+use super::discovery::register_cluster;
+use super::manifest::{MANIFEST_NAME, Manifest, ManifestNode, load_credential, write_private_file};
 use super::ports::choose_addresses;
 
 const CATALOG_USER: &str = "pinrank";
@@ -32,6 +33,7 @@ pub struct LocalCluster {
     manifest_path: TempPath,
     processes: Vec<NodeProcess>,
     catalog: Option<EmbeddedServer>,
+    _registration: Option<TempPath>,
     _directory_lock: File,
 }
 
@@ -46,7 +48,7 @@ impl LocalCluster {
     pub async fn start(options: &ClusterOptions) -> Result<Self> {
         let directory = absolute(&options.data_dir)?;
         let directory_lock = lock_directory(&directory)?;
-        let manifest_path = TempPath::try_from_path(directory.join("cluster.json"))?;
+        let manifest_path = TempPath::try_from_path(directory.join(MANIFEST_NAME))?;
         // A cluster that was killed leaves its manifest behind.
         let _ = std::fs::remove_file(&manifest_path);
         let secret_path = directory.join("secret");
@@ -110,7 +112,16 @@ impl LocalCluster {
         }
         let manifest = Manifest { token, tls_ca, nodes };
         write_private_file(&manifest_path, &serde_json::to_string_pretty(&manifest)?)?;
-        Ok(Self { manifest, manifest_path, processes, catalog, _directory_lock: directory_lock })
+        let registration = register_cluster(&directory)
+            .inspect_err(|error| eprintln!("commands will need --cluster: {error:#}"));
+        Ok(Self {
+            manifest,
+            manifest_path,
+            _registration: registration.ok(),
+            processes,
+            catalog,
+            _directory_lock: directory_lock,
+        })
     }
 
     pub fn manifest(&self) -> &Manifest {

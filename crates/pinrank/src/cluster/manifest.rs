@@ -9,6 +9,8 @@ use tempfile::NamedTempFile;
 
 use crate::node::read_credential;
 
+pub(super) const MANIFEST_NAME: &str = "cluster.json";
+
 /// The contents of `cluster.json`.
 #[derive(Serialize, Deserialize)]
 pub struct Manifest {

@@ -1,5 +1,6 @@
 //! `pinrank cluster up`: runs a cluster of node processes on this machine.
 
+mod discovery;
 mod forwarded;
 mod local;
 mod manifest;
@@ -11,6 +12,7 @@ use std::pin::pin;
 use anyhow::Result;
 use clap::{Parser, Subcommand, value_parser};
 
+pub use self::discovery::find_local_cluster;
 use self::forwarded::ForwardedOptions;
 pub use self::local::LocalCluster;
 use crate::process::listen_for_stop_signal;

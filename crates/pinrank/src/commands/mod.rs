@@ -1,20 +1,96 @@
-//! The client commands.
+//! The client commands: thin layers over `pinrank-client`.
 
+mod connection;
+mod export;
+mod import;
+mod input;
+mod output;
+mod read;
+mod snapshot;
+mod status;
+mod table;
 mod token;
+mod write;
 
-use anyhow::Result;
-use clap::Subcommand;
+use anyhow::{Context, Result};
+use clap::{Args, Subcommand};
+
+use self::connection::CommonOptions;
+pub use self::output::{OutputClosed, print_message};
 
 #[derive(Subcommand)]
 pub enum ClientCommand {
-    /// Create access tokens.
+    /// Load Parquet, Arrow IPC, JSON Lines or .npy files into a table, creating it if needed.
+    Import(Invocation<import::ImportCommand>),
+    /// Write one snapshot of a table to Parquet, as a backup that `import` restores.
+    Export(Invocation<export::ExportCommand>),
+    /// Find the rows that best match query vectors.
+    Search(Invocation<read::SearchCommand>),
+    /// Print rows by ID.
+    Get(Invocation<read::GetCommand>),
+    /// Print all rows, or those that match a predicate.
+    Scan(Invocation<read::ScanCommand>),
+    /// Delete rows.
+    Delete(Invocation<write::DeleteCommand>),
+    /// Set columns of rows to constant values.
+    Update(Invocation<write::UpdateCommand>),
+    /// Create, inspect, change and drop tables.
+    Table(Invocation<Group<table::TableCommand>>),
+    /// Retain a version for a limited time.
+    Lease(Invocation<Group<snapshot::LeaseCommand>>),
+    /// Name a version and retain it indefinitely.
+    Tag(Invocation<Group<snapshot::TagCommand>>),
+    /// Create, list and revoke access tokens.
+    Token(Invocation<Group<token::TokenCommand>>),
+    /// Merge small segments and drop deleted rows.
+    Compact(Invocation<table::CompactCommand>),
+    /// Delete the files that no retained version needs.
+    Gc(Invocation<table::GcCommand>),
+    /// Print the nodes and the health of the replicas.
+    Status(Invocation<status::StatusCommand>),
+    /// Move a fetch worker's files to the other workers.
+    Drain(Invocation<status::DrainCommand>),
+}
+
+// A command with the common options. A doc comment here would replace the command's help text.
+#[derive(Args)]
+pub struct Invocation<T: Args> {
+    #[command(flatten)]
+    command: T,
+    #[command(flatten)]
+    options: CommonOptions,
+}
+
+#[derive(Args)]
+pub struct Group<T: Subcommand> {
     #[command(subcommand)]
-    Token(token::TokenCommand),
+    subcommand: T,
 }
 
 impl ClientCommand {
     pub async fn run(self) -> Result<()> {
-        let Self::Token(command) = self;
-        command.run()
+        match self {
+            Self::Import(call) => call.command.run(&call.options).await,
+            Self::Export(call) => call.command.run(&call.options).await,
+            Self::Search(call) => call.command.run(&call.options).await,
+            Self::Get(call) => call.command.run(&call.options).await,
+            Self::Scan(call) => call.command.run(&call.options).await,
+            Self::Delete(call) => call.command.run(&call.options).await,
+            Self::Update(call) => call.command.run(&call.options).await,
+            Self::Table(call) => call.command.subcommand.run(&call.options).await,
+            Self::Lease(call) => call.command.subcommand.run(&call.options).await,
+            Self::Tag(call) => call.command.subcommand.run(&call.options).await,
+            Self::Token(call) => call.command.subcommand.run(&call.options).await,
+            Self::Compact(call) => call.command.run(&call.options).await,
+            Self::Gc(call) => call.command.run(&call.options).await,
+            Self::Status(call) => call.command.run(&call.options).await,
+            Self::Drain(call) => call.command.run(&call.options).await,
+        }
     }
+}
+
+/// Parses an argument of the form `NAME=VALUE`.
+fn parse_pair(text: &str) -> Result<(String, String)> {
+    let (name, value) = text.split_once('=').context("expected NAME=VALUE")?;
+    Ok((name.to_owned(), value.to_owned()))
 }

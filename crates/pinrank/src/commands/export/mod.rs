@@ -1,0 +1,104 @@
+//! `pinrank export`: writes one leased snapshot to Parquet.
+//!
+//! The files are written and synced in a hidden directory, and get the destination's name last.
+
+mod metadata;
+mod parts;
+
+use std::fs::File;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use clap::{Args, value_parser};
+use pinrank_client::{Client, PinOptions, Snapshot, StreamOptions, Table};
+use pinrank_core::api::DescribeTable;
+use serde_json::{Value, json};
+
+pub use self::metadata::{ExportMetadata, TableDefinition};
+use self::parts::PartWriter;
+use super::connection::CommonOptions;
+use super::output::print_result;
+use crate::process::listen_for_stop_signal;
+
+/// The read-ahead of each job.
+const STREAM_BUFFER_BYTES: usize = 32 << 20;
+const MAX_PART_BYTES: usize = 1 << 30;
+
+#[derive(Args)]
+pub struct ExportCommand {
+    /// The table's name
+    table: String,
+    /// A new directory, or a new file if the name ends with .parquet
+    destination: PathBuf,
+    /// Export this version instead of the latest
+    #[arg(long)]
+    version: Option<u64>,
+    /// Export the version that this tag names
+    #[arg(long, conflicts_with = "version")]
+    tag: Option<String>,
+    /// The number of files in a directory to write at a time
+    #[arg(long, value_name = "N", default_value_t = 8, value_parser = value_parser!(u64).range(1..=256))]
+    jobs: u64,
+}
+
+impl ExportCommand {
+    pub async fn run(self, options: &CommonOptions) -> Result<()> {
+        check_absent(&self.destination)?;
+        let stream_options =
+            StreamOptions { buffer_bytes: STREAM_BUFFER_BYTES, ..StreamOptions::default() };
+        let client = options.connect().await?.with_stream_options(stream_options);
+        let selector =
+            PinOptions { version: self.version, tag: self.tag.clone(), ttl_seconds: None };
+        let snapshot = Table::new(client.clone(), &self.table).pin_with(selector).await?;
+        let stop_signal = listen_for_stop_signal()?;
+        let outcome = tokio::select! {
+            outcome = self.write_snapshot(&client, &snapshot) => outcome,
+            () = stop_signal => Err(anyhow!("the export was interrupted; nothing was written")),
+        };
+        // If the release fails, the lease expires.
+        let _ = snapshot.release().await;
+        print_result(&outcome?, options.is_json)
+    }
+
+    async fn write_snapshot(&self, client: &Client, snapshot: &Snapshot) -> Result<Value> {
+        let action = DescribeTable { table: self.table.clone(), version: Some(snapshot.version()) };
+        let description = client.call_action(&action).await?;
+        let destination = std::path::absolute(&self.destination)?;
+        let parent = destination.parent().context("the destination has no parent directory")?;
+        let staging_directory = tempfile::Builder::new()
+            .prefix(".pinrank-incomplete-")
+            .tempdir_in(parent)
+            .with_context(|| format!("cannot write to {}", parent.display()))?;
+
+        let is_single_file =
+            destination.extension().is_some_and(|extension| extension == "parquet");
+        let (job_count, max_part_bytes) =
+            if is_single_file { (1, usize::MAX) } else { (self.jobs, MAX_PART_BYTES) };
+        let writer =
+            PartWriter::new(snapshot, &description, staging_directory.path(), max_part_bytes);
+        let paths = writer.write_parts(job_count).await?;
+        let byte_count =
+            paths.iter().map(|path| Ok(path.metadata()?.len())).sum::<Result<u64>>()?;
+
+        File::open(&staging_directory)?.sync_all()?;
+        check_absent(&destination)?;
+        std::fs::rename(
+            if is_single_file { &paths[0] } else { staging_directory.path() },
+            &destination,
+        )
+        .with_context(|| format!("cannot create {}", destination.display()))?;
+        File::open(parent)?.sync_all()?;
+        Ok(json!({
+            "table": description.table,
+            "version": description.version,
+            "row_count": description.row_count,
+            "file_count": paths.len(),
+            "file_bytes": byte_count,
+        }))
+    }
+}
+
+fn check_absent(destination: &Path) -> Result<()> {
+    ensure!(destination.symlink_metadata().is_err(), "{} already exists", destination.display());
+    Ok(())
+}

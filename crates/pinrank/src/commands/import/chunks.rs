@@ -1,0 +1,156 @@
+//! Cuts the uncommitted rows of a split into chunks that have the table's schema.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use arrow::array::RecordBatch;
+use arrow::datatypes::Schema;
+use itertools::Itertools;
+use parking_lot::Mutex;
+use pinrank_client::{find_batch_end, measure_rows};
+use pinrank_core::TableSchema;
+use tokio::runtime::Handle;
+
+use super::blobs::BlobLoader;
+use super::progress::{ChunkRecord, ProgressFile};
+use super::survey::CountedSplit;
+use crate::commands::input::{Batches, ColumnHints, InputFile};
+
+/// The rows of one commit. They stay in memory, so that another coordinator can take over.
+pub(super) struct Chunk {
+    pub file: Arc<InputFile>,
+    pub rows: Range<u64>,
+    pub batches: Vec<RecordBatch>,
+    /// The record of an earlier run that sent exactly these rows and got no acknowledgment.
+    pub unconfirmed: Option<ChunkRecord>,
+}
+
+pub(super) struct RowConverter {
+    pub schema: TableSchema,
+    pub hints: ColumnHints,
+    pub blob_loader: Option<BlobLoader>,
+    pub chunk_bytes: usize,
+}
+
+impl RowConverter {
+    /// Converts the first rows of `batch`: at least one, and about `max_bytes` at most. The server
+    /// validates them again, but only here can an error name the row within the file.
+    fn convert_prefix(
+        &self,
+        batch: &RecordBatch,
+        first_row: u64,
+        max_bytes: usize,
+    ) -> Result<RecordBatch> {
+        let row_count =
+            find_batch_end(0..batch.num_rows(), max_bytes, |rows| measure_rows(batch, rows));
+        let mut batch = batch.slice(0, row_count);
+        if let Some(loader) = &self.blob_loader {
+            batch =
+                Handle::current().block_on(loader.append_blobs(&batch, first_row, max_bytes))?;
+            // A path column is stored only if the table has it.
+            let is_stored =
+                |name| !loader.is_path_column(name) || self.schema.find_column(name).is_ok();
+            let indexes = batch
+                .schema_ref()
+                .fields()
+                .iter()
+                .positions(|field| is_stored(field.name()))
+                .collect_vec();
+            batch = batch.project(&indexes)?;
+        }
+        Ok(self.schema.normalize_batch(&batch, first_row as usize)?)
+    }
+}
+
+pub(super) struct ChunkReader {
+    /// Its `rows` are those that are in no chunk yet.
+    remainder: CountedSplit,
+    /// Opened on first use, so that a committed split is not read.
+    batches: Option<Batches>,
+    batch: RecordBatch,
+    /// The rows of `batch` within the file.
+    batch_rows: Range<u64>,
+}
+
+impl ChunkReader {
+    pub fn new(split: CountedSplit) -> Self {
+        let (batch, batch_rows) =
+            (RecordBatch::new_empty(Schema::empty().into()), split.rows.start..split.rows.start);
+        Self { remainder: split, batches: None, batch, batch_rows }
+    }
+
+    /// Blocks. An unconfirmed chunk keeps its boundaries, whatever the chunk size is now, because
+    /// its request ID stands for exactly those rows.
+    pub fn read_chunk(
+        &mut self,
+        converter: &RowConverter,
+        progress: &Mutex<ProgressFile>,
+    ) -> Result<Option<Chunk>> {
+        let file = self.remainder.split.file.clone();
+        while !self.remainder.rows.is_empty() {
+            let Range { start, end } = self.remainder.rows;
+            let next_record = progress.lock().find_chunk(&file, start..end);
+            let (end, max_bytes, unconfirmed) = match next_record {
+                None => (end, converter.chunk_bytes, None),
+                Some(record) if record.rows.start > start => {
+                    (record.rows.start, converter.chunk_bytes, None)
+                }
+                Some(record) if record.is_committed => {
+                    self.remainder.rows.start = record.rows.end;
+                    continue;
+                }
+                Some(record) => (record.rows.end, usize::MAX, Some(record)),
+            };
+            let batches = self
+                .convert_rows(converter, end, max_bytes)
+                .map_err(|error| file.locate_error(error))?;
+            return Ok(Some(Chunk {
+                file,
+                rows: start..self.remainder.rows.start,
+                batches,
+                unconfirmed,
+            }));
+        }
+        Ok(None)
+    }
+
+    /// Consumes rows until row `end` or `max_bytes` is reached.
+    fn convert_rows(
+        &mut self,
+        converter: &RowConverter,
+        end: u64,
+        max_bytes: usize,
+    ) -> Result<Vec<RecordBatch>> {
+        let (mut batches, mut free_bytes) = (Vec::new(), max_bytes.max(1));
+        while self.remainder.rows.start < end && free_bytes > 0 {
+            let start = self.remainder.rows.start;
+            let batch = converter.convert_prefix(
+                &self.read_rows(start..end, &converter.hints)?,
+                start,
+                free_bytes,
+            )?;
+            free_bytes = free_bytes.saturating_sub(measure_rows(&batch, 0..batch.num_rows()));
+            self.remainder.rows.start += batch.num_rows() as u64;
+            batches.push(batch);
+        }
+        Ok(batches)
+    }
+
+    /// Returns a prefix of `rows` that is not empty.
+    fn read_rows(&mut self, rows: Range<u64>, hints: &ColumnHints) -> Result<RecordBatch> {
+        let batches = match &mut self.batches {
+            Some(batches) => batches,
+            None => self.batches.insert(self.remainder.split.read_batches(hints)?),
+        };
+        while self.batch_rows.end <= rows.start {
+            self.batch = batches
+                .next()
+                .with_context(|| format!("the file ends before row {}", rows.start))??;
+            self.batch_rows =
+                self.batch_rows.end..self.batch_rows.end + self.batch.num_rows() as u64;
+        }
+        let row_count = rows.end.min(self.batch_rows.end) - rows.start;
+        Ok(self.batch.slice((rows.start - self.batch_rows.start) as usize, row_count as usize))
+    }
+}

@@ -1,0 +1,192 @@
+//! A write-ahead log of the chunks of unfinished imports into one table.
+//!
+//! A chunk's rows and request ID are durable before it is sent, and its outcome is appended
+//! afterwards. A later run skips committed chunks and repeats the others with the same request ID,
+//! so no row is written twice, which would undo a takedown that happened in between.
+
+use std::collections::{BTreeMap, HashMap};
+use std::fs::{File, TryLockError};
+use std::io::{Read, Write};
+use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::{Context, Result, bail, ensure};
+use pinrank_core::{CommitId, TableId};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use crate::commands::input::InputFile;
+
+const FORMAT_VERSION: u32 = 1;
+/// The hour for which a cluster knows a request ID, minus time for retries.
+const REQUEST_ID_LIFETIME: Duration = Duration::from_secs(55 * 60);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct ChunkRecord {
+    fingerprint: String,
+    pub rows: Range<u64>,
+    pub request_id: String,
+    /// The Unix time at which the chunk was first sent.
+    start_seconds: u64,
+    #[serde(skip)]
+    pub is_committed: bool,
+}
+
+impl ChunkRecord {
+    /// Returns whether the cluster may have discarded `request_id`.
+    pub fn is_expired(&self) -> bool {
+        get_unix_seconds().abs_diff(self.start_seconds) > REQUEST_ID_LIFETIME.as_secs()
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(tag = "event", rename_all = "snake_case")]
+enum Event {
+    Start { path: String, chunk: ChunkRecord },
+    Finish { path: String, first_row: u64, is_committed: bool },
+    Remove { paths: Vec<String> },
+}
+
+/// Holds an exclusive lock. Dropping it deletes the file if no chunk is recorded.
+pub(super) struct ProgressFile {
+    path: PathBuf,
+    file: File,
+    /// By input path and first row.
+    chunks: HashMap<String, BTreeMap<u64, ChunkRecord>>,
+    /// After a failed write, the file may end with a partial line that nothing may follow.
+    has_failed: bool,
+}
+
+impl ProgressFile {
+    pub fn open(path: &Path, table_id: TableId) -> Result<Self> {
+        let path = std::path::absolute(path)?;
+        let mut file = File::options().read(true).append(true).create(true).open(&path)?;
+        match file.try_lock() {
+            Ok(()) if file.metadata()?.nlink() > 0 => {}
+            Err(TryLockError::Error(error)) => return Err(error.into()),
+            _ => bail!(
+                "another import is using it; give each concurrent import its own --progress-file"
+            ),
+        }
+        let header =
+            format!("{}\n", json!({"format_version": FORMAT_VERSION, "table_id": table_id}));
+        let mut bytes = Vec::new();
+        if file.read_to_end(&mut bytes)? == 0 {
+            bytes.extend(header.as_bytes());
+            file.write_all(&bytes)?;
+            file.sync_data()?;
+            File::open(path.parent().context("it has no parent directory")?)?.sync_all()?;
+        }
+        let body = bytes.strip_prefix(header.as_bytes()).with_context(|| {
+            format!(
+                "it is not a progress file of format version {FORMAT_VERSION} for table {table_id}"
+            )
+        })?;
+        let mut lines = body.split(|&byte| byte == b'\n');
+        // A crash can leave a partial last line, on which no run has acted.
+        let partial_line = lines.next_back().unwrap_or_default();
+        let events = lines.map(serde_json::from_slice).collect::<Result<Vec<_>, _>>()?;
+        file.set_len((bytes.len() - partial_line.len()) as u64)?;
+        let mut progress = Self { path, file, chunks: HashMap::new(), has_failed: false };
+        events.into_iter().for_each(|event| progress.apply_event(event));
+        Ok(progress)
+    }
+
+    pub fn has_chunks(&self, file: &InputFile) -> bool {
+        self.find_chunk(file, 0..u64::MAX).is_some()
+    }
+
+    /// Returns the first recorded chunk that starts within `rows`.
+    pub fn find_chunk(&self, file: &InputFile, rows: Range<u64>) -> Option<ChunkRecord> {
+        self.chunks.get(&get_key(file))?.range(rows).next().map(|(_, chunk)| chunk.clone())
+    }
+
+    /// Fails if one of `files` has changed since a chunk of it was sent.
+    pub fn count_committed_rows(&self, files: &[Arc<InputFile>]) -> Result<u64> {
+        let mut row_count = 0;
+        for file in files {
+            for chunk in self.chunks.get(&get_key(file)).into_iter().flat_map(BTreeMap::values) {
+                ensure!(
+                    chunk.fingerprint == file.fingerprint,
+                    "{} or its first ID changed since an unfinished import; --restart writes all rows again",
+                    file.path.display()
+                );
+                row_count += if chunk.is_committed { chunk.rows.end - chunk.rows.start } else { 0 };
+            }
+        }
+        Ok(row_count)
+    }
+
+    /// Records that `rows` are about to be sent, and returns their request ID.
+    pub fn start_chunk(&mut self, file: &InputFile, rows: Range<u64>) -> Result<String> {
+        let request_id = format!("import-{}", CommitId::generate());
+        let chunk = ChunkRecord {
+            fingerprint: file.fingerprint.clone(),
+            rows,
+            request_id: request_id.clone(),
+            start_seconds: get_unix_seconds(),
+            is_committed: false,
+        };
+        self.append_event(Event::Start { path: get_key(file), chunk }).and(Ok(request_id))
+    }
+
+    /// Records that a chunk was committed, or that it certainly was not.
+    pub fn finish_chunk(
+        &mut self,
+        file: &InputFile,
+        first_row: u64,
+        is_committed: bool,
+    ) -> Result<()> {
+        self.append_event(Event::Finish { path: get_key(file), first_row, is_committed })
+    }
+
+    /// Removes the chunks of `files`, so that their next import starts from the first row.
+    pub fn remove_files(&mut self, files: &[Arc<InputFile>]) -> Result<()> {
+        self.append_event(Event::Remove { paths: files.iter().map(|file| get_key(file)).collect() })
+    }
+
+    fn append_event(&mut self, event: Event) -> Result<()> {
+        ensure!(!self.has_failed, "an earlier write to {} failed", self.path.display());
+        let line = serde_json::to_string(&event)? + "\n";
+        let outcome = self.file.write_all(line.as_bytes()).and_then(|()| self.file.sync_data());
+        self.has_failed = outcome.is_err();
+        outcome.with_context(|| format!("cannot write {}", self.path.display()))?;
+        self.apply_event(event);
+        Ok(())
+    }
+
+    fn apply_event(&mut self, event: Event) {
+        match event {
+            Event::Start { path, chunk } => {
+                drop(self.chunks.entry(path).or_default().insert(chunk.rows.start, chunk))
+            }
+            Event::Finish { path, first_row, is_committed } => {
+                let chunks = self.chunks.entry(path).or_default();
+                if let Some(chunk) = chunks.remove(&first_row).filter(|_| is_committed) {
+                    chunks.insert(first_row, ChunkRecord { is_committed, ..chunk });
+                }
+            }
+            Event::Remove { paths } => paths.iter().for_each(|path| drop(self.chunks.remove(path))),
+        }
+    }
+}
+
+impl Drop for ProgressFile {
+    fn drop(&mut self) {
+        if self.chunks.values().all(BTreeMap::is_empty) {
+            let _ = std::fs::remove_file(&self.path);
+        }
+    }
+}
+
+/// Escapes the path, which need not be UTF-8.
+fn get_key(file: &InputFile) -> String {
+    file.path.as_os_str().as_encoded_bytes().escape_ascii().to_string()
+}
+
+fn get_unix_seconds() -> u64 {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
+}

@@ -1,0 +1,147 @@
+//! Reads and commits chunks concurrently.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Error, Result, anyhow, bail};
+use futures::{Stream, StreamExt, stream};
+use indicatif::ProgressBar;
+use parking_lot::Mutex;
+use pinrank_client::{Client, WriteData};
+use pinrank_core::ErrorCode;
+use pinrank_core::api::WriteCommand;
+use tokio::task::{block_in_place, spawn_blocking};
+use tokio::time::sleep;
+
+use super::chunks::{Chunk, ChunkReader, RowConverter};
+use super::progress::ProgressFile;
+use super::survey::CountedSplit;
+use crate::commands::output::print_message;
+use crate::process::listen_for_stop_signal;
+
+/// The delays before repeating a refused write. The client itself repeats a failed one.
+const RETRY_DELAYS_MS: [u64; 6] = [250, 500, 1000, 2000, 4000, 8000];
+const INTERRUPTED_EXIT_CODE: i32 = 130;
+
+pub(super) struct Uploader {
+    pub client: Client,
+    pub table: String,
+    pub converter: RowConverter,
+    pub progress: Mutex<ProgressFile>,
+    pub progress_bar: ProgressBar,
+    pub repeat_unconfirmed: bool,
+    /// Once this is set, no more chunks are read.
+    pub first_error: Mutex<Option<Error>>,
+}
+
+impl Uploader {
+    /// After an error or a signal, the chunks in flight still finish, so that none is unconfirmed.
+    pub async fn upload_splits(
+        self: &Arc<Self>,
+        splits: Vec<CountedSplit>,
+        job_count: usize,
+    ) -> Result<()> {
+        let uploads = stream::iter(splits)
+            .flat_map_unordered(job_count, |split| Box::pin(self.read_chunks(split)))
+            .for_each_concurrent(job_count, |chunk| async {
+                let uploader = self.clone();
+                let task = tokio::spawn(async move { uploader.commit_chunk(chunk?).await });
+                if let Err(error) = task.await.unwrap_or_else(|error| Err(error.into())) {
+                    self.first_error.lock().get_or_insert(error);
+                }
+            });
+        tokio::select! {
+            biased;
+            outcome = self.handle_signals() => outcome?,
+            () = uploads => self.progress_bar.finish_and_clear(),
+        }
+        let Some(error) = self.first_error.lock().take() else { return Ok(()) };
+        let row_count = self.progress_bar.position();
+        print_message(format_args!(
+            "This run committed {row_count} rows. Repeat the command to resume."
+        ));
+        Err(error)
+    }
+
+    /// Stops the import on the first signal, and exits on the second.
+    async fn handle_signals(&self) -> Result<()> {
+        listen_for_stop_signal()?.await;
+        self.first_error.lock().get_or_insert(anyhow!("the import was interrupted"));
+        self.progress_bar.suspend(|| {
+            print_message("Finishing the chunks in flight. Interrupt again to exit now.")
+        });
+        listen_for_stop_signal()?.await;
+        std::process::exit(INTERRUPTED_EXIT_CODE)
+    }
+
+    fn read_chunks(self: &Arc<Self>, split: CountedSplit) -> impl Stream<Item = Result<Chunk>> {
+        stream::try_unfold(ChunkReader::new(split), move |mut reader| async move {
+            if self.first_error.lock().is_some() {
+                return Ok(None);
+            }
+            let uploader = self.clone();
+            let read_chunk = move || {
+                Ok(reader
+                    .read_chunk(&uploader.converter, &uploader.progress)?
+                    .map(|chunk| (chunk, reader)))
+            };
+            spawn_blocking(read_chunk).await?
+        })
+    }
+
+    async fn commit_chunk(&self, chunk: Chunk) -> Result<()> {
+        let Chunk { file, rows, unconfirmed, .. } = &chunk;
+        let location = format!("{}: rows {} to {}", file.path.display(), rows.start, rows.end - 1);
+        let request_id = match unconfirmed {
+            Some(record) if record.is_expired() && !self.repeat_unconfirmed => bail!(
+                "{location} may have been committed, too long ago for the cluster to recognize a repeat; \
+                 --repeat-unconfirmed writes them again, which undoes any later delete or update of them"
+            ),
+            Some(record) => record.request_id.clone(),
+            None => block_in_place(|| self.progress.lock().start_chunk(file, rows.clone()))?,
+        };
+        let outcome = self.send_chunk(&chunk, request_id).await;
+        // A refusal says nothing about the attempt of an earlier run.
+        if outcome
+            .as_ref()
+            .err()
+            .is_none_or(|error| is_refusal(error.code) && unconfirmed.is_none())
+        {
+            block_in_place(|| {
+                self.progress.lock().finish_chunk(file, rows.start, outcome.is_ok())
+            })?;
+        }
+        outcome.context(location)?;
+        self.progress_bar.inc(rows.end - rows.start);
+        Ok(())
+    }
+
+    async fn send_chunk(&self, chunk: &Chunk, request_id: String) -> pinrank_core::Result<()> {
+        let command =
+            WriteCommand::Upsert { table: self.table.clone(), request_id: Some(request_id) };
+        let mut delays = RETRY_DELAYS_MS.into_iter().map(Duration::from_millis);
+        loop {
+            let data = WriteData::from_batches(
+                self.converter.schema.arrow_schema().clone(),
+                chunk.batches.clone(),
+            );
+            match (self.client.write_rows(command.clone(), data).await, delays.next()) {
+                (Err(error), Some(delay))
+                    if matches!(error.code, ErrorCode::Overloaded | ErrorCode::Conflict) =>
+                {
+                    sleep(delay).await
+                }
+                (outcome, _) => return outcome.map(drop),
+            }
+        }
+    }
+}
+
+/// Returns whether a write that failed with `code` certainly committed nothing.
+fn is_refusal(code: ErrorCode) -> bool {
+    use ErrorCode::*;
+    matches!(
+        code,
+        InvalidArgument | NotFound | Conflict | Overloaded | Unauthenticated | PermissionDenied
+    )
+}

@@ -1,0 +1,176 @@
+//! `pinrank search`, `get` and `scan`.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use clap::{ArgGroup, Args};
+use pinrank_core::LeaseId;
+use pinrank_core::api::ReadRequest;
+
+use super::connection::CommonOptions;
+use super::input::read_query_vectors;
+use super::output::print_rows;
+
+#[derive(Args)]
+#[command(group = ArgGroup::new("query").required(true))]
+pub struct SearchCommand {
+    /// A query vector, such as 0.1,0.2 or [0.1,0.2]; may be repeated
+    #[arg(long, group = "query", allow_hyphen_values = true, value_parser = parse_vector)]
+    vector: Option<Vec<Box<[f32]>>>,
+    /// Query with the vectors of these rows
+    #[arg(
+        long,
+        group = "query",
+        value_name = "ID,...",
+        value_delimiter = ',',
+        allow_hyphen_values = true
+    )]
+    vector_ids: Option<Vec<i64>>,
+    /// Query with the rows of a .npy matrix, or of a file with one JSON array on each line
+    #[arg(long, group = "query", value_name = "FILE")]
+    vectors_file: Option<PathBuf>,
+    /// The number of rows for each query vector
+    #[arg(short, long, default_value_t = 10)]
+    k: usize,
+    #[command(flatten)]
+    read: ReadOptions,
+}
+
+#[derive(Args)]
+pub struct GetCommand {
+    #[command(flatten)]
+    read: ReadOptions,
+    /// The rows to print; those that do not exist are omitted
+    #[arg(
+        value_name = "ID",
+        value_delimiter = ',',
+        allow_negative_numbers = true,
+        required_unless_present = "ids_file"
+    )]
+    ids: Vec<i64>,
+    /// A file with one ID on each line
+    #[arg(long, value_name = "FILE", conflicts_with = "ids")]
+    ids_file: Option<PathBuf>,
+}
+
+#[derive(Args)]
+pub struct ScanCommand {
+    #[command(flatten)]
+    read: ReadOptions,
+}
+
+#[derive(Args)]
+struct ReadOptions {
+    /// The table's name
+    table: String,
+    /// A SQL predicate that rows must match
+    #[arg(long = "where", value_name = "PREDICATE")]
+    filter: Option<String>,
+    /// The columns to print; '*' selects all [default: all but the vector and blob columns]
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
+    columns: Option<Vec<String>>,
+    /// Read this version instead of the latest
+    #[arg(long, group = "snapshot")]
+    version: Option<u64>,
+    /// Read the version that this tag names
+    #[arg(long, group = "snapshot")]
+    tag: Option<String>,
+    /// Read the version that this lease holds
+    #[arg(long, group = "snapshot")]
+    lease: Option<LeaseId>,
+    /// Skip this many rows
+    #[arg(long, value_name = "N", requires = "snapshot")]
+    offset: Option<u64>,
+    /// Stop after this many rows
+    #[arg(long, value_name = "N")]
+    limit: Option<u64>,
+    /// Fail unless the whole result is read within this time
+    #[arg(long, value_name = "N")]
+    timeout_ms: Option<u64>,
+}
+
+impl SearchCommand {
+    pub async fn run(self, options: &CommonOptions) -> Result<()> {
+        let vectors = match self.vectors_file {
+            Some(path) => {
+                Some(read_query_vectors(&path).with_context(|| path.display().to_string())?)
+            }
+            None => self.vector.map(|vectors| vectors.into_iter().map(Vec::from).collect()),
+        };
+        let request = ReadRequest {
+            vectors,
+            vector_ids: self.vector_ids,
+            k: Some(self.k),
+            ..self.read.into()
+        };
+        run_read(request, options).await
+    }
+}
+
+impl GetCommand {
+    pub async fn run(self, options: &CommonOptions) -> Result<()> {
+        let ids = self.ids_file.as_deref().map_or(Ok(self.ids), read_ids)?;
+        run_read(ReadRequest { ids: Some(ids), ..self.read.into() }, options).await
+    }
+}
+
+impl ScanCommand {
+    pub async fn run(self, options: &CommonOptions) -> Result<()> {
+        run_read(ReadRequest { scan: true, ..self.read.into() }, options).await
+    }
+}
+
+impl From<ReadOptions> for ReadRequest {
+    fn from(options: ReadOptions) -> Self {
+        let ReadOptions {
+            table,
+            filter,
+            mut columns,
+            version,
+            tag,
+            lease,
+            offset,
+            limit,
+            timeout_ms,
+        } = options;
+        // `--columns ''` selects only IDs and scores.
+        if let Some(columns) = &mut columns {
+            columns.retain(|name| !name.is_empty());
+        }
+        Self {
+            table,
+            filter,
+            columns,
+            version,
+            tag,
+            lease,
+            offset,
+            limit,
+            timeout_ms,
+            ..Self::default()
+        }
+    }
+}
+
+async fn run_read(request: ReadRequest, options: &CommonOptions) -> Result<()> {
+    print_rows(options.connect().await?.read_rows(request).await?, options.is_json).await
+}
+
+/// Components are rounded through `f64`, like those of a JSON request.
+fn parse_vector(text: &str) -> Result<Box<[f32]>> {
+    let components = text.trim().trim_start_matches('[').trim_end_matches(']').split(',');
+    components.map(|component| Ok(component.trim().parse::<f64>()? as f32)).collect()
+}
+
+/// Reads a file with one ID on each line. Blank lines are skipped.
+pub(super) fn read_ids(path: &Path) -> Result<Vec<i64>> {
+    let text =
+        std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let lines = (1..).zip(text.trim_start_matches('\u{feff}').lines().map(str::trim));
+    let parse_id = |(number, line): (usize, &str)| {
+        line.parse().with_context(|| {
+            format!("{}: line {number}: '{line:.64}' is not an ID", path.display())
+        })
+    };
+    lines.filter(|(_, line)| !line.is_empty()).map(parse_id).collect()
+}

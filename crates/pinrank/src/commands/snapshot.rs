@@ -1,0 +1,78 @@
+//! `pinrank lease` and `tag`.
+
+use anyhow::Result;
+use clap::Subcommand;
+use pinrank_core::LeaseId;
+use pinrank_core::api::{
+    CreateTag, DeleteTag, DescribeLease, ListLeases, ListTags, PinSnapshot, ReleaseLease,
+    RenewLease,
+};
+
+use super::connection::CommonOptions;
+
+#[derive(Subcommand)]
+pub enum LeaseCommand {
+    /// Lease a version. The lease expires unless it is renewed.
+    Create {
+        table: String,
+        /// Lease this version instead of the latest
+        #[arg(long)]
+        version: Option<u64>,
+        /// Lease the version that this tag names
+        #[arg(long, conflicts_with = "version")]
+        tag: Option<String>,
+        /// How long the lease lasts without renewal [default: 60]
+        #[arg(long, value_name = "N")]
+        ttl_seconds: Option<u64>,
+    },
+    /// List a table's leases.
+    List { table: String },
+    /// Print the table and the version that a lease holds.
+    Describe { lease: LeaseId },
+    /// Restart a lease's TTL.
+    Renew { lease: LeaseId },
+    /// End a lease.
+    Release { lease: LeaseId },
+}
+
+#[derive(Subcommand)]
+pub enum TagCommand {
+    /// Name a version, and retain it until the tag is deleted.
+    Create {
+        table: String,
+        tag: String,
+        /// Tag this version instead of the latest
+        #[arg(long)]
+        version: Option<u64>,
+    },
+    /// List a table's tags.
+    List { table: String },
+    /// Delete a tag.
+    Delete { table: String, tag: String },
+}
+
+impl LeaseCommand {
+    pub async fn run(self, options: &CommonOptions) -> Result<()> {
+        match self {
+            Self::Create { table, version, tag, ttl_seconds } => {
+                options.run_action(PinSnapshot { table, version, tag, ttl_seconds }).await
+            }
+            Self::List { table } => options.run_action(ListLeases { table }).await,
+            Self::Describe { lease } => options.run_action(DescribeLease { lease }).await,
+            Self::Renew { lease } => options.run_action(RenewLease { lease }).await,
+            Self::Release { lease } => options.run_action(ReleaseLease { lease }).await,
+        }
+    }
+}
+
+impl TagCommand {
+    pub async fn run(self, options: &CommonOptions) -> Result<()> {
+        match self {
+            Self::Create { table, tag, version } => {
+                options.run_action(CreateTag { table, tag, version }).await
+            }
+            Self::List { table } => options.run_action(ListTags { table }).await,
+            Self::Delete { table, tag } => options.run_action(DeleteTag { table, tag }).await,
+        }
+    }
+}

@@ -1,0 +1,116 @@
+//! `pinrank status` and `drain`.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use bytesize::ByteSize;
+use clap::Args;
+use pinrank_client::Client;
+use pinrank_core::NodeId;
+use pinrank_core::api::{CancelDrain, DrainNode, GetClusterStatus};
+use serde_json::{Value, json};
+use tokio::time::{sleep, timeout};
+
+use super::connection::CommonOptions;
+use super::output::print_result;
+
+/// Each status call contacts every node and makes the controller survey every disk.
+const MIN_POLL_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_POLL_INTERVAL: Duration = Duration::from_secs(10);
+
+#[derive(Args)]
+pub struct StatusCommand {
+    /// First wait until every file has all its replicas and no worker is draining
+    #[arg(long)]
+    wait_replicated: bool,
+    /// Fail after waiting this long [default: no limit]
+    #[arg(long, value_name = "N", requires = "wait_replicated")]
+    timeout_seconds: Option<u64>,
+}
+
+#[derive(Args)]
+pub struct DrainCommand {
+    /// The node's ID, as `status` prints it
+    node_id: NodeId,
+    /// Let the worker hold files again
+    #[arg(long)]
+    cancel: bool,
+}
+
+impl StatusCommand {
+    pub async fn run(self, options: &CommonOptions) -> Result<()> {
+        let client = options.connect().await?;
+        let status = if self.wait_replicated {
+            let seconds = self.timeout_seconds.unwrap_or(u64::MAX);
+            let outcome =
+                timeout(Duration::from_secs(seconds), wait_until_replicated(&client)).await;
+            outcome.ok().with_context(|| {
+                format!("the files are not fully replicated after {seconds} s")
+            })??
+        } else {
+            client.call_action(&GetClusterStatus {}).await?
+        };
+        print_result(
+            &if options.is_json { status } else { summarize_cluster(&status) },
+            options.is_json,
+        )
+    }
+}
+
+impl DrainCommand {
+    pub async fn run(self, options: &CommonOptions) -> Result<()> {
+        let node_id = self.node_id;
+        if self.cancel {
+            options.run_action(CancelDrain { node_id }).await
+        } else {
+            options.run_action(DrainNode { node_id }).await
+        }
+    }
+}
+
+async fn wait_until_replicated(client: &Client) -> Result<Value> {
+    let mut interval = MIN_POLL_INTERVAL;
+    loop {
+        match client.call_action(&GetClusterStatus {}).await {
+            Ok(status) if status["storage"]["is_replicated"] == true => return Ok(status),
+            Err(error) if !error.is_retryable() => return Err(error.into()),
+            _ => sleep(interval).await,
+        }
+        interval = MAX_POLL_INTERVAL.min(interval * 2);
+    }
+}
+
+/// Flattens the status into scalars, a list of nodes and, without a store, a list of disks.
+fn summarize_cluster(status: &Value) -> Value {
+    let storage = &status["storage"];
+    let mut summary = json!({
+        "cluster_id": status["cluster_id"],
+        "store": storage["store"],
+        "replica_count": storage["replica_count"],
+        "is_replicated": storage["is_replicated"],
+        "nodes": Vec::from_iter(status["nodes"].as_array().into_iter().flatten().map(summarize_node)),
+    });
+    for (name, value) in storage["replication"].as_object().into_iter().flatten() {
+        summary[name] = value.clone();
+    }
+    summary
+}
+
+fn summarize_node(node: &Value) -> Value {
+    let status = &node["status"];
+    let roles = node["roles"].as_object().into_iter().flatten();
+    let state = match status["is_ready"].as_bool() {
+        Some(true) => "ready",
+        Some(false) => "not ready",
+        None => "unreachable",
+    };
+    json!({
+        "node_id": node["id"],
+        "address": node["address"],
+        "roles": Vec::from_iter(roles.filter(|(_, has_role)| **has_role == true).map(|(role, _)| role)),
+        "state": state,
+        "segments": status["search"]["loaded_segment_count"],
+        "peak_memory": status["peak_resident_bytes"].as_u64().map(|bytes| ByteSize(bytes).to_string()),
+        "release": status["software_version"],
+    })
+}

@@ -1,0 +1,181 @@
+//! `pinrank table`, `compact` and `gc`.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use arrow::datatypes::{DataType, Field, Schema};
+use clap::{ArgGroup, Args, Subcommand};
+use pinrank_client::WriteData;
+use pinrank_core::Metric;
+use pinrank_core::api::{
+    AddColumns, CollectGarbage, ColumnDefinition, Compact, CreateTable, DescribeTable, DropTable,
+    ListTables, ListVersions, RestoreVersion, SetRetention, WriteCommand,
+};
+
+use super::connection::CommonOptions;
+use super::output::print_result;
+use super::parse_pair;
+
+pub(super) const DEFAULT_ID_COLUMN: &str = "id";
+pub(super) const DEFAULT_VECTOR_COLUMN: &str = "embedding";
+
+#[derive(Subcommand)]
+pub enum TableCommand {
+    /// List the tables.
+    List,
+    /// Create an empty table.
+    Create(CreateCommand),
+    /// Print a table's columns, size and retention.
+    Describe {
+        table: String,
+        /// Describe this version instead of the latest
+        #[arg(long)]
+        version: Option<u64>,
+    },
+    /// List the retained versions.
+    Versions { table: String },
+    /// Append nullable columns, without rewriting any file.
+    AddColumns {
+        table: String,
+        /// Columns with Arrow types, such as credit=Utf8 or 'tags=List(Utf8)'
+        #[arg(required = true, value_name = "NAME=TYPE", value_parser = parse_column)]
+        columns: Vec<ColumnDefinition>,
+    },
+    /// Change which versions are retained.
+    #[command(group = ArgGroup::new("retention").required(true).multiple(true))]
+    SetRetention {
+        table: String,
+        /// The number of newest versions to retain
+        #[arg(long, group = "retention", value_name = "N")]
+        versions: Option<u64>,
+        /// How long to retain a superseded version
+        #[arg(long, group = "retention", value_name = "N")]
+        seconds: Option<u64>,
+    },
+    /// Commit a new version with the rows of a retained one.
+    Restore { table: String, version: u64 },
+    /// Drop a table with all its versions.
+    Drop {
+        table: String,
+        /// Confirm that the rows are lost permanently
+        #[arg(long = "yes")]
+        is_confirmed: bool,
+    },
+}
+
+#[derive(Args)]
+pub struct CreateCommand {
+    table: String,
+    /// The number of components in a vector
+    #[arg(long, value_name = "N")]
+    dimension: usize,
+    /// The similarity measure: cosine, dot or l2
+    #[arg(long, default_value_t)]
+    metric: Metric,
+    /// The name of the ID column
+    #[arg(long, value_name = "NAME", default_value = DEFAULT_ID_COLUMN)]
+    id_column: String,
+    /// The name of the vector column
+    #[arg(long, value_name = "NAME", default_value = DEFAULT_VECTOR_COLUMN)]
+    vector_column: String,
+    /// A nullable column with an Arrow type, such as caption=Utf8; may be repeated
+    #[arg(long = "column", value_name = "NAME=TYPE", value_parser = parse_column)]
+    columns: Vec<ColumnDefinition>,
+    /// A blob column; may be repeated
+    #[arg(long = "blob-column", value_name = "NAME")]
+    blob_columns: Vec<String>,
+}
+
+#[derive(Args)]
+pub struct CompactCommand {
+    /// The table's name
+    table: String,
+    /// Rewrite every file that holds a deleted row, so that `gc` can remove its bytes
+    #[arg(long)]
+    purge: bool,
+}
+
+#[derive(Args)]
+pub struct GcCommand {
+    /// The table's name
+    table: String,
+}
+
+impl TableCommand {
+    pub async fn run(self, options: &CommonOptions) -> Result<()> {
+        match self {
+            Self::List => options.run_action(ListTables {}).await,
+            Self::Create(command) => command.run(options).await,
+            Self::Describe { table, version } => {
+                options.run_action(DescribeTable { table, version }).await
+            }
+            Self::Versions { table } => options.run_action(ListVersions { table }).await,
+            Self::AddColumns { table, columns } => {
+                options.run_action(AddColumns { table, columns, request_id: None }).await
+            }
+            Self::SetRetention { table, versions, seconds } => {
+                options.run_action(SetRetention { table, versions, seconds }).await
+            }
+            Self::Restore { table, version } => {
+                options.run_action(RestoreVersion { table, version, request_id: None }).await
+            }
+            Self::Drop { table, is_confirmed } => {
+                ensure!(
+                    is_confirmed,
+                    "dropping table '{table}' cannot be undone; confirm with --yes"
+                );
+                options.run_action(DropTable { table }).await
+            }
+        }
+    }
+}
+
+impl CreateCommand {
+    async fn run(self, options: &CommonOptions) -> Result<()> {
+        let Self { table, dimension, metric, id_column, vector_column, columns, blob_columns } =
+            self;
+        let mut fields = vec![
+            Field::new(&id_column, DataType::Int64, false),
+            Field::new(&vector_column, DataType::new_list(DataType::Float32, true), false),
+        ];
+        for ColumnDefinition { name, data_type } in columns {
+            fields.push(Field::new(
+                &name,
+                data_type.parse().with_context(|| format!("column '{name}'"))?,
+                true,
+            ));
+        }
+        fields
+            .extend(blob_columns.iter().map(|name| Field::new(name, DataType::LargeBinary, true)));
+        let (id_column, dimension) = (Some(id_column), Some(dimension));
+        let definition = CreateTable {
+            table,
+            id_column,
+            vector_column,
+            dimension,
+            metric,
+            blob_columns,
+            request_id: None,
+        };
+        let data = WriteData::from_batches(Arc::new(Schema::new(fields)), Vec::new());
+        let acknowledgment =
+            options.connect().await?.write_rows(WriteCommand::Create(definition), data).await?;
+        print_result(&acknowledgment, options.is_json)
+    }
+}
+
+impl CompactCommand {
+    pub async fn run(self, options: &CommonOptions) -> Result<()> {
+        options.run_action(Compact { table: self.table, purge: self.purge }).await
+    }
+}
+
+impl GcCommand {
+    pub async fn run(self, options: &CommonOptions) -> Result<()> {
+        options.run_action(CollectGarbage { table: self.table }).await
+    }
+}
+
+fn parse_column(text: &str) -> Result<ColumnDefinition> {
+    parse_pair(text).map(|(name, data_type)| ColumnDefinition { name, data_type })
+}

@@ -1,0 +1,114 @@
+//! `pinrank delete` and `update`.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use arrow::datatypes::DataType;
+use clap::{ArgGroup, Args};
+use pinrank_client::Table;
+use pinrank_core::api::{Acknowledgment, Delete, Update};
+use serde_json::{Map, Value, json};
+
+use super::connection::CommonOptions;
+use super::output::print_result;
+use super::parse_pair;
+use super::read::read_ids;
+
+#[derive(Args)]
+pub struct DeleteCommand {
+    #[command(flatten)]
+    write: WriteOptions,
+}
+
+#[derive(Args)]
+#[command(group = ArgGroup::new("values").required(true).multiple(true))]
+pub struct UpdateCommand {
+    /// A new value: plain text, JSON for a list or struct, base64 for binary; may be repeated
+    #[arg(long, group = "values", value_name = "COLUMN=VALUE", value_parser = parse_pair)]
+    set: Vec<(String, String)>,
+    /// A column to set to null; may be repeated
+    #[arg(long, group = "values", value_name = "COLUMN")]
+    set_null: Vec<String>,
+    #[command(flatten)]
+    write: WriteOptions,
+}
+
+#[derive(Args)]
+#[command(group = ArgGroup::new("rows").required(true))]
+struct WriteOptions {
+    /// The table's name
+    table: String,
+    /// Select rows by ID
+    #[arg(
+        long,
+        group = "rows",
+        value_name = "ID,...",
+        value_delimiter = ',',
+        allow_hyphen_values = true
+    )]
+    ids: Option<Vec<i64>>,
+    /// Select rows by the IDs in a file, one on each line
+    #[arg(long, group = "rows", value_name = "FILE")]
+    ids_file: Option<PathBuf>,
+    /// Select rows by a SQL predicate
+    #[arg(long = "where", group = "rows", value_name = "PREDICATE")]
+    filter: Option<String>,
+    /// Count the selected rows and change nothing
+    #[arg(long)]
+    dry_run: bool,
+    /// Makes a repeat within an hour return the first result and change nothing
+    #[arg(long, value_name = "TEXT")]
+    request_id: Option<String>,
+}
+
+impl DeleteCommand {
+    pub async fn run(self, options: &CommonOptions) -> Result<()> {
+        let ids = self.write.load_ids()?;
+        let WriteOptions { table, filter, dry_run, request_id, .. } = self.write;
+        let action = Delete { table, ids, filter, request_id, dry_run };
+        print_acknowledgment(options.connect().await?.call_action(&action).await?, dry_run, options)
+    }
+}
+
+impl UpdateCommand {
+    pub async fn run(self, options: &CommonOptions) -> Result<()> {
+        let ids = self.write.load_ids()?;
+        let WriteOptions { table, filter, dry_run, request_id, .. } = self.write;
+        let client = options.connect().await?;
+        let schema = Table::new(client.clone(), &table).get_schema().await?;
+        let mut values = Map::from_iter(self.set_null.into_iter().map(|name| (name, Value::Null)));
+        for (name, text) in self.set {
+            ensure!(!values.contains_key(&name), "column '{name}' is set twice");
+            // The server parses every other type from text, without rounding.
+            let value = match schema.field_with_name(&name).map(|field| field.data_type()) {
+                Ok(data_type) if data_type.is_nested() || data_type == &DataType::Boolean => {
+                    serde_json::from_str(&text).with_context(|| {
+                        format!("column '{name}' needs a JSON value of type {data_type}")
+                    })?
+                }
+                _ => Value::String(text),
+            };
+            values.insert(name, value);
+        }
+        let action = Update { table, ids, filter, values, request_id, dry_run };
+        print_acknowledgment(client.call_action(&action).await?, dry_run, options)
+    }
+}
+
+impl WriteOptions {
+    fn load_ids(&self) -> Result<Option<Vec<i64>>> {
+        Ok(self.ids_file.as_deref().map(read_ids).transpose()?.or_else(|| self.ids.clone()))
+    }
+}
+
+fn print_acknowledgment(
+    acknowledgment: Acknowledgment,
+    dry_run: bool,
+    options: &CommonOptions,
+) -> Result<()> {
+    let mut result = json!(acknowledgment);
+    if dry_run {
+        result["dry_run"] = true.into();
+    }
+    print_result(&result, options.is_json)
+}
