@@ -68,6 +68,8 @@ impl ClusterHarness {
             .args(["cluster", "up", "--port=0", &format!("--nodes={node_count}"), "--data-dir"])
             .arg(data_directory)
             .args(extra_options)
+            // Hides the cluster from the user's client commands.
+            .env("XDG_STATE_HOME", std::path::absolute(data_directory)?)
             .stdin(Stdio::null())
             .stdout(Stdio::null())
             .kill_on_drop(true)

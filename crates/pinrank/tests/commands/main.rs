@@ -1,0 +1,10 @@
+//! The client commands, run as processes against `pinrank cluster up`.
+
+mod administration;
+mod blobs;
+mod connection;
+mod export;
+mod harness;
+mod import;
+mod resume;
+mod rows;

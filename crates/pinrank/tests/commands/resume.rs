@@ -1,0 +1,96 @@
+//! A resumed import neither skips rows nor undoes takedowns.
+
+use std::fs::read_to_string;
+
+use serde_json::Value;
+
+use crate::harness::{Shell, create_photo, wait_until};
+
+const IMPORT: &str = "import photos photos.jsonl --blob-from image=path --blob-root images";
+
+/// Runs an import of 10 rows that fails at row 6, and then deletes row 1 and updates row 2.
+async fn start_interrupted_import() -> Shell {
+    let shell = Shell::start().await;
+    shell.write_json_lines("photos.jsonl", (0..10).map(create_photo));
+    (0..6).for_each(|id| shell.write_file(&format!("images/{id}.jpg"), [id; 1000]));
+    shell.assert_failure(&format!("{IMPORT} --chunk-size 1500"), "row 6: cannot read '6.jpg'");
+    (6..10).for_each(|id| shell.write_file(&format!("images/{id}.jpg"), [id; 1000]));
+    shell.run_command("delete photos --ids 1");
+    shell.run_command("update photos --ids 2 --set caption=revoked");
+    shell
+}
+
+fn assert_takedowns_remain(shell: &Shell) {
+    let mut ids = shell.read_ids("scan photos --where caption<>'revoked'");
+    ids.sort();
+    assert_eq!(ids, [0, 3, 4, 5, 6, 7, 8, 9]);
+}
+
+/// Leaves the progress file as a crash would, `age_seconds` ago and before any acknowledgment.
+fn remove_acknowledgments(shell: &Shell, age_seconds: u64) {
+    let [path] = &shell.list_directory("state/pinrank/imports")[..] else { panic!("no progress file") };
+    let mut text = String::new();
+    for line in read_to_string(path).unwrap().lines().filter(|line| !line.contains("\"finish\"")) {
+        let mut event: Value = line.parse().unwrap();
+        if let Some(seconds) = event.pointer_mut("/chunk/start_seconds") {
+            *seconds = (seconds.as_u64().unwrap() - age_seconds).into();
+        }
+        text += &format!("{event}\n");
+    }
+    std::fs::write(path, text + r#"{"event":"fini"#).unwrap();
+}
+
+#[tokio::test]
+async fn committed_chunks_are_skipped() {
+    let shell = start_interrupted_import().await;
+    std::fs::remove_file(shell.get_path("images/1.jpg")).unwrap();
+    let summary = shell.read_result(IMPORT);
+    assert_eq!([&summary["row_count"], &summary["skipped_row_count"]], [4, 6]);
+    assert_takedowns_remain(&shell);
+    assert!(shell.list_directory("state/pinrank/imports").is_empty());
+}
+
+#[tokio::test]
+async fn unconfirmed_chunks_are_not_applied_twice() {
+    let shell = start_interrupted_import().await;
+    remove_acknowledgments(&shell, 0);
+    shell.run_command(IMPORT);
+    assert_takedowns_remain(&shell);
+}
+
+#[tokio::test]
+async fn expired_unconfirmed_chunks_need_an_option() {
+    let shell = start_interrupted_import().await;
+    remove_acknowledgments(&shell, 3600);
+    shell.assert_failure(IMPORT, "--repeat-unconfirmed");
+    shell.run_command(&format!("{IMPORT} --repeat-unconfirmed"));
+    assert_eq!(shell.read_ids("get photos 0 9"), [0, 9]);
+}
+
+#[tokio::test]
+async fn changed_input_needs_a_restart() {
+    let shell = start_interrupted_import().await;
+    shell.write_json_lines("photos.jsonl", (0..9).rev().map(create_photo));
+    shell.assert_failure(IMPORT, "--restart");
+    assert_eq!(shell.read_result(&format!("{IMPORT} --restart"))["row_count"], 9);
+    assert_eq!(shell.read_ids("scan photos").len(), 9);
+}
+
+#[tokio::test]
+async fn killed_import_resumes() {
+    let shell = Shell::start().await;
+    shell.write_json_lines("photos.jsonl", (0..20_000).map(create_photo));
+    let line = "import photos photos.jsonl --progress-file progress";
+    let mut process = shell.create_command(&format!("{line} --chunk-size 500")).spawn().unwrap();
+    wait_until(|| read_to_string(shell.get_path("progress")).is_ok_and(|text| text.contains("\"finish\"")));
+    process.kill().unwrap();
+    assert!(!process.wait().unwrap().success());
+
+    let deleted_ids = shell.read_ids("scan photos");
+    shell.write_json_lines("ids.txt", deleted_ids.iter().map(|&id| id.into()));
+    shell.run_command("delete photos --ids-file ids.txt");
+    shell.run_command(line);
+    let mut ids = [shell.read_ids("scan photos"), deleted_ids].concat();
+    ids.sort();
+    assert!(ids.into_iter().eq(0..20_000));
+}
