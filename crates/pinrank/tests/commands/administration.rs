@@ -9,7 +9,8 @@ async fn tags_and_leases_retain_versions_until_they_are_removed() {
     let shell = Shell::start().await;
     shell.import_photos(0..3);
     shell.run_command("tag create photos first");
-    let lease = shell.read_result("lease create photos --tag first --ttl-seconds 300")["lease"].clone();
+    let lease =
+        shell.read_result("lease create photos --tag first --ttl-seconds 300")["lease"].clone();
     shell.run_command("table set-retention photos --versions 1 --seconds 0");
     shell.run_command("delete photos --ids 0,1");
     shell.run_command("compact photos --purge");
@@ -32,10 +33,15 @@ async fn tags_and_leases_retain_versions_until_they_are_removed() {
 #[tokio::test]
 async fn tables_are_created_extended_and_dropped() {
     let shell = Shell::start().await;
-    shell.run_command("table create photos --dimension 3 --metric l2 --column caption=Utf8 --blob-column image");
+    shell.run_command(
+        "table create photos --dimension 3 --metric l2 --column caption=Utf8 --blob-column image",
+    );
     shell.run_command("table add-columns photos tags=List(Utf8)");
     let description = shell.read_result("table describe photos");
-    assert_eq!((&description["metric"], &description["blob_columns"]), (&json!("l2"), &json!(["image"])));
+    assert_eq!(
+        (&description["metric"], &description["blob_columns"]),
+        (&json!("l2"), &json!(["image"]))
+    );
     assert_eq!(description["columns"][4], json!({"name": "tags", "type": "List(Utf8)"}));
     shell.assert_failure("table drop photos", "--yes");
     assert_eq!(shell.run_command("table list"), "photos\n");

@@ -11,7 +11,10 @@ use crate::harness::Shell;
 const IMPORT: &str = "import photos rows.jsonl --blob-from image=path --blob-root";
 
 fn write_paths(shell: &Shell, paths: &[Option<&str>]) {
-    let rows = paths.iter().enumerate().map(|(id, path)| json!({"id": id, "embedding": [1], "path": path}));
+    let rows = paths
+        .iter()
+        .enumerate()
+        .map(|(id, path)| json!({"id": id, "embedding": [1], "path": path}));
     shell.write_json_lines("rows.jsonl", rows);
 }
 
@@ -22,10 +25,24 @@ async fn only_files_under_the_directory_are_copied() {
     shell.write_file("images/empty.jpg", "");
     shell.write_file("outside.txt", "private");
     let outside_path = shell.get_path("outside.txt").display().to_string();
-    for (name, target) in [("inside", "2024/a b.jpg"), ("relative", "../outside.txt"), ("absolute", &outside_path), ("parent", "..")] {
+    for (name, target) in [
+        ("inside", "2024/a b.jpg"),
+        ("relative", "../outside.txt"),
+        ("absolute", &outside_path),
+        ("parent", ".."),
+    ] {
         symlink(target, shell.get_path("images").join(name)).unwrap();
     }
-    for path in ["../outside.txt", "2024/../../outside.txt", &outside_path, "relative", "absolute", "parent/outside.txt", "2024", ""] {
+    for path in [
+        "../outside.txt",
+        "2024/../../outside.txt",
+        &outside_path,
+        "relative",
+        "absolute",
+        "parent/outside.txt",
+        "2024",
+        "",
+    ] {
         write_paths(&shell, &[Some(path)]);
         shell.assert_failure(&format!("{IMPORT} images"), &format!("row 0: cannot read '{path}'"));
     }
@@ -53,15 +70,24 @@ async fn s3_needs_explicit_credentials_and_reads_only_under_the_prefix() {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let endpoint = format!("http://{}", listener.local_addr().unwrap());
     let server = std::thread::spawn(|| serve_object(listener));
-    shell.variables.extend([("AWS_ENDPOINT", endpoint.clone()), ("AWS_METADATA_ENDPOINT", endpoint), ("AWS_ALLOW_HTTP", "true".into())]);
+    shell.variables.extend([
+        ("AWS_ENDPOINT", endpoint.clone()),
+        ("AWS_METADATA_ENDPOINT", endpoint),
+        ("AWS_ALLOW_HTTP", "true".into()),
+    ]);
 
     let line = format!("{IMPORT} s3://archive/images");
     write_paths(&shell, &[Some("../outside.txt")]);
     shell.assert_failure(&line, "AWS_ACCESS_KEY_ID");
-    shell.variables.extend([("AWS_ACCESS_KEY_ID", "test".into()), ("AWS_SECRET_ACCESS_KEY", "test".into())]);
+    shell
+        .variables
+        .extend([("AWS_ACCESS_KEY_ID", "test".into()), ("AWS_SECRET_ACCESS_KEY", "test".into())]);
     shell.assert_failure(&line, "must be relative");
     write_paths(&shell, &[Some("2024/a b#1.jpg")]);
     shell.run_command(&line);
     assert_eq!(server.join().unwrap(), "GET /archive/images/2024/a%20b%231.jpg HTTP/1.1");
-    assert_eq!(shell.read_result("scan photos --columns image"), json!({"id": "0", "image": "YWJj"}));
+    assert_eq!(
+        shell.read_result("scan photos --columns image"),
+        json!({"id": "0", "image": "YWJj"})
+    );
 }

@@ -10,7 +10,8 @@ struct Supervisor(Child);
 
 impl Supervisor {
     fn start(shell: &Shell, data_directory: &str) -> Self {
-        let line = format!("cluster up --nodes 1 --port 0 --search-threads 1 --data-dir {data_directory}");
+        let line =
+            format!("cluster up --nodes 1 --port 0 --search-threads 1 --data-dir {data_directory}");
         let mut supervisor = Self(shell.create_command(&line).spawn().unwrap());
         let mut lines = BufReader::new(supervisor.0.stdout.as_mut().unwrap()).lines();
         assert!(lines.any(|line| line.unwrap().contains("ready")));
@@ -31,7 +32,10 @@ fn only_running_local_cluster_is_the_default() {
     let first = Supervisor::start(&shell, "first");
     shell.run_command("table create photos --dimension 2");
     let address = shell.read_result("status")["nodes"][0]["address"].clone();
-    shell.assert_failure(&format!("table list --url grpc://{}", address.as_str().unwrap()), "PINRANK_TOKEN is not set");
+    shell.assert_failure(
+        &format!("table list --url grpc://{}", address.as_str().unwrap()),
+        "PINRANK_TOKEN is not set",
+    );
 
     let _second = Supervisor::start(&shell, "second");
     shell.assert_failure("table list", "several local clusters");

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, BinaryArray, Int64Array, ListArray, RecordBatch, TimestampSecondArray};
+use arrow::array::{
+    ArrayRef, BinaryArray, Int64Array, ListArray, RecordBatch, TimestampSecondArray,
+};
 use arrow::datatypes::Float32Type;
 use serde_json::Value;
 
@@ -11,14 +13,21 @@ use crate::harness::{Shell, wait_until};
 /// Creates table `source`, in which no column has a default name or role.
 fn import_source(shell: &Shell) {
     let ids = || 0..3000_i64;
-    let vectors = Arc::new(ListArray::from_iter_primitive::<Float32Type, _, _>(ids().map(|id| Some([Some(id as f32 / 7.0)]))));
-    let blobs = Arc::new(BinaryArray::from_iter(ids().map(|id| (id % 3 > 0).then(|| vec![id as u8; id as usize % 5]))));
+    let vectors = Arc::new(ListArray::from_iter_primitive::<Float32Type, _, _>(
+        ids().map(|id| Some([Some(id as f32 / 7.0)])),
+    ));
+    let blobs = Arc::new(BinaryArray::from_iter(
+        ids().map(|id| (id % 3 > 0).then(|| vec![id as u8; id as usize % 5])),
+    ));
     let columns: [(_, ArrayRef); 6] = [
         ("image", blobs.clone()),
         ("colors", vectors.clone()),
         ("clip.v1", vectors),
         ("key", Arc::new(Int64Array::from_iter_values(ids()))),
-        ("taken_at", Arc::new(TimestampSecondArray::from_iter_values(ids()).with_timezone("Europe/Paris"))),
+        (
+            "taken_at",
+            Arc::new(TimestampSecondArray::from_iter_values(ids()).with_timezone("Europe/Paris")),
+        ),
         ("digest", blobs),
     ];
     shell.write_parquet("source.parquet", &RecordBatch::try_from_iter(columns).unwrap());
@@ -28,7 +37,8 @@ fn import_source(shell: &Shell) {
 /// Returns the definition and the sorted rows of one version.
 fn read_table(shell: &Shell, selector: &str) -> (Vec<Value>, Vec<Value>) {
     let description = shell.read_result(&format!("table describe {selector}"));
-    let definition = ["id_column", "vector_column", "metric", "blob_columns", "columns"].map(|name| description[name].clone());
+    let definition = ["id_column", "vector_column", "metric", "blob_columns", "columns"]
+        .map(|name| description[name].clone());
     let mut rows = shell.read_rows(&format!("scan {selector} --columns *"));
     rows.sort_by_cached_key(Value::to_string);
     (definition.into(), rows)
@@ -44,8 +54,13 @@ async fn import_restores_an_export_without_options() {
     assert_eq!(expected.1.len(), 2990);
     shell.run_command("delete source --where key>=0");
 
-    for (table, destination, file_count) in [("first", "backup", 2), ("second", "backup.parquet", 1)] {
-        assert_eq!(shell.read_result(&format!("export source {destination} --tag backup"))["file_count"], file_count);
+    for (table, destination, file_count) in
+        [("first", "backup", 2), ("second", "backup.parquet", 1)]
+    {
+        assert_eq!(
+            shell.read_result(&format!("export source {destination} --tag backup"))["file_count"],
+            file_count
+        );
         shell.assert_failure(&format!("export source {destination}"), "already exists");
         shell.run_command(&format!("import {table} {destination}"));
         assert!(read_table(&shell, table) == expected, "{destination}");
@@ -77,9 +92,14 @@ async fn killed_export_leaves_no_destination() {
     }
     std::fs::create_dir(shell.get_path("output")).unwrap();
     let mut process = shell.create_command("export source output/backup").spawn().unwrap();
-    wait_until(|| shell.list_directory("output").iter().any(|path| path.read_dir().unwrap().count() > 0));
+    wait_until(|| {
+        shell.list_directory("output").iter().any(|path| path.read_dir().unwrap().count() > 0)
+    });
     process.kill().unwrap();
     process.wait().unwrap();
     assert!(!shell.get_path("output/backup").exists());
-    shell.assert_failure(&format!("import restored {:?}", shell.list_directory("output")[0]), "part-");
+    shell.assert_failure(
+        &format!("import restored {:?}", shell.list_directory("output")[0]),
+        "part-",
+    );
 }

@@ -31,9 +31,15 @@ impl Shell {
     pub async fn start_with(node_count: usize, options: &[&str]) -> Self {
         let mut shell = Self::without_cluster();
         let options = [&["--search-threads=1"], options].concat();
-        let cluster = ClusterHarness::start(Path::new(BINARY), &shell.get_path("data"), node_count, &options).await.unwrap();
+        let cluster =
+            ClusterHarness::start(Path::new(BINARY), &shell.get_path("data"), node_count, &options)
+                .await
+                .unwrap();
         let urls = Vec::from_iter(cluster.manifest().nodes.iter().map(|node| node.flight.clone()));
-        shell.variables = vec![("PINRANK_URL", urls.join(",")), ("PINRANK_TOKEN", cluster.manifest().token.clone())];
+        shell.variables = vec![
+            ("PINRANK_URL", urls.join(",")),
+            ("PINRANK_TOKEN", cluster.manifest().token.clone()),
+        ];
         shell.cluster = Some(cluster);
         shell
     }
@@ -46,9 +52,16 @@ impl Shell {
     pub fn create_command(&self, line: &str) -> Command {
         let mut command = Command::new(BINARY);
         for (index, part) in line.split('"').enumerate() {
-            command.args(if index % 2 == 1 { vec![part] } else { part.split_whitespace().collect() });
+            command.args(if index % 2 == 1 {
+                vec![part]
+            } else {
+                part.split_whitespace().collect()
+            });
         }
-        command.env_clear().env("XDG_STATE_HOME", self.get_path("state")).envs(self.variables.clone());
+        command
+            .env_clear()
+            .env("XDG_STATE_HOME", self.get_path("state"))
+            .envs(self.variables.clone());
         command.current_dir(&self.directory).stdout(Stdio::piped()).stderr(Stdio::piped());
         command
     }
@@ -63,7 +76,10 @@ impl Shell {
 
     #[track_caller]
     pub fn read_rows(&self, line: &str) -> Vec<Value> {
-        self.run_command(&format!("{line} --json")).lines().map(|row| row.parse().unwrap()).collect()
+        self.run_command(&format!("{line} --json"))
+            .lines()
+            .map(|row| row.parse().unwrap())
+            .collect()
     }
 
     #[track_caller]
@@ -74,7 +90,10 @@ impl Shell {
 
     #[track_caller]
     pub fn read_ids(&self, line: &str) -> Vec<i64> {
-        self.read_rows(line).iter().map(|row| row["id"].as_str().unwrap().parse().unwrap()).collect()
+        self.read_rows(line)
+            .iter()
+            .map(|row| row["id"].as_str().unwrap().parse().unwrap())
+            .collect()
     }
 
     #[track_caller]
@@ -82,7 +101,10 @@ impl Shell {
         let output = self.create_command(line).output().unwrap();
         let message = String::from_utf8(output.stderr).unwrap();
         assert!(!output.status.success(), "{line} succeeded");
-        assert!(message.contains(expected_message) && !message.contains("panicked"), "{line}: {message}");
+        assert!(
+            message.contains(expected_message) && !message.contains("panicked"),
+            "{line}: {message}"
+        );
     }
 
     pub fn write_file(&self, name: &str, contents: impl AsRef<[u8]>) {
@@ -95,13 +117,20 @@ impl Shell {
     }
 
     pub fn write_parquet(&self, name: &str, batch: &RecordBatch) {
-        let mut writer = ArrowWriter::try_new(File::create(self.get_path(name)).unwrap(), batch.schema(), None).unwrap();
+        let mut writer =
+            ArrowWriter::try_new(File::create(self.get_path(name)).unwrap(), batch.schema(), None)
+                .unwrap();
         writer.write(batch).unwrap();
         writer.close().unwrap();
     }
 
     pub fn list_directory(&self, name: &str) -> Vec<PathBuf> {
-        self.get_path(name).read_dir().into_iter().flatten().map(|entry| entry.unwrap().path()).collect()
+        self.get_path(name)
+            .read_dir()
+            .into_iter()
+            .flatten()
+            .map(|entry| entry.unwrap().path())
+            .collect()
     }
 
     /// Imports the rows `ids` into table `photos`.

@@ -12,7 +12,13 @@ use crate::harness::{Shell, create_photo};
 
 fn create_batch(id: i32) -> RecordBatch {
     let columns: [(_, ArrayRef); 3] = [
-        ("vector", Arc::new(ListArray::from_iter_primitive::<Float64Type, _, _>([Some([Some(1.0), Some(id.into())])]))),
+        (
+            "vector",
+            Arc::new(ListArray::from_iter_primitive::<Float64Type, _, _>([Some([
+                Some(1.0),
+                Some(id.into()),
+            ])])),
+        ),
         ("id", Arc::new(Int32Array::from(vec![id]))),
         ("agency", Arc::new(DictionaryArray::<Int8Type>::from_iter(["north"]))),
     ];
@@ -35,7 +41,12 @@ fn write_arrow_files(shell: &Shell) {
 
 fn write_matrix(shell: &Shell, name: &str, components: [f64; 4]) {
     let mut bytes = Vec::new();
-    let mut writer = npyz::WriteOptions::new().default_dtype().shape(&[2, 2]).writer(&mut bytes).begin_nd().unwrap();
+    let mut writer = npyz::WriteOptions::new()
+        .default_dtype()
+        .shape(&[2, 2])
+        .writer(&mut bytes)
+        .begin_nd()
+        .unwrap();
     writer.extend(components).unwrap();
     writer.finish().unwrap();
     shell.write_file(name, bytes);
@@ -45,10 +56,14 @@ fn write_matrix(shell: &Shell, name: &str, components: [f64; 4]) {
 async fn directory_of_mixed_formats_becomes_one_table() {
     let shell = Shell::start().await;
     write_arrow_files(&shell);
-    shell.write_json_lines("input/d.jsonl", [json!({"agency": "north", "id": "6", "vector": [1, 6]})]);
+    shell.write_json_lines(
+        "input/d.jsonl",
+        [json!({"agency": "north", "id": "6", "vector": [1, 6]})],
+    );
     shell.write_file("input/_temporary/e.parquet", "unfinished");
     assert_eq!(shell.read_result("import photos input input/a.arrow")["row_count"], 6);
-    let expected = (1..=6).map(|id| json!({"id": id.to_string(), "vector": [1.0, f64::from(id)], "agency": "north"}));
+    let expected = (1..=6)
+        .map(|id| json!({"id": id.to_string(), "vector": [1.0, f64::from(id)], "agency": "north"}));
     assert_eq!(shell.read_rows("get photos 1,2,3,4,5,6 --columns *"), Vec::from_iter(expected));
     shell.assert_failure("import photos input --metric dot", "the existing table has cosine");
 }
@@ -69,12 +84,23 @@ async fn json_is_decoded_exactly_with_the_types_of_the_table() {
     let shell = Shell::start().await;
     shell.run_command("table create photos --dimension 1 --column day=Date32 --column count=Int16 --column fee=Decimal128(20,2) --blob-column image");
     let row = json!({"id": i64::MAX.to_string(), "embedding": [2.0], "day": "2024-02-29", "count": 3, "fee": 1.25, "image": "AP8="});
-    shell.write_file("rows.jsonl", format!("\u{feff}{row}\r\n\r\n{}", json!({"id": 1, "embedding": [1], "count": 4.0})));
+    shell.write_file(
+        "rows.jsonl",
+        format!("\u{feff}{row}\r\n\r\n{}", json!({"id": 1, "embedding": [1], "count": 4.0})),
+    );
     shell.run_command("import photos rows.jsonl");
-    let sparse_row = json!({"id": "1", "embedding": [1.0], "day": null, "count": 4, "fee": null, "image": null});
+    let sparse_row =
+        json!({"id": "1", "embedding": [1.0], "day": null, "count": 4, "fee": null, "image": null});
     assert_eq!(shell.read_rows("scan photos --columns *"), [row.clone(), sparse_row.clone()]);
 
-    for (column, value) in [("id", json!(1.5)), ("count", json!(1.5)), ("count", json!(40_000)), ("fee", json!(0.125)), ("day", json!("01/02/2024")), ("image", json!("a.jpg"))] {
+    for (column, value) in [
+        ("id", json!(1.5)),
+        ("count", json!(1.5)),
+        ("count", json!(40_000)),
+        ("fee", json!(0.125)),
+        ("day", json!("01/02/2024")),
+        ("image", json!("a.jpg")),
+    ] {
         let mut invalid_row = sparse_row.clone();
         invalid_row[column] = value;
         shell.write_json_lines("rows.jsonl", [row.clone(), invalid_row]);

@@ -28,7 +28,9 @@ fn assert_takedowns_remain(shell: &Shell) {
 
 /// Leaves the progress file as a crash would, `age_seconds` ago and before any acknowledgment.
 fn remove_acknowledgments(shell: &Shell, age_seconds: u64) {
-    let [path] = &shell.list_directory("state/pinrank/imports")[..] else { panic!("no progress file") };
+    let [path] = &shell.list_directory("state/pinrank/imports")[..] else {
+        panic!("no progress file")
+    };
     let mut text = String::new();
     for line in read_to_string(path).unwrap().lines().filter(|line| !line.contains("\"finish\"")) {
         let mut event: Value = line.parse().unwrap();
@@ -82,7 +84,9 @@ async fn killed_import_resumes() {
     shell.write_json_lines("photos.jsonl", (0..20_000).map(create_photo));
     let line = "import photos photos.jsonl --progress-file progress";
     let mut process = shell.create_command(&format!("{line} --chunk-size 500")).spawn().unwrap();
-    wait_until(|| read_to_string(shell.get_path("progress")).is_ok_and(|text| text.contains("\"finish\"")));
+    wait_until(|| {
+        read_to_string(shell.get_path("progress")).is_ok_and(|text| text.contains("\"finish\""))
+    });
     process.kill().unwrap();
     assert!(!process.wait().unwrap().success());
 

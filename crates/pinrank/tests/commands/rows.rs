@@ -37,7 +37,8 @@ async fn update_and_delete_change_only_the_selected_rows() {
     assert_eq!(shell.read_result("table describe photos")["version"], 2);
 
     shell.run_command("update photos --ids 1 --set caption=1984 --set year=1984 --set embedding=[7,8] --set-null path");
-    let expected = json!({"id": "1", "embedding": [7.0, 8.0], "caption": "1984", "year": 1984, "path": null});
+    let expected =
+        json!({"id": "1", "embedding": [7.0, 8.0], "caption": "1984", "year": 1984, "path": null});
     assert_eq!(shell.read_result("get photos 1 --columns *"), expected);
     shell.assert_failure("update photos --ids 1 --set year=1.5", "column 'year'");
     shell.write_file("ids.txt", "\u{feff}1\r\n\r\n 3\r\n");
@@ -55,7 +56,10 @@ async fn control_characters_are_escaped_in_all_output() {
         for format in ["", "--json"] {
             let output = shell.create_command(&format!("{line} {format}")).output().unwrap();
             let bytes = [output.stdout, output.stderr].concat();
-            assert!(bytes.iter().all(|byte| matches!(byte, b' '..=b'~' | b'\n')), "{line} {format}");
+            assert!(
+                bytes.iter().all(|byte| matches!(byte, b' '..=b'~' | b'\n')),
+                "{line} {format}"
+            );
             assert!(String::from_utf8(bytes).unwrap().contains("[2J"), "{line} {format}");
         }
     }
@@ -69,7 +73,8 @@ async fn closed_pipe_ends_a_command_quietly() {
     for line in ["scan photos", "scan photos --json", "status"] {
         let (reader, writer) = std::os::unix::net::UnixStream::pair().unwrap();
         reader.shutdown(std::net::Shutdown::Read).unwrap();
-        let output = shell.create_command(line).stdout(std::os::fd::OwnedFd::from(writer)).output().unwrap();
+        let output =
+            shell.create_command(line).stdout(std::os::fd::OwnedFd::from(writer)).output().unwrap();
         assert!(output.status.success() && output.stderr.is_empty(), "{line}: {output:?}");
     }
 }

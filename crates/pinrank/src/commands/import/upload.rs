@@ -53,10 +53,11 @@ impl Uploader {
         tokio::select! {
             biased;
             outcome = self.handle_signals() => outcome?,
-            () = uploads => self.progress_bar.finish_and_clear(),
+            () = uploads => {}
         }
-        let Some(error) = self.first_error.lock().take() else { return Ok(()) };
         let row_count = self.progress_bar.position();
+        self.progress_bar.finish_and_clear();
+        let Some(error) = self.first_error.lock().take() else { return Ok(()) };
         print_message(format_args!(
             "This run committed {row_count} rows. Repeat the command to resume."
         ));
