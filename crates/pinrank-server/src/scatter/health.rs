@@ -1,5 +1,6 @@
 //! What a coordinator has recently learned about each search node.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,12 +8,15 @@ use moka::sync::Cache;
 use parking_lot::Mutex;
 use pinrank_core::{FileId, NodeId};
 use pinrank_rpc::RpcClient;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::search::placement::Member;
 
 /// A node that does not answer a ping in this time is suspect until it answers again.
 const PING_TIMEOUT: Duration = Duration::from_millis(100);
+/// A node is avoided already when a ping has taken this long. That is weak evidence, which a stall
+/// of the coordinator would give for every node, so only one node at a time is avoided for it.
+const LATE_PING_DELAY: Duration = Duration::from_millis(15);
 /// After a node reports that it is loading a segment, other owners are preferred for this long.
 const LOADING_BACKOFF: Duration = Duration::from_millis(250);
 const CONTACT_RETENTION: Duration = Duration::from_secs(60);
@@ -28,6 +32,10 @@ pub(super) enum Availability {
 pub(super) struct NodeHealth {
     pub rpc_client: RpcClient,
     loading_segments: Cache<(NodeId, FileId), ()>,
+    /// The nodes that appear in `loading_segments`.
+    loading_nodes: Cache<NodeId, ()>,
+    /// The node whose ping has exceeded [`LATE_PING_DELAY`].
+    late_node: Mutex<Option<NodeId>>,
     /// The time of the last reply from, or ping to, each node.
     contact_times: Cache<NodeId, Arc<Mutex<Option<Instant>>>>,
 }
@@ -37,6 +45,8 @@ impl NodeHealth {
         Self {
             rpc_client,
             loading_segments: Cache::builder().time_to_live(LOADING_BACKOFF).build(),
+            loading_nodes: Cache::builder().time_to_live(LOADING_BACKOFF).build(),
+            late_node: Mutex::default(),
             contact_times: Cache::builder().time_to_idle(CONTACT_RETENTION).build(),
         }
     }
@@ -45,8 +55,18 @@ impl NodeHealth {
         self.rpc_client.is_suspect(&node.address)
     }
 
+    /// Returns whether `node` is suspect, or probably about to be.
+    pub fn is_unresponsive(&self, node: &Member) -> bool {
+        *self.late_node.lock() == Some(node.id) || self.is_suspect(node)
+    }
+
+    /// Returns whether `node` is [`Availability::Ready`] for every segment.
+    pub fn is_ready(&self, node: &Member) -> bool {
+        !self.is_unresponsive(node) && !self.loading_nodes.contains_key(&node.id)
+    }
+
     pub fn get_availability(&self, node: &Member, segment: FileId) -> Availability {
-        if self.is_suspect(node) {
+        if self.is_unresponsive(node) {
             Availability::Suspect
         } else if self.loading_segments.contains_key(&(node.id, segment)) {
             Availability::Loading
@@ -57,6 +77,7 @@ impl NodeHealth {
 
     pub fn record_loading(&self, node: &Member, segment: FileId) {
         self.loading_segments.insert((node.id, segment), ());
+        self.loading_nodes.insert(node.id, ());
     }
 
     pub fn record_contact(&self, node: &Member) {
@@ -65,13 +86,20 @@ impl NodeHealth {
 
     /// Pings `node` unless it has replied or been pinged within `max_silence`. This tells a paused
     /// or unreachable node, which becomes suspect, from one that is only busy.
-    pub fn probe_if_silent(&self, node: &Arc<Member>, max_silence: Duration) {
+    pub fn probe_if_silent(self: &Arc<Self>, node: &Arc<Member>, max_silence: Duration) {
         let contact_time = self.contact_times.get_with(node.id, Arc::default);
         let mut contact_time = contact_time.lock();
         if contact_time.is_none_or(|time| time.elapsed() >= max_silence) {
             *contact_time = Some(Instant::now());
-            let (rpc_client, node) = (self.rpc_client.clone(), node.clone());
-            tokio::spawn(async move { rpc_client.ping(&node.address, PING_TIMEOUT).await });
+            tokio::spawn(self.clone().ping_node(node.clone()));
         }
+    }
+
+    async fn ping_node(self: Arc<Self>, node: Arc<Member>) {
+        let mut ping = pin!(self.rpc_client.ping(&node.address, PING_TIMEOUT));
+        while timeout(LATE_PING_DELAY, &mut ping).await.is_err() {
+            self.late_node.lock().get_or_insert(node.id);
+        }
+        self.late_node.lock().take_if(|late_id| *late_id == node.id);
     }
 }

@@ -1,8 +1,8 @@
 //! Merges the nodes' hits, and finds the replies whose quota may have cut off a top row.
 
 use itertools::Itertools;
-use pinrank_core::compare_ranks;
-use pinrank_table::{RowAddress, SegmentRef};
+use pinrank_core::{FileId, compare_ranks};
+use pinrank_table::RowAddress;
 
 use super::RankedRow;
 use super::coverage::Reply;
@@ -10,13 +10,13 @@ use crate::search::protocol::RankOutput;
 
 /// The replies of one round of ranking.
 pub(super) struct Round {
-    pub segments: Vec<SegmentRef>,
+    pub segments: Vec<FileId>,
     pub replies: Vec<Reply<RankOutput>>,
 }
 
 /// Segments that must be ranked again, without a quota, for some queries.
 pub(super) struct Shortfall {
-    pub segments: Vec<SegmentRef>,
+    pub segments: Vec<FileId>,
     pub query_indexes: Vec<usize>,
 }
 
@@ -35,8 +35,7 @@ impl Round {
         let row_lists = self.replies.iter().map(|reply| {
             let hits = reply.output.hit_lists[query_index].iter();
             hits.filter(|hit| reply.is_accepted[hit.target_index as usize]).map(|hit| {
-                let segment =
-                    self.segments[reply.segment_indexes[hit.target_index as usize]].file.id;
+                let segment = self.segments[reply.segment_indexes[hit.target_index as usize]];
                 let address = RowAddress { segment, position: hit.position };
                 RankedRow { score: hit.score, id: hit.id, address }
             })
@@ -52,7 +51,7 @@ impl Round {
     /// it returned, so it can be in the top `k` only if that last row ranks before the `k`-th.
     pub fn find_shortfalls(&self, rankings: &[Vec<RankedRow>], k: usize) -> Vec<Shortfall> {
         let check_reply = |reply: &Reply<RankOutput>| {
-            let RankOutput { quota, hit_lists } = &reply.output;
+            let RankOutput { quota, hit_lists, .. } = &reply.output;
             let query_indexes: Vec<_> = (hit_lists.iter().zip(rankings))
                 .positions(|(hits, ranking)| {
                     let Some(last) = hits.get(quota - 1) else { return false };

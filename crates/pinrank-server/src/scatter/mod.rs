@@ -1,5 +1,6 @@
 //! The coordinator's side of search: divides requests among search nodes and merges the replies.
 
+mod admission;
 mod coverage;
 mod health;
 mod hedging;
@@ -7,6 +8,7 @@ mod merge;
 mod metrics;
 mod node_choice;
 mod preload;
+mod progress;
 mod quota;
 mod rank;
 mod routes;
@@ -23,6 +25,8 @@ use pinrank_catalog::Membership;
 use pinrank_core::TableId;
 use pinrank_rpc::RpcClient;
 
+use self::admission::ConcurrencyLimit;
+pub use self::admission::SearchPermit;
 use self::coverage::Scatterer;
 use self::health::NodeHealth;
 use self::quota::QuotaPolicy;
@@ -46,6 +50,7 @@ struct ClusterState {
     ranks: Scatterer<RankPart>,
     takes: Scatterer<TakePart>,
     finds: Scatterer<FindPart>,
+    interactive_limit: ConcurrencyLimit,
     /// By table and the logarithm of K.
     quota_policies: Cache<(TableId, u32), Arc<Mutex<QuotaPolicy>>>,
 }
@@ -60,6 +65,7 @@ impl SearchCluster {
             ranks: Scatterer::start(routes.clone(), health.clone()),
             takes: Scatterer::start(routes.clone(), health.clone()),
             finds: Scatterer::start(routes.clone(), health.clone()),
+            interactive_limit: ConcurrencyLimit::default(),
             quota_policies: Cache::new(MAX_QUOTA_POLICY_COUNT),
             routes,
             health,

@@ -24,14 +24,17 @@ pub(super) struct SegmentHistory {
     pending_nodes: Vec<Arc<Member>>,
     loading_nodes: Vec<NodeId>,
     failures: Vec<(NodeId, Error)>,
+    /// Whether a node has refused to serve the segment in a shared message.
+    pub is_slow: bool,
     /// Since when every pending node has been suspect, with no other node left to ask.
     unreachable_since: Option<Instant>,
 }
 
 impl SegmentHistory {
-    pub fn new(segment: FileId) -> Self {
-        let (pending_nodes, loading_nodes, failures) = Default::default();
-        Self { segment, pending_nodes, loading_nodes, failures, unreachable_since: None }
+    pub fn new(segment: FileId, pending_node: Option<Arc<Member>>) -> Self {
+        let pending_nodes = Vec::from_iter(pending_node);
+        let (loading_nodes, failures, is_slow) = Default::default();
+        Self { segment, pending_nodes, loading_nodes, failures, is_slow, unreachable_since: None }
     }
 
     pub fn record_start(&mut self, node: &Arc<Member>) {
@@ -45,6 +48,7 @@ impl SegmentHistory {
                 self.loading_nodes.push(node.id)
             }
             Refusal::Loading(_) => {}
+            Refusal::Slow => self.is_slow = true,
             Refusal::Failed(error) => self.failures.push((node.id, error.clone())),
         }
     }

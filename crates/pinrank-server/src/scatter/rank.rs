@@ -5,12 +5,12 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use pinrank_core::{Error, Predicate, Result};
-use pinrank_table::{RowAddress, SegmentRef, Snapshot};
+use pinrank_core::{Error, FileId, Predicate, Result};
+use pinrank_table::{RowAddress, Snapshot};
 
 use super::coverage::ScatterRequest;
 use super::merge::{Round, Shortfall};
-use super::{SearchCluster, metrics};
+use super::{SearchCluster, SearchPermit, metrics};
 use crate::search::blocking::run_computation;
 use crate::search::protocol::{RankPart, RankQuery};
 use crate::search::{Priority, estimate_scan_cost};
@@ -60,11 +60,18 @@ pub struct Ranking {
 }
 
 impl SearchCluster {
+    /// Admits a search for `k` rows for each of `query_count` vectors, before any work is done for
+    /// it, or fails with `OVERLOADED`. A batch needs no permit, because it has its own queues.
+    pub fn admit_search(&self, query_count: usize, k: usize) -> Result<Option<SearchPermit>> {
+        let limit = &self.state.interactive_limit;
+        is_interactive_size(query_count, k).then(|| limit.try_acquire_permit()).transpose()
+    }
+
     /// Returns exactly the best rows for each vector. Dropping the future cancels the scans.
     pub async fn rank(&self, mut request: RankRequest) -> Result<Ranking> {
         validate_request(&request).await?;
         let (query_count, k) = (request.vectors.len(), request.k);
-        if query_count > MAX_INTERACTIVE_QUERY_COUNT.min(MAX_INTERACTIVE_HIT_COUNT / k) {
+        if !is_interactive_size(query_count, k) {
             request.priority = Priority::Batch;
         }
         let group_count = self.state.routes.get_topology()?.groups.len();
@@ -86,7 +93,7 @@ impl SearchCluster {
     ) -> Result<Vec<Vec<RankedRow>>> {
         let (snapshot, query_count, k) = (&request.snapshot, vectors.len(), request.k);
         let (segments, row_counts): (Vec<_>, Vec<_>) = (snapshot.segments.iter())
-            .map(|entry| (entry.segment, entry.count_live_rows()))
+            .map(|entry| (entry.segment.file.id, entry.count_live_rows()))
             .filter(|(_, row_count)| *row_count > 0)
             .unzip();
         let total_row_count: u64 = row_counts.iter().sum();
@@ -102,6 +109,10 @@ impl SearchCluster {
             .map(|vector| RankQuery { vector: vector.clone(), min_score: None })
             .collect();
         let round = self.run_round(request, segments, queries, compute_quota).await?;
+        if request.priority == Priority::Interactive {
+            let is_congested = round.replies.iter().any(|reply| reply.output.is_congested);
+            self.state.interactive_limit.record_ranking(is_congested);
+        }
 
         let is_expensive = query_count * k > MAX_INTERACTIVE_HIT_COUNT;
         let (mut rankings, shortfalls) = run_computation(is_expensive, move || {
@@ -148,20 +159,22 @@ impl SearchCluster {
     async fn run_round(
         &self,
         request: &RankRequest,
-        segments: Vec<SegmentRef>,
+        segments: Vec<FileId>,
         queries: Arc<[RankQuery]>,
         compute_quota: impl Fn(&[usize]) -> usize,
     ) -> Result<Round> {
         let filter = request.filter.as_deref().map(Arc::from);
         let create_part = |segment_indexes: &[usize]| RankPart {
             snapshot: request.snapshot.id,
-            segments: segment_indexes.iter().map(|&index| segments[index].file.id).collect(),
+            segments: segment_indexes.iter().map(|&index| segments[index]).collect(),
             filter: filter.clone(),
             queries: queries.clone(),
             quota: compute_quota(segment_indexes),
             priority: request.priority,
         };
-        let row_count = segments.iter().map(|segment| segment.row_count as usize).sum();
+        let mean_row_count =
+            request.snapshot.summary.row_count as usize / request.snapshot.segments.len().max(1);
+        let row_count = mean_row_count * segments.len();
         let query_cost =
             estimate_scan_cost(row_count, request.snapshot.schema.dimension(), request.k);
         let scatter_request = ScatterRequest {
@@ -173,6 +186,11 @@ impl SearchCluster {
         let replies = self.state.ranks.cover_segments(scatter_request, create_part).await?;
         Ok(Round { segments, replies })
     }
+}
+
+fn is_interactive_size(query_count: usize, k: usize) -> bool {
+    query_count <= MAX_INTERACTIVE_QUERY_COUNT
+        && query_count.saturating_mul(k) <= MAX_INTERACTIVE_HIT_COUNT
 }
 
 /// Refuses bad input even if the snapshot has no segment on which a search node would notice it.

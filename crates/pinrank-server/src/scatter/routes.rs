@@ -58,6 +58,13 @@ impl Routes {
         self.placement.topology()
     }
 
+    /// Returns the first of [`Self::list_owners`] if the snapshot or the newest one has `segment`.
+    pub fn find_owner(&self, segment: FileId, group_index: usize) -> Option<&Arc<Member>> {
+        let owners = (self.newest.placement.find_owners(segment))
+            .or_else(|| self.placement.find_owners(segment))?;
+        Some(&owners[group_index % owners.len()])
+    }
+
     /// Lists the owners of `segment`, starting with the one in group `group_index`.
     pub fn list_owners(
         &self,
@@ -65,7 +72,7 @@ impl Routes {
         group_index: usize,
     ) -> impl Iterator<Item = Arc<Member>> {
         // Nodes load by the latest version, so an older snapshot follows it where it can.
-        let is_in_newest = self.newest.placement.contains_segment(segment);
+        let is_in_newest = self.newest.placement.find_owners(segment).is_some();
         let placement = if is_in_newest { &self.newest.placement } else { &self.placement };
         let owners = placement.get_owners(segment);
         (0..owners.len()).map(move |offset| owners[(group_index + offset) % owners.len()].clone())

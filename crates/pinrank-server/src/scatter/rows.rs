@@ -1,17 +1,16 @@
 //! Finds and takes rows on the search nodes that hold their segments.
 
-use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::compute::{concat_batches, interleave_record_batch};
 use async_trait::async_trait;
+use foldhash::{HashMap, HashMapExt};
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use pinrank_core::Result;
 use pinrank_core::api::RowSelector;
-use pinrank_core::ipc::decode_batch;
 use pinrank_table::{RowAddress, RowSource, SegmentRef, Snapshot};
 use roaring::RoaringBitmap;
 
@@ -58,7 +57,8 @@ impl RowSource for SearchCluster {
                 segments,
             }
         };
-        let request = ScatterRequest { snapshot, segments: &candidates, is_bulk, size };
+        let segment_ids = candidates.iter().map(|segment| segment.file.id).collect_vec();
+        let request = ScatterRequest { snapshot, segments: &segment_ids, is_bulk, size };
         let mut matches = vec![RoaringBitmap::new(); segments.len()];
         for reply in self.state.finds.cover_segments(request, create_part).await? {
             // Replies that overlap are equal on the segments that they share.
@@ -117,8 +117,8 @@ impl SearchCluster {
         let (segment_ids, (positions, output_indexes)): (Vec<_>, (Vec<_>, Vec<_>)) =
             rows_by_segment.into_iter().unzip();
         let segments: Vec<_> = segment_ids
-            .into_iter()
-            .map(|id| Ok(get_segment_entry(snapshot, id)?.segment))
+            .iter()
+            .map(|&id| Ok(get_segment_entry(snapshot, id)?.segment))
             .collect::<Result<_>>()?;
         let schema = EncodedSchema::encode(&snapshot.schema)?;
         let create_part = |indexes: &[usize]| TakePart {
@@ -129,8 +129,9 @@ impl SearchCluster {
         };
         let row_count = addresses.len();
         let request =
-            ScatterRequest { snapshot, segments: &segments, is_bulk, size: row_count as u64 };
+            ScatterRequest { snapshot, segments: &segment_ids, is_bulk, size: row_count as u64 };
         let replies = self.state.takes.cover_segments(request, create_part).await?;
+        let output_schema = Arc::new(snapshot.schema.stored_schema().project(columns)?);
         run_computation(is_bulk, move || {
             let mut sources = vec![(0, 0); row_count];
             let mut batches = Vec::with_capacity(replies.len());
@@ -140,7 +141,7 @@ impl SearchCluster {
                 for (row_index, &output_index) in reply_rows.enumerate() {
                     sources[output_index] = (batch_index, row_index);
                 }
-                batches.push(decode_batch(reply.output)?);
+                batches.push(reply.output.decode(output_schema.clone())?);
             }
             Ok(interleave_record_batch(&batches.iter().collect_vec(), &sources)?)
         })

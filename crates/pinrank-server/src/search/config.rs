@@ -1,8 +1,12 @@
 //! The resource limits of a search node.
 
+use std::num::NonZeroUsize;
 use std::time::Duration;
 
 use sysinfo::System;
+
+use super::Priority;
+use super::placement::count_automatic_groups;
 
 /// The assumed memory of a machine that does not report it.
 const FALLBACK_MEMORY_BYTES: u64 = 4 << 30;
@@ -14,9 +18,10 @@ pub struct SearchConfig {
     pub thread_count: usize,
     /// The memory for segments, indexes and masks. Default: 60% of the machine or container.
     pub memory_budget_bytes: usize,
-    /// The estimated scan time of waiting interactive queries above which new ones are refused.
+    /// The estimated scan time of waiting interactive queries above which coordinators refuse new
+    /// ones. The node itself refuses them at four times this.
     pub interactive_queue_budget: Duration,
-    /// The same limit for batch queries.
+    /// The estimated scan time of waiting batch queries above which the node refuses new ones.
     pub batch_queue_budget: Duration,
     /// Whether flat indexes are replaced by clustered ones in the background.
     pub optimizes_indexes: bool,
@@ -39,6 +44,26 @@ impl Default for SearchConfig {
 }
 
 impl SearchConfig {
+    /// Returns the defaults for each of `node_count` nodes that share this machine. A query goes to
+    /// one search group, so each group gets all cores. The memory is divided among all nodes.
+    pub fn for_shared_machine(node_count: NonZeroUsize) -> Self {
+        let defaults = Self::default();
+        let group_size = node_count.get() / count_automatic_groups(node_count.get());
+        Self {
+            thread_count: defaults.thread_count.div_ceil(group_size),
+            memory_budget_bytes: defaults.memory_budget_bytes / node_count,
+            ..defaults
+        }
+    }
+
+    /// Returns the estimated waiting work above which the node refuses a part.
+    pub(super) fn get_max_backlog(&self, priority: Priority) -> Duration {
+        match priority {
+            Priority::Interactive => self.interactive_queue_budget * 4,
+            Priority::Batch => self.batch_queue_budget,
+        }
+    }
+
     /// Returns how many large segments are loaded at the same time.
     pub(super) fn get_load_concurrency(&self) -> usize {
         self.thread_count.clamp(2, 8)

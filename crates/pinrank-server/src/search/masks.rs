@@ -1,15 +1,17 @@
 //! Cached row masks: one for each segment and predicate, and one for each deletion bitmap.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use futures::future::try_join_all;
 use moka::future::Cache;
 use moka::policy::EvictionPolicy;
-use pinrank_core::{FileId, Predicate, Result, TableSchema};
-use pinrank_index::{RowMask, ScanTarget};
+use pinrank_core::{Error, FileId, Predicate, Result, TableSchema};
+use pinrank_index::RowMask;
 use roaring::RoaringBitmap;
-use tokio::sync::Semaphore;
 
 use super::blocking::run_computation;
+use super::filter_queue::FilterQueue;
 use super::loaded_segment::{LiveMask, LoadedSegment};
 use super::metrics;
 
@@ -32,7 +34,7 @@ type LiveKey = (FileId, usize);
 pub(super) struct MaskCache {
     filter_masks: Cache<FilterKey, Arc<RowMask>>,
     live_masks: Cache<LiveKey, LiveMask>,
-    evaluation_permits: Semaphore,
+    evaluations: FilterQueue,
 }
 
 impl MaskCache {
@@ -50,57 +52,75 @@ impl MaskCache {
             })
             .eviction_policy(EvictionPolicy::lru())
             .build();
-        // The second permit lets a cheap predicate overtake an expensive one on a one-core node.
-        Self { filter_masks, live_masks, evaluation_permits: Semaphore::new(thread_count.max(2)) }
+        Self { filter_masks, live_masks, evaluations: FilterQueue::new(thread_count) }
     }
 
-    /// Returns the rows of `segment` that satisfy `filter` and are not `deleted`.
-    pub async fn get_target(
+    /// Returns the rows of each segment that satisfy `filter`. Fails with `OVERLOADED` if a mask is
+    /// not cached and earlier evaluations would delay it by more than `max_backlog`.
+    pub async fn get_filter_masks(
         &self,
-        segment: &Arc<LoadedSegment>,
-        schema: &Arc<TableSchema>,
-        filter: Option<&Arc<str>>,
-        deleted: &Arc<RoaringBitmap>,
-    ) -> Result<ScanTarget> {
-        let mut target = ScanTarget { index: segment.get_index(), filter: None, live: None };
-        if let Some(filter) = filter {
-            target.filter = Some(self.get_filter_mask(segment, schema, filter).await?);
-        }
-        if !deleted.is_empty() {
-            target.live = Some(self.get_live_mask(segment, deleted).await?);
-        }
-        Ok(target)
-    }
-
-    async fn get_filter_mask(
-        &self,
-        segment: &Arc<LoadedSegment>,
+        segments: &[Arc<LoadedSegment>],
         schema: &Arc<TableSchema>,
         filter: &Arc<str>,
-    ) -> Result<Arc<RowMask>> {
+        max_backlog: Duration,
+    ) -> Result<Vec<Arc<RowMask>>> {
         let column_count = schema.stored_schema().fields().len();
-        let key = FilterKey { segment: segment.id, filter: filter.clone(), column_count };
-        let evaluation = async {
+        let (mut masks, mut misses) = (Vec::with_capacity(segments.len()), Vec::new());
+        for segment in segments {
+            let key = FilterKey { segment: segment.id, filter: filter.clone(), column_count };
+            let mask = self.filter_masks.get(&key).await;
+            if mask.is_none() {
+                if is_expensive(segment, filter)
+                    && self.evaluations.estimate_backlog() > max_backlog
+                {
+                    return Err(Error::overloaded(format!(
+                        "the uncached filters of a search node exceed its queue budget of \
+                         {max_backlog:?}"
+                    )));
+                }
+                misses.push(self.evaluate_filter(key, segment, schema));
+            }
+            masks.push(mask);
+        }
+        let mut evaluated = try_join_all(misses).await?.into_iter();
+        Ok(masks.into_iter().filter_map(|mask| mask.or_else(|| evaluated.next())).collect())
+    }
+
+    /// Evaluates and caches a filter. Concurrent calls with one `key` share the evaluation.
+    async fn evaluate_filter(
+        &self,
+        key: FilterKey,
+        segment: &Arc<LoadedSegment>,
+        schema: &Arc<TableSchema>,
+    ) -> Result<Arc<RowMask>> {
+        let is_queued = is_expensive(segment, &key.filter);
+        let (segment, schema, filter) = (segment.clone(), schema.clone(), key.filter.clone());
+        let evaluate = move || {
             metrics::FILTER_EVALUATIONS.inc();
-            let (segment, index) = (segment.clone(), segment.get_index());
-            let (schema, filter) = (schema.clone(), filter.clone());
-            let is_expensive = index.row_count() + filter.len() > MAX_INLINE_ROW_COUNT;
-            let _permit = self.evaluation_permits.acquire_many(is_expensive.into()).await;
-            run_computation(is_expensive, move || {
-                let rows = segment.rows.get_rows(&schema);
-                let selection = Predicate::parse(&filter, &schema)?.evaluate(&rows)?;
-                Ok(Arc::new(index.create_mask(&selection)))
-            })
-            .await
+            let rows = segment.rows.get_rows(&schema);
+            let selection = Predicate::parse(&filter, &schema)?.evaluate(&rows)?;
+            Ok(Arc::new(segment.get_index().create_mask(&selection)))
+        };
+        let evaluation = async {
+            if is_queued { self.evaluations.run_evaluation(evaluate).await } else { evaluate() }
         };
         self.filter_masks.try_get_with(key, evaluation).await.map_err(Arc::unwrap_or_clone)
     }
 
-    async fn get_live_mask(
+    /// Returns the rows of `segment` that are not `deleted`, or `None` for all rows.
+    pub async fn get_live_mask(
         &self,
         segment: &LoadedSegment,
         deleted: &Arc<RoaringBitmap>,
-    ) -> Result<Arc<RowMask>> {
+    ) -> Result<Option<Arc<RowMask>>> {
+        if deleted.is_empty() {
+            return Ok(None);
+        }
+        if let Some(last) = &*segment.last_live_mask.lock()
+            && Arc::ptr_eq(&last.deleted, deleted)
+        {
+            return Ok(Some(last.mask.clone()));
+        }
         let derivation = async {
             let base = segment.last_live_mask.lock().clone();
             let base = base.filter(|base| base.deleted.is_subset(deleted));
@@ -118,8 +138,12 @@ impl MaskCache {
         };
         let key = (segment.id, Arc::as_ptr(deleted).addr());
         let live = self.live_masks.try_get_with(key, derivation).await;
-        live.map(|live| live.mask).map_err(Arc::unwrap_or_clone)
+        live.map(|live| Some(live.mask)).map_err(Arc::unwrap_or_clone)
     }
+}
+
+fn is_expensive(segment: &LoadedSegment, filter: &str) -> bool {
+    segment.rows.row_count() + filter.len() > MAX_INLINE_ROW_COUNT
 }
 
 fn compute_weight(mask: &RowMask, other_bytes: usize) -> u32 {

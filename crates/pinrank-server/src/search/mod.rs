@@ -2,6 +2,7 @@
 
 pub(crate) mod blocking;
 mod config;
+mod filter_queue;
 mod loaded_segment;
 mod masks;
 mod metrics;
@@ -76,6 +77,7 @@ impl SearchNode {
             schemas: Cache::new(MAX_CACHED_SCHEMA_COUNT),
             masks: MaskCache::new(mask_budget_bytes, config.thread_count),
             scheduler: Scheduler::start(&config)?,
+            config,
         };
         let (ready_sender, is_ready) = watch::channel(false);
         let ownership_task = AbortOnDropHandle::new(tokio::spawn(tracker.run(ready_sender)));

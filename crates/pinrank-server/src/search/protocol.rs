@@ -2,6 +2,11 @@
 
 use std::sync::Arc;
 
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
+use arrow::ipc::reader::read_record_batch;
+use arrow::ipc::writer::{DictionaryTracker, IpcDataGenerator, IpcWriteOptions};
+use arrow::ipc::{MetadataVersion, root_as_message};
 use bytes::{Buf, BufMut, Bytes};
 use pinrank_core::api::RowSelector;
 use pinrank_core::{Error, FileId, Result, SnapshotId, TableSchema};
@@ -46,6 +51,8 @@ impl<P: Part, const IS_BULK: bool> Request for PartBatch<P, IS_BULK> {
 pub(crate) enum Refusal {
     /// The node is still loading these segments, or the snapshot that they belong to.
     Loading(Vec<FileId>),
+    /// The part would delay the others in its message, and must be sent again by itself.
+    Slow,
     Failed(Error),
 }
 
@@ -77,6 +84,8 @@ pub(crate) struct RankOutput {
     /// The part's quota. A shorter hit list holds every matching row.
     pub quota: usize,
     pub hit_lists: Vec<HitList>,
+    /// Whether the waiting interactive work exceeds the node's queue budget.
+    pub is_congested: bool,
 }
 
 impl Part for RankPart {
@@ -144,8 +153,35 @@ pub(crate) struct TakePart {
 
 impl Part for TakePart {
     const METHOD: &'static str = "search.take_rows";
-    /// One encoded record batch, in the order of the request.
-    type Output = Bytes;
+    /// The rows in the order of the request.
+    type Output = EncodedRows;
+}
+
+/// An Arrow IPC record batch without a schema, which costs more to convert than a few rows do.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct EncodedRows {
+    header: Bytes,
+    body: Bytes,
+}
+
+impl EncodedRows {
+    const ALIGNMENT_BYTES: usize = 8;
+
+    /// Encodes rows in stored form, which has no dictionaries.
+    pub fn encode(rows: &RecordBatch) -> Result<Self> {
+        let options = IpcWriteOptions::try_new(Self::ALIGNMENT_BYTES, false, MetadataVersion::V5)?;
+        let (tracker, context) = (&mut DictionaryTracker::new(false), &mut Default::default());
+        let (_, encoded) = IpcDataGenerator::default().encode(rows, tracker, &options, context)?;
+        Ok(Self { header: encoded.ipc_message.into(), body: encoded.arrow_data.into() })
+    }
+
+    pub fn decode(self, schema: SchemaRef) -> Result<RecordBatch> {
+        let message = root_as_message(&self.header).map_err(Error::internal)?;
+        let header = (message.header_as_record_batch())
+            .ok_or_else(|| Error::internal("the IPC message is not a record batch"))?;
+        let (body, dictionaries) = (self.body.into(), Default::default());
+        Ok(read_record_batch(&body, header, schema, &dictionaries, None, &message.version())?)
+    }
 }
 
 /// Requests the positions that match `selector` in each segment, deleted rows included.

@@ -1,9 +1,9 @@
 //! The segments that a search node holds, within its memory budget.
 
-use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use foldhash::{HashMap, HashSet};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
@@ -106,6 +106,17 @@ pub(super) struct SegmentCache {
 impl SegmentCache {
     pub fn new(loader: SegmentLoader, budget_bytes: usize) -> Arc<Self> {
         Arc::new(Self { loader, budget_bytes, state: Mutex::default() })
+    }
+
+    /// Returns `segments` for a request if all of them are loaded.
+    pub fn find_loaded_segments(&self, segments: &[SegmentRef]) -> Option<Vec<Arc<LoadedSegment>>> {
+        let (now, entries) = (Instant::now(), &mut self.state.lock().entries);
+        let use_segment = |segment: &SegmentRef| {
+            let entry = entries.get_mut(&segment.file.id)?;
+            entry.last_use_time = now;
+            entry.get_loaded().cloned()
+        };
+        segments.iter().map(use_segment).collect()
     }
 
     /// Returns the load of `segment`, starting it if necessary. Fails with `OVERLOADED` if the

@@ -4,25 +4,25 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::compute::concat_batches;
-use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
 use moka::sync::Cache;
 use pinrank_core::api::RowSelector;
-use pinrank_core::ipc::encode_batch;
 use pinrank_core::{Error, FileId, Predicate, Result, TableSchema};
-use pinrank_index::ScanQuery;
+use pinrank_index::{Hit, ScanQuery, ScanTarget};
 use pinrank_rpc::Router;
 use pinrank_table::{SegmentEntry, SegmentRef, Snapshot, Tables};
 use roaring::RoaringBitmap;
+use tokio::sync::oneshot;
 use tokio::time::timeout;
 
+use super::SearchConfig;
 use super::blocking::run_computation;
 use super::loaded_segment::{LoadedSegment, is_quick_to_load};
 use super::masks::MaskCache;
 use super::protocol::{
-    EncodedSchema, FindPart, HitList, PartBatch, PreloadRequest, RankOutput, RankPart, Refusal,
-    TakePart,
+    EncodedRows, EncodedSchema, FindPart, HitList, PartBatch, PreloadRequest, RankOutput, RankPart,
+    Refusal, TakePart,
 };
 use super::scheduler::Scheduler;
 use super::segment_cache::{LoadReason, SegmentCache};
@@ -30,10 +30,13 @@ use super::segment_cache::{LoadReason, SegmentCache};
 /// How long a part waits for the snapshot or the small segments of a recent commit, which other
 /// groups are unlikely to have sooner.
 const QUICK_LOAD_TIMEOUT: Duration = Duration::from_millis(25);
+/// How long the parts of a message wait for the uncached filter of one of them.
+const SHARED_FILTER_TIMEOUT: Duration = Duration::from_millis(10);
 /// Takes of at most this many rows run without a thread switch.
 const MAX_INLINE_TAKE_ROW_COUNT: usize = 256;
 
 pub(super) struct SearchService {
+    pub config: SearchConfig,
     pub tables: Tables,
     pub segments: Arc<SegmentCache>,
     pub schemas: Cache<EncodedSchema, Arc<TableSchema>>,
@@ -63,31 +66,41 @@ impl SearchService {
         self: Arc<Self>,
         batch: PartBatch<RankPart>,
     ) -> Vec<Result<RankOutput, Refusal>> {
-        let prepare_part = |part| self.create_scan_queries(part, batch.waits_for_loads);
+        let prepare_part = |part| self.create_scan_queries(part, &batch);
         let query_lists = join_all(batch.parts.iter().map(prepare_part)).await;
         let receiver_lists: Vec<Result<_, Refusal>> =
             self.scheduler.submit_queries(|push_queries| {
                 let parts = query_lists.into_iter().zip(&batch.parts);
                 parts.map(|(queries, part)| Ok(push_queries(queries?, part.priority)?)).collect()
             });
-        let outputs =
-            receiver_lists.into_iter().zip(batch.parts).map(|(receivers, part)| async move {
-                let mut hit_lists = Vec::with_capacity(part.queries.len());
-                for receiver in receivers? {
-                    let hits =
-                        receiver.await.map_err(|_| Error::internal("a scan pass panicked"))?;
-                    hit_lists.push(HitList::encode(&hits));
-                }
-                Ok(RankOutput { quota: part.quota, hit_lists })
-            });
-        join_all(outputs).await
+        // The queues are FIFO, so waiting in order adds no delay.
+        let mut outputs = Vec::with_capacity(batch.parts.len());
+        for (receivers, part) in receiver_lists.into_iter().zip(&batch.parts) {
+            outputs.push(async { Ok(self.collect_hits(receivers?, part.quota).await?) }.await);
+        }
+        outputs
+    }
+
+    async fn collect_hits(
+        &self,
+        receivers: Vec<oneshot::Receiver<Vec<Hit>>>,
+        quota: usize,
+    ) -> Result<RankOutput> {
+        let mut hit_lists = Vec::with_capacity(receivers.len());
+        for receiver in receivers {
+            let hits = receiver.await.map_err(|_| Error::internal("a scan pass panicked"))?;
+            hit_lists.push(HitList::encode(&hits));
+        }
+        let is_congested = self.scheduler.estimate_backlog() > self.config.interactive_queue_budget;
+        Ok(RankOutput { quota, hit_lists, is_congested })
     }
 
     async fn create_scan_queries(
         &self,
         part: &RankPart,
-        waits_for_loads: bool,
+        batch: &PartBatch<RankPart>,
     ) -> Result<Vec<ScanQuery>, Refusal> {
+        let waits_for_loads = batch.waits_for_loads;
         let snapshot = self.get_snapshot(part, waits_for_loads).await?;
         let entries: Vec<_> = part
             .segments
@@ -96,11 +109,22 @@ impl SearchService {
             .collect::<Result<_>>()?;
         let segments: Vec<_> = entries.iter().map(|entry| entry.segment).collect();
         let segments = self.get_segments(&snapshot.schema, &segments, waits_for_loads).await?;
-        let targets = (0..segments.len()).map(|index| {
-            let (filter, deleted) = (part.filter.as_ref(), &entries[index].deleted);
-            self.masks.get_target(&segments[index], &snapshot.schema, filter, deleted)
-        });
-        let targets: Arc<[_]> = try_join_all(targets).await?.into();
+        let mut targets = Vec::with_capacity(segments.len());
+        for (segment, entry) in segments.iter().zip(entries) {
+            let live = self.masks.get_live_mask(segment, &entry.deleted).await?;
+            targets.push(ScanTarget { index: segment.get_index(), filter: None, live });
+        }
+        if let Some(filter) = &part.filter {
+            let max_backlog = self.config.get_max_backlog(part.priority);
+            let masks =
+                self.masks.get_filter_masks(&segments, &snapshot.schema, filter, max_backlog);
+            let masks = match batch.parts.len() {
+                1 => masks.await,
+                _ => timeout(SHARED_FILTER_TIMEOUT, masks).await.map_err(|_| Refusal::Slow)?,
+            };
+            targets.iter_mut().zip(masks?).for_each(|(target, mask)| target.filter = Some(mask));
+        }
+        let targets: Arc<[_]> = targets.into();
         let queries = part.queries.iter().map(|query| ScanQuery {
             vector: query.vector.clone(),
             k: part.quota,
@@ -114,7 +138,7 @@ impl SearchService {
         self: Arc<Self>,
         part: TakePart,
         waits_for_loads: bool,
-    ) -> Result<Bytes, Refusal> {
+    ) -> Result<EncodedRows, Refusal> {
         let schema = self.get_schema(&part.schema)?;
         let segments = self.get_segments(&schema, &part.segments, waits_for_loads).await?;
         let row_count: usize = part.positions.iter().map(Vec::len).sum();
@@ -125,7 +149,7 @@ impl SearchService {
                 })
                 .collect::<Result<_>>()?;
             let schema = Arc::new(schema.stored_schema().project(&part.columns)?);
-            encode_batch(&concat_batches(&schema, &batches)?)
+            EncodedRows::encode(&concat_batches(&schema, &batches)?)
         };
         Ok(run_computation(row_count > MAX_INLINE_TAKE_ROW_COUNT, encode_rows).await?)
     }
@@ -189,6 +213,9 @@ impl SearchService {
         segments: &[SegmentRef],
         waits_for_loads: bool,
     ) -> Result<Vec<Arc<LoadedSegment>>, Refusal> {
+        if let Some(loaded) = self.segments.find_loaded_segments(segments) {
+            return Ok(loaded);
+        }
         let loads: Vec<_> = (segments.iter())
             .map(|segment| self.segments.start_load(schema, segment, LoadReason::Request))
             .collect::<Result<_>>()?;

@@ -11,7 +11,7 @@ use super::queue::{Outcome, check_table_id};
 use super::request::WriteRequest;
 use super::request_log::{RequestState, mark_outcome_unknown};
 use super::{TableWriter, metrics};
-use crate::{Snapshot, SnapshotSelector};
+use crate::{SegmentRef, Snapshot, SnapshotSelector};
 
 /// The length of a write's first turn. Each timeout adds as much, so no write starves.
 const TURN_TIMEOUT_STEP: Duration = Duration::from_millis(25);
@@ -51,7 +51,7 @@ impl TableWriter {
     ) -> Result<Acknowledgment> {
         let mut change = Change::new(self, request).await?;
         change.rebase(base).await?;
-        self.preload_segments(&mut change, base).await;
+        self.preload_change(&mut change, base).await;
 
         let mut turn_timeout = TURN_TIMEOUT_STEP;
         let mut speculative_failure_count = 0;
@@ -77,7 +77,7 @@ impl TableWriter {
                 Outcome::TimedOut => {
                     metrics::count_retry("turn_timeout");
                     turn_timeout += TURN_TIMEOUT_STEP;
-                    self.preload_segments(&mut change, &snapshot).await;
+                    self.preload_change(&mut change, &snapshot).await;
                 }
                 Outcome::CompareFailed => {
                     let key = request.get_key();
@@ -97,14 +97,21 @@ impl TableWriter {
         }
     }
 
-    /// Waits for new segments to load, for a time in proportion to their size. Loading continues
-    /// after the timeout.
-    async fn preload_segments(&self, change: &mut Change<'_>, snapshot: &Snapshot) {
+    async fn preload_change(&self, change: &mut Change<'_>, snapshot: &Snapshot) {
         let added = change.take_segments_to_preload(snapshot);
-        if added.is_empty() {
-            return;
+        if !added.is_empty() {
+            self.preload_segments(snapshot, change.list_retained_segments(snapshot), added).await;
         }
-        let retained = change.list_retained_segments(snapshot);
+    }
+
+    /// Waits for the `added` segments of `snapshot`'s table to load, for a time in proportion to
+    /// their size. Loading continues after the timeout.
+    pub(super) async fn preload_segments(
+        &self,
+        snapshot: &Snapshot,
+        retained: Vec<SegmentRef>,
+        added: Vec<SegmentRef>,
+    ) {
         let byte_count: u64 = added.iter().map(|segment| segment.memory_bytes).sum();
         let preload_timeout =
             MIN_PRELOAD_TIMEOUT + Duration::from_millis(byte_count / PRELOAD_BYTES_PER_MS);

@@ -80,6 +80,8 @@ impl TableWriter {
             LogEntry { schema: Some(schema), added_segments: segments, ..LogEntry::new("create") };
         let creation = tables.prepare_create(name, retention, entry).await?;
         let snapshot = creation.snapshot();
+        let segments = snapshot.segments.iter().map(|entry| entry.segment).collect();
+        self.preload_segments(snapshot, Vec::new(), segments).await;
 
         let acknowledgment =
             Acknowledgment { version: 1, sequence: 0, row_count: snapshot.summary.row_count };

@@ -68,6 +68,8 @@ impl LocalCluster {
             format!("--secret-file={}", secret_path.display()),
         ];
         shared_command.extend_from_slice(&options.node_options.arguments);
+        let node_count = usize::from(options.nodes).try_into()?;
+        shared_command.extend(options.node_options.values.format_resource_shares(node_count));
 
         let addresses = choose_addresses(
             options.port,

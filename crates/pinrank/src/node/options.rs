@@ -44,10 +44,10 @@ pub struct NodeOptions {
     /// Ask the cloud's instance metadata service for S3 credentials
     #[arg(long)]
     allow_instance_credentials: bool,
-    /// The number of scan threads [default: one for each core]
+    /// The number of scan threads [default: one for each core; `cluster up` divides them]
     #[arg(long, value_name = "N")]
     search_threads: Option<NonZeroUsize>,
-    /// The memory for loaded segments, such as 3GiB
+    /// The memory for loaded segments, such as 3GiB [default: 60%; `cluster up` divides it]
     #[arg(long, value_name = "SIZE")]
     search_memory: Option<ByteSize>,
     /// The node's PEM certificate chain
@@ -140,6 +140,18 @@ impl NodeOptions {
             allow_instance_credentials: self.allow_instance_credentials,
             ..defaults
         }
+    }
+
+    /// Returns the arguments that give each of `node_count` nodes its share of this machine, for
+    /// the limits that the user has not set.
+    pub fn format_resource_shares(&self, node_count: NonZeroUsize) -> impl Iterator<Item = String> {
+        let SearchConfig { thread_count, memory_budget_bytes, .. } =
+            SearchConfig::for_shared_machine(node_count);
+        let arguments = [
+            self.search_threads.is_none().then(|| format!("--search-threads={thread_count}")),
+            self.search_memory.is_none().then(|| format!("--search-memory={memory_budget_bytes}")),
+        ];
+        arguments.into_iter().flatten()
     }
 
     pub(super) fn create_search_config(&self) -> SearchConfig {

@@ -203,6 +203,10 @@ impl Coordinator {
         OpenRead { request, is_server_held }: OpenRead,
         policy: LeasePolicy,
     ) -> Result<(ReadHeader, PlanBlock)> {
+        let _permit = match request.query_count().zip(request.k) {
+            Some((query_count, k)) => self.search.admit_search(query_count, k)?,
+            None => None,
+        };
         let (pin, reservation) = self.admit_request(&request).await?;
         let (snapshot, caller_lease) = (pin.snapshot().clone(), request.lease);
         let table_id = snapshot.id.table_id;

@@ -1,9 +1,9 @@
 //! Bounded-load rendezvous hashing of segments onto the nodes of each search group.
 
 use std::cmp::Reverse;
-use std::collections::HashMap;
 use std::sync::Arc;
 
+use foldhash::HashMap;
 use pinrank_core::{FileId, Result};
 use pinrank_table::SegmentRef;
 use twox_hash::XxHash3_64;
@@ -74,13 +74,14 @@ impl Placement {
         &self.topology
     }
 
-    pub fn contains_segment(&self, segment: FileId) -> bool {
-        self.balanced.contains_key(&segment) || self.small.contains_key(&segment)
+    /// Returns the owner of `segment` in each group, if it is part of the version.
+    pub fn find_owners(&self, segment: FileId) -> Option<&Owners> {
+        self.balanced.get(&segment).or_else(|| self.small.get(&segment))
     }
 
     /// Returns the owner of `segment` in each group, also if it is not part of the version.
     pub fn get_owners(&self, segment: FileId) -> Owners {
-        let owners = self.balanced.get(&segment).or_else(|| self.small.get(&segment));
+        let owners = self.find_owners(segment);
         owners.cloned().unwrap_or_else(|| choose_unbounded_owners(&self.topology, segment))
     }
 

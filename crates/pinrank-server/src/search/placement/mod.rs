@@ -9,4 +9,4 @@ mod tests;
 mod topology;
 
 pub(crate) use assignment::{Placement, compute_weight};
-pub(crate) use topology::{Member, Topology, TopologyTracker};
+pub(crate) use topology::{Member, Topology, TopologyTracker, count_automatic_groups};

@@ -36,7 +36,7 @@ impl Topology {
         }
         let ungrouped = members_by_group.remove(&None).unwrap_or_default();
         let node_count = ungrouped.len();
-        let group_count = node_count.div_ceil(MAX_AUTOMATIC_GROUP_SIZE).max(2).min(node_count);
+        let group_count = count_automatic_groups(node_count);
         // With contiguous ranges, a join or a leave moves at most one node over each boundary.
         let get_boundary = |group_index: usize| group_index * node_count / group_count;
         let automatic_groups = (0..group_count)
@@ -51,6 +51,11 @@ impl Topology {
             index.is_ok_and(|index| *group[index] == *member)
         })
     }
+}
+
+/// Returns the number of groups that `node_count` nodes without a `search_group` form.
+pub(crate) fn count_automatic_groups(node_count: usize) -> usize {
+    node_count.div_ceil(MAX_AUTOMATIC_GROUP_SIZE).max(2).min(node_count)
 }
 
 /// Derives the [`Topology`] from the membership. The `Arc` changes only when the groups do.

@@ -58,6 +58,11 @@ impl Scheduler {
         self.shared.queue_changed.notify_all();
         output
     }
+
+    /// Estimates the scan time of the waiting interactive queries.
+    pub fn estimate_backlog(&self) -> Duration {
+        self.shared.queue.lock().as_ref().map(ScanQueue::estimate_backlog).unwrap_or_default()
+    }
 }
 
 impl Drop for Scheduler {

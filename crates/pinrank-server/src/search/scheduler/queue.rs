@@ -88,10 +88,10 @@ impl ScanQueue {
         queries: Vec<ScanQuery>,
         priority: Priority,
     ) -> Result<Vec<oneshot::Receiver<Vec<Hit>>>> {
-        let rate = self.get_scan_rate();
-        let (queue, budget) = match priority {
-            Priority::Interactive => (&mut self.interactive, self.config.interactive_queue_budget),
-            Priority::Batch => (&mut self.batch, self.config.batch_queue_budget),
+        let (rate, budget) = (self.get_scan_rate(), self.config.get_max_backlog(priority));
+        let queue = match priority {
+            Priority::Interactive => &mut self.interactive,
+            Priority::Batch => &mut self.batch,
         };
         if queue.total_cost as f64 > budget.as_secs_f64() * rate {
             return Err(Error::overloaded(format!(
@@ -131,6 +131,11 @@ impl ScanQueue {
             self.batch.move_tasks(convert_to_cost(budget), &mut pass);
         }
         pass
+    }
+
+    /// Estimates the scan time of the waiting interactive queries.
+    pub fn estimate_backlog(&self) -> Duration {
+        Duration::from_secs_f64(self.interactive.total_cost as f64 / self.get_scan_rate())
     }
 
     pub fn is_empty(&self) -> bool {
@@ -208,7 +213,8 @@ mod tests {
     #[test]
     fn each_priority_is_refused_past_its_own_budget() {
         let mut queue = create_queue();
-        let _receivers = queue.push_queries(create_queries(510), Priority::Interactive).unwrap();
+        let _receivers = queue.push_queries(create_queries(2010), Priority::Interactive).unwrap();
+        assert_eq!(queue.estimate_backlog().as_millis(), 1006);
         let error = queue.push_queries(create_queries(1), Priority::Interactive).unwrap_err();
         assert_eq!(error.code, ErrorCode::Overloaded);
         assert!(queue.push_queries(create_queries(1), Priority::Batch).is_ok());
