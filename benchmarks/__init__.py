@@ -1,0 +1,1 @@
+"""Benchmarks against other engines. See docs/search-benchmarks.md."""

@@ -1,0 +1,1 @@
+"""Generators of the real vector sets."""

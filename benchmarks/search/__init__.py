@@ -1,0 +1,1 @@
+"""Exact search through the Python client, beside FAISS."""

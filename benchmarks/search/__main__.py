@@ -1,0 +1,47 @@
+"""Measure exact search on the cores that this process may use.
+
+`pinrank` and `pinrank-bench` must be on PATH. Clusters store their data under TMPDIR.
+"""
+
+import argparse
+from pathlib import Path
+
+from . import open_loop, sequential, timing
+from .peers import describe_faiss
+from .workload import CORE_COUNT
+
+SUITES = {
+    "peers": sequential.compare_with_peers,
+    "filters": sequential.measure_filters,
+    "queries": sequential.measure_queries,
+    "duplicates": sequential.measure_duplicates,
+    "shape": sequential.measure_shape,
+    "concurrent": open_loop.measure_concurrent_searches,
+}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(
+        prog="benchmarks/search/run",
+        description=__doc__,
+        epilog="suites:\n" + "\n".join(f"  {name:12}{run.__doc__}" for name, run in SUITES.items()),
+        formatter_class=argparse.RawDescriptionHelpFormatter,
+    )
+    parser.add_argument("suite", choices=SUITES)
+    parser.add_argument("--dataset", choices=["random", "sift", "text"], default="random")
+    parser.add_argument("--data-directory", type=Path, default=Path(), help="holds the .npy files")
+    parser.add_argument("--rows", type=int, default=4_000_000)
+    parser.add_argument("--dimension", type=int, default=128, help="for the shape suite")
+    parser.add_argument("--nodes", type=int, nargs="+", default=[1, 4], help="cluster sizes")
+    parser.add_argument("--runs", type=int, default=3)
+    parser.add_argument("--rates", type=int, nargs="+", default=[2000], help="searches per second")
+    parser.add_argument("--seconds", type=int, default=10, help="the duration at each rate")
+    options = parser.parse_args()
+
+    print(f"{CORE_COUNT} cores; {describe_faiss()}\n")
+    timing.print_header(open_loop.COLUMNS if options.suite == "concurrent" else timing.COLUMNS)
+    SUITES[options.suite](options)
+
+
+if __name__ == "__main__":
+    main()
