@@ -22,7 +22,7 @@ const MAX_INTERACTIVE_HIT_COUNT: usize = 16_384;
 const MAX_CHUNK_QUERY_COUNT: usize = 512;
 const MAX_CHUNK_HIT_COUNT: usize = 1 << 18;
 /// A request is spread over groups only in chunks that make a scan compute-bound.
-const MIN_CHUNK_QUERY_COUNT: usize = 16;
+const MIN_CHUNK_QUERY_COUNT: usize = 48;
 /// Longer filters are parsed on a blocking thread.
 const MAX_INLINE_FILTER_BYTES: usize = 4096;
 
@@ -75,8 +75,9 @@ impl SearchCluster {
             request.priority = Priority::Batch;
         }
         let group_count = self.state.routes.get_topology()?.groups.len();
-        let chunk_length = (query_count.div_ceil(group_count))
-            .clamp(MIN_CHUNK_QUERY_COUNT, MAX_CHUNK_QUERY_COUNT)
+        let chunk_count = (query_count / MIN_CHUNK_QUERY_COUNT).clamp(1, group_count);
+        let chunk_length = (query_count.div_ceil(chunk_count))
+            .clamp(1, MAX_CHUNK_QUERY_COUNT)
             .min(MAX_CHUNK_HIT_COUNT.div_ceil(k));
         let chunks: Vec<_> = request
             .vectors

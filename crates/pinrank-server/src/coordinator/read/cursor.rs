@@ -19,6 +19,8 @@ use crate::scatter::{RankedRow, SearchCluster};
 
 /// The first block is small, so that it arrives early and reveals the size of a row.
 const FIRST_BLOCK_ROW_COUNT: usize = 1024;
+/// IDs and scores have a known size, and a result that fits one block needs no lease.
+const FIRST_ID_BLOCK_ROW_COUNT: usize = 32_768;
 const BLOCK_BYTES: usize = 4 << 20;
 /// Limits the number of concurrent reads, however small they are.
 const MIN_READ_BYTES: usize = 256 << 10;
@@ -98,7 +100,10 @@ impl Cursor {
             blob_columns: blob_columns.map(|(index, _)| index).collect(),
             session: None,
         };
-        let block_row_count = AtomicUsize::new(FIRST_BLOCK_ROW_COUNT);
+        let block_row_count = AtomicUsize::new(match columns.len() {
+            1 => FIRST_ID_BLOCK_ROW_COUNT,
+            _ => FIRST_BLOCK_ROW_COUNT,
+        });
         let cursor = Self {
             search,
             snapshot,

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
@@ -10,6 +11,7 @@ use parking_lot::Mutex;
 use pinrank_core::api::ReadRequest;
 use pinrank_core::{Error, Result};
 use pinrank_table::Snapshot;
+use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
 
@@ -23,9 +25,15 @@ const MAX_BLOB_SLICE_LENGTH: usize = 128;
 const SLICE_GROWTH_FACTOR: usize = 4;
 const MAX_SLICE_LENGTH: usize = 512;
 const MAX_SLICE_ROW_COUNT: usize = 1 << 20;
-/// The slice being read and the next one.
-const RESIDENT_SLICE_COUNT: usize = 2;
-pub(super) const MAX_RESIDENT_ROW_COUNT: usize = RESIDENT_SLICE_COUNT * MAX_SLICE_ROW_COUNT;
+/// Without blobs, each slice takes at most half of the remaining queries, until this many rows
+/// remain. Only that last slice is merged and sent after the scans have ended.
+const LAST_SLICE_ROW_COUNT: usize = 1 << 16;
+/// Slices that start together are sent this far apart, so that search nodes queue them in order.
+const SLICE_START_INTERVAL: Duration = Duration::from_millis(2);
+/// The slice being read and those after it.
+const RESIDENT_BLOB_SLICE_COUNT: usize = 2;
+const RESIDENT_SLICE_COUNT: usize = 4;
+pub(super) const MAX_RESIDENT_ROW_COUNT: usize = 2 * MAX_SLICE_ROW_COUNT;
 
 pub(super) struct RankedRows {
     slices: Mutex<Slices>,
@@ -44,8 +52,8 @@ struct Slices {
     vectors: Vec<Vec<f32>>,
     k: usize,
     filter: Option<String>,
-    next_length: usize,
-    max_length: usize,
+    /// The query count of the next slice, if the result has blobs.
+    next_blob_slice_length: Option<usize>,
     resident: VecDeque<Slice>,
 }
 
@@ -75,11 +83,6 @@ impl RankedRows {
         // Assumes k rows for each query. If there are fewer, `read_rows` ranks another slice.
         let first_query = (start_offset / k).clamp(queries.start, queries.end - 1);
         let end_query = end_offset.div_ceil(k).max(first_query + 1);
-        let (next_length, max_length) = if has_blobs {
-            (FIRST_BLOB_SLICE_LENGTH, MAX_BLOB_SLICE_LENGTH)
-        } else {
-            (MAX_SLICE_LENGTH, MAX_SLICE_LENGTH)
-        };
         let mut slices = Slices {
             search,
             snapshot,
@@ -87,12 +90,14 @@ impl RankedRows {
             vectors,
             k,
             filter,
-            next_length,
-            max_length,
+            next_blob_slice_length: has_blobs.then_some(FIRST_BLOB_SLICE_LENGTH),
             resident: VecDeque::new(),
         };
-        let rows_per_query =
-            slices.start_slice(first_query..end_query).ranking.await?.hits[0].len();
+        let first_slice = slices.start_slice(first_query..end_query);
+        if !has_blobs {
+            slices.start_following_slices(end_query);
+        }
+        let rows_per_query = first_slice.ranking.await?.hits[0].len();
         Ok(Self { slices: Mutex::new(slices), rows_per_query, end_offset })
     }
 
@@ -116,7 +121,9 @@ impl RankedRows {
                 rows.len()
             )));
         }
-        Ok(hits.iter().flatten().skip(rank).take(max_row_count).copied().collect())
+        let mut rows = Vec::with_capacity(max_row_count.min(hits.len() * self.rows_per_query));
+        rows.extend(hits.iter().flatten().skip(rank).take(max_row_count));
+        Ok(rows)
     }
 }
 
@@ -136,19 +143,42 @@ impl Slices {
         {}
         let slice =
             self.resident.front().cloned().unwrap_or_else(|| self.start_slice(remaining.clone()));
-        let following = slice.queries.end..remaining.end.min(self.queries.end);
-        if self.resident.len() < RESIDENT_SLICE_COUNT && !following.is_empty() {
-            self.start_slice(following);
-        }
+        self.start_following_slices(remaining.end);
         Ok(slice)
+    }
+
+    /// Starts slices after the resident ones, up to `end_query` and within the resident limits.
+    fn start_following_slices(&mut self, end_query: usize) {
+        let slice_row_count = (MAX_SLICE_LENGTH * self.k).min(MAX_SLICE_ROW_COUNT);
+        let max_count = match self.next_blob_slice_length {
+            Some(_) => RESIDENT_BLOB_SLICE_COUNT,
+            None => RESIDENT_SLICE_COUNT.min(MAX_RESIDENT_ROW_COUNT / slice_row_count),
+        };
+        while let Some(last) = self.resident.back()
+            && last.queries.end < end_query.min(self.queries.end)
+            && self.resident.len() < max_count
+        {
+            self.start_slice(last.queries.end..end_query);
+        }
+    }
+
+    /// Returns how many of `query_count` remaining queries the next slice has, at least one.
+    fn choose_slice_length(&mut self, query_count: usize) -> usize {
+        let length = match &mut self.next_blob_slice_length {
+            Some(length) => {
+                let next_length = (*length * SLICE_GROWTH_FACTOR).min(MAX_BLOB_SLICE_LENGTH);
+                std::mem::replace(length, next_length)
+            }
+            None if query_count * self.k > LAST_SLICE_ROW_COUNT => query_count.div_ceil(2),
+            None => query_count,
+        };
+        length.min(query_count).min(MAX_SLICE_LENGTH).min(MAX_SLICE_ROW_COUNT / self.k)
     }
 
     /// Starts to rank a prefix of the `remaining` queries.
     fn start_slice(&mut self, remaining: Range<usize>) -> Slice {
-        let length = self.next_length.min(MAX_SLICE_ROW_COUNT / self.k);
-        self.next_length = (self.next_length * SLICE_GROWTH_FACTOR).min(self.max_length);
-        let queries =
-            remaining.start..(remaining.start + length).min(remaining.end).min(self.queries.end);
+        let query_count = remaining.end.min(self.queries.end) - remaining.start;
+        let queries = remaining.start..remaining.start + self.choose_slice_length(query_count);
         let request = RankRequest {
             snapshot: self.snapshot.clone(),
             vectors: self.vectors[queries.start - self.queries.start..][..queries.len()].to_vec(),
@@ -161,8 +191,13 @@ impl Slices {
             },
         };
         let search = self.search.clone();
-        let ranking =
-            async move { observe_phase("rank", search.rank(request)).await.map(Arc::new) };
+        let delay = SLICE_START_INTERVAL * self.resident.len() as u32;
+        let ranking = async move {
+            if !delay.is_zero() {
+                sleep(delay).await;
+            }
+            observe_phase("rank", search.rank(request)).await.map(Arc::new)
+        };
         let task = AbortOnDropHandle::new(tokio::spawn(ranking.in_current_span()));
         let slice = Slice {
             queries,

@@ -121,6 +121,28 @@ async fn late_replies_that_overlap_hedges_cause_no_duplicate_or_gap() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn slow_parts_are_repeated_in_their_own_messages() {
+    let mut cluster = TestCluster::start().await;
+    let backend = cluster.add_nodes(1, None).await.remove(0);
+    backend.membership.leave().await.unwrap();
+    let (client, address) = (create_client(), backend.membership.local_node().address.clone());
+    let mut router = Router::new();
+    add_delaying_route::<TakePart>(&mut router, &address, 0);
+    router.add(move |batch: PartBatch<RankPart>| {
+        let (client, address) = (client.clone(), address.clone());
+        async move {
+            if !batch.waits_for_loads {
+                return Ok(batch.parts.iter().map(|_| Err(Refusal::Slow)).collect());
+            }
+            assert_eq!(batch.parts.len(), 1);
+            client.call(&address, &batch, Duration::from_secs(60)).await
+        }
+    });
+    cluster.add_mock_node(0, router).await;
+    TestTable::create_random(&cluster, &[50; 4]).await.verify_mixed_requests().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn no_request_fails_while_nodes_are_replaced_and_commits_land() {
     let mut cluster = TestCluster::start().await;
     let mut nodes = cluster.add_nodes(4, None).await;

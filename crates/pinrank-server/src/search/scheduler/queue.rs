@@ -1,6 +1,7 @@
 //! The scheduling policy: which queries are admitted, and which form the next pass.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use pinrank_core::{Error, Result};
@@ -19,6 +20,9 @@ const BACKGROUND_PASS_BUDGET: Duration = Duration::from_millis(400);
 const INTERACTIVE_TRAFFIC_WINDOW: Duration = Duration::from_millis(100);
 /// Batch queries stay in the background lane unless a foreground pass can hold this many.
 const MIN_FOREGROUND_BATCH_QUERY_COUNT: f64 = 4.0;
+/// A background pass of this many queries is compute-bound. It takes no further request, so that
+/// the results of one request are sent while the next is scanned.
+const MIN_BACKGROUND_QUERY_COUNT: usize = 48;
 
 /// Selecting and rescoring one hit takes about as long as scanning this many rows.
 const ROWS_PER_HIT: usize = 750;
@@ -52,11 +56,21 @@ struct TaskQueue {
 }
 
 impl TaskQueue {
-    /// Moves tasks of up to `max_cost`, but at least one, to `pass`. Drops cancelled tasks.
-    fn move_tasks(&mut self, max_cost: f64, pass: &mut Vec<Task>) {
+    /// Returns the smallest task count from `min_count` up that divides no request.
+    fn find_request_end(&self, min_count: usize) -> usize {
+        let get_targets = |index: usize| &self.tasks[index].query.targets;
+        (min_count..self.tasks.len())
+            .find(|&index| !Arc::ptr_eq(get_targets(index - 1), get_targets(index)))
+            .unwrap_or(self.tasks.len())
+    }
+
+    /// Moves tasks of up to `max_cost`, but at least one, to `pass` until it has `max_count`.
+    /// Drops cancelled tasks.
+    fn move_tasks(&mut self, max_cost: f64, max_count: usize, pass: &mut Vec<Task>) {
         let mut moved_cost = 0;
-        while let Some(task) = (self.tasks)
-            .pop_front_if(|task| moved_cost == 0 || (moved_cost + task.cost) as f64 <= max_cost)
+        while pass.len() < max_count
+            && let Some(task) = (self.tasks)
+                .pop_front_if(|task| moved_cost == 0 || (moved_cost + task.cost) as f64 <= max_cost)
         {
             self.total_cost -= task.cost;
             if !task.sender.is_closed() {
@@ -117,7 +131,11 @@ impl ScanQueue {
         let mut pass = Vec::new();
         if lane == Lane::Foreground && !self.interactive.tasks.is_empty() {
             self.last_interactive_time = Some(now);
-            self.interactive.move_tasks(convert_to_cost(INTERACTIVE_PASS_BUDGET), &mut pass);
+            self.interactive.move_tasks(
+                convert_to_cost(INTERACTIVE_PASS_BUDGET),
+                usize::MAX,
+                &mut pass,
+            );
         }
         let has_interactive_traffic =
             self.last_interactive_time.is_some_and(|time| now < time + INTERACTIVE_TRAFFIC_WINDOW);
@@ -128,7 +146,11 @@ impl ScanQueue {
             false => (Lane::Background, BACKGROUND_PASS_BUDGET),
         };
         if lane == batch_lane {
-            self.batch.move_tasks(convert_to_cost(budget), &mut pass);
+            let max_count = match lane {
+                Lane::Foreground => usize::MAX,
+                Lane::Background => self.batch.find_request_end(MIN_BACKGROUND_QUERY_COUNT),
+            };
+            self.batch.move_tasks(convert_to_cost(budget), max_count, &mut pass);
         }
         pass
     }
@@ -169,8 +191,6 @@ pub(crate) fn estimate_scan_cost(row_count: usize, dimension: usize, k: usize) -
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use pinrank_core::{ErrorCode, Metric};
     use pinrank_index::{ScanTarget, SegmentIndex};
 
@@ -199,6 +219,16 @@ mod tests {
         let later = now + INTERACTIVE_TRAFFIC_WINDOW;
         assert_eq!(queue.take_pass(Lane::Foreground, later).len(), 0);
         assert_eq!(queue.take_pass(Lane::Background, later).len(), 470);
+    }
+
+    #[test]
+    fn background_passes_merge_only_small_requests() {
+        let mut queue = create_queue();
+        let _receivers = [250, 20, 20, 20, 30]
+            .map(|count| queue.push_queries(create_queries(count), Priority::Batch).unwrap());
+        for expected_count in [250, 60, 30, 0] {
+            assert_eq!(queue.take_pass(Lane::Background, Instant::now()).len(), expected_count);
+        }
     }
 
     #[test]
