@@ -103,6 +103,11 @@ impl Tables {
         self.open_cache(id.table_id).await?.get_snapshot(id).await
     }
 
+    /// Returns the newest version that this node has seen of a table in use. It may be stale.
+    pub fn find_cached_head(&self, table_id: TableId) -> Option<Arc<Snapshot>> {
+        Some(self.inner.open_tables.find_cache(table_id)?.head.borrow().clone())
+    }
+
     /// Follows the newest version that this node has seen. The channel closes on a table drop.
     pub async fn subscribe(&self, table_id: TableId) -> Result<watch::Receiver<Arc<Snapshot>>> {
         Ok(self.open_cache(table_id).await?.head.subscribe())

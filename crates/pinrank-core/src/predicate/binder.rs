@@ -1,9 +1,8 @@
 //! Checks the types of a condition's operands, and chooses how it is evaluated.
 
 use std::cmp::Ordering;
-use std::sync::Arc;
 
-use arrow::array::{ArrayRef, LargeBinaryArray, Scalar, StringArray};
+use arrow::array::{Scalar, StringArray};
 use arrow::compute::cast;
 use arrow::datatypes::DataType;
 
@@ -154,9 +153,7 @@ fn bind_matcher(
 
 fn create_matcher(data_type: &DataType, operator: Operator, literal: &Literal) -> Result<Matcher> {
     if is_byte_string(data_type) {
-        let constant: ArrayRef =
-            Arc::new(LargeBinaryArray::from_vec(vec![get_bytes(literal, data_type)?]));
-        return Ok(Matcher::Bytes(operator, Scalar::new(constant)));
+        return Ok(Matcher::Bytes(operator, get_bytes(literal, data_type)?.into()));
     }
     let KeyPosition { floor, is_exact } = locate_literal(literal, data_type)?;
     let ceiling = floor.saturating_add((!is_exact).into());

@@ -39,7 +39,7 @@ impl Operator {
         }
     }
 
-    pub fn compare_arrays(self, left: &dyn Datum, right: &dyn Datum) -> Result<BooleanBuffer> {
+    fn compare_arrays(self, left: &dyn Datum, right: &dyn Datum) -> Result<BooleanBuffer> {
         let kernel = match self {
             Self::Less => cmp::lt,
             Self::Equal => cmp::eq,

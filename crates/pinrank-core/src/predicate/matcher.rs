@@ -2,10 +2,15 @@
 
 use std::ops::RangeInclusive;
 
-use arrow::array::{Array, ArrayRef, AsArray, Scalar};
+use arrow::array::{
+    Array, ArrayRef, AsArray, BooleanBufferBuilder, GenericListArray, OffsetSizeTrait, Scalar,
+};
 use arrow::buffer::{BooleanBuffer, ScalarBuffer};
 use arrow::compute::{cast, ilike, like};
-use arrow::datatypes::{ArrowNativeType, ArrowNativeTypeOp, DataType, Float64Type};
+use arrow::datatypes::{
+    ArrowNativeType, ArrowNativeTypeOp, BinaryType, ByteArrayType, DataType, Float64Type,
+    LargeBinaryType, LargeUtf8Type, Utf8Type,
+};
 use foldhash::HashSet;
 
 use super::comparison::Operator;
@@ -18,8 +23,8 @@ use crate::schema::convert_to_large_list;
 pub(super) enum Matcher {
     KeyRange(RangeInclusive<i128>),
     KeySet(HashSet<i128>),
-    /// Compares a string or binary value with a `LargeBinary` constant.
-    Bytes(Operator, Scalar<ArrayRef>),
+    /// Compares a string or binary value with a constant.
+    Bytes(Operator, Vec<u8>),
     BytesSet(HashSet<Vec<u8>>),
     Like {
         pattern: Scalar<ArrayRef>,
@@ -67,27 +72,67 @@ impl Matcher {
             Self::KeySet(set) => with_keys!(array, |keys| {
                 BooleanBuffer::collect_bool(row_count, |row| set.contains(&widen_key(keys[row])))
             }),
+            // The last bytes reject most values of equal length without a call of `memcmp`.
+            Self::Bytes(Operator::Equal, constant) => match_bytes(array, |value| {
+                ((value.len() == constant.len()) & (value.last() == constant.last()))
+                    && value == constant
+            }),
             Self::Bytes(operator, constant) => {
-                operator.compare_arrays(&cast(array, &DataType::LargeBinary)?, constant)?
+                match_bytes(array, |value| operator.accepts_order(value.cmp(constant)))
             }
-            Self::BytesSet(set) => {
-                let values = cast(array, &DataType::LargeBinary)?;
-                let values = values.as_binary::<i64>();
-                BooleanBuffer::collect_bool(row_count, |row| set.contains(values.value(row)))
-            }
+            Self::BytesSet(set) => match_bytes(array, |value| set.contains(value)),
             Self::Like { pattern, ignores_case: false } => like(array, pattern)?.into_parts().0,
             Self::Like { pattern, ignores_case: true } => ilike(array, pattern)?.into_parts().0,
-            Self::AnyItem(item_matcher) => {
-                let (_, offsets, items, _) = convert_to_large_list(array)?.into_parts();
-                let mut matches = item_matcher.match_values(&items)?;
-                if let Some(nulls) = items.nulls() {
-                    matches = &matches & nulls.inner();
-                }
-                BooleanBuffer::collect_bool(row_count, |row| {
-                    (offsets[row]..offsets[row + 1]).any(|item| matches.value(item as usize))
-                })
-            }
+            Self::AnyItem(item_matcher) => match array.as_list_opt::<i32>() {
+                Some(lists) => item_matcher.match_any_item(lists)?,
+                None => item_matcher.match_any_item(&convert_to_large_list(array)?)?,
+            },
         })
+    }
+
+    fn match_any_item<O: OffsetSizeTrait>(
+        &self,
+        lists: &GenericListArray<O>,
+    ) -> Result<BooleanBuffer> {
+        let (items, offsets) = (lists.values(), lists.value_offsets());
+        let mut matches = self.match_values(items)?;
+        if let Some(nulls) = items.nulls() {
+            matches = &matches & nulls.inner();
+        }
+        let mut matching_items = matches.set_indices();
+        let mut find_match =
+            |start: O| matching_items.find(|&item| item >= start.as_usize()).unwrap_or(usize::MAX);
+        let mut next_match = find_match(offsets[0]);
+        let mut rows = BooleanBufferBuilder::new(lists.len());
+        rows.append_n(lists.len(), false);
+        for (row, &end) in offsets[1..].iter().enumerate() {
+            if next_match < end.as_usize() {
+                rows.set_bit(row, true);
+                next_match = find_match(end);
+            }
+        }
+        Ok(rows.finish())
+    }
+}
+
+/// Tests each value of a string or binary array in place.
+fn match_bytes(array: &dyn Array, is_match: impl Fn(&[u8]) -> bool) -> BooleanBuffer {
+    fn match_typed<T: ByteArrayType>(
+        array: &dyn Array,
+        is_match: impl Fn(&[u8]) -> bool,
+    ) -> BooleanBuffer {
+        let values = array.as_bytes::<T>();
+        BooleanBuffer::collect_bool(values.len(), |row| is_match(values.value(row).as_ref()))
+    }
+    match array.data_type() {
+        DataType::Utf8 => match_typed::<Utf8Type>(array, is_match),
+        DataType::LargeUtf8 => match_typed::<LargeUtf8Type>(array, is_match),
+        DataType::Binary => match_typed::<BinaryType>(array, is_match),
+        DataType::LargeBinary => match_typed::<LargeBinaryType>(array, is_match),
+        _ => {
+            let values = array.as_fixed_size_binary();
+            BooleanBuffer::collect_bool(values.len(), |row| is_match(values.value(row)))
+        }
     }
 }
 

@@ -17,7 +17,7 @@ use pinrank_rpc::Router;
 use pinrank_table::{TableWriter, WriterContext};
 
 use self::admission::{MemoryBudget, Reservation};
-use self::read::Cursors;
+use self::read::{Cursors, TableIdHints};
 pub(crate) use self::read::{LeasePolicy, count_batch_bytes, parse_read_request};
 use crate::node::NodeContext;
 use crate::scatter::SearchCluster;
@@ -31,6 +31,7 @@ pub(crate) struct Coordinator {
     writer: TableWriter,
     fetcher: BlobFetcher,
     cursors: Cursors,
+    table_id_hints: TableIdHints,
     memory: MemoryBudget,
     default_retention: Retention,
 }
@@ -46,8 +47,17 @@ impl Coordinator {
             preloader: Arc::new(search.clone()),
         });
         let fetcher = BlobFetcher::new(context.rpc_client.clone());
-        let (cursors, memory) = (Cursors::default(), MemoryBudget::default());
-        Arc::new(Self { context, search, writer, fetcher, cursors, memory, default_retention })
+        let (cursors, table_id_hints, memory) = Default::default();
+        Arc::new(Self {
+            context,
+            search,
+            writer,
+            fetcher,
+            cursors,
+            table_id_hints,
+            memory,
+            default_retention,
+        })
     }
 
     pub fn add_routes(self: &Arc<Self>, router: &mut Router) {

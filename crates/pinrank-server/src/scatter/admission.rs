@@ -17,7 +17,14 @@ const UNCONGESTED_STEP: f64 = 0.1;
 /// Counts as a running search until it is dropped.
 #[derive(Debug)]
 pub struct SearchPermit {
-    _reference: Arc<()>,
+    permits: Arc<()>,
+}
+
+impl SearchPermit {
+    /// Counts the coordinator's running interactive searches, this one included.
+    pub fn count_running_searches(&self) -> usize {
+        Arc::strong_count(&self.permits) - 1
+    }
 }
 
 /// An adaptive limit on the number of running searches.
@@ -41,7 +48,7 @@ impl ConcurrencyLimit {
                 "the search nodes are at capacity, and {running_count} searches are waiting"
             )));
         }
-        Ok(SearchPermit { _reference: self.permits.clone() })
+        Ok(SearchPermit { permits: self.permits.clone() })
     }
 
     /// Records whether any node that took part in a ranking was congested.

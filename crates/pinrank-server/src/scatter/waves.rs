@@ -22,6 +22,9 @@ use crate::search::protocol::{Part, PartBatch, Refusal};
 
 /// The CPU time of a request and its reply on a small machine.
 const MESSAGE_COST: Duration = Duration::from_micros(150);
+/// Unanswered messages show that parts would wait for a scan pass anyway. So a small wave is paced
+/// as if it had that many messages, up to this count.
+const MAX_PACING_BACKLOG: usize = 16;
 /// Longer than a full batch queue plus a cold load. Hedges and probes react much sooner.
 const CALL_TIMEOUT: Duration = Duration::from_secs(300);
 
@@ -122,7 +125,8 @@ async fn send_waves<P: Part>(
         for part in parts.into_iter().filter(|part| !part.sender.is_closed()) {
             parts_by_node.entry(part.node.id).or_default().push(part);
         }
-        next_wave_time = Instant::now() + MESSAGE_COST * parts_by_node.len() as u32;
+        let message_count = parts_by_node.len().max(calls.len().min(MAX_PACING_BACKLOG));
+        next_wave_time = Instant::now() + MESSAGE_COST * message_count as u32;
         for parts in parts_by_node.into_values() {
             calls.spawn(send_message::<P, false>(health.clone(), parts));
         }

@@ -2,6 +2,7 @@
 
 mod cursor;
 mod cursors;
+mod opening;
 mod plan;
 mod ranked;
 mod selected;
@@ -13,7 +14,6 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use async_trait::async_trait;
 use futures::TryStreamExt;
-use futures::future::maybe_done;
 use pinrank_client::{ResultStream, StreamOptions};
 use pinrank_core::api::{ReadRequest, parse_json};
 use pinrank_core::ipc::encode_batch;
@@ -29,6 +29,7 @@ use tokio::time::timeout;
 use self::cursor::Cursor;
 pub(crate) use self::cursor::count_batch_bytes;
 pub(super) use self::cursors::Cursors;
+pub(super) use self::opening::TableIdHints;
 use self::plan::create_plan_block;
 use super::Coordinator;
 use super::admission::Reservation;
@@ -203,16 +204,13 @@ impl Coordinator {
         OpenRead { request, is_server_held }: OpenRead,
         policy: LeasePolicy,
     ) -> Result<(ReadHeader, PlanBlock)> {
-        let _permit = match request.query_count().zip(request.k) {
+        let permit = match request.query_count().zip(request.k) {
             Some((query_count, k)) => self.search.admit_search(query_count, k)?,
             None => None,
         };
-        let (pin, reservation) = self.admit_request(&request).await?;
-        let (snapshot, caller_lease) = (pin.snapshot().clone(), request.lease);
-        let table_id = snapshot.id.table_id;
-
-        let mut opening =
-            pin!(maybe_done(Cursor::open(self.search.clone(), snapshot, request, reservation)));
+        let caller_lease = request.lease;
+        let (pin, opening) = self.start_opening(request, permit.as_ref()).await?;
+        let (table_id, mut opening) = (pin.snapshot().id.table_id, pin!(opening));
         let _ = timeout(SHORT_READ_DURATION, opening.as_mut()).await;
         pin.confirm().await?;
         match opening.as_mut().output_mut() {

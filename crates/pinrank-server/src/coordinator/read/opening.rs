@@ -1,0 +1,79 @@
+//! Pins a snapshot and starts to open a cursor on it. See journal/search-latency.md.
+//!
+//! A pin costs a round trip to the catalog. On a nearly idle coordinator, a small search does not
+//! wait for it, but starts on the newest version that the node has seen. That work is kept only if
+//! the pin returns the same snapshot, so results are the same either way.
+
+use std::pin::pin;
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use futures::FutureExt;
+use futures::future::{BoxFuture, MaybeDone, maybe_done};
+use moka::sync::Cache;
+use pinrank_core::api::ReadRequest;
+use pinrank_core::{Result, TableId};
+use pinrank_table::{Pin, Snapshot};
+
+use super::cursor::Cursor;
+use crate::coordinator::Coordinator;
+use crate::scatter::SearchPermit;
+
+/// With more running searches, scan passes dominate the latency and repeated work delays others.
+const MAX_SPECULATIVE_SEARCH_COUNT: usize = 2;
+const MAX_TABLE_ID_HINT_COUNT: u64 = 10_000;
+
+/// A cursor with its first block.
+type Opening = MaybeDone<BoxFuture<'static, Result<(Cursor, RecordBatch)>>>;
+
+/// The ID that each table name had when it was last searched.
+pub(in crate::coordinator) struct TableIdHints(Cache<String, TableId>);
+
+impl Default for TableIdHints {
+    fn default() -> Self {
+        Self(Cache::new(MAX_TABLE_ID_HINT_COUNT))
+    }
+}
+
+impl Coordinator {
+    /// Returns the pin of `request` and the cursor that is being opened on its snapshot.
+    pub(super) async fn start_opening(
+        &self,
+        request: ReadRequest,
+        permit: Option<&SearchPermit>,
+    ) -> Result<(Pin, Opening)> {
+        let open_cursor = |snapshot, request, reservation| {
+            maybe_done(Cursor::open(self.search.clone(), snapshot, request, reservation).boxed())
+        };
+        let may_speculate = permit
+            .is_some_and(|permit| permit.count_running_searches() <= MAX_SPECULATIVE_SEARCH_COUNT)
+            && (&request.version, &request.tag, &request.lease) == (&None, &None, &None);
+        let head = may_speculate.then(|| self.find_watched_head(&request.table)).flatten();
+        let (pin, reservation) = if let Some(head) = head {
+            request.validate()?;
+            let (head_id, byte_count) = (head.id, Cursor::estimate_bytes(&request));
+            let mut opening = open_cursor(head, request.clone(), self.reserve_memory(byte_count)?);
+            let mut admission = pin!(self.admit_request(&request));
+            let (pin, reservation) = tokio::select! {
+                outcome = &mut admission => outcome?,
+                () = &mut opening => admission.await?,
+            };
+            if pin.snapshot().id == head_id {
+                return Ok((pin, opening));
+            }
+            (pin, reservation)
+        } else {
+            self.admit_request(&request).await?
+        };
+        if may_speculate {
+            self.table_id_hints.0.insert(request.table.clone(), pin.snapshot().id.table_id);
+        }
+        let opening = open_cursor(pin.snapshot().clone(), request, reservation);
+        Ok((pin, opening))
+    }
+
+    /// Returns the newest version of a recently searched table that is known without waiting.
+    fn find_watched_head(&self, table_name: &str) -> Option<Arc<Snapshot>> {
+        self.context.tables.find_cached_head(self.table_id_hints.0.get(table_name)?)
+    }
+}
