@@ -8,6 +8,7 @@ use clap::{Args, Parser, Subcommand};
 use futures::future::select;
 use tokio::signal::unix::{SignalKind, signal};
 
+use crate::audit::{CheckHistoryOptions, RecordHistoryOptions};
 use crate::main_job::MainJobOptions;
 use crate::options::{ConnectionOptions, Shard};
 use crate::record::Output;
@@ -38,6 +39,10 @@ enum Command {
     Tcp(TcpCommand),
     /// Start a local cluster, load it, and verify a batch under writes and faults.
     MainJob(MainJobOptions),
+    /// Send conflicting writes, reads and leases to a new table, and record every outcome.
+    RecordHistory(RecordHistoryOptions),
+    /// Check a recorded history against the guarantees, and print its outages.
+    CheckHistory(CheckHistoryOptions),
 }
 
 #[derive(Subcommand)]
@@ -100,6 +105,8 @@ impl CommandLine {
             Command::Report(options) => print_report(&options),
             Command::Tcp(TcpCommand::Source(options)) => options.run().await,
             Command::Tcp(TcpCommand::Sink(options)) => options.run().await,
+            Command::RecordHistory(options) => options.run(listen_for_stop_signal()?).await,
+            Command::CheckHistory(options) => options.run(),
             Command::MainJob(options) => options.run(listen_for_stop_signal()?).await,
         }
     }

@@ -168,6 +168,14 @@ impl ClusterHarness {
         Ok(())
     }
 
+    /// Sends SIGKILL to every running node and to the catalog, and waits until they have exited.
+    pub async fn kill_all_processes(mut self) -> Result<()> {
+        while let Some(index) = self.manifest.nodes.iter().position(|node| node.pid.is_some()) {
+            self.kill_node(index).await?;
+        }
+        Ok(self.supervisor.kill().await?)
+    }
+
     async fn end_node(&mut self, index: usize, signal: Signal) -> Result<()> {
         let pid = self.manifest.nodes[index].pid.take();
         send_signal(pid, Some(signal))?;

@@ -26,6 +26,7 @@
 //! # }
 //! ```
 
+mod audit;
 mod check;
 mod clock;
 mod command;
@@ -41,6 +42,7 @@ mod run;
 mod tcp;
 mod workload;
 
+pub use audit::{Guarantee, History, Recorder, Violation};
 pub use command::CommandLine;
 pub use dataset::DatasetOptions;
 pub use harness::{ClusterHarness, Manifest, ManifestNode};

@@ -1,0 +1,151 @@
+//! Checks a history. Acknowledgments name the serial order, so no search over orders is needed.
+
+mod leases;
+mod reads;
+#[cfg(test)]
+mod tests;
+mod writes;
+
+use std::fmt;
+
+use anyhow::{Result, ensure};
+use itertools::Itertools;
+
+use super::model::Model;
+use super::operation::{Call, History, Operation, Target};
+use crate::clock::Timestamp;
+
+const MAX_DISPLAYED_VIOLATIONS: usize = 20;
+
+/// A guarantee of docs/guarantees.md.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Guarantee {
+    /// P1: every row and score matches the snapshot that the result names.
+    SnapshotConsistency,
+    /// P2: rows arrive in rank order, starting with the best match.
+    RankOrder,
+    /// P3: a result is exactly the top rows, or fails.
+    Completeness,
+    /// P4: a live lease is readable, and a lost lease or expired version is refused.
+    LeaseProtection,
+    /// P5: a read that starts after an acknowledgment sees the commit.
+    Visibility,
+    /// P6: the final table holds every acknowledged commit.
+    Durability,
+    /// Writes take effect one at a time in `(version, sequence)` order, which agrees with real time.
+    Serializability,
+    /// A request ID commits at most once, and a refused write commits nothing.
+    WriteOutcome,
+}
+
+/// Evidence that a guarantee did not hold.
+#[derive(Debug)]
+pub struct Violation {
+    /// The guarantee.
+    pub guarantee: Guarantee,
+    start_time: Timestamp,
+    message: String,
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:?} at {:?}: {}", self.guarantee, self.start_time, self.message)
+    }
+}
+
+struct Checker<'a> {
+    operations: &'a [Operation],
+    /// The end time of each reply that named a version, with the highest version up to then.
+    version_floors: Vec<(Timestamp, u64)>,
+    violations: Vec<Violation>,
+}
+
+impl<'a> Checker<'a> {
+    fn new(operations: &'a [Operation]) -> Self {
+        let observations = operations
+            .iter()
+            .filter_map(|operation| Some((operation.end_time, get_version(&operation.call)?)));
+        let version_floors = observations.sorted().scan(0, |floor, (time, version)| {
+            *floor = version.max(*floor);
+            Some((time, *floor))
+        });
+        Self { operations, version_floors: version_floors.collect(), violations: Vec::new() }
+    }
+
+    /// Returns the highest version that any client had received before `time`.
+    fn get_version_floor(&self, time: Timestamp) -> u64 {
+        let count = self.version_floors.partition_point(|&(end_time, _)| end_time < time);
+        self.version_floors[..count].last().map_or(0, |&(_, version)| version)
+    }
+
+    fn report_violation(&mut self, guarantee: Guarantee, operation: &Operation, message: String) {
+        let is_final = matches!(operation.call, Call::Read { target: Target::Final, .. });
+        let guarantee = if is_final { Guarantee::Durability } else { guarantee };
+        self.violations.push(Violation { guarantee, start_time: operation.start_time, message });
+    }
+
+    /// Applies the commits in order, and compares each answer with the version that it names.
+    fn replay_commits(&mut self) {
+        let mut commits = self.collect_commits().into_iter().peekable();
+        let reads = self.operations.iter().filter_map(|operation| match &operation.call {
+            Call::Read { query, answer: Some(answer), .. } => Some((operation, query, answer)),
+            _ => None,
+        });
+        let mut model = Model::default();
+        for (operation, query, answer) in reads.sorted_by_key(|(_, _, answer)| answer.version) {
+            while let Some(commit) =
+                commits.next_if(|commit| commit.acknowledgment.version <= answer.version)
+            {
+                self.apply_commit(&mut model, &commit);
+            }
+            self.check_answer(&model, operation, query, answer);
+        }
+        commits.for_each(|commit| self.apply_commit(&mut model, &commit));
+    }
+
+    fn require_final_scan(&mut self) {
+        let is_final_scan = |operation: &Operation| {
+            matches!(operation.call, Call::Read { target: Target::Final, .. })
+                && operation.error.is_none()
+        };
+        if !self.operations.iter().any(is_final_scan) {
+            self.violations.push(Violation {
+                guarantee: Guarantee::Durability,
+                start_time: self.operations.last().map(|last| last.end_time).unwrap_or_default(),
+                message: "no final scan of the table succeeded".to_owned(),
+            });
+        }
+    }
+}
+
+fn get_version(call: &Call) -> Option<u64> {
+    match call {
+        Call::Write { acknowledgment, .. } | Call::Probe { acknowledgment, .. } => {
+            Some(acknowledgment.as_ref()?.version)
+        }
+        Call::Read { answer, .. } => Some(answer.as_ref()?.version),
+        Call::Pin { grant, .. } => grant.map(|(_, version)| version),
+        Call::Renew(_) | Call::Release(_) | Call::Maintenance => None,
+    }
+}
+
+impl History {
+    /// Returns every violation, earliest first.
+    pub fn find_violations(&self) -> Vec<Violation> {
+        let mut checker = Checker::new(&self.operations);
+        checker.replay_commits();
+        checker.check_versions();
+        checker.check_leases();
+        checker.require_final_scan();
+        checker.violations.sort_by_key(|violation| violation.start_time);
+        checker.violations
+    }
+
+    /// Fails with the earliest violations, if there are any.
+    pub fn check_guarantees(&self) -> Result<()> {
+        let violations = self.find_violations();
+        let earliest = violations.iter().take(MAX_DISPLAYED_VIOLATIONS).join("\n");
+        ensure!(violations.is_empty(), "{} violations:\n{earliest}", violations.len());
+        Ok(())
+    }
+}

@@ -1,0 +1,120 @@
+//! Decides the outcome of each request ID, and checks the serial order of the commits.
+
+use itertools::Itertools;
+use pinrank_client::ErrorCode;
+use pinrank_client::api::Acknowledgment;
+
+use super::Checker;
+use super::Guarantee::{Serializability, WriteOutcome};
+use crate::audit::model::{Model, Mutation};
+use crate::audit::operation::{Call, Operation};
+
+pub(super) struct Commit<'a> {
+    pub acknowledgment: Acknowledgment,
+    request_id: u64,
+    mutation: &'a Mutation,
+    first_attempt: &'a Operation,
+}
+
+impl Commit<'_> {
+    fn get_position(&self) -> (u64, u32) {
+        (self.acknowledgment.version, self.acknowledgment.sequence)
+    }
+}
+
+/// A write or, without a mutation, a probe.
+struct Attempt<'a> {
+    operation: &'a Operation,
+    mutation: Option<&'a Mutation>,
+    acknowledgment: Option<Acknowledgment>,
+}
+
+impl<'a> Checker<'a> {
+    /// Returns the committed writes in serial order.
+    pub(super) fn collect_commits(&mut self) -> Vec<Commit<'a>> {
+        let attempts =
+            self.operations.iter().sorted_by_key(|operation| operation.start_time).filter_map(
+                |operation| {
+                    let (request_id, mutation, &acknowledgment) = match &operation.call {
+                        Call::Write { request_id, mutation, acknowledgment } => {
+                            (request_id, Some(mutation), acknowledgment)
+                        }
+                        Call::Probe { request_id, acknowledgment } => {
+                            (request_id, None, acknowledgment)
+                        }
+                        _ => return None,
+                    };
+                    Some((*request_id, Attempt { operation, mutation, acknowledgment }))
+                },
+            );
+        let requests = attempts.into_group_map().into_iter();
+        let commits = requests
+            .filter_map(|(request_id, attempts)| self.decide_outcome(request_id, &attempts));
+        let commits = commits
+            .sorted_by_key(|commit| (commit.get_position(), commit.request_id))
+            .collect_vec();
+        for (first, second) in commits.iter().tuple_windows() {
+            // Writes that change nothing commute, so they may share a position.
+            let has_effect =
+                first.acknowledgment.row_count > 0 || second.acknowledgment.row_count > 0;
+            if has_effect && first.get_position() == second.get_position() {
+                let message = format!(
+                    "requests {} and {} share position {:?}",
+                    first.request_id,
+                    second.request_id,
+                    first.get_position()
+                );
+                self.report_violation(Serializability, second.first_attempt, message);
+            }
+        }
+        commits
+    }
+
+    fn decide_outcome(&mut self, request_id: u64, attempts: &[Attempt<'a>]) -> Option<Commit<'a>> {
+        let writes = || attempts.iter().filter(|attempt| attempt.mutation.is_some());
+        let (first_attempt, mutation) =
+            writes().find_map(|write| Some((write.operation, write.mutation?)))?;
+        let acknowledgments =
+            attempts.iter().filter_map(|attempt| attempt.acknowledgment).dedup().collect_vec();
+        if acknowledgments.len() != 1 {
+            let message = format!(
+                "request {request_id} must have exactly one outcome, but has {acknowledgments:?}"
+            );
+            self.report_violation(WriteOutcome, first_attempt, message);
+        }
+        let acknowledgment = *acknowledgments.first()?;
+        if writes().all(|write| write.acknowledgment.is_none()) {
+            // Either the probe committed in place of the write, or the write matched no row.
+            if acknowledgment.row_count == 0 {
+                return None;
+            }
+            let is_unknown =
+                |code| matches!(code, Some(ErrorCode::CommitUnknown | ErrorCode::DeadlineExceeded));
+            if !writes().any(|write| is_unknown(write.operation.error_code())) {
+                let message = format!(
+                    "request {request_id} was refused, but committed as {acknowledgment:?}"
+                );
+                self.report_violation(WriteOutcome, first_attempt, message);
+            }
+        }
+        Some(Commit { acknowledgment, request_id, mutation, first_attempt })
+    }
+
+    pub(super) fn apply_commit(&mut self, model: &mut Model, commit: &Commit) {
+        let Commit { acknowledgment, request_id, mutation, first_attempt } = *commit;
+        let row_count = model.apply_mutation(request_id, mutation);
+        if row_count != acknowledgment.row_count {
+            let message = format!(
+                "request {request_id} affects {row_count} rows, but returned {acknowledgment:?}"
+            );
+            self.report_violation(Serializability, first_attempt, message);
+        }
+        let floor = self.get_version_floor(first_attempt.start_time);
+        if acknowledgment.version < floor + u64::from(row_count > 0) {
+            let message = format!(
+                "request {request_id} began after version {floor}, but returned {acknowledgment:?}"
+            );
+            self.report_violation(Serializability, first_attempt, message);
+        }
+    }
+}

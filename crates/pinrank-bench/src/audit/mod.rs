@@ -1,0 +1,17 @@
+//! Records what concurrent clients send and receive, and checks that history against the
+//! guarantees in docs/guarantees.md. The checker has its own model of a table.
+
+mod availability;
+mod checker;
+mod columns;
+mod command;
+mod model;
+mod operation;
+mod readers;
+mod recorder;
+mod writers;
+
+pub use checker::{Guarantee, Violation};
+pub use command::{CheckHistoryOptions, RecordHistoryOptions};
+pub use operation::History;
+pub use recorder::Recorder;

@@ -1,0 +1,134 @@
+//! The recorded history: each request with its times and its outcome.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader, BufWriter, Write};
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use pinrank_client::api::Acknowledgment;
+use pinrank_client::{Error, ErrorCode, LeaseId};
+use serde::{Deserialize, Serialize};
+
+use super::model::{Mutation, Query, ResultRow};
+use crate::clock::Timestamp;
+
+const FILE_HEADER: &str = r#"{"pinrank_history_version":1}"#;
+
+/// All requests to one table. The times come from one monotonic clock.
+#[derive(Clone, Default)]
+pub struct History {
+    pub(super) operations: Vec<Operation>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Operation {
+    pub start_time: Timestamp,
+    pub end_time: Timestamp,
+    pub error: Option<Error>,
+    pub call: Call,
+}
+
+/// A request, and what arrived before any error.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Call {
+    Write {
+        request_id: u64,
+        mutation: Mutation,
+        acknowledgment: Option<Acknowledgment>,
+    },
+    /// A delete of no row under the request ID of an unacknowledged write. It returns the write's
+    /// acknowledgment if that committed, and otherwise prevents it from committing later.
+    Probe {
+        request_id: u64,
+        acknowledgment: Option<Acknowledgment>,
+    },
+    Read {
+        target: Target,
+        query: Query,
+        answer: Option<Answer>,
+    },
+    Pin {
+        ttl_seconds: u64,
+        grant: Option<(LeaseId, u64)>,
+    },
+    Renew(LeaseId),
+    Release(LeaseId),
+    /// A compaction or a garbage collection, which must not change any row.
+    Maintenance,
+}
+
+/// The snapshot that a read requests.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) enum Target {
+    Latest,
+    Version(u64),
+    Lease(LeaseId),
+    /// The latest version, after all other requests have ended.
+    Final,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Answer {
+    pub version: u64,
+    /// The row count in the result's metadata.
+    pub announced_row_count: u64,
+    pub rows: Vec<ResultRow>,
+}
+
+impl Operation {
+    pub fn error_code(&self) -> Option<ErrorCode> {
+        self.error.as_ref().map(|error| error.code)
+    }
+
+    pub fn is_cancelled(&self) -> bool {
+        self.error.as_ref().is_some_and(|error| *error == create_cancellation_error())
+    }
+
+    /// Returns the error, unless it is a documented refusal or a deliberate cancellation.
+    pub fn get_failure(&self) -> Option<&Error> {
+        self.error.as_ref().filter(|error| {
+            !matches!(
+                (&self.call, error.code),
+                (Call::Read { target: Target::Version(_), .. }, ErrorCode::SnapshotExpired)
+                    | (
+                        Call::Read { target: Target::Lease(_), .. }
+                            | Call::Renew(_)
+                            | Call::Release(_),
+                        ErrorCode::LeaseLost
+                    )
+            ) && !self.is_cancelled()
+        })
+    }
+}
+
+pub(super) fn create_cancellation_error() -> Error {
+    Error::commit_unknown("the recorder cancelled the write")
+}
+
+impl History {
+    /// Writes one JSON document for each request.
+    pub fn write_file(&self, path: &Path) -> Result<()> {
+        let file =
+            File::create(path).with_context(|| format!("cannot create {}", path.display()))?;
+        let mut output = BufWriter::new(file);
+        writeln!(output, "{FILE_HEADER}")?;
+        for operation in &self.operations {
+            serde_json::to_writer(&mut output, operation)?;
+            writeln!(output)?;
+        }
+        Ok(output.flush()?)
+    }
+
+    /// Reads the output of [`Self::write_file`].
+    pub fn read_file(path: &Path) -> Result<Self> {
+        let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
+        let mut lines = BufReader::new(file).lines();
+        let header = lines.next().transpose()?.unwrap_or_default();
+        ensure!(header == FILE_HEADER, "{} does not start with {FILE_HEADER}", path.display());
+        let operations = lines.zip(2..).map(|(line, line_number)| {
+            serde_json::from_str(&line?)
+                .with_context(|| format!("{}:{line_number}", path.display()))
+        });
+        Ok(Self { operations: operations.collect::<Result<_>>()? })
+    }
+}

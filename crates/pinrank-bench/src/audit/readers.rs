@@ -1,0 +1,124 @@
+//! Clients that search and scan the latest version, older versions and leases.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use futures::TryStreamExt;
+use parking_lot::Mutex;
+use pinrank_client::Result;
+use pinrank_client::api::{PinSnapshot, PinnedSnapshot, ReadRequest, ReleaseLease, RenewLease};
+use rand::Rng;
+use rand::rngs::StdRng;
+use tokio::time::sleep;
+
+use super::columns::decode_rows;
+use super::model::{DIMENSION, ID_COUNT, Query};
+use super::operation::{Answer, Call, Target};
+use super::recorder::{RETRY_DELAY, RecorderContext};
+use super::writers::{generate_predicate, generate_skewed};
+
+pub(super) async fn run_reader(context: Arc<RecorderContext>, mut random: StdRng) {
+    while context.wait_for_next_request(&mut random, 100).await {
+        let old_version = context
+            .newest_version
+            .load(Ordering::Relaxed)
+            .saturating_sub(random.random_range(0..10));
+        let target = if random.random_ratio(1, 8) {
+            Target::Version(old_version.max(1))
+        } else {
+            Target::Latest
+        };
+        record_read(&context, target, generate_query(&mut random)).await.ok();
+    }
+}
+
+/// Reads through a lease, sometimes until it has expired, and once more after its release.
+pub(super) async fn run_lease_holder(context: Arc<RecorderContext>, mut random: StdRng) {
+    let client = &context.client;
+    while context.wait_for_next_request(&mut random, 200).await {
+        let ttl_seconds = if random.random_ratio(1, 4) { 2 } else { 60 };
+        let pin = PinSnapshot {
+            table: context.table.clone(),
+            version: None,
+            tag: None,
+            ttl_seconds: Some(ttl_seconds),
+        };
+        let describe_pin = |reply: Option<&PinnedSnapshot>| Call::Pin {
+            ttl_seconds,
+            grant: reply.map(|reply| (reply.lease, reply.version)),
+        };
+        let Ok(PinnedSnapshot { lease, .. }) =
+            context.record_call(client.call_action(&pin), describe_pin).await
+        else {
+            continue;
+        };
+        while !random.random_ratio(1, 20) && context.wait_for_next_request(&mut random, 400).await {
+            record_read(&context, Target::Lease(lease), generate_query(&mut random)).await.ok();
+            if random.random_ratio(1, 10) {
+                context
+                    .record_call(client.call_action(&RenewLease { lease }), |_| Call::Renew(lease))
+                    .await
+                    .ok();
+            }
+        }
+        context
+            .record_call(client.call_action(&ReleaseLease { lease }), |_| Call::Release(lease))
+            .await
+            .ok();
+        record_read(&context, Target::Lease(lease), generate_query(&mut random)).await.ok();
+    }
+}
+
+pub(super) async fn scan_final_version(context: &RecorderContext) {
+    let query = Query { search: None, filter: None, has_content: true };
+    while record_read(context, Target::Final, query.clone()).await.is_err() {
+        sleep(RETRY_DELAY).await;
+    }
+}
+
+fn generate_query(random: &mut StdRng) -> Query {
+    let vector = (0..DIMENSION).map(|_| random.random_range(-1.0..1.0)).collect();
+    let max_k = if random.random_ratio(1, 30) { 2 * ID_COUNT } else { 50 };
+    let search = (vector, 1 + generate_skewed(random, max_k) as usize);
+    let is_scan = random.random_ratio(1, 20);
+    Query {
+        search: (!is_scan).then_some(search),
+        filter: (is_scan || random.random()).then(|| generate_predicate(random)),
+        has_content: random.random(),
+    }
+}
+
+async fn record_read(context: &RecorderContext, target: Target, query: Query) -> Result<()> {
+    let (vectors, k) = query.search.clone().map(|(vector, k)| (vec![vector], k)).unzip();
+    let mut request = ReadRequest {
+        table: context.table.clone(),
+        scan: vectors.is_none(),
+        vectors,
+        k,
+        filter: query.filter.map(|filter| filter.format_sql()),
+        columns: query.has_content.then(|| vec!["*".to_owned()]),
+        ..ReadRequest::default()
+    };
+    match target {
+        Target::Version(version) => request.version = Some(version),
+        Target::Lease(lease) => request.lease = Some(lease),
+        Target::Latest | Target::Final => {}
+    }
+    // Rows that arrive before an error are checked too.
+    let answer = Mutex::new(None);
+    let read_rows = async {
+        let mut result = context.client.read_rows(request).await?;
+        let (version, announced_row_count) =
+            (result.snapshot().version, result.row_counts().iter().sum());
+        *answer.lock() = Some(Answer { version, announced_row_count, rows: Vec::new() });
+        while let Some(batch) = result.try_next().await? {
+            if let Some(answer) = &mut *answer.lock() {
+                answer.rows.extend(decode_rows(&batch));
+            }
+        }
+        Ok(())
+    };
+    context
+        .record_call(read_rows, |_| Call::Read { target, query, answer: answer.lock().take() })
+        .await
+}

@@ -1,0 +1,137 @@
+//! Runs concurrent clients on a new table and records their requests.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use pinrank_client::api::SetRetention;
+use pinrank_client::{Client, Error, Result};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+use super::operation::{Call, History, Operation};
+use super::{readers, writers};
+use crate::clock::get_time;
+
+const WRITER_COUNT: usize = 4;
+const READER_COUNT: usize = 3;
+const LEASE_HOLDER_COUNT: usize = 2;
+const RETAINED_VERSION_COUNT: u64 = 6;
+/// Longer than the client's retries, so that only a call that hangs reaches it.
+const CALL_TIMEOUT: Duration = Duration::from_secs(90);
+/// How long the cluster may take to answer the probes and the final scan.
+const FINISH_TIMEOUT: Duration = Duration::from_secs(180);
+pub(super) const RETRY_DELAY: Duration = Duration::from_millis(200);
+
+/// Writers, readers, lease holders, compaction and garbage collection on one small table.
+pub struct Recorder {
+    context: Arc<RecorderContext>,
+    clients: JoinSet<()>,
+}
+
+pub(super) struct RecorderContext {
+    pub client: Client,
+    pub table: String,
+    pub next_request_id: AtomicU64,
+    /// The highest acknowledged version.
+    pub newest_version: AtomicU64,
+    operations: Mutex<Vec<Operation>>,
+    stop_token: CancellationToken,
+}
+
+impl Recorder {
+    /// Creates `table`, with 6 versions and 0 s of retention, and starts the clients.
+    pub async fn start(client: Client, table: &str, seed: u64) -> Result<Self> {
+        let context = Arc::new(RecorderContext {
+            client,
+            table: table.to_owned(),
+            next_request_id: AtomicU64::new(0),
+            newest_version: AtomicU64::new(0),
+            operations: Mutex::default(),
+            stop_token: CancellationToken::new(),
+        });
+        writers::create_table(&context).await?;
+        let retention = SetRetention {
+            table: table.to_owned(),
+            versions: Some(RETAINED_VERSION_COUNT),
+            seconds: Some(0),
+        };
+        context.client.call_action(&retention).await?;
+
+        let mut seeds = StdRng::seed_from_u64(seed);
+        let mut create_random = || StdRng::from_rng(&mut seeds);
+        let mut clients = JoinSet::new();
+        clients.extend(
+            (0..WRITER_COUNT).map(|_| writers::run_writer(context.clone(), create_random())),
+        );
+        clients.extend(
+            (0..READER_COUNT).map(|_| readers::run_reader(context.clone(), create_random())),
+        );
+        clients.extend(
+            (0..LEASE_HOLDER_COUNT)
+                .map(|_| readers::run_lease_holder(context.clone(), create_random())),
+        );
+        clients.spawn(writers::run_maintenance(context.clone(), create_random()));
+        Ok(Self { context, clients })
+    }
+
+    /// Waits until `count` writes and `count` reads with blobs have begun and succeeded.
+    pub async fn wait_for_progress(&self, count: usize) {
+        let start_time = get_time();
+        let count_successes = |is_selected: fn(&Call) -> bool| {
+            let operations = self.context.operations.lock();
+            let recent =
+                operations.iter().rev().take_while(|operation| operation.end_time >= start_time);
+            recent
+                .filter(|operation| operation.start_time >= start_time && operation.error.is_none())
+                .filter(|operation| is_selected(&operation.call))
+                .count()
+        };
+        while count_successes(|call| matches!(call, Call::Write { .. })) < count
+            || count_successes(|call| matches!(call, Call::Read { query, .. } if query.has_content))
+                < count
+        {
+            sleep(Duration::from_millis(20)).await;
+        }
+    }
+
+    /// Stops the clients, resolves the unknown outcomes, and scans the table. If the cluster does
+    /// not answer those requests, the history fails its check.
+    pub async fn finish(self) -> History {
+        self.context.stop_token.cancel();
+        let finish_requests = async {
+            self.clients.join_all().await;
+            readers::scan_final_version(&self.context).await;
+        };
+        timeout(FINISH_TIMEOUT, finish_requests).await.ok();
+        History { operations: std::mem::take(&mut self.context.operations.lock()) }
+    }
+}
+
+impl RecorderContext {
+    /// Sleeps for up to `max_ms`. Returns false if the recorder is stopping.
+    pub async fn wait_for_next_request(&self, random: &mut StdRng, max_ms: u64) -> bool {
+        let delay = sleep(Duration::from_millis(random.random_range(0..=max_ms)));
+        self.stop_token.run_until_cancelled(delay).await.is_some()
+    }
+
+    /// Runs `request`, and records the call that `describe_call` builds from its result.
+    pub async fn record_call<T>(
+        &self,
+        request: impl Future<Output = Result<T>>,
+        describe_call: impl FnOnce(Option<&T>) -> Call,
+    ) -> Result<T> {
+        let start_time = get_time();
+        let result = timeout(CALL_TIMEOUT, request).await.unwrap_or_else(|_| {
+            Err(Error::deadline_exceeded(format!("no reply within {CALL_TIMEOUT:?}")))
+        });
+        let (call, error) = (describe_call(result.as_ref().ok()), result.as_ref().err().cloned());
+        let mut operations = self.operations.lock();
+        operations.push(Operation { start_time, end_time: get_time(), error, call });
+        result
+    }
+}

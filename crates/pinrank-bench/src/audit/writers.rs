@@ -1,0 +1,209 @@
+//! Clients that send conflicting writes, and one that compacts and collects garbage.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use pinrank_client::Result;
+use pinrank_client::api::{
+    Acknowledgment, CollectGarbage, Compact, CreateTable, Delete, Update, WriteCommand,
+};
+use rand::Rng;
+use rand::rngs::StdRng;
+use serde_json::Map;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::columns::{BLOB_COLUMN, VECTOR_COLUMN, encode_rows};
+use super::model::{CATEGORY_COUNT, ID_COUNT, METRIC, Mutation, Predicate, Row, Selector};
+use super::operation::{Call, create_cancellation_error};
+use super::recorder::{RETRY_DELAY, RecorderContext};
+use crate::random::RandomKey;
+
+/// How long an unacknowledged write has to commit late, before a probe decides its outcome.
+const PROBE_DELAY: Duration = Duration::from_secs(30);
+
+pub(super) async fn create_table(context: &RecorderContext) -> Result<()> {
+    let request_id = context.next_request_id.fetch_add(1, Ordering::Relaxed);
+    let rows =
+        Vec::from_iter((0..ID_COUNT).map(|id| create_row(request_id, id, id % CATEGORY_COUNT)));
+    let command = WriteCommand::Create(CreateTable {
+        table: context.table.clone(),
+        vector_column: VECTOR_COLUMN.to_owned(),
+        blob_columns: vec![BLOB_COLUMN.to_owned()],
+        metric: METRIC,
+        ..CreateTable::default()
+    });
+    let request = context.client.write_rows(command, encode_rows(&rows)?.into());
+    record_write(context, request_id, &Mutation::Upsert(rows), request).await
+}
+
+/// Cancels some writes in flight, and repeats some request IDs, concurrently or much later.
+pub(super) async fn run_writer(context: Arc<RecorderContext>, mut random: StdRng) {
+    let context = &*context;
+    let mut unacknowledged_writes = VecDeque::<(Instant, u64)>::new();
+    let mut earlier_write = None;
+    while context.wait_for_next_request(&mut random, 200).await {
+        let request_id = context.next_request_id.fetch_add(1, Ordering::Relaxed);
+        let mutation = generate_mutation(request_id, &mut random);
+        let send_attempt = |limit| attempt_write(context, request_id, &mutation, limit);
+        let short_timeout = Duration::from_millis(random.random_range(0..30));
+        let result = match random.random_range(0..10) {
+            0 => send_attempt(short_timeout).await,
+            1 => send_attempt(short_timeout).await.or(send_attempt(Duration::MAX).await),
+            2 => {
+                let results =
+                    tokio::join!(send_attempt(Duration::MAX), send_attempt(Duration::MAX));
+                results.0.or(results.1)
+            }
+            _ => send_attempt(Duration::MAX).await,
+        };
+        if result.is_err() {
+            unacknowledged_writes.push_back((Instant::now(), request_id));
+        } else if random.random_ratio(1, 20)
+            && let Some((request_id, mutation)) = earlier_write.replace((request_id, mutation))
+        {
+            attempt_write(context, request_id, &mutation, Duration::MAX).await.ok();
+        }
+        while let Some((_, request_id)) =
+            unacknowledged_writes.pop_front_if(|(time, _)| time.elapsed() > PROBE_DELAY)
+        {
+            probe_outcome(context, request_id).await;
+        }
+    }
+    for (_, request_id) in unacknowledged_writes {
+        probe_outcome(context, request_id).await;
+    }
+}
+
+pub(super) async fn run_maintenance(context: Arc<RecorderContext>, mut random: StdRng) {
+    while context.wait_for_next_request(&mut random, 3000).await {
+        let compaction = Compact { table: context.table.clone(), purge: random.random_ratio(1, 4) };
+        context
+            .record_call(context.client.call_action(&compaction), |_| Call::Maintenance)
+            .await
+            .ok();
+        let collection = CollectGarbage { table: context.table.clone() };
+        context
+            .record_call(context.client.call_action(&collection), |_| Call::Maintenance)
+            .await
+            .ok();
+    }
+}
+
+/// Returns a value below `limit`; small values are far more frequent.
+pub(super) fn generate_skewed(random: &mut StdRng, limit: i64) -> i64 {
+    RandomKey(random.random()).get_skewed(0, limit as u64) as i64
+}
+
+pub(super) fn generate_predicate(random: &mut StdRng) -> Predicate {
+    Predicate {
+        category: random.random_range(0..CATEGORY_COUNT),
+        max_id: 20 + generate_skewed(random, ID_COUNT),
+    }
+}
+
+fn create_row(request_id: u64, id: i64, category: i64) -> Row {
+    Row { id, category, upserted_by: request_id as i64, written_by: request_id as i64 }
+}
+
+pub(super) fn generate_mutation(request_id: u64, random: &mut StdRng) -> Mutation {
+    let mut ids = BTreeSet::from_iter(
+        (0..random.random_range(1..6)).map(|_| generate_skewed(random, ID_COUNT)),
+    );
+    let selector = if random.random() {
+        Selector::Ids(ids.iter().copied().collect())
+    } else {
+        Selector::Predicate(generate_predicate(random))
+    };
+    match random.random_range(0..5) {
+        0 => Mutation::Delete(selector),
+        1 | 2 => Mutation::Update { selector, category: random.random_range(0..CATEGORY_COUNT) },
+        _ => {
+            let uniform_id_count = [0, 0, 10, 100][random.random_range(0..4)];
+            ids.extend((0..uniform_id_count).map(|_| random.random_range(0..ID_COUNT)));
+            Mutation::Upsert(
+                ids.into_iter()
+                    .map(|id| create_row(request_id, id, random.random_range(0..CATEGORY_COUNT)))
+                    .collect(),
+            )
+        }
+    }
+}
+
+async fn attempt_write(
+    context: &RecorderContext,
+    request_id: u64,
+    mutation: &Mutation,
+    cancel_after: Duration,
+) -> Result<()> {
+    let request = async {
+        let result = timeout(cancel_after, send_mutation(context, request_id, mutation)).await;
+        result.unwrap_or_else(|_| Err(create_cancellation_error()))
+    };
+    record_write(context, request_id, mutation, request).await
+}
+
+async fn record_write(
+    context: &RecorderContext,
+    request_id: u64,
+    mutation: &Mutation,
+    request: impl Future<Output = Result<Acknowledgment>>,
+) -> Result<()> {
+    let describe_call = |reply: Option<&_>| Call::Write {
+        request_id,
+        mutation: mutation.clone(),
+        acknowledgment: reply.copied(),
+    };
+    let acknowledgment = context.record_call(request, describe_call).await?;
+    context.newest_version.fetch_max(acknowledgment.version, Ordering::Relaxed);
+    Ok(())
+}
+
+async fn probe_outcome(context: &RecorderContext, request_id: u64) {
+    let empty_delete = Mutation::Delete(Selector::Ids(vec![ID_COUNT]));
+    let describe_call =
+        |reply: Option<&_>| Call::Probe { request_id, acknowledgment: reply.copied() };
+    while context
+        .record_call(send_mutation(context, request_id, &empty_delete), describe_call)
+        .await
+        .is_err()
+    {
+        sleep(RETRY_DELAY).await;
+    }
+}
+
+async fn send_mutation(
+    context: &RecorderContext,
+    request_id: u64,
+    mutation: &Mutation,
+) -> Result<Acknowledgment> {
+    let written_by = request_id.into();
+    let (client, table, request_id) =
+        (&context.client, context.table.clone(), Some(request_id.to_string()));
+    let split_selector = |selector: &Selector| match selector {
+        Selector::Ids(ids) => (Some(ids.clone()), None),
+        Selector::Predicate(predicate) => (None, Some(predicate.format_sql())),
+    };
+    match mutation {
+        Mutation::Upsert(rows) => {
+            client
+                .write_rows(WriteCommand::Upsert { table, request_id }, encode_rows(rows)?.into())
+                .await
+        }
+        Mutation::Update { selector, category } => {
+            let (ids, filter) = split_selector(selector);
+            let values = Map::from_iter([
+                ("category".into(), (*category).into()),
+                ("written_by".into(), written_by),
+            ]);
+            client
+                .call_action(&Update { table, ids, filter, values, request_id, dry_run: false })
+                .await
+        }
+        Mutation::Delete(selector) => {
+            let (ids, filter) = split_selector(selector);
+            client.call_action(&Delete { table, ids, filter, request_id, dry_run: false }).await
+        }
+    }
+}
