@@ -1,0 +1,1 @@
+"""Ordered fetch on one machine. See docs/fetch-benchmarks.md."""
