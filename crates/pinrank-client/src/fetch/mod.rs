@@ -24,6 +24,9 @@ pub struct BlobFetcher {
     rpc_client: RpcClient,
     connections: Arc<ConnectionPool>,
     buffers: BufferPool,
+    channels: Arc<
+        parking_lot::Mutex<std::collections::HashMap<Arc<str>, Vec<tonic::transport::Channel>>>,
+    >,
 }
 
 impl BlobFetcher {
@@ -33,6 +36,7 @@ impl BlobFetcher {
             rpc_client,
             connections: Arc::new(ConnectionPool::new()),
             buffers: BufferPool::default(),
+            channels: Arc::default(),
         }
     }
 
