@@ -14,7 +14,6 @@ mod server;
 pub mod testing;
 mod tls;
 mod transport;
-pub mod variant;
 
 pub use auth::{Authenticator, Secret, Signature};
 pub use client::RpcClient;

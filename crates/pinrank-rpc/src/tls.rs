@@ -90,10 +90,7 @@ impl ServerTls {
 
 /// rustls reads 4 KiB at a time, which would take four system calls for each record.
 fn buffer_socket(socket: TcpStream) -> BufReader<TcpStream> {
-    BufReader::with_capacity(
-        if crate::variant::Variant::UnbufferedTls.is_enabled() { 1 } else { READ_BUFFER_BYTES },
-        socket,
-    )
+    BufReader::with_capacity(READ_BUFFER_BYTES, socket)
 }
 
 fn load_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {

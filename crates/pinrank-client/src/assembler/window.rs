@@ -91,11 +91,7 @@ impl Window {
     /// Returns whether admission has reached the last block. Requesting the next one only after
     /// that block would drain the window for the duration of the call.
     pub fn needs_rows(&self) -> bool {
-        if pinrank_rpc::variant::Variant::LateBlock.is_enabled() {
-            self.next_batch.is_none()
-        } else {
-            self.blocks.len() < 2
-        }
+        self.blocks.len() < 2
     }
 
     /// An empty window admits a batch of any size.

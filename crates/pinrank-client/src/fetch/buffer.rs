@@ -47,8 +47,6 @@ struct Region {
     bytes: BytesMut,
     checksum: u32,
     is_verified: bool,
-    /// Later slots of the same blob, which get a copy.
-    followers: Vec<BlobSlot>,
 }
 
 impl BlobBuffer {
@@ -152,33 +150,6 @@ impl BlobSlot {
         self.signed_handle().handle.length as usize
     }
 
-    pub fn shares_batch(&self, other: &Self) -> bool {
-        Arc::ptr_eq(&self.buffer, &other.buffer)
-    }
-
-    /// Has `follower` filled from this slot, unless the consumer has taken its bytes.
-    pub fn add_follower(&self, follower: &Self) -> bool {
-        let allocation = self.buffer.allocation.get_or_init(|| self.buffer.allocate_regions());
-        let mut region = allocation.regions[self.index].lock();
-        if !region.is_verified {
-            region.followers.push(follower.clone());
-        } else if region.bytes.is_empty() {
-            return false;
-        } else {
-            follower.copy_blob(&region.bytes);
-        }
-        true
-    }
-
-    fn copy_blob(&self, bytes: &[u8]) {
-        let allocation = self.buffer.allocation.get_or_init(|| self.buffer.allocate_regions());
-        let region = &mut *allocation.regions[self.index].lock();
-        region.bytes.put_slice(bytes);
-        region.checksum = self.signed_handle().handle.checksum;
-        self.buffer.received_bytes.fetch_add(bytes.len(), Ordering::Relaxed);
-        self.verify_region(region);
-    }
-
     pub fn is_filled(&self) -> bool {
         let allocation = self.buffer.allocation.get();
         allocation.is_some_and(|allocation| allocation.regions[self.index].lock().is_verified)
@@ -212,11 +183,6 @@ impl BlobSlot {
 
     fn verify_region(&self, region: &mut Region) -> bool {
         region.is_verified = region.checksum == self.signed_handle().handle.checksum;
-        if region.is_verified {
-            for follower in std::mem::take(&mut region.followers) {
-                follower.copy_blob(&region.bytes);
-            }
-        }
         if !region.is_verified {
             region.bytes.clear();
             region.checksum = 0;

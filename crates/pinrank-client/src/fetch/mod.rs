@@ -24,9 +24,6 @@ pub struct BlobFetcher {
     rpc_client: RpcClient,
     connections: Arc<ConnectionPool>,
     buffers: BufferPool,
-    channels: Arc<
-        parking_lot::Mutex<std::collections::HashMap<Arc<str>, Vec<tonic::transport::Channel>>>,
-    >,
 }
 
 impl BlobFetcher {
@@ -36,7 +33,6 @@ impl BlobFetcher {
             rpc_client,
             connections: Arc::new(ConnectionPool::new()),
             buffers: BufferPool::default(),
-            channels: Arc::default(),
         }
     }
 

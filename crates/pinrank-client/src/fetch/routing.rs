@@ -17,9 +17,7 @@ use super::buffer::BlobSlot;
 /// How long a late or failed worker gets only the blobs that no other worker has.
 const AVOIDANCE_DURATION: Duration = Duration::from_secs(1);
 /// The size limit of a request for more than one blob.
-fn get_max_transfer_bytes() -> usize {
-    if pinrank_rpc::variant::Variant::LargeRequests.is_enabled() { 2 << 20 } else { 1 << 20 }
-}
+const MAX_TRANSFER_BYTES: usize = 1 << 20;
 /// Lets one worker send on several cores, but not occupy all of a stream's transfers.
 const MAX_TRANSFERS_PER_WORKER: usize = 8;
 
@@ -48,11 +46,7 @@ impl Worker {
         while let Some(entry) = self.queue.first_entry() {
             byte_count += entry.get().slot.length();
             if jobs.len() == MAX_FETCH_BLOB_COUNT
-                || (pinrank_rpc::variant::Variant::RankRange.is_enabled()
-                    && jobs
-                        .first()
-                        .is_some_and(|first: &Job| !first.slot.shares_batch(&entry.get().slot)))
-                || (byte_count > get_max_transfer_bytes() && !jobs.is_empty())
+                || (byte_count > MAX_TRANSFER_BYTES && !jobs.is_empty())
             {
                 break;
             }
@@ -106,12 +100,11 @@ impl Routes {
     /// replica. Ties are broken at random, which spreads hot rows.
     pub fn queue_job(&mut self, job: Job, now: Instant) {
         let jobs_per_request =
-            (get_max_transfer_bytes() / job.slot.length()).clamp(1, MAX_FETCH_BLOB_COUNT);
+            (MAX_TRANSFER_BYTES / job.slot.length()).clamp(1, MAX_FETCH_BLOB_COUNT);
         let choice = list_candidates(&self.replicas, &job).min_by_key(|&index| {
             let worker = &self.workers[index];
             let full_request_count = worker.queue.len() / jobs_per_request;
-            let preference = (!pinrank_rpc::variant::Variant::RandomReplica.is_enabled())
-                .then_some((full_request_count, Reverse(worker.queue.len())));
+            let preference = (full_request_count, Reverse(worker.queue.len()));
             (worker.avoided_until.max(now), preference, self.random.random::<u32>())
         });
         match choice {

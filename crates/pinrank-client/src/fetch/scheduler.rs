@@ -34,7 +34,6 @@ pub(crate) struct Scheduler {
     max_in_flight_bytes: usize,
     recorder: Recorder,
     routes: Routes,
-    leaders: HashMap<(pinrank_core::FileId, u32), BlobSlot>,
     policy: HedgePolicy,
     tasks: JoinSet<Result<BlobErrors>>,
     transfers: HashMap<task::Id, RunningTransfer>,
@@ -84,7 +83,6 @@ impl Scheduler {
             max_in_flight_bytes,
             recorder,
             routes: Routes::new(),
-            leaders: HashMap::new(),
             policy: HedgePolicy::new(),
             tasks: JoinSet::new(),
             transfers: HashMap::new(),
@@ -107,20 +105,6 @@ impl Scheduler {
     pub fn queue_blobs(&mut self, buffer: &Arc<BlobBuffer>, position: u64) {
         let now = Instant::now();
         for slot in buffer.list_slots(position) {
-            if pinrank_rpc::variant::Variant::FetchOnce.is_enabled() {
-                if self.leaders.len() > 20_000 {
-                    self.leaders.retain(|_, leader| !leader.is_filled());
-                }
-                let handle = slot.signed_handle().handle;
-                if self
-                    .leaders
-                    .get(&(handle.pack, handle.offset))
-                    .is_some_and(|leader| leader.add_follower(&slot))
-                {
-                    continue;
-                }
-                self.leaders.insert((handle.pack, handle.offset), slot.clone());
-            }
             let job = Job { slot, excluded_workers: Vec::new(), permanent_failure_count: 0 };
             self.routes.queue_job(job, now);
         }
@@ -147,9 +131,7 @@ impl Scheduler {
         let (count, byte_count) =
             transfers.fold((0, 0), |(count, sum), transfer| (count + 1, sum + transfer.byte_count));
         count < MIN_TRANSFER_COUNT
-            || (count < MAX_TRANSFER_COUNT
-                && byte_count < self.max_in_flight_bytes
-                && !pinrank_rpc::variant::Variant::SmallInFlight.is_enabled())
+            || (count < MAX_TRANSFER_COUNT && byte_count < self.max_in_flight_bytes)
     }
 
     fn start_transfer(&mut self, worker_index: usize, grant: LeaseGrant, now: Instant) {

@@ -34,9 +34,6 @@ pub(super) struct Transfer {
 impl Transfer {
     /// Fills the slots. Those that are filled before an error stay filled.
     pub async fn run(self) -> Result<BlobErrors> {
-        if pinrank_rpc::variant::Variant::FlightHop.is_enabled() {
-            return self.run_over_flight().await;
-        }
         let BlobFetcher { connections, rpc_client, .. } = &self.fetcher;
         let mut connection = connections.acquire_connection(rpc_client, &self.address).await?;
         match self.exchange_messages(&mut connection).await {
@@ -51,47 +48,6 @@ impl Transfer {
         }
     }
 
-    /// Each transfer has its own HTTP/2 connection, so that it is not limited to one core.
-    async fn run_over_flight(self) -> Result<BlobErrors> {
-        use futures::TryStreamExt;
-        use pinrank_rpc::grpc;
-        let channel = self.fetcher.channels.lock().entry(self.address.clone()).or_default().pop();
-        let channel = channel.unwrap_or_else(|| {
-            let (rpc_client, address) = (self.fetcher.rpc_client.clone(), self.address.clone());
-            tonic::transport::Endpoint::from_static("http://127.0.0.1")
-                .max_frame_size(grpc::HTTP2_FRAME_BYTES)
-                .initial_stream_window_size(grpc::HTTP2_STREAM_WINDOW_BYTES)
-                .initial_connection_window_size(grpc::HTTP2_CONNECTION_WINDOW_BYTES)
-                .connect_with_connector_lazy(tower::service_fn(move |_| {
-                    let (rpc_client, address) = (rpc_client.clone(), address.clone());
-                    async move {
-                        rpc_client
-                            .open_stream(&address, "flight_blobs")
-                            .await
-                            .map(hyper_util::rt::TokioIo::new)
-                    }
-                }))
-        });
-        let handles = self.slots.iter().map(|slot| *slot.signed_handle()).collect();
-        let ticket = encode_frame(1, &FetchBlobs { grant: self.grant, handles })
-            .await
-            .map_err(Error::internal)?;
-        let mut client =
-            arrow_flight::flight_service_client::FlightServiceClient::new(channel.clone());
-        let messages = client
-            .do_get(arrow_flight::Ticket { ticket })
-            .await
-            .map_err(grpc::convert_from_status)?
-            .into_inner();
-        let mut reader = tokio_util::io::StreamReader::new(
-            messages.map_ok(|message| message.data_body).map_err(io::Error::other),
-        );
-        let outcome = self.read_reply(&mut reader, 1).await.map_err(Error::unavailable)?;
-        let _ = reader.into_inner().try_next().await;
-        self.fetcher.channels.lock().entry(self.address.clone()).or_default().push(channel);
-        outcome
-    }
-
     async fn exchange_messages(
         &self,
         connection: &mut Connection,
@@ -102,14 +58,6 @@ impl Transfer {
         connection.write_all(&request).await?;
         connection.flush().await?;
 
-        self.read_reply(connection, request_id).await
-    }
-
-    async fn read_reply(
-        &self,
-        connection: &mut (impl tokio::io::AsyncBufRead + Unpin),
-        request_id: u64,
-    ) -> io::Result<Result<BlobErrors>> {
         let (reply_id, statuses) = match read_frame::<FetchReply>(connection).await? {
             (reply_id, Ok(statuses)) => (reply_id, statuses),
             (_, Err(refusal)) => return Ok(Err(refusal)),
@@ -129,7 +77,7 @@ impl Transfer {
 
     async fn receive_blob(
         &self,
-        connection: &mut (impl tokio::io::AsyncBufRead + Unpin),
+        connection: &mut Connection,
         slot: &BlobSlot,
     ) -> io::Result<Result<()>> {
         let mut offset = 0;

@@ -1,6 +1,5 @@
 //! The fetch role: sends the blobs of this worker's packs directly to assemblers.
 
-mod flight_hop;
 mod metrics;
 mod send;
 
@@ -36,10 +35,6 @@ const STORE_READ_CONCURRENCY: usize = 16;
 pub fn add_routes(router: &mut Router, storage: Storage, secret: Secret, clock: ClusterClock) {
     let store_buffer = Semaphore::new(STORE_BUFFER_BYTES);
     let service = Arc::new(FetchService { storage, secret, clock, store_buffer });
-    let flight_service = service.clone();
-    router.add_stream_service("flight_blobs", Role::Read, move |stream| {
-        flight_hop::serve_connection(flight_service.clone(), stream)
-    });
     let stream_service = service.clone();
     router.add_stream_service(BLOB_SERVICE, Role::Read, move |stream| {
         let service = stream_service.clone();

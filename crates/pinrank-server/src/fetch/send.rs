@@ -100,7 +100,7 @@ impl Reply {
     /// Prefetches only after a page cache miss, because the advice costs as much as a small read.
     fn read_file(&mut self, file: &File, destination: &mut [u8], offset: u64) -> io::Result<()> {
         #[cfg(target_os = "linux")]
-        if !self.has_prefetched && !pinrank_rpc::variant::Variant::AlwaysPrefetch.is_enabled() {
+        if !self.has_prefetched {
             let (length, slices) = (destination.len(), &mut [io::IoSliceMut::new(destination)]);
             let flags = rustix::io::ReadWriteFlags::NOWAIT;
             if rustix::io::preadv2(file, slices, offset, flags) == Ok(length) {
@@ -139,26 +139,11 @@ pub(super) async fn send_parts(stream: Stream, parts: VecDeque<Part>) -> io::Res
     let reply = Reply { parts, has_prefetched: false };
     match stream {
         #[cfg(target_os = "linux")]
-        Stream::Left(socket)
-            if pinrank_rpc::variant::Variant::AlwaysSendfile.is_enabled()
-                || (zero_copy::is_cheaper(&reply)
-                    && !pinrank_rpc::variant::Variant::NeverSendfile.is_enabled()) =>
-        {
+        Stream::Left(socket) if zero_copy::is_cheaper(&reply) => {
             zero_copy::send_reply(socket, reply).await.map(Stream::Left)
         }
         stream => copy_reply(stream, reply).await,
     }
-}
-
-/// Reads `parts` into Flight messages of 256 KiB.
-pub(super) fn read_messages(parts: VecDeque<Part>) -> io::Result<Vec<arrow_flight::FlightData>> {
-    let (mut reply, mut messages) = (Reply { parts, has_prefetched: false }, Vec::new());
-    while reply.get_next_part().is_some() {
-        let mut buffer = vec![0; reply.count_unsent_bytes().min(256 << 10)];
-        reply.fill_buffer(&mut buffer)?;
-        messages.push(arrow_flight::FlightData::new().with_data_body(buffer));
-    }
-    Ok(messages)
 }
 
 async fn copy_reply(mut stream: Stream, mut reply: Reply) -> io::Result<Stream> {

@@ -50,23 +50,7 @@ pub(crate) async fn serve_flight(
     connections: mpsc::Receiver<Stream>,
     shutdown: CancellationToken,
 ) {
-    let get_route = {
-        let stock = FlightServiceServer::new(Service {
-            coordinator: coordinator.clone(),
-            authenticator: authenticator.clone(),
-        });
-        post(move |state, request: Request| {
-            let mut stock = stock.clone();
-            async move {
-                if pinrank_rpc::variant::Variant::TonicGet.is_enabled() {
-                    let Ok(response) = tonic::codegen::Service::call(&mut stock, request).await;
-                    return response.map(axum::body::Body::new);
-                }
-                get::serve_get(state, request.into_body()).await
-            }
-        })
-        .with_state(coordinator.clone())
-    };
+    let get_route = post(get::serve_get).with_state(coordinator.clone());
     let service =
         FlightServiceServer::new(Service { coordinator, authenticator: authenticator.clone() });
     let routes = axum::Router::new()
@@ -120,7 +104,7 @@ async fn guard_call(
 }
 
 /// Implements tonic's [`Connected`] for a foreign type.
-pub(crate) struct Connection(pub Stream);
+struct Connection(Stream);
 
 impl Connected for Connection {
     type ConnectInfo = ();

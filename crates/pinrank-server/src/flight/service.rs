@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use arrow_flight::encode::FlightDataEncoderBuilder;
 use arrow_flight::flight_service_server::FlightService;
 use arrow_flight::{
     Action, ActionType, Criteria, Empty, FlightData, FlightDescriptor, FlightInfo,
@@ -39,21 +38,8 @@ impl FlightService for Service {
     type ListFlightsStream = ReplyStream<FlightInfo>;
     type DoExchangeStream = ReplyStream<FlightData>;
 
-    async fn do_get(&self, call: Request<Ticket>) -> Reply<Self::DoGetStream> {
-        create_reply(async {
-            let request = parse_read_request(call.into_inner().ticket).await?;
-            let (rows, reservation) = self.coordinator.open_stream(request).await?;
-            // The assembler bounds the size of a batch, and knows it better than the encoder.
-            let encoder = FlightDataEncoderBuilder::new()
-                .with_schema(rows.schema())
-                .with_max_flight_data_size(usize::MAX);
-            let rows = rows.map_err(move |error| {
-                let _held_by_stream = &reservation;
-                convert_to_status(error).into()
-            });
-            Ok(encoder.build(rows).err_into().boxed())
-        })
-        .await
+    async fn do_get(&self, _: Request<Ticket>) -> Reply<Self::DoGetStream> {
+        Err(convert_to_status(Error::internal("DoGet has its own route")))
     }
 
     async fn get_flight_info(&self, call: Request<FlightDescriptor>) -> Reply<FlightInfo> {

@@ -121,13 +121,7 @@ impl Coordinator {
         let reservation = self.reserve_memory(buffer_bytes)?;
         let options = StreamOptions {
             buffer_bytes,
-            max_batch_bytes: if pinrank_rpc::variant::Variant::SmallMessages.is_enabled() {
-                300 << 10
-            } else if pinrank_rpc::variant::Variant::LargeMessages.is_enabled() {
-                3 << 20
-            } else {
-                STREAM_BATCH_BYTES
-            },
+            max_batch_bytes: STREAM_BATCH_BYTES,
             release_lease_on_drop: false,
             ..StreamOptions::default()
         };
