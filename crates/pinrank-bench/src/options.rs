@@ -6,7 +6,7 @@ use std::str::FromStr;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use pinrank_client::{Client, ClientOptions, ClientTls};
+use pinrank_client::{Client, ClientOptions, ClientTls, StreamOptions};
 
 /// How to reach a cluster.
 #[derive(Args)]
@@ -21,6 +21,9 @@ pub struct ConnectionOptions {
     /// The authority that signed the nodes' certificates
     #[arg(long, value_name = "FILE")]
     tls_ca: Option<PathBuf>,
+    /// The MiB of blobs that each stream requests at once
+    #[arg(long, value_name = "MIB", default_value_t = StreamOptions::default().max_in_flight_bytes >> 20)]
+    in_flight_mib: usize,
 }
 
 impl ConnectionOptions {
@@ -33,7 +36,10 @@ impl ConnectionOptions {
                 .context("--token-file or PINRANK_TOKEN is required")?,
         };
         let tls = self.tls_ca.as_deref().map(|path| ClientTls::load(Some(path))).transpose()?;
-        Ok(Client::connect(&self.url, ClientOptions { tls, ..ClientOptions::new(token) }).await?)
+        let max_in_flight_bytes = self.in_flight_mib.saturating_mul(1 << 20);
+        let stream = StreamOptions { max_in_flight_bytes, ..StreamOptions::default() };
+        Ok(Client::connect(&self.url, ClientOptions { tls, stream, ..ClientOptions::new(token) })
+            .await?)
     }
 }
 

@@ -22,7 +22,6 @@ const SEND_TIMEOUT: Duration = Duration::from_secs(30);
 const COPY_BUFFER_BYTES: usize = 512 << 10;
 
 /// Bytes of a reply that have not been sent.
-#[derive(Clone)]
 pub(super) enum Part {
     Memory(Bytes),
     /// The handle's offset and length shrink to the unsent range.
@@ -97,34 +96,21 @@ impl Reply {
         }
     }
 
-    /// Prefetches only after a page cache miss, because the advice costs as much as a small read.
-    fn read_file(&mut self, file: &File, destination: &mut [u8], offset: u64) -> io::Result<()> {
-        #[cfg(target_os = "linux")]
-        if !self.has_prefetched {
-            let (length, slices) = (destination.len(), &mut [io::IoSliceMut::new(destination)]);
-            let flags = rustix::io::ReadWriteFlags::NOWAIT;
-            if rustix::io::preadv2(file, slices, offset, flags) == Ok(length) {
-                return Ok(());
-            }
-        }
-        self.prefetch_files();
-        file.read_exact_at(destination, offset)
-    }
-
     fn count_unsent_bytes(&self) -> usize {
         self.parts.iter().map(Part::length).sum()
     }
 
     /// Copies the next bytes to `buffer`, and returns their count.
     fn fill_buffer(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.prefetch_files();
         let mut filled_count = 0;
         while let Some(part) = self.get_next_part().filter(|_| filled_count < buffer.len()) {
             let byte_count = part.length().min(buffer.len() - filled_count);
             let destination = &mut buffer[filled_count..][..byte_count];
-            match part.clone() {
-                Part::Memory(bytes) => destination.copy_from_slice(&bytes[..byte_count]),
-                Part::File(file, handle) => self
-                    .read_file(&file, destination, handle.offset.into())
+            match *part {
+                Part::Memory(ref bytes) => destination.copy_from_slice(&bytes[..byte_count]),
+                Part::File(ref file, handle) => file
+                    .read_exact_at(destination, handle.offset.into())
                     .map_err(|cause| io::Error::other(UnreadableBlob { handle, cause }))?,
             }
             self.advance_part(byte_count);

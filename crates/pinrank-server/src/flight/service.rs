@@ -8,8 +8,8 @@ use arrow_flight::{
     HandshakeRequest, HandshakeResponse, PollInfo, PutResult, SchemaAsIpc, SchemaResult, Ticket,
 };
 use async_trait::async_trait;
+use futures::StreamExt;
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryStreamExt};
 use pinrank_core::api::ACTIONS;
 use pinrank_core::{Error, Result};
 use pinrank_rpc::grpc::convert_to_status;

@@ -1,0 +1,52 @@
+"""Calls succeed during a rolling restart, and while other consumers are stalled."""
+
+import os
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
+import pyarrow as pa
+import pytest
+
+from support.cluster import is_listening, wait_until
+from support.data import PHOTOS, QUERIES, create_table
+from support.flight import StockClient
+
+
+def restart_each_node(cluster):
+    for index, url in enumerate(cluster.urls):
+        os.kill(cluster.nodes[index]["pid"], signal.SIGTERM)
+        wait_until(lambda url=url: not is_listening(url))
+        cluster.start_node(index)
+
+
+def test_actions_without_a_request_id_succeed_during_a_rolling_restart(private_cluster):
+    table = create_table(private_cluster.connect_client(), "photos", PHOTOS)
+
+    def replace_tag(tag):
+        while not restart.done():
+            table.create_tag(tag)
+            table.delete_tag(tag)
+
+    with ThreadPoolExecutor(3) as executor:
+        restart = executor.submit(restart_each_node, private_cluster)
+        list(executor.map(replace_tag, ["first", "second"]))
+        restart.result()
+    assert table.list_tags() == []
+
+
+def test_stalled_streams_leave_memory_for_small_searches(private_cluster, large_photos):
+    create_table(private_cluster.connect_client(), "photos", large_photos)
+    url, token = private_cluster.urls[0], private_cluster.token
+    batch_client, editor_client = StockClient(url, token), StockClient(url, token)
+    streams = []
+
+    def open_streams(**request):
+        for _ in range(2000):
+            streams.append(batch_client.open_stream(table="photos", columns=["*"], **request))
+
+    for request in [{"vectors": QUERIES, "k": 1000}, {"vectors": QUERIES[:1], "k": 120}]:
+        with pytest.raises(pa.ArrowException, match="OVERLOADED"):
+            open_streams(**request)
+    assert len(editor_client.read_rows(table="photos", vectors=QUERIES[:1], k=120)) == 120
+    for stream in streams:
+        stream.cancel()
