@@ -81,6 +81,10 @@ class Client:
         """Start moving a fetch worker's files to the other workers."""
         self._call_action("drain_node", node_id=node_id)
 
+    def cancel_drain(self, node_id: str) -> None:
+        """Let a draining or drained fetch worker hold files again."""
+        self._call_action("cancel_drain", node_id=node_id)
+
     def create_token(self, role: Role, name: str = "") -> CreatedToken:
         """Create an access token. `name` describes it in `list_tokens`."""
         return cast(CreatedToken, self._call_action("create_token", role=role, name=name))

@@ -59,7 +59,9 @@ class Cluster:
 
     def start_processes(self):
         self.manifest_path.unlink(missing_ok=True)
-        self.process = subprocess.Popen(self.command, stdout=subprocess.DEVNULL)
+        # The user's own commands must not discover a test cluster.
+        environment = os.environ | {"XDG_STATE_HOME": str(self.data_directory / "state")}
+        self.process = subprocess.Popen(self.command, stdout=subprocess.DEVNULL, env=environment)
         try:
             wait_until(lambda: self.manifest_path.exists() or self.process.poll() is not None)
             manifest = json.loads(self.manifest_path.read_text())

@@ -56,7 +56,6 @@ pub fn rescore_candidates(
 }
 
 /// Interleaves the rows, so that their page table walks overlap.
-
 fn prefetch_vectors(vectors: [&[f32]; SCORE_LANES]) {
     let length = vectors[0].len().min(MAX_PREFETCHED_VALUES);
     for index in (0..length).step_by(LINE_BYTES / size_of::<f32>()).chain([length - 1]) {
