@@ -10,6 +10,9 @@ use crate::RowMask;
 use crate::codes::{Prefilter, RowCodes};
 use crate::optimize::build_prefilter;
 
+/// The rounding margins of the bounds hold up to this dimension.
+const MAX_PROVED_DIMENSION: usize = 4096;
+const _: () = assert!(pinrank_core::MAX_DIMENSION <= MAX_PROVED_DIMENSION);
 /// Scoring fewer rows than this costs less than encoding a query for them.
 const MIN_ENCODED_ROWS: usize = 16;
 
@@ -29,14 +32,17 @@ impl SegmentIndex {
     /// Builds a flat index on the calling thread. `vectors` is row-major and finite.
     ///
     /// # Panics
-    /// If `dimension` is zero or `vectors` does not hold `dimension` values for each ID.
+    /// If `dimension` is not between 1 and 4,096, or `vectors` does not hold one row for each ID.
     pub fn build(
         metric: Metric,
         dimension: usize,
         vectors: ScalarBuffer<f32>,
         ids: ScalarBuffer<i64>,
     ) -> Self {
-        assert!(dimension > 0, "dimension must be positive");
+        assert!(
+            (1..=MAX_PROVED_DIMENSION).contains(&dimension),
+            "dimension {dimension} is invalid"
+        );
         assert_eq!(vectors.len(), ids.len() * dimension, "vectors must hold one row for each ID");
         let codes = (ids.len() >= MIN_ENCODED_ROWS)
             .then(|| Arc::new(RowCodes::build(metric, dimension, &vectors)));
@@ -44,7 +50,7 @@ impl SegmentIndex {
     }
 
     /// Returns this index with the prefilter that suits its rows best, or `None` if none would
-    /// make it faster. It runs on the calling thread. The result shares this index's memory and
+    /// make it faster. It blocks and uses one core. The result shares this index's memory and
     /// accepts its masks.
     pub fn optimize(&self) -> Option<Self> {
         if self.prefilter.is_some() {

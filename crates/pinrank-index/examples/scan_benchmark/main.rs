@@ -43,9 +43,7 @@ fn main() -> Result<()> {
     println!("kernel {}, {thread_count} threads", Kernel::get_default());
     roofline::print_limits(thread_count, &dataset);
     let scanner = Scanner::new(thread_count);
-    println!(
-        "workload                 ms/call   G pairs/s/core (worst-best)   refined  rescored  retries"
-    );
+    println!("{:<25}ms/call G pairs/s/core    (worst-best)   refined  rescored  retries", "");
     for workload in &options.workloads {
         let duration = Duration::from_secs_f64(options.seconds);
         measure_workload(&scanner, thread_count, &dataset, workload, duration)?;

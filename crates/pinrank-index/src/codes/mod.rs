@@ -1,5 +1,7 @@
 //! Quantized forms of rows and queries, and the score bounds that they give.
 
+#[cfg(test)]
+mod bound_tests;
 mod frame;
 mod nibbles;
 mod prefix;

@@ -2,7 +2,7 @@
 
 use super::{
     CodeMatrix, ExactQuery, GROUP_DIMENSIONS, InstructionSet, Kernel, SCORE_LANES, TILE_ROWS, Tile,
-    TileQuery, write_tile_row,
+    TileQuery, TileTerms, write_tile_row,
 };
 use crate::mask::iter_set_bits;
 use crate::memory::Line;
@@ -13,24 +13,17 @@ pub fn vectorize<T>(function: impl FnOnce(Kernel) -> T) -> T {
 
 pub fn scan_tile(tile: Tile, queries: &[TileQuery], words: &mut [u64]) {
     let groups: &[[[u8; GROUP_DIMENSIONS]; TILE_ROWS]] = bytemuck::cast_slice(tile.codes);
-    let terms = tile.terms;
-    for (query, word) in queries.iter().zip(words) {
-        let query_groups: &[[i8; GROUP_DIMENSIONS]] = bytemuck::cast_slice(query.codes);
-        let mut dots = [0; TILE_ROWS];
-        for (group, query_codes) in groups.iter().zip(query_groups) {
-            for (dot, row_codes) in dots.iter_mut().zip(group) {
-                *dot += multiply_codes(row_codes, query_codes);
-            }
+    // Compilers vectorize one long inner product better than many short ones.
+    let mut row = vec![[0; GROUP_DIMENSIONS]; groups.len()];
+    let TileTerms { scales, biases, errors } = tile.terms;
+    words.fill(0);
+    for lane in 0..TILE_ROWS {
+        row.iter_mut().zip(groups).for_each(|(codes, group)| *codes = group[lane]);
+        for (query, word) in queries.iter().zip(&mut *words) {
+            let dot = multiply_codes(row.as_flattened(), bytemuck::cast_slice(query.codes));
+            let key = query.terms.compute_key(dot, scales[lane], biases[lane], errors[lane]);
+            *word |= u64::from(key >= query.terms.min_key) << lane;
         }
-        *word = dots.into_iter().enumerate().fold(0, |word, (lane, dot)| {
-            let key = query.terms.compute_key(
-                dot,
-                terms.scales[lane],
-                terms.biases[lane],
-                terms.errors[lane],
-            );
-            word | u64::from(key >= query.terms.min_key) << lane
-        });
     }
 }
 
@@ -57,7 +50,6 @@ pub fn score_rows(query: &ExactQuery, rows: [&[f32]; SCORE_LANES]) -> [f64; SCOR
 
 #[inline(always)]
 fn multiply_codes(row: &[u8], query: &[i8]) -> i32 {
-    // One product fits in 16 bits, which lets the compiler use narrow multiplications.
-    let multiply = |(&row, &query)| i32::from(i16::from(row).wrapping_mul(i16::from(query)));
+    let multiply = |(&row, &query)| i32::from(row).wrapping_mul(i32::from(query));
     row.iter().zip(query).map(multiply).fold(0, i32::wrapping_add)
 }

@@ -48,9 +48,7 @@ impl<'a> BlockScanner<'a> {
         let tiles = selections.chunks(selections.len() / source.tile_count()).enumerate();
         let tiles: Vec<_> =
             tiles.filter(|(_, words)| words.iter().any(|&word| word != 0)).collect();
-        // With hardly any arithmetic, the hardware prefetcher alone streams a prefilter faster.
-        let is_prefetched = source.prefilter.is_none() || queries.len() > 2;
-        let mut upcoming_tiles = tiles.iter().map(|tile| tile.0).take_while(|_| is_prefetched);
+        let mut upcoming_tiles = tiles.iter().map(|&(tile_index, _)| tile_index);
         for tile_index in upcoming_tiles.by_ref().take(PREFETCH_DISTANCE) {
             source.prefetch_tile(tile_index, 0, 1);
         }

@@ -12,6 +12,8 @@ use crate::{Hit, Kernel, ScanQuery};
 /// Rescoring is split among threads in parts of this many rows.
 const RESCORE_PART_ROWS: usize = 4096;
 
+/// A thread hands over its candidates in batches of at most this size.
+const MAX_BUFFERED_CANDIDATES: usize = 64;
 /// A typical candidate count at `k` = 1,000. Reserving it avoids repeated copies.
 const MAX_RESERVED_CANDIDATES: usize = 4096;
 
@@ -47,7 +49,7 @@ pub enum Mode {
 /// below the threshold, or ranks after `k` of `hits`.
 pub struct Collector<'a> {
     pub query: &'a ScanQuery,
-    pub k: usize,
+    k: usize,
     kernel: Kernel,
     mode: Mode,
     /// The bits of an `f64` that never decreases.
@@ -84,6 +86,14 @@ impl<'a> Collector<'a> {
         let raise = |bits| (score > f64::from_bits(bits)).then_some(score.to_bits());
         // An error only means that the threshold is already at least `score`.
         let _ = self.threshold.fetch_update(Ordering::Relaxed, Ordering::Relaxed, raise);
+    }
+
+    /// Returns whether `buffer` is due for [`Self::add_candidates`]. A call costs cache misses,
+    /// but buffered estimates delay the threshold.
+    pub fn is_buffer_full(&self, buffer: &CandidateBuffer) -> bool {
+        let max_estimate_count = self.k.min(4 + self.k / 8) / 2;
+        buffer.candidates.len() >= MAX_BUFFERED_CANDIDATES
+            || (self.mode != Mode::Sampling && buffer.lower_estimates.len() > max_estimate_count)
     }
 
     /// Drains `buffer` into the collector, whose memory stays proportional to `k`.

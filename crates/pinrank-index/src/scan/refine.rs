@@ -16,8 +16,6 @@ use crate::mask::iter_set_bits;
 pub const PAIRS_PER_TILE: usize = MAX_BATCH_QUERIES * TILE_ROWS;
 /// The number of pairs that are bounded at once: one for each bit of a word.
 pub const CHUNK_PAIRS: usize = 64;
-/// Candidates are handed to a collector in batches of at most this size.
-const MAX_BUFFERED_CANDIDATES: usize = 64;
 
 /// The rows and queries to which pair indexes refer. The index of a pair is
 /// `tile_index * PAIRS_PER_TILE + member_index * TILE_ROWS + lane`.
@@ -89,19 +87,19 @@ impl<'a> Refiner<'a> {
         if lower_estimate > collector.get_threshold() {
             buffer.lower_estimates.push(lower_estimate);
         }
-        // Buffered estimates delay the threshold, and a handover costs cache misses.
-        if buffer.lower_estimates.len() > collector.k.min(4 + collector.k / 8) / 2
-            || buffer.candidates.len() >= MAX_BUFFERED_CANDIDATES
-        {
+        if collector.is_buffer_full(buffer) {
             collector.add_candidates(buffer);
         }
     }
 
+    /// Hands one query's buffered candidates to its collector.
+    pub fn flush_query(&mut self, query_index: usize) {
+        self.collectors[query_index].add_candidates(&mut self.buffers[query_index]);
+    }
+
     /// Hands the remaining candidates to their collectors.
     pub fn finish(mut self) {
-        for (collector, buffer) in self.collectors.iter().zip(&mut self.buffers) {
-            collector.add_candidates(buffer);
-        }
+        (0..self.collectors.len()).for_each(|query_index| self.flush_query(query_index));
         REFINED_ROWS.inc_by(self.refined_count as u64);
     }
 }

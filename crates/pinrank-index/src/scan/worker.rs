@@ -49,6 +49,12 @@ impl<'a> Worker<'a> {
                 Access::Sequential => self.scan_range(pass, members, range, &mut backoff),
                 Access::Gather(coverage) => self.gather_range(pass, members, range, coverage),
             }
+            if matches!(pass.access, Access::Gather(Coverage::Sample(_))) {
+                // A sample has few blocks, and each raises the thresholds a lot.
+                for encoded in members.iter() {
+                    self.block_scanner.refiner.flush_query(encoded.member.query_index);
+                }
+            }
             self.block_tiles = MAX_BLOCK_TILES.min(2 * self.block_tiles);
         }
     }
