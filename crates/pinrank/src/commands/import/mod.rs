@@ -43,7 +43,7 @@ pub struct ImportCommand {
     #[arg(long, value_name = "ID", allow_negative_numbers = true)]
     first_id: Option<i64>,
     /// The number of chunks to read, and to commit, at a time
-    #[arg(long, value_name = "N", default_value_t = 8, value_parser = value_parser!(u16).range(1..=256))]
+    #[arg(long, value_name = "N", default_value_t = 4, value_parser = value_parser!(u16).range(1..=256))]
     jobs: u16,
     /// The size of one commit
     #[arg(long, value_name = "SIZE", default_value = "60MiB")]
