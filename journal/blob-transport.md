@@ -5,7 +5,7 @@
 One ordered stream should reach about 7 GB/s on 8 cores at no more than 0.9 CPU s/GB. In the earlier
 transport experiments, tuned Flight cost 1.0 CPU s/GB over 4 streams without checksums, and bare TCP
 with `sendfile` and CRC-32C 0.59. That leaves no room for another copy or for page faults. So the
-blob hop is framed TCP; a Flight version of it was not built.
+blob hop is framed TCP; [fetch-trade-offs.md](fetch-trade-offs.md) compares it with a Flight version.
 
 ## Design
 

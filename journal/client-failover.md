@@ -14,7 +14,7 @@ The rejected options were reasoned about, not measured.
 | A short timeout on each call | Cancels long calls, and repeats work when the cluster is busiest |
 | Hedge every call to a second coordinator | Doubles ranking work, and creates a second lease for a large read |
 | HTTP/2 keepalive | Covers Flight only, and does not steer new calls |
-| Ping while a call is pending | Chosen. Calls under 250 ms and idle clients send no ping |
+| Ping while a call is pending | Chosen. Short calls and idle clients send no ping |
 
 Pings have their own connection. On the data connection, a 64 MiB request would delay the ping
 behind it and be taken for silence. Pending calls share one ping for each coordinator.
@@ -38,9 +38,35 @@ A coordinator that fails a call is now avoided for 10 s, whatever its pings say.
 The write future compiled and worked, but was not `Send`, because of a higher-ranked lifetime in the
 streaming request. Only a caller that spawned it would have noticed. A test now spawns one.
 
-## Known cost
+## Hedging on a late ping
 
-A running call leaves its coordinator only after a ping has gone unanswered for 2 s. When the main
-job paused a node with all roles for 2 s, one stream had a gap of 2,087 ms and one delete took 2.0 s.
-The likely cause is that the node was their coordinator. Hedging a call once its ping is 150 ms late
-should shorten that, and has not been tried.
+At first a running call left its coordinator only after a ping had gone unanswered for 2 s. Now a call
+pings once it is 20 ms old, and is also sent to another coordinator when that ping takes 25 ms more
+than twice the mean round trip. For a plan block, the hedge is a new cursor at the same offset.
+
+`python -m benchmarks.fetch pauses --queries 200` pauses each of 4 nodes with all roles for 2 s. The
+two builds ran at different times on a busy machine, the first with 10,000 rows on 24 shared cores and
+the second with 30,000 rows on 8 cores.
+
+| Longest, in ms, for each run | Stream gap | Top-50 search | Delete |
+| --- | --- | --- | --- |
+| Failover after 2 s | 1,980, 1,769, 1,684 | 2,025, 1,986, 2,005 | 2,012, 2,020, 2,032 |
+| Hedge on a late ping | 54, 62 | 72, 80 | 119, 116 |
+
+These choices were reasoned about, not measured:
+
+- The first attempt keeps running. Abandoning it would let false alarms restart a long call forever.
+- A hedge goes only to a coordinator whose own pings are not late, so overload is not doubled.
+- The ping interval grows with the call's age, to 250 ms, so that hundreds of uploads cost few pings.
+- Uploads, compactions and collections are not hedged. They saturate small nodes, which delays pings.
+- `set_retention` is no longer repeated. It looks idempotent, but a paused coordinator could apply the
+  first attempt after a later call had raised the retention, and versions would be collected.
+
+A hedged `pin` or large read can leave the loser's lease, which expires after its TTL.
+
+## Rolling restarts
+
+A stopping node closed its gRPC connections at once, and a client cannot tell whether a call on a closed
+connection was applied. Request IDs for tags and drops would need new catalog records. Instead, such a
+call follows a hedged `ListActions` on the same connection, and a stopping node refuses calls for 250 ms
+before it closes anything. A crash during the call still gives `COMMIT_UNKNOWN`.

@@ -49,5 +49,4 @@ take 420 ms. A late worker also loses its queued blobs, so a pause costs one hed
 That link is fair and loses no packets. Retransmission timeouts on a real one will cause more
 hedges, which the budget limits to 5%.
 
-Not tried: choosing the replica with the longest queue to enlarge requests, and fetching a blob once
-when the window needs it several times.
+[fetch-trade-offs.md](fetch-trade-offs.md) has the later changes to replica choice and request size.

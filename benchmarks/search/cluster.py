@@ -1,41 +1,21 @@
-"""A temporary `pinrank cluster up` with default options."""
+"""A temporary cluster that holds one table of vectors."""
 
-import json
-import subprocess
-import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
-from tempfile import TemporaryDirectory
 
 import pyarrow as pa
 
-import pinrank
-
+from ..cluster import LocalCluster, run_cluster
 from ..datasets.vector_files import Vectors
 from .workload import Dataset, Ids, Scores, Search
 
-POLL_INTERVAL_SECONDS = 0.1
 
-
-class Cluster:
+class Cluster(LocalCluster):
     def __init__(self, directory: Path) -> None:
-        manifest = json.loads((directory / "cluster.json").read_text())
-        urls = [node["flight"] for node in manifest["nodes"]]
-        self.name = f"pinrank --nodes {len(urls)}"
-        self.directory = directory
-        self.environment = {"PINRANK_URL": ",".join(urls), "PINRANK_TOKEN": manifest["token"]}
-        self.client = pinrank.connect(urls, manifest["token"])
-
-    def sum_search_status(self, field: str) -> int:
-        return sum(node["status"]["search"][field] for node in self.client.get_status()["nodes"])
-
-    def wait_until_optimized(self) -> None:
-        """Wait until all segments are in memory and their background optimization has ended."""
-        fields = ["loading_segment_count", "optimizing_segment_count"]
-        time.sleep(POLL_INTERVAL_SECONDS)
-        while any(map(self.sum_search_status, fields)):
-            time.sleep(POLL_INTERVAL_SECONDS)
+        super().__init__(directory)
+        self.name = f"pinrank --nodes {len(self.urls)}"
+        self.environment = {"PINRANK_URL": ",".join(self.urls), "PINRANK_TOKEN": self.token}
 
     def load_dataset(self, dataset: Dataset) -> None:
         self.table = self.client.create_table(
@@ -56,15 +36,5 @@ def decode_replies(search: Search, replies: list[pa.Table]) -> tuple[Ids, Scores
 
 @contextmanager
 def start_cluster(node_count: int) -> Iterator[Cluster]:
-    with TemporaryDirectory() as directory:
-        options = ["--port=0", f"--nodes={node_count}", f"--data-dir={directory}"]
-        command = ["pinrank", "cluster", "up", *options]
-        with subprocess.Popen(command, stdout=subprocess.DEVNULL) as process:
-            try:
-                while not Path(directory, "cluster.json").exists():
-                    if process.poll() is not None:
-                        raise subprocess.CalledProcessError(process.returncode, command)
-                    time.sleep(POLL_INTERVAL_SECONDS)
-                yield Cluster(Path(directory))
-            finally:
-                process.terminate()
+    with run_cluster(node_count) as directory:
+        yield Cluster(directory)

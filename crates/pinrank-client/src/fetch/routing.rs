@@ -18,6 +18,9 @@ use super::buffer::BlobSlot;
 const AVOIDANCE_DURATION: Duration = Duration::from_secs(1);
 /// The size limit of a request for more than one blob.
 const MAX_TRANSFER_BYTES: usize = 1 << 20;
+/// A longer queue doubles that limit, which saves CPU time. Queues are this long only with few
+/// workers. Many small workers need the concurrency of smaller requests to fill a link.
+const LONG_QUEUE_JOB_COUNT: usize = 128;
 /// Lets one worker send on several cores, but not occupy all of a stream's transfers.
 const MAX_TRANSFERS_PER_WORKER: usize = 8;
 
@@ -42,12 +45,12 @@ pub(super) struct Worker {
 impl Worker {
     /// Takes the first queued jobs that fit in one request.
     pub fn take_jobs(&mut self) -> Vec<Job> {
+        let max_bytes =
+            MAX_TRANSFER_BYTES * if self.queue.len() > LONG_QUEUE_JOB_COUNT { 2 } else { 1 };
         let (mut jobs, mut byte_count) = (Vec::new(), 0);
         while let Some(entry) = self.queue.first_entry() {
             byte_count += entry.get().slot.length();
-            if jobs.len() == MAX_FETCH_BLOB_COUNT
-                || (byte_count > MAX_TRANSFER_BYTES && !jobs.is_empty())
-            {
+            if jobs.len() == MAX_FETCH_BLOB_COUNT || (byte_count > max_bytes && !jobs.is_empty()) {
                 break;
             }
             jobs.push(entry.remove());
