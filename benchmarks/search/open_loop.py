@@ -27,7 +27,7 @@ def measure_rate(cluster: Cluster, rate: int, options: Namespace) -> None:
     load = ["run", *table, "--editor-columns=ids", "--progress-interval=0"]
     run_path, oracle_path = cluster.directory / "run.bench", cluster.directory / "oracle.bench"
     # The first run fills the caches of filter masks.
-    run_driver(cluster, *load, "--editor-rate=300", "--duration=1", f"--output={run_path}")
+    run_driver(cluster, *load, "--editor-rate=1000", "--duration=3", f"--output={run_path}")
     load += [f"--editor-rate={rate}", f"--duration={options.seconds}", *WRITE_OPTIONS]
     run_driver(cluster, *load, f"--output={run_path}")
     run_driver(cluster, "verify", run_path, f"--output={oracle_path}")

@@ -21,6 +21,7 @@ use self::read::{Cursors, TableIdHints};
 pub(crate) use self::read::{LeasePolicy, count_batch_bytes, parse_read_request};
 use crate::node::NodeContext;
 use crate::scatter::SearchCluster;
+use crate::search::SearchConfig;
 
 const DEFAULT_ID_COLUMN: &str = "id";
 
@@ -37,8 +38,16 @@ pub(crate) struct Coordinator {
 }
 
 impl Coordinator {
-    pub fn new(context: Arc<NodeContext>, default_retention: Retention) -> Arc<Self> {
-        let search = SearchCluster::new(context.membership.clone(), context.rpc_client.clone());
+    pub fn new(
+        context: Arc<NodeContext>,
+        default_retention: Retention,
+        search_config: &SearchConfig,
+    ) -> Arc<Self> {
+        let search = SearchCluster::new(
+            context.membership.clone(),
+            context.rpc_client.clone(),
+            search_config,
+        );
         let writer = TableWriter::new(WriterContext {
             tables: context.tables.clone(),
             membership: context.membership.clone(),

@@ -107,8 +107,10 @@ impl Node {
 
         let mut client_servers = JoinSet::new();
         let (grpc_connections, accepted_connections) = mpsc::channel(GRPC_ACCEPT_QUEUE_LENGTH);
-        let coordinator =
-            config.roles.coordinator.then(|| Coordinator::new(context.clone(), config.retention));
+        let coordinator = config
+            .roles
+            .coordinator
+            .then(|| Coordinator::new(context.clone(), config.retention, &config.search));
         if let Some(coordinator) = coordinator.clone() {
             coordinator.add_routes(&mut router);
             background_tasks.spawn(coordinator.clone().run_maintenance());

@@ -78,7 +78,8 @@ impl<P: Part> Scatterer<P> {
         while progress.uncovered_count > 0 {
             if !progress.unassigned.is_empty() {
                 let routes = self.routes.get_routes(request.snapshot).await?;
-                let choose_group = || self.waves.choose_group(routes.topology(), request.is_bulk);
+                let groups = self.routes.select_active_groups(routes.topology());
+                let choose_group = || self.waves.choose_group(groups, request.is_bulk);
                 let group_index = **group.get_or_insert_with(choose_group);
                 let chooser = NodeChooser { routes, health: &self.health, group_index, start_time };
                 let mut parts = Vec::new();

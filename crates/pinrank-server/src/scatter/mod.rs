@@ -33,6 +33,7 @@ use self::quota::QuotaPolicy;
 pub use self::rank::{RankRequest, RankedRow, Ranking};
 use self::routes::RouteCache;
 pub use crate::search::Priority;
+use crate::search::SearchConfig;
 use crate::search::protocol::{FindPart, RankPart, TakePart};
 
 const MAX_QUOTA_POLICY_COUNT: u64 = 10_000;
@@ -58,8 +59,8 @@ struct ClusterState {
 impl SearchCluster {
     /// Creates the client of the search nodes in `membership`. It needs a Tokio runtime, and sends
     /// nothing while it is idle.
-    pub fn new(membership: Membership, rpc_client: RpcClient) -> Self {
-        let routes = Arc::new(RouteCache::new(membership));
+    pub fn new(membership: Membership, rpc_client: RpcClient, config: &SearchConfig) -> Self {
+        let routes = Arc::new(RouteCache::new(membership, config.prefers_first_group));
         let health = Arc::new(NodeHealth::new(rpc_client));
         let state = ClusterState {
             ranks: Scatterer::start(routes.clone(), health.clone()),

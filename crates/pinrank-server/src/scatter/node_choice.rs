@@ -25,7 +25,7 @@ pub(super) struct SegmentHistory {
     loading_nodes: Vec<NodeId>,
     failures: Vec<(NodeId, Error)>,
     /// Whether a node has refused to serve the segment in a shared message.
-    pub is_slow: bool,
+    is_slow: bool,
     /// Since when every pending node has been suspect, with no other node left to ask.
     unreachable_since: Option<Instant>,
 }
@@ -51,6 +51,11 @@ impl SegmentHistory {
             Refusal::Slow => self.is_slow = true,
             Refusal::Failed(error) => self.failures.push((node.id, error.clone())),
         }
+    }
+
+    /// Returns whether `node` would refuse the segment again in a shared message.
+    pub fn needs_own_message(&self, node: &Member) -> bool {
+        self.is_slow || self.loading_nodes.contains(&node.id)
     }
 
     fn get_failure(&self, node: &Member) -> Option<ErrorCode> {

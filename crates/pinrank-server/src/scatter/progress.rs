@@ -89,7 +89,9 @@ impl<'a, T> Progress<'a, T> {
                 continue;
             };
             history.record_start(&node);
-            let waits_for_loads = availability != Availability::Ready || history.is_slow;
+            // Parts for suspect nodes share messages, because overload can make all nodes suspect.
+            let waits_for_loads =
+                availability == Availability::Loading || history.needs_own_message(&node);
             assignment.add_segment(index, &node, waits_for_loads);
         }
         Ok(assignment.0.into_values().collect())

@@ -74,7 +74,8 @@ impl SearchCluster {
         if !is_interactive_size(query_count, k) {
             request.priority = Priority::Batch;
         }
-        let group_count = self.state.routes.get_topology()?.groups.len();
+        let topology = self.state.routes.get_topology()?;
+        let group_count = self.state.routes.select_active_groups(&topology).len();
         let chunk_count = (query_count / MIN_CHUNK_QUERY_COUNT).clamp(1, group_count);
         let chunk_length = (query_count.div_ceil(chunk_count))
             .clamp(1, MAX_CHUNK_QUERY_COUNT)

@@ -90,14 +90,16 @@ impl Routes {
 
 pub(super) struct RouteCache {
     topology: TopologyTracker,
+    prefers_first_group: bool,
     by_snapshot: Cache<SnapshotId, Arc<Placement>>,
     by_table: Cache<TableId, NewestPlacement>,
 }
 
 impl RouteCache {
-    pub fn new(membership: Membership) -> Self {
+    pub fn new(membership: Membership, prefers_first_group: bool) -> Self {
         Self {
             topology: TopologyTracker::new(membership),
+            prefers_first_group,
             by_snapshot: Cache::builder().time_to_idle(SNAPSHOT_IDLE_TIMEOUT).build(),
             by_table: Cache::builder().time_to_idle(TABLE_IDLE_TIMEOUT).build(),
         }
@@ -108,6 +110,11 @@ impl RouteCache {
         Some(self.topology.get_topology())
             .filter(|topology| !topology.groups.is_empty())
             .ok_or_else(|| Error::unavailable("no live node has the search role"))
+    }
+
+    /// Returns the groups of a nonempty `topology` among which requests are balanced.
+    pub fn select_active_groups<'a>(&self, topology: &'a Topology) -> &'a [Vec<Arc<Member>>] {
+        if self.prefers_first_group { &topology.groups[..1] } else { &topology.groups }
     }
 
     pub async fn get_routes(&self, snapshot: &Snapshot) -> Result<Routes> {

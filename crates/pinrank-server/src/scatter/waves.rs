@@ -17,7 +17,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::health::NodeHealth;
 use super::metrics;
-use crate::search::placement::{Member, Topology};
+use crate::search::placement::Member;
 use crate::search::protocol::{Part, PartBatch, Refusal};
 
 /// The CPU time of a request and its reply on a small machine.
@@ -47,12 +47,11 @@ struct GroupBalancer {
 
 impl GroupBalancer {
     /// Chooses the group with the fewest running requests per node, rotating among equals.
-    fn choose_group(&mut self, topology: &Topology) -> GroupTicket {
-        let group_count = topology.groups.len();
+    fn choose_group(&mut self, groups: &[Vec<Arc<Member>>]) -> GroupTicket {
+        let group_count = groups.len();
         self.tickets.extend((self.tickets.len()..group_count).map(Arc::new));
-        let get_load = |&index: &usize| {
-            (Arc::strong_count(&self.tickets[index]) << 16) / topology.groups[index].len()
-        };
+        let get_load =
+            |&index: &usize| (Arc::strong_count(&self.tickets[index]) << 16) / groups[index].len();
         let indexes = (1..=group_count).map(|offset| (self.last_index + offset) % group_count);
         self.last_index = indexes.min_by_key(get_load).expect("routes have at least one group");
         self.tickets[self.last_index].clone()
@@ -82,13 +81,13 @@ impl<P: Part> WaveSender<P> {
     }
 
     /// Chooses the group of a request. All requests of one wave get the same group.
-    pub fn choose_group(&self, topology: &Topology, is_bulk: bool) -> GroupTicket {
+    pub fn choose_group(&self, groups: &[Vec<Arc<Member>>], is_bulk: bool) -> GroupTicket {
         let GroupSelection { wave_balancer, bulk_balancer, wave_group } =
             &mut *self.selection.lock();
         if is_bulk {
-            return bulk_balancer.choose_group(topology);
+            return bulk_balancer.choose_group(groups);
         }
-        wave_group.get_or_insert_with(|| wave_balancer.choose_group(topology)).clone()
+        wave_group.get_or_insert_with(|| wave_balancer.choose_group(groups)).clone()
     }
 
     /// Adds `parts` to the next wave. A message is answered as a whole, so a part that is slow by

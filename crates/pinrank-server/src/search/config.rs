@@ -25,6 +25,10 @@ pub struct SearchConfig {
     pub batch_queue_budget: Duration,
     /// Whether flat indexes are replaced by clustered ones in the background.
     pub optimizes_indexes: bool,
+    /// Whether the node, as a coordinator, uses other search groups than the first only on a
+    /// fault. If all groups share the same cores, that doubles the queries in a scan pass. It is
+    /// off because it would idle groups on separate machines. See journal/search-overload.md.
+    pub prefers_first_group: bool,
 }
 
 impl Default for SearchConfig {
@@ -39,6 +43,7 @@ impl Default for SearchConfig {
             interactive_queue_budget: Duration::from_millis(250),
             batch_queue_budget: Duration::from_secs(30),
             optimizes_indexes: true,
+            prefers_first_group: false,
         }
     }
 }

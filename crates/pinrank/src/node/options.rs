@@ -50,6 +50,10 @@ pub struct NodeOptions {
     /// The memory for loaded segments, such as 3GiB [default: 60%; `cluster up` divides it]
     #[arg(long, value_name = "SIZE")]
     search_memory: Option<ByteSize>,
+    /// Use the other search groups only on a fault, for groups that share cores [default: on in
+    /// `cluster up` without --search-threads]
+    #[arg(long)]
+    prefer_first_search_group: bool,
     /// The node's PEM certificate chain
     #[arg(long, value_name = "FILE", requires = "tls_key")]
     tls_cert: Option<PathBuf>,
@@ -149,6 +153,8 @@ impl NodeOptions {
             SearchConfig::for_shared_machine(node_count);
         let arguments = [
             self.search_threads.is_none().then(|| format!("--search-threads={thread_count}")),
+            (self.search_threads.is_none() && !self.prefer_first_search_group)
+                .then(|| "--prefer-first-search-group".to_owned()),
             self.search_memory.is_none().then(|| format!("--search-memory={memory_budget_bytes}")),
         ];
         arguments.into_iter().flatten()
@@ -161,6 +167,7 @@ impl NodeOptions {
             memory_budget_bytes: self
                 .search_memory
                 .map_or(defaults.memory_budget_bytes, |size| size.as_u64() as usize),
+            prefers_first_group: self.prefer_first_search_group,
             ..defaults
         }
     }

@@ -102,7 +102,7 @@ impl Cursor {
         };
         let block_row_count = AtomicUsize::new(match columns.len() {
             1 => FIRST_ID_BLOCK_ROW_COUNT,
-            _ => FIRST_BLOCK_ROW_COUNT,
+            _ => FIRST_BLOCK_ROW_COUNT.min(BLOCK_BYTES.div_ceil(estimate_row_bytes(&snapshot))),
         });
         let cursor = Self {
             search,
@@ -193,6 +193,14 @@ impl Cursor {
             .await?;
         Ok(rows.into_parts().1)
     }
+}
+
+/// Returns the largest mean size of a segment's rows without their vectors, at least 1.
+fn estimate_row_bytes(snapshot: &Snapshot) -> usize {
+    let sizes = (snapshot.segments.iter())
+        .map(|entry| entry.segment.memory_bytes / u64::from(entry.segment.row_count.max(1)));
+    let vector_bytes = snapshot.schema.dimension() * size_of::<f32>();
+    (sizes.max().unwrap_or(0) as usize).saturating_sub(vector_bytes).max(1)
 }
 
 /// Returns the size of the values of `rows`, however their buffers are shared.

@@ -73,7 +73,7 @@ impl TestCluster {
         let membership = join_node(&catalog, NodeId([0; 16]), "", None).await;
         Self {
             tables: Tables::new(catalog.clone(), Storage::in_memory(catalog), clock),
-            search: SearchCluster::new(membership.clone(), create_client()),
+            search: SearchCluster::new(membership.clone(), create_client(), &create_config()),
             membership,
             mock_memberships: Vec::new(),
             mock_servers: Vec::new(),

@@ -10,8 +10,9 @@ use tokio::sync::oneshot;
 
 use crate::search::{Priority, SearchConfig};
 
-/// The limit on the interactive work of a pass. Longer passes are no more efficient.
-const INTERACTIVE_PASS_BUDGET: Duration = Duration::from_millis(40);
+/// The limit on the interactive work of a pass. Only a backlog reaches it, and shorter passes
+/// would then hold too few queries to be efficient.
+const INTERACTIVE_PASS_BUDGET: Duration = Duration::from_millis(80);
 /// The limit on the batch work of a foreground pass, which interactive queries wait for.
 const FOREGROUND_BATCH_BUDGET: Duration = Duration::from_millis(8);
 /// The limit on a background pass, which cancellation cannot interrupt.
