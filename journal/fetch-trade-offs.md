@@ -81,6 +81,13 @@ has a job, and takes nested locks. Restore it if such batches are common.
 We expected `sendfile` to be most of the cost, and it was 13%. The probe was within the noise and was
 removed. The rest, 6 µs a row, is flat: no function has more than 7%.
 
+## TLS
+
+We guessed that rustls's small socket reads were the cost, and put a 64 KiB buffer under it. Whole builds
+without and with the buffer alternated three times (medians of 3 runs, 10,000 rows on tmpfs): 3.69, 3.40 and
+2.92 GB/s without, and 3.36, 3.37 and 2.68 with, all at 1.8 to 2.1 CPU s/GB. The buffer was removed. Encryption
+and decryption are 8% of a profile, and copies 23%. Kernel TLS with `sendfile` was not tried.
+
 ## Plan blocks ahead of the window
 
 The next block was requested only when the last one had been admitted, so the window drained during the

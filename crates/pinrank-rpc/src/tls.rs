@@ -10,7 +10,6 @@ use rustls::crypto::aws_lc_rs::default_provider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
-use tokio::io::BufReader;
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
@@ -19,7 +18,6 @@ use crate::Stream;
 /// The ALPN name of the native protocol.
 pub(crate) const NATIVE_PROTOCOL: &[u8] = b"pinrank";
 pub(crate) const HTTP2_PROTOCOL: &[u8] = b"h2";
-const READ_BUFFER_BYTES: usize = 64 << 10;
 
 /// The certificate authorities that a client trusts.
 #[derive(Clone, Debug)]
@@ -54,8 +52,7 @@ impl ClientTls {
             .with_no_client_auth();
         config.alpn_protocols = vec![protocol.to_vec()];
         let connector = TlsConnector::from(Arc::new(config));
-        let stream =
-            connector.connect(name.map_err(io::Error::other)?, buffer_socket(socket)).await?;
+        let stream = connector.connect(name.map_err(io::Error::other)?, socket).await?;
         Ok(Stream::Right(Box::new(stream.into())))
     }
 }
@@ -84,13 +81,8 @@ impl ServerTls {
 
     /// Performs the server's side of the handshake.
     pub async fn accept(&self, socket: TcpStream) -> io::Result<Stream> {
-        Ok(Stream::Right(Box::new(self.acceptor.accept(buffer_socket(socket)).await?.into())))
+        Ok(Stream::Right(Box::new(self.acceptor.accept(socket).await?.into())))
     }
-}
-
-/// rustls reads 4 KiB at a time, which would take four system calls for each record.
-fn buffer_socket(socket: TcpStream) -> BufReader<TcpStream> {
-    BufReader::with_capacity(READ_BUFFER_BYTES, socket)
 }
 
 fn load_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {

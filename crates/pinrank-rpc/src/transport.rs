@@ -5,13 +5,12 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::BufReader;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio_rustls::TlsStream;
 use tokio_util::either::Either;
 
 /// A connection: plaintext on the left, TLS on the right.
-pub type Stream = Either<TcpStream, Box<TlsStream<BufReader<TcpStream>>>>;
+pub type Stream = Either<TcpStream, Box<TlsStream<TcpStream>>>;
 
 /// Every node of a large cluster can connect at the same moment.
 const LISTEN_BACKLOG: u32 = 4096;

@@ -55,7 +55,7 @@ mod tests {
     fn missing_credentials_are_refused() {
         let mut config = StorageConfig::new("".into(), "s3://photos".parse().unwrap());
         config.s3_variables.clear();
-        let error = create_client("photos", "", &config).unwrap_err();
+        let error = create_s3_client("photos", "", &config).unwrap_err();
         assert!(error.message.contains("AWS_ACCESS_KEY_ID"), "{error}");
     }
 }
