@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -18,6 +19,10 @@ use super::progress::{MAX_SILENCE, Progress};
 use super::routes::RouteCache;
 use super::waves::{OutgoingPart, WaveSender};
 use crate::search::protocol::Part;
+
+/// If groups share cores, a hedge slows down the busy node that it is meant to relieve. So only a
+/// part that is probably stuck is hedged.
+const SHARED_CORES_HEDGE_DELAY: Duration = Duration::from_secs(2);
 
 /// Whether a request is bulk, and the logarithm of its size.
 type SizeClass = (bool, u32);
@@ -68,6 +73,10 @@ impl<P: Part> Scatterer<P> {
         let size_class = (request.is_bulk, request.size.max(1).ilog2());
         let policy = self.hedge_policies.lock().entry(size_class).or_default().clone();
         let max_silence = policy.lock().get_delay().min(MAX_SILENCE);
+        let min_hedge_delay = match self.routes.prefers_first_group {
+            true => SHARED_CORES_HEDGE_DELAY,
+            false => Duration::ZERO,
+        };
         let start_time = Instant::now();
         let mut checks = interval_at(start_time + max_silence, max_silence / 4);
         checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -101,7 +110,7 @@ impl<P: Part> Scatterer<P> {
                     let result = result.map_err(|_| Error::unavailable("the coordinator is stopping"))?;
                     progress.record_result(attempt_index, result, &self.health)?;
                 }
-                _ = checks.tick() => progress.check_attempts(&self.health, &mut policy.lock()),
+                _ = checks.tick() => progress.check_attempts(&self.health, &mut policy.lock(), min_hedge_delay),
             }
         }
         policy.lock().record_request(progress.replies.len(), start_time.elapsed());

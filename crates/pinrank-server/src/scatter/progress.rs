@@ -152,7 +152,12 @@ impl<'a, T> Progress<'a, T> {
     }
 
     /// Reassigns the segments of unresponsive nodes and, within the hedge budget, of slow nodes.
-    pub fn check_attempts(&mut self, health: &Arc<NodeHealth>, policy: &mut HedgePolicy) {
+    pub fn check_attempts(
+        &mut self,
+        health: &Arc<NodeHealth>,
+        policy: &mut HedgePolicy,
+        min_hedge_delay: Duration,
+    ) {
         let hedge_delay = policy.get_delay();
         let mut overdue = Vec::new();
         for attempt in self.attempts.iter_mut().flatten() {
@@ -160,7 +165,7 @@ impl<'a, T> Progress<'a, T> {
             if !is_unresponsive {
                 health.probe_if_silent(&attempt.node, hedge_delay.min(MAX_SILENCE));
             }
-            let is_slow = attempt.start_time.elapsed() >= hedge_delay;
+            let is_slow = attempt.start_time.elapsed() >= hedge_delay.max(min_hedge_delay);
             if !attempt.is_overdue && (is_unresponsive || (is_slow && policy.try_acquire_hedge())) {
                 metrics::HEDGES.inc();
                 attempt.is_overdue = true;

@@ -90,7 +90,7 @@ impl Routes {
 
 pub(super) struct RouteCache {
     topology: TopologyTracker,
-    prefers_first_group: bool,
+    pub prefers_first_group: bool,
     by_snapshot: Cache<SnapshotId, Arc<Placement>>,
     by_table: Cache<TableId, NewestPlacement>,
 }
