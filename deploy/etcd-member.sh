@@ -100,13 +100,14 @@ exec_etcd() {
         --listen-peer-urls="$(format_etcd_url "$listen_address" "$ETCD_PEER_PORT_OFFSET")"
         --initial-advertise-peer-urls="$peer_url"
         --quota-backend-bytes="$ETCD_QUOTA_BYTES" --snapshot-count=10000
-        --pre-vote --enable-grpc-gateway=false --logger=zap --log-level=warn
+        --pre-vote --enable-grpc-gateway=false --logger=zap
     )
     $is_insecure || for prefix in -- --peer-; do
         options+=("${prefix}client-cert-auth" "${prefix}trusted-ca-file=$ca_path")
         options+=("${prefix}cert-file=$certificate_path" "${prefix}key-file=$key_path")
     done
-    exec etcd "${options[@]}"
+    # At level warn, etcd logs a line for every hedged read that a node cancels.
+    ETCD_LOG_LEVEL=${ETCD_LOG_LEVEL:-error} exec etcd "${options[@]}"
 }
 
 # Restarts etcd whenever it exits, because a corrupted or removed member recovers by rejoining.

@@ -1,0 +1,263 @@
+//! Clusters started by the scripts in deploy/, with TLS, real etcd and real MinIO.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicU16, Ordering};
+
+use anyhow::{Context, Result, ensure};
+use pinrank_client::{Client, ClientOptions, ClientTls};
+use pinrank_core::TokenId;
+use pinrank_rpc::{Role, Secret};
+use pinrank_storage::StorageConfig;
+use rustix::process::{Pid, Signal, kill_process_group};
+use tempfile::TempDir;
+use tokio::process::{Child, Command};
+
+use crate::harness::*;
+use crate::minio::Minio;
+
+const SCRIPT_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy");
+const HOST_COUNT: usize = 4;
+const MEMBER_COUNT: usize = 3;
+const PORTS_PER_HOST: u16 = 4;
+
+/// Four hosts with all node roles, of which the first three are etcd members.
+struct Deployment {
+    directory: TempDir,
+    ports: [u16; HOST_COUNT],
+    /// Each process leads its own process group.
+    hosts: [Option<Child>; HOST_COUNT],
+    storage: StorageConfig,
+}
+
+impl Deployment {
+    /// Returns `None`, and reports the skipped test, if a program is missing.
+    async fn start(minio: Option<&Minio>) -> Result<Option<Self>> {
+        for (program, argument) in
+            [("etcd", "--version"), ("etcdctl", "version"), ("openssl", "version")]
+        {
+            if Command::new(program).arg(argument).output().await.is_err() {
+                // Unlike `eprintln!`, this is not captured by the test harness.
+                writeln!(
+                    std::io::stderr(),
+                    "SKIPPED: a deployment test; {program} is not on PATH"
+                )?;
+                return Ok(None);
+            }
+        }
+        let (directory, ports) =
+            (tempfile::tempdir()?, [(); HOST_COUNT].map(|()| find_free_ports()));
+        let format_host = |(index, port)| {
+            format!(
+                "127.0.0.1:{port} coordinator,search,fetch{}\n",
+                if index < MEMBER_COUNT { ",etcd" } else { "" }
+            )
+        };
+        fs::write(
+            directory.path().join("hosts"),
+            String::from_iter(ports.iter().enumerate().map(format_host)),
+        )?;
+        let mut storage = StorageConfig::new(PathBuf::new(), "none".parse()?);
+        minio.inspect(|minio| minio.configure_store(&mut storage));
+        let mut deployment = Self { directory, ports, hosts: Default::default(), storage };
+        run_command(deployment.create_command("create-credentials").args(["hosts", "credentials"]))
+            .await?;
+        for index in 0..HOST_COUNT {
+            deployment.start_host(index, &["--bootstrap"])?;
+        }
+        for index in 0..HOST_COUNT {
+            deployment.wait_for_host(index).await;
+        }
+        Ok(Some(deployment))
+    }
+
+    fn create_command(&self, script: &str) -> Command {
+        let binary_directory = Path::new(env!("CARGO_BIN_EXE_pinrank")).parent().unwrap();
+        let path = format!("{}:{}", binary_directory.display(), std::env::var("PATH").unwrap());
+        let mut command = Command::new(Path::new(SCRIPT_DIRECTORY).join(script));
+        command
+            .current_dir(&self.directory)
+            .env("PATH", path)
+            .envs(self.storage.s3_variables.clone());
+        command
+    }
+
+    fn create_host_command(&self, subcommand: &str) -> Command {
+        let mut command = self.create_command("pinrank-host");
+        command.args([subcommand, "--hosts=hosts", "--credentials=credentials/hosts/127.0.0.1"]);
+        command
+    }
+
+    fn get_data_directory(&self, index: usize) -> PathBuf {
+        self.directory.path().join(format!("host-{index}"))
+    }
+
+    fn start_host(&mut self, index: usize, options: &[&str]) -> Result<()> {
+        let data_directory = self.get_data_directory(index);
+        let log = File::create(data_directory.with_extension("log"))?;
+        let mut command = self.create_host_command("start");
+        command
+            .args([
+                format!("--host=127.0.0.1:{}", self.ports[index]),
+                format!("--store={}", self.storage.store),
+            ])
+            .arg("--data-dir")
+            .arg(data_directory)
+            .args(options)
+            .args(["--", "--search-threads=1"]);
+        self.hosts[index] =
+            Some(command.stdout(log.try_clone()?).stderr(log).process_group(0).spawn()?);
+        Ok(())
+    }
+
+    async fn wait_for_log(&self, index: usize, text: &str) {
+        let path = self.get_data_directory(index).with_extension("log");
+        wait_until(async || fs::read_to_string(&path).is_ok_and(|log| log.contains(text))).await;
+    }
+
+    async fn wait_for_host(&self, index: usize) {
+        self.wait_for_log(index, "node started").await;
+        if index < MEMBER_COUNT {
+            self.wait_for_log(index, "is a voter").await;
+        }
+    }
+
+    fn send_signal(&self, index: usize, signal: Signal) -> Result<()> {
+        let process_id =
+            self.hosts[index].as_ref().and_then(|host| Pid::from_raw(host.id()? as i32));
+        Ok(kill_process_group(process_id.context("the host is not running")?, signal)?)
+    }
+
+    async fn kill_hosts(&mut self, indexes: &[usize]) -> Result<()> {
+        indexes.iter().try_for_each(|&index| self.send_signal(index, Signal::KILL))?;
+        for &index in indexes {
+            self.hosts[index].take().unwrap().wait().await?;
+            wait_until(async || are_ports_free(self.ports[index])).await;
+        }
+        Ok(())
+    }
+
+    async fn run_etcdctl(&self, arguments: &[&str]) -> Result<String> {
+        run_command(self.create_host_command("etcdctl").arg("--").args(arguments)).await
+    }
+
+    async fn find_leader(&self) -> Result<usize> {
+        let statuses = self.run_etcdctl(&["endpoint", "status"]).await?;
+        statuses
+            .lines()
+            .position(|line| line.split(", ").nth(4) == Some("true"))
+            .context("etcd has no leader")
+    }
+
+    async fn connect_client(&self) -> Result<Client> {
+        let credentials = self.directory.path().join("credentials");
+        let secret = Secret::from_text(&fs::read_to_string(credentials.join("secret"))?)?;
+        let tls = Some(ClientTls::load(Some(&credentials.join("ca.pem")))?);
+        let options = ClientOptions {
+            tls,
+            ..ClientOptions::new(secret.create_token(Role::Admin, TokenId::generate()))
+        };
+        let urls = run_command(&mut self.create_host_command("urls")).await?;
+        Ok(Client::connect(&Vec::from_iter(urls.trim().split(',')), options).await?)
+    }
+}
+
+impl Drop for Deployment {
+    fn drop(&mut self) {
+        for index in 0..HOST_COUNT {
+            self.send_signal(index, Signal::KILL).ok();
+            // The test harness shows this output only after a failure.
+            let log = fs::read_to_string(self.get_data_directory(index).with_extension("log"));
+            println!("log of host {index}:\n{}", log.unwrap_or_default());
+        }
+    }
+}
+
+async fn run_command(command: &mut Command) -> Result<String> {
+    let output = command.output().await?;
+    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    Ok(String::from_utf8(output.stdout)?)
+}
+
+fn are_ports_free(first_port: u16) -> bool {
+    (first_port..first_port + PORTS_PER_HOST)
+        .all(|port| TcpListener::bind(("127.0.0.1", port)).is_ok())
+}
+
+/// Stays above the ports of `cluster up --port 0` and below the ephemeral range, so that nothing
+/// takes the ports of a stopped host.
+fn find_free_ports() -> u16 {
+    static NEXT_PORT: LazyLock<AtomicU16> =
+        LazyLock::new(|| rand::random_range(32_000..32_600).into());
+    loop {
+        let first_port = NEXT_PORT.fetch_add(PORTS_PER_HOST, Ordering::Relaxed);
+        if are_ports_free(first_port) {
+            return first_port;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cluster_on_s3_survives_losing_the_etcd_leader_and_then_every_host() -> Result<()> {
+    let Some(minio) = Minio::start().await else { return Ok(()) };
+    let Some(mut deployment) = Deployment::start(Some(&minio)).await? else { return Ok(()) };
+    let recorder = start_recorder(&deployment.connect_client().await?).await?;
+
+    let leader = deployment.find_leader().await?;
+    for signal in [Signal::STOP, Signal::CONT] {
+        deployment.send_signal(leader, signal)?;
+        wait_for_progress(&recorder).await;
+    }
+    let leader = deployment.find_leader().await?;
+    deployment.kill_hosts(&[leader]).await?;
+    wait_for_progress(&recorder).await;
+    deployment.start_host(leader, &[])?;
+    deployment.wait_for_log(leader, "rejoining etcd as a learner").await;
+    deployment.wait_for_host(leader).await;
+
+    deployment.kill_hosts(&[0, 1, 2, 3]).await?;
+    (0..HOST_COUNT).try_for_each(|index| deployment.start_host(index, &[]))?;
+    check_recorded_history(recorder).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_etcd_member_with_an_empty_disk_does_not_vote() -> Result<()> {
+    check_member_does_not_vote(|directory| Ok(fs::remove_dir_all(directory)?), &[]).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_etcd_member_with_a_restored_disk_does_not_vote() -> Result<()> {
+    check_member_does_not_vote(restore_directory, &["--restored-disk"]).await
+}
+
+/// Member 1 misses some commits and member 2 forgets them. If those two formed a quorum while
+/// member 0 is down, the commits would be lost.
+async fn check_member_does_not_vote(
+    replace_disk: fn(&Path) -> Result<()>,
+    options: &[&str],
+) -> Result<()> {
+    let Some(mut deployment) = Deployment::start(None).await? else { return Ok(()) };
+    deployment.send_signal(2, Signal::STOP)?;
+    back_up_directory(&deployment.get_data_directory(2))?;
+    deployment.send_signal(2, Signal::CONT)?;
+    let client = deployment.connect_client().await?;
+    let recorder = start_recorder(&client).await?;
+    deployment.kill_hosts(&[1]).await?;
+    wait_for_progress(&recorder).await;
+    deployment.kill_hosts(&[0, 2]).await?;
+
+    replace_disk(&deployment.get_data_directory(2))?;
+    deployment.start_host(1, &[])?;
+    deployment.start_host(2, options)?;
+    deployment.wait_for_log(2, "waiting for a quorum").await;
+    assert!(deployment.run_etcdctl(&["get", "key", "--command-timeout=3s"]).await.is_err());
+
+    deployment.start_host(0, &[])?;
+    deployment.wait_for_host(2).await;
+    // The new member now makes a quorum with either of the others.
+    deployment.kill_hosts(&[0]).await?;
+    check_recorded_history(recorder).await
+}

@@ -1,0 +1,8 @@
+//! Faults in clusters of real processes, while recorded clients read and write.
+
+mod deployment;
+mod disks;
+mod harness;
+#[path = "../../../pinrank-storage/tests/cluster/minio.rs"]
+mod minio;
+mod processes;
