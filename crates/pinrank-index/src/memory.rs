@@ -34,6 +34,12 @@ fn advise_huge_pages<T>(elements: &mut [T]) {
     }
 }
 
+/// Starts loading all of `lines`.
+#[inline(always)]
+pub fn prefetch_lines(lines: &[Line]) {
+    (0..lines.len()).for_each(|index| prefetch_element(lines, index));
+}
+
 /// Starts loading the cache line that holds the start of `elements[index]`. Any index is harmless.
 #[inline(always)]
 pub fn prefetch_element<T>(elements: &[T], index: usize) {

@@ -110,7 +110,7 @@ impl Probe {
             for tile_index in 0..self.sample_tile_count {
                 let tile = prefilter.load_tile(kernel, tile_index, &mut buffer);
                 let mut words = [0];
-                kernel.scan_tile(tile, &[code.with_threshold(*threshold)], &mut words);
+                kernel.scan_tile(tile, &[code.with_threshold(*threshold)], &mut words, &[]);
                 survivor_count += words[0].count_ones();
             }
         }

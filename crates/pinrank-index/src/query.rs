@@ -41,7 +41,9 @@ impl ScanTarget {
     /// Returns the matching rows of a tile.
     pub(crate) fn get_word(&self, tile_index: usize) -> u64 {
         let full_word = create_full_word(self.index.row_count(), tile_index);
-        self.iter_masks().fold(full_word, |word, mask| word & mask.get_word(tile_index))
+        let get_mask_word =
+            |mask: Option<&RowMask>| mask.map_or(full_word, |mask| mask.get_word(tile_index));
+        get_mask_word(self.filter.as_deref()) & get_mask_word(self.live.as_deref())
     }
 
     pub(crate) fn contains(&self, position: usize) -> bool {

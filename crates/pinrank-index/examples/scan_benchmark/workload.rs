@@ -68,7 +68,7 @@ impl Workload {
             |rate| BooleanBuffer::collect_bool(dataset.row_count(), |_| rng.random_bool(rate));
         let selections: Vec<BooleanBuffer> = match self.variant {
             Variant::Masked(rate) => [rate].map(select_randomly).into(),
-            Variant::Mixed => [1.0, 0.9, 0.15, 0.01].map(select_randomly).into(),
+            Variant::Mixed => [1.0, 0.05, 0.5, 0.01, 0.85, 0.15].map(select_randomly).into(),
             Variant::Foreign => [1.0].map(select_randomly).into(),
             Variant::Distant => {
                 vectors.iter().map(|vector| select_distant_rows(dataset, vector)).collect()

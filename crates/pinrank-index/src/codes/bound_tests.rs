@@ -46,7 +46,7 @@ fn check_bounds(metric: Metric, rows: &[Vec<f32>], queries: &[Vec<f32>]) {
                 for (lane, row) in rows.iter().enumerate() {
                     let query = code.with_threshold(compute_score(metric, vector, row));
                     let mut words = [0];
-                    kernel.scan_tile(tile, &[query], &mut words);
+                    kernel.scan_tile(tile, &[query], &mut words, &[]);
                     assert_eq!(words[0] >> lane & 1, 1, "{kernel} {metric} {vector:?} {row:?}");
                 }
             };

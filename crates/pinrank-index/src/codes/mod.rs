@@ -58,7 +58,7 @@ impl Prefilter {
         buffer: &'a mut TileBuffer,
     ) -> Tile<'a> {
         match self {
-            Self::Nibbles(nibbles) => nibbles.unpack_tile(kernel, tile_index, buffer),
+            Self::Nibbles(nibbles) => nibbles.load_tile(kernel, tile_index, buffer),
             Self::Prefix(prefix) => prefix.get_tile(tile_index),
         }
     }

@@ -49,24 +49,30 @@ impl NibbleCodes {
         [codes, self.rows.get_term_lines(tile_index)]
     }
 
-    pub fn unpack_tile<'a>(
-        &self,
+    pub fn load_tile<'a>(
+        &'a self,
         kernel: Kernel,
         tile_index: usize,
         buffer: &'a mut TileBuffer,
     ) -> Tile<'a> {
         let [packed_lines, term_lines] = self.get_tile_lines(tile_index);
-        buffer.fill_tile(self.dimension(), |codes, terms| {
+        let tile = buffer.fill_tile(self.dimension(), |codes, terms| {
             kernel.vectorize(
                 #[inline(always)]
-                |_| {
-                    for (&packed, pair) in packed_lines.iter().zip(codes.as_chunks_mut().0) {
-                        *pair = unpack_line(packed);
-                    }
+                |kernel| {
                     unpack_terms(bytemuck::cast_slice(term_lines), Precision::Nibble, terms);
+                    if !kernel.reads_packed_tiles() {
+                        for (&packed, pair) in packed_lines.iter().zip(codes.as_chunks_mut().0) {
+                            *pair = unpack_line(packed);
+                        }
+                    }
                 },
             );
-        })
+        });
+        match kernel.reads_packed_tiles() {
+            true => Tile { codes: packed_lines, is_packed: true, ..tile },
+            false => tile,
+        }
     }
 }
 

@@ -89,7 +89,7 @@ impl PrefixCodes {
 
     pub fn get_tile(&self, tile_index: usize) -> Tile<'_> {
         let [codes, term_lines] = self.get_tile_lines(tile_index);
-        Tile { codes, terms: &bytemuck::cast_slice(term_lines)[0] }
+        Tile { codes, terms: &bytemuck::cast_slice(term_lines)[0], is_packed: false }
     }
 }
 

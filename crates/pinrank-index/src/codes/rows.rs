@@ -5,7 +5,7 @@ use pinrank_core::Metric;
 
 use super::quantize::{CodeFormat, INT8_RELATIVE_ERROR, ZERO_POINT, quantize_row};
 use super::{Frame, LinearQuery, QueryCode};
-use crate::kernel::{CodeMatrix, Kernel, TILE_ROWS, Tile, TileBuffer, TileTerms};
+use crate::kernel::{CodeMatrix, Kernel, TILE_ROWS, Tile, TileBuffer, TileTerms, is_whole_tile};
 
 use crate::memory::{LINE_BYTES, Line, allocate_zeroed, prefetch_element};
 
@@ -112,6 +112,12 @@ impl RowCodes {
         bytemuck::cast_slice(&self.term_lines)
     }
 
+    /// Returns the codes and the terms of a tile that has [`TILE_ROWS`] rows.
+    pub fn get_tile_lines(&self, tile_index: usize) -> [&[Line]; 2] {
+        let line_count = TILE_ROWS * self.lines_per_row;
+        [&self.lines[tile_index * line_count..][..line_count], self.get_term_lines(tile_index)]
+    }
+
     pub fn get_term_lines(&self, tile_index: usize) -> &[Line] {
         &self.term_lines[tile_index * TERM_LINES_PER_TILE..][..TERM_LINES_PER_TILE]
     }
@@ -138,7 +144,7 @@ impl RowCodes {
         }
     }
 
-    /// Transposes 1 to [`TILE_ROWS`] rows into `buffer`. Spare lanes repeat the first row.
+    /// Transposes 1 to [`TILE_ROWS`] ascending rows into `buffer`. Spare lanes repeat the first row.
     pub fn gather_tile<'a>(
         &self,
         kernel: Kernel,
@@ -150,10 +156,13 @@ impl RowCodes {
         buffer.fill_tile(self.frame.dimension(), |codes, tile_terms| {
             kernel.transpose_rows(self.matrix(), &padded_positions, codes);
             let all_terms = self.terms();
-            let terms = padded_positions.map(|position| all_terms[position as usize]);
+            let terms = match is_whole_tile(positions) {
+                true => &all_terms[positions[0] as usize..][..TILE_ROWS],
+                false => &padded_positions.map(|position| all_terms[position as usize]),
+            };
             kernel.vectorize(
                 #[inline(always)]
-                |_| unpack_terms(&terms, Precision::Byte, tile_terms),
+                |_| unpack_terms(terms, Precision::Byte, tile_terms),
             );
         })
     }

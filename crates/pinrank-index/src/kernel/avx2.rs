@@ -9,7 +9,7 @@ use super::{
     CodeMatrix, ExactQuery, InstructionSet, Kernel, SCORE_LANES, TILE_ROWS, Tile, TileQuery,
     portable,
 };
-use crate::memory::Line;
+use crate::memory::{Line, prefetch_lines};
 
 /// `vpmaddubsw` saturates above 32,767, and 2 * 255 * 64 is 32,640.
 pub const MAX_QUERY_CODE: i8 = 64;
@@ -30,7 +30,8 @@ pub fn vectorize<T>(function: impl FnOnce(Kernel) -> T) -> T {
 }
 
 #[target_feature(enable = "avx2,fma")]
-pub fn scan_tile(tile: Tile, queries: &[TileQuery], words: &mut [u64]) {
+pub fn scan_tile(tile: Tile, queries: &[TileQuery], words: &mut [u64], upcoming: &[Line]) {
+    prefetch_lines(upcoming);
     let groups: &[[__m256i; TILE_REGISTERS]] = cast_slice(tile.codes);
     let [scales, biases, errors]: &[[__m256; TILE_REGISTERS]; 3] = cast_ref(tile.terms);
     for (query, word) in queries.iter().zip(words) {

@@ -9,7 +9,7 @@ use super::{
     CodeMatrix, ExactQuery, GROUP_LINES, InstructionSet, Kernel, QUERY_GROUP, SCORE_LANES,
     TILE_ROWS, Tile, TileQuery, avx2,
 };
-use crate::memory::Line;
+use crate::memory::{Line, prefetch_element};
 
 const LANES: usize = 16;
 
@@ -27,36 +27,66 @@ pub fn vectorize<T>(function: impl FnOnce(Kernel) -> T) -> T {
 }
 
 #[target_feature(enable = "avx512bw,avx512vnni")]
-pub fn scan_tile(tile: Tile, queries: &[TileQuery], words: &mut [u64]) {
-    // Four queries take 16 accumulators. More would spill registers while computing the keys.
-    let (query_groups, queries) = queries.as_chunks::<QUERY_GROUP>();
-    let (word_groups, words) = words.as_chunks_mut::<QUERY_GROUP>();
-    for (queries, words) in query_groups.iter().zip(word_groups) {
-        scan_queries::<QUERY_GROUP>(tile, queries, words);
+pub fn scan_tile(tile: Tile, queries: &[TileQuery], words: &mut [u64], upcoming: &[Line]) {
+    match tile.is_packed {
+        true => scan_query_groups::<{ GROUP_LINES / 2 }>(tile, queries, words, upcoming),
+        false => scan_query_groups::<GROUP_LINES>(tile, queries, words, upcoming),
     }
-    match queries.len() {
-        3 => scan_queries::<3>(tile, queries, words),
-        2 => scan_queries::<2>(tile, queries, words),
-        1 => scan_queries::<1>(tile, queries, words),
-        _ => {}
+}
+
+/// Scans a tile that stores each group of dimensions in `LINES` lines.
+#[target_feature(enable = "avx512bw,avx512vnni")]
+fn scan_query_groups<const LINES: usize>(
+    tile: Tile,
+    queries: &[TileQuery],
+    words: &mut [u64],
+    upcoming: &[Line],
+) {
+    // Four queries take 16 accumulators. More would spill registers while computing the keys.
+    let first_count = queries.len() - queries.len().saturating_sub(1) / QUERY_GROUP * QUERY_GROUP;
+    match first_count {
+        0 => {}
+        1 => scan_queries::<LINES, 1, true>(tile, queries, words, upcoming),
+        2 => scan_queries::<LINES, 2, true>(tile, queries, words, upcoming),
+        3 => scan_queries::<LINES, 3, true>(tile, queries, words, upcoming),
+        _ => scan_queries::<LINES, QUERY_GROUP, true>(tile, queries, words, upcoming),
+    }
+    let query_groups = queries[first_count..].as_chunks::<QUERY_GROUP>().0;
+    let word_groups = words[first_count..].as_chunks_mut::<QUERY_GROUP>().0;
+    for (queries, words) in query_groups.iter().zip(word_groups) {
+        scan_queries::<LINES, QUERY_GROUP, false>(tile, queries, words, &[]);
     }
 }
 
 #[target_feature(enable = "avx512bw,avx512vnni")]
 #[inline]
-fn scan_queries<const COUNT: usize>(tile: Tile, queries: &[TileQuery], words: &mut [u64]) {
+fn scan_queries<const LINES: usize, const COUNT: usize, const PREFETCHES: bool>(
+    tile: Tile,
+    queries: &[TileQuery],
+    words: &mut [u64],
+    upcoming: &[Line],
+) {
     let (queries, words) = (&queries[..COUNT], &mut words[..COUNT]);
-    let groups: &[[__m512i; GROUP_LINES]] = cast_slice(tile.codes);
+    let groups: &[[__m512i; LINES]] = cast_slice(tile.codes);
     let mut codes: [&[i32]; COUNT] = [&[]; COUNT];
     let mut dots = [[_mm512_setzero_si512(); GROUP_LINES]; COUNT];
     for index in 0..COUNT {
         codes[index] = &cast_slice(queries[index].codes)[..groups.len()];
         dots[index] = [_mm512_set1_epi32(queries[index].terms.initial_dot); GROUP_LINES];
     }
+    // A burst of prefetches stalls the multiplications, so they are spread evenly over the loop.
+    let upcoming: &[u8] = cast_slice(upcoming);
+    let prefetch_stride = upcoming.len().div_ceil(tile.codes.len());
     for (group_index, group) in groups.iter().enumerate() {
+        if PREFETCHES {
+            for line in 0..LINES {
+                prefetch_element(upcoming, (group_index * LINES + line) * prefetch_stride);
+            }
+        }
+        let group = unpack_group(group);
         for index in 0..COUNT {
             let codes = _mm512_set1_epi32(codes[index][group_index]);
-            for (dot, &rows) in dots[index].iter_mut().zip(group) {
+            for (dot, &rows) in dots[index].iter_mut().zip(&group) {
                 *dot = _mm512_dpbusd_epi32(*dot, rows, codes);
             }
         }
@@ -72,6 +102,22 @@ fn scan_queries<const COUNT: usize>(tile: Tile, queries: &[TileQuery], words: &m
                 _mm512_cmp_ps_mask::<_CMP_GE_OQ>(key, _mm512_set1_ps(query.terms.min_key));
         }
     }
+}
+
+/// Returns the codes of one group of dimensions. Unpacking uses ports that multiplying leaves idle.
+#[target_feature(enable = "avx512f")]
+#[inline]
+fn unpack_group<const LINES: usize>(lines: &[__m512i; LINES]) -> [__m512i; GROUP_LINES] {
+    if LINES == GROUP_LINES {
+        return cast(*lines);
+    }
+    let mask = _mm512_set1_epi8(0xF0_u8 as i8);
+    [
+        _mm512_and_si512(lines[0], mask),
+        _mm512_and_si512(_mm512_slli_epi32::<4>(lines[0]), mask),
+        _mm512_and_si512(lines[1], mask),
+        _mm512_and_si512(_mm512_slli_epi32::<4>(lines[1]), mask),
+    ]
 }
 
 #[target_feature(enable = "avx512f")]

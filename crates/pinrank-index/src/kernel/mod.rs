@@ -99,9 +99,27 @@ impl Kernel {
         dispatch!(self, vectorize(function))
     }
 
-    /// Sets `words[i]` to the rows of `tile` whose key reaches `queries[i].min_key`.
-    pub(crate) fn scan_tile(self, tile: Tile, queries: &[TileQuery], words: &mut [u64]) {
-        dispatch!(self, scan_tile(tile, queries, words))
+    /// Returns whether [`Self::scan_tile`] accepts a tile with [`Tile::is_packed`] set.
+    #[inline(always)]
+    pub(crate) fn reads_packed_tiles(self) -> bool {
+        #[cfg(target_arch = "x86_64")]
+        if self.0 == InstructionSet::Avx512 {
+            return true;
+        }
+        false
+    }
+
+    /// Sets `words[i]` to the rows of `tile` whose key reaches `queries[i].min_key`, and prefetches
+    /// `upcoming` meanwhile.
+    pub(crate) fn scan_tile(
+        self,
+        tile: Tile,
+        queries: &[TileQuery],
+        words: &mut [u64],
+        upcoming: &[Line],
+    ) {
+        debug_assert!(!tile.is_packed || self.reads_packed_tiles());
+        dispatch!(self, scan_tile(tile, queries, words, upcoming))
     }
 
     /// Writes the rows at `positions` to `output` in tile order.

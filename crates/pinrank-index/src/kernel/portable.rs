@@ -5,13 +5,14 @@ use super::{
     TileQuery, TileTerms, write_tile_row,
 };
 use crate::mask::iter_set_bits;
-use crate::memory::Line;
+use crate::memory::{Line, prefetch_lines};
 
 pub fn vectorize<T>(function: impl FnOnce(Kernel) -> T) -> T {
     function(Kernel(InstructionSet::Portable))
 }
 
-pub fn scan_tile(tile: Tile, queries: &[TileQuery], words: &mut [u64]) {
+pub fn scan_tile(tile: Tile, queries: &[TileQuery], words: &mut [u64], upcoming: &[Line]) {
+    prefetch_lines(upcoming);
     let groups: &[[[u8; GROUP_DIMENSIONS]; TILE_ROWS]] = bytemuck::cast_slice(tile.codes);
     // Compilers vectorize one long inner product better than many short ones.
     let mut row = vec![[0; GROUP_DIMENSIONS]; groups.len()];

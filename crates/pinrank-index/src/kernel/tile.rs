@@ -26,6 +26,8 @@ pub struct Tile<'a> {
     /// Unsigned codes, indexed by dimension group, then row, then dimension within the group.
     pub codes: &'a [Line],
     pub terms: &'a TileTerms,
+    /// If set, a line of `codes` holds the high nibbles of two consecutive lines.
+    pub is_packed: bool,
 }
 
 /// Reusable space for a tile that is stored in another format.
@@ -51,7 +53,8 @@ impl TileBuffer {
     ) -> Tile<'_> {
         self.codes.resize(count_tile_lines(dimension.next_multiple_of(LINE_BYTES)), Line::zeroed());
         write_tile(&mut self.codes, &mut self.terms);
-        Tile { codes: &self.codes[..count_tile_lines(dimension)], terms: &self.terms }
+        let codes = &self.codes[..count_tile_lines(dimension)];
+        Tile { codes, terms: &self.terms, is_packed: false }
     }
 }
 
@@ -101,6 +104,14 @@ impl QueryTerms {
 /// Returns the number of code lines in a tile of `dimension` dimensions.
 pub fn count_tile_lines(dimension: usize) -> usize {
     dimension.div_ceil(GROUP_DIMENSIONS) * GROUP_LINES
+}
+
+/// Returns whether the ascending `positions` are all rows of one tile of their segment.
+#[inline(always)]
+pub fn is_whole_tile(positions: &[u32]) -> bool {
+    positions.len() == TILE_ROWS
+        && (positions[0] as usize).is_multiple_of(TILE_ROWS)
+        && (positions[TILE_ROWS - 1] - positions[0]) as usize == TILE_ROWS - 1
 }
 
 /// Copies whole dimension groups of one row into lane `lane` of a tile's codes.

@@ -2,14 +2,13 @@
 
 use super::plan::EncodedMember;
 use super::refine::{Block, CHUNK_PAIRS, PAIRS_PER_TILE, Refiner};
-use super::source::TileSource;
+use super::source::{Part, TileSource};
 use crate::Kernel;
-use crate::kernel::{QUERY_GROUP, TileBuffer, TileQuery};
+use crate::kernel::{TileBuffer, TileQuery};
+use crate::memory::prefetch_lines;
 
 /// The number of tiles by which prefetching runs ahead.
 const PREFETCH_DISTANCE: usize = 2;
-/// Long bursts of prefetches stall, so a tile's are spread between up to this many kernel calls.
-const MAX_PREFETCH_PARTS: usize = 8;
 
 /// One thread's buffers for scanning blocks.
 pub struct BlockScanner<'a> {
@@ -50,15 +49,16 @@ impl<'a> BlockScanner<'a> {
             tiles.filter(|(_, words)| words.iter().any(|&word| word != 0)).collect();
         let mut upcoming_tiles = tiles.iter().map(|&(tile_index, _)| tile_index);
         for tile_index in upcoming_tiles.by_ref().take(PREFETCH_DISTANCE) {
-            source.prefetch_tile(tile_index, 0, 1);
+            prefetch_lines(source.prefetch_tile(tile_index, &Part::WHOLE_TILE));
         }
 
         self.words.resize(queries.len(), 0);
+        let parts = Part::split_queries(queries.len());
         let mut prefetches = Prefetches::default();
         let mut pair_count = 0;
         for &(tile_index, selection) in &tiles {
             prefetches.upcoming_tile = upcoming_tiles.next();
-            self.scan_tile(source, tile_index, queries, &prefetches);
+            self.scan_tile(source, tile_index, queries, &parts, &prefetches);
             let surviving_rows = self.kernel.vectorize(
                 #[inline(always)]
                 |_| apply_selection(&mut self.words, block.members, selection),
@@ -81,21 +81,18 @@ impl<'a> BlockScanner<'a> {
         source: TileSource,
         tile_index: usize,
         queries: &[TileQuery],
+        parts: &[Part],
         prefetches: &Prefetches,
     ) {
         let tile = source.load_tile(self.kernel, tile_index, &mut self.tile_buffer);
-        let part_count = 1 << queries.len().div_ceil(QUERY_GROUP).min(MAX_PREFETCH_PARTS).ilog2();
-        let part_length = queries.len().div_ceil(part_count).next_multiple_of(QUERY_GROUP);
-        for part_index in 0..part_count {
-            if let Some(upcoming_index) = prefetches.upcoming_tile {
-                source.prefetch_tile(upcoming_index, part_index, part_count);
-            }
+        for part in parts {
+            let upcoming = prefetches.upcoming_tile.map(|index| source.prefetch_tile(index, part));
             if let Some((previous_index, word)) = prefetches.survivors {
-                source.prefetch_survivors(previous_index, word, part_index, part_count);
+                source.prefetch_survivors(previous_index, word, part);
             }
-            let [start, end] =
-                [0, 1].map(|step| queries.len().min((part_index + step) * part_length));
-            self.kernel.scan_tile(tile, &queries[start..end], &mut self.words[start..end]);
+            let (queries, words) =
+                (&queries[part.queries.clone()], &mut self.words[part.queries.clone()]);
+            self.kernel.scan_tile(tile, queries, words, upcoming.unwrap_or_default());
         }
     }
 

@@ -1,16 +1,21 @@
 //! The tiles of one block of rows, and their prefetching.
 
+use std::ops::Range;
+
 use crate::Kernel;
 use crate::codes::{Prefilter, RowCodes};
-use crate::kernel::{TILE_ROWS, Tile, TileBuffer};
+use crate::kernel::{QUERY_GROUP, TILE_ROWS, Tile, TileBuffer, is_whole_tile};
 use crate::mask::iter_set_bits;
-use crate::memory::prefetch_element;
+use crate::memory::{Line, prefetch_lines};
+
+/// Long bursts of prefetches stall, so a tile's are spread between up to this many kernel calls.
+const MAX_PARTS: usize = 8;
 
 /// Where the tiles of a block come from. Tile indexes are relative to the block.
 #[derive(Clone, Copy)]
 pub struct TileSource<'a> {
     pub codes: &'a RowCodes,
-    /// The rows of the block.
+    /// The rows of the block, in ascending order.
     pub positions: &'a [u32],
     /// If set, `positions` are consecutive and start a tile, and the tiles are the prefilter's.
     pub prefilter: Option<&'a Prefilter>,
@@ -22,7 +27,7 @@ impl<'a> TileSource<'a> {
     }
 
     fn get_positions(&self, tile_index: usize) -> &'a [u32] {
-        get_chunk(self.positions, TILE_ROWS, tile_index)
+        self.positions.chunks(TILE_ROWS).nth(tile_index).unwrap_or_default()
     }
 
     pub fn load_tile(
@@ -37,34 +42,33 @@ impl<'a> TileSource<'a> {
         }
     }
 
-    /// Prefetches one part of a tile. `part_count` is a power of two.
+    /// Prefetches one part of a tile, except for contiguous codes, which it returns for the kernel
+    /// to prefetch.
     #[inline(always)]
-    pub fn prefetch_tile(&self, tile_index: usize, part_index: usize, part_count: usize) {
-        let Some(prefilter) = self.prefilter else {
-            let part =
-                get_chunk(self.get_positions(tile_index), TILE_ROWS / part_count, part_index);
-            return self.codes.prefetch_rows(part.iter().map(|&position| position as usize));
+    pub fn prefetch_tile(&self, tile_index: usize, part: &Part) -> &'a [Line] {
+        let positions = self.get_positions(tile_index);
+        let [codes, terms] = match self.prefilter {
+            Some(prefilter) => prefilter.get_tile_lines(self.locate_tile(tile_index)),
+            None if is_whole_tile(positions) => {
+                self.codes.get_tile_lines(positions[0] as usize / TILE_ROWS)
+            }
+            None => {
+                let positions = part.select_elements(positions);
+                self.codes.prefetch_rows(positions.iter().map(|&position| position as usize));
+                return &[];
+            }
         };
-        for lines in prefilter.get_tile_lines(self.locate_tile(tile_index)) {
-            let part = get_chunk(lines, lines.len().div_ceil(part_count), part_index);
-            (0..part.len()).for_each(|index| prefetch_element(part, index));
-        }
+        prefetch_lines(part.select_elements(terms));
+        part.select_elements(codes)
     }
 
     /// Prefetches the row codes of one part of the rows that `word` selects in a prefilter's tile.
     #[inline(always)]
-    pub fn prefetch_survivors(
-        &self,
-        tile_index: usize,
-        word: u64,
-        part_index: usize,
-        part_count: usize,
-    ) {
-        let part_rows = TILE_ROWS / part_count;
-        let part_mask = u64::MAX >> (TILE_ROWS - part_rows) << (part_index * part_rows);
-        if word & part_mask != 0 {
+    pub fn prefetch_survivors(&self, tile_index: usize, word: u64, part: &Part) {
+        let word = word & u64::MAX >> (TILE_ROWS - part.lanes.len()) << part.lanes.start;
+        if word != 0 {
             let start = self.locate_tile(tile_index) * TILE_ROWS;
-            self.codes.prefetch_rows(iter_set_bits(word & part_mask).map(|lane| start + lane));
+            self.codes.prefetch_rows(iter_set_bits(word).map(|lane| start + lane));
         }
     }
 
@@ -74,7 +78,31 @@ impl<'a> TileSource<'a> {
     }
 }
 
-/// Returns chunk `index` of `elements`, which is short or empty at the end.
-fn get_chunk<T>(elements: &[T], chunk_length: usize, index: usize) -> &[T] {
-    elements.chunks(chunk_length).nth(index).unwrap_or_default()
+/// One kernel call's share of a tile's queries, and of the prefetches that overlap the tile.
+pub struct Part {
+    pub queries: Range<usize>,
+    lanes: Range<usize>,
+}
+
+impl Part {
+    pub const WHOLE_TILE: Self = Self { queries: 0..0, lanes: 0..TILE_ROWS };
+
+    /// Divides `query_count` queries into at most [`MAX_PARTS`] parts of whole query groups.
+    pub fn split_queries(query_count: usize) -> Vec<Self> {
+        let group_count = query_count.div_ceil(QUERY_GROUP);
+        let part_count = group_count.min(MAX_PARTS);
+        let create_part = |index: usize| {
+            let [start, end] = [index, index + 1]
+                .map(|index| query_count.min(index * group_count / part_count * QUERY_GROUP));
+            let lanes = start * TILE_ROWS / query_count..end * TILE_ROWS / query_count;
+            Self { queries: start..end, lanes }
+        };
+        (0..part_count).map(create_part).collect()
+    }
+
+    #[inline(always)]
+    fn select_elements<'a, T>(&self, elements: &'a [T]) -> &'a [T] {
+        let convert_lane = |lane| lane * elements.len() / TILE_ROWS;
+        &elements[convert_lane(self.lanes.start)..convert_lane(self.lanes.end)]
+    }
 }
