@@ -2,8 +2,10 @@
 
 pub mod api;
 mod assignments;
+pub mod blocking;
 mod error;
 mod file;
+mod huge_pages;
 mod id;
 pub mod ipc;
 mod predicate;
@@ -16,6 +18,7 @@ pub use error::{Error, ErrorCode, Result};
 pub use file::{
     BlobHandle, FileId, FileRef, GroupId, MAX_BLOB_BYTES, compute_checksum, extend_checksum,
 };
+pub use huge_pages::advise_huge_pages;
 pub use id::{
     ClusterId, CommitId, CursorId, LeaseId, NodeId, SnapshotId, TableId, TokenId, UploadId,
 };

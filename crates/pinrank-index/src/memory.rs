@@ -1,6 +1,7 @@
 //! Cache-line aligned storage, huge pages and prefetching.
 
 use bytemuck::{Pod, Zeroable};
+use pinrank_core::advise_huge_pages;
 
 /// The size of a cache line and of an AVX-512 register.
 pub const LINE_BYTES: usize = 64;
@@ -13,25 +14,9 @@ pub struct Line(pub [u8; LINE_BYTES]);
 /// Returns `length` zeroed elements, on transparent huge pages where the system provides them.
 pub fn allocate_zeroed<T: Pod>(length: usize) -> Vec<T> {
     let mut elements = Vec::with_capacity(length);
-    #[cfg(target_os = "linux")]
     advise_huge_pages(elements.spare_capacity_mut());
     elements.resize(length, T::zeroed());
     elements
-}
-
-#[cfg(target_os = "linux")]
-fn advise_huge_pages<T>(elements: &mut [T]) {
-    use rustix::mm::{Advice, madvise};
-
-    const HUGE_PAGE_BYTES: usize = 2 << 20;
-    let range = elements.as_mut_ptr_range();
-    let start = range.start.map_addr(|address| address.next_multiple_of(HUGE_PAGE_BYTES));
-    let length = range.end.addr().saturating_sub(start.addr()) / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES;
-    if length > 0 {
-        // SAFETY: The range lies inside `elements`, and the advice does not change its contents.
-        // A refusal only costs speed.
-        let _ = unsafe { madvise(start.cast(), length, Advice::LinuxHugepage) };
-    }
 }
 
 /// Starts loading all of `lines`.

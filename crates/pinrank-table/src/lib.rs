@@ -1,6 +1,5 @@
 //! Versioned tables: formats, snapshots, commits, leases, compaction and garbage collection.
 
-mod blocking;
 mod commit;
 mod compaction;
 mod gc;
@@ -17,17 +16,12 @@ mod tables;
 #[cfg(test)]
 mod tests;
 
-use blocking::run_blocking;
 pub use commit::{LocalRowSource, Preloader, RowAddress, RowSource, TableWriter, WriterContext};
-pub use ingest::{
-    PACK_HEADER_BYTES, StagedRows, StoredBlobs, TARGET_PACK_BYTES, stage_rows, write_packs,
-};
-pub use keys::validate_name;
+use ingest::{PACK_HEADER_BYTES, TARGET_PACK_BYTES, stage_rows, write_packs};
 pub use lease::{MAX_LEASE_TTL, MIN_LEASE_TTL, Pin, SnapshotSelector};
-pub use log::{LogEntry, PreparedAppend, compare_head};
-pub use segment::{
-    MAX_SEGMENT_BYTES, MAX_SEGMENT_ROWS, PackUsage, Segment, SegmentRef, decode_handles,
-    encode_handles, read_pack_list, write_segment,
-};
+use log::compare_head;
+pub use log::{LogEntry, PreparedAppend};
+use segment::{MAX_SEGMENT_BYTES, MAX_SEGMENT_ROWS, decode_handles, encode_handles};
+pub use segment::{PackUsage, Segment, SegmentRef, read_pack_list, write_segment};
 pub use snapshot::{HeadSnapshots, SegmentEntry, Snapshot, VersionSummary};
 pub use tables::Tables;

@@ -7,6 +7,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use pinrank_core::blocking::run_blocking;
 use pinrank_core::{ClusterId, Error, NodeId, Result};
 use serde::{Deserialize, Serialize};
 
@@ -195,10 +196,4 @@ fn write_identity(directory: &Path, identity: &StoredIdentity) -> io::Result<()>
     file.sync_all()?;
     fs::rename(temporary_path, path)?;
     File::open(directory)?.sync_all()
-}
-
-async fn run_blocking<T: Send + 'static>(
-    function: impl FnOnce() -> Result<T> + Send + 'static,
-) -> Result<T> {
-    tokio::task::spawn_blocking(function).await.map_err(Error::internal)?
 }

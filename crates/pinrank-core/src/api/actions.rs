@@ -4,7 +4,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
-use super::encoding::row_ids;
+use super::encoding::{deserialize_update_values, deserialize_write_ids};
 use super::results::*;
 use crate::{Error, LeaseId, Metric, NodeId, Result, TokenId};
 
@@ -74,7 +74,7 @@ define_actions! {
         /// The table's name.
         pub table: String,
         /// Selects rows by ID.
-        #[serde(default, deserialize_with = "row_ids::deserialize")]
+        #[serde(default, deserialize_with = "deserialize_write_ids")]
         pub ids: Option<Vec<i64>>,
         /// Selects rows by SQL predicate.
         #[serde(rename = "where")]
@@ -91,12 +91,13 @@ define_actions! {
         /// The table's name.
         pub table: String,
         /// Selects rows by ID.
-        #[serde(default, deserialize_with = "row_ids::deserialize")]
+        #[serde(default, deserialize_with = "deserialize_write_ids")]
         pub ids: Option<Vec<i64>>,
         /// Selects rows by SQL predicate.
         #[serde(rename = "where")]
         pub filter: Option<String>,
         /// The new value of each column.
+        #[serde(deserialize_with = "deserialize_update_values")]
         pub values: Map<String, Value>,
         /// Makes a repeat return the first acknowledgment.
         pub request_id: Option<String>,

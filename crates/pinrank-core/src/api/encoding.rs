@@ -1,15 +1,37 @@
-//! JSON encodings that differ from serde's defaults. Binary encodings use the defaults.
+//! Encodings of request fields that differ from serde's defaults.
+//!
+//! An element of one encoded byte can take dozens of bytes in memory. So limits on lengths apply
+//! while a request is decoded, not afterwards.
 
-use serde::de::DeserializeOwned;
+use std::fmt;
+use std::marker::PhantomData;
 
-use super::MAX_REQUEST_BYTES;
+use serde::de::{self, DeserializeOwned, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde_json::value::RawValue;
+use serde_json::{Map, Value};
+
+use super::{MAX_K, MAX_QUERY_COUNT, MAX_REQUEST_BYTES};
+use crate::schema::MAX_COLUMN_COUNT;
 use crate::{Error, Result};
+
+/// The size limit of JSON that is parsed into a tree, which takes up to 36 times as much memory.
+pub const MAX_JSON_TREE_BYTES: usize = 4 << 20;
 
 /// Parses a request body. `subject` names it in the error.
 pub fn parse_json<T: DeserializeOwned>(subject: &str, bytes: &[u8]) -> Result<T> {
-    if bytes.len() > MAX_REQUEST_BYTES {
+    parse_json_with_limit(subject, bytes, MAX_REQUEST_BYTES)
+}
+
+/// Like [`parse_json`], for a body of at most `max_bytes`.
+pub fn parse_json_with_limit<T: DeserializeOwned>(
+    subject: &str,
+    bytes: &[u8],
+    max_bytes: usize,
+) -> Result<T> {
+    if bytes.len() > max_bytes {
         return Err(Error::invalid_argument(format!(
-            "{subject} has {} bytes; the limit is {MAX_REQUEST_BYTES}",
+            "{subject} has {} bytes; the limit is {max_bytes}",
             bytes.len()
         )));
     }
@@ -18,61 +40,125 @@ pub fn parse_json<T: DeserializeOwned>(subject: &str, bytes: &[u8]) -> Result<T>
         .map_err(|error| Error::invalid_argument(format!("{subject}: {:.500}", error.to_string())))
 }
 
-/// Row IDs are read from numbers or strings, because JavaScript rounds large integers.
-pub(super) mod row_ids {
-    use serde::de::Error as _;
-    use serde::{Deserialize, Deserializer};
-    use serde_json::Value;
+pub(super) fn deserialize_update_values<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Map<String, Value>, D::Error> {
+    let json = Box::<RawValue>::deserialize(deserializer)?;
+    parse_json_with_limit("values", json.get().as_bytes(), MAX_JSON_TREE_BYTES)
+        .map_err(|error| de::Error::custom(error.message))
+}
 
-    struct RowId(i64);
+pub(super) fn deserialize_columns<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<Vec<String>>, D::Error> {
+    deserializer.deserialize_option(ListVisitor::new("columns", MAX_COLUMN_COUNT))
+}
 
-    impl<'de> Deserialize<'de> for RowId {
-        fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-            let value = Value::deserialize(deserializer)?;
-            let id = value.as_i64().or_else(|| value.as_str()?.parse().ok());
-            id.map(Self).ok_or_else(|| D::Error::custom(format!("row ID {value} is not an int64")))
+pub(super) fn deserialize_read_ids<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<Vec<i64>>, D::Error> {
+    deserializer.deserialize_option(ListVisitor::new("ids", MAX_K)).map(unwrap_ids)
+}
+
+pub(super) fn deserialize_write_ids<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<Vec<i64>>, D::Error> {
+    Deserialize::deserialize(deserializer).map(unwrap_ids)
+}
+
+pub(super) fn deserialize_vectors<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<Vec<Vec<f32>>>, D::Error> {
+    let visitor = ListVisitor::<Vec<Component>>::new("query vectors", MAX_QUERY_COUNT);
+    let unwrap_vector = |vector: Vec<Component>| vector.into_iter().map(|value| value.0).collect();
+    let vectors = deserializer.deserialize_option(visitor)?;
+    Ok(vectors.map(|vectors| vectors.into_iter().map(unwrap_vector).collect()))
+}
+
+pub(super) fn serialize_vectors<S: Serializer>(
+    vectors: &Option<Vec<Vec<f32>>>,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    let widen_vector = |vector: &Vec<f32>| Vec::from_iter(vector.iter().copied().map(f64::from));
+    match vectors {
+        Some(vectors) if serializer.is_human_readable() => {
+            serializer.collect_seq(vectors.iter().map(widen_vector))
         }
-    }
-
-    pub fn deserialize<'de, D: Deserializer<'de>>(
-        deserializer: D,
-    ) -> Result<Option<Vec<i64>>, D::Error> {
-        if !deserializer.is_human_readable() {
-            return Deserialize::deserialize(deserializer);
-        }
-        let ids = Option::<Vec<RowId>>::deserialize(deserializer)?;
-        Ok(ids.map(|ids| ids.into_iter().map(|id| id.0).collect()))
+        _ => vectors.serialize(serializer),
     }
 }
 
 /// A JSON number denotes an `f64`, which is then rounded to `f32`. Rounding the decimal text
 /// directly would give other bits than a client's own conversion for some values.
-pub(super) mod vectors {
-    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+struct Component(f32);
 
-    type Vectors<T> = Option<Vec<Vec<T>>>;
-
-    fn convert_components<S: Copy, T>(vectors: &Vectors<S>, convert: fn(S) -> T) -> Vectors<T> {
-        let vectors = vectors.as_ref()?.iter();
-        Some(vectors.map(|vector| vector.iter().copied().map(convert).collect()).collect())
-    }
-
-    pub fn serialize<S: Serializer>(
-        vectors: &Vectors<f32>,
-        serializer: S,
-    ) -> Result<S::Ok, S::Error> {
-        if !serializer.is_human_readable() {
-            return vectors.serialize(serializer);
+impl<'de> Deserialize<'de> for Component {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        if deserializer.is_human_readable() {
+            return f64::deserialize(deserializer).map(|value| Self(value as f32));
         }
-        convert_components(vectors, f64::from).serialize(serializer)
+        f32::deserialize(deserializer).map(Self)
     }
+}
 
-    pub fn deserialize<'de, D: Deserializer<'de>>(
-        deserializer: D,
-    ) -> Result<Vectors<f32>, D::Error> {
+/// In JSON a row ID is a number or a string, because JavaScript rounds large integers.
+struct RowId(i64);
+
+impl<'de> Deserialize<'de> for RowId {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         if !deserializer.is_human_readable() {
-            return Deserialize::deserialize(deserializer);
+            return i64::deserialize(deserializer).map(Self);
         }
-        Ok(convert_components(&Vectors::<f64>::deserialize(deserializer)?, |value| value as f32))
+        let json = Box::<RawValue>::deserialize(deserializer)?;
+        let id = json.get().trim_matches('"').parse().map(Self);
+        id.map_err(|_| de::Error::custom(format!("row ID {:.64} is not an int64", json.get())))
+    }
+}
+
+fn unwrap_ids(ids: Option<Vec<RowId>>) -> Option<Vec<i64>> {
+    Some(ids?.into_iter().map(|id| id.0).collect())
+}
+
+/// Reads an optional list of at most `max_length` elements, which `subject` names.
+struct ListVisitor<T> {
+    subject: &'static str,
+    max_length: usize,
+    element_type: PhantomData<T>,
+}
+
+impl<T> ListVisitor<T> {
+    fn new(subject: &'static str, max_length: usize) -> Self {
+        Self { subject, max_length, element_type: PhantomData }
+    }
+}
+
+impl<'de, T: Deserialize<'de>> Visitor<'de> for ListVisitor<T> {
+    type Value = Option<Vec<T>>;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "a sequence of {}", self.subject)
+    }
+
+    fn visit_none<E>(self) -> Result<Self::Value, E> {
+        Ok(None)
+    }
+
+    fn visit_some<D: Deserializer<'de>>(self, deserializer: D) -> Result<Self::Value, D::Error> {
+        deserializer.deserialize_seq(self)
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut sequence: A) -> Result<Self::Value, A::Error> {
+        let Self { subject, max_length, .. } = self;
+        let (mut elements, mut length) = (Vec::new(), 0);
+        while let Some(element) = sequence.next_element()? {
+            length += 1;
+            elements.extend((length <= max_length).then_some::<T>(element));
+        }
+        if length > max_length {
+            return Err(de::Error::custom(format!(
+                "the request has {length} {subject}; the limit is {max_length}"
+            )));
+        }
+        Ok(Some(elements))
     }
 }

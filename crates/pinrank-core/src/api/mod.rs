@@ -6,6 +6,6 @@ mod read;
 mod results;
 
 pub use actions::*;
-pub use encoding::parse_json;
+pub use encoding::{MAX_JSON_TREE_BYTES, parse_json, parse_json_with_limit};
 pub use read::{MAX_K, MAX_QUERY_COUNT, MAX_REQUEST_BYTES, MAX_RESULT_ROWS, ReadRequest};
 pub use results::*;

@@ -4,7 +4,9 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::encoding::{row_ids, vectors};
+use super::encoding::{
+    deserialize_columns, deserialize_read_ids, deserialize_vectors, serialize_vectors,
+};
 use crate::{CommitId, Error, LeaseId, Result, TableId};
 
 /// The size limit of a request.
@@ -15,6 +17,8 @@ pub const MAX_QUERY_COUNT: usize = 10_000;
 pub const MAX_K: usize = 1_000_000;
 /// The limit on the number of query vectors times `k`.
 pub const MAX_RESULT_ROWS: usize = 10_000_000;
+/// The size of a row ID or a vector component in JSON, for estimates.
+const JSON_NUMBER_BYTES: usize = 21;
 
 /// A read of one snapshot. Exactly one of `vectors`, `vector_ids`, `ids` and `scan` is set.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -23,15 +27,15 @@ pub struct ReadRequest {
     /// The table's name.
     pub table: String,
     /// Searches with these query vectors.
-    #[serde(with = "vectors")]
+    #[serde(serialize_with = "serialize_vectors", deserialize_with = "deserialize_vectors")]
     pub vectors: Option<Vec<Vec<f32>>>,
     /// Searches with the vectors of these rows in the snapshot.
-    #[serde(deserialize_with = "row_ids::deserialize")]
+    #[serde(deserialize_with = "deserialize_read_ids")]
     pub vector_ids: Option<Vec<i64>>,
     /// The number of rows to return for each query vector.
     pub k: Option<usize>,
     /// Returns these rows in this order, omitting those that do not exist.
-    #[serde(deserialize_with = "row_ids::deserialize")]
+    #[serde(deserialize_with = "deserialize_read_ids")]
     pub ids: Option<Vec<i64>>,
     /// Returns every matching row, in an order that is fixed for each version.
     pub scan: bool,
@@ -39,6 +43,7 @@ pub struct ReadRequest {
     #[serde(rename = "where")]
     pub filter: Option<String>,
     /// The columns to return. The default omits vector and blob columns; `["*"]` selects all.
+    #[serde(deserialize_with = "deserialize_columns")]
     pub columns: Option<Vec<String>>,
     /// Reads this version instead of the latest.
     pub version: Option<u64>,
@@ -96,22 +101,39 @@ impl ReadRequest {
     /// Returns a request for `rows` of a result with `rows_per_query` rows for each query. It
     /// carries only the query vectors that those rows need, so that many partitions stay small.
     pub fn select_rows(&self, rows: Range<u64>, rows_per_query: u64) -> Self {
-        let mut request = Self {
+        let (vectors, omitted_queries) = match &self.vectors {
+            Some(vectors) if !rows.is_empty() && self.omitted_queries == [0, 0] => {
+                let start = (rows.start / rows_per_query) as usize;
+                let end = rows.end.div_ceil(rows_per_query) as usize;
+                (Some(vectors[start..end].to_vec()), [start as u16, (vectors.len() - end) as u16])
+            }
+            vectors => (vectors.clone(), self.omitted_queries),
+        };
+        Self {
+            table: self.table.clone(),
+            vectors,
+            vector_ids: self.vector_ids.clone(),
+            ids: self.ids.clone(),
+            filter: self.filter.clone(),
+            columns: self.columns.clone(),
+            tag: self.tag.clone(),
             offset: Some(rows.start),
             limit: Some(rows.end - rows.start),
+            page_token: None,
             partitions: None,
-            ..self.clone()
-        };
-        if let Some(vectors) = &mut request.vectors
-            && !rows.is_empty()
-            && self.omitted_queries == [0, 0]
-        {
-            let start = (rows.start / rows_per_query) as usize;
-            let end = rows.end.div_ceil(rows_per_query) as usize;
-            request.omitted_queries = [start as u16, (vectors.len() - end) as u16];
-            *vectors = vectors[start..end].to_vec();
+            omitted_queries,
+            ..*self
         }
-        request
+    }
+
+    /// Estimates the JSON that [`Self::select_rows`] repeats in every partition.
+    fn estimate_repeated_bytes(&self) -> usize {
+        let vector_count = if self.omitted_queries == [0, 0] { 1 } else { usize::MAX };
+        let vector_lengths = self.vectors.iter().flatten().take(vector_count).map(Vec::len);
+        let id_counts = self.ids.iter().chain(&self.vector_ids).map(Vec::len);
+        let strings = self.columns.iter().flatten().chain(&self.filter);
+        JSON_NUMBER_BYTES * vector_lengths.chain(id_counts).sum::<usize>()
+            + strings.map(String::len).sum::<usize>()
     }
 
     /// Checks everything that does not depend on the table.
@@ -146,6 +168,15 @@ impl ReadRequest {
         if let Some(count) = self.partitions.filter(|count| !(1..=MAX_QUERY_COUNT).contains(count))
         {
             return Some(format!("partitions is {count}; it must be from 1 to {MAX_QUERY_COUNT}"));
+        }
+        if let Some(count) = self.partitions
+            && (count - 1) * self.estimate_repeated_bytes() > MAX_REQUEST_BYTES
+        {
+            return Some(format!(
+                "partitions is {count} and each ticket repeats {} bytes of the request; \
+                 the limit is {MAX_REQUEST_BYTES} bytes in total",
+                self.estimate_repeated_bytes()
+            ));
         }
         match (self.query_count(), self.k) {
             (None, None) => None,
@@ -201,6 +232,16 @@ mod tests {
             ReadRequest { vectors: Some(vec![vec![7.038531e-26, f32::MAX]]), ..Default::default() };
         let text = serde_json::to_vec(&request).unwrap();
         assert_eq!(parse_json::<ReadRequest>("request", &text).unwrap(), request);
+    }
+
+    #[test]
+    fn partitions_of_a_large_request_are_limited() {
+        let validate = |partitions| {
+            let (table, ids) = ("photos".into(), Some(vec![0; MAX_K]));
+            ReadRequest { table, ids, partitions, ..Default::default() }.validate()
+        };
+        assert_eq!(validate(Some(4)), Ok(()));
+        assert!(validate(Some(10_000)).unwrap_err().message.contains("partitions is 10000"));
     }
 
     #[test]

@@ -33,6 +33,10 @@ impl TryFrom<EncodedSchema> for TableSchema {
     fn try_from(encoded: EncodedSchema) -> Result<Self> {
         let flatbuffer = root_as_schema(&encoded.arrow_schema).map_err(Error::data_corrupted)?;
         let fields = try_fb_to_schema(flatbuffer).map_err(Error::data_corrupted)?.fields().to_vec();
+        let index = encoded.blob_columns.iter().copied().fold(encoded.id_column, usize::max);
+        if index >= fields.len() {
+            return Err(Error::data_corrupted(format!("the schema has no column {index}")));
+        }
         Self::from_fields(
             fields,
             encoded.id_column,

@@ -23,7 +23,7 @@ use crate::{BlobHandle, Error, Metric, Result};
 /// The largest number of components in a vector.
 pub const MAX_DIMENSION: usize = 4096;
 
-const MAX_COLUMN_COUNT: usize = 1024;
+pub(crate) const MAX_COLUMN_COUNT: usize = 1024;
 const MAX_COLUMN_NAME_BYTES: usize = 255;
 
 /// The columns that a search adds to its result.

@@ -8,7 +8,8 @@ use arrow_flight::FlightData;
 use arrow_flight::decode::{DecodedFlightData, DecodedPayload, FlightDataDecoder};
 use arrow_flight::error::FlightError;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
-use pinrank_core::api::{Acknowledgment, CommitMarker, parse_json};
+use pinrank_core::api::{Acknowledgment, CommitMarker, MAX_JSON_TREE_BYTES, parse_json_with_limit};
+use pinrank_core::ipc::validate_array_lengths;
 use pinrank_core::{Error, Result};
 use pinrank_rpc::grpc::{convert_from_status, convert_to_status};
 use tokio::time::timeout;
@@ -27,7 +28,7 @@ pub(super) async fn commit_stream(
     let Some(descriptor) = &first_message.flight_descriptor else {
         return Err(Error::invalid_argument("the first DoPut message has no descriptor"));
     };
-    let command = parse_json("DoPut command", &descriptor.cmd)?;
+    let command = parse_json_with_limit("DoPut command", &descriptor.cmd, MAX_JSON_TREE_BYTES)?;
     let messages = stream::iter([Ok(first_message)]).chain(messages.map_err(convert_from_status));
     let messages = read_until_marker(messages)
         .try_filter(|message| std::future::ready(!message.data_header.is_empty()))
@@ -63,7 +64,9 @@ async fn read_batch(
     mut decoder: FlightDataDecoder,
 ) -> Result<Option<(RecordBatch, FlightDataDecoder)>> {
     match decode_next(&mut decoder).await? {
-        Some(DecodedPayload::RecordBatch(batch)) => Ok(Some((batch, decoder))),
+        Some(DecodedPayload::RecordBatch(batch)) => {
+            validate_array_lengths(&batch).map(|()| Some((batch, decoder)))
+        }
         Some(_) => {
             Err(Error::invalid_argument("a DoPut message after the schema is not a record batch"))
         }

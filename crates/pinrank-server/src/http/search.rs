@@ -7,6 +7,7 @@ use axum::body::Bytes;
 use axum::extract::{Path, State};
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use pinrank_core::api::{ReadRequest, parse_json};
+use pinrank_core::blocking::run_computation;
 use pinrank_core::{Error, Result, TableId};
 use pinrank_rpc::plan::{
     CloseRead, KeepRead, NextBlock, OpenRead, PlanBlock, PlanService, ReadHeader,
@@ -19,7 +20,6 @@ use super::blobs::BlobLinker;
 use super::error::HttpResult;
 use super::rows::encode_rows;
 use crate::coordinator::{LeasePolicy, parse_read_request};
-use crate::search::blocking::run_computation;
 
 /// How long a page's token and blob URLs last.
 pub(super) const PAGE_TTL: Duration = Duration::from_secs(300);

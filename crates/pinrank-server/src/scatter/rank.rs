@@ -5,13 +5,13 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
+use pinrank_core::blocking::run_computation;
 use pinrank_core::{Error, FileId, Predicate, Result};
 use pinrank_table::{RowAddress, Snapshot};
 
 use super::coverage::ScatterRequest;
 use super::merge::{Round, Shortfall};
 use super::{SearchCluster, SearchPermit, metrics};
-use crate::search::blocking::run_computation;
 use crate::search::protocol::{RankPart, RankQuery};
 use crate::search::{Priority, estimate_scan_cost};
 

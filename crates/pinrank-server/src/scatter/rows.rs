@@ -11,12 +11,12 @@ use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use pinrank_core::Result;
 use pinrank_core::api::RowSelector;
+use pinrank_core::blocking::run_computation;
 use pinrank_table::{RowAddress, RowSource, SegmentRef, Snapshot};
 use roaring::RoaringBitmap;
 
 use super::SearchCluster;
 use super::coverage::ScatterRequest;
-use crate::search::blocking::run_computation;
 use crate::search::get_segment_entry;
 use crate::search::protocol::{EncodedSchema, FindPart, TakePart};
 

@@ -5,9 +5,8 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use pinrank_core::Result;
+use pinrank_core::blocking::run_computation;
 use tokio::sync::Semaphore;
-
-use super::blocking::run_computation;
 
 pub(super) struct FilterQueue {
     permits: Arc<Semaphore>,

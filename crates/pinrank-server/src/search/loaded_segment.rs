@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
+use pinrank_core::blocking::run_computation;
 use pinrank_core::{Error, FileId, Result, TableSchema};
 use pinrank_index::{RowMask, SegmentIndex};
 use pinrank_storage::Storage;
@@ -11,7 +12,6 @@ use pinrank_table::{Segment, SegmentRef};
 use roaring::RoaringBitmap;
 use tokio::sync::Semaphore;
 
-use super::blocking::run_computation;
 use super::{SearchConfig, metrics};
 
 /// Returns whether `segment` loads within a few milliseconds.

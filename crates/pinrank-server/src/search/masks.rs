@@ -1,16 +1,18 @@
 //! Cached row masks: one for each segment and predicate, and one for each deletion bitmap.
 
+use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::time::Duration;
 
+use foldhash::quality::FixedState;
 use futures::future::try_join_all;
 use moka::future::Cache;
 use moka::policy::EvictionPolicy;
+use pinrank_core::blocking::run_computation;
 use pinrank_core::{Error, FileId, Predicate, Result, TableSchema};
 use pinrank_index::RowMask;
 use roaring::RoaringBitmap;
 
-use super::blocking::run_computation;
 use super::filter_queue::FilterQueue;
 use super::loaded_segment::{LiveMask, LoadedSegment};
 use super::metrics;
@@ -23,8 +25,8 @@ const ENTRY_OVERHEAD_BYTES: usize = 256;
 struct FilterKey {
     segment: FileId,
     filter: Arc<str>,
-    /// Columns are only appended, so their count identifies the schema.
-    column_count: usize,
+    /// A restore removes columns, so schemas of equal width can bind a name differently.
+    schema_hash: u64,
 }
 
 /// A segment and the address of a deletion bitmap. The cached value keeps the bitmap
@@ -64,10 +66,10 @@ impl MaskCache {
         filter: &Arc<str>,
         max_backlog: Duration,
     ) -> Result<Vec<Arc<RowMask>>> {
-        let column_count = schema.stored_schema().fields().len();
+        let schema_hash = FixedState::default().hash_one(schema.stored_schema().fields());
         let (mut masks, mut misses) = (Vec::with_capacity(segments.len()), Vec::new());
         for segment in segments {
-            let key = FilterKey { segment: segment.id, filter: filter.clone(), column_count };
+            let key = FilterKey { segment: segment.id, filter: filter.clone(), schema_hash };
             let mask = self.filter_masks.get(&key).await;
             if mask.is_none() {
                 if is_expensive(segment, filter)

@@ -1,6 +1,5 @@
 //! The search role: holds segments in memory, ranks their rows and serves their narrow columns.
 
-pub(crate) mod blocking;
 mod config;
 mod filter_queue;
 mod loaded_segment;

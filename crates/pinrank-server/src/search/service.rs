@@ -8,6 +8,7 @@ use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
 use moka::sync::Cache;
 use pinrank_core::api::RowSelector;
+use pinrank_core::blocking::run_computation;
 use pinrank_core::{Error, FileId, Predicate, Result, TableSchema};
 use pinrank_index::{Hit, ScanQuery, ScanTarget};
 use pinrank_rpc::Router;
@@ -17,7 +18,6 @@ use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 use super::SearchConfig;
-use super::blocking::run_computation;
 use super::loaded_segment::{LoadedSegment, is_quick_to_load};
 use super::masks::MaskCache;
 use super::protocol::{

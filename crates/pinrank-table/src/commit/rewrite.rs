@@ -3,15 +3,16 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use arrow::array::RecordBatch;
+use arrow::array::{RecordBatch, new_null_array};
 use futures::{StreamExt, TryStreamExt, stream};
-use pinrank_core::{Assignments, FileId, FileRef, Result};
+use pinrank_core::{Assignments, FileId, FileRef, Result, TableSchema};
 use pinrank_storage::Upload;
 use roaring::RoaringBitmap;
 
 use super::matches::SegmentMatches;
 use super::{LocalRowSource, RowAddress, RowSource, TableWriter, WriterContext};
 use crate::compaction::{get_size_tier, move_blobs, read_pack_lists};
+use crate::segment::count_array_bytes;
 use crate::{MAX_SEGMENT_BYTES, MAX_SEGMENT_ROWS, SegmentRef, Snapshot, write_segment};
 
 /// An output up to this size never waits for another rewrite.
@@ -55,7 +56,7 @@ pub(super) async fn rewrite_rows(
 ) -> Result<Vec<CopiedSegment>> {
     let storage = writer.context.tables.storage();
     let mut copies = Vec::new();
-    for plan in plan_outputs(rows, transform) {
+    for plan in plan_outputs(rows, transform, measure_null_row(&snapshot.schema)?) {
         let _permit = match plan.byte_count > MAX_SMALL_OUTPUT_BYTES {
             true => Some(writer.rewrite_permits.acquire().await),
             false => None,
@@ -100,11 +101,22 @@ async fn transform_rows(
     }
 }
 
+/// Returns the least size of a row. A null of a fixed-size type occupies its full width, so a copy
+/// can be much larger than a source row that predates an added column.
+fn measure_null_row(schema: &TableSchema) -> Result<u64> {
+    let fields = schema.stored_schema().fields().iter();
+    fields.map(|field| count_array_bytes([&new_null_array(field.data_type(), 1)])).sum()
+}
+
 /// Splits `rows` into segments within the size limits.
 ///
 /// An output is rewritten when any of its sources is compacted, which happens to small segments
 /// every few seconds. So a large update does not mix sources of different size tiers.
-fn plan_outputs(mut rows: Vec<SegmentMatches>, transform: &Transform<'_>) -> Vec<OutputPlan> {
+fn plan_outputs(
+    mut rows: Vec<SegmentMatches>,
+    transform: &Transform<'_>,
+    min_row_bytes: u64,
+) -> Vec<OutputPlan> {
     rows.sort_by_key(|rows| (Reverse(get_size_tier(&rows.entry)), rows.entry.segment.min_id));
     let (added_row_bytes, max_mixed_tier_rows) = match transform {
         Transform::Assign { value_bytes, .. } => (*value_bytes, MAX_MIXED_TIER_ROWS),
@@ -116,9 +128,12 @@ fn plan_outputs(mut rows: Vec<SegmentMatches>, transform: &Transform<'_>) -> Vec
         rows.chunk_by_mut(|left, right| get_size_tier(&left.entry) == get_size_tier(&right.entry))
     {
         for SegmentMatches { entry, positions } in tier {
-            let row_bytes =
-                entry.segment.memory_bytes.div_ceil(entry.segment.row_count.into()).max(1)
-                    + added_row_bytes;
+            let row_bytes = entry
+                .segment
+                .memory_bytes
+                .div_ceil(entry.segment.row_count.into())
+                .max(min_row_bytes)
+                + added_row_bytes;
             while !positions.is_empty() {
                 let free_bytes = MAX_SEGMENT_BYTES.saturating_sub(plan.byte_count);
                 let capacity = (free_bytes / row_bytes).min(MAX_SEGMENT_ROWS - plan.row_count);
@@ -185,14 +200,18 @@ mod tests {
 
     #[test]
     fn outputs_cover_each_row_once_within_the_segment_limits() {
-        for (row_count, row_bytes, expected_count) in
-            [(600_000, 8, 3), (30_000, 16 << 10, 3), (2, 1 << 30, 2)]
-        {
+        for (row_count, row_bytes, min_row_bytes, expected_count) in [
+            (600_000, 8, 1, 3),
+            (30_000, 16 << 10, 1, 3),
+            (30_000, 8, 16 << 10, 3),
+            (2, 1 << 30, 1, 2),
+        ] {
             let rows = SegmentMatches {
                 entry: create_entry(row_count, row_bytes),
                 positions: (0..row_count).collect(),
             };
-            let plans = plan_outputs(vec![rows], &Transform::MoveBlobs { packs: &BTreeSet::new() });
+            let transform = Transform::MoveBlobs { packs: &BTreeSet::new() };
+            let plans = plan_outputs(vec![rows], &transform, min_row_bytes);
             assert_eq!(plans.len(), expected_count);
             assert!(
                 plans

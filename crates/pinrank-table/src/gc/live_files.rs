@@ -5,14 +5,15 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use futures::TryStreamExt;
+use pinrank_core::blocking::run_blocking;
 use pinrank_core::{ErrorCode, FileId, FileRef, Result, TableId};
 use pinrank_storage::LiveFiles;
 
 use super::inventory::{Inventory, collect_segments, read_pack_lists};
 use super::view::TableView;
+use crate::Tables;
 use crate::keys::{REGISTRY_PREFIX, parse_key_suffix};
 use crate::log::TableLog;
-use crate::{Tables, run_blocking};
 
 /// What earlier listings read, so that a listing reads only new log records and pack lists.
 #[derive(Default)]

@@ -7,11 +7,12 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use futures::TryStreamExt;
+use pinrank_core::blocking::run_blocking;
 use pinrank_core::{FileId, FileRef, Result, compute_checksum};
 use pinrank_storage::Storage;
 
 use super::inventory::read_pack_lists;
-use crate::{SegmentRef, run_blocking};
+use crate::SegmentRef;
 
 /// The sorted pack fingerprints of live segments: 4 bytes for each pack.
 #[derive(Default)]

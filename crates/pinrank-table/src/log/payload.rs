@@ -4,12 +4,11 @@ use std::marker::PhantomData;
 
 use bytes::Bytes;
 use pinrank_catalog::{Catalog, Transaction, decode_value, encode_value};
+use pinrank_core::blocking::run_blocking;
 use pinrank_core::{FileRef, Result};
 use pinrank_storage::{Storage, Upload};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-
-use crate::run_blocking;
 
 /// The size limit of a value that is stored in the catalog itself.
 const MAX_INLINE_BYTES: usize = 16 << 10;

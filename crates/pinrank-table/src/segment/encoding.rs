@@ -21,7 +21,7 @@ use parquet::file::metadata::{KeyValue, ParquetMetaData};
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::file::serialized_reader::SerializedPageReader;
 use parquet::schema::types::ColumnPath;
-use pinrank_core::{Error, Result, TableSchema};
+use pinrank_core::{Error, Result, TableSchema, advise_huge_pages};
 use serde::{Deserialize, Serialize};
 
 use super::PackUsage;
@@ -55,7 +55,7 @@ pub(super) fn encode_segment(
         Footer { id_column: schema.id_column(), vector_column: schema.vector_column(), packs };
     let footer = serde_json::to_string(&footer).map_err(Error::internal)?;
     let mut output = Vec::with_capacity((memory_bytes + memory_bytes / 16) as usize + 4096);
-    advise_huge_pages(&mut output);
+    advise_huge_pages(output.spare_capacity_mut());
     write_batches(&mut output, schema, batches, build_properties(schema, footer))
         .map_err(|error| Error::internal(format!("cannot encode a segment: {error}")))?;
     Ok(output.into())
@@ -178,7 +178,7 @@ fn read_components(
     component_count: usize,
 ) -> ParquetResult<Float32Array> {
     let mut allocation = Vec::<f32>::with_capacity(component_count.min(bytes.len()));
-    advise_huge_pages(&mut allocation);
+    advise_huge_pages(allocation.spare_capacity_mut());
     let mut buffer = MutableBuffer::from(allocation);
     let bytes = Arc::new(bytes);
     for row_group in metadata.row_groups() {
@@ -197,28 +197,3 @@ fn read_components(
     }
     Ok(Float32Array::new(buffer.into(), None))
 }
-
-/// Asks Linux to back the capacity of `buffer` with huge pages, which saves page faults when it is
-/// filled and TLB misses when it is read at random.
-#[cfg(target_os = "linux")]
-fn advise_huge_pages<T>(buffer: &mut Vec<T>) {
-    const HUGE_PAGE_BYTES: usize = 2 << 20;
-    let start = buffer.as_mut_ptr().cast::<u8>();
-    let padding = start.align_offset(HUGE_PAGE_BYTES);
-    let page_count = (buffer.capacity() * size_of::<T>()).saturating_sub(padding) / HUGE_PAGE_BYTES;
-    if page_count == 0 {
-        return;
-    }
-    // SAFETY: The range lies inside the allocation, and this advice does not change its contents.
-    // A kernel without transparent huge pages refuses it, which is harmless.
-    let _ = unsafe {
-        rustix::mm::madvise(
-            start.add(padding).cast(),
-            page_count * HUGE_PAGE_BYTES,
-            rustix::mm::Advice::LinuxHugepage,
-        )
-    };
-}
-
-#[cfg(not(target_os = "linux"))]
-fn advise_huge_pages<T>(_buffer: &mut Vec<T>) {}

@@ -12,6 +12,7 @@ use arrow::array::{
 use arrow::buffer::ScalarBuffer;
 use arrow::compute::take;
 use arrow::datatypes::{Float32Type, Int64Type};
+use pinrank_core::blocking::run_computation;
 use pinrank_core::{Error, FileRef, Result, TableSchema};
 use pinrank_storage::{Storage, Upload};
 use roaring::RoaringBitmap;
@@ -202,8 +203,5 @@ pub(crate) async fn run_cpu_task<T: Send + 'static>(
     byte_count: u64,
     task: impl FnOnce() -> Result<T> + Send + 'static,
 ) -> Result<T> {
-    if byte_count <= MAX_INLINE_TASK_BYTES {
-        return task();
-    }
-    tokio::task::spawn_blocking(task).await.map_err(Error::internal)?
+    run_computation(byte_count > MAX_INLINE_TASK_BYTES, task).await
 }

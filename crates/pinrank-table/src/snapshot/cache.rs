@@ -6,13 +6,14 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use parking_lot::Mutex;
+use pinrank_core::blocking::run_blocking;
 use pinrank_core::{Result, SnapshotId};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
 use super::Snapshot;
 use crate::log::{LogRecord, TableLog};
-use crate::{metrics, run_blocking};
+use crate::metrics;
 
 /// A cached version costs 8 bytes for each segment, plus the bitmaps that its commit changed.
 const MAX_CACHED_VERSIONS: usize = 256;

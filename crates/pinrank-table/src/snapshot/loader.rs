@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use futures::TryStreamExt;
+use pinrank_core::blocking::run_blocking;
 use pinrank_core::{Error, Result, TableId};
 
 use super::Snapshot;
 use crate::log::{CheckpointRecord, LogRecord, TableLog};
-use crate::{LogEntry, VersionSummary, run_blocking};
+use crate::{LogEntry, VersionSummary};
 
 /// The number of log entries that are read concurrently and then applied together.
 const REPLAY_BATCH_LENGTH: usize = 32;
@@ -55,7 +56,7 @@ impl TableLog {
     ) -> Result<Snapshot> {
         let mut snapshot = match checkpoint {
             Some(record) if base.is_none_or(|base| base.id.version < record.id.version) => {
-                Some(record.payload.read(&self.storage).await?)
+                Some(record.payload.read(&self.storage).await?.validate_checkpoint()?)
             }
             _ => base.cloned(),
         };

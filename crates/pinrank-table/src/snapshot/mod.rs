@@ -7,6 +7,7 @@ mod loader;
 
 use std::sync::Arc;
 
+use pinrank_core::blocking::run_blocking;
 use pinrank_core::{Error, FileId, Result, SnapshotId, TableId, TableSchema};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
@@ -14,7 +15,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::cache::SnapshotCache;
 pub(crate) use self::follower::OpenTables;
 pub use self::heads::HeadSnapshots;
-use crate::{LogEntry, SegmentRef, run_blocking};
+use crate::{LogEntry, SegmentRef};
 
 /// An entry that changes more segments than this is applied on a blocking thread.
 const MAX_INLINE_CHANGE_COUNT: usize = 64;
@@ -82,6 +83,23 @@ impl Snapshot {
     /// Returns the next version. An `entry` that does not fit this version is `INTERNAL`.
     pub fn apply(&self, entry: &LogEntry) -> Result<Self> {
         self.clone().into_next(entry)
+    }
+
+    /// Refuses a decoded checkpoint that no sequence of log entries could have produced.
+    pub fn validate_checkpoint(self) -> Result<Self> {
+        let entries = || self.segments.iter();
+        let is_consistent = self.id.version < u64::MAX
+            && entries().is_sorted_by(|left, right| left.segment.file.id < right.segment.file.id)
+            && entries().all(|entry| entry.deleted.max() < Some(entry.segment.row_count))
+            && self.summary.row_count
+                == entries().map(|entry| entry.count_live_rows()).sum::<u64>();
+        if !is_consistent {
+            let SnapshotId { table_id, version, .. } = self.id;
+            return Err(Error::data_corrupted(format!(
+                "the segment list of checkpoint {version} of table {table_id} is inconsistent"
+            )));
+        }
+        Ok(self)
     }
 
     /// Returns the entry of the segment whose file is `segment_id`.

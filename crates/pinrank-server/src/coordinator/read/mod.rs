@@ -16,6 +16,7 @@ use async_trait::async_trait;
 use futures::TryStreamExt;
 use pinrank_client::{ResultStream, StreamOptions};
 use pinrank_core::api::{ReadRequest, parse_json};
+use pinrank_core::blocking::run_computation;
 use pinrank_core::ipc::encode_batch;
 use pinrank_core::{CursorId, Error, LeaseId, Result, TableId};
 use pinrank_rpc::Router;
@@ -34,7 +35,6 @@ use self::plan::create_plan_block;
 use super::Coordinator;
 use super::admission::Reservation;
 use super::metrics::{observe_phase, observe_request};
-use crate::search::blocking::run_computation;
 
 /// A read that takes longer gets its own lease, because its pin holds back all later versions.
 const SHORT_READ_DURATION: Duration = Duration::from_secs(5);

@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use arrow::array::{Array, AsArray, FixedSizeBinaryArray, RecordBatch};
 use arrow::datatypes::SchemaBuilder;
+use pinrank_core::blocking::run_computation;
 use pinrank_core::{BlobHandle, LeaseId, Result};
 use pinrank_rpc::plan::{Locations, PlanBlock, SignedHandle};
 
 use crate::node::NodeContext;
-use crate::search::blocking::run_computation;
 
 /// Signing this many rows takes about half a millisecond.
 const MAX_INLINE_ROW_COUNT: usize = 1024;

@@ -4,12 +4,12 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 
 use foldhash::HashMap;
+use pinrank_core::blocking::run_computation;
 use pinrank_core::{FileId, Result};
 use pinrank_table::SegmentRef;
 use twox_hash::XxHash3_64;
 
 use super::{Member, Topology};
-use crate::search::blocking::run_computation;
 
 /// Segments with fewer rows go to their first choice and count toward no node's load, so that the
 /// segments of small commits never displace others.
