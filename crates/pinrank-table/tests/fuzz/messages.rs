@@ -1,0 +1,93 @@
+//! The native protocol and the blob protocol.
+
+use futures::executor::block_on;
+use pinrank_core::api::parse_json;
+use pinrank_core::{BlobHandle, Error, LeaseId, TableId, TokenId};
+use pinrank_rpc::blob::{FetchBlobs, FetchReply, encode_frame, read_frame};
+use pinrank_rpc::plan::{LeaseGrant, OpenRead, SignedHandle};
+use pinrank_rpc::testing::{get_secret, start_server};
+use pinrank_rpc::{Request, Role, Router};
+use serde::Serialize;
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
+
+use crate::fuzzer::fuzz_decoder;
+use crate::requests::{READ_REQUESTS, plan_request};
+use crate::samples::create_runtime;
+
+const PREFACE: u8 = 0xf1;
+const PROTOCOL_VERSION: u32 = 1;
+
+fn create_frame(message: &impl Serialize) -> Vec<u8> {
+    block_on(encode_frame(1, message)).unwrap().into()
+}
+
+fn create_reads() -> [OpenRead; 4] {
+    READ_REQUESTS.map(|json| OpenRead {
+        request: parse_json("request", json.as_bytes()).unwrap(),
+        is_server_held: false,
+    })
+}
+
+#[test]
+fn fuzz_read_messages() {
+    let samples = create_reads().map(|open| postcard::to_stdvec(&open).unwrap());
+    fuzz_decoder("read messages", &samples, |input| {
+        postcard::from_bytes(input).is_ok_and(|open: OpenRead| plan_request(open.request).is_ok())
+    });
+}
+
+/// Each input is all that one connection sends. It is accepted if the handshake succeeds.
+#[test]
+fn fuzz_connections() {
+    let runtime = create_runtime();
+    let mut router = Router::new();
+    router.add(|_: OpenRead| async { Err(Error::not_found("there is no table")) });
+    let server = runtime.block_on(async { start_server(router) });
+    let token = get_secret().create_token(Role::Read, TokenId([0; 8]));
+    let hello = create_frame(&(PROTOCOL_VERSION, token, None::<String>));
+    let samples = create_reads().map(|open| {
+        let calls = [create_frame(&(OpenRead::METHOD, open)), create_frame(&"ping")].concat();
+        [&[PREFACE], &hello[..], &calls, &create_frame(&())].concat()
+    });
+    fuzz_decoder("connections", &samples, |input| {
+        let reply = runtime.block_on(async {
+            let mut socket = TcpStream::connect(&server.address).await.unwrap();
+            socket.write_all(input).await?;
+            socket.shutdown().await?;
+            let (_, reply) = read_frame::<Result<(), Error>>(&mut socket).await?;
+            tokio::io::copy(&mut socket, &mut tokio::io::sink()).await.map(|_| reply)
+        });
+        matches!(reply, Ok(Ok(())))
+    });
+}
+
+#[test]
+fn fuzz_blob_requests() {
+    let (secret, lease) = (get_secret(), LeaseId([1; 16]));
+    let handle = BlobHandle { offset: 8, length: 70_000, checksum: 5, ..BlobHandle::EMPTY };
+    let request = FetchBlobs {
+        grant: LeaseGrant::sign(&secret, TableId([2; 16]), lease, 1000),
+        handles: vec![SignedHandle::sign(&secret, lease, handle); 2],
+    };
+    fuzz_decoder("blob requests", &[create_frame(&request)], |mut input| {
+        let Ok((_, FetchBlobs { grant, handles })) = block_on(read_frame(&mut input)) else {
+            return false;
+        };
+        let is_granted = grant.verify(&secret, 0).is_ok();
+        assert!(!is_granted || (grant.lease, grant.expiry_ms) == (lease, 1000));
+        for signed in handles {
+            assert!(signed.verify(&secret, &grant).is_err() || signed.handle == handle);
+        }
+        true
+    });
+}
+
+#[test]
+fn fuzz_blob_replies() {
+    let error = Error::unavailable("the pack is missing");
+    let replies: [FetchReply; 2] = [Ok(vec![Ok(()), Err(error.clone())]), Err(error)];
+    fuzz_decoder("blob replies", &replies.map(|reply| create_frame(&reply)), |mut input| {
+        block_on(read_frame::<FetchReply>(&mut input)).is_ok()
+    });
+}

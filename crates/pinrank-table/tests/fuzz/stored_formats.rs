@@ -1,0 +1,114 @@
+//! Files and catalog values. Each mutated file gets a valid checksum, so that it is decoded.
+
+use pinrank_catalog::{Catalog, decode_value, encode_value};
+use pinrank_core::{CommitId, FileId, FileRef, GroupId, Result, TableId};
+use pinrank_storage::Storage;
+use pinrank_table::{
+    LogEntry, PackUsage, Segment, SegmentRef, Snapshot, read_pack_list, write_segment,
+};
+
+use crate::fuzzer::fuzz_decoder;
+use crate::samples::{create_runtime, create_stored_table, create_table};
+
+fn create_reference(id: u8) -> SegmentRef {
+    let file = FileRef { id: FileId([id; 16]), group: GroupId(7), length: 9000, checksum: 1 };
+    let (row_count, blob_bytes, memory_bytes) = (100_000, 1, 1);
+    SegmentRef { file, pack_list: None, row_count, min_id: 0, max_id: 1, blob_bytes, memory_bytes }
+}
+
+/// Like [`fuzz_decoder`], for a decoder that reads its input from a file, after `prefix`.
+fn fuzz_file<T>(
+    name: &str,
+    prefix: &[u8],
+    sample: &[u8],
+    read: impl AsyncFn(&Storage, FileRef) -> Result<T>,
+) {
+    let runtime = create_runtime();
+    fuzz_decoder(name, &[sample], |input| {
+        runtime.block_on(async {
+            let storage = Storage::in_memory(Catalog::in_memory());
+            let upload = storage.begin_upload().await.unwrap();
+            let file = upload.write_file([prefix, input].concat().into()).await.unwrap();
+            upload.mark_committed();
+            read(&storage, file).await.is_ok()
+        })
+    });
+}
+
+/// Pages are not mutated. The Parquet library trusts their value counts, so only the file's
+/// checksum protects them (journal/code-review.md).
+#[test]
+fn fuzz_segment_metadata() {
+    let sample = create_runtime().block_on(async {
+        let (storage, (schema, rows)) =
+            (Storage::in_memory(Catalog::in_memory()), create_stored_table());
+        let upload = storage.begin_upload().await?;
+        storage.read_file(&write_segment(&upload, &schema, vec![rows], &[]).await?.file).await
+    });
+    let sample = sample.unwrap();
+    let (body, &[length @ .., _, _, _, _]) = sample.split_last_chunk::<8>().unwrap();
+    let (pages, metadata) = sample.split_at(body.len() - u32::from_le_bytes(length) as usize);
+    fuzz_file("segment metadata", pages, metadata, async |storage, file| {
+        let reference = SegmentRef { file, row_count: 2, ..create_reference(0) };
+        read_pack_list(storage, &reference).await?;
+        Ok(Segment::load(storage, &reference).await?.find_ids(&[1]))
+    });
+}
+
+#[test]
+fn fuzz_pack_lists() {
+    let packs = [1, 2].map(|id| PackUsage { pack: create_reference(id).file, referenced_bytes: 5 });
+    let sample = postcard::to_extend(&packs[..], b"PRPL\x01\0\0\0".to_vec()).unwrap();
+    fuzz_file("pack lists", &[], &sample, async |storage, file| {
+        read_pack_list(storage, &SegmentRef { pack_list: Some(file), ..create_reference(0) }).await
+    });
+}
+
+/// Returns version 1 of a table, and the entries of two alternatives for version 2.
+fn create_history() -> (Snapshot, [LogEntry; 2]) {
+    let [first, second, third] = [1, 2, 3].map(create_reference);
+    let creation = LogEntry {
+        commit_id: CommitId([0; 16]),
+        schema: Some(create_table().0),
+        added_segments: vec![first, second],
+        deleted_rows: vec![(first.file.id, [1, 5, 70_000].into())],
+        ..LogEntry::new("create")
+    };
+    let update = LogEntry {
+        removed_segments: vec![second.file.id],
+        added_segments: vec![third],
+        deleted_rows: vec![(first.file.id, [2, 5].into())],
+        ..creation.clone()
+    };
+    let entries = [LogEntry { schema: None, ..update.clone() }, update];
+    (Snapshot::create(TableId([0; 16]), &creation).unwrap(), entries)
+}
+
+/// Panics unless `snapshot` has the invariants that its readers rely on.
+fn check_snapshot(snapshot: Snapshot) {
+    let schema = &snapshot.schema;
+    schema.stored_schema().project(&schema.select_columns(None).unwrap()).unwrap();
+    schema.stored_schema().project(schema.blob_columns()).unwrap();
+    let row_count: u64 = snapshot.segments.iter().map(|entry| entry.count_live_rows()).sum();
+    assert_eq!(snapshot.summary.row_count, row_count);
+}
+
+#[test]
+fn fuzz_log_entries() {
+    let (snapshot, entries) = create_history();
+    fuzz_decoder("log entries", &entries.map(|entry| encode_value(&entry)), |input| {
+        decode_value(input).and_then(|entry| snapshot.apply(&entry)).map(check_snapshot).is_ok()
+    });
+}
+
+#[test]
+fn fuzz_checkpoints() {
+    let (snapshot, [entry, _]) = create_history();
+    fuzz_decoder("checkpoints", &[encode_value(&snapshot)], |input| {
+        decode_value(input)
+            .and_then(Snapshot::validate_checkpoint)
+            .and_then(|snapshot| snapshot.apply(&entry))
+            .map(check_snapshot)
+            .is_ok()
+    });
+}
