@@ -29,19 +29,23 @@ impl Shell {
     }
 
     pub async fn start_with(node_count: usize, options: &[&str]) -> Self {
-        let mut shell = Self::without_cluster();
+        Self::without_cluster().start_cluster(node_count, options).await
+    }
+
+    /// Starts a cluster in the directory `data`, which may exist.
+    pub async fn start_cluster(mut self, node_count: usize, options: &[&str]) -> Self {
         let options = [&["--search-threads=1"], options].concat();
         let cluster =
-            ClusterHarness::start(Path::new(BINARY), &shell.get_path("data"), node_count, &options)
+            ClusterHarness::start(Path::new(BINARY), &self.get_path("data"), node_count, &options)
                 .await
                 .unwrap();
         let urls = Vec::from_iter(cluster.manifest().nodes.iter().map(|node| node.flight.clone()));
-        shell.variables = vec![
+        self.variables = vec![
             ("PINRANK_URL", urls.join(",")),
             ("PINRANK_TOKEN", cluster.manifest().token.clone()),
         ];
-        shell.cluster = Some(cluster);
-        shell
+        self.cluster = Some(cluster);
+        self
     }
 
     pub fn get_path(&self, name: &str) -> PathBuf {

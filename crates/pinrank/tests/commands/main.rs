@@ -8,3 +8,5 @@ mod harness;
 mod import;
 mod resume;
 mod rows;
+mod schema_changes;
+mod stored_tables;

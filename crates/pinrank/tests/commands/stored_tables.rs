@@ -1,0 +1,134 @@
+//! Cluster directories written by earlier versions, which every later version must open.
+//! `tests/fixtures/README.md` says when and how to add one.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use base64::prelude::*;
+use serde_json::{Value, json};
+use walkdir::WalkDir;
+
+use crate::harness::Shell;
+
+const FIXTURES_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
+/// The subdirectories of each fixture, with their options of `cluster up`.
+const VARIANTS: [(&str, &[&str]); 2] =
+    [("directory-store", &[]), ("no-store", &["--store=none", "--replicas=1"])];
+/// Everything else in a cluster's directory is a credential, a lock or a log.
+const STORED_PATHS: [&str; 4] = ["catalog.db", "store", "node-0/identity.json", "node-0/files"];
+const DELETE: &str = "delete photos --ids 2,5 --request-id takedown";
+
+/// The captions are so long that the first segment has its pack list in a separate file.
+fn create_row(id: i64) -> Value {
+    json!({
+        "id": id,
+        "embedding": [id as f64, 0.5],
+        "caption": format!("photo {id} ").repeat(2500),
+        "tags": [format!("tag {id}"), null],
+        "path": (id != 3).then(|| format!("{id}.jpg")),
+    })
+}
+
+fn create_blob(id: i64) -> Vec<u8> {
+    (0..id * 20).map(|index| (index * id) as u8).collect()
+}
+
+fn import_rows(shell: &Shell, ids: &[i64]) {
+    ids.iter().for_each(|&id| shell.write_file(&format!("images/{id}.jpg"), create_blob(id)));
+    shell.write_json_lines("rows.jsonl", ids.iter().copied().map(create_row));
+    shell.run_command(
+        "import photos rows.jsonl --metric dot --blob-from image=path --blob-root images",
+    );
+}
+
+fn write_history(shell: &Shell) {
+    import_rows(shell, &[0, 1, 2, 3, 4, 5, 6, 7]);
+    for line in [
+        "tag create photos original",
+        DELETE,
+        // This replaces the log so far by checkpoints of the tagged version and of the head.
+        "table set-retention photos --versions 1 --seconds 0",
+        "gc photos",
+        "table set-retention photos --versions 6 --seconds 3600",
+        "lease create photos --ttl-seconds 86400",
+        "token create --role read --name editors",
+    ] {
+        shell.run_command(line);
+    }
+    import_rows(shell, &[7, 8]);
+    shell.run_command("table add-columns photos credit=Utf8");
+    shell.run_command("update photos --ids 4 --set credit=agency");
+}
+
+/// Checks every value of the rows `ids`, which are in descending order.
+fn check_rows(shell: &Shell, options: &str, ids: &[i64], has_credit: bool) {
+    let rows = shell.read_rows(&format!("search photos --vector 1,0 -k 99 --columns * {options}"));
+    assert_eq!(rows.len(), ids.len());
+    for (rank, (row, &id)) in rows.iter().zip(ids).enumerate() {
+        let mut expected = create_row(id);
+        expected["id"] = json!(id.to_string());
+        expected["image"] = json!((id != 3).then(|| BASE64_STANDARD.encode(create_blob(id))));
+        (expected["_query_index"], expected["_rank"]) = (json!(0), json!(rank));
+        expected["_score"] = json!(id as f64);
+        if has_credit {
+            expected["credit"] = json!((id == 4).then_some("agency"));
+        }
+        assert_eq!(row, &expected);
+    }
+}
+
+fn check_history(shell: &Shell) {
+    check_rows(shell, "", &[8, 7, 6, 4, 3, 1, 0], true);
+    let leases = shell.read_result("lease list photos");
+    let lease = leases["leases"][0]["lease"].as_str().unwrap();
+    check_rows(shell, &format!("--lease {lease}"), &[7, 6, 4, 3, 1, 0], false);
+    assert_eq!(shell.read_result(DELETE)["row_count"], 2, "the first acknowledgment is repeated");
+    assert_eq!(shell.read_result("token list")["tokens"][0]["name"], "editors");
+
+    shell.run_command("delete photos --ids 6");
+    shell.run_command("table set-retention photos --versions 1 --seconds 0");
+    shell.run_command("compact photos --purge");
+    shell.run_command("gc photos");
+    check_rows(shell, "", &[8, 7, 4, 3, 1, 0], true);
+    check_rows(shell, "--tag original", &[7, 6, 5, 4, 3, 2, 1, 0], false);
+}
+
+fn copy_stored_files(source: &Path, destination: &Path) {
+    for entry in WalkDir::new(source) {
+        let path = entry.unwrap().into_path();
+        let name = path.strip_prefix(source).unwrap();
+        if path.is_file() && STORED_PATHS.iter().any(|prefix| name.starts_with(prefix)) {
+            fs::create_dir_all(destination.join(name).parent().unwrap()).unwrap();
+            fs::copy(&path, destination.join(name)).unwrap();
+        }
+    }
+}
+
+#[tokio::test]
+async fn every_fixture_opens_with_all_its_rows() {
+    let paths = fs::read_dir(FIXTURES_DIRECTORY).unwrap().map(|entry| entry.unwrap().path());
+    let fixtures: Vec<PathBuf> = paths.filter(|path| path.is_dir()).collect();
+    assert!(!fixtures.is_empty());
+    for fixture in fixtures {
+        for (variant, options) in VARIANTS {
+            println!("opening {}", fixture.join(variant).display());
+            let shell = Shell::without_cluster();
+            copy_stored_files(&fixture.join(variant), &shell.get_path("data"));
+            check_history(&shell.start_cluster(1, options).await);
+        }
+    }
+}
+
+#[tokio::test]
+#[ignore = "writes to the source tree"]
+async fn create_fixture() {
+    let name = std::env::var("PINRANK_FIXTURE").expect("PINRANK_FIXTURE names the new fixture");
+    let fixture = Path::new(FIXTURES_DIRECTORY).join(name);
+    fs::create_dir(&fixture).expect("an existing fixture is never replaced");
+    for (variant, options) in VARIANTS {
+        let mut shell = Shell::start_with(1, options).await;
+        write_history(&shell);
+        shell.cluster.take().unwrap().stop().await.unwrap();
+        copy_stored_files(&shell.get_path("data"), &fixture.join(variant));
+    }
+}
