@@ -110,12 +110,20 @@ exec_etcd() {
     ETCD_LOG_LEVEL=${ETCD_LOG_LEVEL:-error} exec etcd "${options[@]}"
 }
 
+warn_about_old_etcd() {
+    [[ $(etcd --version) =~ Version:\ (3\.([0-9]+)\.([0-9]+)) ]] || return 0
+    local version=${BASH_REMATCH[1]} minor=${BASH_REMATCH[2]} patch=${BASH_REMATCH[3]}
+    ((minor > 5 || minor == 5 && patch >= 13 || minor == 4 && patch >= 31)) ||
+        log_message "warning: etcd $version can revoke live leases after its leader pauses; use 3.4.31, 3.5.13 or later"
+}
+
 # Restarts etcd whenever it exits, because a corrupted or removed member recovers by rejoining.
 supervise_etcd_member() {
     local etcd_directory=$data_directory/etcd bootstrap_marker=$data_directory/bootstrap
     local peer_url initial_cluster initial_state etcd_pid
     peer_url=$(format_etcd_url "$local_address" "$ETCD_PEER_PORT_OFFSET")
     stop_jobs_on_exit
+    warn_about_old_etcd
     ! $is_bootstrap || touch "$bootstrap_marker"
     while true; do
         prepare_etcd_member

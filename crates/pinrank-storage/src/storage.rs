@@ -143,7 +143,8 @@ impl Storage {
 
     /// Schedules verification, and repair if necessary, of this worker's copy of `pack`.
     pub fn report_corruption(&self, pack: FileId, group: GroupId) {
-        tracing::warn!(%pack, group = group.0, "a reader reported a checksum mismatch");
+        // One damaged pack causes many reports. Verification logs it once, as an error.
+        tracing::debug!(%pack, group = group.0, "a reader reported a checksum mismatch");
         if let Some(worker) = &self.context.worker {
             worker.schedule_verification(pack);
         }

@@ -1,0 +1,60 @@
+# Audit of the guarantees
+
+## Problem
+
+Each crate had its own simulations, but nothing checked what clients of a whole cluster see while
+machines fail. This audit was done by a model that did not write the server. docs/guarantees.md has
+the guarantees, the method and the fault table. The binaries were built at commit e49444b plus the recorder.
+
+## What was checked, and how
+
+| Promise | Checked by |
+| --- | --- |
+| P1 to P6; serializable writes; a request ID commits once; a refused write commits nothing; a released lease is refused | the checker, on 16 machines and in the local suite |
+| A killed, paused or partitioned search node or worker fails no request | 16 machines |
+| Service is back within 5 s of losing a coordinator or the etcd leader | 16 machines: at most 3.6 s and 2.8 s |
+| An etcd member with an old or empty disk does not vote | local suite, in the one state where a vote would lose commits |
+| A stream survives its coordinator, compaction and retention; a lost lease stops it | local suite |
+| Leases and request IDs survive a restart of every process; a rolling restart fails no request; purge leaves no byte | local suite |
+| Editors' p99 of 100 ms during a fault | not checked: it was about 80 to 170 ms on these machines without faults |
+| A lease's expiry takes effect within 4 s; request IDs last an hour; memory limits | not checked here |
+
+## Checker design
+
+- **No search over orders.** An acknowledgment names its position, so the checker replays one order.
+  A general linearizability checker was only considered: predicates span keys, so the history
+  cannot be split by key.
+- **Unknown outcomes.** Branching on each one is exponential, and a tenth of the writes are cancelled
+  on purpose. Repeating the write until it is acknowledged would never leave one uncommitted. Instead,
+  30 s later, an empty delete reuses the request ID. It returns the write's acknowledgment if there is
+  one. If it wrongly says that there is none, later reads differ from the model.
+- **Every row is recorded**, not a digest, so that a violation can be named: 128 MB for 79,623 requests.
+
+## etcd rejoin
+
+A flag for restored disks is not enough, because an operator may not know that a disk is old. So
+every restart rejoins as a learner if the others have a quorum. That took 3 to 4 s for each of four
+restarts, and also recovered a corrupted member and, in 10 s, one that had exited on a full disk. The
+cost is a copy of the database at each restart. Without a quorum there is nobody to ask, and a member
+must trust its disk or a power loss would never end; `--restored-disk` covers that case.
+
+## Findings
+
+No wrong answer and no lost commit was found.
+
+| Finding | Evidence | Outcome |
+| --- | --- | --- |
+| A catalog write that a learner refused was reported as an unknown outcome | reading the code | fixed: it moves to the next member |
+| An etcd 3.4.16 leader that resumes after a pause revokes renewed leases | all 11 nodes lost their membership within 2 s of the end of a 12 s pause; etcd issue 15247 | not fixed here. etcd's changelog lists the fix in 3.4.31 and 3.5.13, which were not run. The start script warns. The checker saw no early loss: its long leases had a TTL of 60 s |
+| A paused or partitioned coordinator delays its calls by 2.3 to 3.6 s | fault table | the client has since gained hedging of reads, updates and deletes, which this run does not measure |
+| A slow disk under the etcd leader delays requests by up to 8.5 s | fault table | documented |
+| etcd logged a warning for each cancelled hedge | 84,499 lines on one member | its log level is now `error` |
+| Each checksum mismatch was logged | 5,343 lines for 169 damaged files | only the verified damage is logged |
+| Repair warns about files that no replica has | 210 warnings; no file was under-replicated at the end | left. Presumably garbage collection deleted them after the listing |
+
+## Wrong guesses
+
+- Takedowns stopped at the first etcd fault, which looked like a hung write. The load's schedule
+  was exhausted: 50,000 rows give 5,776 takedowns.
+- The progress line showed no ingest for 7 minutes, which looked like another. The per-second record
+  has all 186 commits. The line appears to miss a request that ends after its second was printed.
