@@ -101,3 +101,10 @@ In a profile of 64 KiB rows, the client's receive copy is 16% of the CPU time an
 workers' kernel time is 42%, of which 10 points are thread switches, and their user time 14%. Sending
 from the runtime's threads could save those switches, but a cold read would then block editors' calls.
 It was not tried. With a cold page cache, workers read 1.05 bytes from the disk for each distinct byte sent.
+
+The first comparisons with Lance ran on tmpfs and gave 2.6x and 2.5x, at 0.95 and 1.08 CPU s/GB. On ext4 they
+gave 3.9x and 3.0x, at 0.68 and 0.70. Page lookups were 10% of a tmpfs profile and 4% of an ext4 one, but the
+row count and the machine's other load differed too, so the file system's share of that gap is not established.
+
+A node's resident memory grew by up to 650 MiB during one 328 GB stream. We suspect memory that the allocator
+keeps for blocking threads, but have not confirmed that.
