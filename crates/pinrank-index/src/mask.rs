@@ -1,5 +1,7 @@
 //! Row sets with one 64-bit word for each tile.
 
+use std::ops::Range;
+
 use arrow::buffer::BooleanBuffer;
 
 use crate::kernel::TILE_ROWS;
@@ -30,8 +32,17 @@ impl RowMask {
         size_of_val(self.words.as_slice())
     }
 
-    pub(crate) fn get_word(&self, tile_index: usize) -> u64 {
-        self.words[tile_index]
+    pub(crate) fn words(&self) -> &[u64] {
+        &self.words
+    }
+
+    /// Returns the rows of each of `tiles` that are in both masks.
+    pub(crate) fn intersect_words(
+        &self,
+        other: &Self,
+        tiles: Range<usize>,
+    ) -> impl Iterator<Item = u64> {
+        self.words[tiles.clone()].iter().zip(&other.words[tiles]).map(|(left, right)| left & right)
     }
 
     pub(crate) fn clear_position(&mut self, position: usize) {

@@ -1,6 +1,7 @@
 //! The requests and results of a scan.
 
 use std::cmp::Ordering;
+use std::ops::Range;
 use std::sync::Arc;
 
 use pinrank_core::compare_ranks;
@@ -26,9 +27,10 @@ impl ScanTarget {
         match (&self.filter, &self.live) {
             (None, None) => self.index.row_count(),
             (Some(mask), None) | (None, Some(mask)) => mask.row_count(),
-            (Some(_), Some(_)) => (0..self.index.row_count().div_ceil(TILE_ROWS))
-                .map(|tile_index| self.get_word(tile_index).count_ones() as usize)
-                .sum(),
+            (Some(filter), Some(live)) => {
+                let words = filter.intersect_words(live, 0..filter.words().len());
+                words.map(|word| word.count_ones() as usize).sum()
+            }
         }
     }
 
@@ -38,16 +40,21 @@ impl ScanTarget {
         self.iter_masks().map(|mask| mask.row_count() as f64 / row_count).product()
     }
 
-    /// Returns the matching rows of a tile.
-    pub(crate) fn get_word(&self, tile_index: usize) -> u64 {
-        let full_word = create_full_word(self.index.row_count(), tile_index);
-        let get_mask_word =
-            |mask: Option<&RowMask>| mask.map_or(full_word, |mask| mask.get_word(tile_index));
-        get_mask_word(self.filter.as_deref()) & get_mask_word(self.live.as_deref())
+    /// Appends the matching rows of each of `tiles` to `output`.
+    pub(crate) fn append_words(&self, tiles: Range<usize>, output: &mut Vec<u64>) {
+        match (&self.filter, &self.live) {
+            (None, None) => {
+                let row_count = self.index.row_count();
+                output.extend(tiles.map(|tile_index| create_full_word(row_count, tile_index)));
+            }
+            (Some(mask), None) | (None, Some(mask)) => output.extend(&mask.words()[tiles]),
+            (Some(filter), Some(live)) => output.extend(filter.intersect_words(live, tiles)),
+        }
     }
 
     pub(crate) fn contains(&self, position: usize) -> bool {
-        self.get_word(position / TILE_ROWS) >> (position % TILE_ROWS) & 1 == 1
+        self.iter_masks()
+            .all(|mask| mask.words()[position / TILE_ROWS] >> (position % TILE_ROWS) & 1 == 1)
     }
 
     fn iter_masks(&self) -> impl Iterator<Item = &Arc<RowMask>> {

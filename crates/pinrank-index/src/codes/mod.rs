@@ -64,6 +64,7 @@ impl Prefilter {
     }
 
     /// Returns the memory that [`Self::load_tile`] reads: the codes and the terms.
+    #[inline(always)]
     pub fn get_tile_lines(&self, tile_index: usize) -> [&[Line]; 2] {
         match self {
             Self::Nibbles(nibbles) => nibbles.get_tile_lines(tile_index),

@@ -134,14 +134,14 @@ impl RowCodes {
     }
 
     #[inline(always)]
-    pub fn prefetch_rows(&self, positions: impl Iterator<Item = usize>) {
-        let terms = self.terms();
-        for position in positions {
-            let start = position * self.lines_per_row;
-            (start..start + self.lines_per_row)
-                .for_each(|index| prefetch_element(&self.lines, index));
-            prefetch_element(terms, position);
-        }
+    pub fn prefetch_row(&self, position: u32) {
+        let start = position as usize * self.lines_per_row;
+        let last = start + self.lines_per_row - 1;
+        prefetch_element(self.terms(), position as usize);
+        // Rows of one or two lines skip the loop.
+        prefetch_element(&self.lines, start);
+        prefetch_element(&self.lines, last);
+        (start + 1..last).for_each(|index| prefetch_element(&self.lines, index));
     }
 
     /// Transposes 1 to [`TILE_ROWS`] ascending rows into `buffer`. Spare lanes repeat the first row.

@@ -3,10 +3,10 @@
 
 use crate::codes::Prefilter;
 
-/// Memory bandwidth of one core while the other cores also read.
-const BYTES_PER_CYCLE: f64 = 3.0;
+/// Memory bandwidth of one core: about 6 alone, and 3 while all other cores also read.
+const BYTES_PER_CYCLE: f64 = 4.5;
 /// An isolated row costs this many times more memory time than a row of a sequential read.
-const RANDOM_ACCESS_PENALTY: f64 = 5.0;
+const RANDOM_ACCESS_PENALTY: f64 = 2.5;
 /// Two 64-byte multiply-add instructions.
 const PRODUCTS_PER_CYCLE: f64 = 128.0;
 /// The floating-point part of a bound costs as much as this many more dimensions.

@@ -2,7 +2,6 @@
 
 use bytemuck::Zeroable;
 
-use super::MAX_BATCH_QUERIES;
 use super::collector::{Candidate, CandidateBuffer, Collector};
 use super::metrics::REFINED_ROWS;
 use super::plan::EncodedMember;
@@ -12,13 +11,11 @@ use crate::codes::{Precision, RowTerms};
 use crate::kernel::{CodeMatrix, QueryTerms, TILE_ROWS, TileQuery};
 use crate::mask::iter_set_bits;
 
-/// The number of pair indexes that one tile spans.
-pub const PAIRS_PER_TILE: usize = MAX_BATCH_QUERIES * TILE_ROWS;
 /// The number of pairs that are bounded at once: one for each bit of a word.
 pub const CHUNK_PAIRS: usize = 64;
 
 /// The rows and queries to which pair indexes refer. The index of a pair is
-/// `tile_index * PAIRS_PER_TILE + member_index * TILE_ROWS + lane`.
+/// `(tile_index * words_per_tile + member_index) * TILE_ROWS + lane`.
 #[derive(Clone, Copy)]
 pub struct Block<'a> {
     pub source: TileSource<'a>,
@@ -28,11 +25,21 @@ pub struct Block<'a> {
 }
 
 impl Block<'_> {
+    /// Returns the member count rounded up to a power of two, so that pairs decode by shifts.
+    #[inline(always)]
+    pub fn words_per_tile(&self) -> usize {
+        self.members.len().next_power_of_two()
+    }
+
     /// Returns the member index and the position of a pair.
     #[inline(always)]
     fn decode_pair(&self, pair: u32) -> (usize, u32) {
-        let (tile_index, offset) = (pair as usize / PAIRS_PER_TILE, pair as usize % PAIRS_PER_TILE);
-        (offset / TILE_ROWS, self.source.positions[tile_index * TILE_ROWS + offset % TILE_ROWS])
+        let (word_index, lane) = (pair as usize / TILE_ROWS, pair as usize % TILE_ROWS);
+        let tile_index = word_index >> self.words_per_tile().trailing_zeros();
+        (
+            word_index & (self.words_per_tile() - 1),
+            self.source.positions[tile_index * TILE_ROWS + lane],
+        )
     }
 }
 

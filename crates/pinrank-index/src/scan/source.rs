@@ -5,7 +5,6 @@ use std::ops::Range;
 use crate::Kernel;
 use crate::codes::{Prefilter, RowCodes};
 use crate::kernel::{QUERY_GROUP, TILE_ROWS, Tile, TileBuffer, is_whole_tile};
-use crate::mask::iter_set_bits;
 use crate::memory::{Line, prefetch_lines};
 
 /// Long bursts of prefetches stall, so a tile's are spread between up to this many kernel calls.
@@ -54,7 +53,7 @@ impl<'a> TileSource<'a> {
             }
             None => {
                 let positions = part.select_elements(positions);
-                self.codes.prefetch_rows(positions.iter().map(|&position| position as usize));
+                positions.iter().for_each(|&position| self.codes.prefetch_row(position));
                 return &[];
             }
         };
@@ -62,14 +61,10 @@ impl<'a> TileSource<'a> {
         part.select_elements(codes)
     }
 
-    /// Prefetches the row codes of one part of the rows that `word` selects in a prefilter's tile.
+    /// Prefetches the row codes of the rows at `indexes` of the block.
     #[inline(always)]
-    pub fn prefetch_survivors(&self, tile_index: usize, word: u64, part: &Part) {
-        let word = word & u64::MAX >> (TILE_ROWS - part.lanes.len()) << part.lanes.start;
-        if word != 0 {
-            let start = self.locate_tile(tile_index) * TILE_ROWS;
-            self.codes.prefetch_rows(iter_set_bits(word).map(|lane| start + lane));
-        }
+    pub fn prefetch_rows(&self, indexes: &[u32]) {
+        indexes.iter().for_each(|&index| self.codes.prefetch_row(self.positions[index as usize]));
     }
 
     /// Returns the index in the segment of a tile of the block.

@@ -66,9 +66,10 @@ impl<'a> Worker<'a> {
         range: Range<usize>,
         backoff: &mut PrefilterBackoff,
     ) {
-        let mut selections = Vec::new();
-        for tile_index in convert_to_tiles(&range) {
-            selections.extend(pass.groups.iter().map(|group| group.target.get_word(tile_index)));
+        let tiles = convert_to_tiles(&range);
+        let mut selections = Vec::with_capacity(pass.groups.len() * tiles.len());
+        for group in &pass.groups {
+            group.target.append_words(tiles.clone(), &mut selections);
         }
         let positions: Vec<u32> = (range.start as u32..range.end as u32).collect();
         let prefilter = pass.prefilter.filter(|_| backoff.take_turn());
@@ -96,8 +97,8 @@ impl<'a> Worker<'a> {
                 sample.list_positions(range).filter(|&position| target.contains(position));
             matches.extend(sampled.map(|position| position as u32));
         } else {
-            let words: Vec<_> =
-                convert_to_tiles(&range).map(|index| target.get_word(index)).collect();
+            let mut words = Vec::new();
+            target.append_words(convert_to_tiles(&range), &mut words);
             self.kernel.expand_words(&words, range.start as u32, &mut matches);
         }
         // The range was sized for one block on average, but matches may be concentrated.
