@@ -37,6 +37,14 @@ def test_create_and_upsert_are_acknowledged(stock_client, table_name):
         stock_client.create_table(table_name, PHOTOS)
 
 
+def test_a_length_without_data_is_refused(stock_client, photos):
+    nulls = pa.Array.from_buffers(pa.null(), 2**31 - 1, [None])
+    rows = pa.table([nulls] * PHOTOS.num_columns, names=PHOTOS.column_names)
+    with expect_error("INVALID_ARGUMENT", "declares 2147483647 values"):
+        stock_client.upsert_rows(photos, rows)
+    assert_unchanged(stock_client, photos)
+
+
 def test_columns_are_matched_by_name_and_cast(stock_client, photos):
     types = {
         "image": pa.binary(),

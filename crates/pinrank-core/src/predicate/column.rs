@@ -50,6 +50,11 @@ impl Column {
         Ok(self.field.data_type())
     }
 
+    /// Returns whether `batch` predates the column, which is then null in every row.
+    pub fn is_absent(&self, batch: &RecordBatch) -> bool {
+        self.path[0] >= batch.num_columns()
+    }
+
     /// Returns the values, and the rows in which they or an enclosing struct are null.
     pub fn read_values<'a>(&self, batch: &'a RecordBatch) -> (&'a ArrayRef, Option<NullBuffer>) {
         let column = batch.column(self.path[0]);

@@ -104,6 +104,10 @@ impl ColumnComparison {
         Ok(Self { left, operator, right, method })
     }
 
+    pub fn has_absent_operand(&self, batch: &RecordBatch) -> bool {
+        self.left.is_absent(batch) || self.right.is_absent(batch)
+    }
+
     /// Returns the rows that satisfy the comparison, and the rows in which an operand is null.
     pub fn compare_rows(&self, batch: &RecordBatch) -> Result<(BooleanBuffer, Option<NullBuffer>)> {
         let (left, left_nulls) = self.left.read_values(batch);

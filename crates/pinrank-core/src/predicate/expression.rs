@@ -63,6 +63,15 @@ impl Expression {
                 };
                 TruthValues::new(matches, None)
             }
+            Self::IsNull(column) if column.is_absent(batch) => {
+                TruthValues::from_constant(Some(true), row_count)
+            }
+            Self::Match(column, _) if column.is_absent(batch) => {
+                TruthValues::from_constant(None, row_count)
+            }
+            Self::Compare(comparison) if comparison.has_absent_operand(batch) => {
+                TruthValues::from_constant(None, row_count)
+            }
             Self::IsNull(column) => match column.read_values(batch) {
                 (_, Some(nulls)) => TruthValues::new(!nulls.inner(), None),
                 (_, None) => TruthValues::from_constant(Some(false), row_count),

@@ -32,7 +32,8 @@ impl Predicate {
         Ok(Self { expression: Arc::new(expression) })
     }
 
-    /// Returns the rows of `batch` (all columns, stored form) for which the predicate is true.
+    /// Returns the rows of `batch` (stored form) for which the predicate is true. `batch` has the
+    /// first columns of the table, and any later ones count as null.
     pub fn evaluate(&self, batch: &RecordBatch) -> Result<BooleanBuffer> {
         Ok(self.expression.evaluate(batch)?.is_true)
     }

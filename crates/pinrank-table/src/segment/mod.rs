@@ -11,7 +11,7 @@ use arrow::array::{
 };
 use arrow::buffer::ScalarBuffer;
 use arrow::compute::take;
-use arrow::datatypes::{Float32Type, Int64Type};
+use arrow::datatypes::{Float32Type, Int64Type, Schema};
 use pinrank_core::blocking::run_computation;
 use pinrank_core::{Error, FileRef, Result, TableSchema};
 use pinrank_storage::{Storage, Upload};
@@ -99,18 +99,16 @@ impl Segment {
         column_bytes.sum::<usize>() + self.id_index.memory_bytes()
     }
 
-    /// Returns all rows in stored form. Columns added after the segment was written are null.
+    /// Returns all rows in stored form, without the columns that were added after the segment was
+    /// written. Their nulls could take more memory than the segment.
     ///
     /// # Panics
     ///
     /// Panics if `schema` is not that of a snapshot that contains the segment.
     pub fn get_rows(&self, schema: &TableSchema) -> RecordBatch {
-        let fields = schema.stored_schema().fields().iter().enumerate();
-        let columns = fields.map(|(index, field)| match self.columns.get(index) {
-            Some(column) => column.clone(),
-            None => new_null_array(field.data_type(), self.row_count()),
-        });
-        RecordBatch::try_new(schema.stored_schema().clone(), columns.collect())
+        let fields = schema.stored_schema().fields().iter().cloned();
+        let (fields, columns): (Vec<_>, _) = fields.zip(self.columns.clone()).unzip();
+        RecordBatch::try_new(Schema::new(fields).into(), columns)
             .expect("a table's schemas differ only in appended nullable columns")
     }
 

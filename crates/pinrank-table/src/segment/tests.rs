@@ -4,7 +4,7 @@ use arrow::datatypes::{DataType, Field, Schema};
 use arrow::json::ReaderBuilder;
 use bytes::Bytes;
 use pinrank_catalog::Catalog;
-use pinrank_core::{ErrorCode, Metric};
+use pinrank_core::{ErrorCode, Metric, Predicate};
 use serde_json::{Value, json};
 
 use super::*;
@@ -87,7 +87,13 @@ async fn every_supported_type_round_trips() {
     assert_eq!(segment.find_ids(&Vec::from_iter(0..10)), [0, 3].into());
 
     let extended = schema.add_columns(&[Field::new("added", DataType::Utf8, true)]).unwrap();
-    assert_eq!(segment.get_rows(&extended)["added"].null_count(), 4);
+    assert_eq!(segment.get_rows(&extended), rows);
+    for (text, expected_count) in
+        [("added IS NULL", 4), ("added <> 'a' OR added = 'a'", 0), ("(Utf8 < added) IS UNKNOWN", 4)]
+    {
+        let matches = Predicate::parse(text, &extended).unwrap().evaluate(&rows).unwrap();
+        assert_eq!(matches.count_set_bits(), expected_count, "{text}");
+    }
     let taken = segment
         .take_rows(&extended, &[2, 0, 2], &[schema.id_column(), rows.num_columns()])
         .unwrap();
