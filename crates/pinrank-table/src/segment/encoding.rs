@@ -3,6 +3,7 @@
 //! A vector is one fixed-length byte array, not a Parquet list. It has no repetition or definition
 //! levels, so its pages are copied to memory as they are (journal/segment-format.md).
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use arrow::array::{
@@ -132,7 +133,10 @@ pub(super) fn decode_footer(
 /// Decodes a segment into one array for each stored column.
 pub(super) fn decode_segment(bytes: Bytes) -> Result<(Footer, Vec<ArrayRef>)> {
     let (footer, builder) = decode_footer(bytes.clone())?;
-    let columns = read_columns(bytes, builder, &footer).map_err(Error::data_corrupted)?;
+    // The Parquet reader panics if a column's metadata contradicts its pages.
+    let columns = catch_unwind(AssertUnwindSafe(|| read_columns(bytes, builder, &footer)))
+        .map_err(|_| Error::data_corrupted("the Parquet pages are malformed"))?
+        .map_err(Error::data_corrupted)?;
     Ok((footer, columns))
 }
 

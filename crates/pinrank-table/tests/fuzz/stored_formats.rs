@@ -35,8 +35,8 @@ fn fuzz_file<T>(
     });
 }
 
-/// Pages are not mutated. The Parquet library trusts their value counts, so only the file's
-/// checksum protects them (journal/code-review.md).
+/// Pages are not mutated. A malformed one can request gigabytes, and only the file's
+/// checksum prevents that (journal/code-review.md).
 #[test]
 fn fuzz_segment_metadata() {
     let sample = create_runtime().block_on(async {
