@@ -36,11 +36,6 @@ impl BlobFetcher {
         }
     }
 
-    /// Returns the bytes of all blob buffers, idle ones included, except those that consumers hold.
-    pub fn get_buffer_bytes(&self) -> usize {
-        self.buffers.get_total_bytes()
-    }
-
     pub(crate) fn add_budget(&self, byte_count: usize) -> Arc<Budget> {
         self.buffers.add_budget(byte_count)
     }

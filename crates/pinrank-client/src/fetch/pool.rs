@@ -50,10 +50,6 @@ impl BufferPool {
         Arc::new(Budget { pool: self.clone(), byte_count })
     }
 
-    pub fn get_total_bytes(&self) -> usize {
-        self.0.lock().total_bytes
-    }
-
     /// Applies `change`, then frees the buffers above the limit outside the lock.
     fn update_state<T>(&self, change: impl FnOnce(&mut PoolState) -> T) -> T {
         let mut state = self.0.lock();
@@ -148,11 +144,11 @@ mod tests {
             charge.freeze_buffer(buffer)
         };
         let consumed_buffers = [1024; 10].map(consume_buffer);
-        assert_eq!(pool.get_total_bytes(), 0);
+        assert_eq!(pool.0.lock().total_bytes, 0);
         drop(consumed_buffers);
-        assert_eq!(pool.get_total_bytes(), 4096);
+        assert_eq!(pool.0.lock().total_bytes, 4096);
 
         let _allocation = budget.allocate_buffer(2500);
-        assert_eq!(pool.get_total_bytes(), 2560 + 1024);
+        assert_eq!(pool.0.lock().total_bytes, 2560 + 1024);
     }
 }
