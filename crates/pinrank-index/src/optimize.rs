@@ -17,13 +17,41 @@ const PROBE_QUERIES: usize = 60;
 const PROBE_SELECTIVITY: usize = 4096;
 /// About this many times more rows survive a scan's rising threshold than its final one.
 const THRESHOLD_SLACK: f64 = 2.0;
+/// The survivors of a typical query, which asks for fewer rows, over those of a probe query.
+const TYPICAL_SURVIVAL_FACTOR: f64 = 0.5;
 /// The batch sizes whose costs count equally.
 const BATCH_SIZES: [usize; 3] = [1, 16, 256];
 /// A prefilter must reduce the estimated cost to at most this fraction.
 const MAX_RELATIVE_COST: f64 = 0.97;
 
-/// Returns the prefilter with the lowest estimated scan cost, or `None` if none pays.
-pub fn build_prefilter(index: &SegmentIndex) -> Option<Prefilter> {
+/// A prefilter with the fraction of row-query pairs that survived it in the probe.
+pub struct ProbedPrefilter {
+    pub prefilter: Prefilter,
+    survival_rate: f64,
+}
+
+impl ProbedPrefilter {
+    /// Returns the cost of a typical pass with the prefilter over that without it.
+    pub fn estimate_typical_cost(&self, dimension: usize, query_count: usize) -> f64 {
+        self.estimate_cost(dimension, query_count, TYPICAL_SURVIVAL_FACTOR)
+    }
+
+    fn estimate_cost(&self, dimension: usize, query_count: usize, survival_factor: f64) -> f64 {
+        let pairs_per_row = survival_factor * self.survival_rate * query_count as f64;
+        estimate_relative_cost(&self.prefilter, dimension, query_count, pairs_per_row)
+    }
+
+    fn estimate_mean_cost(&self, dimension: usize) -> f64 {
+        // A scan bypasses a prefilter that does not pay for its batch.
+        let costs =
+            BATCH_SIZES.map(|count| self.estimate_cost(dimension, count, THRESHOLD_SLACK).min(1.0));
+        costs.iter().sum::<f64>() / costs.len() as f64
+    }
+}
+
+/// Returns the prefilter with the lowest estimated scan cost, followed by its first half if it is a
+/// PCA prefix, or `None` if none pays.
+pub fn build_prefilters(index: &SegmentIndex) -> Option<Vec<ProbedPrefilter>> {
     let codes = index.codes.as_ref().filter(|_| index.row_count() >= MIN_ROWS)?;
     let (dimension, frame) = (index.dimension, &codes.frame);
     let sample = sample_rows(&index.vectors, dimension, SAMPLE_ROWS).collect::<Vec<_>>().concat();
@@ -31,22 +59,27 @@ pub fn build_prefilter(index: &SegmentIndex) -> Option<Prefilter> {
 
     let sample_codes = Arc::new(RowCodes::build(index.metric, dimension, &sample));
     let nibbles = Prefilter::Nibbles(NibbleCodes::build(sample_codes.clone()));
-    let mut best_cost = probe.estimate_relative_cost(&sample_codes.frame, &nibbles);
-    let mut best_basis = None;
+    let mut best = probe.measure_prefilter(&sample_codes.frame, nibbles);
     if dimension <= MAX_PREFIX_SOURCE_DIMENSION
         && let Some(basis) = Basis::fit(frame, &sample)
     {
         for axis_count in list_prefix_dimensions(dimension) {
             let prefix = PrefixCodes::build(frame, basis.take_axes(axis_count), &sample);
-            let cost = probe.estimate_relative_cost(frame, &Prefilter::Prefix(prefix));
-            if cost < best_cost {
-                (best_cost, best_basis) = (cost, Some(basis.take_axes(axis_count)));
+            let option = probe.measure_prefilter(frame, Prefilter::Prefix(prefix));
+            if option.estimate_mean_cost(dimension) < best.estimate_mean_cost(dimension) {
+                best = option;
             }
         }
     }
-    (best_cost <= MAX_RELATIVE_COST).then(|| match best_basis {
-        Some(basis) => Prefilter::Prefix(PrefixCodes::build(frame, basis, &index.vectors)),
-        None => Prefilter::Nibbles(NibbleCodes::build(codes.clone())),
+    (best.estimate_mean_cost(dimension) <= MAX_RELATIVE_COST).then(|| {
+        let Prefilter::Prefix(sampled) = &best.prefilter else {
+            let prefilter = Prefilter::Nibbles(NibbleCodes::build(codes.clone()));
+            return vec![ProbedPrefilter { prefilter, ..best }];
+        };
+        let prefix = PrefixCodes::build(frame, sampled.basis.clone(), &index.vectors);
+        let mut half = probe.measure_prefilter(frame, Prefilter::Prefix(sampled.take_half()));
+        half.prefilter = Prefilter::Prefix(prefix.take_half());
+        vec![ProbedPrefilter { prefilter: Prefilter::Prefix(prefix), ..best }, half]
     })
 }
 
@@ -89,19 +122,8 @@ impl Probe {
         }
     }
 
-    /// Returns the cost of a scan with `prefilter`, which encodes the sample, over that without.
-    fn estimate_relative_cost(&self, frame: &Frame, prefilter: &Prefilter) -> f64 {
-        let survival_rate = self.measure_survival_rate(frame, prefilter);
-        let estimate_ratio = |query_count: usize| {
-            let pairs_per_row = THRESHOLD_SLACK * survival_rate * query_count as f64;
-            // A scan bypasses a prefilter that does not pay for its batch.
-            estimate_relative_cost(prefilter, frame.dimension(), query_count, pairs_per_row)
-                .min(1.0)
-        };
-        BATCH_SIZES.map(estimate_ratio).iter().sum::<f64>() / BATCH_SIZES.len() as f64
-    }
-
-    fn measure_survival_rate(&self, frame: &Frame, prefilter: &Prefilter) -> f64 {
+    /// Measures the survival rate of `prefilter`, which encodes the sample.
+    fn measure_prefilter(&self, frame: &Frame, prefilter: Prefilter) -> ProbedPrefilter {
         let kernel = Kernel::get_default();
         let mut buffer = TileBuffer::default();
         let mut survivor_count = 0;
@@ -114,6 +136,7 @@ impl Probe {
                 survivor_count += words[0].count_ones();
             }
         }
-        f64::from(survivor_count) / (self.queries.len() * self.sample_tile_count * TILE_ROWS) as f64
+        let pair_count = self.queries.len() * self.sample_tile_count * TILE_ROWS;
+        ProbedPrefilter { prefilter, survival_rate: f64::from(survivor_count) / pair_count as f64 }
     }
 }

@@ -8,7 +8,7 @@ use pinrank_core::Metric;
 
 use crate::RowMask;
 use crate::codes::{Prefilter, RowCodes};
-use crate::optimize::build_prefilter;
+use crate::optimize::{ProbedPrefilter, build_prefilters};
 
 /// The rounding margins of the bounds hold up to this dimension.
 const MAX_PROVED_DIMENSION: usize = 4096;
@@ -25,7 +25,8 @@ pub struct SegmentIndex {
     pub(crate) ids: ScalarBuffer<i64>,
     /// `None` below [`MIN_ENCODED_ROWS`]: every matching row is then scored exactly.
     pub(crate) codes: Option<Arc<RowCodes>>,
-    pub(crate) prefilter: Option<Arc<Prefilter>>,
+    /// The prefilter, if any, followed by the shorter forms that share its codes.
+    prefilters: Arc<[ProbedPrefilter]>,
 }
 
 impl SegmentIndex {
@@ -46,17 +47,17 @@ impl SegmentIndex {
         assert_eq!(vectors.len(), ids.len() * dimension, "vectors must hold one row for each ID");
         let codes = (ids.len() >= MIN_ENCODED_ROWS)
             .then(|| Arc::new(RowCodes::build(metric, dimension, &vectors)));
-        Self { metric, dimension, vectors, ids, codes, prefilter: None }
+        Self { metric, dimension, vectors, ids, codes, prefilters: Arc::default() }
     }
 
     /// Returns this index with the prefilter that suits its rows best, or `None` if none would
     /// make it faster. It blocks and uses one core. The result shares this index's memory and
     /// accepts its masks.
     pub fn optimize(&self) -> Option<Self> {
-        if self.prefilter.is_some() {
+        if !self.prefilters.is_empty() {
             return None;
         }
-        Some(Self { prefilter: Some(Arc::new(build_prefilter(self)?)), ..self.clone() })
+        Some(Self { prefilters: build_prefilters(self)?.into(), ..self.clone() })
     }
 
     /// Returns the number of rows.
@@ -67,7 +68,7 @@ impl SegmentIndex {
     /// Returns the heap size of the scan structures, without the shared vectors and IDs.
     pub fn memory_bytes(&self) -> usize {
         self.codes.as_deref().map_or(0, RowCodes::memory_bytes)
-            + self.prefilter.as_deref().map_or(0, Prefilter::memory_bytes)
+            + self.prefilters.iter().map(|probed| probed.prefilter.memory_bytes()).sum::<usize>()
     }
 
     /// Returns the mask of the positions set in `selection`.
@@ -91,6 +92,14 @@ impl SegmentIndex {
         mask
     }
 
+    /// Returns the prefilter with the lowest estimated cost for a pass of `query_count` queries.
+    pub(crate) fn choose_prefilter(&self, query_count: usize) -> Option<&Prefilter> {
+        let costs = self.prefilters.iter().map(|probed| {
+            (probed.estimate_typical_cost(self.dimension, query_count), &probed.prefilter)
+        });
+        Some(costs.min_by(|left, right| left.0.total_cmp(&right.0))?.1)
+    }
+
     pub(crate) fn get_vector(&self, position: usize) -> &[f32] {
         &self.vectors[position * self.dimension..][..self.dimension]
     }
@@ -99,7 +108,7 @@ impl SegmentIndex {
 impl fmt::Debug for SegmentIndex {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{} x {} {} index", self.row_count(), self.dimension, self.metric)?;
-        match self.prefilter.as_deref() {
+        match self.prefilters.first().map(|probed| &probed.prefilter) {
             None => Ok(()),
             Some(Prefilter::Nibbles(_)) => write!(formatter, " with 4-bit codes"),
             Some(Prefilter::Prefix(prefix)) => {

@@ -182,7 +182,10 @@ fn the_prefilter_suits_the_rows_and_fits_200_bytes() {
         let expected = if case.1 == Distribution::Uniform { "4-bit" } else { "PCA" };
         assert!(format!("{index:?}").contains(expected), "{index:?}");
         assert!(index.memory_bytes() / index.row_count() <= 200);
-        table.check_batch(rng, 8, &[1, 10]);
+        // The smallest batches read only half of a PCA prefix.
+        for query_count in [8, 1, 2] {
+            table.check_batch(rng, query_count, &[1, 10]);
+        }
     });
 }
 

@@ -17,7 +17,7 @@ fn no_code_discards_a_row_at_its_own_score() {
     let rng = &mut StdRng::seed_from_u64(0);
     for metric in METRICS {
         for distribution in Distribution::ALL {
-            for dimension in [1, 2, 4, 5, 37] {
+            for dimension in [1, 2, 5, 8, 9, 37] {
                 let rows = distribution.generate_vectors(rng, metric, dimension, TILE_ROWS);
                 let mut queries = rows[..10].to_vec();
                 for query_distribution in Distribution::ALL {
@@ -33,9 +33,10 @@ fn check_bounds(metric: Metric, rows: &[Vec<f32>], queries: &[Vec<f32>]) {
     let (dimension, vectors) = (rows[0].len(), rows.concat());
     let codes = Arc::new(RowCodes::build(metric, dimension, &vectors));
     let mut prefilters = vec![Prefilter::Nibbles(NibbleCodes::build(codes.clone()))];
-    if dimension >= 4 {
-        let basis = Basis::fit(&codes.frame, &vectors).map(|basis| basis.take_axes(4));
+    if dimension >= 8 {
+        let basis = Basis::fit(&codes.frame, &vectors).map(|basis| basis.take_axes(8));
         let prefix = basis.map(|basis| PrefixCodes::build(&codes.frame, basis, &vectors));
+        prefilters.extend(prefix.as_ref().map(|prefix| Prefilter::Prefix(prefix.take_half())));
         prefilters.extend(prefix.map(Prefilter::Prefix));
     }
     let positions: Vec<u32> = (0..TILE_ROWS as u32).collect();
@@ -51,7 +52,7 @@ fn check_bounds(metric: Metric, rows: &[Vec<f32>], queries: &[Vec<f32>]) {
                 }
             };
             let query = codes.frame.transform_query(vector);
-            let row_code = codes.encode_query(kernel, &query, Precision::Byte);
+            let row_code = codes.encode_query(kernel, &query, Precision::Full);
             check_tile(codes.gather_tile(kernel, &positions, buffer), row_code);
             for prefilter in &prefilters {
                 let code = prefilter.encode_query(kernel, &query);

@@ -7,12 +7,14 @@ mod nibbles;
 mod prefix;
 mod quantize;
 mod rows;
+mod terms;
 
 pub use frame::{Frame, LinearQuery, sample_rows};
 pub use nibbles::NibbleCodes;
 pub use prefix::{Basis, PrefixCodes};
 pub use quantize::QueryCode;
-pub use rows::{Precision, RowCodes, RowTerms};
+pub use rows::RowCodes;
+pub use terms::{Precision, RowTerms};
 
 use crate::kernel::{Kernel, Tile, TileBuffer};
 use crate::memory::Line;
@@ -50,7 +52,7 @@ impl Prefilter {
         }
     }
 
-    /// Returns a tile, which is decoded into `buffer` if it is not stored in the kernel's format.
+    /// Returns a tile. What is not stored in the kernel's format is decoded into `buffer`.
     pub fn load_tile<'a>(
         &'a self,
         kernel: Kernel,
@@ -59,7 +61,7 @@ impl Prefilter {
     ) -> Tile<'a> {
         match self {
             Self::Nibbles(nibbles) => nibbles.load_tile(kernel, tile_index, buffer),
-            Self::Prefix(prefix) => prefix.get_tile(tile_index),
+            Self::Prefix(prefix) => prefix.load_tile(kernel, tile_index, buffer),
         }
     }
 

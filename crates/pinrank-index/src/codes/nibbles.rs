@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::rows::unpack_terms;
+use super::terms::unpack_terms;
 use super::{LinearQuery, Precision, QueryCode, RowCodes};
 use crate::kernel::{Kernel, TILE_ROWS, Tile, TileBuffer, count_tile_lines};
 use crate::memory::{LINE_BYTES, Line, allocate_zeroed};
@@ -41,7 +41,7 @@ impl NibbleCodes {
 
     #[inline(always)]
     pub fn encode_query(&self, kernel: Kernel, query: &LinearQuery) -> QueryCode {
-        self.rows.encode_query(kernel, query, Precision::Nibble)
+        self.rows.encode_query(kernel, query, Precision::Half)
     }
 
     pub fn get_tile_lines(&self, tile_index: usize) -> [&[Line]; 2] {
@@ -60,7 +60,7 @@ impl NibbleCodes {
             kernel.vectorize(
                 #[inline(always)]
                 |kernel| {
-                    unpack_terms(bytemuck::cast_slice(term_lines), Precision::Nibble, terms);
+                    unpack_terms(bytemuck::cast_slice(term_lines), Precision::Half, terms);
                     if !kernel.reads_packed_tiles() {
                         for (&packed, pair) in packed_lines.iter().zip(codes.as_chunks_mut().0) {
                             *pair = unpack_line(packed);

@@ -39,11 +39,12 @@ pub struct QueryCode {
     margin: f64,
 }
 
-/// Writes the 8-bit codes of `values` and returns their scale, whose low 16 bits are zero.
+/// Writes the 8-bit codes of `values` and returns their scale, which is at least about `min_scale`
+/// and whose low 16 bits are zero.
 #[inline(always)]
-pub fn quantize_row(values: &[f64], codes: &mut [u8]) -> f32 {
-    let min_scale = (find_max_magnitude(values) / MAX_ROW_CODE).max(power_of_two(-60)) as f32;
-    let scale = f32::from_bits(min_scale.to_bits().next_multiple_of(1 << 16));
+pub fn quantize_row(values: &[f64], min_scale: f64, codes: &mut [u8]) -> f32 {
+    let scale = (find_max_magnitude(values) / MAX_ROW_CODE).max(min_scale).max(power_of_two(-60));
+    let scale = f32::from_bits((scale as f32).to_bits().next_multiple_of(1 << 16));
     round_values(values, f64::from(scale).recip(), ZERO_POINT, codes);
     scale
 }

@@ -1,70 +1,12 @@
 //! Row-major 8-bit codes: the form that every index has.
 
-use bytemuck::{Pod, Zeroable};
 use pinrank_core::Metric;
 
 use super::quantize::{CodeFormat, INT8_RELATIVE_ERROR, ZERO_POINT, quantize_row};
+use super::terms::{Precision, RowTerms, TERM_LINES_PER_TILE, unpack_terms};
 use super::{Frame, LinearQuery, QueryCode};
-use crate::kernel::{CodeMatrix, Kernel, TILE_ROWS, Tile, TileBuffer, TileTerms, is_whole_tile};
-
+use crate::kernel::{CodeMatrix, Kernel, TILE_ROWS, Tile, TileBuffer, is_whole_tile};
 use crate::memory::{LINE_BYTES, Line, allocate_zeroed, prefetch_element};
-
-const TERM_LINES_PER_TILE: usize = TILE_ROWS * size_of::<RowTerms>() / LINE_BYTES;
-
-/// How many bits of each code a bound uses.
-#[derive(Clone, Copy)]
-pub enum Precision {
-    /// All 8 bits.
-    Byte,
-    /// The high 4 bits.
-    Nibble,
-}
-
-impl Precision {
-    pub fn get_format(self, dimension: usize) -> CodeFormat {
-        // An error norm is under 29 * sqrt(dimension) * scale, so it fits a byte in this unit.
-        let error_unit = (dimension as f64).sqrt() / 8.0;
-        let (zero_point, relative_error) = match self {
-            Self::Byte => (ZERO_POINT, INT8_RELATIVE_ERROR),
-            // A truncated code stands for the middle of its 16 values.
-            Self::Nibble => (ZERO_POINT - 8, 16.0 * INT8_RELATIVE_ERROR),
-        };
-        CodeFormat { zero_point, relative_error, error_unit }
-    }
-}
-
-/// From the high bits down: the bias (32 bits), the high half of the scale (16 bits), and the
-/// error norms for [`Precision::Nibble`] and [`Precision::Byte`] as multiples of the scale.
-#[derive(Clone, Copy, Pod, Zeroable)]
-#[repr(transparent)]
-pub struct RowTerms(u64);
-
-impl RowTerms {
-    #[inline(always)]
-    pub fn bias(self) -> f32 {
-        f32::from_bits((self.0 >> 32) as u32)
-    }
-
-    #[inline(always)]
-    pub fn scale(self) -> f32 {
-        f32::from_bits(self.0 as u32 & 0xFFFF_0000)
-    }
-
-    #[inline(always)]
-    pub fn error(self, precision: Precision) -> f32 {
-        self.scale() * f32::from((self.0 >> (8 * precision as u32)) as u8)
-    }
-}
-
-/// Expands up to [`TILE_ROWS`] packed terms.
-#[inline(always)]
-pub fn unpack_terms(terms: &[RowTerms], precision: Precision, output: &mut TileTerms) {
-    for (lane, terms) in terms.iter().take(TILE_ROWS).enumerate() {
-        output.scales[lane] = terms.scale();
-        output.biases[lane] = terms.bias();
-        output.errors[lane] = terms.error(precision);
-    }
-}
 
 /// The 8-bit codes and bound terms of a segment's rows. One row is a few adjacent cache lines, so
 /// any subset of the rows is cheap to read.
@@ -129,7 +71,7 @@ impl RowCodes {
         query: &LinearQuery,
         precision: Precision,
     ) -> QueryCode {
-        let format = precision.get_format(self.frame.dimension());
+        let format = get_format(precision, self.frame.dimension());
         format.encode_query(kernel, query, &query.direction, 0.0)
     }
 
@@ -162,7 +104,7 @@ impl RowCodes {
             };
             kernel.vectorize(
                 #[inline(always)]
-                |_| unpack_terms(terms, Precision::Byte, tile_terms),
+                |_| unpack_terms(terms, Precision::Full, tile_terms),
             );
         })
     }
@@ -176,15 +118,26 @@ fn encode_rows(frame: &Frame, vectors: &[f32], lines: &mut [Line], terms: &mut [
     let outputs = lines.chunks_exact_mut(dimension.div_ceil(LINE_BYTES)).zip(terms);
     for (row, (lines, terms)) in vectors.chunks_exact(dimension).zip(outputs) {
         let codes: &mut [u8] = bytemuck::cast_slice_mut(lines);
-        let bias = frame.transform_row(row, &mut residual) as f32;
-        let scale = quantize_row(&residual, codes);
+        let bias = frame.transform_row(row, &mut residual);
+        let scale = quantize_row(&residual, 0.0, codes);
         nibbles.iter_mut().zip(&*codes).for_each(|(nibble, code)| *nibble = code & 0xF0);
-        terms.0 = u64::from(bias.to_bits()) << 32 | u64::from(scale.to_bits());
-        for (precision, codes) in [(Precision::Byte, &*codes), (Precision::Nibble, &nibbles)] {
-            let format = precision.get_format(dimension);
-            let error = format.measure_row_error(&residual, codes, scale, 0.0, &mut scratch);
-            let multiple = (error / f64::from(scale)).ceil() as u8;
-            terms.0 |= u64::from(multiple) << (8 * precision as u32);
+        let mut errors = [0.0; 2];
+        for (precision, codes) in [(Precision::Full, &*codes), (Precision::Half, &nibbles)] {
+            let format = get_format(precision, dimension);
+            errors[precision as usize] =
+                format.measure_row_error(&residual, codes, scale, 0.0, &mut scratch);
         }
+        *terms = RowTerms::new(bias, scale, errors);
     }
+}
+
+fn get_format(precision: Precision, dimension: usize) -> CodeFormat {
+    // An error norm is under 29 * sqrt(dimension) * scale, so it fits a byte in this unit.
+    let error_unit = (dimension as f64).sqrt() / 8.0;
+    let (zero_point, relative_error) = match precision {
+        Precision::Full => (ZERO_POINT, INT8_RELATIVE_ERROR),
+        // A truncated code stands for the middle of its 16 values.
+        Precision::Half => (ZERO_POINT - 8, 16.0 * INT8_RELATIVE_ERROR),
+    };
+    CodeFormat { zero_point, relative_error, error_unit }
 }

@@ -11,9 +11,6 @@ use super::{
 };
 use crate::memory::{Line, prefetch_lines};
 
-/// `vpmaddubsw` saturates above 32,767, and 2 * 255 * 64 is 32,640.
-pub const MAX_QUERY_CODE: i8 = 64;
-
 const LANES: usize = 8;
 const TILE_REGISTERS: usize = TILE_ROWS / LANES;
 

@@ -86,10 +86,11 @@ impl Kernel {
     /// Returns the largest magnitude of a query code that the kernel multiplies exactly.
     pub(crate) fn max_query_code(self) -> i8 {
         #[cfg(target_arch = "x86_64")]
-        if self.0 == InstructionSet::Avx2 {
-            return avx2::MAX_QUERY_CODE;
+        if self.0 == InstructionSet::Avx512 {
+            return i8::MAX;
         }
-        i8::MAX
+        // The other kernels add two products in 16 bits, and 2 * 255 * 64 is 32,640.
+        64
     }
 
     /// Calls `function` with this kernel as a compile-time constant. Code that is inlined into

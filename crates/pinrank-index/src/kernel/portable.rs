@@ -1,5 +1,7 @@
 //! The kernel for any CPU, and the definition of what the others compute.
 
+use std::array;
+
 use super::{
     CodeMatrix, ExactQuery, GROUP_DIMENSIONS, InstructionSet, Kernel, SCORE_LANES, TILE_ROWS, Tile,
     TileQuery, TileTerms, write_tile_row,
@@ -7,25 +9,55 @@ use super::{
 use crate::mask::iter_set_bits;
 use crate::memory::{Line, prefetch_lines};
 
+/// The pairs of adjacent codes in one group of dimensions of a tile.
+const GROUP_PAIRS: usize = TILE_ROWS * GROUP_DIMENSIONS / 2;
+
 pub fn vectorize<T>(function: impl FnOnce(Kernel) -> T) -> T {
     function(Kernel(InstructionSet::Portable))
 }
 
 pub fn scan_tile(tile: Tile, queries: &[TileQuery], words: &mut [u64], upcoming: &[Line]) {
     prefetch_lines(upcoming);
-    let groups: &[[[u8; GROUP_DIMENSIONS]; TILE_ROWS]] = bytemuck::cast_slice(tile.codes);
-    // Compilers vectorize one long inner product better than many short ones.
-    let mut row = vec![[0; GROUP_DIMENSIONS]; groups.len()];
     let TileTerms { scales, biases, errors } = tile.terms;
-    words.fill(0);
-    for lane in 0..TILE_ROWS {
-        row.iter_mut().zip(groups).for_each(|(codes, group)| *codes = group[lane]);
-        for (query, word) in queries.iter().zip(&mut *words) {
-            let dot = multiply_codes(row.as_flattened(), bytemuck::cast_slice(query.codes));
-            let key = query.terms.compute_key(dot, scales[lane], biases[lane], errors[lane]);
-            *word |= u64::from(key >= query.terms.min_key) << lane;
+    for (query, word) in queries.iter().zip(words) {
+        let dots = multiply_tile(tile.codes, query.codes);
+        let keys: [f32; TILE_ROWS] = array::from_fn(|lane| {
+            query.terms.compute_key(dots[lane], scales[lane], biases[lane], errors[lane])
+        });
+        let bits = keys.iter().map(|&key| u64::from(key >= query.terms.min_key));
+        // Most words are zero, and testing for that vectorizes better than packing bits.
+        *word = match bits.clone().fold(0, |union, bit| union | bit) {
+            0 => 0,
+            _ => bits.rfold(0, |word, bit| word << 1 | bit),
+        };
+    }
+}
+
+/// Returns each row's inner product with `query`. The loops use only 16-bit multiplications and
+/// shifts within lanes, which compilers vectorize for any SIMD instruction set.
+fn multiply_tile(codes: &[Line], query: &[Line]) -> [i32; TILE_ROWS] {
+    let groups: &[[u16; GROUP_PAIRS]] = bytemuck::cast_slice(codes);
+    let query: &[[i8; GROUP_DIMENSIONS]] = bytemuck::cast_slice(query);
+    let mut dots = [0; TILE_ROWS];
+    for (group, codes) in groups.iter().zip(query) {
+        let codes = codes.map(i16::from);
+        let (even, odd) = (repeat_pair([codes[0], codes[2]]), repeat_pair([codes[1], codes[3]]));
+        let mut pair_sums = [0; GROUP_PAIRS];
+        for index in 0..GROUP_PAIRS {
+            let pair = u16::from_le(group[index]);
+            pair_sums[index] = (pair & 0xFF) as i16 * even[index] + (pair >> 8) as i16 * odd[index];
+        }
+        let row_halves: [i32; TILE_ROWS] = bytemuck::cast(pair_sums);
+        for (dot, halves) in dots.iter_mut().zip(&row_halves) {
+            *dot += (halves >> 16) + (halves << 16 >> 16);
         }
     }
+    dots
+}
+
+#[inline(always)]
+fn repeat_pair(pair: [i16; 2]) -> [i16; GROUP_PAIRS] {
+    bytemuck::cast([bytemuck::cast::<_, u32>(pair); TILE_ROWS])
 }
 
 pub fn transpose_rows(matrix: CodeMatrix, positions: &[u32; TILE_ROWS], output: &mut [Line]) {
@@ -46,7 +78,7 @@ pub fn expand_words(words: &[u64], start: u32, output: &mut Vec<u32>) {
 }
 
 pub fn score_rows(query: &ExactQuery, rows: [&[f32]; SCORE_LANES]) -> [f64; SCORE_LANES] {
-    query.score_rows(rows, |block| std::array::from_fn(|index| block.map(|row| row[index])))
+    query.score_rows(rows, |block| array::from_fn(|index| block.map(|row| row[index])))
 }
 
 #[inline(always)]

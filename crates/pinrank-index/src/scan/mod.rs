@@ -67,7 +67,9 @@ impl Scanner {
             .iter()
             .map(|query| Collector::new(self.kernel, query, query.k, Mode::Speculative))
             .collect();
-        self.seed_thresholds(&collectors);
+        if let Some(sample) = Sample::for_batch(queries) {
+            self.seed_thresholds(&collectors, sample);
+        }
         let results = self.collect_hits(collectors);
 
         let unverified = queries.iter().zip(&results).filter(|(_, hits)| hits.is_none());
@@ -83,8 +85,7 @@ impl Scanner {
     }
 
     /// Raises each threshold to a score that `k` rows almost certainly reach.
-    fn seed_thresholds(&self, collectors: &[Collector]) {
-        let sample = Sample::for_batch(collectors.len());
+    fn seed_thresholds(&self, collectors: &[Collector], sample: Sample) {
         let (seeded, samplers): (Vec<_>, Vec<_>) = collectors
             .iter()
             .filter_map(|collector| {

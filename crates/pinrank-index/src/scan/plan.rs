@@ -78,7 +78,7 @@ impl<'a> Pass<'a> {
         let (prefilter, density) = match access {
             Access::Sequential => {
                 let (index, query_count) = (&target.index, count_members(&groups));
-                let prefilter = index.prefilter.as_deref();
+                let prefilter = index.choose_prefilter(query_count);
                 let can_pay = |prefilter: &&Prefilter| {
                     estimate_relative_cost(prefilter, index.dimension, query_count, 0.0)
                         < MAX_PREFILTER_COST
@@ -134,7 +134,7 @@ impl<'a> Pass<'a> {
             #[inline(always)]
             |_| {
                 let query = self.codes.frame.transform_query(vector);
-                let row_code = self.codes.encode_query(kernel, &query, Precision::Byte);
+                let row_code = self.codes.encode_query(kernel, &query, Precision::Full);
                 match self.prefilter {
                     Some(prefilter) => (row_code, Some(prefilter.encode_query(kernel, &query))),
                     None => (row_code, None),
@@ -199,7 +199,8 @@ fn group_targets<'a>(collectors: &[Collector<'a>]) -> Vec<Vec<MaskGroup<'a>>> {
 fn count_sequential_groups(groups: &[MaskGroup]) -> usize {
     let index = &groups[0].target.index;
     let row_cost = TileCost::for_rows(index.dimension);
-    let sequential_cost = index.prefilter.as_deref().map_or(row_cost, TileCost::for_prefilter);
+    let prefilter = index.choose_prefilter(count_members(groups));
+    let sequential_cost = prefilter.map_or(row_cost, TileCost::for_prefilter);
     let (mut best_count, mut best_saving) = (0, 0.0);
     let (mut query_count, mut gather_cycles) = (0, 0.0);
     for (group_index, MaskGroup { density, members, .. }) in groups.iter().enumerate() {

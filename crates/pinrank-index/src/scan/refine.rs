@@ -85,7 +85,7 @@ impl<'a> Refiner<'a> {
     /// Buffers the pair at `index` of the current chunk.
     fn add_candidate(&mut self, encoded: &EncodedMember, position: u32, index: usize) {
         let EncodedMember { member, row_code, .. } = encoded;
-        let (key, error) = (self.chunk.keys[index], self.chunk.rows[index].error(Precision::Byte));
+        let (key, error) = (self.chunk.keys[index], self.chunk.rows[index].error(Precision::Full));
         let collector = &self.collectors[member.query_index];
         let buffer = &mut self.buffers[member.query_index];
         let (upper_bound, target_index) = (row_code.compute_upper_bound(key), member.target_index);
@@ -145,7 +145,7 @@ impl PairChunk {
         for index in 0..CHUNK_PAIRS {
             let (row, query) = (self.rows[index], &self.queries[index]);
             let dot = self.partial_dots[index].into_iter().fold(0, i32::wrapping_add);
-            let key = query.compute_key(dot, row.scale(), row.bias(), row.error(Precision::Byte));
+            let key = query.compute_key(dot, row.scale(), row.bias(), row.error(Precision::Full));
             self.keys[index] = key;
             word |= u64::from(key >= query.min_key) << index;
         }

@@ -4,6 +4,8 @@ use std::ops::Range;
 
 use crate::{ScanQuery, ScanTarget};
 
+const MIN_TOTAL_K: usize = 512;
+
 /// One row from each run of `stride` positions.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Sample {
@@ -12,9 +14,12 @@ pub struct Sample {
 }
 
 impl Sample {
-    /// Returns a sample that is denser the more queries share its cache misses.
-    pub fn for_batch(query_count: usize) -> Self {
-        Self { stride: (1024 / query_count.isqrt()).next_power_of_two() }
+    /// Returns a sample that is denser the more `queries` share its cache misses, or `None` if they
+    /// ask for too few rows to pay for another round of the scan threads.
+    pub fn for_batch(queries: &[ScanQuery]) -> Option<Self> {
+        let total_k = queries.iter().fold(0, |sum, query| query.k.saturating_add(sum));
+        (total_k >= MIN_TOTAL_K)
+            .then(|| Self { stride: (1024 / queries.len().isqrt()).next_power_of_two() })
     }
 
     /// Returns the rank in the sample whose score is a likely lower bound of the query's k-th best
@@ -55,20 +60,20 @@ mod tests {
 
     #[test]
     fn a_sample_of_only_the_best_rows_causes_an_exact_retry() {
-        let sample = Sample::for_batch(1);
-        let row_count = 100 * sample.stride;
+        let sample = Sample { stride: 1024 };
+        let (row_count, k) = (100 * sample.stride, MIN_TOTAL_K);
         let mut values: Vec<f32> = (0..row_count).map(|position| position as f32).collect();
         sample.list_positions(0..row_count).for_each(|position| values[position] += 1e6);
         let ids = (0..row_count as i64).collect();
         let index = Arc::new(SegmentIndex::build(Metric::Dot, 1, values.clone().into(), ids));
         let targets = Arc::new([ScanTarget { index, filter: None, live: None }]);
-        let query = ScanQuery { vector: vec![1.0], k: 200, min_score: None, targets };
+        let query = ScanQuery { vector: vec![1.0], k, min_score: None, targets };
 
         let retry_count = THRESHOLD_RETRIES.get();
         let hits = Scanner::new(2).rank(&[query]).remove(0);
 
         assert!(THRESHOLD_RETRIES.get() > retry_count);
         values.sort_by(|left, right| right.total_cmp(left));
-        assert_eq!(hits.iter().map(|hit| hit.score as f32).collect::<Vec<_>>(), values[..200]);
+        assert_eq!(hits.iter().map(|hit| hit.score as f32).collect::<Vec<_>>(), values[..k]);
     }
 }
