@@ -42,6 +42,7 @@ pub struct Catalog {
 
 struct Shared {
     pool: EndpointPool,
+    member_ttl: Duration,
     highest_revision: AtomicI64,
     /// Set when the catalog turns out to be replaced or rolled back.
     mismatch: SetOnce<Error>,
@@ -52,14 +53,15 @@ impl Catalog {
     pub async fn connect(config: CatalogConfig) -> Result<Self> {
         let endpoints = std::iter::zip(&config.endpoints, EtcdBackend::create_all(&config)?)
             .map(|(address, backend)| Endpoint::new(address, Arc::new(backend)));
-        let catalog = Self::new(endpoints.collect(), rand::random());
+        let catalog = Self::new(endpoints.collect(), config.member_ttl, rand::random());
         catalog.call(&Request::Read(create_probe_query()), Policy::CONNECT).await?;
         Ok(catalog)
     }
 
     /// Creates an empty catalog in this process. It follows tokio's clock, also when paused.
     pub fn in_memory() -> Self {
-        Self::new(vec![Endpoint::new("memory", Arc::new(LocalBackend::in_memory()))], 0)
+        let endpoint = Endpoint::new("memory", Arc::new(LocalBackend::in_memory()));
+        Self::new(vec![endpoint], CatalogConfig::DEFAULT_MEMBER_TTL, 0)
     }
 
     /// Returns another handle to the same catalog whose calls suffer faults drawn from `seed`.
@@ -68,12 +70,17 @@ impl Catalog {
         let endpoints = self.shared.pool.endpoints.iter().map(|endpoint| {
             Endpoint::new(&endpoint.address, injector.wrap_backend(endpoint.backend.clone()))
         });
-        (Self::new(endpoints.collect(), seed), injector)
+        (Self::new(endpoints.collect(), self.get_member_ttl(), seed), injector)
     }
 
-    fn new(endpoints: Vec<Endpoint>, seed: u64) -> Self {
+    fn new(endpoints: Vec<Endpoint>, member_ttl: Duration, seed: u64) -> Self {
         let pool = EndpointPool::new(endpoints, StdRng::seed_from_u64(seed));
-        let shared = Shared { pool, highest_revision: AtomicI64::new(0), mismatch: SetOnce::new() };
+        let shared = Shared {
+            pool,
+            member_ttl,
+            highest_revision: AtomicI64::new(0),
+            mismatch: SetOnce::new(),
+        };
         Self { shared: Arc::new(shared) }
     }
 
@@ -191,6 +198,10 @@ impl Catalog {
             self.shared.highest_revision.fetch_max(revision, Ordering::AcqRel);
         }
         Ok(response)
+    }
+
+    pub(crate) fn get_member_ttl(&self) -> Duration {
+        self.shared.member_ttl
     }
 
     pub(crate) fn get_highest_revision(&self) -> Revision {

@@ -25,7 +25,7 @@ fn create_client(
     let endpoints = injectors
         .iter()
         .map(|injector| Endpoint::new("test", injector.wrap_backend(backend.clone())));
-    (Catalog::new(endpoints.collect(), seed), injectors)
+    (Catalog::new(endpoints.collect(), crate::CatalogConfig::DEFAULT_MEMBER_TTL, seed), injectors)
 }
 
 #[tokio::test(start_paused = true)]

@@ -10,9 +10,9 @@ use super::{ATTEMPT_TIMEOUT, Catalog, create_probe_query, metrics};
 use crate::backend::Request;
 use crate::{KeyRange, Revision, WatchStream, WatchUpdate};
 
-/// An endpoint that answered no call for this long is probed. With jitter it still exceeds the
-/// interval of membership renewals, so a node's watches on its preferred endpoint send nothing.
-const PROBE_INTERVAL: Duration = Duration::from_millis(1400);
+/// An endpoint that answered no call for this part of the member TTL is probed. With jitter it still
+/// exceeds the interval of renewals, so a node's watches on its preferred endpoint send nothing.
+const PROBE_INTERVAL_FRACTION: f64 = 0.467;
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const REOPEN_DELAY: Duration = Duration::from_millis(200);
 
@@ -40,9 +40,10 @@ impl Catalog {
     async fn wait_for_endpoint_failure(self, endpoint_index: usize) {
         let endpoint = &self.shared.pool.endpoints[endpoint_index];
         let probe = Request::Read(create_probe_query());
+        let probe_interval = self.get_member_ttl().mul_f64(PROBE_INTERVAL_FRACTION);
         loop {
             let success_count = endpoint.success_count.load(Ordering::Relaxed);
-            self.sleep_with_jitter(PROBE_INTERVAL).await;
+            self.sleep_with_jitter(probe_interval).await;
             let is_idle = endpoint.success_count.load(Ordering::Relaxed) == success_count;
             if is_idle && endpoint.call(&probe, PROBE_TIMEOUT).await.is_err() {
                 return;

@@ -12,7 +12,6 @@ use super::member_view::{MEMBER_PREFIX, MemberRecord, MemberView};
 use super::{MirrorState, SharedTask, spawn_shared_task};
 use crate::{Catalog, Compare, KeyRange, Operation, RangeQuery, Transaction, encode_value};
 
-const MEMBER_TTL: Duration = Duration::from_secs(3);
 const RECORD_CHECK_INTERVAL: Duration = Duration::from_secs(20);
 const REJOIN_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 const JOIN_ATTEMPT_COUNT: usize = 4;
@@ -34,6 +33,12 @@ pub struct Roles {
 impl Roles {
     /// Every role.
     pub const ALL: Self = Self { coordinator: true, search: true, fetch: true };
+
+    /// Ranks a node for duties that one coordinator performs for the cluster. Coordinators without
+    /// other roles rank highest: a fetch worker's link and a search node's cores are busy.
+    pub fn get_duty_priority(self) -> impl Ord {
+        [self.coordinator, !self.fetch, !self.search]
+    }
 }
 
 /// What a node publishes about itself.
@@ -53,9 +58,9 @@ pub struct NodeInfo {
 
 /// This node's registration, and its view of the live nodes.
 ///
-/// A node that stops renewing its lease leaves every view within about 5 s, and registers again
-/// when it can. The last view is kept while the catalog is unreachable. Dropping the last clone
-/// without [`leave`](Self::leave) is equivalent to a crash.
+/// A node that stops renewing its lease leaves every view about 2 s after the lease's TTL, and
+/// registers again when it can. The last view is kept while the catalog is unreachable. Dropping the
+/// last clone without [`leave`](Self::leave) is equivalent to a crash.
 ///
 /// A node with only the fetch role starts to watch the members on its first call of `get_nodes`,
 /// `get_node` or `subscribe`, which still returns the view of `join` or the last `refresh`.
@@ -136,7 +141,7 @@ impl Registration {
             let lease = self.record.lock().lease;
             tokio::select! {
                 biased;
-                () = self.catalog.keep_lease_alive(lease, MEMBER_TTL) => {}
+                () = self.catalog.keep_lease_alive(lease, self.catalog.get_member_ttl()) => {}
                 () = self.wait_until_record_absent() => {}
             }
             tracing::warn!(node = %self.node.id, "the membership expired; registering again");
@@ -183,7 +188,7 @@ async fn register_with_retries(catalog: &Catalog, node: &NodeInfo) -> Result<Mem
 }
 
 async fn register_node(catalog: &Catalog, node: &NodeInfo) -> Result<MemberRecord> {
-    let lease = catalog.grant_lease(MEMBER_TTL).await?;
+    let lease = catalog.grant_lease(catalog.get_member_ttl()).await?;
     let record = MemberRecord { node: node.clone(), lease, has_left: false };
     let put = Operation::put_with_lease(format_member_key(node.id), encode_value(&record), lease);
     catalog.transact_idempotent(Transaction::new([], [put])).await?;

@@ -77,7 +77,12 @@ impl EmbeddedServer {
     /// Returns the settings that connect to this server.
     pub fn get_client_config(&self) -> CatalogConfig {
         let credential = Some(self.credential.clone());
-        CatalogConfig { endpoints: vec![self.address.to_string()], credential, tls: None }
+        CatalogConfig {
+            endpoints: vec![self.address.to_string()],
+            credential,
+            tls: None,
+            member_ttl: CatalogConfig::DEFAULT_MEMBER_TTL,
+        }
     }
 
     /// Stops the server, and returns once its port and its file lock are released.

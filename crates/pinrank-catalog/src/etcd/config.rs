@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use pinrank_core::{Error, Result};
 use tonic::codegen::http::uri::Authority;
@@ -16,6 +17,9 @@ pub struct CatalogConfig {
     pub credential: Option<Credential>,
     /// Enables TLS.
     pub tls: Option<CatalogTls>,
+    /// How long this node stays a member without reaching the catalog. An idle node calls the
+    /// catalog three to four times in this period.
+    pub member_ttl: Duration,
 }
 
 /// A catalog user. Its `Debug` output omits the password.
@@ -39,6 +43,9 @@ pub struct CatalogTls {
 }
 
 impl CatalogConfig {
+    /// The default of [`Self::member_ttl`].
+    pub const DEFAULT_MEMBER_TTL: Duration = Duration::from_secs(3);
+
     /// Parses `etcd://HOST:PORT,HOST:PORT,...` into settings without a credential or TLS.
     pub fn parse_url(url: &str) -> Result<Self> {
         if url.contains('@') {
@@ -56,7 +63,7 @@ impl CatalogConfig {
                     "catalog URL '{url}' does not have the form etcd://HOST:PORT[,HOST:PORT...]"
                 ))
             })?;
-        Ok(Self { endpoints, credential: None, tls: None })
+        Ok(Self { endpoints, credential: None, tls: None, member_ttl: Self::DEFAULT_MEMBER_TTL })
     }
 }
 

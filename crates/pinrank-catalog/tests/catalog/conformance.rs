@@ -60,6 +60,14 @@ async fn check_compares(catalog: &Catalog) {
     let second = catalog.put("compare/b", "2").await.unwrap();
     let differs =
         |key| Compare::new(key, CompareOperator::NotEqual, CompareTarget::Value("1".into()));
+    let precedes = |key, value: &'static [u8]| {
+        Compare::new(key, CompareOperator::Less, CompareTarget::Value(value.into()))
+    };
+    let has_keys = |prefix| Compare {
+        range: KeyRange::prefix(prefix),
+        operator: CompareOperator::Greater,
+        target: CompareTarget::CreateRevision(0),
+    };
     for (compare, expected) in [
         (Compare::absent("compare/a"), false),
         (Compare::absent("compare/"), true),
@@ -72,6 +80,14 @@ async fn check_compares(catalog: &Catalog) {
         (Compare::value("compare/c", ""), false),
         (differs("compare/b"), true),
         (differs("compare/c"), false),
+        (precedes("compare/a", b"2"), true),
+        (precedes("compare/a", b"1"), false),
+        (precedes("compare/a", b"1\0"), true),
+        (precedes("compare/a", b"\xff"), true),
+        (precedes("compare/b", b"10"), false),
+        (precedes("compare/c", b"2"), false),
+        (has_keys("compare/"), true),
+        (has_keys("empty/"), false),
         (Compare::unmodified_since(KeyRange::prefix("compare/"), first), false),
         (Compare::unmodified_since(KeyRange::prefix("compare/"), second), true),
         (Compare::unmodified_since(KeyRange::prefix("empty/"), 1), true),

@@ -105,7 +105,12 @@ impl EtcdCluster {
             (command, child)
         };
         let members = (0..member_count).map(start_member).collect();
-        let config = CatalogConfig { endpoints, credential: None, tls: None };
+        let config = CatalogConfig {
+            endpoints,
+            credential: None,
+            tls: None,
+            member_ttl: CatalogConfig::DEFAULT_MEMBER_TTL,
+        };
         Some(Self { config, members, _directory: directory })
     }
 

@@ -1,13 +1,14 @@
 //! The controller: one coordinator that maintains placement, drives repair and removes garbage.
 //!
-//! It is the live coordinator with the lowest node ID, which costs no catalog request. Two nodes
-//! may briefly both act as the controller; that is harmless, because each change is a CAS or rests
-//! on evidence that stays true.
+//! It is the live coordinator with the highest duty priority and then the lowest node ID, which
+//! costs no catalog request. Two nodes may briefly both act as the controller; that is harmless,
+//! because each change is a CAS or rests on evidence that stays true.
 
 mod fencing;
 mod round;
 mod survey;
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
@@ -74,7 +75,8 @@ pub(crate) fn add_routes(context: &Arc<Context>, router: &mut Router) {
 }
 
 fn find_controller(nodes: &[NodeInfo]) -> Option<&NodeInfo> {
-    nodes.iter().find(|node| node.roles.coordinator)
+    let coordinators = nodes.iter().filter(|node| node.roles.coordinator);
+    coordinators.min_by_key(|node| Reverse(node.roles.get_duty_priority()))
 }
 
 fn get_controller_address(context: &Context) -> Result<String> {

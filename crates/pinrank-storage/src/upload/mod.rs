@@ -13,6 +13,7 @@ use pinrank_core::{FileId, FileRef, GroupId, Result, UploadId, compute_checksum}
 pub(crate) use record::UploadListing;
 pub use record::UploadTicket;
 
+use self::replicate::HedgeDelays;
 use crate::context::{Context, run_sized};
 use crate::{metrics, placement, tombstone};
 
@@ -26,6 +27,7 @@ pub struct Upload {
     /// The attempts that `write_file` did not return, so that no commit can reference them.
     abandoned_files: Mutex<Vec<FileRef>>,
     is_committed: AtomicBool,
+    hedge_delays: HedgeDelays,
 }
 
 impl Upload {
@@ -38,6 +40,7 @@ impl Upload {
             attempted_files: Mutex::default(),
             abandoned_files: Mutex::default(),
             is_committed: AtomicBool::new(false),
+            hedge_delays: HedgeDelays::default(),
         })
     }
 
@@ -67,11 +70,15 @@ impl Upload {
                 let file = allocate_file(placement::choose_store_group());
                 store.write_file(file.id, bytes).await.map(|()| file)
             }
-            None => replicate::write_replicas(&self.context, bytes, &allocate_file).await,
+            None => {
+                replicate::write_replicas(&self.context, bytes, &allocate_file, &self.hedge_delays)
+                    .await
+            }
         };
         let mut abandoned_files = attempts.into_inner();
         abandoned_files.retain(|file| outcome.as_ref() != Ok(file));
         metrics::ABANDONED_WRITES.inc_by(abandoned_files.len() as u64);
+        replicate::delete_abandoned_replicas(&self.context, &abandoned_files);
         self.abandoned_files.lock().extend(abandoned_files);
         outcome.inspect(|_| metrics::UPLOADED_BYTES.inc_by(length))
     }

@@ -14,14 +14,17 @@ use tokio::time::{Instant, sleep, timeout};
 use super::select::select_group;
 use crate::context::Context;
 use crate::disk::CHUNK_BYTES;
+use crate::placement::Group;
 use crate::protocol::{
-    SMALL_FILE_BYTES, WRITE_SERVICE, WriteReplica, receive_message, send_bytes, send_message,
+    DeleteFiles, SMALL_FILE_BYTES, WRITE_SERVICE, WriteReplica, receive_message, send_bytes,
+    send_message,
 };
 
 /// A member without progress for this long is stalled, and the write is hedged to another group.
 /// The delay of large files is long, because their hedges add load to a busy cluster.
 const SMALL_FILE_HEDGE_DELAY: Duration = Duration::from_millis(40);
-const LARGE_FILE_HEDGE_DELAY: Duration = Duration::from_secs(2);
+const MIN_LARGE_FILE_HEDGE_DELAY: Duration = Duration::from_secs(2);
+const MAX_LARGE_FILE_HEDGE_DELAY: Duration = Duration::from_secs(10);
 const MAX_CONCURRENT_ATTEMPTS: usize = 3;
 
 /// A member without progress for this long has failed.
@@ -31,19 +34,59 @@ const PROGRESS_TIMEOUT: Duration = Duration::from_secs(20);
 const AVAILABILITY_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
+/// Adapts one upload's hedge delays to the load: where every transfer is slow, a hedge gains nothing.
+#[derive(Default)]
+pub(super) struct HedgeDelays {
+    /// The duration of the successful attempt of the last large file.
+    last_transfer_duration: Mutex<Duration>,
+}
+
+impl HedgeDelays {
+    fn get_delay(&self, length: u64) -> Duration {
+        let duration = *self.last_transfer_duration.lock();
+        if length <= SMALL_FILE_BYTES {
+            return (duration / 2).clamp(SMALL_FILE_HEDGE_DELAY, MIN_LARGE_FILE_HEDGE_DELAY);
+        }
+        (duration * 2).clamp(MIN_LARGE_FILE_HEDGE_DELAY, MAX_LARGE_FILE_HEDGE_DELAY)
+    }
+
+    fn record_transfer(&self, length: u64, duration: Duration) {
+        if length > SMALL_FILE_BYTES {
+            *self.last_transfer_duration.lock() = duration;
+        }
+    }
+}
+
+/// Frees the space of large attempts that no commit can reference, without waiting for the end of
+/// their upload. The tombstones that close the upload cover any failure.
+pub(super) fn delete_abandoned_replicas(context: &Context, files: &[FileRef]) {
+    let map = context.placement.get_map();
+    for file in files.iter().filter(|file| file.length > SMALL_FILE_BYTES) {
+        for node_id in map.groups.get(&file.group).into_iter().flat_map(Group::iter_holders) {
+            let Some(address) = context.get_address(node_id) else { continue };
+            let request = DeleteFiles { node_id, file_ids: vec![file.id] };
+            let rpc_client = context.rpc_client.clone();
+            tokio::spawn(
+                async move { rpc_client.call(&address, &request, PROGRESS_TIMEOUT).await },
+            );
+        }
+    }
+}
+
 /// Returns the file of the first attempt that every member of its group has made durable.
 pub(super) async fn write_replicas(
     context: &Context,
     bytes: Bytes,
     allocate_file: &(dyn Fn(GroupId) -> FileRef + Sync),
+    hedge_delays: &HedgeDelays,
 ) -> Result<FileRef> {
-    let is_small = bytes.len() as u64 <= SMALL_FILE_BYTES;
-    let hedge_delay = if is_small { SMALL_FILE_HEDGE_DELAY } else { LARGE_FILE_HEDGE_DELAY };
+    let hedge_delay = hedge_delays.get_delay(bytes.len() as u64);
     let write = ReplicatedWrite {
         context,
         bytes,
         allocate_file,
         hedge_delay,
+        hedge_delays,
         failures: Mutex::default(),
         progress_times: Mutex::default(),
     };
@@ -82,6 +125,7 @@ struct ReplicatedWrite<'a> {
     bytes: Bytes,
     allocate_file: &'a (dyn Fn(GroupId) -> FileRef + Sync),
     hedge_delay: Duration,
+    hedge_delays: &'a HedgeDelays,
     failures: Mutex<HashMap<NodeId, Error>>,
     /// The time of the last progress of each unfinished transfer.
     progress_times: Mutex<HashMap<(FileId, NodeId), Instant>>,
@@ -121,7 +165,9 @@ impl ReplicatedWrite<'_> {
             self.progress_times.lock().remove(&(file.id, node_id));
             outcome.map_err(|error| (node_id, error))
         });
+        let start_time = Instant::now();
         let Err((node_id, error)) = try_join_all(transfers).await else {
+            self.hedge_delays.record_transfer(file.length, start_time.elapsed());
             return Ok(AttemptOutcome::Stored(file));
         };
         tracing::debug!(%node_id, %error, "a replica write failed");

@@ -15,7 +15,8 @@ use crate::compaction::Policy;
 /// The least time between two runs of any task.
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// Leases and retention periods end without a commit, so an unchanged table is collected too.
-const COLLECTION_INTERVAL: Duration = Duration::from_secs(15);
+/// Each collection that raises the floor writes a checkpoint.
+const COLLECTION_INTERVAL: Duration = Duration::from_secs(30);
 const PACK_SCAN_INTERVAL: Duration = Duration::from_secs(60);
 const REQUEST_EXPIRY_INTERVAL: Duration = Duration::from_secs(300);
 /// The coordinator of this ID does the work that belongs to no existing table.

@@ -21,6 +21,9 @@ const MAX_SMALL_WRITE_IDS: usize = 1000;
 const SMALL_WRITE_HEDGE_DELAY: Duration = Duration::from_millis(100);
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(1500);
+/// A bulk loader's own link is saturated, so a late reply says little about the coordinator.
+const BULK_UPSERT_PROBE_TIMEOUT: Duration = Duration::from_secs(10);
+const MIN_BULK_UPSERT_IDS: usize = 10_000;
 
 /// Both instantiations reach the same handler, over different connections.
 #[derive(Serialize, Deserialize)]
@@ -52,10 +55,8 @@ impl TableWriter {
     /// Returns false if this node maintains no table, whatever tables exist.
     pub(super) fn may_coordinate_tables(&self) -> bool {
         let membership = &self.context.membership;
-        membership
-            .get_nodes()
-            .iter()
-            .all(|node| get_priority(node) <= get_priority(membership.local_node()))
+        let local_priority = membership.local_node().roles.get_duty_priority();
+        membership.get_nodes().iter().all(|node| node.roles.get_duty_priority() <= local_priority)
     }
 
     /// Executes `request` on the table's coordinator, and also here if that node fails or is slow.
@@ -113,9 +114,11 @@ impl TableWriter {
             return rpc_client.mark_suspect(address);
         }
         let mut probe_interval = if is_urgent { MIN_PROBE_INTERVAL } else { MAX_PROBE_INTERVAL };
+        let is_bulk = !is_urgent && count_ids(mutation) >= Some(MIN_BULK_UPSERT_IDS);
         loop {
             sleep(probe_interval).await;
-            if rpc_client.ping(address, probe_interval).await.is_err() {
+            let probe_timeout = if is_bulk { BULK_UPSERT_PROBE_TIMEOUT } else { probe_interval };
+            if rpc_client.ping(address, probe_timeout).await.is_err() {
                 return;
             }
             probe_interval = MAX_PROBE_INTERVAL.min(2 * probe_interval);
@@ -130,11 +133,6 @@ fn count_ids(mutation: &Mutation) -> Option<usize> {
     }
 }
 
-/// Prefers coordinators without other roles: a fetch worker's link and a search node's cores are busy.
-fn get_priority(node: &NodeInfo) -> [bool; 3] {
-    [node.roles.coordinator, !node.roles.fetch, !node.roles.search]
-}
-
 /// Selects by rendezvous hashing among the coordinators of the highest priority.
 fn select_coordinator<'a>(
     nodes: impl Iterator<Item = &'a NodeInfo>,
@@ -144,7 +142,7 @@ fn select_coordinator<'a>(
     const MULTIPLIER: u128 = 0x9e37_79b9_7f4a_7c15_f39c_c060_5ced_c835;
     nodes.filter(|node| node.roles.coordinator).max_by_key(|node| {
         let combined = u128::from_le_bytes(node.id.0) ^ u128::from_le_bytes(table_id.0);
-        (get_priority(node), combined.wrapping_mul(MULTIPLIER))
+        (node.roles.get_duty_priority(), combined.wrapping_mul(MULTIPLIER))
     })
 }
 

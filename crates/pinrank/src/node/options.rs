@@ -35,6 +35,10 @@ pub struct NodeOptions {
     /// How long a worker may be offline before other workers copy its files
     #[arg(long, value_name = "SECONDS")]
     replace_after_seconds: Option<u64>,
+    /// How long this node stays a member without reaching the catalog; 12 suits hundreds of workers
+    #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(2..=3600))]
+    #[arg(default_value_t = CatalogConfig::DEFAULT_MEMBER_TTL.as_secs())]
+    member_ttl_seconds: u64,
     /// The bytes per second that this worker copies for repair and rebalancing
     #[arg(long, value_name = "SIZE")]
     repair_rate: Option<ByteSize>,
@@ -119,6 +123,7 @@ impl NodeOptions {
                 certificate_path: self.catalog_cert.clone(),
                 key_path: self.catalog_key.clone(),
             }),
+            member_ttl: Duration::from_secs(self.member_ttl_seconds),
             ..CatalogConfig::parse_url(url)?
         })
     }
