@@ -6,8 +6,8 @@ use std::array;
 use bytemuck::{cast, cast_ref, cast_slice, cast_slice_mut};
 
 use super::{
-    CodeMatrix, ExactQuery, InstructionSet, Kernel, SCORE_LANES, TILE_ROWS, Tile, TileQuery,
-    portable,
+    CodeMatrix, ExactQuery, InstructionSet, Kernel, QUERY_GROUP, SCORE_LANES, TILE_ROWS, Tile,
+    TileQuery, portable,
 };
 use crate::memory::{Line, prefetch_lines};
 
@@ -28,12 +28,21 @@ pub fn vectorize<T>(function: impl FnOnce(Kernel) -> T) -> T {
 
 #[target_feature(enable = "avx2,fma")]
 pub fn scan_tile(tile: Tile, queries: &[TileQuery], words: &mut [u64], upcoming: &[Line]) {
-    prefetch_lines(upcoming);
     let groups: &[[__m256i; TILE_REGISTERS]] = cast_slice(tile.codes);
     let [scales, biases, errors]: &[[__m256; TILE_REGISTERS]; 3] = cast_ref(tile.terms);
+    // A burst of prefetches would stall a small batch, so they are spread over its loops.
+    let is_spread = (1..=QUERY_GROUP).contains(&queries.len()) && !upcoming.is_empty();
+    let step_count = if is_spread { groups.len() * queries.len() } else { 1 };
+    if !is_spread {
+        prefetch_lines(upcoming);
+    }
+    let mut upcoming = upcoming.chunks(upcoming.len().div_ceil(step_count).max(1));
     for (query, word) in queries.iter().zip(words) {
         let mut dots = [_mm256_set1_epi32(query.terms.initial_dot); TILE_REGISTERS];
         for (group, &codes) in groups.iter().zip(cast_slice::<_, i32>(query.codes)) {
+            if is_spread && let Some(lines) = upcoming.next() {
+                prefetch_lines(lines);
+            }
             for (dot, &rows) in dots.iter_mut().zip(group) {
                 *dot = add_products(*dot, rows, _mm256_set1_epi32(codes));
             }

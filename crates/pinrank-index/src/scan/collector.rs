@@ -21,7 +21,6 @@ const MAX_RESERVED_CANDIDATES: usize = 4096;
 #[derive(Clone, Copy)]
 pub struct Candidate {
     pub upper_bound: f64,
-
     pub target_index: u32,
     pub position: u32,
 }
@@ -61,7 +60,6 @@ pub struct Collector<'a> {
 #[derive(Default)]
 struct State {
     candidates: Vec<Candidate>,
-
     /// The candidates' lower estimates that may exceed the threshold.
     lower_estimates: Vec<f64>,
     hits: Vec<Hit>,
@@ -177,7 +175,14 @@ impl<'a> Collector<'a> {
 
     fn prune_candidates(&self, candidates: &mut Vec<Candidate>) {
         let threshold = self.get_threshold();
-        candidates.retain(|candidate| candidate.upper_bound >= threshold);
+        // Unlike `retain`, this has no branch to mispredict.
+        let mut kept_count = 0;
+        for index in 0..candidates.len() {
+            let candidate = candidates[index];
+            candidates[kept_count] = candidate;
+            kept_count += usize::from(candidate.upper_bound >= threshold);
+        }
+        candidates.truncate(kept_count);
     }
 
     fn rescore(&self, candidates: &[Candidate]) -> Vec<Hit> {
@@ -233,7 +238,6 @@ fn list_unencoded_rows(query: &ScanQuery) -> Vec<Candidate> {
         let matches = (0..target.index.row_count()).filter(|&position| target.contains(position));
         candidates.extend(matches.map(|position| Candidate {
             upper_bound: f64::INFINITY,
-
             target_index,
             position: position as u32,
         }));

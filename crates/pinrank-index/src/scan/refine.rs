@@ -10,6 +10,7 @@ use crate::Kernel;
 use crate::codes::{Precision, RowTerms};
 use crate::kernel::{CodeMatrix, QueryTerms, TILE_ROWS, TileQuery};
 use crate::mask::iter_set_bits;
+use crate::memory::prefetch_element;
 
 /// The number of pairs that are bounded at once: one for each bit of a word.
 pub const CHUNK_PAIRS: usize = 64;
@@ -90,10 +91,14 @@ impl<'a> Refiner<'a> {
         let buffer = &mut self.buffers[member.query_index];
         let (upper_bound, target_index) = (row_code.compute_upper_bound(key), member.target_index);
         buffer.candidates.push(Candidate { upper_bound, target_index, position });
+        // The buffers of a large batch do not fit the L1 cache.
+        prefetch_element(&buffer.candidates, buffer.candidates.len() + 1);
         let lower_estimate = row_code.estimate_lower_bound(key, error);
-        if lower_estimate > collector.get_threshold() {
-            buffer.lower_estimates.push(lower_estimate);
-        }
+        // Pushing and truncating avoids an unpredictable branch.
+        let is_kept = lower_estimate > collector.get_threshold();
+        let kept_count = buffer.lower_estimates.len() + usize::from(is_kept);
+        buffer.lower_estimates.push(lower_estimate);
+        buffer.lower_estimates.truncate(kept_count);
         if collector.is_buffer_full(buffer) {
             collector.add_candidates(buffer);
         }
