@@ -17,14 +17,9 @@ const UNCONGESTED_STEP: f64 = 0.1;
 /// Counts as a running search until it is dropped.
 #[derive(Debug)]
 pub struct SearchPermit {
-    permits: Arc<()>,
-}
-
-impl SearchPermit {
-    /// Counts the coordinator's running interactive searches, this one included.
-    pub fn count_running_searches(&self) -> usize {
-        Arc::strong_count(&self.permits) - 1
-    }
+    /// Whether the search was admitted well below the limit, so that extra work delays no other.
+    pub has_spare_capacity: bool,
+    _permits: Arc<()>,
 }
 
 /// An adaptive limit on the number of running searches.
@@ -42,13 +37,14 @@ impl Default for ConcurrencyLimit {
 
 impl ConcurrencyLimit {
     pub fn try_acquire_permit(&self) -> Result<SearchPermit> {
-        let running_count = self.count_permits();
-        if running_count >= *self.limit.lock() {
+        let (running_count, limit) = (self.count_permits(), *self.limit.lock());
+        if running_count >= limit {
             return Err(Error::overloaded(format!(
                 "the search nodes are at capacity, and {running_count} searches are waiting"
             )));
         }
-        Ok(SearchPermit { permits: self.permits.clone() })
+        let has_spare_capacity = running_count < limit / 2.0;
+        Ok(SearchPermit { has_spare_capacity, _permits: self.permits.clone() })
     }
 
     /// Records whether any node that took part in a ranking was congested.

@@ -1,6 +1,6 @@
 //! Pins a snapshot and starts to open a cursor on it. See journal/search-latency.md.
 //!
-//! A pin costs a round trip to the catalog. On a nearly idle coordinator, a small search does not
+//! A pin costs a round trip to the catalog. Unless the cluster is congested, a small search does not
 //! wait for it, but starts on the newest version that the node has seen. That work is kept only if
 //! the pin returns the same snapshot, so results are the same either way.
 
@@ -19,8 +19,6 @@ use super::cursor::Cursor;
 use crate::coordinator::Coordinator;
 use crate::scatter::SearchPermit;
 
-/// With more running searches, scan passes dominate the latency and repeated work delays others.
-const MAX_SPECULATIVE_SEARCH_COUNT: usize = 2;
 const MAX_TABLE_ID_HINT_COUNT: u64 = 10_000;
 
 /// A cursor with its first block.
@@ -45,8 +43,7 @@ impl Coordinator {
         let open_cursor = |snapshot, request, reservation| {
             maybe_done(Cursor::open(self.search.clone(), snapshot, request, reservation).boxed())
         };
-        let may_speculate = permit
-            .is_some_and(|permit| permit.count_running_searches() <= MAX_SPECULATIVE_SEARCH_COUNT)
+        let may_speculate = permit.is_some_and(|permit| permit.has_spare_capacity)
             && (&request.version, &request.tag, &request.lease) == (&None, &None, &None);
         let head = may_speculate.then(|| self.find_watched_head(&request.table)).flatten();
         let (pin, reservation) = if let Some(head) = head {
