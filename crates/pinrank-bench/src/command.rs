@@ -9,6 +9,7 @@ use futures::future::select;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::audit::{CheckHistoryOptions, RecordHistoryOptions};
+use crate::endurance::EnduranceCommand;
 use crate::main_job::MainJobOptions;
 use crate::options::{ConnectionOptions, Shard};
 use crate::record::Output;
@@ -39,6 +40,9 @@ enum Command {
     Tcp(TcpCommand),
     /// Start a local cluster, load it, and verify a batch under writes and faults.
     MainJob(MainJobOptions),
+    /// Start a local cluster, and run a long scenario on it.
+    #[command(subcommand)]
+    Endurance(EnduranceCommand),
     /// Send conflicting writes, reads and leases to a new table, and record every outcome.
     RecordHistory(RecordHistoryOptions),
     /// Check a recorded history against the guarantees, and print its outages.
@@ -107,6 +111,7 @@ impl CommandLine {
             Command::Tcp(TcpCommand::Sink(options)) => options.run().await,
             Command::RecordHistory(options) => options.run(listen_for_stop_signal()?).await,
             Command::CheckHistory(options) => options.run(),
+            Command::Endurance(command) => command.run(listen_for_stop_signal()?).await,
             Command::MainJob(options) => options.run(listen_for_stop_signal()?).await,
         }
     }

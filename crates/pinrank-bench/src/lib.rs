@@ -31,6 +31,7 @@ mod check;
 mod clock;
 mod command;
 mod dataset;
+mod endurance;
 mod harness;
 mod load;
 mod main_job;
@@ -39,6 +40,7 @@ mod random;
 mod record;
 mod report;
 mod run;
+mod scenario;
 mod tcp;
 mod workload;
 

@@ -45,6 +45,18 @@ impl Report {
         check_violations(&self.violations)
     }
 
+    /// Fails unless at least `expected_count` requests of `kind` succeeded and none failed.
+    pub(crate) fn check_requests(&self, kind: &str, expected_count: u16) -> Result<()> {
+        let success_count = self.get_figure(&format!("{kind} successes"))?;
+        let error_count = self.get_figure(&format!("{kind} errors"))?;
+        ensure!(
+            success_count >= expected_count.into() && error_count == 0.0,
+            "{success_count} {kind} requests succeeded and {error_count} failed: {:?}",
+            self.error_messages
+        );
+        Ok(())
+    }
+
     /// Returns the figures as one JSON object. A quantile that falls on a failed request is null.
     pub fn to_json(&self) -> serde_json::Value {
         self.figures.iter().map(|figure| (figure.name.clone(), figure.value)).collect()

@@ -76,6 +76,10 @@ impl LoadDriver {
         self.stop.cancel();
     }
 
+    pub(crate) fn is_stopped(&self) -> bool {
+        self.stop.is_cancelled()
+    }
+
     /// Waits until the batch jobs have received `row_count` rows in total.
     pub async fn wait_for_batch_rows(&self, row_count: u64) {
         let _ = self.batch_row_count.subscribe().wait_for(|&count| count >= row_count).await;

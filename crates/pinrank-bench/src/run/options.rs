@@ -59,6 +59,9 @@ pub struct RunOptions {
     /// mixed, none, cleared, or the percentage of rows that match
     #[arg(long, value_name = "FILTER", default_value = "none")]
     pub(crate) batch_filter: FilterChoice,
+    /// The rows per second that each batch job consumes [default: unlimited]
+    #[arg(long = "batch-row-rate", value_name = "RATE", value_parser = parse_rate)]
+    pub(crate) batch_row_interval: Option<Duration>,
 
     /// The editors' searches per second, as Poisson arrivals in an open loop
     #[arg(long = "editor-rate", value_name = "RATE", value_parser = parse_rate)]

@@ -176,6 +176,12 @@ impl LoadDriver {
                 self.batch_row_count.send_modify(|count| *count += batch.num_rows() as u64);
             }
             checker.check_batch(batch, byte_count).await?;
+            if request.kind == RequestKind::Batch
+                && let Some(interval) = self.options.batch_row_interval
+            {
+                let resume_time = request.scheduled_time + interval.mul_f64(row_count as f64);
+                self.stop.run_until_cancelled(sleep_until(resume_time)).await;
+            }
         };
         job.batch_count += match outcome {
             Outcome::Complete => 1.0,
