@@ -105,7 +105,8 @@ components for SIFT instead of 32. In all, the SIFT batch went from 237 to 118 m
 
 ## The cost model
 
-`scan/cost.rs` takes 3 bytes a cycle from the 8-core read rate, and 26 cycles a pair from the table
+`scan/cost.rs` took 3 bytes a cycle from the 8-core read rate, and 26 cycles a pair from the table
 above. Gathering 15% of the rows cost about half as much as streaming all of them, and 1% about a
 tenth: hence the random-access penalty of 5 and the saturating curve. The first model had a
-penalty of 1.6 and 8 cycles a pair.
+penalty of 1.6 and 8 cycles a pair. [scan-small-batches.md](scan-small-batches.md) has the later
+changes to these constants, to prefetching and to the PCA prefix.
