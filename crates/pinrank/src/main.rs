@@ -7,11 +7,16 @@ mod node;
 mod process;
 
 use std::process::ExitCode;
+use std::time::Duration;
 
 use clap::{Parser, Subcommand};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Each thread holds allocator pages. Blocking threads take tasks in turn, so with tokio's default
+/// of 10 s a light load keeps all threads of the largest burst. See journal/scaling-faults.md.
+const BLOCKING_THREAD_IDLE_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// Exact, ranked vector search over versioned tables.
 #[derive(Parser)]
@@ -34,8 +39,15 @@ enum Command {
     Client(Box<commands::ClientCommand>),
 }
 
-#[tokio::main]
-async fn main() -> ExitCode {
+fn main() -> ExitCode {
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .enable_all()
+        .thread_keep_alive(BLOCKING_THREAD_IDLE_TIMEOUT)
+        .build();
+    runtime.expect("the runtime must start").block_on(run_command())
+}
+
+async fn run_command() -> ExitCode {
     process::raise_file_limit();
     let outcome = match Arguments::parse().command {
         Command::Demo(command) => command.run().await,
