@@ -106,5 +106,5 @@ The first comparisons with Lance ran on tmpfs and gave 2.6x and 2.5x, at 0.95 an
 gave 3.9x and 3.0x, at 0.68 and 0.70. Page lookups were 10% of a tmpfs profile and 4% of an ext4 one, but the
 row count and the machine's other load differed too, so the file system's share of that gap is not established.
 
-A node's resident memory grew by up to 650 MiB during one 328 GB stream. We suspect memory that the allocator
-keeps for blocking threads, but have not confirmed that.
+A node's resident memory grew by up to 650 MiB during one 328 GB stream. It is a plateau, mostly of memory that
+the allocator keeps; see scaling-faults.md.
