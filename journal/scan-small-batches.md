@@ -87,11 +87,16 @@ group. The same steps on arrays of one register gained under 10% in the scanner.
 
 ## What is left
 
-For 500 x top 1,000, the int8 peak allows about 105 ms on random rows. Before the change to large
+For 500 x top 1,000, an int8 peak of 2.4 to 3.1 G allows 105 to 81 ms on random rows. Before the change to large
 batches, a fast run spent 6 ms on the sample, 117 on the scan and 16 on rescoring and sorting. On SIFT
 these were 8, 85 and 18; the tile kernel is 48% of that profile, and refining 32,000 survivors a query
 26%. No other part exceeds 5%, so 12 times FAISS needs another design, such as cluster order with
 residual codes, and not tuning. Those are still not built.
+
+Through a client, the speedup over FAISS for one query went from 3.7-4.4 to 4.8-5.0 (random) and from
+1.6-1.7 to 1.9-2.1 (SIFT), and did not move for 500 queries. The absolute times were worse than half an
+hour before, and so were those of FAISS (41 to 50 ms against 28 for one random query). The p99 of
+2,000 searches a second on one node was also worse: 51 to 100 ms against 41 to 43.
 
 A second AMD EPYC guest, which ran nothing else, had no AVX-512 VNNI. All changes together, with its
 AVX2 kernel on random rows, in five alternating runs (median milliseconds and range):
