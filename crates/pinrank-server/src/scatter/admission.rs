@@ -10,6 +10,8 @@ use pinrank_core::{Error, Result};
 
 /// Enough concurrent searches to share scan passes efficiently.
 const MIN_LIMIT: f64 = 32.0;
+/// Also bounds the coordinator's own work when no ranking completes to report congestion.
+const MAX_LIMIT: f64 = 384.0;
 /// The change of the limit for each ranking: -20% or +10% in one round trip.
 const CONGESTED_STEP: f64 = 0.2;
 const UNCONGESTED_STEP: f64 = 0.1;
@@ -31,7 +33,7 @@ pub(super) struct ConcurrencyLimit {
 
 impl Default for ConcurrencyLimit {
     fn default() -> Self {
-        Self { permits: Arc::default(), limit: Mutex::new(f64::INFINITY) }
+        Self { permits: Arc::default(), limit: Mutex::new(MAX_LIMIT) }
     }
 }
 
@@ -52,7 +54,7 @@ impl ConcurrencyLimit {
         let mut limit = self.limit.lock();
         *limit = match is_congested {
             true => (limit.min(self.count_permits()) - CONGESTED_STEP).max(MIN_LIMIT),
-            false => *limit + UNCONGESTED_STEP,
+            false => (*limit + UNCONGESTED_STEP).min(MAX_LIMIT),
         };
     }
 
@@ -75,11 +77,11 @@ mod tests {
     fn limit_falls_with_congestion_and_recovers_without() {
         let limit = ConcurrencyLimit::default();
         let permits = acquire_permits(&limit);
-        assert_eq!(permits.len(), 1000);
+        assert_eq!(permits.len(), 384);
         (0..1002).for_each(|_| limit.record_ranking(true));
         assert_eq!(limit.try_acquire_permit().unwrap_err().code, ErrorCode::Overloaded);
         drop(permits);
-        assert_eq!(acquire_permits(&limit).len(), 800);
+        assert_eq!(acquire_permits(&limit).len(), 184);
 
         limit.record_ranking(true);
         assert_eq!(acquire_permits(&limit).len(), 32);

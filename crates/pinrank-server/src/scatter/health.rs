@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use moka::sync::Cache;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use pinrank_core::{FileId, NodeId};
 use pinrank_rpc::RpcClient;
 use tokio::time::{Instant, timeout};
@@ -17,6 +17,11 @@ const PING_TIMEOUT: Duration = Duration::from_millis(100);
 /// A node is avoided already when a ping has taken this long. That is weak evidence, which a stall
 /// of the coordinator would give for every node, so only one node at a time is avoided for it.
 const LATE_PING_DELAY: Duration = Duration::from_millis(15);
+/// More simultaneously late pings than this indicate congestion at the coordinator. Avoiding those
+/// nodes would send every part twice, and sustain it. See journal/full-scale.md.
+const MAX_LATE_NODE_COUNT: usize = 3;
+/// Under such congestion, only a node that is silent for this long is suspect.
+const CONGESTED_PING_TIMEOUT: Duration = Duration::from_secs(2);
 /// After a node reports that it is loading a segment, other owners are preferred for this long.
 const LOADING_BACKOFF: Duration = Duration::from_millis(250);
 const CONTACT_RETENTION: Duration = Duration::from_secs(60);
@@ -34,8 +39,8 @@ pub(super) struct NodeHealth {
     loading_segments: Cache<(NodeId, FileId), ()>,
     /// The nodes that appear in `loading_segments`.
     loading_nodes: Cache<NodeId, ()>,
-    /// The node whose ping has exceeded [`LATE_PING_DELAY`].
-    late_node: Mutex<Option<NodeId>>,
+    /// The nodes whose ping has exceeded [`LATE_PING_DELAY`], the earliest first.
+    late_nodes: RwLock<Vec<NodeId>>,
     /// The time of the last reply from, or ping to, each node.
     contact_times: Cache<NodeId, Arc<Mutex<Option<Instant>>>>,
 }
@@ -46,7 +51,7 @@ impl NodeHealth {
             rpc_client,
             loading_segments: Cache::builder().time_to_live(LOADING_BACKOFF).build(),
             loading_nodes: Cache::builder().time_to_live(LOADING_BACKOFF).build(),
-            late_node: Mutex::default(),
+            late_nodes: RwLock::default(),
             contact_times: Cache::builder().time_to_idle(CONTACT_RETENTION).build(),
         }
     }
@@ -57,7 +62,7 @@ impl NodeHealth {
 
     /// Returns whether `node` is suspect, or probably about to be.
     pub fn is_unresponsive(&self, node: &Member) -> bool {
-        *self.late_node.lock() == Some(node.id) || self.is_suspect(node)
+        self.late_nodes.read().first() == Some(&node.id) || self.is_suspect(node)
     }
 
     /// Returns whether `node` is [`Availability::Ready`] for every segment.
@@ -89,17 +94,26 @@ impl NodeHealth {
     pub fn probe_if_silent(self: &Arc<Self>, node: &Arc<Member>, max_silence: Duration) {
         let contact_time = self.contact_times.get_with(node.id, Arc::default);
         let mut contact_time = contact_time.lock();
-        if contact_time.is_none_or(|time| time.elapsed() >= max_silence) {
+        if contact_time.is_none_or(|time| time.elapsed() >= max_silence)
+            && !self.late_nodes.read().contains(&node.id)
+        {
             *contact_time = Some(Instant::now());
             tokio::spawn(self.clone().ping_node(node.clone()));
         }
     }
 
     async fn ping_node(self: Arc<Self>, node: Arc<Member>) {
-        let mut ping = pin!(self.rpc_client.ping(&node.address, PING_TIMEOUT));
-        while timeout(LATE_PING_DELAY, &mut ping).await.is_err() {
-            self.late_node.lock().get_or_insert(node.id);
+        let mut ping = pin!(self.rpc_client.ping(&node.address, CONGESTED_PING_TIMEOUT));
+        if timeout(LATE_PING_DELAY, &mut ping).await.is_ok() {
+            return;
         }
-        self.late_node.lock().take_if(|late_id| *late_id == node.id);
+        self.late_nodes.write().push(node.id);
+        while timeout(PING_TIMEOUT - LATE_PING_DELAY, &mut ping).await.is_err() {
+            if self.late_nodes.read().len() <= MAX_LATE_NODE_COUNT {
+                self.rpc_client.mark_suspect(&node.address);
+                break;
+            }
+        }
+        self.late_nodes.write().retain(|id| *id != node.id);
     }
 }

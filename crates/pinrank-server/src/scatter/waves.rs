@@ -2,7 +2,7 @@
 //!
 //! A wave is one message to each node that has waiting parts. It leaves at once if no earlier wave
 //! is unanswered, and otherwise after a delay that is proportional to the previous wave's size. So
-//! an idle coordinator adds no latency, a busy one spends at most one core on each kind of
+//! an idle coordinator adds no latency, a busy one spends under half a core on each kind of
 //! message, and a silent node delays no wave by more than that interval.
 
 use std::collections::HashMap;
@@ -22,6 +22,9 @@ use crate::search::protocol::{Part, PartBatch, Refusal};
 
 /// The CPU time of a request and its reply on a small machine.
 const MESSAGE_COST: Duration = Duration::from_micros(150);
+/// The interval between waves for each node of a wave. At [`MESSAGE_COST`], the waves to a group
+/// of 30 nodes would take two cores of a small machine. See journal/full-scale.md.
+const INTERVAL_PER_NODE: Duration = Duration::from_micros(350);
 /// Unanswered messages show that parts would wait for a scan pass anyway. So a small wave is paced
 /// as if it had that many messages, up to this count.
 const MAX_PACING_BACKLOG: usize = 16;
@@ -124,8 +127,9 @@ async fn send_waves<P: Part>(
         for part in parts.into_iter().filter(|part| !part.sender.is_closed()) {
             parts_by_node.entry(part.node.id).or_default().push(part);
         }
-        let message_count = parts_by_node.len().max(calls.len().min(MAX_PACING_BACKLOG));
-        next_wave_time = Instant::now() + MESSAGE_COST * message_count as u32;
+        let backlog_interval = MESSAGE_COST * calls.len().min(MAX_PACING_BACKLOG) as u32;
+        next_wave_time =
+            Instant::now() + backlog_interval.max(INTERVAL_PER_NODE * parts_by_node.len() as u32);
         for parts in parts_by_node.into_values() {
             calls.spawn(send_message::<P, false>(health.clone(), parts));
         }
