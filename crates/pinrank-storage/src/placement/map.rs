@@ -109,12 +109,15 @@ impl PlacementMap {
         self.next_group_id += 1;
     }
 
-    /// Returns the first writable group from a random ID on, usually without a scan of the map.
+    /// Returns the first writable group from an ID that depends on `writer`, usually without a scan
+    /// of the map. A writer keeps its group, so that it and the readers of its small files use
+    /// open connections. See journal/full-scale.md.
     pub fn find_writable_group(
         &self,
+        writer: NodeId,
         healthy_workers: &HashSet<NodeId>,
     ) -> Option<(GroupId, Group)> {
-        let start = GroupId(rand::random_range(0..=self.next_group_id));
+        let start = GroupId(u128::from_le_bytes(writer.0) as u32 % self.next_group_id.max(1));
         let mut groups = self.groups.range(start..).chain(self.groups.range(..start));
         let (&group_id, group) = groups.find(|(_, group)| group.is_writable(healthy_workers))?;
         Some((group_id, group.clone()))

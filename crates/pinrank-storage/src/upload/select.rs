@@ -39,7 +39,7 @@ pub(super) async fn select_group(
     let worker_ids = workers.iter().map(|node| node.id).collect();
     let sample_groups = |map: &PlacementMap| {
         if length <= SMALL_FILE_BYTES {
-            return Vec::from_iter(map.find_writable_group(&worker_ids));
+            return Vec::from_iter(map.find_writable_group(context.node_id, &worker_ids));
         }
         WritableGroups::new(map, &worker_ids).sample_groups(CANDIDATE_COUNT, &mut rand::rng())
     };
