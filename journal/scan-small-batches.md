@@ -96,7 +96,8 @@ residual codes, and not tuning. Those are still not built.
 Through a client, the speedup over FAISS for one query went from 3.7-4.4 to 4.8-5.0 (random) and from
 1.6-1.7 to 1.9-2.1 (SIFT), and did not move for 500 queries. The absolute times were worse than half an
 hour before, and so were those of FAISS (41 to 50 ms against 28 for one random query). The p99 of
-2,000 searches a second on one node was also worse: 51 to 100 ms against 41 to 43.
+2,000 searches a second on one node was also worse: 51 to 100 ms against 41 to 43. The two builds were
+not alternated end to end, so a regression there is not ruled out.
 
 A second AMD EPYC guest, which ran nothing else, had no AVX-512 VNNI. All changes together, with its
 AVX2 kernel on random rows, in five alternating runs (median milliseconds and range):
