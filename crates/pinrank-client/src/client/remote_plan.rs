@@ -6,13 +6,18 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use pinrank_core::ipc::decode_batch;
 use pinrank_core::{CursorId, Error, Result};
 use pinrank_rpc::Request;
 use pinrank_rpc::plan::{
-    CloseRead, KeepRead, LeaseGrant, NextBlock, OpenRead, PlanBlock, PlanService, ReadHeader,
+    CloseRead, KeepRead, LeaseGrant, Locations, NextBlock, OpenRead, PlanBlock, PlanService,
+    ReadHeader,
 };
+use tokio::runtime::Handle;
+use tokio::time::timeout;
 
 use super::Client;
 use super::coordinator::Coordinator;
@@ -20,6 +25,8 @@ use super::failover::CallKind;
 
 /// Confirming a lease takes one catalog call. A coordinator that needs longer has lost its catalog.
 const LEASE_CALL_TIMEOUT: Duration = Duration::from_secs(3);
+/// An abandoned [`OpenRead`] is cancelled after this time, and its session is left to expire.
+const ABANDONED_OPEN_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The coordinators, as one result stream sees them.
 pub(super) struct RemotePlanService {
@@ -36,16 +43,18 @@ impl RemotePlanService {
         self.cursor_owners.lock().get(&cursor).cloned()
     }
 
-    async fn request_block<R: Request>(
+    fn request_block<R: Request>(
         &self,
-        coordinator: &Coordinator,
-        request: &R,
-    ) -> Result<(R::Response, Bytes)> {
+        coordinator: Arc<Coordinator>,
+        request: Arc<R>,
+    ) -> impl Future<Output = Result<(R::Response, Bytes)>> + use<R> {
         let call_timeout = self.client.stream_options.progress_timeout;
-        coordinator
-            .rpc_client
-            .call_with_payload(&coordinator.address, request, Bytes::new(), call_timeout)
-            .await
+        async move {
+            coordinator
+                .rpc_client
+                .call_with_payload(&coordinator.address, &*request, Bytes::new(), call_timeout)
+                .await
+        }
     }
 
     /// Calls the owner of `cursor` if it is healthy, and otherwise any coordinator.
@@ -64,17 +73,64 @@ impl RemotePlanService {
     }
 }
 
+type OpenReply = ((ReadHeader, Locations), Bytes);
+
+/// One [`OpenRead`] call. If it loses to a hedge, or is a hedge that loses, the session that it
+/// opened is closed in the background. Otherwise its cursor and lease would remain until they expire.
+struct OpenAttempt<'a> {
+    service: &'a RemotePlanService,
+    coordinator: Arc<Coordinator>,
+    creates_lease: bool,
+    pending_call: Option<BoxFuture<'static, Result<OpenReply>>>,
+}
+
+impl OpenAttempt<'_> {
+    async fn send_request(
+        service: &RemotePlanService,
+        coordinator: Arc<Coordinator>,
+        open: Arc<OpenRead>,
+    ) -> Result<OpenReply> {
+        let creates_lease = open.request.lease.is_none();
+        let call = service.request_block(coordinator.clone(), open).boxed();
+        let mut attempt = OpenAttempt { service, coordinator, creates_lease, pending_call: None };
+        let outcome = attempt.pending_call.insert(call).await;
+        attempt.pending_call = None;
+        if let Ok(((ReadHeader { session: Some((session, _)), .. }, _), _)) = &outcome {
+            service.cursor_owners.lock().insert(session.cursor, attempt.coordinator.clone());
+        }
+        outcome
+    }
+}
+
+impl Drop for OpenAttempt<'_> {
+    fn drop(&mut self) {
+        let (Some(call), Ok(runtime)) = (self.pending_call.take(), Handle::try_current()) else {
+            return;
+        };
+        // A read without a cursor needs no session or was cancelled, so its call ends at once.
+        if self.service.cursor_owners.lock().is_empty() {
+            return;
+        }
+        let (coordinator, release_lease) = (self.coordinator.clone(), self.creates_lease);
+        runtime.spawn(async move {
+            if let Ok(Ok(((header, _), _))) = timeout(ABANDONED_OPEN_TIMEOUT, call).await
+                && let Some((session, _)) = header.session
+            {
+                let Coordinator { rpc_client, address, .. } = &*coordinator;
+                let request = CloseRead { session, release_lease };
+                let _ = rpc_client.call(address, &request, LEASE_CALL_TIMEOUT).await;
+            }
+        });
+    }
+}
+
 #[async_trait]
 impl PlanService for RemotePlanService {
     async fn open_read(&self, request: OpenRead) -> Result<(ReadHeader, PlanBlock)> {
-        let attempt = |coordinator: Arc<Coordinator>| async {
-            Ok((self.request_block(&coordinator, &request).await?, coordinator))
-        };
-        let (((header, locations), payload), owner) =
+        let request = Arc::new(request);
+        let attempt = |coordinator| OpenAttempt::send_request(self, coordinator, request.clone());
+        let ((header, locations), payload) =
             self.client.coordinators.call_any(CallKind::Idempotent, None, attempt).await?;
-        if let Some((session, _)) = &header.session {
-            self.cursor_owners.lock().insert(session.cursor, owner);
-        }
         Ok((header, PlanBlock { rows: decode_batch(payload)?, locations }))
     }
 
@@ -83,7 +139,7 @@ impl PlanService for RemotePlanService {
             .get_owner(request.cursor)
             .ok_or_else(|| Error::unavailable("the cursor is closed"))?;
         let (locations, payload) = tokio::select! {
-            outcome = self.request_block(&owner, &request) => outcome?,
+            outcome = self.request_block(owner.clone(), Arc::new(request)) => outcome?,
             error = owner.wait_for_silence() => return Err(error),
         };
         Ok(PlanBlock { rows: decode_batch(payload)?, locations })

@@ -135,6 +135,26 @@ async fn stream_resumes_after_its_coordinator_is_lost() {
 }
 
 #[tokio::test]
+async fn open_that_loses_to_its_hedge_leaves_no_cursor_or_lease() {
+    let cluster = Cluster::start(ClusterConfig::default()).await;
+    let client = cluster.connect().await;
+    // The paused coordinator receives a read only if it is connected and next in the rotation.
+    for read_index in 0.. {
+        assert!(read_index < 30, "no read was hedged");
+        cluster.coordinators[0].set_condition(Paused);
+        let mut stream = create_search(&client).await.unwrap();
+        let is_hedged = cluster.plan.lock().leases.len() > 1;
+        cluster.coordinators[0].set_condition(Healthy);
+        cluster.verify_stream(&mut stream, 0..1000).await.unwrap();
+        if is_hedged {
+            break;
+        }
+    }
+    wait_until(|| cluster.plan.lock().cursors.is_empty()).await;
+    assert!(cluster.plan.lock().leases.is_empty());
+}
+
+#[tokio::test]
 async fn resume_on_another_history_is_refused() {
     let cluster = Cluster::start(ClusterConfig::default()).await;
     let (mut stream, rows) = cluster.start_stream().await;
