@@ -1,7 +1,7 @@
 //! The processes of a local cluster, and its embedded catalog.
 
 use std::fs::{DirBuilder, File};
-use std::net::SocketAddr;
+use std::net::{SocketAddr, UdpSocket};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf, absolute};
 use std::process::Stdio;
@@ -34,6 +34,7 @@ pub struct LocalCluster {
     processes: Vec<NodeProcess>,
     catalog: Option<EmbeddedServer>,
     _registration: Option<TempPath>,
+    _port_reservations: Vec<UdpSocket>,
     _directory_lock: File,
 }
 
@@ -71,7 +72,7 @@ impl LocalCluster {
         let node_count = usize::from(options.nodes).try_into()?;
         shared_command.extend(options.node_options.values.format_resource_shares(node_count));
 
-        let addresses = choose_addresses(
+        let (addresses, port_reservations) = choose_addresses(
             options.port,
             2 * options.nodes + u16::from(options.catalog.is_none()),
         )?;
@@ -122,6 +123,7 @@ impl LocalCluster {
             _registration: registration.ok(),
             processes,
             catalog,
+            _port_reservations: port_reservations,
             _directory_lock: directory_lock,
         })
     }

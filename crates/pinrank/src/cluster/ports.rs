@@ -1,6 +1,6 @@
 //! Chooses the loopback ports of a local cluster.
 
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
@@ -9,20 +9,48 @@ use anyhow::{Context, Result, ensure};
 const FREE_PORT_RANGE: Range<u16> = 10_000..32_000;
 
 /// Returns `count` addresses on consecutive ports from `first_port`, or on free ports if it is 0.
-pub(super) fn choose_addresses(first_port: u16, count: u16) -> Result<Vec<SocketAddr>> {
-    let bind_port = |port: u16| {
-        TcpListener::bind((Ipv4Addr::LOCALHOST, port))
-            .with_context(|| format!("cannot listen on port {port} (--port 0 picks free ports)"))
-    };
-    let listeners: Vec<_> = if first_port == 0 {
+///
+/// Each free port is reserved by a UDP socket with the same port number. While that socket is open,
+/// no other cluster chooses the port, even if its node has not bound it yet or is restarting.
+pub(super) fn choose_addresses(
+    first_port: u16,
+    count: u16,
+) -> Result<(Vec<SocketAddr>, Vec<UdpSocket>)> {
+    let (addresses, reservations): (Vec<_>, _) = if first_port == 0 {
         let candidates = FREE_PORT_RANGE.map(|_| rand::random_range(FREE_PORT_RANGE));
-        candidates.flat_map(bind_port).take(count.into()).collect()
+        candidates.flat_map(reserve_port).take(count.into()).unzip()
     } else {
-        (first_port..=u16::MAX).take(count.into()).map(bind_port).collect::<Result<_>>()?
+        let ports = (first_port..=u16::MAX).take(count.into());
+        (ports.map(probe_port).collect::<Result<_>>()?, Vec::new())
     };
     ensure!(
-        listeners.len() == usize::from(count),
+        addresses.len() == usize::from(count),
         "--port {first_port} leaves fewer than {count} ports"
     );
-    listeners.iter().map(|listener| Ok(listener.local_addr()?)).collect()
+    Ok((addresses, reservations))
+}
+
+fn reserve_port(port: u16) -> Result<(SocketAddr, UdpSocket)> {
+    let reservation = UdpSocket::bind((Ipv4Addr::LOCALHOST, port))?;
+    Ok((probe_port(port)?, reservation))
+}
+
+fn probe_port(port: u16) -> Result<SocketAddr> {
+    TcpListener::bind((Ipv4Addr::LOCALHOST, port))
+        .and_then(|listener| listener.local_addr())
+        .with_context(|| format!("cannot listen on port {port} (--port 0 picks free ports)"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn chosen_port_accepts_a_listener_but_no_second_reservation() {
+        let (addresses, _reservations) = choose_addresses(0, 3).unwrap();
+        for address in addresses {
+            assert!(reserve_port(address.port()).is_err());
+            TcpListener::bind(address).unwrap();
+        }
+    }
 }
