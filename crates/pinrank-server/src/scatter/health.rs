@@ -117,3 +117,46 @@ impl NodeHealth {
         self.late_nodes.write().retain(|id| *id != node.id);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use pinrank_rpc::testing::{bind_loopback, create_client};
+    use tokio::time::sleep;
+
+    use super::*;
+
+    /// Pings `node_count` nodes that never reply, and counts the suspect ones after `delay`.
+    async fn count_suspect_nodes(node_count: usize, delay: Duration) -> usize {
+        let health = Arc::new(NodeHealth::new(create_client()));
+        let (_listeners, nodes): (Vec<_>, Vec<_>) = std::iter::repeat_with(bind_loopback)
+            .take(node_count)
+            .map(|(listener, address)| {
+                (listener, Arc::new(Member { id: NodeId::generate(), address }))
+            })
+            .unzip();
+        for node in &nodes {
+            health.probe_if_silent(node, Duration::ZERO);
+        }
+        sleep(delay).await;
+        nodes.iter().filter(|node| health.is_suspect(node)).count()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn few_late_pings_make_their_nodes_suspect() {
+        for node_count in [1, MAX_LATE_NODE_COUNT] {
+            assert_eq!(count_suspect_nodes(node_count, PING_TIMEOUT / 2).await, 0);
+            assert_eq!(count_suspect_nodes(node_count, 2 * PING_TIMEOUT).await, node_count);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn many_late_pings_make_no_node_suspect_before_the_congested_timeout() {
+        let node_count = MAX_LATE_NODE_COUNT + 1;
+        for (delay, expected_count) in [
+            (CONGESTED_PING_TIMEOUT - PING_TIMEOUT, 0),
+            (CONGESTED_PING_TIMEOUT + PING_TIMEOUT, node_count),
+        ] {
+            assert_eq!(count_suspect_nodes(node_count, delay).await, expected_count);
+        }
+    }
+}
