@@ -35,3 +35,37 @@ instead of using these figures. The store was on tmpfs, so no disk was read and 
 A weakness of this commit that these runs did not hit: a smaller run (`--rows 20000 --queries 50`) had a
 gap of 2,087 ms, the whole pause, and a delete in `pinrank demo` took 2.0 s. The likely cause, from reading
 the client: a call whose own coordinator is paused waits for a 2 s ping timeout before it moves.
+
+## Commit `cd16f0e` against the baseline
+
+Both commits ran alternately, baseline first, without a warm-up run, on an otherwise idle 32-core AMD EPYC
+virtual machine (it reports no model number; its host has other tenants). Each commit used its own `pinrank-bench`.
+
+```sh
+cargo build --release --workspace --bins
+taskset -c 0-7 target/release/pinrank-bench main-job --temp-dir /dev/shm
+```
+
+| Runs 1 / 2 / 3 | Baseline, `7735d6028a08` | `cd16f0ef6743` |
+| --- | --- | --- |
+| Batch, s | 6.820 / 5.013 / 5.139 | 5.176 / 4.878 / 5.025 |
+| Throughput, GB/s | 4.853 / 6.602 / 6.440 | 6.394 / 6.785 / 6.587 |
+| First row, ms | 63.2 / 49.3 / 60.8 | 55.0 / 60.8 / 42.9 |
+| Longest gap in the stream, ms | 230.2 / 41.3 / 54.5 | 43.2 / 44.0 / 48.6 |
+| Server core-seconds | 27.8 / 17.8 / 18.7 | 16.9 / 16.0 / 16.0 |
+| Client core-seconds, checks included | 21.2 / 18.6 / 18.8 | 20.2 / 19.2 / 19.5 |
+| Client peak memory, MiB (limit 512) | 338.0 / 338.4 / 354.3 | 350.0 / 365.2 / 382.5 |
+| Largest node's peak memory, MiB | 906.0 / 1,213.6 / 865.8 | 771.5 / 770.7 / 816.8 |
+| Takedown p50, ms | 19.7 / 22.0 / 20.8 | 18.6 / 14.5 / 14.1 |
+| Slowest takedown (of 49 to 69), ms | 2,038.0 / 48.8 / 145.9 | 82.7 / 48.8 / 44.6 |
+| Ingest commit p50, ms | 559.0 / 217.2 / 223.8 | 212.9 / 200.6 / 190.9 |
+| Load of 13.2 GB, s | 10.98 / 6.13 / 5.37 | 5.91 / 5.54 / 5.57 |
+| Wrong answers and failed requests | 0 / 0 / 0 | 0 / 0 / 0 |
+
+The median batch time went from 5.139 s to 5.025 s. That is inside the baseline's range, so these runs show
+no gain in batch time. The median server CPU time is 14% lower, and the largest node's peak memory 15% lower;
+for both, every run is below every baseline run. The client's median peak memory is 8% higher. The client,
+which compares every blob byte, uses more than half of the CPU time.
+
+The baseline's first run was also the machine's first, and its load took twice as long, so a cold machine
+probably explains its batch time. Its takedown of 2,038 ms matches the stall on a paused coordinator described above.
