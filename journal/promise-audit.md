@@ -58,3 +58,10 @@ No wrong answer and no lost commit was found.
   was exhausted: 50,000 rows give 5,776 takedowns.
 - The progress line showed no ingest for 7 minutes, which looked like another. The per-second record
   has all 186 commits. The line appears to miss a request that ends after its second was printed.
+
+## The repeat
+
+The recorder and checker ran again on commit ed7e1a4 under random faults, and found no violation and no
+failed request (docs/guarantees.md). The fault schedule had begun before the servers were started, so the
+load covers 1,096 of its 1,200 s. Later commits, among them the coordinator's hedging limits and the choice of a
+group for small files, were checked only by the fault suite on one machine.
