@@ -66,7 +66,7 @@ from before the collapse. The fixes above concern only coordinators.
 None of these was tried.
 
 - A search waits for the slowest of 30 nodes. Nodes owned 6 to 13 segments, and their mean pass took from
-  3.5 to 17 ms. Placement could weigh nodes by their measured speed.
+  3.5 to 17 ms in the collapsed runs. Placement could weigh nodes by their measured speed.
 - The take is a second wave, of 15 ms. Narrow columns could return with the ranking.
 - Between 1 and 2.5% of pins took over 64 ms, even without batches, while etcd also served 465 members'
   lease renewals. `--member-ttl-seconds` on the workers would cut that load.
