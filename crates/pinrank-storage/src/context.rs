@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -37,6 +38,8 @@ pub(crate) struct Context {
     pub worker: Option<Worker>,
     /// The uploads of this process that have not been dropped.
     pub open_uploads: Mutex<HashSet<UploadId>>,
+    /// The total length of the small files for which this process has selected a group.
+    pub small_file_bytes: AtomicU64,
     pub controller: ControllerSignals,
 }
 

@@ -109,15 +109,14 @@ impl PlacementMap {
         self.next_group_id += 1;
     }
 
-    /// Returns the first writable group from an ID that depends on `writer`, usually without a scan
-    /// of the map. A writer keeps its group, so that it and the readers of its small files use
-    /// open connections. See journal/full-scale.md.
+    /// Returns the first writable group from an ID that depends on `seed`, usually without a scan
+    /// of the map.
     pub fn find_writable_group(
         &self,
-        writer: NodeId,
+        seed: u32,
         healthy_workers: &HashSet<NodeId>,
     ) -> Option<(GroupId, Group)> {
-        let start = GroupId(u128::from_le_bytes(writer.0) as u32 % self.next_group_id.max(1));
+        let start = GroupId(seed % self.next_group_id.max(1));
         let mut groups = self.groups.range(start..).chain(self.groups.range(..start));
         let (&group_id, group) = groups.find(|(_, group)| group.is_writable(healthy_workers))?;
         Some((group_id, group.clone()))
