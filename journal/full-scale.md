@@ -52,8 +52,9 @@ the likely cause, and was not confirmed. Separate coordinators avoid it, but the
 those takes.
 
 **Wrong guess:** that the tail came from loading tiny segments over new connections. Refusals for
-loading were too rare to explain it. The change that this guess suggested, the last row, saves
-connections but shows no gain beyond the noise.
+loading were too rare to explain it. The change that this guess suggested, the last row, shows
+no gain beyond the noise. It also put all of a writer's small files in one group, which rebalancing cannot
+split, so it was reverted after the run.
 
 More bytes in flight gained nothing, because raw TCP is no faster: a receiver gets 510 MB/s from 37
 senders, but 258 MB/s from 370.

@@ -2,7 +2,6 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -38,8 +37,6 @@ pub(crate) struct Context {
     pub worker: Option<Worker>,
     /// The uploads of this process that have not been dropped.
     pub open_uploads: Mutex<HashSet<UploadId>>,
-    /// The total length of the small files for which this process has selected a group.
-    pub small_file_bytes: AtomicU64,
     pub controller: ControllerSignals,
 }
 

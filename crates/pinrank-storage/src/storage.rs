@@ -58,7 +58,6 @@ impl Storage {
             store,
             worker,
             open_uploads: Default::default(),
-            small_file_bytes: Default::default(),
             controller: Default::default(),
         });
         let mut tasks = JoinSet::new();
@@ -93,7 +92,6 @@ impl Storage {
             store: Some(Store::in_memory()),
             worker: None,
             open_uploads: Default::default(),
-            small_file_bytes: Default::default(),
             controller: Default::default(),
         };
         Self { context: Arc::new(context), _tasks: Arc::default() }

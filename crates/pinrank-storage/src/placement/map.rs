@@ -109,14 +109,12 @@ impl PlacementMap {
         self.next_group_id += 1;
     }
 
-    /// Returns the first writable group from an ID that depends on `seed`, usually without a scan
-    /// of the map.
+    /// Returns the first writable group from a random ID on, usually without a scan of the map.
     pub fn find_writable_group(
         &self,
-        seed: u32,
         healthy_workers: &HashSet<NodeId>,
     ) -> Option<(GroupId, Group)> {
-        let start = GroupId(seed % self.next_group_id.max(1));
+        let start = GroupId(rand::random_range(0..=self.next_group_id));
         let mut groups = self.groups.range(start..).chain(self.groups.range(..start));
         let (&group_id, group) = groups.find(|(_, group)| group.is_writable(healthy_workers))?;
         Some((group_id, group.clone()))

@@ -1,7 +1,6 @@
 //! Chooses the group for a new file.
 
 use std::collections::{HashMap, HashSet};
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -16,19 +15,6 @@ use crate::protocol::{GetUsage, SMALL_FILE_BYTES};
 /// A large file goes to the emptiest of this many groups. See journal/placement-groups.md.
 const CANDIDATE_COUNT: usize = 4;
 const PROBE_TIMEOUT: Duration = Duration::from_millis(250);
-/// A writer changes its group for small files this many times per `rebalance_threshold_bytes`.
-const STRIPES_PER_THRESHOLD: u64 = 16;
-
-/// Counts a small file of `length` bytes and returns the seed that selects its group.
-///
-/// A writer keeps its group for one stripe of bytes, so that it and its readers use open
-/// connections. Stripes are bounded because rebalancing cannot split a group. See
-/// journal/full-scale.md.
-fn advance_stripe(context: &Context, length: u64) -> u32 {
-    let stripe_bytes = (context.config.rebalance_threshold_bytes / STRIPES_PER_THRESHOLD).max(1);
-    let stripe_index = context.small_file_bytes.fetch_add(length, Ordering::Relaxed) / stripe_bytes;
-    (u128::from_le_bytes(context.node_id.0) as u32).wrapping_add(stripe_index as u32)
-}
 
 /// Returns a writable group without `avoided_workers`, creating one if necessary, or `None` if too
 /// few workers remain.
@@ -51,10 +37,9 @@ pub(super) async fn select_group(
         return Ok(None);
     }
     let worker_ids = workers.iter().map(|node| node.id).collect();
-    let small_file_seed = (length <= SMALL_FILE_BYTES).then(|| advance_stripe(context, length));
     let sample_groups = |map: &PlacementMap| {
-        if let Some(seed) = small_file_seed {
-            return Vec::from_iter(map.find_writable_group(seed, &worker_ids));
+        if length <= SMALL_FILE_BYTES {
+            return Vec::from_iter(map.find_writable_group(&worker_ids));
         }
         WritableGroups::new(map, &worker_ids).sample_groups(CANDIDATE_COUNT, &mut rand::rng())
     };
