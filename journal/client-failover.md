@@ -70,3 +70,10 @@ A stopping node closed its gRPC connections at once, and a client cannot tell wh
 connection was applied. Request IDs for tags and drops would need new catalog records. Instead, such a
 call follows a hedged `ListActions` on the same connection, and a stopping node refuses calls for 250 ms
 before it closes anything. A crash during the call still gives `COMMIT_UNKNOWN`.
+
+## A stall of the client is not a late coordinator
+
+Lateness was a deadline on the clock, so a client whose own thread stalled for 25 ms hedged a call to a
+healthy coordinator. The test of long calls failed in 2 of 7 runs. Lateness is now counted in eight
+timer steps, of which a stall consumes only one, and the unchanged test passed 20 of 20 runs. Timer
+rounding can delay a real hedge by up to 8 ms; the stream gaps were not measured again.

@@ -9,13 +9,15 @@ use parking_lot::Mutex;
 use pinrank_core::{Error, Result};
 use pinrank_rpc::RpcClient;
 use tokio::task::AbortHandle;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout};
 
 /// A pending call pings at intervals of a quarter of its age, within these bounds.
 const MIN_PING_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_PING_INTERVAL: Duration = Duration::from_millis(250);
 /// A ping is late after this margin plus twice the mean round trip.
 const LATENESS_MARGIN: Duration = Duration::from_millis(25);
+/// Lateness is counted in steps, so that a stall of this process counts as only one of them.
+const LATENESS_STEP_COUNT: u32 = 8;
 const PING_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(super) struct Pinger {
@@ -29,7 +31,7 @@ pub(super) struct Pinger {
 #[derive(Clone)]
 struct Ping {
     start_time: Instant,
-    late_time: Instant,
+    is_timely: Shared<BoxFuture<'static, bool>>,
     task: AbortHandle,
     outcome: Shared<BoxFuture<'static, Result<()>>>,
 }
@@ -49,8 +51,7 @@ impl Pinger {
         let start_time = Instant::now();
         loop {
             sleep((start_time.elapsed() / 4).clamp(MIN_PING_INTERVAL, MAX_PING_INTERVAL)).await;
-            let ping = self.share_ping();
-            if !matches!(timeout_at(ping.late_time, ping.outcome).await, Ok(Ok(()))) {
+            if !self.share_ping().is_timely.await {
                 return;
             }
         }
@@ -87,11 +88,22 @@ impl Pinger {
             *mean = (7 * *mean + sample) / 8;
             Ok(())
         });
-        Ping {
-            start_time,
-            late_time: start_time + max_round_trip,
-            task: task.abort_handle(),
-            outcome: task.map(|outcome| outcome.map_err(Error::internal)?).boxed().shared(),
+        let abort_handle = task.abort_handle();
+        let outcome = task.map(|outcome| outcome.map_err(Error::internal)?).boxed().shared();
+        let is_timely = check_timeliness(outcome.clone(), max_round_trip).boxed().shared();
+        Ping { start_time, is_timely, task: abort_handle, outcome }
+    }
+}
+
+/// Returns whether `ping` succeeds before this process has run for `max_round_trip`.
+async fn check_timeliness(
+    mut ping: impl Future<Output = Result<()>> + Unpin,
+    max_round_trip: Duration,
+) -> bool {
+    for _ in 0..LATENESS_STEP_COUNT {
+        if let Ok(outcome) = timeout(max_round_trip / LATENESS_STEP_COUNT, &mut ping).await {
+            return outcome.is_ok();
         }
     }
+    false
 }
