@@ -7,6 +7,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use futures::StreamExt;
 use parking_lot::Mutex;
+use pinrank_core::Result;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tokio::sync::watch;
@@ -14,9 +15,21 @@ use tokio::time::sleep;
 
 use crate::backend::{Backend, CallResult, Request, Response};
 use crate::client::ATTEMPT_TIMEOUT;
-use crate::{KeyRange, Revision, WatchStream};
+use crate::{Catalog, KeyRange, RangeQuery, Revision, WatchStream};
 
-/// The faults of one [`Catalog`](crate::Catalog) handle. The default injects none.
+impl Catalog {
+    /// Revokes every lease that has a key, as an etcd leader before 3.4.31 or 3.5.13 does when it
+    /// resumes from a pause. For simulations.
+    pub async fn revoke_all_leases(&self) -> Result<()> {
+        let listing = self.read_range(RangeQuery::new(KeyRange::new("\0", char::MAX))).await?;
+        for lease in listing.entries.iter().filter_map(|entry| entry.lease) {
+            self.revoke_lease(lease).await?;
+        }
+        Ok(())
+    }
+}
+
+/// The faults of one [`Catalog`] handle. The default injects none.
 /// A lost message costs a timeout of 2 s, so run simulations with tokio's time paused.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct FaultConfig {
@@ -32,7 +45,7 @@ pub struct FaultConfig {
     pub max_late_delay: Duration,
 }
 
-/// Controls the faults of a handle returned by [`Catalog::with_faults`](crate::Catalog::with_faults).
+/// Controls the faults of a handle returned by [`Catalog::with_faults`].
 #[derive(Clone)]
 pub struct FaultInjector {
     generator: Arc<Mutex<(FaultConfig, StdRng)>>,

@@ -3,8 +3,9 @@
 //!
 //! [`Catalog`] is the client. It connects to etcd or to an [`EmbeddedServer`], which serves the
 //! same gRPC subset from a SQLite file; [`Catalog::in_memory`] and [`Catalog::with_faults`] serve
-//! simulations. [`Mirror`], [`Membership`], [`ClusterClock`], [`Catalog::run_as_leader`] and
-//! [`open_data_directory`] are built on the client, and own the keys under `cluster/`.
+//! simulations. [`Mirror`], [`Membership`], [`ClusterClock`], [`ExpiryTimer`],
+//! [`Catalog::run_as_leader`] and [`open_data_directory`] are built on the client, and own the keys
+//! under `cluster/`.
 
 mod backend;
 mod client;
@@ -17,8 +18,8 @@ mod model;
 
 pub use client::Catalog;
 pub use cluster::{
-    ClusterClock, Membership, Mirror, MirrorEntry, MirrorState, NodeIdentity, NodeInfo, Roles,
-    open_data_directory,
+    ClusterClock, ExpiryTimer, Membership, Mirror, MirrorEntry, MirrorState, NodeIdentity,
+    NodeInfo, Roles, open_data_directory, run_timer_expiry,
 };
 pub use embedded::EmbeddedServer;
 pub use etcd::{CatalogConfig, CatalogTls, Credential};

@@ -73,6 +73,15 @@ impl Secret {
     }
 }
 
+/// The claims of a valid token.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Caller {
+    /// What the token may do.
+    pub role: Role,
+    /// The token's ID.
+    pub token_id: TokenId,
+}
+
 /// Decides whether a token may make a call. Clones share the set of revoked tokens.
 #[derive(Clone)]
 pub struct Authenticator {
@@ -97,7 +106,7 @@ impl Authenticator {
     }
 
     /// Succeeds if `token` is valid and has at least `required_role`.
-    pub fn authorize(&self, token: &str, required_role: Role) -> Result<()> {
+    pub fn authorize(&self, token: &str, required_role: Role) -> Result<Caller> {
         let Some((role, token_id)) = self.secret.verify_token(token) else {
             return Err(Error::unauthenticated("the token is not valid for this cluster"));
         };
@@ -109,11 +118,11 @@ impl Authenticator {
                 "the call requires role {required_role}, but token {token_id} has role {role}"
             )));
         }
-        Ok(())
+        Ok(Caller { role, token_id })
     }
 
     /// Like [`Self::authorize`], for the value of an `authorization` header.
-    pub fn authorize_header(&self, header: Option<&[u8]>, required_role: Role) -> Result<()> {
+    pub fn authorize_header(&self, header: Option<&[u8]>, required_role: Role) -> Result<Caller> {
         match header.and_then(|header| str::from_utf8(header).ok()?.split_once(' ')) {
             Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer") => {
                 self.authorize(token, required_role)
@@ -140,7 +149,7 @@ mod tests {
         let authorize =
             |token: &str, role| authenticator.authorize(token, role).map_err(|error| error.code);
 
-        assert_eq!(authorize(&token, Role::Read), Ok(()));
+        assert_eq!(authorize(&token, Role::Read), Ok(Caller { role: Role::Write, token_id }));
         assert_eq!(authorize(&token, Role::Admin), Err(ErrorCode::PermissionDenied));
         assert_eq!(
             authorize(&token.replace("write", "admin"), Role::Read),

@@ -15,7 +15,7 @@ pub mod testing;
 mod tls;
 mod transport;
 
-pub use auth::{Authenticator, Secret, Signature};
+pub use auth::{Authenticator, Caller, Secret, Signature};
 pub use client::RpcClient;
 pub use hedge::hedge;
 pub use pinrank_core::api::Role;

@@ -12,7 +12,7 @@ use tokio::sync::watch;
 
 use crate::StorageConfig;
 use crate::controller::ControllerSignals;
-use crate::placement::Placement;
+use crate::placement::{Placement, PlacementMap};
 use crate::store::Store;
 use crate::worker::Worker;
 
@@ -50,6 +50,11 @@ impl Context {
         let nodes = self.nodes.borrow();
         let index = nodes.binary_search_by_key(&node_id, |node| node.id).ok()?;
         Some(nodes[index].address.clone())
+    }
+
+    /// Returns the address of a holder in `map`, which is its last known one if it is offline.
+    pub fn get_holder_address(&self, map: &PlacementMap, holder: NodeId) -> String {
+        self.get_address(holder).unwrap_or_else(|| map.workers[&holder].address.clone())
     }
 
     /// Returns whether `node_id` is offline and a worker with another disk has its `address`.

@@ -1,7 +1,7 @@
 //! The messages between writers, readers, workers and the controller.
 
 use pinrank_catalog::{decode_value, encode_value};
-use pinrank_core::{Error, FileId, FileRef, NodeId, Result, UploadId};
+use pinrank_core::{BlobHandle, Error, FileId, FileRef, NodeId, Result, UploadId};
 use pinrank_rpc::{Request, Stream};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -37,6 +37,8 @@ define_requests! {
     VerifyFile: "storage.verify_file" => ();
     DeleteFiles: "storage.delete_files" => ();
     Reconcile: "storage.reconcile" => ReconcileReport;
+    ConfirmFiles: "storage.confirm_files" => Vec<FileId>;
+    ListBlobs: "storage.list_blobs" => Vec<BlobHandle>;
     ListOpenUploads: "storage.list_open_uploads" => Vec<UploadId>;
     ScheduleRound: "storage.schedule_round" => ();
     AwaitRound: "storage.await_round" => Option<ReplicationStatus>;
@@ -97,6 +99,19 @@ pub(crate) struct ReconcileReport {
     pub unlisted_files: Vec<FileRef>,
     pub usage: DiskUsage,
 }
+
+/// Returns the IDs of the uncommitted `files` that the worker has, and makes it copy the others.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ConfirmFiles {
+    pub node_id: NodeId,
+    /// The epoch of a placement map in which the worker is a holder of `files`.
+    pub epoch: Epoch,
+    pub files: Vec<FileRef>,
+}
+
+/// Asks the controller for the handles that reference a pack.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ListBlobs(pub FileId);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ListOpenUploads;

@@ -86,8 +86,23 @@ pub(crate) async fn read_blobs(context: &Context, handles: &[BlobHandle]) -> Res
             )),
         }
     }
-    let reads = stream::iter(extents).map(|extent| read_extent(context, Arc::new(extent)));
+    let reads = stream::iter(extents).map(|extent| read_parts(context, Arc::new(extent)));
     reads.buffered(CONCURRENT_EXTENT_COUNT).try_concat().await
+}
+
+/// Reads the parts together or else one by one: each replica may be damaged in a different part.
+async fn read_parts(context: &Context, extent: Arc<Extent>) -> Result<Vec<Bytes>> {
+    let outcome = read_extent(context, extent.clone()).await;
+    if outcome.is_ok() || extent.parts.len() == 1 || context.store.is_some() {
+        return outcome;
+    }
+    let (mut parts, mut offset) = (Vec::new(), extent.offset);
+    for &(length, checksum) in &extent.parts {
+        let part = Extent::new(extent.file_id, extent.group, offset, length, checksum);
+        parts.extend(read_extent(context, Arc::new(part)).await?);
+        offset += length as u64;
+    }
+    Ok(parts)
 }
 
 async fn read_extent(context: &Context, extent: Arc<Extent>) -> Result<Vec<Bytes>> {
@@ -185,7 +200,8 @@ async fn read_from_worker(
     outcome
 }
 
-async fn read_chunk(
+/// Reads unverified bytes from one worker.
+pub(crate) async fn read_chunk(
     context: &Context,
     address: &str,
     file_id: FileId,

@@ -1,6 +1,7 @@
 //! The crate's entry point.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::TryStreamExt;
@@ -16,7 +17,7 @@ use crate::store::Store;
 use crate::worker::Worker;
 use crate::{
     DeletionReport, LiveFiles, LocalFile, StorageConfig, StorageStatus, StoreLocation, Upload,
-    controller, metrics, placement, read, settings, tombstone, worker,
+    UploadTicket, controller, metrics, placement, read, settings, tombstone, upload, worker,
 };
 
 /// One node's access to the cluster's files. Its background tasks stop with its last clone.
@@ -106,12 +107,19 @@ impl Storage {
     /// Runs the controller whenever this node is elected. Never returns. Every node with the
     /// coordinator role must run it; on other nodes it does nothing.
     pub async fn run_maintenance(&self, live_files: Arc<dyn LiveFiles>) {
-        controller::run_when_elected(&self.context, live_files.as_ref()).await;
+        controller::run_when_elected(&self.context, live_files).await;
     }
 
     /// Registers an upload, with one catalog transaction. Only coordinators upload.
     pub async fn begin_upload(&self) -> Result<Upload> {
         Upload::begin(self.context.clone()).await
+    }
+
+    /// Returns once each file of `ticket` is known to have had all its replicas at most `max_age`
+    /// before the call, or the upload is closed. Missing replicas are rebuilt; if they cannot be,
+    /// it fails with `UNAVAILABLE`. Call it right before the commit.
+    pub async fn confirm_replicas(&self, ticket: &UploadTicket, max_age: Duration) -> Result<()> {
+        upload::confirm_replicas(&self.context, ticket, max_age).await
     }
 
     /// Reads and verifies a whole file. A file that exists nowhere is `UNAVAILABLE`.

@@ -14,9 +14,9 @@ use super::{Mirror, MirrorState, NodeInfo};
 use crate::{Catalog, CatalogLeaseId, Revision};
 
 pub(super) const MEMBER_PREFIX: &str = "cluster/members/";
-/// How long a node stays in the view after its lease has expired. A catalog that was paused
-/// expires every lease at once, and the live nodes register again within this time.
-const EXPIRY_GRACE_PERIOD: Duration = Duration::from_millis(1500);
+/// A catalog that was paused ends every lease at once. So a node whose own lease has ended removes no
+/// expired node for this many member TTLs, in which the live nodes register again.
+const RECOVERY_TTL_COUNT: u32 = 4;
 /// Coalesces a burst of changes, because each new view costs its subscribers O(nodes).
 const MIN_UPDATE_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -32,6 +32,7 @@ pub(super) struct MemberRecord {
 
 pub(super) struct MemberView {
     catalog: Catalog,
+    local_node_id: NodeId,
     members: Mutex<Members>,
     nodes: watch::Sender<Arc<Vec<NodeInfo>>>,
     first_use: SetOnce<()>,
@@ -40,8 +41,17 @@ pub(super) struct MemberView {
 #[derive(Default)]
 struct Members {
     revision: Revision,
-    /// Each node, with the time of its removal if its record is gone.
-    nodes: BTreeMap<NodeId, (NodeInfo, Option<Instant>)>,
+    nodes: BTreeMap<NodeId, Member>,
+    /// The lease in this node's record, if that record exists.
+    local_lease: Option<CatalogLeaseId>,
+    /// When this node last saw its own lease end.
+    local_expiry_time: Option<Instant>,
+}
+
+struct Member {
+    node: NodeInfo,
+    /// When the node's record was first seen to be absent.
+    expiry_time: Option<Instant>,
 }
 
 impl MemberView {
@@ -52,9 +62,14 @@ impl MemberView {
         local_node: NodeInfo,
     ) -> Self {
         let (members, nodes, first_use) = Default::default();
-        let view = Self { catalog, members, nodes, first_use };
-        view.apply_records(listing, Duration::ZERO);
-        view.members.lock().nodes.insert(local_node.id, (local_node, None));
+        let view = Self { catalog, local_node_id: local_node.id, members, nodes, first_use };
+        view.apply_records(listing);
+        {
+            // The listing may have the record of an earlier process.
+            let mut members = view.members.lock();
+            members.local_lease = None;
+            members.nodes.insert(local_node.id, Member { node: local_node, expiry_time: None });
+        }
         view.publish_nodes();
         view
     }
@@ -66,10 +81,7 @@ impl MemberView {
     }
 
     pub(super) async fn reload_nodes(&self) -> Result<Arc<Vec<NodeInfo>>> {
-        // Without the watch, nothing would end a grace period.
-        let is_watching = self.first_use.initialized();
-        let grace_period = if is_watching { EXPIRY_GRACE_PERIOD } else { Duration::ZERO };
-        self.apply_records(&MirrorState::load(&self.catalog, MEMBER_PREFIX).await?, grace_period);
+        self.apply_records(&MirrorState::load(&self.catalog, MEMBER_PREFIX).await?);
         self.publish_nodes();
         Ok(self.nodes.borrow().clone())
     }
@@ -79,7 +91,7 @@ impl MemberView {
         let mirror = Mirror::resume(self.catalog.clone(), MEMBER_PREFIX, listing);
         let mut states = mirror.subscribe();
         loop {
-            self.apply_records(&states.borrow_and_update(), EXPIRY_GRACE_PERIOD);
+            self.apply_records(&states.borrow_and_update());
             let has_expired_nodes = self.publish_nodes();
             sleep(MIN_UPDATE_INTERVAL).await;
             if !has_expired_nodes {
@@ -88,33 +100,53 @@ impl MemberView {
         }
     }
 
-    fn apply_records(&self, records: &MirrorState<MemberRecord>, grace_period: Duration) {
-        let now = Instant::now();
-        let Members { revision, nodes } = &mut *self.members.lock();
-        if records.revision > *revision {
-            *revision = records.revision;
-            for (_, removal_time) in nodes.values_mut() {
-                removal_time.get_or_insert(now + grace_period);
+    fn apply_records(&self, records: &MirrorState<MemberRecord>) {
+        let (members, now) = (&mut *self.members.lock(), Instant::now());
+        if records.revision <= members.revision {
+            return;
+        }
+        members.revision = records.revision;
+        for member in members.nodes.values_mut() {
+            member.expiry_time.get_or_insert(now);
+        }
+        let previous_lease = members.local_lease.take();
+        for MemberRecord { node, lease, has_left } in
+            records.entries.values().map(|entry| &entry.value)
+        {
+            if *has_left {
+                members.nodes.remove(&node.id);
+            } else {
+                members.nodes.insert(node.id, Member { node: node.clone(), expiry_time: None });
             }
-            for entry in records.entries.values() {
-                let MemberRecord { node, has_left, .. } = &entry.value;
-                nodes.insert(node.id, (node.clone(), has_left.then_some(now)));
+            if node.id == self.local_node_id {
+                members.local_lease = Some(*lease);
             }
+        }
+        if previous_lease.is_some() && previous_lease != members.local_lease {
+            members.local_expiry_time = Some(now);
         }
     }
 
     /// Publishes the view if it changed. Returns whether a node is in its grace period.
     fn publish_nodes(&self) -> bool {
-        let (nodes, now) = (&mut self.members.lock().nodes, Instant::now());
-        nodes.retain(|_, (_, removal_time)| removal_time.is_none_or(|time| time > now));
+        let Members { nodes, local_expiry_time, .. } = &mut *self.members.lock();
+        let ttl = self.catalog.get_member_ttl();
+        let is_recovering =
+            local_expiry_time.is_some_and(|time| time.elapsed() < ttl * RECOVERY_TTL_COUNT);
+        // A node learns of its expiry by its next renewal, within a third of its TTL.
+        // Without the watch, nothing would end a grace period.
+        let is_in_grace_period = |expiry_time: Instant| {
+            self.first_use.initialized() && (is_recovering || expiry_time.elapsed() < ttl / 2)
+        };
+        nodes.retain(|_, member| member.expiry_time.is_none_or(is_in_grace_period));
         self.nodes.send_if_modified(|published| {
-            let current = nodes.values().map(|(node, _)| node);
+            let current = nodes.values().map(|member| &member.node);
             let has_changed = !current.clone().eq(published.iter());
             if has_changed {
                 *published = Arc::new(current.cloned().collect());
             }
             has_changed
         });
-        nodes.values().any(|(_, removal_time)| removal_time.is_some())
+        nodes.values().any(|member| member.expiry_time.is_some())
     }
 }

@@ -1,5 +1,6 @@
 //! Node registration and discovery. See journal/membership.md.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -113,6 +114,29 @@ impl Membership {
     /// call. It does not start the watch.
     pub async fn refresh(&self) -> Result<Arc<Vec<NodeInfo>>> {
         self.view.reload_nodes().await
+    }
+
+    /// Runs `create_task()` whenever this node is among the `node_count` live nodes with the highest
+    /// duty priority and then the lowest ID. Returns when a task completes.
+    pub async fn run_duty<F: Future>(
+        &self,
+        node_count: usize,
+        mut create_task: impl FnMut() -> F,
+    ) -> F::Output {
+        let get_rank = |node: &NodeInfo| (Reverse(node.roles.get_duty_priority()), node.id);
+        let is_selected = |nodes: &Arc<Vec<NodeInfo>>| {
+            let local_rank = get_rank(self.local_node());
+            nodes.iter().filter(|node| get_rank(node) < local_rank).count() < node_count
+        };
+        let mut views = self.subscribe();
+        loop {
+            // `self` owns the sender, so the waits do not fail.
+            drop(views.wait_for(is_selected).await);
+            tokio::select! {
+                output = create_task() => return output,
+                _ = views.wait_for(|nodes| !is_selected(nodes)) => {}
+            }
+        }
     }
 
     /// Removes this node from every view at once, and stops renewing its lease.

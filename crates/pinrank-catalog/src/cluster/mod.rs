@@ -7,6 +7,7 @@ mod maintenance;
 mod member_view;
 mod membership;
 mod mirror;
+mod timer;
 
 use std::sync::Arc;
 
@@ -14,6 +15,7 @@ pub use clock::ClusterClock;
 pub use identity::{NodeIdentity, open_data_directory};
 pub use membership::{Membership, NodeInfo, Roles};
 pub use mirror::{Mirror, MirrorEntry, MirrorState};
+pub use timer::{ExpiryTimer, run_timer_expiry};
 use tokio_util::task::AbortOnDropHandle;
 
 /// A task that is aborted when its last handle is dropped.

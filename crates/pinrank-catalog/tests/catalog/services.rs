@@ -122,9 +122,22 @@ async fn view_is_unchanged_when_the_catalog_revokes_every_lease() {
     let joins = (0..20).map(|index| Membership::join(catalog.clone(), create_node(index, roles)));
     let members = futures::future::try_join_all(joins).await.unwrap();
     let view = members[0].subscribe().wait_for(|nodes| nodes.len() == 20).await.unwrap().clone();
-    for entry in catalog.list("cluster/members/").await.unwrap().entries {
-        catalog.revoke_lease(entry.lease.unwrap()).await.unwrap();
-    }
+    catalog.revoke_all_leases().await.unwrap();
     sleep_seconds(10).await;
     assert!(Arc::ptr_eq(&view, &members[0].get_nodes()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn view_is_unchanged_when_revoked_members_register_slowly() {
+    let catalog = Catalog::in_memory();
+    let observer = Membership::join(catalog.clone(), create_node(0, Roles::ALL)).await.unwrap();
+    let (client, injector) = catalog.with_faults(1, FaultConfig::default());
+    let _member = Membership::join(client, create_node(1, Roles::ALL)).await.unwrap();
+    let view = observer.subscribe().wait_for(|nodes| nodes.len() == 2).await.unwrap().clone();
+    catalog.revoke_all_leases().await.unwrap();
+    injector.set_partitioned(true);
+    sleep_seconds(5).await;
+    injector.set_partitioned(false);
+    sleep_seconds(20).await;
+    assert!(Arc::ptr_eq(&view, &observer.get_nodes()));
 }

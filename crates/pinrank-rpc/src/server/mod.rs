@@ -134,7 +134,7 @@ impl RpcServer {
         let Some(service) = hello.service.as_deref() else { return Ok(()) };
         let (role, _) =
             self.router.services.get(service).ok_or_else(|| create_unserved_error(service))?;
-        self.authenticator.authorize(&hello.token, *role)
+        self.authenticator.authorize(&hello.token, *role).map(drop)
     }
 
     async fn dispatch_calls(

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use arrow::datatypes::Field;
 use pinrank_core::api::*;
-use pinrank_core::{Error, Result};
+use pinrank_core::{Error, ErrorCode, Result};
+use pinrank_rpc::Caller;
 use pinrank_table::SnapshotSelector;
 
 use super::read::create_selector;
@@ -25,10 +26,10 @@ impl Coordinator {
         let body = if body.is_empty() { b"{}" } else { body };
 
         macro_rules! dispatch {
-            ($($action:ident($binding:pat) => $output:expr,)*) => {
+            ($($action:ident($binding:pat $(, $caller:ident)?) => $output:expr,)*) => {
                 match name {
                     $($action::NAME => {
-                        context.authenticator.authorize_header(authorization, $action::ROLE)?;
+                        $(let $caller =)? context.authenticator.authorize_header(authorization, $action::ROLE)?;
                         let $binding: $action = parse_json(name, body)?;
                         let output: <$action as Action>::Output =
                             Box::pin(metrics::observe_request(name, async { $output })).await?;
@@ -47,11 +48,11 @@ impl Coordinator {
             Compact(action) => Ok(Compacted { version: writer.compact(&action.table, action.purge).await? }),
             CollectGarbage(action) => tables.collect_garbage(&action.table).await,
 
-            PinSnapshot(action) => self.pin_snapshot(action).await,
+            PinSnapshot(action, caller) => self.pin_snapshot(action, caller).await,
             RenewLease(action) => tables.renew_lease(action.lease).await.map(|()| Empty {}),
-            ReleaseLease(action) => tables.release_lease(action.lease).await.map(|()| Empty {}),
+            ReleaseLease(action, caller) => self.release_lease(action, caller).await,
             DescribeLease(action) => tables.check_lease(action.lease).await,
-            ListLeases(action) => Ok(LeaseList { leases: tables.list_leases(&action.table).await? }),
+            ListLeases(action, caller) => self.list_leases(action, caller).await,
 
             DescribeTable(action) => self.describe_table(action).await,
             ListTables(_) => self.list_tables().await,
@@ -72,12 +73,29 @@ impl Coordinator {
         }
     }
 
-    async fn pin_snapshot(&self, action: PinSnapshot) -> Result<PinnedSnapshot> {
+    async fn pin_snapshot(&self, action: PinSnapshot, caller: Caller) -> Result<PinnedSnapshot> {
         let tables = &self.context.tables;
         let pin =
             tables.pin(&action.table, create_selector(action.version, action.tag, None)?).await?;
         let ttl = Duration::from_secs(action.ttl_seconds.unwrap_or(DEFAULT_LEASE_TTL_SECONDS));
-        tables.grant_lease(&pin, ttl).await
+        tables.grant_lease_to(Some(caller.token_id), &pin, ttl).await
+    }
+
+    async fn release_lease(&self, action: ReleaseLease, caller: Caller) -> Result<Empty> {
+        let tables = &self.context.tables;
+        if caller.role < Role::Admin
+            && let Err(error) = tables.check_lease_owner(action.lease, Some(caller.token_id)).await
+            && error.code != ErrorCode::LeaseLost
+        {
+            return Err(error);
+        }
+        tables.release_lease(action.lease).await.map(|()| Empty {})
+    }
+
+    /// The ID of a server-held lease suffices to close its read, so only an admin sees all IDs.
+    async fn list_leases(&self, action: ListLeases, caller: Caller) -> Result<LeaseList> {
+        let owner = (caller.role < Role::Admin).then_some(caller.token_id);
+        Ok(LeaseList { leases: self.context.tables.list_leases(&action.table, owner).await? })
     }
 
     async fn list_tables(&self) -> Result<TableList> {

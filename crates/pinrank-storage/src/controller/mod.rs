@@ -9,24 +9,27 @@ mod round;
 mod survey;
 
 use std::cmp::Reverse;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use pinrank_catalog::NodeInfo;
-use pinrank_core::{Error, FileRef, Result};
+use pinrank_core::{BlobHandle, Error, FileId, FileRef, Result};
 use pinrank_rpc::Router;
 use tokio::sync::{Notify, watch};
 
 use crate::context::{Context, run_blocking};
-use crate::protocol::{AwaitRound, ListOpenUploads, ScheduleRound};
+use crate::protocol::{AwaitRound, ListBlobs, ListOpenUploads, ScheduleRound};
 use crate::{ReplicationStatus, StorageStatus, placement, tombstone};
 
 const SCHEDULE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// After this long, a status request gets the result of the previous round, marked as stale.
 const ROUND_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// Listing the blobs of a pack loads the segments that reference it.
+const BLOB_LISTING_TIMEOUT: Duration = Duration::from_secs(60);
 
 const INTERVALS_BETWEEN_TOMBSTONE_CHECKS: u32 = 5;
 
@@ -37,6 +40,9 @@ pub trait LiveFiles: Send + Sync + 'static {
     /// may still need. Duplicates are allowed. It must fail rather than return a partial list:
     /// the controller writes tombstones for committed files that are not listed.
     async fn list_live_files(&self) -> Result<Vec<FileRef>>;
+
+    /// Returns the handles by which live files reference `pack`: none if it is not a pack.
+    async fn list_blobs(&self, pack: FileId) -> Result<Vec<BlobHandle>>;
 }
 
 /// Connects request handlers with the controller's loops.
@@ -48,6 +54,8 @@ pub(crate) struct ControllerSignals {
     last_round: watch::Sender<(u64, Option<ReplicationStatus>)>,
     /// Whether the store may hold files of an upload that the controller fenced.
     is_store_sweep_due: AtomicBool,
+    /// Weak, because the table layer owns the storage.
+    live_files: OnceLock<Weak<dyn LiveFiles>>,
 }
 
 impl ControllerSignals {
@@ -64,6 +72,11 @@ impl ControllerSignals {
 pub(crate) fn add_routes(context: &Arc<Context>, router: &mut Router) {
     context.add_route(router, |context, ListOpenUploads| async move {
         Ok(context.open_uploads.lock().iter().copied().collect())
+    });
+    context.add_route(router, |context, ListBlobs(pack)| async move {
+        let live_files = context.controller.live_files.get().and_then(Weak::upgrade);
+        let live_files = live_files.ok_or_else(|| Error::unavailable("no controller runs here"))?;
+        live_files.list_blobs(pack).await
     });
     context.add_route(router, |context, AwaitRound| async move {
         Ok(context.controller.await_round().await)
@@ -93,6 +106,11 @@ pub(crate) async fn schedule_round(context: &Context) -> Result<()> {
         .await
 }
 
+pub(crate) async fn list_blobs(context: &Context, pack: FileId) -> Result<Vec<BlobHandle>> {
+    let address = get_controller_address(context)?;
+    context.rpc_client.call(&address, &ListBlobs(pack), BLOB_LISTING_TIMEOUT).await
+}
+
 /// Returns the result of a new round, or `None` if the controller cannot provide one.
 pub(crate) async fn await_round(context: &Context) -> Option<ReplicationStatus> {
     let address = &get_controller_address(context).ok()?;
@@ -116,14 +134,15 @@ pub(crate) async fn get_status(context: &Context) -> StorageStatus {
     }
 }
 
-pub(crate) async fn run_when_elected(context: &Context, live_files: &dyn LiveFiles) {
+pub(crate) async fn run_when_elected(context: &Context, live_files: Arc<dyn LiveFiles>) {
+    context.controller.live_files.get_or_init(|| Arc::downgrade(&live_files));
     loop {
         wait_for_election(context, true).await;
         tracing::info!("this node is now the storage controller");
         tokio::select! {
             () = wait_for_election(context, false) => {}
             () = admit_workers(context) => {}
-            () = round::run_rounds(context, live_files) => {}
+            () = round::run_rounds(context, live_files.as_ref()) => {}
             () = fencing::fence_abandoned_uploads(context) => {}
             () = apply_old_tombstones(context) => {}
         }

@@ -160,7 +160,20 @@ impl Disk {
         if (length.ok(), digest.finalize()) == (Some(file.length), file.checksum.into()) {
             return false;
         }
-        // The entry is gone if the file was deleted during the check.
+        self.mark_damaged(file_id)
+    }
+
+    /// Like [`Self::is_intact`], and also checks that the file exists with its length.
+    pub fn confirm_file(&self, file: &FileRef) -> bool {
+        let get_length = || Some(self.get_path(file).metadata().ok()?.len());
+        if self.is_intact(file.id) && get_length() != Some(file.length) {
+            self.mark_damaged(file.id);
+        }
+        self.is_intact(file.id)
+    }
+
+    /// Returns `false` if the file has been deleted.
+    fn mark_damaged(&self, file_id: FileId) -> bool {
         self.inventory
             .lock()
             .entries

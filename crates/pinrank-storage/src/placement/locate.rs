@@ -35,12 +35,7 @@ fn locate_replicas(context: &Context, group_id: GroupId) -> Vec<String> {
 pub(crate) fn locate_holders(context: &Context, group_id: GroupId) -> Vec<String> {
     let map = context.placement.get_map();
     let Some(group) = map.groups.get(&group_id) else { return Vec::new() };
-    group
-        .iter_holders()
-        .map(|holder| {
-            context.get_address(holder).unwrap_or_else(|| map.workers[&holder].address.clone())
-        })
-        .collect()
+    group.iter_holders().map(|holder| context.get_holder_address(&map, holder)).collect()
 }
 
 /// Any worker can serve a store's files. Rendezvous hashing keeps each cache's share stable.

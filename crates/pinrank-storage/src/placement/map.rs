@@ -33,6 +33,13 @@ impl Group {
         self.target.as_ref().unwrap_or(&self.members)
     }
 
+    /// Makes `destination` a planned member in place of `source`. The caller raises the epoch.
+    pub fn plan_replacement(&mut self, source: NodeId, destination: NodeId) {
+        let replace = |&member| if member == source { destination } else { member };
+        let target: Vec<_> = self.get_planned_members().iter().map(replace).collect();
+        self.target = (target != self.members).then_some(target);
+    }
+
     /// Returns the future members that are still catching up.
     pub fn iter_joiners(&self) -> impl Iterator<Item = NodeId> {
         self.target.iter().flatten().copied().filter(|node_id| !self.members.contains(node_id))

@@ -137,9 +137,7 @@ impl Planner {
         destination: NodeId,
         bytes: u64,
     ) {
-        let replace = |&member| if member == source { destination } else { member };
-        let target: Vec<_> = group.get_planned_members().iter().map(replace).collect();
-        group.target = (target != group.members).then_some(target);
+        group.plan_replacement(source, destination);
         self.planned_bytes.entry(source).and_modify(|planned| *planned -= bytes);
         self.planned_bytes.entry(destination).and_modify(|planned| *planned += bytes);
         self.inputs

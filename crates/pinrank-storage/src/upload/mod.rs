@@ -1,5 +1,6 @@
 //! Uploads: the files that a writer stores before its commit.
 
+mod confirm;
 mod record;
 mod replicate;
 mod select;
@@ -8,11 +9,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
+pub(crate) use confirm::confirm_replicas;
 use parking_lot::Mutex;
 use pinrank_core::{FileId, FileRef, GroupId, Result, UploadId, compute_checksum};
 pub(crate) use record::UploadListing;
 pub use record::UploadTicket;
 
+use self::confirm::ReplicatedFiles;
 use self::replicate::HedgeDelays;
 use crate::context::{Context, run_sized};
 use crate::{metrics, placement, tombstone};
@@ -26,6 +29,7 @@ pub struct Upload {
     attempted_files: Mutex<Vec<FileRef>>,
     /// The attempts that `write_file` did not return, so that no commit can reference them.
     abandoned_files: Mutex<Vec<FileRef>>,
+    replicated_files: Mutex<ReplicatedFiles>,
     is_committed: AtomicBool,
     hedge_delays: HedgeDelays,
 }
@@ -39,6 +43,7 @@ impl Upload {
             id,
             attempted_files: Mutex::default(),
             abandoned_files: Mutex::default(),
+            replicated_files: Mutex::default(),
             is_committed: AtomicBool::new(false),
             hedge_delays: HedgeDelays::default(),
         })
@@ -80,12 +85,19 @@ impl Upload {
         metrics::ABANDONED_WRITES.inc_by(abandoned_files.len() as u64);
         replicate::delete_abandoned_replicas(&self.context, &abandoned_files);
         self.abandoned_files.lock().extend(abandoned_files);
-        outcome.inspect(|_| metrics::UPLOADED_BYTES.inc_by(length))
+        let file = outcome?;
+        metrics::UPLOADED_BYTES.inc_by(length);
+        if self.context.store.is_none() {
+            self.replicated_files.lock().add_file(file);
+        }
+        Ok(file)
     }
 
     /// Returns the ticket that commits the upload. The commit must follow the last `write_file`.
     pub fn create_ticket(&self) -> UploadTicket {
-        UploadTicket::new(self.id, self.abandoned_files.lock().clone())
+        let mut ticket = UploadTicket::new(self.id, self.abandoned_files.lock().clone());
+        ticket.replicated_files = self.replicated_files.lock().clone();
+        ticket
     }
 
     /// Records that the ticket was committed, which saves the catalog transaction on drop.

@@ -9,6 +9,7 @@ use pinrank_catalog::{Catalog, Compare, Operation, Revision, Transaction, encode
 use pinrank_core::{FileRef, NodeId, Result, UploadId};
 use serde::{Deserialize, Serialize};
 
+use super::confirm::ReplicatedFiles;
 use crate::context::Context;
 use crate::placement::{self, Epoch};
 use crate::tombstone::{FILES_PER_TOMBSTONE, create_tombstones};
@@ -87,18 +88,19 @@ impl UploadListing {
 
 /// The part of a commit's transaction that closes an upload. A commit and a fence both use it,
 /// so at most one of them succeeds.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct UploadTicket {
     upload_id: UploadId,
     /// The files to delete when the upload closes.
     discarded_files: Vec<FileRef>,
+    pub(super) replicated_files: ReplicatedFiles,
 }
 
 impl UploadTicket {
     pub(crate) fn new(upload_id: UploadId, mut discarded_files: Vec<FileRef>) -> Self {
         // The controller finds the remainder as orphans.
         discarded_files.truncate(FILES_PER_TOMBSTONE);
-        Self { upload_id, discarded_files }
+        Self { upload_id, discarded_files, replicated_files: ReplicatedFiles::default() }
     }
 
     /// Returns the upload's ID.

@@ -2,6 +2,7 @@
 
 mod cache;
 mod local_file;
+mod reconstruct;
 mod repair;
 mod scrub;
 mod service;
@@ -116,7 +117,7 @@ struct WorkQueue<T> {
     item_added: Notify,
 }
 
-impl<T: PartialEq> WorkQueue<T> {
+impl<T: Clone + PartialEq> WorkQueue<T> {
     fn new() -> Self {
         Self { items: Mutex::default(), item_added: Notify::new() }
     }
@@ -128,6 +129,15 @@ impl<T: PartialEq> WorkQueue<T> {
             items.push(item);
             self.item_added.notify_one();
         }
+    }
+
+    /// Makes the first of `urgent_items` the next to be taken, however long the queue is.
+    fn prioritize_items(&self, urgent_items: &[T]) {
+        let urgent_items = &urgent_items[..urgent_items.len().min(MAX_QUEUE_LENGTH)];
+        let mut items = self.items.lock();
+        items.retain(|item| !urgent_items.contains(item));
+        items.extend(urgent_items.iter().rev().cloned());
+        self.item_added.notify_one();
     }
 
     fn replace_items(&self, items: Vec<T>) {

@@ -4,9 +4,10 @@
 use std::collections::HashSet;
 use std::time::Duration;
 
-use pinrank_core::{Error, FileRef, Result};
+use pinrank_core::{Error, FileId, FileRef, Result};
 use tokio::time::Instant;
 
+use super::reconstruct::Reconstructor;
 use super::{Worker, limit_rate};
 use crate::context::{Context, run_blocking};
 use crate::disk::{IncomingFile, WritePurpose};
@@ -35,6 +36,20 @@ pub(super) fn reconcile_disk(
     Ok(ReconcileReport { missing_files, unlisted_files, usage: worker.disk.measure_usage()? })
 }
 
+/// Returns the IDs of the `files` that the disk has, and queues the others for repair. Fails if
+/// those do not fit, so that the caller replaces this worker. Blocks.
+pub(super) fn confirm_files(worker: &Worker, files: Vec<FileRef>) -> Result<Vec<FileId>> {
+    let (stored_files, missing_files): (Vec<_>, Vec<_>) =
+        files.into_iter().partition(|file| worker.disk.confirm_file(file));
+    if let Some(length) = missing_files.iter().map(|file| file.length).max()
+        && length > worker.disk.measure_usage()?.available_bytes
+    {
+        return Err(Error::overloaded(format!("the disk has no space for {length} bytes")));
+    }
+    worker.repair_queue.prioritize_items(&missing_files);
+    Ok(stored_files.iter().map(|file| file.id).collect())
+}
+
 /// Deletes the files of the groups from which the catalog has removed this worker.
 fn remove_former_groups(context: &Context, worker: &Worker) -> Result<()> {
     // The files must be listed first. A worker accepts a file only when its map has reached the
@@ -51,11 +66,13 @@ fn remove_former_groups(context: &Context, worker: &Worker) -> Result<()> {
 
 /// Copies one file at a time, which bounds memory. The next reconciliation retries failures.
 pub(super) async fn repair_files(context: &Context, worker: &Worker) {
+    let mut reconstructor = Reconstructor::default();
     loop {
         let file = worker.repair_queue.take_item().await;
         let start_time = Instant::now();
         let is_missing = !worker.disk.is_intact(file.id);
-        if is_missing && let Err(error) = copy_file(context, worker, file).await {
+        if is_missing && let Err(error) = copy_file(context, worker, &mut reconstructor, file).await
+        {
             tracing::warn!(file_id = %file.id, %error, "cannot repair a file");
         } else if worker.repair_queue.is_empty() {
             worker.disk_changed.notify_one();
@@ -66,12 +83,20 @@ pub(super) async fn repair_files(context: &Context, worker: &Worker) {
     }
 }
 
-async fn copy_file(context: &Context, worker: &Worker, file: FileRef) -> Result<()> {
+async fn copy_file(
+    context: &Context,
+    worker: &Worker,
+    reconstructor: &mut Reconstructor,
+    file: FileRef,
+) -> Result<()> {
     let disk = worker.disk.clone();
     // Space is reserved first, so that a full disk causes no transfer.
     let mut incoming_file =
         run_blocking(move || IncomingFile::create(&disk, file, WritePurpose::Repair)).await?;
-    let bytes = read::read_file(context, &file).await?;
+    let bytes = match read::read_file(context, &file).await {
+        Ok(bytes) => bytes,
+        Err(error) => reconstructor.reconstruct_file(context, file).await?.ok_or(error)?,
+    };
     run_blocking(move || {
         incoming_file.append_bytes(&bytes).and_then(|()| incoming_file.publish_file())
     })

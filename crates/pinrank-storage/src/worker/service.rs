@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use pinrank_core::{Error, NodeId, Result};
+use pinrank_core::{Error, FileId, NodeId, Result};
 use pinrank_rpc::{Role, Router, Stream};
 use tokio::io::AsyncReadExt;
 
@@ -13,8 +13,8 @@ use super::{LocalFile, Worker, repair};
 use crate::context::{Context, run_blocking};
 use crate::disk::{CHUNK_BYTES, IncomingFile, WritePurpose};
 use crate::protocol::{
-    DeleteFiles, GetUsage, MAX_READ_BYTES, ReadRange, Reconcile, ReconcileReport, VerifyFile,
-    WRITE_SERVICE, WriteReplica, receive_message, send_message,
+    ConfirmFiles, DeleteFiles, GetUsage, MAX_READ_BYTES, ReadRange, Reconcile, ReconcileReport,
+    VerifyFile, WRITE_SERVICE, WriteReplica, receive_message, send_message,
 };
 
 /// A silent writer loses its buffer and its reserved space after this long.
@@ -23,6 +23,7 @@ const RECEIVE_TIMEOUT: Duration = Duration::from_secs(30);
 pub(crate) fn add_routes(context: &Arc<Context>, router: &mut Router) {
     context.add_route(router, delete_files);
     context.add_route(router, reconcile_disk);
+    context.add_route(router, confirm_files);
     context.add_route(router, |context, GetUsage| {
         run_blocking(move || get_worker(&context)?.disk.measure_usage())
     });
@@ -140,4 +141,10 @@ async fn reconcile_disk(context: Arc<Context>, request: Reconcile) -> Result<Rec
     context.placement.wait_for_epoch(request.epoch).await?;
     run_blocking(move || repair::reconcile_disk(&context, get_worker(&context)?, request.files))
         .await
+}
+
+async fn confirm_files(context: Arc<Context>, request: ConfirmFiles) -> Result<Vec<FileId>> {
+    check_node_id(&context, request.node_id)?;
+    context.placement.wait_for_epoch(request.epoch).await?;
+    run_blocking(move || repair::confirm_files(get_worker(&context)?, request.files)).await
 }

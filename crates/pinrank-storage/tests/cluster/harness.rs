@@ -10,7 +10,7 @@ use bytes::Bytes;
 use pinrank_catalog::{
     Catalog, KeyValue, Membership, NodeInfo, Operation, Roles, Transaction, encode_value,
 };
-use pinrank_core::{ClusterId, FileId, FileRef, NodeId, Result};
+use pinrank_core::{BlobHandle, ClusterId, FileId, FileRef, NodeId, Result, compute_checksum};
 use pinrank_rpc::testing::{create_client, start_server_on};
 use pinrank_rpc::{Router, bind_listener};
 use pinrank_storage::{
@@ -25,6 +25,7 @@ use tokio::task::block_in_place;
 
 /// A length that takes the streaming path and spans several chunks.
 pub const LARGE_BYTES: usize = 2_500_000;
+pub const BLOB_BYTES: usize = 10_000;
 const LIVE_PREFIX: &str = "live/";
 
 /// A minimal table layer: one catalog key for each live file.
@@ -53,6 +54,26 @@ impl FileTable {
 impl LiveFiles for FileTable {
     async fn list_live_files(&self) -> Result<Vec<FileRef>> {
         self.0.list(LIVE_PREFIX).await?.entries.iter().map(KeyValue::decode).collect()
+    }
+
+    /// A file consists of blobs of [`BLOB_BYTES`], and an unreferenced remainder.
+    async fn list_blobs(&self, pack: FileId) -> Result<Vec<BlobHandle>> {
+        let Some(entry) = self.0.get(&format!("{LIVE_PREFIX}{pack}")).await? else {
+            return Ok(Vec::new());
+        };
+        let FileRef { group, length, .. } = entry.decode()?;
+        let create_handle = |(index, blob)| BlobHandle {
+            pack,
+            group,
+            offset: (index * BLOB_BYTES) as u32,
+            length: BLOB_BYTES as u32,
+            checksum: compute_checksum(blob),
+        };
+        Ok(generate_bytes(length as usize)
+            .chunks_exact(BLOB_BYTES)
+            .enumerate()
+            .map(create_handle)
+            .collect())
     }
 }
 
@@ -323,8 +344,12 @@ pub fn generate_bytes(length: usize) -> Bytes {
 }
 
 pub fn corrupt_file(path: &Path) {
+    corrupt_bytes(path, [0]);
+}
+
+pub fn corrupt_bytes(path: &Path, offsets: impl IntoIterator<Item = usize>) {
     let mut bytes = std::fs::read(path).unwrap();
-    bytes[0] ^= 1;
+    offsets.into_iter().for_each(|offset| bytes[offset] ^= 1);
     std::fs::write(path, bytes).unwrap();
 }
 

@@ -1,9 +1,11 @@
 //! Tests of several nodes with real sockets and disks and an in-memory catalog.
 
 mod benchmark;
+mod confirmation;
 mod conformance;
 mod deletion;
 mod harness;
 mod minio;
+mod reconstruction;
 mod replication;
 mod simulation;

@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 use std::str::FromStr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use arrow::datatypes::{DataType, Field};
 use pinrank_catalog::Compare;
@@ -140,6 +141,12 @@ impl<'a> Change<'a> {
     /// Returns the conditions that hold while the write's upload, if it has one, is open.
     pub fn list_upload_compares(&self) -> Vec<Compare> {
         self.get_ticket().iter().flat_map(UploadTicket::compares).collect()
+    }
+
+    /// Confirms the replicas of the write's upload, unless that was done within `max_age`.
+    pub async fn confirm_replicas(&self, max_age: Duration) -> Result<()> {
+        let Some(ticket) = self.get_ticket() else { return Ok(()) };
+        self.writer.context.tables.storage().confirm_replicas(&ticket, max_age).await
     }
 
     /// Records that the last proposal was committed.

@@ -18,6 +18,11 @@ const TURN_TIMEOUT_STEP: Duration = Duration::from_millis(25);
 /// How often a write is retried after failing on a draft, which may never be committed.
 const MAX_SPECULATIVE_FAILURES: u32 = 8;
 
+/// Replicas that were written or confirmed this recently, as a takedown's are, need no confirmation.
+pub(super) const MAX_CONFIRMATION_AGE: Duration = Duration::from_millis(250);
+/// The limit during a turn is longer, because a confirmation there delays other writes.
+const MAX_CONFIRMATION_AGE_IN_TURN: Duration = Duration::from_secs(5);
+
 const MIN_PRELOAD_TIMEOUT: Duration = Duration::from_millis(20);
 const MAX_PRELOAD_TIMEOUT: Duration = Duration::from_secs(20);
 /// A low estimate of how fast a busy search node loads segments.
@@ -52,6 +57,7 @@ impl TableWriter {
         let mut change = Change::new(self, request).await?;
         change.rebase(base).await?;
         self.preload_change(&mut change, base).await;
+        change.confirm_replicas(MAX_CONFIRMATION_AGE).await?;
 
         let mut turn_timeout = TURN_TIMEOUT_STEP;
         let mut speculative_failure_count = 0;
@@ -69,6 +75,7 @@ impl TableWriter {
                 metrics::count_retry("rebase_failed");
                 continue;
             }
+            change.confirm_replicas(MAX_CONFIRMATION_AGE_IN_TURN).await?;
             match turn.submit_proposal(change.create_proposal(&snapshot)).await? {
                 Outcome::Committed(acknowledgment) => {
                     change.mark_committed();

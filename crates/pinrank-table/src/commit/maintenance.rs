@@ -19,6 +19,8 @@ const POLL_INTERVAL: Duration = Duration::from_secs(2);
 const COLLECTION_INTERVAL: Duration = Duration::from_secs(30);
 const PACK_SCAN_INTERVAL: Duration = Duration::from_secs(60);
 const REQUEST_EXPIRY_INTERVAL: Duration = Duration::from_secs(300);
+/// Several nodes end expired leases, so that the failure of one delays no expiry.
+const LEASE_EXPIRY_NODE_COUNT: usize = 3;
 /// The coordinator of this ID does the work that belongs to no existing table.
 const CLUSTER_TASKS_ID: TableId = TableId([0; 16]);
 
@@ -29,12 +31,13 @@ struct MaintainedTable {
 }
 
 impl TableWriter {
-    /// Runs compaction, checkpoints, garbage collection and request ID expiry. Never returns.
-    /// Every coordinator runs it.
+    /// Runs compaction, checkpoints, garbage collection, and the expiry of leases and request IDs.
+    /// Never returns. Every coordinator runs it.
     pub async fn run_maintenance(&self) {
         let tables = &self.context.tables;
         tokio::join!(
             self.supervise_tables(),
+            self.context.membership.run_duty(LEASE_EXPIRY_NODE_COUNT, || tables.run_lease_expiry()),
             self.repeat_cluster_task("collecting dropped tables", COLLECTION_INTERVAL, || {
                 tables.collect_dropped_tables()
             }),

@@ -14,6 +14,7 @@ use serde_json::Value;
 use tokio::sync::Semaphore;
 
 use super::change::validate_mutation;
+use super::execution::MAX_CONFIRMATION_AGE;
 use super::matches::RowMatches;
 use super::queue::CommitQueues;
 use super::request::WriteRequest;
@@ -88,6 +89,9 @@ impl TableWriter {
         let record = RequestKey::new(snapshot.id.table_id, &request_id)
             .put_record(acknowledgment, tables.clock().now_ms());
         let ticket = upload.create_ticket();
+        for ticket in creation.create_ticket().iter().chain([&ticket]) {
+            tables.storage().confirm_replicas(ticket, MAX_CONFIRMATION_AGE).await?;
+        }
         let transaction = Transaction::new(
             [creation.compares(), ticket.compares()].concat(),
             [creation.operations(), ticket.operations(), vec![record]].concat(),

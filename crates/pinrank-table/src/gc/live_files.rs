@@ -1,19 +1,19 @@
 //! Lists every committed file for the storage controller.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use futures::TryStreamExt;
 use pinrank_core::blocking::run_blocking;
-use pinrank_core::{ErrorCode, FileId, FileRef, Result, TableId};
+use pinrank_core::{BlobHandle, ErrorCode, FileId, FileRef, Result, TableId};
 use pinrank_storage::LiveFiles;
 
 use super::inventory::{Inventory, collect_segments, read_pack_lists};
 use super::view::TableView;
-use crate::Tables;
 use crate::keys::{REGISTRY_PREFIX, parse_key_suffix};
 use crate::log::TableLog;
+use crate::{Segment, SegmentRef, Tables};
 
 /// What earlier listings read, so that a listing reads only new log records and pack lists.
 #[derive(Default)]
@@ -22,7 +22,7 @@ pub(crate) struct LiveFileCache(HashMap<TableId, TableFiles>);
 #[derive(Default)]
 struct TableFiles {
     inventory: Inventory,
-    pack_lists: HashMap<FileId, Arc<[FileRef]>>,
+    pack_lists: HashMap<FileId, (SegmentRef, Arc<[FileRef]>)>,
 }
 
 #[async_trait]
@@ -40,6 +40,26 @@ impl LiveFiles for Tables {
             lists.extend(table.list_files(&self.open_log(table_id)).await?);
         }
         run_blocking(move || Ok(lists.concat())).await
+    }
+
+    /// Searches the segments of the last listing.
+    async fn list_blobs(&self, pack: FileId) -> Result<Vec<BlobHandle>> {
+        // The lock also bounds the memory, at one segment.
+        let cache = self.inner.live_files.lock().await;
+        let mut pack_lists = Vec::new();
+        for table in cache.0.values() {
+            pack_lists.extend(table.pack_lists.values().cloned());
+        }
+        let referencing = run_blocking(move || {
+            pack_lists.retain(|(_, packs)| packs.iter().any(|file| file.id == pack));
+            Ok(pack_lists)
+        });
+        let mut handles = BTreeSet::new();
+        for (reference, _) in referencing.await? {
+            let segment = Segment::load(self.storage(), &reference).await?;
+            handles.extend(run_blocking(move || Ok(segment.list_handles(pack))).await?);
+        }
+        Ok(Vec::from_iter(handles))
     }
 }
 
@@ -76,7 +96,7 @@ impl TableFiles {
         unread_segments.retain(|segment| !self.pack_lists.contains_key(&segment.file.id));
         let mut pack_lists = read_pack_lists(&log.storage, unread_segments);
         while let Some((segment_id, packs)) = pack_lists.try_next().await? {
-            self.pack_lists.insert(segment_id, packs.into());
+            self.pack_lists.insert(segment_id, (segments[&segment_id], packs.into()));
         }
 
         let other_files = (segments.values().map(|segment| segment.file))
@@ -84,6 +104,7 @@ impl TableFiles {
             .chain(records.values().filter_map(|record| record.payload_file))
             .chain(view.checkpoints.values().filter_map(|record| record.payload.get_file()))
             .chain(view.collector.sweep.as_ref().and_then(|sweep| sweep.files.get_file()));
-        Ok(self.pack_lists.values().cloned().chain([other_files.collect()]).collect())
+        let packs = self.pack_lists.values().map(|(_, packs)| packs.clone());
+        Ok(packs.chain([other_files.collect()]).collect())
     }
 }

@@ -5,7 +5,7 @@ use std::fmt;
 use pinrank_catalog::{
     Compare, CompareOperator, CompareTarget, KeyRange, Operation, RangeQuery, Transaction,
 };
-use pinrank_core::{Error, LeaseId, Result, SnapshotId, TableId};
+use pinrank_core::{Error, LeaseId, Result, SnapshotId, TableId, TokenId};
 use serde::{Deserialize, Serialize};
 
 use super::range::{compare_starts_before, decode_first_version};
@@ -22,15 +22,32 @@ pub(crate) struct Hold {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Holder {
-    Lease { id: LeaseId, ttl_seconds: u64, granted_at_ms: u64 },
+    /// A lease that the server holds for a read.
+    Lease(LeaseTerms),
     Tag(String),
+    /// An explicit lease, with the token that requested it.
+    OwnedLease(LeaseTerms, TokenId),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct LeaseTerms {
+    pub id: LeaseId,
+    pub ttl_seconds: u64,
+    pub granted_at_ms: u64,
 }
 
 impl Hold {
+    pub fn get_owner(&self) -> Option<TokenId> {
+        let Holder::OwnedLease(_, owner) = self.holder else { return None };
+        Some(owner)
+    }
+
     pub fn format_key(&self) -> String {
         let prefix = TableKeys(self.snapshot.table_id).version_hold_prefix(self.snapshot.version);
         match &self.holder {
-            Holder::Lease { id, .. } => format!("{prefix}lease/{id}"),
+            Holder::Lease(terms) | Holder::OwnedLease(terms, _) => {
+                format!("{prefix}lease/{}", terms.id)
+            }
             Holder::Tag(tag) => format!("{prefix}tag/{tag}"),
         }
     }
@@ -40,7 +57,9 @@ impl fmt::Display for Hold {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let version = self.snapshot.version;
         match &self.holder {
-            Holder::Lease { id, .. } => write!(formatter, "lease {id} holds version {version}"),
+            Holder::Lease(terms) | Holder::OwnedLease(terms, _) => {
+                write!(formatter, "lease {} holds version {version}", terms.id)
+            }
             Holder::Tag(tag) => write!(formatter, "tag '{tag}' holds version {version}"),
         }
     }

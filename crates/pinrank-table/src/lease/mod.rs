@@ -10,17 +10,34 @@ mod pin;
 mod range;
 mod tag;
 
-use pinrank_core::{Error, ErrorCode};
+use std::time::Duration;
 
+use pinrank_catalog::{ExpiryTimer, run_timer_expiry};
+use pinrank_core::{Error, ErrorCode, LeaseId};
+
+pub(crate) use self::exact::RecentRenewals;
 pub use self::exact::{MAX_LEASE_TTL, MIN_LEASE_TTL};
 pub(crate) use self::hold::Hold;
 pub use self::pin::{Pin, SnapshotSelector};
 pub(crate) use self::range::{RangeLeases, decode_first_version};
+use crate::Tables;
 
-/// Maps a failure to store a lease that no caller holds yet, and that expires by itself.
+impl Tables {
+    /// Ends the leases of all tables as they expire. Never returns. No lease expires while no node
+    /// runs it.
+    pub fn run_lease_expiry(&self) -> impl Future<Output = ()> + use<> {
+        run_timer_expiry(self.catalog().clone(), self.clock().clone())
+    }
+
+    fn create_timer(&self, id: LeaseId, ttl: Duration, keys: Vec<String>) -> ExpiryTimer {
+        ExpiryTimer::new(self.catalog().clone(), self.clock().clone(), id, ttl, keys)
+    }
+}
+
+/// Maps the unknown outcome of a lease's write, which is safe to repeat: an unused lease expires.
 fn make_retryable(error: Error) -> Error {
     match error.code {
-        ErrorCode::CommitUnknown | ErrorCode::LeaseLost => {
+        ErrorCode::CommitUnknown => {
             Error::unavailable(format!("cannot store a lease: {}", error.message))
         }
         _ => error,

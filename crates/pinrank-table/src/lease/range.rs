@@ -11,8 +11,8 @@ use bytes::Bytes;
 use futures::StreamExt;
 use parking_lot::Mutex;
 use pinrank_catalog::{
-    CatalogLeaseId, Compare, CompareOperator, CompareTarget, Event, KeyValue, Operation,
-    Transaction, WatchUpdate, encode_value,
+    CatalogLeaseId, Compare, CompareOperator, CompareTarget, Event, ExpiryTimer, KeyValue,
+    Operation, Transaction, WatchUpdate, encode_value,
 };
 use pinrank_core::{Error, ErrorCode, LeaseId, Result, TableId};
 use tokio::sync::Notify;
@@ -23,8 +23,10 @@ use crate::Tables;
 use crate::log::{TableLog, TableState};
 use crate::tables::{IDLE_TIMEOUT, RETRY_DELAY};
 
-/// How long the range lease of a dead node delays garbage collection.
-const RANGE_LEASE_TTL: Duration = Duration::from_secs(10);
+/// The TTL of the catalog lease that suspends a range lease's timer, so that renewals write nothing.
+const SUSPENSION_TTL: Duration = Duration::from_secs(6);
+/// How long a range lease outlives that catalog lease: its node's time to replace a revoked one.
+const RANGE_LEASE_TTL: Duration = Duration::from_secs(8);
 
 /// This node's range lease on each table that it recently pinned.
 #[derive(Clone, Default)]
@@ -36,7 +38,7 @@ pub(crate) struct RangeLeases {
 struct RangeLease {
     log: TableLog,
     key: String,
-    catalog_lease: CatalogLeaseId,
+    timer: ExpiryTimer,
     state: Mutex<RangeState>,
     /// Notified when the lease may be able to advance.
     pin_released: Notify,
@@ -136,7 +138,7 @@ impl Tables {
                 if let Some(registration) = leases.try_register(table_id, version) {
                     return Ok(registration);
                 }
-                let lease = Arc::new(RangeLease::acquire(tables.open_log(table_id)).await?);
+                let lease = Arc::new(RangeLease::acquire(&tables, table_id).await?);
                 leases.leases.lock().insert(table_id, lease.clone());
                 tables.spawn_task(leases.clone().maintain_lease(lease));
             }
@@ -152,18 +154,18 @@ impl Tables {
 }
 
 impl RangeLease {
-    async fn acquire(log: TableLog) -> Result<Self> {
-        let renewed_at = Instant::now();
-        let catalog_lease = log.catalog.grant_lease(RANGE_LEASE_TTL).await?;
-        let key = format!("{}{}", log.keys.range_lease_prefix(), LeaseId::generate());
+    async fn acquire(tables: &Tables, table_id: TableId) -> Result<Self> {
+        let (log, id, renewed_at) =
+            (tables.open_log(table_id), LeaseId::generate(), Instant::now());
+        let key = format!("{}{id}", log.keys.range_lease_prefix());
+        let timer = tables.create_timer(id, RANGE_LEASE_TTL, vec![key.clone()]);
         let floor = loop {
             let (TableState { floor, .. }, revision) = log.read_state().await?;
             let transaction = Transaction::new(
                 [Compare::mod_revision(log.keys.state_key(), revision)],
-                [Operation::put_with_lease(&key, encode_first_version(floor), catalog_lease)],
+                [Operation::put(&key, encode_first_version(floor))],
             );
-            if log.catalog.transact_idempotent(transaction).await.map_err(make_retryable)?.succeeded
-            {
+            if timer.create_keys(transaction).await.map_err(make_retryable)? {
                 break floor;
             }
         };
@@ -175,7 +177,7 @@ impl RangeLease {
             renewed_at,
             is_closed: false,
         });
-        Ok(Self { log, key, catalog_lease, state, pin_released: Notify::new() })
+        Ok(Self { log, key, timer, state, pin_released: Notify::new() })
     }
 
     fn try_register(self: &Arc<Self>, version: u64) -> Option<Registration> {
@@ -189,19 +191,33 @@ impl RangeLease {
     }
 
     async fn renew_until_lost(&self) {
-        let mut delay = RANGE_LEASE_TTL / 4;
+        let (mut suspension, mut delay) = (None, Duration::ZERO);
         loop {
             sleep(delay).await;
             let sent_at = Instant::now();
-            delay = match self.log.catalog.renew_lease(self.catalog_lease).await {
-                Ok(()) => {
+            delay = match self.renew_suspension(&mut suspension).await {
+                Ok(true) => {
                     self.state.lock().renewed_at = sent_at;
-                    RANGE_LEASE_TTL / 4
+                    SUSPENSION_TTL / 3
                 }
-                Err(error) if error.code == ErrorCode::LeaseLost => return,
+                Ok(false) => return,
                 Err(_) => RETRY_DELAY,
             };
         }
+    }
+
+    /// Renews or replaces the catalog lease `suspension`. Returns `false` if this lease has ended.
+    async fn renew_suspension(&self, suspension: &mut Option<CatalogLeaseId>) -> Result<bool> {
+        if let Some(catalog_lease) = *suspension {
+            match self.log.catalog.renew_lease(catalog_lease).await {
+                Err(error) if error.code == ErrorCode::LeaseLost => *suspension = None,
+                result => return result.map(|()| true),
+            }
+        }
+        let catalog_lease = self.log.catalog.grant_lease(SUSPENSION_TTL).await?;
+        let is_live = self.timer.suspend_during(catalog_lease).await?;
+        *suspension = Some(catalog_lease);
+        Ok(is_live)
     }
 
     /// Returns `Ok` when the lease is idle, and `NOT_FOUND` when the table is dropped.
@@ -245,18 +261,14 @@ impl RangeLease {
         // The condition keeps a delayed write from extending the lease to collected versions.
         let transaction = Transaction::new(
             [compare_starts_before(&self.key, version)],
-            [Operation::put_with_lease(
-                &self.key,
-                encode_first_version(version),
-                self.catalog_lease,
-            )],
+            [Operation::put(&self.key, encode_first_version(version))],
         );
         self.log.catalog.transact_idempotent(transaction).await.map(drop)
     }
 
     async fn revoke(&self) {
         self.state.lock().is_closed = true;
-        if let Err(error) = self.log.catalog.revoke_lease(self.catalog_lease).await {
+        if let Err(error) = self.timer.delete_keys().await {
             tracing::debug!(%error, "cannot revoke a range lease; it will expire");
         }
     }

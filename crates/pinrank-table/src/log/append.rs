@@ -5,6 +5,7 @@ use std::sync::Arc;
 use pinrank_catalog::{Compare, Operation, Transaction, encode_value};
 use pinrank_core::api::Retention;
 use pinrank_core::{Result, SnapshotId, TableId};
+use pinrank_storage::UploadTicket;
 
 use super::payload::PayloadUpload;
 use super::{LogEntry, LogRecord, Payload, TableState};
@@ -29,6 +30,11 @@ impl PreparedAppend {
     /// Returns at most 6 operations, which make [`Self::snapshot`] the head.
     pub fn operations(&self) -> Vec<Operation> {
         self.transaction.success.clone()
+    }
+
+    /// Returns the ticket of the log entry's file, if the entry is too large for the catalog.
+    pub(crate) fn create_ticket(&self) -> Option<UploadTicket> {
+        self.upload.create_ticket()
     }
 
     /// Returns the version that the transaction creates.

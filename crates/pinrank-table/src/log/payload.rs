@@ -6,7 +6,7 @@ use bytes::Bytes;
 use pinrank_catalog::{Catalog, Transaction, decode_value, encode_value};
 use pinrank_core::blocking::run_blocking;
 use pinrank_core::{FileRef, Result};
-use pinrank_storage::{Storage, Upload};
+use pinrank_storage::{Storage, Upload, UploadTicket};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -62,9 +62,13 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Payload<T> {
 }
 
 impl PayloadUpload {
+    pub fn create_ticket(&self) -> Option<UploadTicket> {
+        self.0.as_ref().map(Upload::create_ticket)
+    }
+
     /// Makes `transaction` commit the upload.
     pub fn attach_ticket(&self, mut transaction: Transaction) -> Transaction {
-        if let Some(ticket) = self.0.as_ref().map(Upload::create_ticket) {
+        if let Some(ticket) = self.create_ticket() {
             transaction.compares.extend(ticket.compares());
             transaction.success.extend(ticket.operations());
         }

@@ -13,7 +13,7 @@ use arrow::buffer::ScalarBuffer;
 use arrow::compute::take;
 use arrow::datatypes::{Float32Type, Int64Type, Schema};
 use pinrank_core::blocking::run_computation;
-use pinrank_core::{Error, FileRef, Result, TableSchema};
+use pinrank_core::{BlobHandle, Error, FileId, FileRef, Result, TableSchema};
 use pinrank_storage::{Storage, Upload};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
@@ -110,6 +110,15 @@ impl Segment {
         let (fields, columns): (Vec<_>, _) = fields.zip(self.columns.clone()).unzip();
         RecordBatch::try_new(Schema::new(fields).into(), columns)
             .expect("a table's schemas differ only in appended nullable columns")
+    }
+
+    /// Returns the handles that reference `pack`, those of deleted rows included. No schema is
+    /// needed, because only a handle starts with a pack's random ID.
+    pub(crate) fn list_handles(&self, pack: FileId) -> Vec<BlobHandle> {
+        let columns = self.columns.iter().filter_map(|column| column.as_fixed_size_binary_opt());
+        let values = columns.flat_map(|column| column.iter().flatten());
+        let handles = values.filter(|value| value.len() == BlobHandle::ENCODED_LENGTH);
+        handles.map(BlobHandle::from_bytes).filter(|handle| handle.pack == pack).collect()
     }
 
     /// Returns the positions of the rows whose ID is in `sorted_ids`, deleted ones included.

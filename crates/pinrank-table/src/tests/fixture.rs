@@ -36,7 +36,9 @@ impl Cluster {
     /// Uses the tables of `catalog`, with an empty storage.
     pub async fn open(catalog: Catalog) -> Result<Self> {
         let clock = ClusterClock::start(catalog.clone()).await?;
-        Ok(Self { node: Tables::new(catalog.clone(), Storage::in_memory(catalog), clock) })
+        let node = Tables::new(catalog.clone(), Storage::in_memory(catalog), clock);
+        node.spawn_task(node.run_lease_expiry());
+        Ok(Self { node })
     }
 
     /// Returns whether the table was created.

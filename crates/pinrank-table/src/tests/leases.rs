@@ -137,7 +137,7 @@ async fn leased_snapshot_survives_collection_until_the_lease_expires() -> Result
     assert!(report.blockers[1].starts_with("retained versions 7 to 11"));
     assert_eq!(list_version_numbers(&node).await?, [2, 7, 8, 9, 10, 11, 12]);
     assert_eq!(node.check_lease(lease).await?, granted);
-    assert_eq!(node.list_leases(TABLE).await?[0].age_seconds, 40);
+    assert_eq!(node.list_leases(TABLE, None).await?[0].age_seconds, 40);
     assert_eq!(node.pin(TABLE, Version(2)).await?.snapshot().id, leased.id);
     let pin = node.pin(TABLE, Lease(lease)).await?;
     assert!(cluster.has_all_files(pin.snapshot()).await?);
@@ -164,7 +164,7 @@ async fn lease_arguments_are_checked_and_a_release_is_immediate() -> Result<()> 
     other_node.release_lease(lease).await?;
     assert_error_code(leased_pin.confirm().await, LeaseLost);
     assert_error_code(node.pin(TABLE, Lease(lease)).await, LeaseLost);
-    assert_eq!(node.list_leases(TABLE).await?, []);
+    assert_eq!(node.list_leases(TABLE, None).await?, []);
     node.release_lease(lease).await
 }
 

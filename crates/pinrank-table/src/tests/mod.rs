@@ -1,5 +1,6 @@
 //! Tests of the log, leases and garbage collection, on segments that consist only of metadata.
 
+mod expiry;
 mod fixture;
 mod gc;
 mod leases;

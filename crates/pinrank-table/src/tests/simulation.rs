@@ -1,5 +1,5 @@
 //! Commits, restores, pins, leases and tags race with collectors that crash and duplicate each
-//! other, on a catalog that delays, loses and late-applies requests.
+//! other, on a catalog that delays, loses and late-applies requests, and revokes its leases.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
@@ -37,6 +37,7 @@ enum Role {
     Tagger,
     Collector,
     Auditor,
+    LeaseRevoker,
 }
 
 const NODE_ROLES: [Role; 6] =
@@ -68,6 +69,7 @@ impl Actor {
                 Role::LeaseHolder => self.read_under_lease().await,
                 Role::Tagger => self.toggle_tag().await,
                 Role::Collector => self.collect_or_crash().await,
+                Role::LeaseRevoker => self.read_during_revocations().await,
                 Role::Auditor => self.audit_protected_versions().await,
             };
             match result {
@@ -160,6 +162,21 @@ impl Actor {
         self.node.release_lease(lease).await
     }
 
+    /// Requires that a pin and a renewed lease outlive the catalog's leases.
+    async fn read_during_revocations(&mut self) -> Result<()> {
+        let pin = self.node.pin(TABLE, SnapshotSelector::Latest).await?;
+        let lease = self.node.grant_lease(&pin, Duration::from_secs(2)).await?.lease;
+        let leased_pin = self.node.pin(TABLE, SnapshotSelector::Lease(lease)).await?;
+        let pin = self.rng.random::<bool>().then_some(pin).unwrap_or(leased_pin);
+        self.node.catalog().revoke_all_leases().await?;
+        for _ in 0..4 {
+            self.sleep_randomly(2000).await;
+            self.node.renew_lease(lease).await.expect("a renewed lease is live");
+        }
+        self.verify_snapshot(pin.snapshot(), pin.confirm()).await.expect("the pin is protected");
+        self.node.release_lease(lease).await
+    }
+
     async fn toggle_tag(&mut self) -> Result<()> {
         let tag = TAGS[self.rng.random_range(0..TAGS.len())];
         if self.rng.random() {
@@ -221,7 +238,7 @@ impl Actor {
     }
 }
 
-async fn run_simulation(seed: u64) -> Result<()> {
+async fn run_simulation(seed: u64, revokes_leases: bool) -> Result<()> {
     let mut rng = StdRng::seed_from_u64(seed);
     let cluster = Cluster::start(Retention { versions: 1 + seed % 3, seconds: 0 }).await?;
     let mut assignments = vec![(cluster.node.clone(), Role::Auditor)];
@@ -229,6 +246,7 @@ async fn run_simulation(seed: u64) -> Result<()> {
         let (node, _) = cluster.start_faulty_node(rng.random(), FAULTS);
         assignments.extend(NODE_ROLES.map(|role| (node.clone(), role)));
     }
+    assignments.extend(revokes_leases.then(|| (cluster.start_node(), Role::LeaseRevoker)));
     let expected_segments = Arc::default();
     let actors = JoinSet::from_iter(assignments.into_iter().map(|(node, role)| {
         let (rng, expected_segments) = (StdRng::from_rng(&mut rng), Arc::clone(&expected_segments));
@@ -254,13 +272,22 @@ async fn run_simulation(seed: u64) -> Result<()> {
 }
 
 /// `PINRANK_SIMULATION_SEEDS` overrides the number of seeds.
-#[tokio::test(start_paused = true)]
-async fn protected_files_survive_and_all_others_are_deleted() -> Result<()> {
+async fn run_simulations(revokes_leases: bool) -> Result<()> {
     let seed_count =
         std::env::var("PINRANK_SIMULATION_SEEDS").map_or(12, |text| text.parse().unwrap());
     for seed in 0..seed_count {
         println!("seed {seed}");
-        run_simulation(seed).await?;
+        run_simulation(seed, revokes_leases).await?;
     }
     Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn protected_files_survive_and_all_others_are_deleted() -> Result<()> {
+    run_simulations(false).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn protected_files_survive_revoked_catalog_leases() -> Result<()> {
+    run_simulations(true).await
 }

@@ -1,4 +1,4 @@
-//! Clusters started by the scripts in deploy/, with TLS, real etcd and real MinIO.
+//! A cluster started by the scripts in deploy/, with TLS, real etcd and real MinIO.
 
 use std::fs::{self, File};
 use std::io::Write;
@@ -12,7 +12,7 @@ use pinrank_client::{Client, ClientOptions, ClientTls};
 use pinrank_core::TokenId;
 use pinrank_rpc::{Role, Secret};
 use pinrank_storage::StorageConfig;
-use rustix::process::{Pid, Signal, kill_process_group};
+use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 use tempfile::TempDir;
 use tokio::process::{Child, Command};
 
@@ -20,12 +20,12 @@ use crate::harness::*;
 use crate::minio::Minio;
 
 const SCRIPT_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy");
-const HOST_COUNT: usize = 4;
+pub const HOST_COUNT: usize = 4;
 const MEMBER_COUNT: usize = 3;
 const PORTS_PER_HOST: u16 = 4;
 
 /// Four hosts with all node roles, of which the first three are etcd members.
-struct Deployment {
+pub struct Deployment {
     directory: TempDir,
     ports: [u16; HOST_COUNT],
     /// Each process leads its own process group.
@@ -35,9 +35,9 @@ struct Deployment {
 
 impl Deployment {
     /// Returns `None`, and reports the skipped test, if a program is missing.
-    async fn start(minio: Option<&Minio>) -> Result<Option<Self>> {
+    pub async fn start(minio: Option<&Minio>) -> Result<Option<Self>> {
         for (program, argument) in
-            [("etcd", "--version"), ("etcdctl", "version"), ("openssl", "version")]
+            [("etcd", "--version"), ("etcdctl", "version"), ("openssl", "version"), ("pgrep", "-V")]
         {
             if Command::new(program).arg(argument).output().await.is_err() {
                 // Unlike `eprintln!`, this is not captured by the test harness.
@@ -91,11 +91,11 @@ impl Deployment {
         command
     }
 
-    fn get_data_directory(&self, index: usize) -> PathBuf {
+    pub fn get_data_directory(&self, index: usize) -> PathBuf {
         self.directory.path().join(format!("host-{index}"))
     }
 
-    fn start_host(&mut self, index: usize, options: &[&str]) -> Result<()> {
+    pub fn start_host(&mut self, index: usize, options: &[&str]) -> Result<()> {
         let data_directory = self.get_data_directory(index);
         let log = File::create(data_directory.with_extension("log"))?;
         let mut command = self.create_host_command("start");
@@ -113,25 +113,34 @@ impl Deployment {
         Ok(())
     }
 
-    async fn wait_for_log(&self, index: usize, text: &str) {
+    pub async fn wait_for_log(&self, index: usize, text: &str) {
         let path = self.get_data_directory(index).with_extension("log");
         wait_until(async || fs::read_to_string(&path).is_ok_and(|log| log.contains(text))).await;
     }
 
-    async fn wait_for_host(&self, index: usize) {
+    pub async fn wait_for_host(&self, index: usize) {
         self.wait_for_log(index, "node started").await;
         if index < MEMBER_COUNT {
             self.wait_for_log(index, "is a voter").await;
         }
     }
 
-    fn send_signal(&self, index: usize, signal: Signal) -> Result<()> {
+    pub fn send_signal(&self, index: usize, signal: Signal) -> Result<()> {
         let process_id =
             self.hosts[index].as_ref().and_then(|host| Pid::from_raw(host.id()? as i32));
         Ok(kill_process_group(process_id.context("the host is not running")?, signal)?)
     }
 
-    async fn kill_hosts(&mut self, indexes: &[usize]) -> Result<()> {
+    /// Signals only the etcd member of a host.
+    pub async fn send_etcd_signal(&self, index: usize, signal: Signal) -> Result<()> {
+        let group_id = self.hosts[index].as_ref().and_then(Child::id).context("no such host")?;
+        let arguments = ["-x", "-g", &group_id.to_string(), "etcd"];
+        let process_id =
+            run_command(Command::new("pgrep").args(arguments)).await?.trim().parse()?;
+        Ok(kill_process(Pid::from_raw(process_id).context("etcd is not running")?, signal)?)
+    }
+
+    pub async fn kill_hosts(&mut self, indexes: &[usize]) -> Result<()> {
         indexes.iter().try_for_each(|&index| self.send_signal(index, Signal::KILL))?;
         for &index in indexes {
             self.hosts[index].take().unwrap().wait().await?;
@@ -140,11 +149,11 @@ impl Deployment {
         Ok(())
     }
 
-    async fn run_etcdctl(&self, arguments: &[&str]) -> Result<String> {
+    pub async fn run_etcdctl(&self, arguments: &[&str]) -> Result<String> {
         run_command(self.create_host_command("etcdctl").arg("--").args(arguments)).await
     }
 
-    async fn find_leader(&self) -> Result<usize> {
+    pub async fn find_leader(&self) -> Result<usize> {
         let statuses = self.run_etcdctl(&["endpoint", "status"]).await?;
         statuses
             .lines()
@@ -152,7 +161,7 @@ impl Deployment {
             .context("etcd has no leader")
     }
 
-    async fn connect_client(&self) -> Result<Client> {
+    pub async fn connect_client(&self) -> Result<Client> {
         let credentials = self.directory.path().join("credentials");
         let secret = Secret::from_text(&fs::read_to_string(credentials.join("secret"))?)?;
         let tls = Some(ClientTls::load(Some(&credentials.join("ca.pem")))?);
@@ -198,66 +207,4 @@ fn find_free_ports() -> u16 {
             return first_port;
         }
     }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_cluster_on_s3_survives_losing_the_etcd_leader_and_then_every_host() -> Result<()> {
-    let Some(minio) = Minio::start().await else { return Ok(()) };
-    let Some(mut deployment) = Deployment::start(Some(&minio)).await? else { return Ok(()) };
-    let recorder = start_recorder(&deployment.connect_client().await?).await?;
-
-    let leader = deployment.find_leader().await?;
-    for signal in [Signal::STOP, Signal::CONT] {
-        deployment.send_signal(leader, signal)?;
-        wait_for_progress(&recorder).await;
-    }
-    let leader = deployment.find_leader().await?;
-    deployment.kill_hosts(&[leader]).await?;
-    wait_for_progress(&recorder).await;
-    deployment.start_host(leader, &[])?;
-    deployment.wait_for_log(leader, "rejoining etcd as a learner").await;
-    deployment.wait_for_host(leader).await;
-
-    deployment.kill_hosts(&[0, 1, 2, 3]).await?;
-    (0..HOST_COUNT).try_for_each(|index| deployment.start_host(index, &[]))?;
-    check_recorded_history(recorder).await
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn an_etcd_member_with_an_empty_disk_does_not_vote() -> Result<()> {
-    check_member_does_not_vote(|directory| Ok(fs::remove_dir_all(directory)?), &[]).await
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn an_etcd_member_with_a_restored_disk_does_not_vote() -> Result<()> {
-    check_member_does_not_vote(restore_directory, &["--restored-disk"]).await
-}
-
-/// Member 1 misses some commits and member 2 forgets them. If those two formed a quorum while
-/// member 0 is down, the commits would be lost.
-async fn check_member_does_not_vote(
-    replace_disk: fn(&Path) -> Result<()>,
-    options: &[&str],
-) -> Result<()> {
-    let Some(mut deployment) = Deployment::start(None).await? else { return Ok(()) };
-    deployment.send_signal(2, Signal::STOP)?;
-    back_up_directory(&deployment.get_data_directory(2))?;
-    deployment.send_signal(2, Signal::CONT)?;
-    let client = deployment.connect_client().await?;
-    let recorder = start_recorder(&client).await?;
-    deployment.kill_hosts(&[1]).await?;
-    wait_for_progress(&recorder).await;
-    deployment.kill_hosts(&[0, 2]).await?;
-
-    replace_disk(&deployment.get_data_directory(2))?;
-    deployment.start_host(1, &[])?;
-    deployment.start_host(2, options)?;
-    deployment.wait_for_log(2, "waiting for a quorum").await;
-    assert!(deployment.run_etcdctl(&["get", "key", "--command-timeout=3s"]).await.is_err());
-
-    deployment.start_host(0, &[])?;
-    deployment.wait_for_host(2).await;
-    // The new member now makes a quorum with either of the others.
-    deployment.kill_hosts(&[0]).await?;
-    check_recorded_history(recorder).await
 }

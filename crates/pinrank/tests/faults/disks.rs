@@ -2,11 +2,13 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::Result;
-use arrow::array::AsArray;
+use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch};
 use pinrank_bench::ClusterHarness;
+use pinrank_client::WriteData;
 use pinrank_client::api::{CollectGarbage, Compact, RowSelector, SetRetention};
 
 use crate::harness::*;
@@ -75,6 +77,84 @@ async fn corrupted_files_are_never_served_and_are_repaired() -> Result<()> {
     })
     .await;
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_pack_is_rebuilt_from_the_only_intact_copy_of_each_blob() -> Result<()> {
+    const PACK_HEADER_BYTES: usize = 8;
+    let directory = tempfile::tempdir()?;
+    let cluster = start_cluster(directory.path(), 3).await?;
+    let photos = load_photos(&cluster.connect().await?).await?;
+    let expected_rows = read_all_rows(photos.scan()).await?;
+    let paths = list_packs(directory.path());
+    let expected_pack = fs::read(&paths[0])?;
+    // Two replicas of each blob have the same damage, so a majority vote would keep it.
+    for (replica_index, path) in paths.iter().enumerate() {
+        let file = File::options().write(true).open(path)?;
+        let offsets = (PACK_HEADER_BYTES..expected_pack.len()).step_by(4096).enumerate().take(60);
+        for (_, offset) in offsets.filter(|(blob_index, _)| blob_index % 3 != replica_index) {
+            file.write_all_at(b"damage", offset as u64)?;
+        }
+    }
+    wait_until(async || {
+        assert!(read_all_rows(photos.scan()).await.unwrap().columns() == expected_rows.columns());
+        paths.iter().all(|path| fs::read(path).unwrap() == expected_pack)
+    })
+    .await;
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_commit_has_all_replicas_although_disks_were_lost_during_its_upload() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let mut cluster = start_cluster(directory.path(), 3).await?;
+    let photos = load_photos(&cluster.connect_to_nodes([0]).await?).await?;
+    let rows = read_all_rows(photos.scan()).await?;
+    // Enough blobs that a pack is uploaded while the stream is open.
+    let batches =
+        (1..=24).map(|index| copy_rows(&rows, index * 1000)).collect::<Result<Vec<_>>>()?;
+    let schema = batches[0].schema();
+    let (sender, receiver) = futures::channel::mpsc::unbounded();
+    batches.into_iter().try_for_each(|batch| sender.unbounded_send(Ok(batch)))?;
+    let lose_disks = async {
+        wait_until(async || list_packs(directory.path()).len() >= 6).await;
+        for index in [1, 2] {
+            cluster.kill_node(index).await?;
+            fs::remove_dir_all(&cluster.manifest().nodes[index].data_dir)?;
+            cluster.restart_node(index).await?;
+        }
+        drop(sender);
+        anyhow::Ok(())
+    };
+    let (acknowledgment, loss) =
+        tokio::join!(photos.upsert(WriteData::from_stream(schema, receiver)), lose_disks);
+    loss.and(Ok(acknowledgment?))?;
+    let nodes = cluster.manifest().nodes.clone();
+    cluster.kill_all_processes().await?;
+    for node in nodes {
+        let lengths = list_files(&node.data_dir.join("files")).flat_map(fs::metadata);
+        assert!(lengths.map(|metadata| metadata.len()).sum::<u64>() >= 24_000 * 4096);
+    }
+    Ok(())
+}
+
+/// Returns the table columns of `rows`, with consecutive IDs from `first_id` on.
+fn copy_rows(rows: &RecordBatch, first_id: i64) -> Result<RecordBatch> {
+    let ids: ArrayRef = Arc::new(Int64Array::from_iter_values((first_id..).take(rows.num_rows())));
+    let names = rows.schema_ref().fields().iter().map(|field| field.name());
+    let columns = names
+        .filter(|name| !name.starts_with('_'))
+        .map(|name| (name, if name == "id" { ids.clone() } else { rows[name.as_str()].clone() }));
+    Ok(RecordBatch::try_from_iter(columns)?)
+}
+
+/// Lists the complete replicas that are too large to be segments.
+fn list_packs(directory: &Path) -> Vec<PathBuf> {
+    let is_pack = |path: &PathBuf| {
+        path.extension().is_some_and(|extension| extension == "v1")
+            && path.metadata().is_ok_and(|metadata| metadata.len() > 4_000_000)
+    };
+    list_files(directory).filter(is_pack).collect()
 }
 
 #[tokio::test(flavor = "multi_thread")]

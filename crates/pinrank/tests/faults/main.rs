@@ -2,6 +2,7 @@
 
 mod deployment;
 mod disks;
+mod etcd;
 mod harness;
 #[path = "../../../pinrank-storage/tests/cluster/minio.rs"]
 mod minio;

@@ -101,11 +101,12 @@ impl PlanService for Coordinator {
 
     async fn close_read(&self, CloseRead { session, release_lease }: CloseRead) -> Result<()> {
         self.cursors.remove_cursor(session.cursor);
-        self.context.tables.check_lease(session.lease).await?;
-        if release_lease && session.is_server_held {
-            self.context.tables.release_lease(session.lease).await?;
+        let tables = &self.context.tables;
+        if !(release_lease && session.is_server_held) {
+            return tables.check_lease(session.lease).await.map(drop);
         }
-        Ok(())
+        tables.check_lease_owner(session.lease, None).await?;
+        tables.release_lease(session.lease).await
     }
 }
 

@@ -1,0 +1,176 @@
+//! Confirms, before a commit, that every file of an upload still has all its replicas.
+//!
+//! The controller repairs only committed files, so a long upload would otherwise accumulate the
+//! disk losses of its whole duration. See journal/upload-confirmation.md.
+
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use pinrank_core::{Error, FileId, FileRef, GroupId, NodeId, Result};
+use rand::seq::IteratorRandom;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+
+use crate::UploadTicket;
+use crate::context::{Context, FAN_OUT_CONCURRENCY};
+use crate::placement::{Group, PlacementMap};
+use crate::protocol::ConfirmFiles;
+
+const REPLY_TIMEOUT: Duration = Duration::from_secs(4);
+/// How long a worker that refuses calls, as during a restart, is waited for before it is replaced.
+const REPLACEMENT_DELAY: Duration = Duration::from_secs(1);
+/// How long the number of missing copies may stay unchanged.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(20);
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// The files of an upload whose durable copies are on workers.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct ReplicatedFiles {
+    files: Vec<FileRef>,
+    /// Each file had all its replicas at this time or later. Unknown on another node.
+    #[serde(skip)]
+    confirmation_time: Arc<Mutex<Option<Instant>>>,
+}
+
+impl ReplicatedFiles {
+    /// Adds a file whose replicas were just written.
+    pub fn add_file(&mut self, file: FileRef) {
+        self.files.push(file);
+        self.confirmation_time.lock().get_or_insert_with(Instant::now);
+    }
+}
+
+/// The result of asking every holder once.
+#[derive(Default)]
+struct ReplicaSurvey {
+    /// The files with too few copies.
+    incomplete_files: Vec<FileRef>,
+    missing_copy_count: usize,
+    /// The holders that did not answer.
+    failed_workers: HashSet<NodeId>,
+}
+
+pub(crate) async fn confirm_replicas(
+    context: &Context,
+    ticket: &UploadTicket,
+    max_age: Duration,
+) -> Result<()> {
+    let ReplicatedFiles { files, confirmation_time } = &ticket.replicated_files;
+    if files.is_empty() || confirmation_time.lock().is_some_and(|time| time.elapsed() < max_age) {
+        return Ok(());
+    }
+    let start_time = Instant::now();
+    let (mut progress_time, mut least_missing_count) = (start_time, usize::MAX);
+    let mut failed_workers = HashSet::new();
+    loop {
+        let survey_time = Instant::now();
+        let survey = survey_replicas(context, files, &failed_workers).await;
+        let Some(file) = survey.incomplete_files.first() else {
+            *confirmation_time.lock() = Some(survey_time);
+            return Ok(());
+        };
+        if !ticket.is_open(&context.catalog).await? {
+            // The files may have been deleted, and the commit's comparison fails.
+            return Ok(());
+        }
+        if survey.missing_copy_count < least_missing_count {
+            (progress_time, least_missing_count) = (Instant::now(), survey.missing_copy_count);
+        } else if progress_time.elapsed() >= PROGRESS_TIMEOUT {
+            return Err(Error::unavailable(format!(
+                "uploaded file {} has fewer than {} replicas, and none was rebuilt in \
+                 {PROGRESS_TIMEOUT:?}",
+                file.id, context.replica_count
+            )));
+        }
+        if start_time.elapsed() >= REPLACEMENT_DELAY && !survey.failed_workers.is_empty() {
+            replace_failed_workers(context, &survey).await?;
+        }
+        failed_workers = survey.failed_workers;
+        sleep(RETRY_DELAY).await;
+    }
+}
+
+/// Counts the copies of `files`. Each holder also starts to copy the files that it lacks.
+async fn survey_replicas(
+    context: &Context,
+    files: &[FileRef],
+    previous_failures: &HashSet<NodeId>,
+) -> ReplicaSurvey {
+    let map = &context.placement.get_map();
+    let mut files_by_holder = HashMap::<NodeId, Vec<FileRef>>::new();
+    for file in files {
+        for holder in map.groups.get(&file.group).into_iter().flat_map(Group::iter_holders) {
+            files_by_holder.entry(holder).or_default().push(*file);
+        }
+    }
+    let calls = stream::iter(files_by_holder).map(|(node_id, files)| async move {
+        let address = context.get_holder_address(map, node_id);
+        let request = ConfirmFiles { node_id, epoch: map.epoch, files };
+        // A busy worker is often suspect, so the short timeout applies only after a failure.
+        let reply = if previous_failures.contains(&node_id) {
+            context.call_node(&address, &request, REPLY_TIMEOUT).await
+        } else {
+            context.rpc_client.call(&address, &request, REPLY_TIMEOUT).await
+        };
+        (node_id, reply)
+    });
+    let mut replies = calls.buffer_unordered(FAN_OUT_CONCURRENCY);
+    let (mut survey, mut copy_counts) = (ReplicaSurvey::default(), HashMap::<FileId, usize>::new());
+    while let Some((node_id, reply)) = replies.next().await {
+        survey.failed_workers.extend(reply.is_err().then_some(node_id));
+        for file_id in reply.unwrap_or_default() {
+            *copy_counts.entry(file_id).or_default() += 1;
+        }
+    }
+    for file in files {
+        let copy_count = copy_counts.get(&file.id).copied().unwrap_or(0);
+        if copy_count < context.replica_count {
+            survey.missing_copy_count += context.replica_count - copy_count;
+            survey.incomplete_files.push(*file);
+        }
+    }
+    survey
+}
+
+/// Starts moves of the incomplete files' groups. The files cannot change groups, because blob
+/// handles name the group. The controller completes the moves after the commit.
+async fn replace_failed_workers(context: &Context, survey: &ReplicaSurvey) -> Result<()> {
+    let group_ids = BTreeSet::from_iter(survey.incomplete_files.iter().map(|file| file.group));
+    let edit = |map: &mut PlacementMap| {
+        for &group_id in &group_ids {
+            start_move(context, map, group_id, &survey.failed_workers);
+        }
+        Ok(())
+    };
+    context.placement.update_map(edit).await
+}
+
+/// Replaces each planned member that is in `failed_workers`, if another worker is healthy.
+fn start_move(
+    context: &Context,
+    map: &mut PlacementMap,
+    group_id: GroupId,
+    failed_workers: &HashSet<NodeId>,
+) {
+    let Some(mut group) = map.groups.get(&group_id).cloned() else { return };
+    let nodes = context.get_nodes();
+    let mut failed_members = group.get_planned_members().to_vec();
+    failed_members.retain(|member| failed_workers.contains(member));
+    for member in failed_members {
+        let candidates = nodes.iter().filter(|node| {
+            node.roles.fetch
+                && !group.has_holder(node.id)
+                && !failed_workers.contains(&node.id)
+                && !map.is_draining(node.id)
+                && !context.rpc_client.is_suspect(&node.address)
+        });
+        let Some(replacement) = candidates.choose(&mut rand::rng()) else { break };
+        map.register_worker(replacement.id, &replacement.address);
+        group.plan_replacement(member, replacement.id);
+        group.epoch = map.epoch;
+    }
+    map.groups.insert(group_id, group);
+}

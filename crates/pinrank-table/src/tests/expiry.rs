@@ -1,0 +1,107 @@
+//! When leases end, and the catalog faults that must not end them.
+
+use std::time::Duration;
+
+use pinrank_catalog::{Catalog, FaultConfig};
+use pinrank_core::ErrorCode::{LeaseLost, PermissionDenied};
+use pinrank_core::{LeaseId, Result, TokenId};
+
+use super::fixture::*;
+use crate::SnapshotSelector::{Latest, Lease};
+use crate::{MIN_LEASE_TTL, Tables};
+
+async fn lease_head(node: &Tables, ttl: Duration) -> Result<LeaseId> {
+    Ok(node.grant_lease(&node.pin(TABLE, Latest).await?, ttl).await?.lease)
+}
+
+#[tokio::test(start_paused = true)]
+async fn leases_and_pins_survive_the_revocation_of_every_catalog_lease() -> Result<()> {
+    let cluster = Cluster::start(HEAD_ONLY).await?;
+    let node = cluster.start_node();
+    cluster.append_segment(1).await?;
+    let lease = lease_head(&node, Duration::from_secs(10)).await?;
+    cluster.replace_segments().await?;
+    let pins = [node.pin(TABLE, Latest).await?, node.pin(TABLE, Lease(lease)).await?];
+    cluster.replace_segments().await?;
+    for _ in 0..10 {
+        node.catalog().revoke_all_leases().await?;
+        assert_eq!(cluster.node.collect_garbage(TABLE).await?.deleted_file_count, 0);
+        node.renew_lease(lease).await?;
+    }
+    for pin in pins {
+        pin.confirm().await?;
+        assert!(cluster.has_all_files(pin.snapshot()).await?);
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn catalog_outage_does_not_count_toward_the_ttl() -> Result<()> {
+    let (catalog, injector) = Catalog::in_memory().with_faults(0, FaultConfig::default());
+    let cluster = Cluster::open(catalog).await?;
+    cluster.create_table(TABLE, HEAD_ONLY).await?;
+    let lease = lease_head(&cluster.node, MIN_LEASE_TTL).await?;
+    injector.set_partitioned(true);
+    sleep_seconds(60).await;
+    injector.set_partitioned(false);
+    sleep_seconds(2).await;
+    cluster.node.renew_lease(lease).await?;
+    sleep_seconds(MIN_LEASE_TTL.as_secs() + 4).await;
+    assert_error_code(cluster.node.check_lease(lease).await, LeaseLost);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn lease_expires_although_no_node_runs_for_its_whole_ttl() -> Result<()> {
+    let mut cluster = Cluster::start(HEAD_ONLY).await?;
+    let lease = lease_head(&cluster.node, Duration::from_secs(1000)).await?;
+    for _ in 0..4 {
+        cluster = Cluster::open(cluster.node.catalog().clone()).await?;
+        cluster.node.check_lease(lease).await?;
+        sleep_seconds(300).await;
+    }
+    assert_error_code(cluster.node.check_lease(lease).await, LeaseLost);
+    assert_eq!(cluster.measure_catalog("cluster/timers/").await?, (0, 0));
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn delayed_grant_or_renewal_does_not_revive_a_released_lease() -> Result<()> {
+    let cluster = Cluster::start(HEAD_ONLY).await?;
+    let max_late_delay = Duration::from_secs(20);
+    let config = FaultConfig { late_apply_probability: 0.2, max_late_delay, ..Default::default() };
+    let (node, _) = cluster.start_faulty_node(0, config);
+    let mut released_leases = Vec::new();
+    while released_leases.len() < 50 {
+        let Ok(lease) = lease_head(&node, Duration::from_secs(3600)).await else { continue };
+        sleep_seconds(1).await;
+        while node.renew_lease(lease).await.is_err() {}
+        cluster.node.release_lease(lease).await?;
+        released_leases.push(lease);
+    }
+    sleep_seconds(30).await;
+    for lease in released_leases {
+        assert_error_code(cluster.node.check_lease(lease).await, LeaseLost);
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn token_owns_only_the_leases_that_it_pinned() -> Result<()> {
+    let Cluster { node } = Cluster::start(HEAD_ONLY).await?;
+    let [owner, other_token] = [1, 2].map(|byte| TokenId([byte; 8]));
+    let pin = node.pin(TABLE, Latest).await?;
+    let owned_lease = node.grant_lease_to(Some(owner), &pin, MIN_LEASE_TTL).await?.lease;
+    let server_lease = lease_head(&node, MIN_LEASE_TTL).await?;
+    node.check_lease_owner(owned_lease, Some(owner)).await?;
+    assert_error_code(
+        node.check_lease_owner(owned_lease, Some(other_token)).await,
+        PermissionDenied,
+    );
+    assert_error_code(node.check_lease_owner(server_lease, Some(owner)).await, PermissionDenied);
+    assert_error_code(node.check_lease_owner(owned_lease, None).await, PermissionDenied);
+    for (filter, expected_count) in [(None, 2), (Some(owner), 1), (Some(other_token), 0)] {
+        assert_eq!(node.list_leases(TABLE, filter).await?.len(), expected_count);
+    }
+    Ok(())
+}

@@ -1,0 +1,97 @@
+//! Faults of etcd's members and of whole hosts.
+
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::Result;
+use pinrank_client::api::PinSnapshot;
+use rustix::process::Signal;
+
+use crate::deployment::{Deployment, HOST_COUNT};
+use crate::harness::*;
+use crate::minio::Minio;
+
+/// Before 3.4.31 and 3.5.13, the resumed leader revokes every etcd lease shorter than its pause.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_renewed_lease_survives_a_paused_etcd_leader() -> Result<()> {
+    const PAUSE_DURATION: Duration = Duration::from_secs(13);
+    let Some(deployment) = Deployment::start(None).await? else { return Ok(()) };
+    let client = deployment.connect_client().await?;
+    let photos = load_photos(&client).await?;
+    let recorder = start_recorder(&client).await?;
+    let table = photos.name().to_owned();
+    let pin = PinSnapshot { table, version: None, tag: None, ttl_seconds: Some(5) };
+    let snapshot = client.open_snapshot(client.call_action(&pin).await?.lease).await?;
+
+    let leader = deployment.find_leader().await?;
+    deployment.send_etcd_signal(leader, Signal::STOP).await?;
+    tokio::time::sleep(PAUSE_DURATION).await;
+    deployment.send_etcd_signal(leader, Signal::CONT).await?;
+    wait_until(async || deployment.run_etcdctl(&["endpoint", "health"]).await.is_ok()).await;
+    check_recorded_history(recorder).await?;
+    assert_eq!(read_all_rows(snapshot.scan()).await?.num_rows(), 1000);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cluster_on_s3_survives_losing_the_etcd_leader_and_then_every_host() -> Result<()> {
+    let Some(minio) = Minio::start().await else { return Ok(()) };
+    let Some(mut deployment) = Deployment::start(Some(&minio)).await? else { return Ok(()) };
+    let recorder = start_recorder(&deployment.connect_client().await?).await?;
+
+    let leader = deployment.find_leader().await?;
+    for signal in [Signal::STOP, Signal::CONT] {
+        deployment.send_signal(leader, signal)?;
+        wait_for_progress(&recorder).await;
+    }
+    let leader = deployment.find_leader().await?;
+    deployment.kill_hosts(&[leader]).await?;
+    wait_for_progress(&recorder).await;
+    deployment.start_host(leader, &[])?;
+    deployment.wait_for_log(leader, "rejoining etcd as a learner").await;
+    deployment.wait_for_host(leader).await;
+
+    deployment.kill_hosts(&[0, 1, 2, 3]).await?;
+    (0..HOST_COUNT).try_for_each(|index| deployment.start_host(index, &[]))?;
+    check_recorded_history(recorder).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_etcd_member_with_an_empty_disk_does_not_vote() -> Result<()> {
+    check_member_does_not_vote(|directory| Ok(fs::remove_dir_all(directory)?), &[]).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_etcd_member_with_a_restored_disk_does_not_vote() -> Result<()> {
+    check_member_does_not_vote(restore_directory, &["--restored-disk"]).await
+}
+
+/// Member 1 misses some commits and member 2 forgets them. If those two formed a quorum while
+/// member 0 is down, the commits would be lost.
+async fn check_member_does_not_vote(
+    replace_disk: fn(&Path) -> Result<()>,
+    options: &[&str],
+) -> Result<()> {
+    let Some(mut deployment) = Deployment::start(None).await? else { return Ok(()) };
+    deployment.send_signal(2, Signal::STOP)?;
+    back_up_directory(&deployment.get_data_directory(2))?;
+    deployment.send_signal(2, Signal::CONT)?;
+    let client = deployment.connect_client().await?;
+    let recorder = start_recorder(&client).await?;
+    deployment.kill_hosts(&[1]).await?;
+    wait_for_progress(&recorder).await;
+    deployment.kill_hosts(&[0, 2]).await?;
+
+    replace_disk(&deployment.get_data_directory(2))?;
+    deployment.start_host(1, &[])?;
+    deployment.start_host(2, options)?;
+    deployment.wait_for_log(2, "waiting for a quorum").await;
+    assert!(deployment.run_etcdctl(&["get", "key", "--command-timeout=3s"]).await.is_err());
+
+    deployment.start_host(0, &[])?;
+    deployment.wait_for_host(2).await;
+    // The new member now makes a quorum with either of the others.
+    deployment.kill_hosts(&[0]).await?;
+    check_recorded_history(recorder).await
+}
