@@ -22,6 +22,6 @@ pub use lease::{MAX_LEASE_TTL, MIN_LEASE_TTL, Pin, SnapshotSelector};
 use log::compare_head;
 pub use log::{LogEntry, PreparedAppend};
 use segment::{MAX_SEGMENT_BYTES, MAX_SEGMENT_ROWS, decode_handles, encode_handles};
-pub use segment::{PackUsage, Segment, SegmentRef, read_pack_list, write_segment};
+pub use segment::{PackUsage, Segment, SegmentRef, gather_rows, read_pack_list, write_segment};
 pub use snapshot::{HeadSnapshots, SegmentEntry, Snapshot, VersionSummary};
 pub use tables::Tables;

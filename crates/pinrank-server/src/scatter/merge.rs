@@ -1,7 +1,11 @@
 //! Merges the nodes' hits, and finds the replies whose quota may have cut off a top row.
 
+use arrow::array::RecordBatch;
+use arrow::compute::interleave_record_batch;
+use arrow::datatypes::SchemaRef;
+use foldhash::{HashMap, HashMapExt};
 use itertools::Itertools;
-use pinrank_core::{FileId, compare_ranks};
+use pinrank_core::{FileId, Result, compare_ranks};
 use pinrank_table::RowAddress;
 
 use super::RankedRow;
@@ -45,6 +49,35 @@ impl Round {
             .dedup_by(|left, right| left.id == right.id)
             .take(k)
             .collect()
+    }
+
+    /// Returns the columns of the merged `rankings`, if the replies carry all of them.
+    pub fn merge_rows(
+        &self,
+        rankings: &[Vec<RankedRow>],
+        schema: &SchemaRef,
+    ) -> Result<Option<RecordBatch>> {
+        let mut sources_by_id = HashMap::with_capacity(rankings.iter().map(Vec::len).sum());
+        let mut batches = Vec::new();
+        for Reply { output, .. } in &self.replies {
+            let Some(rows) = &output.rows else { continue };
+            let (source_count, mut first_row_index) = (sources_by_id.len(), 0);
+            for (hits, ranking) in output.hit_lists.iter().zip(rankings) {
+                let min_score = ranking.last().map_or(f64::INFINITY, |row| row.score);
+                let top_hits = hits.iter().take_while(|hit| hit.score >= min_score);
+                for (row_index, hit) in (first_row_index..).zip(top_hits) {
+                    sources_by_id.entry(hit.id).or_insert((batches.len(), row_index));
+                }
+                first_row_index += hits.count_hits();
+            }
+            if sources_by_id.len() > source_count {
+                batches.push(rows.decode(schema.clone())?);
+            }
+        }
+        let sources: Option<Vec<_>> =
+            rankings.iter().flatten().map(|row| sources_by_id.get(&row.id).copied()).collect();
+        let Some(sources) = sources.filter(|sources| !sources.is_empty()) else { return Ok(None) };
+        Ok(Some(interleave_record_batch(&batches.iter().collect_vec(), &sources)?))
     }
 
     /// Checks the merged `rankings`. Every row that a node omitted ranks after the last row that

@@ -11,6 +11,7 @@ mod preload;
 mod progress;
 mod quota;
 mod rank;
+mod reply_budget;
 mod routes;
 mod rows;
 #[cfg(test)]
@@ -32,6 +33,7 @@ use self::health::NodeHealth;
 use self::quota::QuotaPolicy;
 pub use self::rank::{RankRequest, RankedRow, Ranking};
 use self::routes::RouteCache;
+pub(crate) use self::rows::estimate_row_bytes;
 pub use crate::search::Priority;
 use crate::search::SearchConfig;
 use crate::search::protocol::{FindPart, RankPart, TakePart};

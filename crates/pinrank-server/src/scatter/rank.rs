@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
+use arrow::array::RecordBatch;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use pinrank_core::blocking::run_computation;
@@ -11,13 +12,19 @@ use pinrank_table::{RowAddress, Snapshot};
 
 use super::coverage::ScatterRequest;
 use super::merge::{Round, Shortfall};
-use super::{SearchCluster, SearchPermit, metrics};
+use super::{SearchCluster, SearchPermit, estimate_row_bytes, metrics};
 use crate::search::protocol::{RankPart, RankQuery};
 use crate::search::{Priority, estimate_scan_cost};
 
 /// Larger requests have batch priority, whatever they ask for.
 const MAX_INTERACTIVE_QUERY_COUNT: usize = 16;
 const MAX_INTERACTIVE_HIT_COUNT: usize = 16_384;
+/// The replies of a larger request would delay the others of a shared message.
+const MAX_SHARED_HIT_COUNT: usize = 2048;
+/// The columns of a result up to this size return with its hits, which saves a wave of takes but
+/// sends the rows of every node's quota. See journal/search-columns.md.
+const MAX_ATTACHED_ROW_COUNT: usize = 128;
+const MAX_ATTACHED_BYTES: usize = 64 << 10;
 /// A request is divided into chunks that bound the size of a message.
 const MAX_CHUNK_QUERY_COUNT: usize = 512;
 const MAX_CHUNK_HIT_COUNT: usize = 1 << 18;
@@ -39,6 +46,8 @@ pub struct RankRequest {
     pub filter: Option<String>,
     /// Requests of more than 16 vectors or 16,384 rows always have batch priority.
     pub priority: Priority,
+    /// The columns that the caller needs for the ranked rows.
+    pub columns: Arc<[usize]>,
 }
 
 /// One row of a ranking.
@@ -57,6 +66,8 @@ pub struct RankedRow {
 pub struct Ranking {
     /// The rows of each query in rank order. Every list has min(`k`, live matching rows) rows.
     pub hits: Vec<Vec<RankedRow>>,
+    /// The requested columns of all `hits`, if they arrived with them. Otherwise the caller takes them.
+    pub rows: Option<RecordBatch>,
 }
 
 impl SearchCluster {
@@ -74,25 +85,31 @@ impl SearchCluster {
         if !is_interactive_size(query_count, k) {
             request.priority = Priority::Batch;
         }
+        if !can_attach_columns(&request) {
+            request.columns = Arc::default();
+        }
         let topology = self.state.routes.get_topology()?;
         let group_count = self.state.routes.select_active_groups(&topology).len();
         let chunk_count = (query_count / MIN_CHUNK_QUERY_COUNT).clamp(1, group_count);
         let chunk_length = (query_count.div_ceil(chunk_count))
             .clamp(1, MAX_CHUNK_QUERY_COUNT)
             .min(MAX_CHUNK_HIT_COUNT.div_ceil(k));
+        if chunk_length >= query_count {
+            return self.rank_chunk(&request, &request.vectors).await;
+        }
         let chunks: Vec<_> = request
             .vectors
             .chunks(chunk_length)
             .map(|vectors| self.rank_chunk(&request, vectors))
             .collect();
-        Ok(Ranking { hits: stream::iter(chunks).buffered(2 * group_count).try_concat().await? })
+        let rankings = stream::iter(chunks).buffered(2 * group_count);
+        Ok(Ranking {
+            hits: rankings.map_ok(|ranking| ranking.hits).try_concat().await?,
+            rows: None,
+        })
     }
 
-    async fn rank_chunk(
-        &self,
-        request: &RankRequest,
-        vectors: &[Vec<f32>],
-    ) -> Result<Vec<Vec<RankedRow>>> {
+    async fn rank_chunk(&self, request: &RankRequest, vectors: &[Vec<f32>]) -> Result<Ranking> {
         let (snapshot, query_count, k) = (&request.snapshot, vectors.len(), request.k);
         let (segments, row_counts): (Vec<_>, Vec<_>) = (snapshot.segments.iter())
             .map(|entry| (entry.segment.file.id, entry.count_live_rows()))
@@ -117,18 +134,19 @@ impl SearchCluster {
         }
 
         let is_expensive = query_count * k > MAX_INTERACTIVE_HIT_COUNT;
-        let (mut rankings, shortfalls) = run_computation(is_expensive, move || {
+        let (round, mut rankings, shortfalls) = run_computation(is_expensive, move || {
             let rankings: Vec<_> =
                 (0..query_count).map(|index| round.merge_hits(index, &[], k)).collect();
             let shortfalls = round.find_shortfalls(&rankings, k);
-            Ok((rankings, shortfalls))
+            Ok((round, rankings, shortfalls))
         })
         .await?;
         let repeated_queries: HashSet<_> =
             shortfalls.iter().flat_map(|shortfall| &shortfall.query_indexes).collect();
         shared_policy.lock().record_outcome(k, query_count, repeated_queries.len());
         if shortfalls.is_empty() {
-            return Ok(rankings);
+            let schema = Arc::new(snapshot.schema.stored_schema().project(&request.columns)?);
+            return Ok(Ranking { rows: round.merge_rows(&rankings, &schema)?, hits: rankings });
         }
 
         metrics::SECOND_ROUNDS.inc_by(repeated_queries.len() as u64);
@@ -153,7 +171,7 @@ impl SearchCluster {
                     rankings[index] = round.merge_hits(round_index, &rankings[index], k);
                 }
             }
-            Ok(rankings)
+            Ok(Ranking { hits: rankings, rows: None })
         })
         .await
     }
@@ -173,6 +191,7 @@ impl SearchCluster {
             queries: queries.clone(),
             quota: compute_quota(segment_indexes),
             priority: request.priority,
+            columns: request.columns.clone(),
         };
         let mean_row_count =
             request.snapshot.summary.row_count as usize / request.snapshot.segments.len().max(1);
@@ -182,7 +201,8 @@ impl SearchCluster {
         let scatter_request = ScatterRequest {
             snapshot: &request.snapshot,
             segments: &segments,
-            is_bulk: request.priority == Priority::Batch,
+            is_bulk: request.priority == Priority::Batch
+                || queries.len() * request.k > MAX_SHARED_HIT_COUNT,
             size: query_cost.saturating_mul(queries.len() as u64),
         };
         let replies = self.state.ranks.cover_segments(scatter_request, create_part).await?;
@@ -193,6 +213,13 @@ impl SearchCluster {
 fn is_interactive_size(query_count: usize, k: usize) -> bool {
     query_count <= MAX_INTERACTIVE_QUERY_COUNT
         && query_count.saturating_mul(k) <= MAX_INTERACTIVE_HIT_COUNT
+}
+
+fn can_attach_columns(RankRequest { snapshot, vectors, k, columns, .. }: &RankRequest) -> bool {
+    let row_count = vectors.len().saturating_mul(*k);
+    !columns.is_empty()
+        && row_count <= MAX_ATTACHED_ROW_COUNT
+        && row_count * estimate_row_bytes(snapshot, columns) <= MAX_ATTACHED_BYTES
 }
 
 /// Refuses bad input even if the snapshot has no segment on which a search node would notice it.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::compute::{concat_batches, interleave_record_batch};
 use async_trait::async_trait;
-use foldhash::{HashMap, HashMapExt};
+use foldhash::{HashMap, HashMapExt, HashSet};
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use pinrank_core::Result;
@@ -20,12 +20,11 @@ use super::coverage::ScatterRequest;
 use crate::search::get_segment_entry;
 use crate::search::protocol::{EncodedSchema, FindPart, TakePart};
 
-/// A take is divided into chunks that bound the size of a message.
-const MAX_CHUNK_BYTES: u64 = 16 << 20;
-const MAX_CHUNK_ROW_COUNT: u64 = 16_384;
+/// A take is divided into chunks that ask each node for about this much.
+const REPLY_BYTES: usize = 256 << 10;
 const CONCURRENT_CHUNK_COUNT: usize = 4;
 /// Larger requests get messages of their own, so that interactive ones do not wait for them.
-const MAX_SHARED_TAKE_BYTES: u64 = 1 << 20;
+const MAX_SHARED_TAKE_BYTES: usize = 256 << 10;
 const MAX_SHARED_ID_COUNT: usize = 4096;
 
 #[async_trait]
@@ -81,17 +80,14 @@ impl RowSource for SearchCluster {
             let options = RecordBatchOptions::new().with_row_count(Some(addresses.len()));
             return Ok(RecordBatch::try_new_with_options(schema, Vec::new(), &options)?);
         }
-        let mut row_bytes = 1;
-        for segment_id in addresses.iter().map(|address| address.segment).dedup() {
-            let segment = get_segment_entry(snapshot, segment_id)?.segment;
-            row_bytes = row_bytes.max(segment.memory_bytes / u64::from(segment.row_count.max(1)));
-        }
-        let chunk_length = (MAX_CHUNK_BYTES / row_bytes).clamp(1, MAX_CHUNK_ROW_COUNT) as usize;
-        let is_bulk = addresses.len() as u64 * row_bytes > MAX_SHARED_TAKE_BYTES;
-        let chunks: Vec<_> = addresses
-            .chunks(chunk_length)
-            .map(|chunk| self.take_chunk(snapshot, chunk, columns, is_bulk))
-            .collect();
+        let row_bytes = estimate_row_bytes(snapshot, columns);
+        let is_bulk = addresses.len() * row_bytes > MAX_SHARED_TAKE_BYTES;
+        let node_count =
+            self.state.routes.get_topology().map_or(1, |topology| topology.groups[0].len());
+        let chunks: Vec<_> =
+            split_addresses(addresses, REPLY_BYTES.div_ceil(row_bytes), node_count)
+                .map(|chunk| self.take_chunk(snapshot, chunk, columns, row_bytes, is_bulk))
+                .collect();
         let batches: Vec<_> =
             stream::iter(chunks).buffered(CONCURRENT_CHUNK_COUNT).try_collect().await?;
         run_computation(batches.len() > 1, move || Ok(concat_batches(&schema, &batches)?)).await
@@ -104,6 +100,7 @@ impl SearchCluster {
         snapshot: &Snapshot,
         addresses: &[RowAddress],
         columns: &[usize],
+        row_bytes: usize,
         is_bulk: bool,
     ) -> Result<RecordBatch> {
         // For each segment: the positions to take, and the index of each in the output.
@@ -126,6 +123,7 @@ impl SearchCluster {
             segments: select_items(&segments, indexes),
             positions: select_items(&positions, indexes),
             columns: columns.to_vec(),
+            row_bytes,
         };
         let row_count = addresses.len();
         let request =
@@ -149,6 +147,40 @@ impl SearchCluster {
     }
 }
 
+/// Estimates the size of `columns` of a row from the segment with the largest rows, at least 1.
+/// Any narrow column counts as all of them.
+pub(crate) fn estimate_row_bytes(snapshot: &Snapshot, columns: &[usize]) -> usize {
+    let sizes = (snapshot.segments.iter())
+        .map(|entry| entry.segment.memory_bytes / u64::from(entry.segment.row_count.max(1)));
+    let omitted_bytes = match columns.contains(&snapshot.schema.vector_column()) {
+        true => 0,
+        false => snapshot.schema.dimension() * size_of::<f32>(),
+    };
+    (sizes.max().unwrap_or(0) as usize).saturating_sub(omitted_bytes).max(1)
+}
+
+/// Splits `addresses` into chunks of `node_row_count` rows for each node that they can involve: one
+/// for each segment, and at most `node_count`.
+fn split_addresses(
+    mut addresses: &[RowAddress],
+    node_row_count: usize,
+    node_count: usize,
+) -> impl Iterator<Item = &[RowAddress]> {
+    std::iter::from_fn(move || {
+        let (mut segments, mut length) = (HashSet::default(), 0);
+        for address in addresses {
+            if segments.len() < node_count {
+                segments.insert(address.segment);
+            }
+            if length >= segments.len() * node_row_count {
+                break;
+            }
+            length += 1;
+        }
+        addresses.split_off(..length).filter(|chunk| !chunk.is_empty())
+    })
+}
+
 fn select_items<T: Clone>(items: &[T], indexes: &[usize]) -> Vec<T> {
     indexes.iter().map(|&index| items[index].clone()).collect()
 }
@@ -168,4 +200,26 @@ fn restrict_selector(selector: &RowSelector, segments: &[SegmentRef]) -> RowSele
         end = range.end.max(end);
     }
     RowSelector::Ids(restricted_ids)
+}
+
+#[cfg(test)]
+mod tests {
+    use pinrank_core::FileId;
+
+    use super::*;
+
+    #[test]
+    fn chunks_grow_with_the_nodes_that_they_involve() {
+        let list_lengths = |segment_count: u32| {
+            let create_address = |position| RowAddress {
+                segment: FileId([(position % segment_count) as u8; 16]),
+                position,
+            };
+            let addresses = (0..35).map(create_address).collect_vec();
+            split_addresses(&addresses, 10, 3).map(<[_]>::len).collect_vec()
+        };
+        assert_eq!(list_lengths(1), [10, 10, 10, 5]);
+        assert_eq!(list_lengths(2), [20, 15]);
+        assert_eq!(list_lengths(9), [30, 5]);
+    }
 }

@@ -17,6 +17,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::health::NodeHealth;
 use super::metrics;
+use super::reply_budget::ReplyBudget;
 use crate::search::placement::Member;
 use crate::search::protocol::{Part, PartBatch, Refusal};
 
@@ -73,6 +74,7 @@ pub(super) struct WaveSender<P: Part> {
     health: Arc<NodeHealth>,
     queue: mpsc::UnboundedSender<Vec<OutgoingPart<P>>>,
     selection: Arc<Mutex<GroupSelection>>,
+    bulk_budget: ReplyBudget,
 }
 
 impl<P: Part> WaveSender<P> {
@@ -80,7 +82,7 @@ impl<P: Part> WaveSender<P> {
         let (queue, receiver) = mpsc::unbounded_channel();
         let selection: Arc<Mutex<_>> = Arc::default();
         tokio::spawn(send_waves(health.clone(), receiver, selection.clone()));
-        Self { health, queue, selection }
+        Self { health, queue, selection, bulk_budget: ReplyBudget::default() }
     }
 
     /// Chooses the group of a request. All requests of one wave get the same group.
@@ -98,7 +100,10 @@ impl<P: Part> WaveSender<P> {
     pub fn send_parts(&self, mut parts: Vec<OutgoingPart<P>>, is_bulk: bool) {
         for part in parts.extract_if(.., |part| is_bulk || part.waits_for_loads) {
             match is_bulk {
-                true => tokio::spawn(send_message::<P, true>(self.health.clone(), vec![part])),
+                true => tokio::spawn(self.bulk_budget.clone().run_call(
+                    part.part.estimate_reply_bytes(),
+                    send_message::<P, true>(self.health.clone(), vec![part]),
+                )),
                 false => tokio::spawn(send_message::<P, false>(self.health.clone(), vec![part])),
             };
         }

@@ -30,6 +30,11 @@ pub enum Priority {
 pub(crate) trait Part: Serialize + DeserializeOwned + Send + Sync + 'static {
     const METHOD: &'static str;
     type Output: Serialize + DeserializeOwned + Send + 'static;
+
+    /// Estimates the size of the reply, if the node sends it at once.
+    fn estimate_reply_bytes(&self) -> usize {
+        0
+    }
 }
 
 /// The parts of concurrent requests that go to one node in one message.
@@ -77,6 +82,8 @@ pub(crate) struct RankPart {
     pub queries: Arc<[RankQuery]>,
     pub quota: usize,
     pub priority: Priority,
+    /// The columns to return with the hits.
+    pub columns: Arc<[usize]>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -84,6 +91,8 @@ pub(crate) struct RankOutput {
     /// The part's quota. A shorter hit list holds every matching row.
     pub quota: usize,
     pub hit_lists: Vec<HitList>,
+    /// The part's columns of all hits in order, unless there are none or they are too large.
+    pub rows: Option<EncodedRows>,
     /// Whether the waiting interactive work exceeds the node's queue budget.
     pub is_congested: bool,
 }
@@ -110,6 +119,10 @@ impl HitList {
             bytes.put_u32_le(hit.position);
         }
         Self(bytes.into())
+    }
+
+    pub fn count_hits(&self) -> usize {
+        self.0.len() / Self::HIT_BYTES
     }
 
     pub fn get(&self, index: usize) -> Option<Hit> {
@@ -149,12 +162,19 @@ pub(crate) struct TakePart {
     pub segments: Vec<SegmentRef>,
     pub positions: Vec<Vec<u32>>,
     pub columns: Vec<usize>,
+    /// The estimated size of a row of the reply.
+    #[serde(skip)]
+    pub row_bytes: usize,
 }
 
 impl Part for TakePart {
     const METHOD: &'static str = "search.take_rows";
     /// The rows in the order of the request.
     type Output = EncodedRows;
+
+    fn estimate_reply_bytes(&self) -> usize {
+        self.row_bytes * self.positions.iter().map(Vec::len).sum::<usize>()
+    }
 }
 
 /// An Arrow IPC record batch without a schema, which costs more to convert than a few rows do.
@@ -175,11 +195,15 @@ impl EncodedRows {
         Ok(Self { header: encoded.ipc_message.into(), body: encoded.arrow_data.into() })
     }
 
-    pub fn decode(self, schema: SchemaRef) -> Result<RecordBatch> {
+    pub fn count_bytes(&self) -> usize {
+        self.header.len() + self.body.len()
+    }
+
+    pub fn decode(&self, schema: SchemaRef) -> Result<RecordBatch> {
         let message = root_as_message(&self.header).map_err(Error::internal)?;
         let header = (message.header_as_record_batch())
             .ok_or_else(|| Error::internal("the IPC message is not a record batch"))?;
-        let (body, dictionaries) = (self.body.into(), Default::default());
+        let (body, dictionaries) = (self.body.clone().into(), Default::default());
         Ok(read_record_batch(&body, header, schema, &dictionaries, None, &message.version())?)
     }
 }

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use arrow::compute::concat_batches;
 use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
 use moka::sync::Cache;
@@ -12,7 +11,7 @@ use pinrank_core::blocking::run_computation;
 use pinrank_core::{Error, FileId, Predicate, Result, TableSchema};
 use pinrank_index::{Hit, ScanQuery, ScanTarget};
 use pinrank_rpc::Router;
-use pinrank_table::{SegmentEntry, SegmentRef, Snapshot, Tables};
+use pinrank_table::{SegmentEntry, SegmentRef, Snapshot, Tables, gather_rows};
 use roaring::RoaringBitmap;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
@@ -34,6 +33,21 @@ const QUICK_LOAD_TIMEOUT: Duration = Duration::from_millis(25);
 const SHARED_FILTER_TIMEOUT: Duration = Duration::from_millis(10);
 /// Takes of at most this many rows run without a thread switch.
 const MAX_INLINE_TAKE_ROW_COUNT: usize = 256;
+/// Most hits of a node are not in the result, so the coordinator takes larger rows separately.
+const MAX_HIT_ROWS_BYTES: usize = 256 << 10;
+
+/// The segments of a part, with their schema.
+struct PartSegments {
+    schema: Arc<TableSchema>,
+    segments: Vec<Arc<LoadedSegment>>,
+}
+
+impl PartSegments {
+    fn encode_rows(&self, rows: &[(usize, usize)], columns: &[usize]) -> Result<EncodedRows> {
+        let segments: Vec<_> = self.segments.iter().map(|segment| &segment.rows).collect();
+        EncodedRows::encode(&gather_rows(&segments, &self.schema, rows, columns)?)
+    }
+}
 
 pub(super) struct SearchService {
     pub config: SearchConfig,
@@ -71,35 +85,46 @@ impl SearchService {
         let receiver_lists: Vec<Result<_, Refusal>> =
             self.scheduler.submit_queries(|push_queries| {
                 let parts = query_lists.into_iter().zip(&batch.parts);
-                parts.map(|(queries, part)| Ok(push_queries(queries?, part.priority)?)).collect()
+                let push_part = |(prepared, part): (Result<_, Refusal>, &RankPart)| {
+                    let (segments, queries) = prepared?;
+                    Ok((segments, push_queries(queries, part.priority)?))
+                };
+                parts.map(push_part).collect()
             });
         // The queues are FIFO, so waiting in order adds no delay.
         let mut outputs = Vec::with_capacity(batch.parts.len());
         for (receivers, part) in receiver_lists.into_iter().zip(&batch.parts) {
-            outputs.push(async { Ok(self.collect_hits(receivers?, part.quota).await?) }.await);
+            outputs.push(async { Ok(self.collect_hits(part, receivers?).await?) }.await);
         }
         outputs
     }
 
     async fn collect_hits(
         &self,
-        receivers: Vec<oneshot::Receiver<Vec<Hit>>>,
-        quota: usize,
+        part: &RankPart,
+        (segments, receivers): (PartSegments, Vec<oneshot::Receiver<Vec<Hit>>>),
     ) -> Result<RankOutput> {
-        let mut hit_lists = Vec::with_capacity(receivers.len());
+        let (mut hit_lists, mut hit_rows) = (Vec::with_capacity(receivers.len()), Vec::new());
         for receiver in receivers {
             let hits = receiver.await.map_err(|_| Error::internal("a scan pass panicked"))?;
             hit_lists.push(HitList::encode(&hits));
+            if !part.columns.is_empty() {
+                hit_rows.extend(
+                    hits.iter().map(|hit| (hit.target_index as usize, hit.position as usize)),
+                );
+            }
         }
+        let rows = (!hit_rows.is_empty()).then(|| segments.encode_rows(&hit_rows, &part.columns));
+        let rows = rows.transpose()?.filter(|rows| rows.count_bytes() <= MAX_HIT_ROWS_BYTES);
         let is_congested = self.scheduler.estimate_backlog() > self.config.interactive_queue_budget;
-        Ok(RankOutput { quota, hit_lists, is_congested })
+        Ok(RankOutput { quota: part.quota, hit_lists, rows, is_congested })
     }
 
     async fn create_scan_queries(
         &self,
         part: &RankPart,
         batch: &PartBatch<RankPart>,
-    ) -> Result<Vec<ScanQuery>, Refusal> {
+    ) -> Result<(PartSegments, Vec<ScanQuery>), Refusal> {
         let waits_for_loads = batch.waits_for_loads;
         let snapshot = self.get_snapshot(part, waits_for_loads).await?;
         let entries: Vec<_> = part
@@ -131,7 +156,7 @@ impl SearchService {
             min_score: query.min_score,
             targets: targets.clone(),
         });
-        Ok(queries.collect())
+        Ok((PartSegments { schema: snapshot.schema.clone(), segments }, queries.collect()))
     }
 
     async fn take_rows(
@@ -143,13 +168,12 @@ impl SearchService {
         let segments = self.get_segments(&schema, &part.segments, waits_for_loads).await?;
         let row_count: usize = part.positions.iter().map(Vec::len).sum();
         let encode_rows = move || {
-            let batches: Vec<_> = (segments.iter().zip(&part.positions))
-                .map(|(segment, positions)| {
-                    segment.rows.take_rows(&schema, positions, &part.columns)
+            let rows: Vec<_> = (part.positions.iter().enumerate())
+                .flat_map(|(index, positions)| {
+                    positions.iter().map(move |&row| (index, row as usize))
                 })
-                .collect::<Result<_>>()?;
-            let schema = Arc::new(schema.stored_schema().project(&part.columns)?);
-            EncodedRows::encode(&concat_batches(&schema, &batches)?)
+                .collect();
+            PartSegments { schema, segments }.encode_rows(&rows, &part.columns)
         };
         Ok(run_computation(row_count > MAX_INLINE_TAKE_ROW_COUNT, encode_rows).await?)
     }

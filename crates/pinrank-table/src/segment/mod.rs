@@ -1,16 +1,14 @@
 //! Segments: immutable Parquet files of rows, and their form in memory.
 
 mod encoding;
+mod gather;
 mod id_index;
 mod pack_list;
 #[cfg(test)]
 pub(crate) mod tests;
 
-use arrow::array::{
-    ArrayRef, AsArray, RecordBatch, RecordBatchOptions, UInt32Array, new_null_array,
-};
+use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use arrow::buffer::ScalarBuffer;
-use arrow::compute::take;
 use arrow::datatypes::{Float32Type, Int64Type, Schema};
 use pinrank_core::blocking::run_computation;
 use pinrank_core::{BlobHandle, Error, FileId, FileRef, Result, TableSchema};
@@ -19,6 +17,7 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use self::encoding::{decode_segment, encode_segment};
+pub use self::gather::gather_rows;
 use self::id_index::IdIndex;
 use self::pack_list::build_pack_list;
 pub(crate) use self::pack_list::encode_pack_list;
@@ -133,23 +132,8 @@ impl Segment {
         positions: &[u32],
         columns: &[usize],
     ) -> Result<RecordBatch> {
-        let row_count = self.row_count();
-        if let Some(position) = positions.iter().find(|&&position| position as usize >= row_count) {
-            return Err(Error::internal(format!(
-                "position {position} is outside a segment of {row_count} rows"
-            )));
-        }
-        let projection = schema.stored_schema().project(columns)?;
-        let indices = UInt32Array::from(positions.to_vec());
-        let arrays = columns.iter().zip(projection.fields()).map(|(&index, field)| {
-            match self.columns.get(index) {
-                Some(column) => take(column, &indices, None),
-                None => Ok(new_null_array(field.data_type(), positions.len())),
-            }
-        });
-        let arrays = arrays.collect::<Result<_, _>>()?;
-        let options = RecordBatchOptions::new().with_row_count(Some(positions.len()));
-        Ok(RecordBatch::try_new_with_options(projection.into(), arrays, &options)?)
+        let rows: Vec<_> = positions.iter().map(|&position| (0, position as usize)).collect();
+        gather_rows(&[self], schema, &rows, columns)
     }
 }
 

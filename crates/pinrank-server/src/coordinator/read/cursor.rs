@@ -15,7 +15,7 @@ use super::ranked::{self, RankedRows};
 use super::selected::{SelectedRows, read_vectors};
 use crate::coordinator::admission::Reservation;
 use crate::coordinator::metrics::observe_phase;
-use crate::scatter::{RankedRow, SearchCluster};
+use crate::scatter::{RankedRow, SearchCluster, estimate_row_bytes};
 
 /// The first block is small, so that it arrives early and reveals the size of a row.
 const FIRST_BLOCK_ROW_COUNT: usize = 1024;
@@ -79,9 +79,8 @@ impl Cursor {
         }
         let requested_range = request.row_range();
         let (row_counts, order) = if let Some(query_count) = request.query_count() {
-            let has_blobs = columns.iter().any(is_blob);
             let rows =
-                RankedRows::open(search.clone(), snapshot.clone(), request, has_blobs).await?;
+                RankedRows::open(search.clone(), snapshot.clone(), request, &columns[1..]).await?;
             (vec![rows.rows_per_query() as u64; query_count], RowOrder::Ranked(rows))
         } else {
             let rows = SelectedRows::open(&search, &snapshot, request).await?;
@@ -102,7 +101,8 @@ impl Cursor {
         };
         let block_row_count = AtomicUsize::new(match columns.len() {
             1 => FIRST_ID_BLOCK_ROW_COUNT,
-            _ => FIRST_BLOCK_ROW_COUNT.min(BLOCK_BYTES.div_ceil(estimate_row_bytes(&snapshot))),
+            _ => FIRST_BLOCK_ROW_COUNT
+                .min(BLOCK_BYTES.div_ceil(estimate_row_bytes(&snapshot, &columns))),
         });
         let cursor = Self {
             search,
@@ -148,9 +148,14 @@ impl Cursor {
             self.block_row_count.load(Ordering::Relaxed).min((range.end - offset) as usize);
         let arrays = match &self.order {
             RowOrder::Ranked(ranking) => {
-                let rows = ranking.read_rows(offset as usize, max_row_count).await?;
-                self.create_ranked_arrays(&rows, offset as u32, ranking.rows_per_query() as u32)
-                    .await?
+                let (rows, columns) = ranking.read_rows(offset as usize, max_row_count).await?;
+                self.create_ranked_arrays(
+                    &rows,
+                    columns,
+                    offset as u32,
+                    ranking.rows_per_query() as u32,
+                )
+                .await?
             }
             RowOrder::Selected(rows) => {
                 self.take_columns(&rows.get_addresses(offset, max_row_count), &self.columns).await?
@@ -165,6 +170,7 @@ impl Cursor {
     async fn create_ranked_arrays(
         &self,
         rows: &[RankedRow],
+        columns: Option<RecordBatch>,
         offset: u32,
         rows_per_query: u32,
     ) -> Result<Vec<ArrayRef>> {
@@ -177,7 +183,9 @@ impl Cursor {
             Arc::new(Float64Array::from_iter_values(rows.iter().map(|row| row.score))),
             Arc::new(Int64Array::from_iter_values(rows.iter().map(|row| row.id))),
         ];
-        if self.columns.len() > 1 {
+        if let Some(columns) = columns {
+            arrays.extend(columns.into_parts().1);
+        } else if self.columns.len() > 1 {
             let addresses: Vec<_> = rows.iter().map(|row| row.address).collect();
             arrays.extend(self.take_columns(&addresses, &self.columns[1..]).await?);
         }
@@ -193,14 +201,6 @@ impl Cursor {
             .await?;
         Ok(rows.into_parts().1)
     }
-}
-
-/// Returns the largest mean size of a segment's rows without their vectors, at least 1.
-fn estimate_row_bytes(snapshot: &Snapshot) -> usize {
-    let sizes = (snapshot.segments.iter())
-        .map(|entry| entry.segment.memory_bytes / u64::from(entry.segment.row_count.max(1)));
-    let vector_bytes = snapshot.schema.dimension() * size_of::<f32>();
-    (sizes.max().unwrap_or(0) as usize).saturating_sub(vector_bytes).max(1)
 }
 
 /// Returns the size of the values of `rows`, however their buffers are shared.

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use arrow::array::RecordBatch;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
@@ -52,6 +53,7 @@ struct Slices {
     vectors: Vec<Vec<f32>>,
     k: usize,
     filter: Option<String>,
+    columns: Arc<[usize]>,
     /// The query count of the next slice, if the result has blobs.
     next_blob_slice_length: Option<usize>,
     resident: VecDeque<Slice>,
@@ -69,8 +71,10 @@ impl RankedRows {
         search: SearchCluster,
         snapshot: Arc<Snapshot>,
         request: ReadRequest,
-        has_blobs: bool,
+        columns: &[usize],
     ) -> Result<Self> {
+        let has_blobs =
+            columns.iter().any(|column| snapshot.schema.blob_columns().contains(column));
         let range = request.row_range();
         let (start_offset, end_offset) = (range.start as usize, range.end as usize);
         let ReadRequest { vectors: Some(vectors), k: Some(k), filter, omitted_queries, .. } =
@@ -90,6 +94,7 @@ impl RankedRows {
             vectors,
             k,
             filter,
+            columns: columns.into(),
             next_blob_slice_length: has_blobs.then_some(FIRST_BLOB_SLICE_LENGTH),
             resident: VecDeque::new(),
         };
@@ -105,8 +110,13 @@ impl RankedRows {
         self.rows_per_query
     }
 
-    /// Returns from 1 to `max_row_count` rows, starting at the existing row `offset`.
-    pub async fn read_rows(&self, offset: usize, max_row_count: usize) -> Result<Vec<RankedRow>> {
+    /// Returns from 1 to `max_row_count` rows, starting at the existing row `offset`, and their
+    /// columns if those arrived with the ranking.
+    pub async fn read_rows(
+        &self,
+        offset: usize,
+        max_row_count: usize,
+    ) -> Result<(Vec<RankedRow>, Option<RecordBatch>)> {
         let (query, rank) = (offset / self.rows_per_query, offset % self.rows_per_query);
         let slice = self
             .slices
@@ -123,7 +133,9 @@ impl RankedRows {
         }
         let mut rows = Vec::with_capacity(max_row_count.min(hits.len() * self.rows_per_query));
         rows.extend(hits.iter().flatten().skip(rank).take(max_row_count));
-        Ok(rows)
+        let slice_offset = offset - slice.queries.start * self.rows_per_query;
+        let columns = ranking.rows.as_ref().map(|columns| columns.slice(slice_offset, rows.len()));
+        Ok((rows, columns))
     }
 }
 
@@ -184,6 +196,7 @@ impl Slices {
             vectors: self.vectors[queries.start - self.queries.start..][..queries.len()].to_vec(),
             k: self.k,
             filter: self.filter.clone(),
+            columns: self.columns.clone(),
             priority: if self.resident.is_empty() {
                 Priority::Interactive
             } else {

@@ -69,6 +69,23 @@ async fn bursts_and_ties_beyond_the_quota_are_complete() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn only_small_rankings_include_their_columns() {
+    let mut cluster = TestCluster::start().await;
+    let _nodes = cluster.add_nodes(4, Some(0)).await;
+    let mut table = TestTable::create_random(&cluster, &[100; 12]).await;
+    for (query_count, k, expected_row_count) in
+        [(1, 50, Some(50)), (3, 40, Some(120)), (1, 500, None)]
+    {
+        let mut request = table.create_request(query_count, k, 100);
+        // Equal queries return the same rows twice.
+        request.vectors[query_count - 1] = request.vectors[0].clone();
+        let rows = cluster.search.rank(request.clone()).await.unwrap().rows;
+        assert_eq!(rows.map(|rows| rows.num_rows()), expected_row_count);
+        table.verify_request(request).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn find_rows_returns_the_live_matches() {
     let mut cluster = TestCluster::start().await;
     let _nodes = cluster.add_nodes(4, None).await;

@@ -133,6 +133,7 @@ impl TestTable {
             k,
             filter: (percent < 100).then(|| format!("bucket < {percent}")),
             priority: Priority::Interactive,
+            columns: [3, 0].into(),
         }
     }
 
@@ -152,11 +153,12 @@ impl TestTable {
         }
         let (ids, addresses): (Vec<_>, Vec<_>) =
             ranking.hits.iter().flatten().map(|row| (row.id, row.address)).unzip();
-        let take = self.search.take_rows(&request.snapshot, &addresses, &[3, 0]);
+        let take = self.search.take_rows(&request.snapshot, &addresses, &request.columns);
         let batch = timeout(TEST_TIMEOUT, take).await.unwrap().unwrap();
         assert_eq!(batch.column(1).as_primitive::<Int64Type>().values(), &ids);
         let captions = batch.column(0).as_string::<i32>().iter().flatten();
         assert!(captions.eq(ids.iter().map(|id| format!("photo {id}"))));
+        assert!(ranking.rows.is_none_or(|rows| rows == batch));
     }
 
     /// Verifies concurrent requests of several sizes and selectivities on the latest version.
