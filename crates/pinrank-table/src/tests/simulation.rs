@@ -167,7 +167,7 @@ impl Actor {
         let pin = self.node.pin(TABLE, SnapshotSelector::Latest).await?;
         let lease = self.node.grant_lease(&pin, Duration::from_secs(2)).await?.lease;
         let leased_pin = self.node.pin(TABLE, SnapshotSelector::Lease(lease)).await?;
-        let pin = self.rng.random::<bool>().then_some(pin).unwrap_or(leased_pin);
+        let pin = [pin, leased_pin].into_iter().choose(&mut self.rng).unwrap();
         self.node.catalog().revoke_all_leases().await?;
         for _ in 0..4 {
             self.sleep_randomly(2000).await;
