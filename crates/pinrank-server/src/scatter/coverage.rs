@@ -15,7 +15,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval_at};
 use super::health::NodeHealth;
 use super::hedging::HedgePolicy;
 use super::node_choice::NodeChooser;
-use super::progress::{MAX_SILENCE, Progress};
+use super::progress::Progress;
 use super::routes::RouteCache;
 use super::waves::{OutgoingPart, WaveSender};
 use crate::search::protocol::Part;
@@ -23,6 +23,8 @@ use crate::search::protocol::Part;
 /// If groups share cores, a hedge slows down the busy node that it is meant to relieve. So only a
 /// part that is probably stuck is hedged.
 const SHARED_CORES_HEDGE_DELAY: Duration = Duration::from_secs(2);
+/// Attempts are first checked after the hedge delay, or at the latest after this.
+const MAX_CHECK_DELAY: Duration = Duration::from_millis(200);
 
 /// Whether a request is bulk, and the logarithm of its size.
 type SizeClass = (bool, u32);
@@ -72,14 +74,16 @@ impl<P: Part> Scatterer<P> {
         }
         let size_class = (request.is_bulk, request.size.max(1).ilog2());
         let policy = self.hedge_policies.lock().entry(size_class).or_default().clone();
-        let max_silence = policy.lock().get_delay().min(MAX_SILENCE);
+        let check_delay = policy.lock().get_delay().min(MAX_CHECK_DELAY);
         let min_hedge_delay = match self.routes.prefers_first_group {
             true => SHARED_CORES_HEDGE_DELAY,
             false => Duration::ZERO,
         };
         let start_time = Instant::now();
-        let mut checks = interval_at(start_time + max_silence, max_silence / 4);
+        let mut checks = interval_at(start_time + check_delay, check_delay / 4);
         checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let (health, loads) = (&*self.health, &self.routes.loads);
+        let mut stalls = health.subscribe_stalls();
 
         let mut progress = Progress::new(request.segments);
         let mut receivers = FuturesUnordered::new();
@@ -90,7 +94,7 @@ impl<P: Part> Scatterer<P> {
                 let groups = self.routes.select_active_groups(routes.topology());
                 let choose_group = || self.waves.choose_group(groups, request.is_bulk);
                 let group_index = **group.get_or_insert_with(choose_group);
-                let chooser = NodeChooser { routes, health: &self.health, group_index, start_time };
+                let chooser = NodeChooser { routes, health, loads, group_index, start_time };
                 let mut parts = Vec::new();
                 for attempt in progress.assign_segments(&chooser)? {
                     let (sender, receiver) = oneshot::channel();
@@ -108,9 +112,10 @@ impl<P: Part> Scatterer<P> {
                 biased;
                 Some((attempt_index, result)) = receivers.next() => {
                     let result = result.map_err(|_| Error::unavailable("the coordinator is stopping"))?;
-                    progress.record_result(attempt_index, result, &self.health)?;
+                    progress.record_result(attempt_index, result, |node, ids| loads.track_loads(node, request.snapshot, ids))?;
                 }
-                _ = checks.tick() => progress.check_attempts(&self.health, &mut policy.lock(), min_hedge_delay),
+                _ = checks.tick() => progress.check_attempts(health, &mut policy.lock(), min_hedge_delay),
+                _ = stalls.changed() => progress.check_attempts(health, &mut policy.lock(), min_hedge_delay),
             }
         }
         policy.lock().record_request(progress.replies.len(), start_time.elapsed());

@@ -1,59 +1,61 @@
-//! What a coordinator has recently learned about each search node.
+//! Tells a stalled search node from a busy one, by pinging it when a reply is late.
+//! See journal/search-stalls.md.
 
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use foldhash::HashMap;
 use moka::sync::Cache;
 use parking_lot::{Mutex, RwLock};
-use pinrank_core::{FileId, NodeId};
-use pinrank_rpc::RpcClient;
+use pinrank_core::{NodeId, Result};
+use pinrank_rpc::{Request, RpcClient};
+use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
+use super::latency::LatencyEstimate;
 use crate::search::placement::Member;
 
+/// Longer than a full batch queue plus a cold load. Hedges and probes react much sooner.
+const CALL_TIMEOUT: Duration = Duration::from_secs(300);
+/// The bounds on the time for which a call is unanswered before its node is pinged.
+const MIN_PROBE_DELAY: Duration = Duration::from_millis(10);
+const MAX_PROBE_DELAY: Duration = Duration::from_millis(200);
+/// A node is avoided, without becoming suspect, while a ping has taken longer than this.
+const LATE_PING_DELAY: Duration = Duration::from_millis(15);
 /// A node that does not answer a ping in this time is suspect until it answers again.
 const PING_TIMEOUT: Duration = Duration::from_millis(100);
-/// A node is avoided already when a ping has taken this long. That is weak evidence, which a stall
-/// of the coordinator would give for every node, so only one node at a time is avoided for it.
-const LATE_PING_DELAY: Duration = Duration::from_millis(15);
 /// More simultaneously late pings than this indicate congestion at the coordinator. Avoiding those
 /// nodes would send every part twice, and sustain it. See journal/full-scale.md.
 const MAX_LATE_NODE_COUNT: usize = 3;
 /// Under such congestion, only a node that is silent for this long is suspect.
 const CONGESTED_PING_TIMEOUT: Duration = Duration::from_secs(2);
-/// After a node reports that it is loading a segment, other owners are preferred for this long.
-const LOADING_BACKOFF: Duration = Duration::from_millis(250);
-const CONTACT_RETENTION: Duration = Duration::from_secs(60);
+/// A stall of the coordinator makes every ping late. So at most one in this many nodes, but at
+/// least one, is avoided for a late ping.
+const NODES_PER_AVOIDED_NODE: usize = 8;
+const RECORD_RETENTION: Duration = Duration::from_secs(60);
 
-/// Why a node may be slow to serve a segment, from best to worst.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Availability {
-    Ready,
-    Loading,
-    Suspect,
+#[derive(Default)]
+struct NodeRecord {
+    /// The time of the last reply from, or ping to, the node.
+    contact_time: Option<Instant>,
+    /// The latency of its short calls, by method.
+    latencies: HashMap<&'static str, LatencyEstimate>,
 }
 
 pub(super) struct NodeHealth {
     pub rpc_client: RpcClient,
-    loading_segments: Cache<(NodeId, FileId), ()>,
-    /// The nodes that appear in `loading_segments`.
-    loading_nodes: Cache<NodeId, ()>,
     /// The nodes whose ping has exceeded [`LATE_PING_DELAY`], the earliest first.
     late_nodes: RwLock<Vec<NodeId>>,
-    /// The time of the last reply from, or ping to, each node.
-    contact_times: Cache<NodeId, Arc<Mutex<Option<Instant>>>>,
+    stalls: watch::Sender<()>,
+    records: Cache<NodeId, Arc<Mutex<NodeRecord>>>,
 }
 
 impl NodeHealth {
     pub fn new(rpc_client: RpcClient) -> Self {
-        Self {
-            rpc_client,
-            loading_segments: Cache::builder().time_to_live(LOADING_BACKOFF).build(),
-            loading_nodes: Cache::builder().time_to_live(LOADING_BACKOFF).build(),
-            late_nodes: RwLock::default(),
-            contact_times: Cache::builder().time_to_idle(CONTACT_RETENTION).build(),
-        }
+        let (late_nodes, stalls) = Default::default();
+        let records = Cache::builder().time_to_idle(RECORD_RETENTION).build();
+        Self { rpc_client, late_nodes, stalls, records }
     }
 
     pub fn is_suspect(&self, node: &Member) -> bool {
@@ -62,44 +64,64 @@ impl NodeHealth {
 
     /// Returns whether `node` is suspect, or probably about to be.
     pub fn is_unresponsive(&self, node: &Member) -> bool {
-        self.late_nodes.read().first() == Some(&node.id) || self.is_suspect(node)
+        let avoided_count = (self.records.entry_count() as usize / NODES_PER_AVOIDED_NODE)
+            .clamp(1, MAX_LATE_NODE_COUNT);
+        let is_avoided = self.late_nodes.read().iter().take(avoided_count).any(|id| *id == node.id);
+        is_avoided || self.is_suspect(node)
     }
 
-    /// Returns whether `node` is [`Availability::Ready`] for every segment.
-    pub fn is_ready(&self, node: &Member) -> bool {
-        !self.is_unresponsive(node) && !self.loading_nodes.contains_key(&node.id)
+    /// Returns a receiver that is notified when the set of unresponsive nodes may have grown.
+    pub fn subscribe_stalls(&self) -> watch::Receiver<()> {
+        self.stalls.subscribe()
     }
 
-    pub fn get_availability(&self, node: &Member, segment: FileId) -> Availability {
-        if self.is_unresponsive(node) {
-            Availability::Suspect
-        } else if self.loading_segments.contains_key(&(node.id, segment)) {
-            Availability::Loading
-        } else {
-            Availability::Ready
+    /// Calls `node`, and probes it while the reply is late. A call that `is_short` is expected to
+    /// take as long as the node's earlier short calls of the same method.
+    pub async fn call_node<R: Request>(
+        self: &Arc<Self>,
+        node: &Arc<Member>,
+        request: &R,
+        is_short: bool,
+    ) -> Result<R::Response> {
+        let (record, start_time) = (self.get_record(node), Instant::now());
+        let get_latency = |record: &NodeRecord| record.latencies.get(R::METHOD).copied();
+        let expected_latency = (get_latency(&record.lock()).filter(|_| is_short))
+            .map_or(MAX_PROBE_DELAY, |latency| latency.mean + latency.deviation * 2)
+            .max(MIN_PROBE_DELAY);
+        let mut call = pin!(self.rpc_client.call(&node.address, request, CALL_TIMEOUT));
+        let response = loop {
+            let probe_delay = expected_latency.max(start_time.elapsed() / 2).min(MAX_PROBE_DELAY);
+            match timeout(probe_delay, &mut call).await {
+                Ok(response) => break response?,
+                Err(_) => self.probe_if_silent(node, probe_delay / 2),
+            }
+        };
+        let mut record = record.lock();
+        record.contact_time = Some(Instant::now());
+        if is_short {
+            // The limit keeps one stall from hiding the next.
+            let sample = start_time.elapsed().min(expected_latency * 3 / 2);
+            let latency = LatencyEstimate::add_sample(get_latency(&record), sample);
+            record.latencies.insert(R::METHOD, latency);
         }
+        Ok(response)
     }
 
-    pub fn record_loading(&self, node: &Member, segment: FileId) {
-        self.loading_segments.insert((node.id, segment), ());
-        self.loading_nodes.insert(node.id, ());
-    }
-
-    pub fn record_contact(&self, node: &Member) {
-        *self.contact_times.get_with(node.id, Arc::default).lock() = Some(Instant::now());
-    }
-
-    /// Pings `node` unless it has replied or been pinged within `max_silence`. This tells a paused
-    /// or unreachable node, which becomes suspect, from one that is only busy.
+    /// Pings `node` unless it has replied or been pinged within `max_silence`.
     pub fn probe_if_silent(self: &Arc<Self>, node: &Arc<Member>, max_silence: Duration) {
-        let contact_time = self.contact_times.get_with(node.id, Arc::default);
-        let mut contact_time = contact_time.lock();
+        let record = self.get_record(node);
+        let contact_time = &mut record.lock().contact_time;
         if contact_time.is_none_or(|time| time.elapsed() >= max_silence)
             && !self.late_nodes.read().contains(&node.id)
+            && !self.is_suspect(node)
         {
             *contact_time = Some(Instant::now());
             tokio::spawn(self.clone().ping_node(node.clone()));
         }
+    }
+
+    fn get_record(&self, node: &Member) -> Arc<Mutex<NodeRecord>> {
+        self.records.get_with(node.id, Arc::default)
     }
 
     async fn ping_node(self: Arc<Self>, node: Arc<Member>) {
@@ -108,6 +130,7 @@ impl NodeHealth {
             return;
         }
         self.late_nodes.write().push(node.id);
+        self.stalls.send_replace(());
         while timeout(PING_TIMEOUT - LATE_PING_DELAY, &mut ping).await.is_err() {
             if self.late_nodes.read().len() <= MAX_LATE_NODE_COUNT {
                 self.rpc_client.mark_suspect(&node.address);
@@ -115,6 +138,7 @@ impl NodeHealth {
             }
         }
         self.late_nodes.write().retain(|id| *id != node.id);
+        self.stalls.send_replace(());
     }
 }
 

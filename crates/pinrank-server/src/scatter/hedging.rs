@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use super::latency::LatencyEstimate;
+
 /// The delay of a class of requests that has not been timed yet.
 const INITIAL_DELAY: Duration = Duration::from_secs(1);
 /// The least margin above the mean latency: about one scan pass.
@@ -13,15 +15,14 @@ const MAX_HEDGE_BURST: f64 = 32.0;
 /// The latency estimate and the hedge budget of requests of similar size.
 #[derive(Default)]
 pub(super) struct HedgePolicy {
-    /// The smoothed mean and mean deviation of the latency, as in TCP's retransmission timer.
-    latency: Option<(Duration, Duration)>,
+    latency: Option<LatencyEstimate>,
     spent_budget: f64,
 }
 
 impl HedgePolicy {
     /// Returns the age at which an unanswered part is hedged.
     pub fn get_delay(&self) -> Duration {
-        self.latency.map_or(INITIAL_DELAY, |(mean, deviation)| {
+        self.latency.map_or(INITIAL_DELAY, |LatencyEstimate { mean, deviation }| {
             mean + MIN_MARGIN.max(mean / 4).max(deviation * 4)
         })
     }
@@ -31,9 +32,7 @@ impl HedgePolicy {
         self.spent_budget = (self.spent_budget - HEDGES_PER_PART * part_count as f64).max(0.0);
         // The limit keeps one cold load or pause from disabling hedges for long.
         let latency = latency.min(self.get_delay() * 2);
-        let (mean, deviation) = self.latency.unwrap_or((latency, latency / 2));
-        self.latency =
-            Some(((mean * 7 + latency) / 8, (deviation * 7 + mean.abs_diff(latency)) / 8));
+        self.latency = Some(LatencyEstimate::add_sample(self.latency, latency));
     }
 
     /// Takes one hedge from the budget, if it has one.

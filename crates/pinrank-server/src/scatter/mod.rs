@@ -4,6 +4,8 @@ mod admission;
 mod coverage;
 mod health;
 mod hedging;
+mod latency;
+mod loading;
 mod merge;
 mod metrics;
 mod node_choice;
@@ -30,6 +32,7 @@ use self::admission::ConcurrencyLimit;
 pub use self::admission::SearchPermit;
 use self::coverage::Scatterer;
 use self::health::NodeHealth;
+use self::loading::LoadTracker;
 use self::quota::QuotaPolicy;
 pub use self::rank::{RankRequest, RankedRow, Ranking};
 use self::routes::RouteCache;
@@ -49,7 +52,6 @@ pub struct SearchCluster {
 
 struct ClusterState {
     routes: Arc<RouteCache>,
-    health: Arc<NodeHealth>,
     ranks: Scatterer<RankPart>,
     takes: Scatterer<TakePart>,
     finds: Scatterer<FindPart>,
@@ -62,16 +64,16 @@ impl SearchCluster {
     /// Creates the client of the search nodes in `membership`. It needs a Tokio runtime, and sends
     /// nothing while it is idle.
     pub fn new(membership: Membership, rpc_client: RpcClient, config: &SearchConfig) -> Self {
-        let routes = Arc::new(RouteCache::new(membership, config.prefers_first_group));
         let health = Arc::new(NodeHealth::new(rpc_client));
+        let loads = Arc::new(LoadTracker::new(health.clone()));
+        let routes = Arc::new(RouteCache::new(membership, loads, config.prefers_first_group));
         let state = ClusterState {
             ranks: Scatterer::start(routes.clone(), health.clone()),
             takes: Scatterer::start(routes.clone(), health.clone()),
-            finds: Scatterer::start(routes.clone(), health.clone()),
+            finds: Scatterer::start(routes.clone(), health),
             interactive_limit: ConcurrencyLimit::default(),
             quota_policies: Cache::new(MAX_QUOTA_POLICY_COUNT),
             routes,
-            health,
         };
         Self { state: Arc::new(state) }
     }

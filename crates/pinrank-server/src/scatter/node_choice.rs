@@ -6,7 +6,8 @@ use std::time::Duration;
 use pinrank_core::{Error, ErrorCode, FileId, NodeId, Result};
 use tokio::time::Instant;
 
-use super::health::{Availability, NodeHealth};
+use super::health::NodeHealth;
+use super::loading::LoadTracker;
 use super::routes::Routes;
 use crate::search::placement::{Member, compute_weight};
 use crate::search::protocol::Refusal;
@@ -17,6 +18,14 @@ const SUBSTITUTE_DELAY: Duration = Duration::from_secs(1);
 const MAX_SUBSTITUTE_COUNT: usize = 3;
 /// A request fails after only suspect nodes have remained for one of its segments for this long.
 const UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Why a node may be slow to serve a segment, from best to worst.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Availability {
+    Ready,
+    Loading,
+    Suspect,
+}
 
 /// What one request has tried for one segment.
 pub(super) struct SegmentHistory {
@@ -71,12 +80,28 @@ impl SegmentHistory {
 pub(super) struct NodeChooser<'a> {
     pub routes: Routes,
     pub health: &'a NodeHealth,
+    pub loads: &'a LoadTracker,
     /// The group that the request prefers.
     pub group_index: usize,
     pub start_time: Instant,
 }
 
 impl NodeChooser<'_> {
+    /// Returns whether `node` is [`Availability::Ready`] for every segment.
+    pub fn is_ready(&self, node: &Member) -> bool {
+        !self.health.is_unresponsive(node) && !self.loads.has_loads(node)
+    }
+
+    fn get_availability(&self, node: &Member, segment: FileId) -> Availability {
+        if self.health.is_unresponsive(node) {
+            Availability::Suspect
+        } else if self.loads.is_loading(node, segment) {
+            Availability::Loading
+        } else {
+            Availability::Ready
+        }
+    }
+
     /// Returns the best node that has not been tried, `None` if the request should wait for its
     /// pending attempts, or an error if no node can serve the segment.
     pub fn choose_node(
@@ -104,13 +129,15 @@ impl NodeChooser<'_> {
         }))
     }
 
-    /// Chooses the first of the most available owners and former owners.
+    /// Chooses the first of the most available holders. Former owners precede those of other
+    /// groups, because a wave usually has a message for them already.
     fn choose_holder(&self, history: &SegmentHistory) -> Option<(Availability, Arc<Member>)> {
-        let owners = self.routes.list_owners(history.segment, self.group_index);
-        let holders = owners.chain(self.routes.list_former_owners(history.segment));
+        let mut owners = self.routes.list_owners(history.segment, self.group_index);
+        let former_owners = self.routes.list_former_owners(history.segment);
+        let holders = owners.next().into_iter().chain(former_owners).chain(owners);
         let mut delayed_holders = Vec::new();
         for node in holders.filter(|node| history.is_eligible(node)) {
-            let availability = self.health.get_availability(&node, history.segment);
+            let availability = self.get_availability(&node, history.segment);
             if availability == Availability::Ready && !history.loading_nodes.contains(&node.id) {
                 return Some((availability, node));
             }

@@ -2,21 +2,15 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::future::join_all;
-use pinrank_core::{Error, Result, TableId, TableSchema};
+use pinrank_core::{Result, TableId, TableSchema};
 use pinrank_table::{Preloader, SegmentRef};
-use tokio::time::sleep;
 
 use super::SearchCluster;
-use crate::search::placement::{Member, Placement};
+use crate::search::placement::Placement;
 use crate::search::protocol::{EncodedSchema, PreloadRequest};
-
-const PRELOAD_TIMEOUT: Duration = Duration::from_secs(60);
-/// How often a node that has not finished is pinged, so that a commit stops waiting for a dead one.
-const PROBE_INTERVAL: Duration = Duration::from_millis(50);
 
 #[async_trait]
 impl Preloader for SearchCluster {
@@ -61,23 +55,9 @@ impl SearchCluster {
         }
         let schema = EncodedSchema::encode(schema)?;
         let calls = (segments_by_node.into_iter()).map(|(node, segments)| {
-            self.preload_on_node(node, PreloadRequest { schema: schema.clone(), segments })
+            let request = PreloadRequest { schema: schema.clone(), segments };
+            async move { self.state.routes.loads.preload_on_node(&node, &request).await }
         });
         join_all(calls).await.into_iter().collect()
-    }
-
-    async fn preload_on_node(&self, node: Arc<Member>, request: PreloadRequest) -> Result<()> {
-        let health = &self.state.health;
-        let suspicion = async {
-            while !health.is_suspect(&node) {
-                sleep(PROBE_INTERVAL).await;
-                health.probe_if_silent(&node, PROBE_INTERVAL);
-            }
-        };
-        tokio::select! {
-            biased;
-            () = suspicion => Err(Error::unavailable(format!("{} does not answer", node.address))),
-            result = health.rpc_client.call(&node.address, &request, PRELOAD_TIMEOUT) => result,
-        }
     }
 }

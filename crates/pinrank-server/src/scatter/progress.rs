@@ -8,15 +8,12 @@ use pinrank_core::{ErrorCode, FileId, NodeId, Result};
 use tokio::time::Instant;
 
 use super::coverage::Reply;
-use super::health::{Availability, NodeHealth};
+use super::health::NodeHealth;
 use super::hedging::HedgePolicy;
 use super::metrics;
-use super::node_choice::{NodeChooser, SegmentHistory};
+use super::node_choice::{Availability, NodeChooser, SegmentHistory};
 use crate::search::placement::Member;
 use crate::search::protocol::Refusal;
-
-/// A node with an unanswered part is pinged after the hedge delay, or at the latest after this.
-pub(super) const MAX_SILENCE: Duration = Duration::from_millis(200);
 
 /// A part that has been sent and not answered.
 pub(super) struct Attempt {
@@ -103,7 +100,7 @@ impl<'a, T> Progress<'a, T> {
             let owner = chooser.routes.find_owner(self.segments[index], chooser.group_index);
             owner.inspect(|owner| assignment.add_segment(index, owner, false)).is_none()
         });
-        let delayed = assignment.0.extract_if(|_, attempt| !chooser.health.is_ready(&attempt.node));
+        let delayed = assignment.0.extract_if(|_, attempt| !chooser.is_ready(&attempt.node));
         self.unassigned.extend(delayed.flat_map(|(_, attempt)| attempt.segment_indexes));
     }
 
@@ -117,7 +114,7 @@ impl<'a, T> Progress<'a, T> {
         &mut self,
         attempt_index: usize,
         result: Result<T, Refusal>,
-        health: &NodeHealth,
+        track_loads: impl FnOnce(&Arc<Member>, &[FileId]),
     ) -> Result<()> {
         let Attempt { node, segment_indexes, is_overdue, .. } =
             self.attempts[attempt_index].take().expect("an attempt is answered once");
@@ -140,7 +137,7 @@ impl<'a, T> Progress<'a, T> {
         };
         metrics::REFUSALS.inc();
         if let Refusal::Loading(segments) = &refusal {
-            segments.iter().for_each(|&segment| health.record_loading(&node, segment));
+            track_loads(&node, segments);
         }
         for &index in &segment_indexes {
             self.get_history(index, &node).record_refusal(&node, &refusal);
@@ -154,18 +151,15 @@ impl<'a, T> Progress<'a, T> {
     /// Reassigns the segments of unresponsive nodes and, within the hedge budget, of slow nodes.
     pub fn check_attempts(
         &mut self,
-        health: &Arc<NodeHealth>,
+        health: &NodeHealth,
         policy: &mut HedgePolicy,
         min_hedge_delay: Duration,
     ) {
-        let hedge_delay = policy.get_delay();
+        let hedge_delay = policy.get_delay().max(min_hedge_delay);
         let mut overdue = Vec::new();
         for attempt in self.attempts.iter_mut().flatten() {
             let is_unresponsive = health.is_unresponsive(&attempt.node);
-            if !is_unresponsive {
-                health.probe_if_silent(&attempt.node, hedge_delay.min(MAX_SILENCE));
-            }
-            let is_slow = attempt.start_time.elapsed() >= hedge_delay.max(min_hedge_delay);
+            let is_slow = attempt.start_time.elapsed() >= hedge_delay;
             if !attempt.is_overdue && (is_unresponsive || (is_slow && policy.try_acquire_hedge())) {
                 metrics::HEDGES.inc();
                 attempt.is_overdue = true;

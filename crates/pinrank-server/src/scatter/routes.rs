@@ -10,6 +10,7 @@ use pinrank_core::{Error, FileId, Result, SnapshotId, TableId};
 use pinrank_table::Snapshot;
 use tokio::time::Instant;
 
+use super::loading::LoadTracker;
 use crate::search::SEGMENT_IDLE_TIMEOUT;
 use crate::search::placement::{Member, Placement, Topology, TopologyTracker};
 
@@ -29,7 +30,7 @@ struct NewestPlacement {
 
 impl NewestPlacement {
     fn advance(&mut self, version: u64, placement: Arc<Placement>) {
-        let moves = placement.list_former_owners(&self.placement);
+        let moves = self.placement.list_owners_absent_from(&placement);
         if !moves.is_empty() {
             let (former_owners, now) = (Arc::make_mut(&mut self.former_owners), Instant::now());
             former_owners.retain(|_, owners| {
@@ -90,15 +91,17 @@ impl Routes {
 
 pub(super) struct RouteCache {
     topology: TopologyTracker,
+    pub loads: Arc<LoadTracker>,
     pub prefers_first_group: bool,
     by_snapshot: Cache<SnapshotId, Arc<Placement>>,
     by_table: Cache<TableId, NewestPlacement>,
 }
 
 impl RouteCache {
-    pub fn new(membership: Membership, prefers_first_group: bool) -> Self {
+    pub fn new(membership: Membership, loads: Arc<LoadTracker>, prefers_first_group: bool) -> Self {
         Self {
             topology: TopologyTracker::new(membership),
+            loads,
             prefers_first_group,
             by_snapshot: Cache::builder().time_to_idle(SNAPSHOT_IDLE_TIMEOUT).build(),
             by_table: Cache::builder().time_to_idle(TABLE_IDLE_TIMEOUT).build(),
@@ -137,6 +140,9 @@ impl RouteCache {
             former_owners: Arc::default(),
         });
         if version > newest.version || !is_current(&newest.placement) {
+            for (segment, owner) in placement.list_owners_absent_from(&newest.placement) {
+                self.loads.track_loads(&owner, snapshot, &[segment]);
+            }
             newest.advance(version, placement.clone());
             self.by_table.insert(table_id, newest.clone());
         }

@@ -29,8 +29,6 @@ const INTERVAL_PER_NODE: Duration = Duration::from_micros(350);
 /// Unanswered messages show that parts would wait for a scan pass anyway. So a small wave is paced
 /// as if it had that many messages, up to this count.
 const MAX_PACING_BACKLOG: usize = 16;
-/// Longer than a full batch queue plus a cold load. Hedges and probes react much sooner.
-const CALL_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// A part with its destination. Dropping the receiver of `sender` cancels it.
 pub(super) struct OutgoingPart<P: Part> {
@@ -158,12 +156,11 @@ async fn send_message<P: Part, const IS_BULK: bool>(
         }
     };
     let response = tokio::select! {
-        response = health.rpc_client.call(&node.address, &batch, CALL_TIMEOUT) => response,
+        response = health.call_node(&node, &batch, !IS_BULK && !waits_for_loads) => response,
         () = cancellation => return,
     };
     match response {
         Ok(results) => {
-            health.record_contact(&node);
             for (sender, result) in senders.into_iter().zip(results) {
                 sender.send(result).ok();
             }

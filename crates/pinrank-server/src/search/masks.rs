@@ -20,6 +20,9 @@ use super::metrics;
 /// Masks that depend on at most this many rows are computed without a thread switch.
 const MAX_INLINE_ROW_COUNT: usize = 4096;
 const ENTRY_OVERHEAD_BYTES: usize = 256;
+/// The bounds on the filters that are evaluated on a segment before queries reach it.
+const MAX_FREQUENT_FILTER_COUNT: u64 = 128;
+const FREQUENT_FILTER_RETENTION: Duration = Duration::from_secs(60);
 
 #[derive(PartialEq, Eq, Hash)]
 struct FilterKey {
@@ -36,6 +39,8 @@ type LiveKey = (FileId, usize);
 pub(super) struct MaskCache {
     filter_masks: Cache<FilterKey, Arc<RowMask>>,
     live_masks: Cache<LiveKey, LiveMask>,
+    /// Filters with the hash of their schema. The cache admits by frequency of use.
+    frequent_filters: Cache<(Arc<str>, u64), ()>,
     evaluations: FilterQueue,
 }
 
@@ -54,7 +59,16 @@ impl MaskCache {
             })
             .eviction_policy(EvictionPolicy::lru())
             .build();
-        Self { filter_masks, live_masks, evaluations: FilterQueue::new(thread_count) }
+        let frequent_filters = Cache::builder()
+            .max_capacity(MAX_FREQUENT_FILTER_COUNT)
+            .time_to_idle(FREQUENT_FILTER_RETENTION)
+            .build();
+        Self {
+            filter_masks,
+            live_masks,
+            frequent_filters,
+            evaluations: FilterQueue::new(thread_count),
+        }
     }
 
     /// Returns the rows of each segment that satisfy `filter`. Fails with `OVERLOADED` if a mask is
@@ -66,7 +80,8 @@ impl MaskCache {
         filter: &Arc<str>,
         max_backlog: Duration,
     ) -> Result<Vec<Arc<RowMask>>> {
-        let schema_hash = FixedState::default().hash_one(schema.stored_schema().fields());
+        let schema_hash = hash_schema(schema);
+        self.frequent_filters.get_with((filter.clone(), schema_hash), async {}).await;
         let (mut masks, mut misses) = (Vec::with_capacity(segments.len()), Vec::new());
         for segment in segments {
             let key = FilterKey { segment: segment.id, filter: filter.clone(), schema_hash };
@@ -86,6 +101,26 @@ impl MaskCache {
         }
         let mut evaluated = try_join_all(misses).await?.into_iter();
         Ok(masks.into_iter().filter_map(|mask| mask.or_else(|| evaluated.next())).collect())
+    }
+
+    /// Caches the masks of the frequent filters for `segment`. It evaluates one at a time, so that
+    /// the evaluations of queries do not queue behind it.
+    pub async fn precompute_masks(&self, segment: &Arc<LoadedSegment>, schema: &Arc<TableSchema>) {
+        let schema_hash = hash_schema(schema);
+        let filters: Vec<_> = (self.frequent_filters.iter())
+            .filter(|(key, ())| key.1 == schema_hash && is_expensive(segment, &key.0))
+            .map(|(key, ())| key.0.clone())
+            .collect();
+        for filter in filters {
+            let key = FilterKey { segment: segment.id, filter, schema_hash };
+            // A query that uses the filter reports its error.
+            let _ = self.evaluate_filter(key, segment, schema).await;
+        }
+    }
+
+    #[cfg(test)]
+    pub fn count_filter_masks(&self, segment: FileId) -> usize {
+        self.filter_masks.iter().filter(|(key, _)| key.segment == segment).count()
     }
 
     /// Evaluates and caches a filter. Concurrent calls with one `key` share the evaluation.
@@ -142,6 +177,10 @@ impl MaskCache {
         let live = self.live_masks.try_get_with(key, derivation).await;
         live.map(|live| Some(live.mask)).map_err(Arc::unwrap_or_clone)
     }
+}
+
+fn hash_schema(schema: &TableSchema) -> u64 {
+    FixedState::default().hash_one(schema.stored_schema().fields())
 }
 
 fn is_expensive(segment: &LoadedSegment, filter: &str) -> bool {

@@ -103,4 +103,9 @@ impl SearchNode {
     pub fn get_status(&self) -> SearchStatus {
         self.service.segments.get_status()
     }
+
+    #[cfg(test)]
+    pub(crate) fn count_filter_masks(&self, segment: pinrank_core::FileId) -> usize {
+        self.service.masks.count_filter_masks(segment)
+    }
 }

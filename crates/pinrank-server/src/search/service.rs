@@ -31,6 +31,8 @@ use super::segment_cache::{LoadReason, SegmentCache};
 const QUICK_LOAD_TIMEOUT: Duration = Duration::from_millis(25);
 /// How long the parts of a message wait for the uncached filter of one of them.
 const SHARED_FILTER_TIMEOUT: Duration = Duration::from_millis(10);
+/// How long a preload evaluates frequent filters on each of its segments.
+const MASK_PRECOMPUTATION_TIMEOUT: Duration = Duration::from_secs(1);
 /// Takes of at most this many rows run without a thread switch.
 const MAX_INLINE_TAKE_ROW_COUNT: usize = 256;
 /// Most hits of a node are not in the result, so the coordinator takes larger rows separately.
@@ -206,7 +208,11 @@ impl SearchService {
         let loads: Vec<_> = (request.segments.iter())
             .map(|segment| self.segments.start_load(&schema, segment, LoadReason::Preload))
             .collect::<Result<_>>()?;
-        try_join_all(loads).await.map(drop)
+        for segment in try_join_all(loads).await? {
+            let precomputation = self.masks.precompute_masks(&segment, &schema);
+            let _ = timeout(MASK_PRECOMPUTATION_TIMEOUT, precomputation).await;
+        }
+        Ok(())
     }
 
     fn get_schema(&self, encoded: &EncodedSchema) -> Result<Arc<TableSchema>> {

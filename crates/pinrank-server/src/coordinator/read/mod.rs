@@ -210,7 +210,7 @@ impl Coordinator {
             None => None,
         };
         let caller_lease = request.lease;
-        let (pin, opening) = self.start_opening(request, permit.as_ref()).await?;
+        let (pin, opening) = self.start_opening(request, permit).await?;
         let (table_id, mut opening) = (pin.snapshot().id.table_id, pin!(opening));
         let _ = timeout(SHORT_READ_DURATION, opening.as_mut()).await;
         pin.confirm().await?;

@@ -2,7 +2,8 @@
 //!
 //! A pin costs a round trip to the catalog. Unless the cluster is congested, a small search does not
 //! wait for it, but starts on the newest version that the node has seen. That work is kept only if
-//! the pin returns the same snapshot, so results are the same either way.
+//! the pin returns the same snapshot, so results are the same either way. A search gives up its
+//! permit when that work ends, so those that wait for a catalog election cause no refusals.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -38,18 +39,20 @@ impl Coordinator {
     pub(super) async fn start_opening(
         &self,
         request: ReadRequest,
-        permit: Option<&SearchPermit>,
+        mut permit: Option<SearchPermit>,
     ) -> Result<(Pin, Opening)> {
-        let open_cursor = |snapshot, request, reservation| {
-            maybe_done(Cursor::open(self.search.clone(), snapshot, request, reservation).boxed())
+        let open_cursor = |snapshot, request, reservation, permit: Option<SearchPermit>| {
+            let opening = Cursor::open(self.search.clone(), snapshot, request, reservation);
+            maybe_done(opening.inspect(|_| drop(permit)).boxed())
         };
-        let may_speculate = permit.is_some_and(|permit| permit.has_spare_capacity)
+        let may_speculate = permit.as_ref().is_some_and(|permit| permit.has_spare_capacity)
             && (&request.version, &request.tag, &request.lease) == (&None, &None, &None);
         let head = may_speculate.then(|| self.find_watched_head(&request.table)).flatten();
         let (pin, reservation) = if let Some(head) = head {
             request.validate()?;
             let (head_id, byte_count) = (head.id, Cursor::estimate_bytes(&request));
-            let mut opening = open_cursor(head, request.clone(), self.reserve_memory(byte_count)?);
+            let mut opening =
+                open_cursor(head, request.clone(), self.reserve_memory(byte_count)?, permit.take());
             let mut admission = pin!(self.admit_request(&request));
             let (pin, reservation) = tokio::select! {
                 outcome = &mut admission => outcome?,
@@ -65,7 +68,7 @@ impl Coordinator {
         if may_speculate {
             self.table_id_hints.0.insert(request.table.clone(), pin.snapshot().id.table_id);
         }
-        let opening = open_cursor(pin.snapshot().clone(), request, reservation);
+        let opening = open_cursor(pin.snapshot().clone(), request, reservation, permit);
         Ok((pin, opening))
     }
 

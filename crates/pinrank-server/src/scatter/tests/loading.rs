@@ -1,8 +1,18 @@
-use pinrank_core::ErrorCode;
-use pinrank_table::{LogEntry, Preloader};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
-use super::cluster::{TestCluster, TestNode, create_config, wait_until};
+use futures::FutureExt;
+use pinrank_core::ErrorCode;
+use pinrank_rpc::Router;
+use pinrank_rpc::testing::create_client;
+use pinrank_table::{LogEntry, Preloader};
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
+
+use super::cluster::{TEST_TIMEOUT, TestCluster, TestNode, create_config, wait_until};
 use super::table::TestTable;
+use crate::scatter::SearchCluster;
+use crate::search::protocol::{PartBatch, PreloadRequest, RankPart, Refusal};
 use crate::search::{SEGMENT_IDLE_TIMEOUT, SearchConfig};
 
 fn count_loaded_segments(nodes: &[TestNode]) -> usize {
@@ -59,6 +69,52 @@ async fn preloading_reaches_exactly_the_future_owners() {
         })
     })
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn preloading_evaluates_the_filters_in_use() {
+    let mut cluster = TestCluster::start().await;
+    let node = cluster.add_node(None, create_config()).await;
+    let mut table = TestTable::create_random(&cluster, &[100]).await;
+    for percent in [10, 20, 10] {
+        cluster.search.rank(table.create_request(1, 5, percent)).await.unwrap();
+    }
+    let vectors = table.generate_vectors(5000);
+    let segment = table.write_segment(vectors).await;
+    let snapshot = &table.snapshot;
+    cluster.search.preload_segments(snapshot.id.table_id, &snapshot.schema, &[], &[segment]).await;
+    assert_eq!(node.search.count_filter_masks(segment.file.id), 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn loading_node_gets_no_part_until_its_preload_returns() {
+    let mut cluster = TestCluster::start().await;
+    // Every request prefers the mock, and none is hedged to it.
+    let config = SearchConfig { prefers_first_group: true, ..create_config() };
+    cluster.search = SearchCluster::new(cluster.membership.clone(), create_client(), &config);
+    let (part_count, load_end) = (Arc::new(AtomicUsize::new(0)), CancellationToken::new());
+    let (mut router, counter, signal) = (Router::new(), part_count.clone(), load_end.clone());
+    router.add(move |batch: PartBatch<RankPart>| {
+        counter.fetch_add(1, Ordering::Relaxed);
+        async move { Ok(vec![Err(Refusal::Loading(batch.parts[0].segments.clone()))]) }
+    });
+    router.add(move |_: PreloadRequest| signal.clone().cancelled_owned().map(Ok));
+    cluster.add_mock_node(0, router).await;
+    let node = cluster.add_node(Some(1), create_config()).await;
+    let request = TestTable::create_random(&cluster, &[100]).await.create_request(1, 5, 100);
+    wait_until(|| node.search.get_status().loaded_segment_count == 1).await;
+
+    for _ in 0..20 {
+        cluster.search.rank(request.clone()).await.unwrap();
+    }
+    assert_eq!(part_count.load(Ordering::Relaxed), 1);
+    load_end.cancel();
+    let next_part = async {
+        while part_count.load(Ordering::Relaxed) == 1 {
+            cluster.search.rank(request.clone()).await.unwrap();
+        }
+    };
+    timeout(TEST_TIMEOUT, next_part).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]

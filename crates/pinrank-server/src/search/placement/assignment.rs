@@ -85,18 +85,18 @@ impl Placement {
         owners.cloned().unwrap_or_else(|| choose_unbounded_owners(&self.topology, segment))
     }
 
-    /// Lists each segment that has moved since `previous`, with each node that no longer owns it.
-    pub fn list_former_owners(&self, previous: &Self) -> Vec<(FileId, Arc<Member>)> {
-        if Arc::ptr_eq(&self.balanced, &previous.balanced) {
+    /// Lists the owners that `other` lacks, for each segment that is in both placements.
+    pub fn list_owners_absent_from(&self, other: &Self) -> Vec<(FileId, Arc<Member>)> {
+        if Arc::ptr_eq(&self.balanced, &other.balanced) {
             return Vec::new();
         }
-        let mut former_owners = Vec::new();
-        for (&segment, previous_owners) in previous.balanced.iter() {
-            let Some(owners) = self.balanced.get(&segment) else { continue };
-            let replaced = previous_owners.iter().filter(|owner| !owners.contains(owner));
-            former_owners.extend(replaced.map(|owner| (segment, owner.clone())));
+        let mut absent_owners = Vec::new();
+        for (&segment, owners) in self.balanced.iter() {
+            let Some(other_owners) = other.balanced.get(&segment) else { continue };
+            let absent = owners.iter().filter(|owner| !other_owners.contains(owner));
+            absent_owners.extend(absent.map(|owner| (segment, owner.clone())));
         }
-        former_owners
+        absent_owners
     }
 }
 

@@ -79,10 +79,12 @@ async fn rows_are_balanced_and_few_segments_move() {
         }
         let mean_load = loads.values().sum::<f64>() / node_count as f64;
         let imbalance = loads.into_values().fold(0.0, f64::max) / mean_load;
-        let node_moves =
-            placement.list_former_owners(&*compute_placement(&nodes[1..], &segments).await).len();
-        let segment_moves =
-            placement.list_former_owners(&*compute_placement(&nodes, &segments[1..]).await).len();
+        let node_moves = placement
+            .list_owners_absent_from(&*compute_placement(&nodes[1..], &segments).await)
+            .len();
+        let segment_moves = placement
+            .list_owners_absent_from(&*compute_placement(&nodes, &segments[1..]).await)
+            .len();
         println!("{node_count} x {segment_count}: {imbalance:.3}, {node_moves}, {segment_moves}");
         assert!(imbalance <= 1.1);
         assert!(node_moves <= segment_count / 2 && segment_moves <= segment_count / 4);
@@ -104,7 +106,7 @@ async fn small_segments_move_nothing_and_history_does_not_matter() {
         for segment in segments {
             assert_eq!(next.get_owners(segment.file.id), expected.get_owners(segment.file.id));
         }
-        assert!(version == 10 || expected.list_former_owners(&previous).is_empty());
+        assert!(version == 10 || previous.list_owners_absent_from(&expected).is_empty());
         previous = next;
     }
 }
