@@ -6,6 +6,10 @@
 # joins as a learner, and is promoted once it has caught up. See docs/deployment.md.
 
 readonly ETCD_RETRY_SECONDS=1
+# A disk is slow if two synchronous writes take longer than this.
+readonly DISK_PROBE_TIMEOUT_SECONDS=0.4
+# Limits the transfers when every member's disk is slow.
+readonly LEADERSHIP_TRANSFER_INTERVAL_SECONDS=30
 readonly ETCD_QUOTA_BYTES=$((8 << 30))
 
 format_etcd_url() {
@@ -110,11 +114,36 @@ exec_etcd() {
     ETCD_LOG_LEVEL=${ETCD_LOG_LEVEL:-error} exec etcd "${options[@]}"
 }
 
-warn_about_old_etcd() {
-    [[ $(etcd --version) =~ Version:\ (3\.([0-9]+)\.([0-9]+)) ]] || return 0
-    local version=${BASH_REMATCH[1]} minor=${BASH_REMATCH[2]} patch=${BASH_REMATCH[3]}
-    ((minor > 5 || minor == 5 && patch >= 13 || minor == 4 && patch >= 31)) ||
-        log_message "warning: etcd $version can revoke live leases after its leader pauses; use 3.4.31, 3.5.13 or later"
+# Hands the leadership to the member with the longest log. Fails unless this member was the leader.
+transfer_leadership() {
+    local etcd_endpoint local_url successor
+    local_url=$(format_etcd_url "$local_address" "$ETCD_CLIENT_PORT_OFFSET")
+    # The fields are: URL, ID, version, size, is leader, is learner, term, index.
+    successor=$({ run_etcdctl --dial-timeout=1s --command-timeout=1s endpoint status 2>/dev/null || true; } |
+        awk -F ', ' -v url="$local_url" '
+            $1 == url || $6 == "true" { next }
+            $5 == "true" { has_other_leader = 1 }
+            $8 > best_index { best_index = $8; best_id = $2 }
+            END { if (!has_other_leader) print best_id }')
+    etcd_endpoint=$local_url
+    [[ $successor ]] && run_etcdctl move-leader "$successor" &>/dev/null
+}
+
+# Every request waits for the leader's disk, and etcd keeps a leader as long as it sends heartbeats.
+monitor_disk_latency() {
+    local probe is_slow
+    while sleep "$ETCD_RETRY_SECONDS"; do
+        exec {probe}< <(for _ in 1 2; do
+            dd if=/dev/zero of="$data_directory/disk-probe" count=1 conv=fdatasync 2>/dev/null
+        done)
+        # `read` returns 1 when the probe ends, and more than 128 on a timeout.
+        read -r -t "$DISK_PROBE_TIMEOUT_SECONDS" -u "$probe" || is_slow=$(($? > 128))
+        if ((is_slow)) && transfer_leadership; then
+            log_message "transferred the etcd leadership, because the disk of $data_directory is slow"
+            sleep "$LEADERSHIP_TRANSFER_INTERVAL_SECONDS"
+        fi
+        read -r -u "$probe" || exec {probe}<&-
+    done
 }
 
 # Restarts etcd whenever it exits, because a corrupted or removed member recovers by rejoining.
@@ -123,7 +152,6 @@ supervise_etcd_member() {
     local peer_url initial_cluster initial_state etcd_pid
     peer_url=$(format_etcd_url "$local_address" "$ETCD_PEER_PORT_OFFSET")
     stop_jobs_on_exit
-    warn_about_old_etcd
     ! $is_bootstrap || touch "$bootstrap_marker"
     while true; do
         prepare_etcd_member
@@ -131,6 +159,7 @@ supervise_etcd_member() {
         exec_etcd &
         etcd_pid=$!
         promote_local_member &
+        monitor_disk_latency &
         wait "$etcd_pid" || log_message "etcd exited with status $?"
         stop_jobs
         sleep "$ETCD_RETRY_SECONDS"

@@ -21,7 +21,7 @@ pub use hedge::hedge;
 pub use pinrank_core::api::Role;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-pub use server::{Router, RpcServer};
+pub use server::{Acceptor, Router, RpcServer};
 pub use tls::{ClientTls, ServerTls};
 pub use transport::{Stream, bind_listener};
 

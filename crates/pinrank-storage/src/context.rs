@@ -21,6 +21,9 @@ const SUSPECT_TIMEOUT: Duration = Duration::from_millis(250);
 /// The limit on concurrent calls when one node calls every worker.
 pub(crate) const FAN_OUT_CONCURRENCY: usize = 128;
 
+/// Computing the checksum of up to this many bytes is faster than a thread switch.
+pub(crate) const MAX_INLINE_CHECKSUM_BYTES: usize = 2 << 20;
+
 pub(crate) struct Context {
     pub config: StorageConfig,
     pub replica_count: usize,
@@ -90,24 +93,4 @@ impl Context {
     pub async fn sleep_intervals(&self, interval_count: u32) {
         tokio::time::sleep(self.config.maintenance_interval * interval_count).await;
     }
-}
-
-/// Runs disk I/O or CPU work off the async workers. It completes even if the future is dropped.
-pub(crate) async fn run_blocking<T: Send + 'static>(
-    task: impl FnOnce() -> T + Send + 'static,
-) -> T {
-    match tokio::task::spawn_blocking(task).await {
-        Ok(value) => value,
-        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-        // The runtime is shutting down and is about to drop the caller.
-        Err(_) => std::future::pending().await,
-    }
-}
-
-/// Runs a computation over `byte_count` bytes, inline if that is faster than a thread switch.
-pub(crate) async fn run_sized<T: Send + 'static>(
-    byte_count: usize,
-    task: impl FnOnce() -> T + Send + 'static,
-) -> T {
-    if byte_count <= 2 << 20 { task() } else { run_blocking(task).await }
 }

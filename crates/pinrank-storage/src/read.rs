@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use futures::{StreamExt, TryStreamExt, stream};
+use pinrank_core::blocking::run_computation;
 use pinrank_core::{
     BlobHandle, Error, ErrorCode, FileId, FileRef, GroupId, Result, compute_checksum,
 };
@@ -12,7 +13,7 @@ use pinrank_rpc::hedge;
 use rand::seq::SliceRandom;
 
 use crate::LocalFile;
-use crate::context::{Context, run_sized};
+use crate::context::{Context, MAX_INLINE_CHECKSUM_BYTES};
 use crate::placement::{locate_group, locate_holders};
 use crate::protocol::{MAX_READ_BYTES, ReadRange, SMALL_FILE_BYTES, VerifyFile};
 use crate::worker::Worker;
@@ -43,14 +44,14 @@ impl Extent {
     /// Splits `bytes`, which came from `source`, into the verified parts.
     async fn verify_parts(self: &Arc<Self>, mut bytes: Bytes, source: &str) -> Result<Vec<Bytes>> {
         let extent = self.clone();
-        let parts = run_sized(self.length, move || {
+        let parts = run_computation(self.length > MAX_INLINE_CHECKSUM_BYTES, move || {
             let parts = extent.parts.iter().map(|&(length, checksum)| {
                 let part = (length <= bytes.len()).then(|| bytes.split_to(length));
                 part.filter(|part| compute_checksum(part) == checksum)
             });
-            parts.collect::<Option<_>>()
+            Ok(parts.collect::<Option<_>>())
         });
-        parts.await.ok_or_else(|| {
+        parts.await?.ok_or_else(|| {
             Error::data_corrupted(format!(
                 "checksum mismatch in {} bytes at offset {} of file {} on {source}",
                 self.length, self.offset, self.file_id

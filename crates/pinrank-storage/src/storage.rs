@@ -124,7 +124,8 @@ impl Storage {
 
     /// Reads and verifies a whole file. A file that exists nowhere is `UNAVAILABLE`.
     pub async fn read_file(&self, file: &FileRef) -> Result<Bytes> {
-        read::read_file(&self.context, file).await
+        // Unboxed, its callers' futures exceed the compiler's layout depth limit.
+        Box::pin(read::read_file(&self.context, file)).await
     }
 
     /// Reads and verifies blobs, and returns them in the order of `handles`. Consecutive handles

@@ -87,6 +87,14 @@ impl TableKeys {
         self.table_prefix() + "collector"
     }
 
+    pub fn deleted_totals_key(self) -> String {
+        self.table_prefix() + "totals/deleted"
+    }
+
+    pub fn reported_totals_key(self) -> String {
+        self.table_prefix() + "totals/reported"
+    }
+
     /// The prefix of everything that protects a version: tags, holds and range leases.
     pub fn protection_prefix(self) -> String {
         self.table_prefix() + "protection/"

@@ -90,6 +90,12 @@ impl Catalog {
         Ok(self.read_page(query, Policy::POINT_READ).await?.entries.pop())
     }
 
+    /// Like [`get`](Self::get), for a read that no query waits for. It is hedged later, which
+    /// spares a busy catalog.
+    pub(crate) async fn get_in_background(&self, key: &str) -> Result<Option<KeyValue>> {
+        Ok(self.read_range(RangeQuery::new(KeyRange::key(key))).await?.entries.pop())
+    }
+
     /// Returns the current revision.
     pub async fn get_revision(&self) -> Result<Revision> {
         Ok(self.read_page(create_probe_query(), Policy::POINT_READ).await?.revision)

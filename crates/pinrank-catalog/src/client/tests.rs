@@ -45,6 +45,23 @@ async fn read_and_watch_leave_a_silent_endpoint() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn watch_follows_the_preferred_endpoint_instead_of_probing_another() {
+    let server = Catalog::in_memory();
+    let (client, injectors) = create_client(&server, 1, FaultConfig::default());
+    let _mirror = crate::Mirror::<()>::start(client.clone(), "key").await.unwrap();
+    sleep(Duration::from_millis(100)).await;
+    let first_index = client.shared.pool.get_preferred_index();
+    injectors[first_index].set_partitioned(true);
+    client.get_revision().await.unwrap();
+    injectors[first_index].set_partitioned(false);
+
+    let success_count = &client.shared.pool.endpoints[first_index].success_count;
+    let expected_count = success_count.load(Ordering::Relaxed);
+    sleep(Duration::from_secs(60)).await;
+    assert_eq!(success_count.load(Ordering::Relaxed), expected_count);
+}
+
+#[tokio::test(start_paused = true)]
 async fn write_with_a_lost_reply_is_not_repeated() {
     let server = Catalog::in_memory();
     let config = FaultConfig { lost_reply_probability: 1.0, ..FaultConfig::default() };

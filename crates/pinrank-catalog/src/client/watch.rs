@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::StreamExt;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::{ATTEMPT_TIMEOUT, Catalog, create_probe_query, metrics};
 use crate::backend::Request;
@@ -14,6 +14,7 @@ use crate::{KeyRange, Revision, WatchStream, WatchUpdate};
 /// exceeds the interval of renewals, so a node's watches on its preferred endpoint send nothing.
 const PROBE_INTERVAL_FRACTION: f64 = 0.467;
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+/// The wait before a watch that failed at once is opened again.
 const REOPEN_DELAY: Duration = Duration::from_millis(200);
 
 impl Catalog {
@@ -25,8 +26,13 @@ impl Catalog {
 
     /// Like [`watch`](Self::watch), for a non-empty key range.
     pub fn watch_range(&self, range: KeyRange, from_revision: Revision) -> WatchStream {
-        let watcher =
-            Watcher { catalog: self.clone(), range, next_revision: from_revision, updates: None };
+        let watcher = Watcher {
+            catalog: self.clone(),
+            range,
+            next_revision: from_revision,
+            updates: None,
+            open_time: Instant::now(),
+        };
         let updates = futures::stream::unfold(Some(watcher), |watcher| async move {
             let mut watcher = watcher?;
             let update = watcher.receive_update().await;
@@ -36,8 +42,9 @@ impl Catalog {
         updates.fuse().boxed()
     }
 
-    /// Returns when an endpoint fails a linearizable read, as a paused or partitioned one does.
-    async fn wait_for_endpoint_failure(self, endpoint_index: usize) {
+    /// Returns when an endpoint fails a linearizable read, as a paused or partitioned one does. Also
+    /// returns when it is idle and no longer preferred: a watch there would need probes forever.
+    async fn wait_until_endpoint_unsuitable(self, endpoint_index: usize) {
         let endpoint = &self.shared.pool.endpoints[endpoint_index];
         let probe = Request::Read(create_probe_query());
         let probe_interval = self.get_member_ttl().mul_f64(PROBE_INTERVAL_FRACTION);
@@ -45,7 +52,8 @@ impl Catalog {
             let success_count = endpoint.success_count.load(Ordering::Relaxed);
             self.sleep_with_jitter(probe_interval).await;
             let is_idle = endpoint.success_count.load(Ordering::Relaxed) == success_count;
-            if is_idle && endpoint.call(&probe, PROBE_TIMEOUT).await.is_err() {
+            let is_preferred = self.shared.pool.get_preferred_index() == endpoint_index;
+            if is_idle && (!is_preferred || endpoint.call(&probe, PROBE_TIMEOUT).await.is_err()) {
                 return;
             }
         }
@@ -57,6 +65,8 @@ struct Watcher {
     range: KeyRange,
     next_revision: Revision,
     updates: Option<WatchStream>,
+    /// The start of the last attempt to open a stream.
+    open_time: Instant,
 }
 
 impl Watcher {
@@ -73,7 +83,9 @@ impl Watcher {
                 None => {
                     self.updates = None;
                     metrics::RETRIES.with_label_values(&["watch"]).inc();
-                    self.catalog.sleep_with_jitter(REOPEN_DELAY).await;
+                    if self.open_time.elapsed() < REOPEN_DELAY {
+                        self.catalog.sleep_with_jitter(REOPEN_DELAY).await;
+                    }
                 }
             }
         }
@@ -84,6 +96,7 @@ impl Watcher {
         if let Some(updates) = &mut self.updates {
             return updates.next().await;
         }
+        self.open_time = Instant::now();
         // This read selects a live endpoint, refreshes the token and detects a rollback.
         self.catalog.get_revision().await.ok()?;
         let pool = &self.catalog.shared.pool;
@@ -93,7 +106,7 @@ impl Watcher {
         let start_revision = self.next_revision.max(2) - 1;
         let opening = pool.endpoints[index].backend.watch(&self.range, start_revision);
         let updates = timeout(ATTEMPT_TIMEOUT, opening).await.ok()?.ok()?;
-        let failure = self.catalog.clone().wait_for_endpoint_failure(index);
+        let failure = self.catalog.clone().wait_until_endpoint_unsuitable(index);
         self.updates.insert(updates.take_until(failure).boxed()).next().await
     }
 }

@@ -93,6 +93,6 @@ impl LocalClock {
 
 /// Returns the stored time in milliseconds and its `mod_revision`, or zeros in a new cluster.
 async fn read_stored_time(catalog: &Catalog) -> Result<(u64, Revision)> {
-    let Some(entry) = catalog.get(CLOCK_KEY).await? else { return Ok((0, 0)) };
+    let Some(entry) = catalog.get_in_background(CLOCK_KEY).await? else { return Ok((0, 0)) };
     Ok((entry.decode()?, entry.mod_revision))
 }

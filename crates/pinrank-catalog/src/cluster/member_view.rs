@@ -14,9 +14,9 @@ use super::{Mirror, MirrorState, NodeInfo};
 use crate::{Catalog, CatalogLeaseId, Revision};
 
 pub(super) const MEMBER_PREFIX: &str = "cluster/members/";
-/// A catalog that was paused ends every lease at once. So a node whose own lease has ended removes no
-/// expired node for this many member TTLs, in which the live nodes register again.
-const RECOVERY_TTL_COUNT: u32 = 4;
+/// A catalog that was paused ends every lease at once. So a node whose own lease has ended starts no
+/// grace period for this long, while the live nodes register again.
+const RECOVERY_PERIOD: Duration = Duration::from_secs(10);
 /// Coalesces a burst of changes, because each new view costs its subscribers O(nodes).
 const MIN_UPDATE_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -130,15 +130,16 @@ impl MemberView {
     /// Publishes the view if it changed. Returns whether a node is in its grace period.
     fn publish_nodes(&self) -> bool {
         let Members { nodes, local_expiry_time, .. } = &mut *self.members.lock();
-        let ttl = self.catalog.get_member_ttl();
-        let is_recovering =
-            local_expiry_time.is_some_and(|time| time.elapsed() < ttl * RECOVERY_TTL_COUNT);
-        // A node learns of its expiry by its next renewal, within a third of its TTL.
         // Without the watch, nothing would end a grace period.
-        let is_in_grace_period = |expiry_time: Instant| {
-            self.first_use.initialized() && (is_recovering || expiry_time.elapsed() < ttl / 2)
-        };
-        nodes.retain(|_, member| member.expiry_time.is_none_or(is_in_grace_period));
+        let has_grace_periods = self.first_use.initialized();
+        nodes.retain(|_, Member { node, expiry_time }| {
+            let Some(expiry_time) = *expiry_time else { return true };
+            // A node learns of its expiry by its next renewal, within a third of its TTL.
+            let ttl = node.roles.get_default_member_ttl().max(self.catalog.get_member_ttl());
+            let grace_start = local_expiry_time
+                .map_or(expiry_time, |time| expiry_time.max(time + RECOVERY_PERIOD));
+            has_grace_periods && grace_start.elapsed() < ttl / 2
+        });
         self.nodes.send_if_modified(|published| {
             let current = nodes.values().map(|member| &member.node);
             let has_changed = !current.clone().eq(published.iter());

@@ -11,9 +11,13 @@ use tokio::sync::watch;
 
 use super::member_view::{MEMBER_PREFIX, MemberRecord, MemberView};
 use super::{MirrorState, SharedTask, spawn_shared_task};
-use crate::{Catalog, Compare, KeyRange, Operation, RangeQuery, Transaction, encode_value};
+use crate::{
+    Catalog, CatalogConfig, Compare, KeyRange, Operation, RangeQuery, Transaction, encode_value,
+};
 
-const RECORD_CHECK_INTERVAL: Duration = Duration::from_secs(20);
+/// The interval doubles after each check, because a delayed write becomes ever less likely.
+const MIN_RECORD_CHECK_INTERVAL: Duration = Duration::from_secs(20);
+const MAX_RECORD_CHECK_INTERVAL: Duration = Duration::from_secs(320);
 const REJOIN_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 const JOIN_ATTEMPT_COUNT: usize = 4;
 /// A join waits for a random part of this for each member beyond [`SMALL_CLUSTER_SIZE`].
@@ -34,6 +38,12 @@ pub struct Roles {
 impl Roles {
     /// Every role.
     pub const ALL: Self = Self { coordinator: true, search: true, fetch: true };
+
+    /// Returns the default member TTL. Fetch workers are most of a large cluster, and nothing waits
+    /// for their removal, so they renew less often. A search node's segments move on its removal.
+    pub fn get_default_member_ttl(self) -> Duration {
+        CatalogConfig::DEFAULT_MEMBER_TTL * if self.fetch && !self.search { 5 } else { 1 }
+    }
 
     /// Ranks a node for duties that one coordinator performs for the cluster. Coordinators without
     /// other roles rank highest: a fetch worker's link and a search node's cores are busy.
@@ -59,7 +69,7 @@ pub struct NodeInfo {
 
 /// This node's registration, and its view of the live nodes.
 ///
-/// A node that stops renewing its lease leaves every view about 2 s after the lease's TTL, and
+/// A node that stops renewing its lease leaves every view after about 1.5 times its TTL, and
 /// registers again when it can. The last view is kept while the catalog is unreachable. Dropping the
 /// last clone without [`leave`](Self::leave) is equivalent to a crash.
 ///
@@ -180,9 +190,11 @@ impl Registration {
     /// expires, which renewals of the current lease do not reveal.
     async fn wait_until_record_absent(&self) {
         let key = format_member_key(self.node.id);
+        let mut interval = MIN_RECORD_CHECK_INTERVAL;
         loop {
-            self.catalog.sleep_with_jitter(RECORD_CHECK_INTERVAL).await;
-            if let Ok(None) = self.catalog.get(&key).await {
+            self.catalog.sleep_with_jitter(interval).await;
+            interval = MAX_RECORD_CHECK_INTERVAL.min(interval * 2);
+            if let Ok(None) = self.catalog.get_in_background(&key).await {
                 return;
             }
         }

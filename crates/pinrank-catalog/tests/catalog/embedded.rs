@@ -123,6 +123,22 @@ async fn data_directory_keeps_its_identity_and_refuses_other_clusters() {
     assert!(peer.wait_for_catalog_mismatch().await.message.contains(&other_id.to_string()));
 }
 
+#[tokio::test(start_paused = true)]
+async fn damaged_identity_file_is_restored() {
+    let (directory, catalog) = (tempfile::tempdir().unwrap(), Catalog::in_memory());
+    let node_id = open_data_directory(directory.path(), &catalog).await.unwrap().node_id;
+    let path = directory.path().join("identity.json");
+    let expected = fs::read_to_string(&path).unwrap();
+    let with_other_id = expected.replace(&node_id.to_string(), &"0".repeat(32));
+    for damaged in ["", &expected[1..], &with_other_id] {
+        fs::write(&path, damaged).unwrap();
+        let result = reopen_directory(directory.path(), &Catalog::in_memory()).await;
+        assert_error(result, ErrorCode::InvalidArgument, "has no cluster ID");
+        assert_eq!(reopen_directory(directory.path(), &catalog).await.unwrap().node_id, node_id);
+        assert_eq!(fs::read_to_string(&path).unwrap(), expected);
+    }
+}
+
 /// Waits for the lock, which a child process of another test holds between `fork` and `exec`.
 async fn reopen_directory(
     path: &std::path::Path,

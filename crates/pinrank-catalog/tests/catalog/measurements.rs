@@ -94,3 +94,26 @@ async fn measure_simultaneous_start() {
          etcd CPU, then {idle_cores:.2} cores; revision {revision}"
     );
 }
+
+/// 400 fetch workers and 65 other members renew their leases, with each TTL of the workers in turn.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "measurement"]
+async fn measure_renewal_load() {
+    let Some(cluster) = EtcdCluster::start(3, "http", &[]) else { return };
+    let clients = join_all((0..8).map(|_| cluster.connect_client())).await;
+    for worker_ttl_seconds in [3, 15, 3, 15, 3, 15] {
+        let _members = join_all((0..465).map(async |index| {
+            let roles = Roles { search: index < 65, fetch: index >= 65, coordinator: false };
+            let member_ttl = Duration::from_secs(if roles.fetch { worker_ttl_seconds } else { 3 });
+            let catalog = Catalog::connect(CatalogConfig { member_ttl, ..cluster.config.clone() });
+            Membership::join(catalog.await.unwrap(), create_node(index, roles)).await.unwrap()
+        }))
+        .await;
+        sleep(Duration::from_secs(3)).await;
+        let start_cpu_seconds = read_cpu_seconds(&cluster);
+        sleep(Duration::from_secs(9)).await;
+        let cores = (read_cpu_seconds(&cluster) - start_cpu_seconds) / 9.0;
+        let label = format!("worker TTL {worker_ttl_seconds} s: {cores:.2} cores; reads");
+        print_read_latency(&label, &clients).await;
+    }
+}

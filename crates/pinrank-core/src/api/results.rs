@@ -137,7 +137,7 @@ pub struct Compacted {
 /// The outcome of a garbage collection.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GarbageReport {
-    /// The number of files deleted, counting all replicas of a file once.
+    /// The number of files deleted since the table's previous report, counting all replicas once.
     pub deleted_file_count: u64,
     /// The total length of those files.
     pub deleted_bytes: u64,

@@ -1,5 +1,6 @@
 //! The serving side: accepts connections, authenticates them and dispatches their calls.
 
+mod acceptor;
 mod router;
 
 use std::collections::HashMap;
@@ -14,12 +15,13 @@ use parking_lot::Mutex;
 use pinrank_core::api::MAX_REQUEST_BYTES;
 use pinrank_core::{Error, Result};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpListener;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
+pub use self::acceptor::Acceptor;
 pub(crate) use self::router::Ping;
 pub use self::router::Router;
 use crate::frame::{
@@ -27,11 +29,9 @@ use crate::frame::{
     check_frame_length, decode_message, encode_error, encode_message, write_frames,
 };
 use crate::tls::NATIVE_PROTOCOL;
-use crate::transport::configure_connection;
 use crate::{Authenticator, Role, ServerTls, Stream};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const REPLY_QUEUE_LENGTH: usize = 64;
 /// A client's frame holds one request and a small envelope.
 const MAX_CLIENT_FRAME_BYTES: usize = MAX_REQUEST_BYTES + (4 << 20);
@@ -51,29 +51,22 @@ pub struct RpcServer {
 impl RpcServer {
     /// Serves until the future is dropped, which closes all native connections.
     pub async fn serve(self, listener: TcpListener) {
+        let mut acceptor = Acceptor::new(listener, self.tls.clone());
         let server = Arc::new(self);
         let mut connections = JoinSet::new();
         loop {
-            match listener.accept().await {
-                Ok((socket, peer)) => {
-                    let server = server.clone();
-                    connections.spawn(async move {
-                        if let Err(error) = server.serve_connection(socket).await {
-                            tracing::debug!(%peer, %error, "connection closed");
-                        }
-                    });
+            let ((stream, peer), server) = (acceptor.accept_connection().await, server.clone());
+            connections.spawn(async move {
+                if let Err(error) = server.serve_connection(stream).await {
+                    tracing::debug!(%peer, %error, "connection closed");
                 }
-                Err(error) => {
-                    tracing::warn!(%error, "cannot accept a connection");
-                    sleep(ACCEPT_RETRY_DELAY).await;
-                }
-            }
+            });
             while connections.try_join_next().is_some() {}
         }
     }
 
-    async fn serve_connection(self: Arc<Self>, socket: TcpStream) -> io::Result<()> {
-        let (mut stream, hello) = timeout(HANDSHAKE_TIMEOUT, self.read_hello(socket)).await??;
+    async fn serve_connection(self: Arc<Self>, mut stream: Stream) -> io::Result<()> {
+        let hello = timeout(HANDSHAKE_TIMEOUT, read_hello(&mut stream)).await??;
         let Some(hello) = hello else {
             return self
                 .grpc_connections
@@ -98,29 +91,6 @@ impl RpcServer {
             outcome = self.dispatch_calls(reader, hello.token.into(), replies) => outcome,
             outcome = write_frames(writer, queued_replies) => outcome,
         }
-    }
-
-    /// Returns no `Hello`, and consumes no bytes, if the peer does not speak the native protocol.
-    async fn read_hello(&self, socket: TcpStream) -> io::Result<(Stream, Option<Hello>)> {
-        configure_connection(&socket)?;
-        let mut stream = match &self.tls {
-            Some(tls) => tls.accept(socket).await?,
-            None => Stream::Left(socket),
-        };
-        let is_native = match &stream {
-            Stream::Right(stream) => stream.get_ref().1.alpn_protocol() == Some(NATIVE_PROTOCOL),
-            Stream::Left(socket) => {
-                let mut first_byte = [0];
-                socket.peek(&mut first_byte).await?;
-                first_byte == [PREFACE]
-            }
-        };
-        if !is_native {
-            return Ok((stream, None));
-        }
-        stream.read_u8().await?;
-        let frame = Frame::read(&mut stream, MAX_HELLO_BYTES).await?;
-        Ok((stream, Some(decode_message(&frame.message).map_err(io::Error::other)?)))
     }
 
     fn check_hello(&self, hello: &Hello) -> Result<()> {
@@ -186,6 +156,24 @@ impl RpcServer {
         check_frame_length(message.len() + payload.len(), MAX_FRAME_BYTES)?;
         Ok((message, payload))
     }
+}
+
+/// Returns `None`, and consumes no bytes, if the peer does not speak the native protocol.
+async fn read_hello(stream: &mut Stream) -> io::Result<Option<Hello>> {
+    let is_native = match stream {
+        Stream::Right(stream) => stream.get_ref().1.alpn_protocol() == Some(NATIVE_PROTOCOL),
+        Stream::Left(socket) => {
+            let mut first_byte = [0];
+            socket.peek(&mut first_byte).await?;
+            first_byte == [PREFACE]
+        }
+    };
+    if !is_native {
+        return Ok(None);
+    }
+    stream.read_u8().await?;
+    let frame = Frame::read(stream, MAX_HELLO_BYTES).await?;
+    decode_message(&frame.message).map(Some).map_err(io::Error::other)
 }
 
 fn create_unserved_error(name: &str) -> Error {

@@ -1,53 +1,22 @@
-//! Accepts HTTP connections, with TLS if the node has a certificate.
+//! Adapts the node's connection acceptor to axum.
 
 use std::io;
 use std::net::SocketAddr;
-use std::time::Duration;
 
 use axum::serve::Listener;
-use pinrank_rpc::{ServerTls, Stream};
-use tokio::net::TcpListener;
-use tokio::task::JoinSet;
-use tokio::time::timeout;
+use pinrank_rpc::{Acceptor, Stream};
 
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-
-pub(super) struct HttpListener {
-    sockets: TcpListener,
-    tls: Option<ServerTls>,
-    /// Handshakes run concurrently, so that a silent client delays no other.
-    handshakes: JoinSet<io::Result<(Stream, SocketAddr)>>,
-}
-
-impl HttpListener {
-    pub fn new(sockets: TcpListener, tls: Option<ServerTls>) -> Self {
-        Self { sockets, tls, handshakes: JoinSet::new() }
-    }
-}
+pub(super) struct HttpListener(pub Acceptor);
 
 impl Listener for HttpListener {
     type Io = Stream;
     type Addr = SocketAddr;
 
     async fn accept(&mut self) -> (Stream, SocketAddr) {
-        loop {
-            let (socket, peer) = tokio::select! {
-                accepted = Listener::accept(&mut self.sockets) => accepted,
-                Some(handshake) = self.handshakes.join_next() => match handshake {
-                    Ok(Ok(connection)) => return connection,
-                    _ => continue,
-                },
-            };
-            // This fails only for a closed socket, which the first read reports.
-            let _ = socket.set_nodelay(true);
-            let Some(tls) = self.tls.clone() else { return (Stream::Left(socket), peer) };
-            self.handshakes.spawn(async move {
-                Ok((timeout(HANDSHAKE_TIMEOUT, tls.accept(socket)).await??, peer))
-            });
-        }
+        self.0.accept_connection().await
     }
 
     fn local_addr(&self) -> io::Result<SocketAddr> {
-        self.sockets.local_addr()
+        self.0.get_local_address()
     }
 }

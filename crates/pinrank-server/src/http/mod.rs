@@ -18,7 +18,7 @@ use axum::response::IntoResponse;
 use axum::routing::{MethodRouter, get, post};
 use pinrank_core::Error;
 use pinrank_core::api::MAX_REQUEST_BYTES;
-use pinrank_rpc::{Role, ServerTls};
+use pinrank_rpc::{Acceptor, Role, ServerTls};
 use tokio::net::TcpListener;
 
 use self::error::{HttpResult, complete_response};
@@ -60,7 +60,7 @@ impl HttpServer {
             .route("/metrics", get(encode_metrics))
             .merge(api_routes.unwrap_or_default())
             .layer(map_response(complete_response));
-        let server = axum::serve(HttpListener::new(listener, tls), routes);
+        let server = axum::serve(HttpListener(Acceptor::new(listener, tls)), routes);
         if let Err(error) = server.with_graceful_shutdown(shutdown).await {
             tracing::error!(%error, "the HTTP server stopped");
         }

@@ -15,11 +15,12 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use pinrank_catalog::NodeInfo;
+use pinrank_core::blocking::run_blocking;
 use pinrank_core::{BlobHandle, Error, FileId, FileRef, Result};
 use pinrank_rpc::Router;
 use tokio::sync::{Notify, watch};
 
-use crate::context::{Context, run_blocking};
+use crate::context::Context;
 use crate::protocol::{AwaitRound, ListBlobs, ListOpenUploads, ScheduleRound};
 use crate::{ReplicationStatus, StorageStatus, placement, tombstone};
 
@@ -121,7 +122,11 @@ pub(crate) async fn await_round(context: &Context) -> Option<ReplicationStatus> 
 pub(crate) async fn get_status(context: &Context) -> StorageStatus {
     let replication = if context.store.is_none() { await_round(context).await } else { None };
     let is_complete = |status: &ReplicationStatus| {
+        let is_listed = |node: &NodeInfo| {
+            status.workers.binary_search_by_key(&node.id, |worker| worker.node_id).is_ok()
+        };
         !status.is_stale
+            && context.get_nodes().iter().filter(|node| node.roles.fetch).all(is_listed)
             && status.under_replicated_file_count == 0
             && status.fault_tolerance + 1 == context.replica_count
             && status.workers.iter().all(|worker| !worker.is_draining || worker.group_count == 0)
@@ -185,10 +190,11 @@ async fn admit_workers(context: &Context) {
                     &mut rand::rng(),
                 );
             }
-            successor
-        })
-        .await;
-        if !successor.has_same_content(&map) {
+            Ok(successor)
+        });
+        if let Ok(successor) = successor.await
+            && !successor.has_same_content(&map)
+        {
             if let Err(error) = context.placement.propose_map(successor).await {
                 tracing::warn!(%error, "cannot add workers to the placement map");
             }

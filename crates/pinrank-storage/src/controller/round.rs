@@ -7,12 +7,13 @@ use std::time::Duration;
 
 use futures::{TryStreamExt, future};
 use pinrank_catalog::NodeInfo;
+use pinrank_core::blocking::run_blocking;
 use pinrank_core::{FileRef, NodeId, Result, UploadId};
 use tokio::time::{Instant, sleep};
 
 use super::LiveFiles;
 use super::survey::Survey;
-use crate::context::{Context, run_blocking};
+use crate::context::Context;
 use crate::placement::{MoveInputs, PlacementMap, plan_moves};
 use crate::tombstone::{self, Marker};
 use crate::{ReplicationStatus, metrics};
@@ -95,12 +96,10 @@ impl Controller<'_> {
         let threshold_bytes = can_rebalance.then_some(context.config.rebalance_threshold_bytes);
         let (input, replica_count) = (survey.clone(), context.replica_count);
         let (status, successor) = run_blocking(move || {
-            (
-                input.summarize_status(replica_count),
-                plan_successor(&input, &lost_workers, threshold_bytes),
-            )
+            let status = input.summarize_status(replica_count);
+            Ok((status, plan_successor(&input, &lost_workers, threshold_bytes)))
         })
-        .await;
+        .await?;
         if context.store.is_none() {
             metrics::UNDER_REPLICATED_FILES.set(status.under_replicated_file_count as i64);
         }

@@ -5,11 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, future, stream};
+use pinrank_core::blocking::run_blocking;
 use pinrank_core::{FileId, FileRef, GroupId, NodeId, Result};
 use tokio::time::Instant;
 
 use super::LiveFiles;
-use crate::context::{Context, FAN_OUT_CONCURRENCY, run_blocking};
+use crate::context::{Context, FAN_OUT_CONCURRENCY};
 use crate::placement::{Epoch, PlacementMap};
 use crate::protocol::{Reconcile, ReconcileReport};
 use crate::upload::UploadListing;
@@ -40,7 +41,7 @@ impl Survey {
             uploads.records.values().map(|record| record.epoch).fold(initial_epoch, Epoch::min);
         let start_time = Instant::now();
         let files = source.list_live_files().await?;
-        let (live_file_ids, live_files) = run_blocking(move || index_files(files)).await;
+        let (live_file_ids, live_files) = run_blocking(move || Ok(index_files(files))).await?;
         let listing_duration = start_time.elapsed();
         let map = context.placement.refresh_map().await?;
         let reports = reconcile_workers(context, &map, &live_files).await;

@@ -22,11 +22,11 @@ pub(crate) use io::{
 use moka::policy::EvictionPolicy;
 use moka::sync::Cache;
 use parking_lot::{Mutex, MutexGuard};
+use pinrank_core::blocking::run_blocking;
 use pinrank_core::{Error, FileId, FileRef, Result};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use crate::context::run_blocking;
 use crate::metrics;
 
 const FILE_LOCK_COUNT: usize = 256;

@@ -5,9 +5,9 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use pinrank_core::blocking::run_blocking;
 use pinrank_core::{FileId, Result};
 
-use crate::context::run_blocking;
 use crate::disk::{
     OpenFiles, Space, WritePurpose, convert_io_error, create_directory, sync_directory,
     write_chunks,

@@ -11,13 +11,14 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use bytes::Bytes;
 pub(crate) use confirm::confirm_replicas;
 use parking_lot::Mutex;
+use pinrank_core::blocking::run_computation;
 use pinrank_core::{FileId, FileRef, GroupId, Result, UploadId, compute_checksum};
 pub(crate) use record::UploadListing;
 pub use record::UploadTicket;
 
 use self::confirm::ReplicatedFiles;
 use self::replicate::HedgeDelays;
-use crate::context::{Context, run_sized};
+use crate::context::{Context, MAX_INLINE_CHECKSUM_BYTES};
 use crate::{metrics, placement, tombstone};
 
 /// The files that one writer stores before a commit. Dropping it fences the upload, unless it has
@@ -59,7 +60,10 @@ impl Upload {
     pub async fn write_file(&self, bytes: Bytes) -> Result<FileRef> {
         let length = bytes.len() as u64;
         let checksum_input = bytes.clone();
-        let checksum = run_sized(bytes.len(), move || compute_checksum(&checksum_input)).await;
+        let checksum = run_computation(bytes.len() > MAX_INLINE_CHECKSUM_BYTES, move || {
+            Ok(compute_checksum(&checksum_input))
+        })
+        .await?;
         let attempts = Mutex::new(Vec::new());
         // Each attempt has its own ID, so the tombstone of a failed one cannot hit the stored file.
         let allocate_file = |group: GroupId| {

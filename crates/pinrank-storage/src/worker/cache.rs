@@ -1,9 +1,10 @@
 //! Fills the disk cache of an S3 store in the background. A miss is served by a ranged read.
 
+use pinrank_core::blocking::run_blocking;
 use pinrank_core::{FileId, FileRef, GroupId, Result, compute_checksum};
 
 use super::Worker;
-use crate::context::{Context, run_blocking};
+use crate::context::Context;
 use crate::disk::{Disk, WritePurpose};
 use crate::store::Store;
 

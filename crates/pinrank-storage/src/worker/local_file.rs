@@ -5,10 +5,11 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use pinrank_core::blocking::run_blocking;
 use pinrank_core::{Error, FileId, GroupId, Result};
 
 use super::Worker;
-use crate::context::{Context, run_blocking};
+use crate::context::Context;
 use crate::store::Store;
 
 /// A pack that this worker can serve. Hold it only for one request: an open file keeps the bytes
@@ -69,9 +70,9 @@ impl LocalFile {
         };
         let outcome = run_blocking(move || {
             let mut bytes = vec![0; length];
-            file.read_exact_at(&mut bytes, offset).map(|()| bytes.into())
+            Ok(file.read_exact_at(&mut bytes, offset).map(|()| bytes.into()))
         });
-        outcome.await.map_err(|error| {
+        outcome.await?.map_err(|error| {
             Error::data_corrupted(format!(
                 "cannot read {length} bytes at offset {offset} of file {}: {error}",
                 self.file_id

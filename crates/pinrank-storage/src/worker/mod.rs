@@ -12,12 +12,13 @@ use std::time::Duration;
 
 pub use local_file::LocalFile;
 use parking_lot::Mutex;
+use pinrank_core::blocking::run_blocking;
 use pinrank_core::{FileId, FileRef, GroupId, Result};
 pub(crate) use service::add_routes;
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, sleep_until};
 
-use crate::context::{Context, run_blocking};
+use crate::context::Context;
 use crate::disk::Disk;
 use crate::{StorageConfig, StoreLocation, controller};
 

@@ -4,12 +4,13 @@
 use std::collections::HashSet;
 use std::time::Duration;
 
+use pinrank_core::blocking::run_blocking;
 use pinrank_core::{Error, FileId, FileRef, Result};
 use tokio::time::Instant;
 
 use super::reconstruct::Reconstructor;
 use super::{Worker, limit_rate};
-use crate::context::{Context, run_blocking};
+use crate::context::Context;
 use crate::disk::{IncomingFile, WritePurpose};
 use crate::protocol::ReconcileReport;
 use crate::{metrics, read};

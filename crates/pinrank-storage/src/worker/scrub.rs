@@ -1,11 +1,12 @@
 //! Finds damaged files, through readers' reports and through a slow pass over the disk.
 
 use pinrank_core::FileId;
+use pinrank_core::blocking::run_blocking;
 use rand::seq::SliceRandom;
 use tokio::time::Instant;
 
 use super::{Worker, limit_rate};
-use crate::context::{Context, run_blocking};
+use crate::context::Context;
 use crate::metrics;
 
 const INTERVALS_BETWEEN_PASSES: u32 = 60;
@@ -45,7 +46,7 @@ pub(super) async fn verify_reported_files(context: &Context, worker: &Worker) {
 
 async fn verify_file(context: &Context, worker: &Worker, file_id: FileId) {
     let disk = worker.disk.clone();
-    if !run_blocking(move || disk.detect_damage(file_id)).await {
+    if run_blocking(move || Ok(disk.detect_damage(file_id))).await != Ok(true) {
         return;
     }
     tracing::error!(%file_id, "a local file is damaged");

@@ -4,13 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use pinrank_core::blocking::run_blocking;
 use pinrank_core::{Error, FileId, NodeId, Result};
 use pinrank_rpc::{Role, Router, Stream};
 use tokio::io::AsyncReadExt;
 
 use super::local_file::create_missing_error;
 use super::{LocalFile, Worker, repair};
-use crate::context::{Context, run_blocking};
+use crate::context::Context;
 use crate::disk::{CHUNK_BYTES, IncomingFile, WritePurpose};
 use crate::protocol::{
     ConfirmFiles, DeleteFiles, GetUsage, MAX_READ_BYTES, ReadRange, Reconcile, ReconcileReport,

@@ -144,7 +144,7 @@ impl TableWriter {
             log_failure(
                 "garbage collection",
                 Some(name),
-                self.context.tables.collect_garbage(name).await,
+                self.context.tables.run_collection(name).await,
             );
         }
     }

@@ -9,6 +9,7 @@ mod live_files;
 mod packs;
 mod plan;
 mod sweep;
+mod totals;
 mod view;
 
 use std::sync::Arc;
@@ -22,6 +23,7 @@ use tokio::time::{Instant, sleep};
 
 pub(crate) use self::live_files::LiveFileCache;
 use self::plan::Planner;
+use self::totals::DeletionTotals;
 use self::view::TableView;
 use crate::keys::{REGISTRY_PREFIX, parse_key_suffix};
 use crate::lease::decode_first_version;
@@ -46,23 +48,33 @@ impl Collectors {
 impl Tables {
     /// Deletes the files of table `name` that no protected version needs, and trims its log.
     /// Any number of nodes may call it at once, and it may be cancelled at any point.
+    ///
+    /// The report counts the files deleted since the previous one, also by background collections.
     pub async fn collect_garbage(&self, name: &str) -> Result<GarbageReport> {
+        let (log, blockers) = self.run_collection(name).await?;
+        let DeletionTotals { file_count, byte_count } = log.take_unreported_deletions().await?;
+        Ok(GarbageReport { deleted_file_count: file_count, deleted_bytes: byte_count, blockers })
+    }
+
+    /// Collects table `name` without a report, and returns its log and the blockers.
+    pub(crate) async fn run_collection(&self, name: &str) -> Result<(TableLog, Vec<String>)> {
         let head = self.read_head(name).await?;
         let log = self.open_log(head.table_id);
         let floor = self.raise_floor(&log, head.version).await?;
         wait_for_range_leases(&log, floor).await?;
-        let mut report = GarbageReport::default();
-        let view = Box::pin(self.collect_below(&log, floor, &mut report)).await?;
-        report.blockers = list_blockers(&log, &view, floor).await?;
+        let view = Box::pin(self.collect_below(&log, floor)).await?;
+        let mut blockers = list_blockers(&log, &view, floor).await?;
         let leases = view.holds.iter().filter_map(|hold| self.describe_lease(hold));
         let oldest_age = leases.map(|lease| lease.age_seconds).max().unwrap_or(0);
         metrics::OLDEST_LEASE_AGE.with_label_values(&[name]).set(oldest_age as i64);
-        self.delete_files(report).await
+        for node in self.storage().apply_tombstones().await?.offline_nodes {
+            blockers.push(format!("offline node {node} may hold copies of deleted files"));
+        }
+        Ok((log, blockers))
     }
 
     /// Deletes the files and the catalog keys of every dropped table.
-    pub async fn collect_dropped_tables(&self) -> Result<GarbageReport> {
-        let mut report = GarbageReport::default();
+    pub async fn collect_dropped_tables(&self) -> Result<()> {
         let mut outcome = Ok(());
         for entry in self.catalog().list(REGISTRY_PREFIX).await?.entries {
             let is_dropped: bool = entry.decode()?;
@@ -70,9 +82,10 @@ impl Tables {
                 continue;
             }
             let log = self.open_log(parse_key_suffix(&entry.key)?);
-            match Box::pin(self.collect_below(&log, TableState::DROPPED_FLOOR, &mut report)).await {
+            match Box::pin(self.collect_below(&log, TableState::DROPPED_FLOOR)).await {
                 Ok(view) => {
                     log.delete_keys().await?;
+                    self.storage().apply_tombstones().await?;
                     // The label is absent unless this node collected the table before its drop.
                     let _ = metrics::OLDEST_LEASE_AGE.remove_label_values(&[&view.state.name]);
                 }
@@ -81,10 +94,7 @@ impl Tables {
             }
             self.inner.collectors.0.invalidate(&log.table_id());
         }
-        if report.deleted_file_count > 0 {
-            report = self.delete_files(report).await?;
-        }
-        outcome.map(|()| report)
+        outcome
     }
 
     /// Raises the floor to the oldest version that the retention rule keeps, and returns it.
@@ -103,12 +113,7 @@ impl Tables {
     }
 
     /// Takes steps until no garbage below `floor` remains, and returns the last view.
-    async fn collect_below(
-        &self,
-        log: &TableLog,
-        floor: u64,
-        report: &mut GarbageReport,
-    ) -> Result<TableView> {
+    async fn collect_below(&self, log: &TableLog, floor: u64) -> Result<TableView> {
         let planner = self.inner.collectors.0.get_with(log.table_id(), Arc::default);
         let mut planner = planner.lock().await;
         let mut view = log.read_view().await?;
@@ -117,7 +122,7 @@ impl Tables {
             if view.collector.base_version >= floor {
                 view.first_protected_version = view.collector.base_version;
             }
-            let result = self.take_step(log, &view, &mut planner, report).await;
+            let result = self.take_step(log, &view, &mut planner).await;
             if result == Ok(false) {
                 return Ok(view);
             }
@@ -135,10 +140,9 @@ impl Tables {
         log: &TableLog,
         view: &TableView,
         planner: &mut Planner,
-        report: &mut GarbageReport,
     ) -> Result<bool> {
         if let Some(sweep) = view.collector.sweep.clone() {
-            log.run_sweep(view, sweep, report).await?;
+            log.run_sweep(view, sweep).await?;
             return Ok(true);
         }
         let missing_versions = view.list_missing_checkpoints();
@@ -152,14 +156,6 @@ impl Tables {
         let Some(plan) = planner.create_plan(log, view).await? else { return Ok(false) };
         log.commit_plan(view, plan).await?;
         Ok(true)
-    }
-
-    /// Applies the tombstones and adds the nodes that could not do so to `report`.
-    async fn delete_files(&self, mut report: GarbageReport) -> Result<GarbageReport> {
-        for node in self.storage().apply_tombstones().await?.offline_nodes {
-            report.blockers.push(format!("offline node {node} may hold copies of deleted files"));
-        }
-        Ok(report)
     }
 }
 

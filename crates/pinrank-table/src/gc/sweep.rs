@@ -4,7 +4,6 @@
 //! after a crash, because the pack lists that it was computed from are among the deleted files.
 
 use pinrank_catalog::{Compare, Operation, Revision, Transaction, encode_value};
-use pinrank_core::api::GarbageReport;
 use pinrank_core::{FileRef, Result};
 use serde::{Deserialize, Serialize};
 
@@ -58,15 +57,11 @@ impl TableLog {
 
     /// Writes the tombstones of `sweep`, which is that of `view`, and trims the log. Returns early
     /// if another collector takes a step.
-    pub(super) async fn run_sweep(
-        &self,
-        view: &TableView,
-        mut sweep: Sweep,
-        report: &mut GarbageReport,
-    ) -> Result<()> {
+    pub(super) async fn run_sweep(&self, view: &TableView, mut sweep: Sweep) -> Result<()> {
         let base_version = view.collector.base_version;
         let mut revision = view.collector_revision;
         let files = sweep.files.read(&self.storage).await?;
+        let mut totals = self.read_deletion_totals().await?;
         loop {
             let remaining_files = files.iter().skip(sweep.tombstone_count);
             let mut batch = Vec::from_iter(remaining_files.take(TOMBSTONE_BATCH_LENGTH).copied());
@@ -76,7 +71,11 @@ impl TableLog {
                 sweep.tombstone_count == files.len() && sweep.trimmed_version == base_version;
             batch.extend(sweep.files.get_file().filter(|_| is_last));
 
+            let byte_count: u64 = batch.iter().map(|file| file.length).sum();
+            totals.file_count += batch.len() as u64;
+            totals.byte_count += byte_count;
             let mut operations = self.storage.create_tombstones(&batch);
+            operations.push(Operation::put(self.keys.deleted_totals_key(), encode_value(&totals)));
             operations.push(Operation::Delete(self.keys.log_range(0..=sweep.trimmed_version)));
             let record = CollectorRecord { base_version, sweep: (!is_last).then(|| sweep.clone()) };
             let transaction = self.create_step(&record, revision, operations);
@@ -84,7 +83,8 @@ impl TableLog {
             if !result.succeeded {
                 return Ok(());
             }
-            record_deletions(report, &batch);
+            metrics::COLLECTED_FILES.inc_by(batch.len() as u64);
+            metrics::COLLECTED_BYTES.inc_by(byte_count);
             if is_last {
                 return Ok(());
             }
@@ -117,12 +117,4 @@ impl TableLog {
             [Compare::mod_revision(key, revision), Compare::present(self.keys.state_key())];
         Transaction::new(compares, operations)
     }
-}
-
-fn record_deletions(report: &mut GarbageReport, files: &[FileRef]) {
-    let byte_count: u64 = files.iter().map(|file| file.length).sum();
-    report.deleted_file_count += files.len() as u64;
-    report.deleted_bytes += byte_count;
-    metrics::COLLECTED_FILES.inc_by(files.len() as u64);
-    metrics::COLLECTED_BYTES.inc_by(byte_count);
 }

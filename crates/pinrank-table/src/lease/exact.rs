@@ -57,7 +57,7 @@ impl LeaseRecord {
 impl Tables {
     /// Leases the version of `pin` until the lease is released or is not renewed for `ttl`.
     pub async fn grant_lease(&self, pin: &Pin, ttl: Duration) -> Result<PinnedSnapshot> {
-        Box::pin(self.grant_lease_to(None, pin, ttl)).await
+        self.grant_lease_to(None, pin, ttl).await
     }
 
     /// Like [`Self::grant_lease`], and records the token that owns the lease, if any.

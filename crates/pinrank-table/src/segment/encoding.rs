@@ -26,6 +26,7 @@ use pinrank_core::{Error, Result, TableSchema, advise_huge_pages};
 use serde::{Deserialize, Serialize};
 
 use super::PackUsage;
+use super::page_headers::check_page_headers;
 
 const _: () = assert!(cfg!(target_endian = "little"), "vectors are stored in little-endian order");
 
@@ -57,8 +58,10 @@ pub(super) fn encode_segment(
     let footer = serde_json::to_string(&footer).map_err(Error::internal)?;
     let mut output = Vec::with_capacity((memory_bytes + memory_bytes / 16) as usize + 4096);
     advise_huge_pages(output.spare_capacity_mut());
-    write_batches(&mut output, schema, batches, build_properties(schema, footer))
+    let metadata = write_batches(&mut output, schema, batches, build_properties(schema, footer))
         .map_err(|error| Error::internal(format!("cannot encode a segment: {error}")))?;
+    // A segment that readers would refuse must not be committed.
+    check_page_headers(&output, &metadata, memory_bytes).map_err(Error::internal)?;
     Ok(output.into())
 }
 
@@ -88,7 +91,7 @@ fn write_batches(
     schema: &TableSchema,
     batches: Vec<RecordBatch>,
     properties: WriterProperties,
-) -> ParquetResult<()> {
+) -> ParquetResult<ParquetMetaData> {
     let vector_column = schema.vector_column();
     let vector_bytes = (schema.dimension() * size_of::<f32>()) as i32;
     let mut fields = schema.stored_schema().fields().to_vec();
@@ -106,7 +109,7 @@ fn write_batches(
             Arc::new(FixedSizeBinaryArray::try_new(vector_bytes, buffer, None)?);
         writer.write(&RecordBatch::try_new(file_schema.clone(), columns)?)?;
     }
-    writer.close().map(drop)
+    writer.close()
 }
 
 /// Checks the format version, and decodes only the footer.
@@ -130,9 +133,10 @@ pub(super) fn decode_footer(
     Ok((footer, builder))
 }
 
-/// Decodes a segment into one array for each stored column.
-pub(super) fn decode_segment(bytes: Bytes) -> Result<(Footer, Vec<ArrayRef>)> {
+/// Decodes a segment of `memory_bytes` into one array for each stored column.
+pub(super) fn decode_segment(bytes: Bytes, memory_bytes: u64) -> Result<(Footer, Vec<ArrayRef>)> {
     let (footer, builder) = decode_footer(bytes.clone())?;
+    check_page_headers(&bytes, builder.metadata(), memory_bytes)?;
     // The Parquet reader panics if a column's metadata contradicts its pages.
     let columns = catch_unwind(AssertUnwindSafe(|| read_columns(bytes, builder, &footer)))
         .map_err(|_| Error::data_corrupted("the Parquet pages are malformed"))?

@@ -4,6 +4,7 @@ mod encoding;
 mod gather;
 mod id_index;
 mod pack_list;
+mod page_headers;
 #[cfg(test)]
 pub(crate) mod tests;
 
@@ -65,15 +66,15 @@ pub struct Segment {
 impl Segment {
     /// Reads and decodes a segment, and indexes its IDs.
     pub async fn load(storage: &Storage, segment: &SegmentRef) -> Result<Self> {
-        let bytes = storage.read_file(&segment.file).await?;
+        let (bytes, memory_bytes) = (storage.read_file(&segment.file).await?, segment.memory_bytes);
         let decode = move || {
-            let (footer, columns) = decode_segment(bytes)?;
+            let (footer, columns) = decode_segment(bytes, memory_bytes)?;
             let ids = columns[footer.id_column].as_primitive::<Int64Type>().values().clone();
             let components = columns[footer.vector_column].as_fixed_size_list().values();
             let vectors = components.as_primitive::<Float32Type>().values().clone();
             Ok(Self { columns, vectors, id_index: IdIndex::new(ids) })
         };
-        let result = run_cpu_task(segment.memory_bytes, decode).await;
+        let result = run_cpu_task(memory_bytes, decode).await;
         result.map_err(|error| error.with_context(format_args!("segment {}", segment.file.id)))
     }
 

@@ -132,11 +132,11 @@ async fn pack_list_is_a_separate_file_only_for_a_large_segment() {
 #[test]
 fn unknown_format_version_is_refused() {
     let (schema, rows) = create_rows(&[1]);
-    let mut bytes = encode_segment(&schema, vec![rows], None, 0).unwrap().to_vec();
+    let mut bytes = encode_segment(&schema, vec![rows], None, 1000).unwrap().to_vec();
     let entry = b"pinrank.format_version\x18\x011";
     let offset = bytes.windows(entry.len()).position(|window| window == entry).unwrap();
     bytes[offset + entry.len() - 1] = b'2';
-    let error = decode_segment(bytes.into()).err().unwrap();
+    let error = decode_segment(bytes.into(), u64::MAX).err().unwrap();
     assert_eq!(error.code, ErrorCode::DataCorrupted);
     assert!(error.message.contains("format version 2"), "{error}");
 }

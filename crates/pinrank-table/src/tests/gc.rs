@@ -36,6 +36,19 @@ async fn shared_pack_lives_as_long_as_its_last_segment() -> Result<()> {
 }
 
 #[tokio::test(start_paused = true)]
+async fn report_counts_background_deletions_once() -> Result<()> {
+    let cluster = Cluster::start(HEAD_ONLY).await?;
+    cluster.append_segment(1).await?;
+    cluster.replace_segments().await?;
+    cluster.start_node().run_collection(TABLE).await?;
+    assert_eq!(cluster.assert_no_orphans().await?, 3);
+    for expected_count in [3, 0] {
+        assert_eq!(cluster.node.collect_garbage(TABLE).await?.deleted_file_count, expected_count);
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
 async fn restored_segments_outlive_their_source_version() -> Result<()> {
     let cluster = Cluster::start(HEAD_ONLY).await?;
     let node = &cluster.node;

@@ -16,29 +16,22 @@ fn create_reference(id: u8) -> SegmentRef {
     SegmentRef { file, pack_list: None, row_count, min_id: 0, max_id: 1, blob_bytes, memory_bytes }
 }
 
-/// Like [`fuzz_decoder`], for a decoder that reads its input from a file, after `prefix`.
-fn fuzz_file<T>(
-    name: &str,
-    prefix: &[u8],
-    sample: &[u8],
-    read: impl AsyncFn(&Storage, FileRef) -> Result<T>,
-) {
+/// Like [`fuzz_decoder`], for a decoder that reads its input from a file.
+fn fuzz_file<T>(name: &str, sample: &[u8], read: impl AsyncFn(&Storage, FileRef) -> Result<T>) {
     let runtime = create_runtime();
     fuzz_decoder(name, &[sample], |input| {
         runtime.block_on(async {
             let storage = Storage::in_memory(Catalog::in_memory());
             let upload = storage.begin_upload().await.unwrap();
-            let file = upload.write_file([prefix, input].concat().into()).await.unwrap();
+            let file = upload.write_file(input.to_vec().into()).await.unwrap();
             upload.mark_committed();
             read(&storage, file).await.is_ok()
         })
     });
 }
 
-/// Pages are not mutated. A malformed one can request gigabytes, and only the file's
-/// checksum prevents that (journal/code-review.md).
 #[test]
-fn fuzz_segment_metadata() {
+fn fuzz_segments() {
     let sample = create_runtime().block_on(async {
         let (storage, (schema, rows)) =
             (Storage::in_memory(Catalog::in_memory()), create_stored_table());
@@ -46,10 +39,9 @@ fn fuzz_segment_metadata() {
         storage.read_file(&write_segment(&upload, &schema, vec![rows], &[]).await?.file).await
     });
     let sample = sample.unwrap();
-    let (body, &[length @ .., _, _, _, _]) = sample.split_last_chunk::<8>().unwrap();
-    let (pages, metadata) = sample.split_at(body.len() - u32::from_le_bytes(length) as usize);
-    fuzz_file("segment metadata", pages, metadata, async |storage, file| {
-        let reference = SegmentRef { file, row_count: 2, ..create_reference(0) };
+    fuzz_file("segments", &sample, async |storage, file| {
+        let reference =
+            SegmentRef { file, row_count: 2, memory_bytes: 1000, ..create_reference(0) };
         read_pack_list(storage, &reference).await?;
         Ok(Segment::load(storage, &reference).await?.find_ids(&[1]))
     });
@@ -59,7 +51,7 @@ fn fuzz_segment_metadata() {
 fn fuzz_pack_lists() {
     let packs = [1, 2].map(|id| PackUsage { pack: create_reference(id).file, referenced_bytes: 5 });
     let sample = postcard::to_extend(&packs[..], b"PRPL\x01\0\0\0".to_vec()).unwrap();
-    fuzz_file("pack lists", &[], &sample, async |storage, file| {
+    fuzz_file("pack lists", &sample, async |storage, file| {
         read_pack_list(storage, &SegmentRef { pack_list: Some(file), ..create_reference(0) }).await
     });
 }

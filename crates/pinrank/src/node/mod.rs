@@ -80,21 +80,22 @@ impl NodeCommand {
     fn into_config(self) -> Result<NodeConfig> {
         let http_port =
             if self.listen.port() == 0 { 0 } else { self.listen.port().saturating_add(1) };
+        let roles = Roles {
+            coordinator: self.roles.contains(&NodeRole::Coordinator),
+            search: self.roles.contains(&NodeRole::Search),
+            fetch: self.roles.contains(&NodeRole::Fetch),
+        };
         Ok(NodeConfig {
             listen_address: self.listen,
             http_address: self.http_listen.unwrap_or(SocketAddr::new(self.listen.ip(), http_port)),
             advertised_host: self.advertise,
-            roles: Roles {
-                coordinator: self.roles.contains(&NodeRole::Coordinator),
-                search: self.roles.contains(&NodeRole::Search),
-                fetch: self.roles.contains(&NodeRole::Fetch),
-            },
+            roles,
             search_group: self.search_group,
             secret: read_secret(&self.secret_file)?,
             tls: self.options.get_tls_paths(),
             is_insecure: self.options.insecure,
             retention: self.options.get_retention(),
-            catalog: self.options.create_catalog_config(&self.catalog)?,
+            catalog: self.options.create_catalog_config(&self.catalog, roles)?,
             storage: self.options.create_storage_config(self.data_dir, self.store),
             search: self.options.create_search_config(),
         })

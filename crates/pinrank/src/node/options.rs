@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::Result;
 use bytesize::ByteSize;
 use clap::{Args, ValueEnum};
-use pinrank_catalog::{CatalogConfig, CatalogTls, Credential};
+use pinrank_catalog::{CatalogConfig, CatalogTls, Credential, Roles};
 use pinrank_core::api::Retention;
 use pinrank_server::{SearchConfig, TlsPaths};
 use pinrank_storage::{StorageConfig, StoreLocation};
@@ -35,10 +35,9 @@ pub struct NodeOptions {
     /// How long a worker may be offline before other workers copy its files
     #[arg(long, value_name = "SECONDS")]
     replace_after_seconds: Option<u64>,
-    /// How long this node stays a member without reaching the catalog; 12 suits hundreds of workers
+    /// How long this node stays a member without reaching the catalog [default: 3; 15 with the fetch but not the search role]
     #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(2..=3600))]
-    #[arg(default_value_t = CatalogConfig::DEFAULT_MEMBER_TTL.as_secs())]
-    member_ttl_seconds: u64,
+    member_ttl_seconds: Option<u64>,
     /// The bytes per second that this worker copies for repair and rebalancing
     #[arg(long, value_name = "SIZE")]
     repair_rate: Option<ByteSize>,
@@ -110,7 +109,7 @@ impl NodeOptions {
         Retention { versions, seconds: self.retain_seconds }
     }
 
-    pub(super) fn create_catalog_config(&self, url: &str) -> Result<CatalogConfig> {
+    pub(super) fn create_catalog_config(&self, url: &str, roles: Roles) -> Result<CatalogConfig> {
         let password = self.catalog_password_file.as_deref().map(read_credential).transpose()?;
         Ok(CatalogConfig {
             credential: self
@@ -123,7 +122,9 @@ impl NodeOptions {
                 certificate_path: self.catalog_cert.clone(),
                 key_path: self.catalog_key.clone(),
             }),
-            member_ttl: Duration::from_secs(self.member_ttl_seconds),
+            member_ttl: self
+                .member_ttl_seconds
+                .map_or(roles.get_default_member_ttl(), Duration::from_secs),
             ..CatalogConfig::parse_url(url)?
         })
     }

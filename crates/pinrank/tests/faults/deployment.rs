@@ -36,17 +36,8 @@ pub struct Deployment {
 impl Deployment {
     /// Returns `None`, and reports the skipped test, if a program is missing.
     pub async fn start(minio: Option<&Minio>) -> Result<Option<Self>> {
-        for (program, argument) in
-            [("etcd", "--version"), ("etcdctl", "version"), ("openssl", "version"), ("pgrep", "-V")]
-        {
-            if Command::new(program).arg(argument).output().await.is_err() {
-                // Unlike `eprintln!`, this is not captured by the test harness.
-                writeln!(
-                    std::io::stderr(),
-                    "SKIPPED: a deployment test; {program} is not on PATH"
-                )?;
-                return Ok(None);
-            }
+        if !check_programs(&["etcd", "etcdctl", "openssl", "pgrep"])? {
+            return Ok(None);
         }
         let (directory, ports) =
             (tempfile::tempdir()?, [(); HOST_COUNT].map(|()| find_free_ports()));
@@ -131,13 +122,18 @@ impl Deployment {
         Ok(kill_process_group(process_id.context("the host is not running")?, signal)?)
     }
 
+    /// Lists the IDs of a host's processes whose whole names match `pattern`.
+    pub async fn list_process_ids(&self, index: usize, pattern: &str) -> Result<Vec<i32>> {
+        let group_id = self.hosts[index].as_ref().and_then(Child::id).context("no such host")?;
+        let arguments = ["-x", "-g", &group_id.to_string(), pattern];
+        let output = run_command(Command::new("pgrep").args(arguments)).await?;
+        Ok(output.lines().map(str::parse).collect::<Result<_, _>>()?)
+    }
+
     /// Signals only the etcd member of a host.
     pub async fn send_etcd_signal(&self, index: usize, signal: Signal) -> Result<()> {
-        let group_id = self.hosts[index].as_ref().and_then(Child::id).context("no such host")?;
-        let arguments = ["-x", "-g", &group_id.to_string(), "etcd"];
-        let process_id =
-            run_command(Command::new("pgrep").args(arguments)).await?.trim().parse()?;
-        Ok(kill_process(Pid::from_raw(process_id).context("etcd is not running")?, signal)?)
+        let process_id = Pid::from_raw(self.list_process_ids(index, "etcd").await?[0]);
+        Ok(kill_process(process_id.context("etcd is not running")?, signal)?)
     }
 
     pub async fn kill_hosts(&mut self, indexes: &[usize]) -> Result<()> {
@@ -183,6 +179,16 @@ impl Drop for Deployment {
             println!("log of host {index}:\n{}", log.unwrap_or_default());
         }
     }
+}
+
+/// Returns `false`, and reports the skipped test, if one of `programs` is missing.
+pub fn check_programs(programs: &[&str]) -> Result<bool> {
+    let directories = Vec::from_iter(std::env::split_paths(&std::env::var("PATH")?));
+    let is_missing = |program: &&&str| !directories.iter().any(|path| path.join(program).exists());
+    let Some(program) = programs.iter().find(is_missing) else { return Ok(true) };
+    // Unlike `eprintln!`, this is not captured by the test harness.
+    writeln!(std::io::stderr(), "SKIPPED: a deployment test; {program} is not on PATH")?;
+    Ok(false)
 }
 
 async fn run_command(command: &mut Command) -> Result<String> {

@@ -7,8 +7,9 @@ use std::time::Duration;
 use anyhow::Result;
 use pinrank_client::api::PinSnapshot;
 use rustix::process::Signal;
+use tokio::process::Command;
 
-use crate::deployment::{Deployment, HOST_COUNT};
+use crate::deployment::{Deployment, HOST_COUNT, check_programs};
 use crate::harness::*;
 use crate::minio::Minio;
 
@@ -32,6 +33,35 @@ async fn a_renewed_lease_survives_a_paused_etcd_leader() -> Result<()> {
     check_recorded_history(recorder).await?;
     assert_eq!(read_all_rows(snapshot.scan()).await?.num_rows(), 1000);
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_etcd_leader_with_a_slow_disk_transfers_its_leadership() -> Result<()> {
+    if !check_programs(&["strace"])? {
+        return Ok(());
+    }
+    let Some(deployment) = Deployment::start(None).await? else { return Ok(()) };
+    let recorder = start_recorder(&deployment.connect_client().await?).await?;
+    let leader = deployment.find_leader().await?;
+    let process_ids = deployment.list_process_ids(leader, "etcd|bash").await?;
+    let mut tracer = Command::new("strace")
+        .args([
+            "-f",
+            "-qq",
+            "-o/dev/null",
+            "-etrace=fdatasync",
+            "-einject=fdatasync:delay_enter=400ms",
+        ])
+        .args(process_ids.iter().map(|process_id| format!("-p{process_id}")))
+        .kill_on_drop(true)
+        .spawn()?;
+    let has_other_leader =
+        async || deployment.find_leader().await.is_ok_and(|index| index != leader);
+    tokio::select! {
+        () = wait_until(has_other_leader) => deployment.wait_for_log(leader, "transferred").await,
+        status = tracer.wait() => eprintln!("SKIPPED: strace cannot attach: {}", status?),
+    }
+    check_recorded_history(recorder).await
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,7 +1,8 @@
 //! Binds a data directory to one cluster and to one history of its catalog.
 
+mod stored;
+
 use std::fs::{self, File, TryLockError};
-use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -9,16 +10,14 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use pinrank_core::blocking::run_blocking;
 use pinrank_core::{ClusterId, Error, NodeId, Result};
-use serde::{Deserialize, Serialize};
 
+use self::stored::{StoredIdentity, read_identity, write_identity};
 use super::{SharedTask, spawn_shared_task};
 use crate::client::check_revision;
-use crate::{Catalog, Compare, KeyValue, Operation, Revision, Transaction, encode_value};
+use crate::{Catalog, Compare, KeyValue, Operation, Transaction, encode_value};
 
 const CLUSTER_ID_KEY: &str = "cluster/id";
-const IDENTITY_FILE_NAME: &str = "identity.json";
 const LOCK_FILE_NAME: &str = "identity.lock";
-const FORMAT_VERSION: u32 = 1;
 const CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
 /// The identity of an open data directory. Keep it for the life of the process: until its last
@@ -60,33 +59,25 @@ pub async fn open_data_directory(path: &Path, catalog: &Catalog) -> Result<NodeI
 async fn open_identity(path: PathBuf, catalog: Catalog) -> Result<NodeIdentity> {
     let (_lock, stored, path) =
         run_blocking(move || Ok((lock_directory(&path)?, read_identity(&path)?, path))).await?;
+    let is_new = stored.is_none();
     let stored = match stored {
         Some(stored) => {
             check_cluster_id(read_cluster_id(&catalog).await?, stored.cluster_id)?;
             check_revision(catalog.get_highest_revision(), stored.highest_revision)?;
             stored
         }
-        None => StoredIdentity {
-            format_version: FORMAT_VERSION,
-            cluster_id: get_or_create_cluster_id(&catalog).await?,
-            node_id: NodeId::generate(),
-            highest_revision: 0,
-        },
+        None => StoredIdentity::new(get_or_create_cluster_id(&catalog).await?, NodeId::generate()),
     };
     let StoredIdentity { cluster_id, node_id, .. } = stored;
     let stored = Mutex::new(stored);
     let directory = Arc::new(DataDirectory { path, catalog: catalog.clone(), stored, _lock });
-    directory.clone().persist_revision().await?;
+    match directory.clone().persist_revision().await {
+        // A full disk must not keep a node from serving its files.
+        Err(error) if !is_new => tracing::warn!(%error, "cannot store the catalog revision"),
+        result => result?,
+    }
     let _task = spawn_shared_task(monitor_catalog(catalog, cluster_id, Arc::downgrade(&directory)));
     Ok(NodeIdentity { cluster_id, node_id, directory, _task })
-}
-
-#[derive(Clone, Copy, Serialize, Deserialize)]
-struct StoredIdentity {
-    format_version: u32,
-    cluster_id: ClusterId,
-    node_id: NodeId,
-    highest_revision: Revision,
 }
 
 struct DataDirectory {
@@ -105,7 +96,7 @@ impl DataDirectory {
             if highest_revision > stored.highest_revision {
                 let updated = StoredIdentity { highest_revision, ..*stored };
                 write_identity(&self.path, &updated).map_err(|error| {
-                    Error::unavailable(format!("cannot write {IDENTITY_FILE_NAME}: {error}"))
+                    Error::unavailable(format!("cannot write the node's identity: {error}"))
                 })?;
                 *stored = updated;
             }
@@ -132,7 +123,7 @@ async fn monitor_catalog(catalog: Catalog, cluster_id: ClusterId, directory: Wea
 }
 
 async fn read_cluster_id(catalog: &Catalog) -> Result<Option<ClusterId>> {
-    catalog.get(CLUSTER_ID_KEY).await?.as_ref().map(KeyValue::decode).transpose()
+    catalog.get_in_background(CLUSTER_ID_KEY).await?.as_ref().map(KeyValue::decode).transpose()
 }
 
 async fn get_or_create_cluster_id(catalog: &Catalog) -> Result<ClusterId> {
@@ -167,33 +158,4 @@ fn lock_directory(path: &Path) -> Result<File> {
         Err(TryLockError::WouldBlock) => Err(Error::conflict("it is in use by another process")),
         Err(error) => Err(Error::unavailable(format!("cannot lock {LOCK_FILE_NAME}: {error}"))),
     }
-}
-
-fn read_identity(directory: &Path) -> Result<Option<StoredIdentity>> {
-    let bytes = match fs::read(directory.join(IDENTITY_FILE_NAME)) {
-        Ok(bytes) => bytes,
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-        Err(error) => return Err(Error::unavailable(error).with_context(IDENTITY_FILE_NAME)),
-    };
-    let convert_error = |error| Error::data_corrupted(error).with_context(IDENTITY_FILE_NAME);
-    let document: serde_json::Value = serde_json::from_slice(&bytes).map_err(convert_error)?;
-    let version = &document["format_version"];
-    if *version != FORMAT_VERSION {
-        return Err(Error::invalid_argument(format!(
-            "{IDENTITY_FILE_NAME} has format version {version}; \
-             this build reads version {FORMAT_VERSION}"
-        )));
-    }
-    serde_json::from_value(document).map(Some).map_err(convert_error)
-}
-
-/// Replaces the identity file atomically and durably.
-fn write_identity(directory: &Path, identity: &StoredIdentity) -> io::Result<()> {
-    let path = directory.join(IDENTITY_FILE_NAME);
-    let temporary_path = path.with_extension("tmp");
-    let mut file = File::create(&temporary_path)?;
-    file.write_all(&serde_json::to_vec_pretty(identity)?)?;
-    file.sync_all()?;
-    fs::rename(temporary_path, path)?;
-    File::open(directory)?.sync_all()
 }

@@ -1,0 +1,99 @@
+//! A node's identity on its disk: `identity.json`, and a copy in the name of an empty file.
+//!
+//! Like the names of replicas, that copy survives damage to the contents of every file. It is
+//! written first and takes precedence, because damaged JSON can still be valid.
+//! See journal/node-identity.md.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::Path;
+
+use pinrank_core::{ClusterId, Error, NodeId, Result, compute_checksum};
+use serde::{Deserialize, Serialize};
+
+use crate::Revision;
+
+const DOCUMENT_NAME: &str = "identity.json";
+const FORMAT_VERSION: u32 = 1;
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) struct StoredIdentity {
+    pub format_version: u32,
+    pub cluster_id: ClusterId,
+    pub node_id: NodeId,
+    pub highest_revision: Revision,
+}
+
+impl StoredIdentity {
+    pub fn new(cluster_id: ClusterId, node_id: NodeId) -> Self {
+        Self { format_version: FORMAT_VERSION, cluster_id, node_id, highest_revision: 0 }
+    }
+
+    fn format_file_name(&self) -> String {
+        let fields = format!("{}-{}-{}", self.cluster_id, self.node_id, self.highest_revision);
+        format!("identity-{fields}-{:08x}.v{FORMAT_VERSION}", compute_checksum(fields.as_bytes()))
+    }
+
+    fn parse_file_name(name: &str) -> Option<Self> {
+        let mut fields = name.split('-').skip(1);
+        let mut identity = Self::new(fields.next()?.parse().ok()?, fields.next()?.parse().ok()?);
+        identity.highest_revision = fields.next()?.parse().ok()?;
+        (identity.format_file_name() == name).then_some(identity)
+    }
+}
+
+/// Returns `None` if `directory` has never been opened.
+pub(super) fn read_identity(directory: &Path) -> Result<Option<StoredIdentity>> {
+    let document = read_document(directory);
+    // There are several names only if one data directory was copied over another.
+    let [identity] = list_named_identities(directory).map_err(Error::unavailable)?[..] else {
+        return document;
+    };
+    if document != Ok(Some(identity)) {
+        let outcome = write_identity(directory, &identity);
+        tracing::warn!(?outcome, "restoring {DOCUMENT_NAME}, which is damaged or out of date");
+    }
+    Ok(Some(identity))
+}
+
+/// Replaces each copy atomically and durably.
+pub(super) fn write_identity(directory: &Path, identity: &StoredIdentity) -> io::Result<()> {
+    let named_path = directory.join(identity.format_file_name());
+    for previous in list_named_identities(directory)? {
+        fs::rename(directory.join(previous.format_file_name()), &named_path)?;
+    }
+    File::create(named_path)?;
+
+    let path = directory.join(DOCUMENT_NAME);
+    let temporary_path = path.with_extension("tmp");
+    let mut file = File::create(&temporary_path)?;
+    file.write_all(&serde_json::to_vec_pretty(identity)?)?;
+    file.sync_all()?;
+    fs::rename(temporary_path, path)?;
+    File::open(directory)?.sync_all()
+}
+
+fn list_named_identities(directory: &Path) -> io::Result<Vec<StoredIdentity>> {
+    let mut identities = Vec::new();
+    for entry in fs::read_dir(directory)? {
+        identities.extend(entry?.file_name().to_str().and_then(StoredIdentity::parse_file_name));
+    }
+    Ok(identities)
+}
+
+fn read_document(directory: &Path) -> Result<Option<StoredIdentity>> {
+    let bytes = match fs::read(directory.join(DOCUMENT_NAME)) {
+        Ok(bytes) => bytes,
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        Err(error) => return Err(Error::unavailable(error).with_context(DOCUMENT_NAME)),
+    };
+    let convert_error = |error| Error::data_corrupted(error).with_context(DOCUMENT_NAME);
+    let document: serde_json::Value = serde_json::from_slice(&bytes).map_err(convert_error)?;
+    let version = &document["format_version"];
+    if *version != FORMAT_VERSION {
+        return Err(Error::invalid_argument(format!(
+            "{DOCUMENT_NAME} has format version {version}; this build reads version {FORMAT_VERSION}"
+        )));
+    }
+    serde_json::from_value(document).map(Some).map_err(convert_error)
+}
