@@ -2,16 +2,15 @@
 
 use arrow::array::{ArrayData, RecordBatch};
 use arrow::ipc::reader::StreamDecoder;
-use arrow::ipc::writer::StreamWriter;
+use arrow::ipc::writer::StreamEncoder;
 use bytes::Bytes;
 
 use crate::{Error, Result};
 
 /// Encodes `batch` with its schema.
 pub fn encode_batch(batch: &RecordBatch) -> Result<Bytes> {
-    let mut writer = StreamWriter::try_new(Vec::new(), batch.schema_ref())?;
-    writer.write(batch)?;
-    Ok(writer.into_inner()?.into())
+    let buffers = StreamEncoder::try_new(batch.schema_ref())?.encode(batch)?;
+    Ok(Vec::from_iter(buffers.iter().map(|buffer| buffer.as_slice())).concat().into())
 }
 
 /// Decodes the output of [`encode_batch`]. Aligned buffers are not copied.

@@ -1,5 +1,6 @@
 //! The pinrank command line.
 
+mod allocator;
 mod cluster;
 mod commands;
 mod demo;
@@ -10,9 +11,6 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use clap::{Parser, Subcommand};
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Each thread holds allocator pages. Blocking threads take tasks in turn, so with tokio's default
 /// of 10 s a light load keeps all threads of the largest burst. See journal/scaling-faults.md.
@@ -40,6 +38,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    allocator::configure_allocator();
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .enable_all()
         .thread_keep_alive(BLOCKING_THREAD_IDLE_TIMEOUT)

@@ -34,14 +34,15 @@ pub(super) fn create_result_schema(
 /// The rows of a plan block that are not in the window yet.
 pub(super) struct BlockRemainder {
     rows: RecordBatch,
-    /// The blob bytes before each row, and their total.
+    /// The blob bytes before each row, and their total. Empty without blob columns.
     blob_offsets: Vec<usize>,
     next_row: usize,
 }
 
 impl BlockRemainder {
     pub fn new(rows: RecordBatch, blob_columns: &[usize]) -> Self {
-        let mut blob_offsets = vec![0; rows.num_rows() + 1];
+        let offset_count = if blob_columns.is_empty() { 0 } else { rows.num_rows() + 1 };
+        let mut blob_offsets = vec![0; offset_count];
         for &index in blob_columns {
             let mut column_bytes = 0;
             for (offset, length) in
@@ -60,9 +61,9 @@ impl BlockRemainder {
         if start == self.rows.num_rows() {
             return None;
         }
+        let get_blob_offset = |row: usize| self.blob_offsets.get(row).unwrap_or(&0);
         let measure = |rows: Range<usize>| {
-            self.blob_offsets[rows.end] - self.blob_offsets[rows.start]
-                + measure_rows(&self.rows, rows)
+            get_blob_offset(rows.end) - get_blob_offset(rows.start) + measure_rows(&self.rows, rows)
         };
         self.next_row = find_batch_end(start..self.rows.num_rows(), max_bytes, measure);
         Some(self.rows.slice(start, self.next_row - start))

@@ -52,6 +52,11 @@ impl Scanner {
         Self { pool, kernel }
     }
 
+    /// Runs `work` on one of the scan threads, where [`Self::rank`] needs no thread switch.
+    pub fn run_on_scan_thread(&self, work: impl FnOnce() + Send) {
+        self.pool.install(work);
+    }
+
     /// Returns the best `k` matching rows of each query, in rank order. It blocks. The queries may
     /// belong to different tables.
     ///

@@ -9,12 +9,13 @@ use foldhash::HashMap;
 use moka::sync::Cache;
 use parking_lot::{Mutex, RwLock};
 use pinrank_core::{NodeId, Result};
-use pinrank_rpc::{Request, RpcClient};
+use pinrank_rpc::RpcClient;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
 use super::latency::LatencyEstimate;
 use crate::search::placement::Member;
+use crate::search::protocol::{Part, PartBatch, PartResults};
 
 /// Longer than a full batch queue plus a cold load. Hedges and probes react much sooner.
 const CALL_TIMEOUT: Duration = Duration::from_secs(300);
@@ -77,18 +78,18 @@ impl NodeHealth {
 
     /// Calls `node`, and probes it while the reply is late. A call that `is_short` is expected to
     /// take as long as the node's earlier short calls of the same method.
-    pub async fn call_node<R: Request>(
+    pub async fn call_node<P: Part, const IS_BULK: bool>(
         self: &Arc<Self>,
         node: &Arc<Member>,
-        request: &R,
+        batch: &PartBatch<P, IS_BULK>,
         is_short: bool,
-    ) -> Result<R::Response> {
+    ) -> Result<PartResults<P>> {
         let (record, start_time) = (self.get_record(node), Instant::now());
-        let get_latency = |record: &NodeRecord| record.latencies.get(R::METHOD).copied();
+        let get_latency = |record: &NodeRecord| record.latencies.get(P::METHOD).copied();
         let expected_latency = (get_latency(&record.lock()).filter(|_| is_short))
             .map_or(MAX_PROBE_DELAY, |latency| latency.mean + latency.deviation * 2)
             .max(MIN_PROBE_DELAY);
-        let mut call = pin!(self.rpc_client.call(&node.address, request, CALL_TIMEOUT));
+        let mut call = pin!(batch.call_node(&self.rpc_client, &node.address, CALL_TIMEOUT));
         let response = loop {
             let probe_delay = expected_latency.max(start_time.elapsed() / 2).min(MAX_PROBE_DELAY);
             match timeout(probe_delay, &mut call).await {
@@ -102,7 +103,7 @@ impl NodeHealth {
             // The limit keeps one stall from hiding the next.
             let sample = start_time.elapsed().min(expected_latency * 3 / 2);
             let latency = LatencyEstimate::add_sample(get_latency(&record), sample);
-            record.latencies.insert(R::METHOD, latency);
+            record.latencies.insert(P::METHOD, latency);
         }
         Ok(response)
     }

@@ -1,103 +1,209 @@
 //! Merges the nodes' hits, and finds the replies whose quota may have cut off a top row.
 
+use std::cmp::Ordering;
+use std::collections::binary_heap::{BinaryHeap, PeekMut};
+use std::ops::Range;
+use std::sync::Arc;
+
 use arrow::array::RecordBatch;
 use arrow::compute::interleave_record_batch;
-use arrow::datatypes::SchemaRef;
-use foldhash::{HashMap, HashMapExt};
 use itertools::Itertools;
-use pinrank_core::{FileId, Result, compare_ranks};
+use pinrank_core::{Error, FileId, Result, compare_ranks};
+use pinrank_index::Hit;
 use pinrank_table::RowAddress;
 
-use super::RankedRow;
 use super::coverage::Reply;
+use super::{RankRequest, Ranking};
 use crate::search::protocol::RankOutput;
 
-/// The replies of one round of ranking.
-pub(super) struct Round {
-    pub segments: Vec<FileId>,
-    pub replies: Vec<Reply<RankOutput>>,
+/// One node's reply in either round of a ranking.
+pub(super) struct NodeHits {
+    /// The part's segments, or `None` for those that another reply covers.
+    segments: Vec<Option<FileId>>,
+    /// The query of each hit list, in ascending order.
+    query_indexes: Arc<[usize]>,
+    pub output: RankOutput,
+}
+
+impl NodeHits {
+    pub fn new(reply: Reply<RankOutput>, segments: &[FileId], query_indexes: Arc<[usize]>) -> Self {
+        let segments = (reply.segment_indexes.into_iter().zip(reply.is_accepted))
+            .map(|(index, is_accepted)| is_accepted.then_some(segments[index]));
+        Self { segments: segments.collect(), query_indexes, output: reply.output }
+    }
+
+    fn find_address(&self, hit: Hit) -> Option<RowAddress> {
+        Some(RowAddress {
+            segment: self.segments[hit.target_index as usize]?,
+            position: hit.position,
+        })
+    }
 }
 
 /// Segments that must be ranked again, without a quota, for some queries.
 pub(super) struct Shortfall {
     pub segments: Vec<FileId>,
-    pub query_indexes: Vec<usize>,
+    pub query_indexes: Arc<[usize]>,
 }
 
-fn ranks_before(left: &RankedRow, right: &RankedRow) -> bool {
-    compare_ranks((left.score, left.id), (right.score, right.id)).is_lt()
+/// The unmerged hits of one list. The list whose head ranks first is the greatest.
+struct ListRemainder {
+    head: Hit,
+    reply_index: usize,
+    /// Starts at `head`.
+    hit_indexes: Range<usize>,
 }
 
-impl Round {
-    /// Returns the best `k` distinct rows among `known_rows` and the hits of one query.
-    pub fn merge_hits(
-        &self,
-        query_index: usize,
-        known_rows: &[RankedRow],
-        k: usize,
-    ) -> Vec<RankedRow> {
-        let row_lists = self.replies.iter().map(|reply| {
-            let hits = reply.output.hit_lists[query_index].iter();
-            hits.filter(|hit| reply.is_accepted[hit.target_index as usize]).map(|hit| {
-                let segment = self.segments[reply.segment_indexes[hit.target_index as usize]];
-                let address = RowAddress { segment, position: hit.position };
-                RankedRow { score: hit.score, id: hit.id, address }
-            })
-        });
-        (row_lists.kmerge_by(ranks_before))
-            .merge_by(known_rows.iter().copied(), ranks_before)
-            .dedup_by(|left, right| left.id == right.id)
-            .take(k)
-            .collect()
+impl Ord for ListRemainder {
+    fn cmp(&self, other: &Self) -> Ordering {
+        compare_ranks((other.head.score, other.head.id), (self.head.score, self.head.id))
+    }
+}
+
+impl PartialOrd for ListRemainder {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for ListRemainder {
+    fn eq(&self, other: &Self) -> bool {
+        self.cmp(other).is_eq()
+    }
+}
+
+impl Eq for ListRemainder {}
+
+/// The best `k` distinct rows of each query among some replies.
+pub(super) struct MergedHits {
+    pub replies: Vec<NodeHits>,
+    k: usize,
+    /// The rows of each query.
+    row_ranges: Vec<Range<usize>>,
+    scores: Vec<f64>,
+    ids: Vec<i64>,
+    /// The reply index and hit index of each row, if the request has columns.
+    origins: Option<Vec<(usize, usize)>>,
+}
+
+impl MergedHits {
+    pub fn merge(replies: Vec<NodeHits>, request: &RankRequest) -> Self {
+        let (query_count, k) = (request.vectors.len(), request.k);
+        let capacity = query_count * k.min(request.snapshot.summary.row_count as usize);
+        let mut merged = Self {
+            replies,
+            k,
+            row_ranges: Vec::with_capacity(query_count),
+            scores: Vec::with_capacity(capacity),
+            ids: Vec::with_capacity(capacity),
+            origins: (!request.columns.is_empty()).then(|| Vec::with_capacity(capacity)),
+        };
+        (0..query_count).for_each(|query_index| merged.append_query(query_index));
+        merged
     }
 
-    /// Returns the columns of the merged `rankings`, if the replies carry all of them.
-    pub fn merge_rows(
-        &self,
-        rankings: &[Vec<RankedRow>],
-        schema: &SchemaRef,
-    ) -> Result<Option<RecordBatch>> {
-        let mut sources_by_id = HashMap::with_capacity(rankings.iter().map(Vec::len).sum());
-        let mut batches = Vec::new();
-        for Reply { output, .. } in &self.replies {
-            let Some(rows) = &output.rows else { continue };
-            let (source_count, mut first_row_index) = (sources_by_id.len(), 0);
-            for (hits, ranking) in output.hit_lists.iter().zip(rankings) {
-                let min_score = ranking.last().map_or(f64::INFINITY, |row| row.score);
-                let top_hits = hits.iter().take_while(|hit| hit.score >= min_score);
-                for (row_index, hit) in (first_row_index..).zip(top_hits) {
-                    sources_by_id.entry(hit.id).or_insert((batches.len(), row_index));
+    fn append_query(&mut self, query_index: usize) {
+        let open_list = |(reply_index, reply): (usize, &NodeHits)| {
+            let lists = &reply.output.hit_lists;
+            let hit_indexes =
+                lists.get_range(reply.query_indexes.binary_search(&query_index).ok()?);
+            Some(ListRemainder {
+                head: lists.get_hit(hit_indexes.clone().next()?),
+                reply_index,
+                hit_indexes,
+            })
+        };
+        let mut lists: BinaryHeap<_> =
+            self.replies.iter().enumerate().filter_map(open_list).collect();
+        let (start, mut last_id) = (self.ids.len(), None);
+        while self.ids.len() - start < self.k
+            && let Some(mut list) = lists.peek_mut()
+        {
+            let (reply, hit) = (&self.replies[list.reply_index], list.head);
+            // The second round repeats the hits of the first.
+            if reply.find_address(hit).is_some() && last_id.replace(hit.id) != Some(hit.id) {
+                self.scores.push(hit.score);
+                self.ids.push(hit.id);
+                if let Some(origins) = &mut self.origins {
+                    origins.push((list.reply_index, list.hit_indexes.start));
                 }
-                first_row_index += hits.count_hits();
             }
-            if sources_by_id.len() > source_count {
-                batches.push(rows.decode(schema.clone())?);
+            if list.hit_indexes.len() == 1 {
+                PeekMut::pop(list);
+            } else {
+                let ListRemainder { head, hit_indexes, .. } = &mut *list;
+                hit_indexes.start += 1;
+                *head = reply.output.hit_lists.get_hit(hit_indexes.start);
             }
         }
-        let sources: Option<Vec<_>> =
-            rankings.iter().flatten().map(|row| sources_by_id.get(&row.id).copied()).collect();
-        let Some(sources) = sources.filter(|sources| !sources.is_empty()) else { return Ok(None) };
-        Ok(Some(interleave_record_batch(&batches.iter().collect_vec(), &sources)?))
+        self.row_ranges.push(start..self.ids.len());
     }
 
-    /// Checks the merged `rankings`. Every row that a node omitted ranks after the last row that
-    /// it returned, so it can be in the top `k` only if that last row ranks before the `k`-th.
-    pub fn find_shortfalls(&self, rankings: &[Vec<RankedRow>], k: usize) -> Vec<Shortfall> {
-        let check_reply = |reply: &Reply<RankOutput>| {
-            let RankOutput { quota, hit_lists, .. } = &reply.output;
-            let query_indexes: Vec<_> = (hit_lists.iter().zip(rankings))
-                .positions(|(hits, ranking)| {
-                    let Some(last) = hits.get(quota - 1) else { return false };
-                    ranking.get(k - 1).is_none_or(|kth| {
-                        compare_ranks((last.score, last.id), (kth.score, kth.id)).is_lt()
-                    })
-                })
-                .collect();
-            let segments = (reply.segment_indexes.iter().zip(&reply.is_accepted))
-                .filter_map(|(&index, is_accepted)| is_accepted.then_some(self.segments[index]));
-            (!query_indexes.is_empty())
-                .then(|| Shortfall { segments: segments.collect(), query_indexes })
+    /// Returns the score and ID of a query's `k`-th row, if it has that many.
+    pub fn find_kth_row(&self, query_index: usize) -> Option<(f64, i64)> {
+        let index = self.row_ranges[query_index].clone().nth(self.k - 1)?;
+        Some((self.scores[index], self.ids[index]))
+    }
+
+    /// Checks the first round. Every row that a node omitted ranks after the last row that it
+    /// returned, so it can be in the top `k` only if that last row ranks before the `k`-th.
+    pub fn find_shortfalls(&self) -> Vec<Shortfall> {
+        let check_reply = |NodeHits { segments, output, .. }: &NodeHits| {
+            let is_short = |&query_index: &usize| {
+                let Some(last_index) =
+                    output.hit_lists.get_range(query_index).nth(output.quota - 1)
+                else {
+                    return false;
+                };
+                let last = output.hit_lists.get_hit(last_index);
+                self.find_kth_row(query_index)
+                    .is_none_or(|kth| compare_ranks((last.score, last.id), kth).is_lt())
+            };
+            let query_indexes = (0..self.row_ranges.len()).filter(is_short).collect_vec();
+            (!query_indexes.is_empty()).then(|| Shortfall {
+                segments: segments.iter().flatten().copied().collect(),
+                query_indexes: query_indexes.into(),
+            })
         };
         self.replies.iter().filter_map(check_reply).collect()
     }
+
+    /// Returns the result, once no shortfall remains.
+    pub fn into_ranking(self, request: &RankRequest) -> Result<Ranking> {
+        if !self.row_ranges.iter().map(Range::len).all_equal() {
+            return Err(Error::internal(
+                "queries with one filter matched different numbers of rows",
+            ));
+        }
+        let origins = self.origins.unwrap_or_default();
+        let mut addresses = Vec::with_capacity(origins.len());
+        addresses.extend(origins.iter().filter_map(|&(reply_index, hit_index)| {
+            let reply = &self.replies[reply_index];
+            reply.find_address(reply.output.hit_lists.get_hit(hit_index))
+        }));
+        let rows = merge_attached_rows(&self.replies, origins, request)?;
+        Ok(Ranking { scores: self.scores.into(), ids: self.ids.into(), addresses, rows })
+    }
+}
+
+/// Returns the columns of the hits at `origins`, if there are any and `replies` carry all of them.
+fn merge_attached_rows(
+    replies: &[NodeHits],
+    mut origins: Vec<(usize, usize)>,
+    request: &RankRequest,
+) -> Result<Option<RecordBatch>> {
+    if origins.is_empty() {
+        return Ok(None);
+    }
+    let schema = Arc::new(request.snapshot.schema.stored_schema().project(&request.columns)?);
+    // Only the replies that contribute a row are decoded.
+    let (mut batches, mut batch_indexes) = (Vec::new(), vec![None; replies.len()]);
+    for (index, _) in &mut origins {
+        let Some(rows) = &replies[*index].output.rows else { return Ok(None) };
+        *index = *batch_indexes[*index].get_or_insert(batches.len());
+        if *index == batches.len() {
+            batches.push(rows.decode(schema.clone())?);
+        }
+    }
+    Ok(Some(interleave_record_batch(&batches.iter().collect_vec(), &origins)?))
 }

@@ -34,7 +34,7 @@ use self::coverage::Scatterer;
 use self::health::NodeHealth;
 use self::loading::LoadTracker;
 use self::quota::QuotaPolicy;
-pub use self::rank::{RankRequest, RankedRow, Ranking};
+pub use self::rank::{RankRequest, Ranking};
 use self::routes::RouteCache;
 pub(crate) use self::rows::estimate_row_bytes;
 pub use crate::search::Priority;

@@ -4,6 +4,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
+use arrow::buffer::ScalarBuffer;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use pinrank_core::blocking::run_computation;
@@ -11,7 +12,7 @@ use pinrank_core::{Error, FileId, Predicate, Result};
 use pinrank_table::{RowAddress, Snapshot};
 
 use super::coverage::ScatterRequest;
-use super::merge::{Round, Shortfall};
+use super::merge::{MergedHits, NodeHits, Shortfall};
 use super::{SearchCluster, SearchPermit, estimate_row_bytes, metrics};
 use crate::search::protocol::{RankPart, RankQuery};
 use crate::search::{Priority, estimate_scan_cost};
@@ -27,7 +28,7 @@ const MAX_ATTACHED_ROW_COUNT: usize = 128;
 const MAX_ATTACHED_BYTES: usize = 64 << 10;
 /// A request is divided into chunks that bound the size of a message.
 const MAX_CHUNK_QUERY_COUNT: usize = 512;
-const MAX_CHUNK_HIT_COUNT: usize = 1 << 18;
+const MAX_CHUNK_HIT_COUNT: usize = 1 << 20;
 /// A request is spread over groups only in chunks that make a scan compute-bound.
 const MIN_CHUNK_QUERY_COUNT: usize = 48;
 /// Longer filters are parsed on a blocking thread.
@@ -50,24 +51,32 @@ pub struct RankRequest {
     pub columns: Arc<[usize]>,
 }
 
-/// One row of a ranking.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct RankedRow {
-    /// The row's score for the query.
-    pub score: f64,
-    /// The row ID.
-    pub id: i64,
-    /// Where the snapshot stores the row.
-    pub address: RowAddress,
-}
-
-/// The output of [`SearchCluster::rank`].
+/// The output of [`SearchCluster::rank`]: min(`k`, live matching rows) rows for each query in turn,
+/// in rank order.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Ranking {
-    /// The rows of each query in rank order. Every list has min(`k`, live matching rows) rows.
-    pub hits: Vec<Vec<RankedRow>>,
-    /// The requested columns of all `hits`, if they arrived with them. Otherwise the caller takes them.
+    /// The score of each row for its query.
+    pub scores: ScalarBuffer<f64>,
+    /// The ID of each row.
+    pub ids: ScalarBuffer<i64>,
+    /// Where the snapshot stores each row. It is empty if the request has no columns.
+    pub addresses: Vec<RowAddress>,
+    /// The requested columns, if they arrived with the hits. Otherwise the caller takes them.
     pub rows: Option<RecordBatch>,
+}
+
+impl Ranking {
+    fn concat(rankings: &[Self]) -> Self {
+        fn concat_field<T: Clone>(rankings: &[Ranking], get_field: fn(&Ranking) -> &[T]) -> Vec<T> {
+            Vec::from_iter(rankings.iter().map(get_field)).concat()
+        }
+        Self {
+            scores: concat_field(rankings, |ranking| &ranking.scores).into(),
+            ids: concat_field(rankings, |ranking| &ranking.ids).into(),
+            addresses: concat_field(rankings, |ranking| &ranking.addresses),
+            rows: None,
+        }
+    }
 }
 
 impl SearchCluster {
@@ -85,9 +94,6 @@ impl SearchCluster {
         if !is_interactive_size(query_count, k) {
             request.priority = Priority::Batch;
         }
-        if !can_attach_columns(&request) {
-            request.columns = Arc::default();
-        }
         let topology = self.state.routes.get_topology()?;
         let group_count = self.state.routes.select_active_groups(&topology).len();
         let chunk_count = (query_count / MIN_CHUNK_QUERY_COUNT).clamp(1, group_count);
@@ -95,22 +101,21 @@ impl SearchCluster {
             .clamp(1, MAX_CHUNK_QUERY_COUNT)
             .min(MAX_CHUNK_HIT_COUNT.div_ceil(k));
         if chunk_length >= query_count {
-            return self.rank_chunk(&request, &request.vectors).await;
+            return self.rank_chunk(request).await;
         }
-        let chunks: Vec<_> = request
-            .vectors
-            .chunks(chunk_length)
-            .map(|vectors| self.rank_chunk(&request, vectors))
+        let vectors = std::mem::take(&mut request.vectors);
+        let chunks: Vec<_> = (vectors.chunks(chunk_length))
+            .map(|chunk| {
+                self.rank_chunk(RankRequest { vectors: chunk.to_vec(), ..request.clone() })
+            })
             .collect();
-        let rankings = stream::iter(chunks).buffered(2 * group_count);
-        Ok(Ranking {
-            hits: rankings.map_ok(|ranking| ranking.hits).try_concat().await?,
-            rows: None,
-        })
+        let rankings: Vec<_> = stream::iter(chunks).buffered(2 * group_count).try_collect().await?;
+        run_computation(true, move || Ok(Ranking::concat(&rankings))).await
     }
 
-    async fn rank_chunk(&self, request: &RankRequest, vectors: &[Vec<f32>]) -> Result<Ranking> {
-        let (snapshot, query_count, k) = (&request.snapshot, vectors.len(), request.k);
+    async fn rank_chunk(&self, request: RankRequest) -> Result<Ranking> {
+        let request = &Arc::new(request);
+        let (snapshot, query_count, k) = (&request.snapshot, request.vectors.len(), request.k);
         let (segments, row_counts): (Vec<_>, Vec<_>) = (snapshot.segments.iter())
             .map(|entry| (entry.segment.file.id, entry.count_live_rows()))
             .filter(|(_, row_count)| *row_count > 0)
@@ -123,66 +128,62 @@ impl SearchCluster {
             let row_count: u64 = segment_indexes.iter().map(|&index| row_counts[index]).sum();
             policy.compute_quota(k, row_count as f64 / total_row_count as f64)
         };
-        let queries = vectors
-            .iter()
-            .map(|vector| RankQuery { vector: vector.clone(), min_score: None })
-            .collect();
-        let round = self.run_round(request, segments, queries, compute_quota).await?;
+        let all_queries = (0..query_count).collect();
+        let replies =
+            self.run_round(request, segments, all_queries, |_| None, compute_quota).await?;
         if request.priority == Priority::Interactive {
-            let is_congested = round.replies.iter().any(|reply| reply.output.is_congested);
+            let is_congested = replies.iter().any(|reply| reply.output.is_congested);
             self.state.interactive_limit.record_ranking(is_congested);
         }
 
-        let is_expensive = query_count * k > MAX_INTERACTIVE_HIT_COUNT;
-        let (round, mut rankings, shortfalls) = run_computation(is_expensive, move || {
-            let rankings: Vec<_> =
-                (0..query_count).map(|index| round.merge_hits(index, &[], k)).collect();
-            let shortfalls = round.find_shortfalls(&rankings, k);
-            Ok((round, rankings, shortfalls))
-        })
-        .await?;
+        let mut merged =
+            process_hits(request, |request| Ok(MergedHits::merge(replies, request))).await?;
+        let shortfalls = merged.find_shortfalls();
         let repeated_queries: HashSet<_> =
-            shortfalls.iter().flat_map(|shortfall| &shortfall.query_indexes).collect();
+            shortfalls.iter().flat_map(|shortfall| shortfall.query_indexes.iter()).collect();
         shared_policy.lock().record_outcome(k, query_count, repeated_queries.len());
-        if shortfalls.is_empty() {
-            let schema = Arc::new(snapshot.schema.stored_schema().project(&request.columns)?);
-            return Ok(Ranking { rows: round.merge_rows(&rankings, &schema)?, hits: rankings });
+        if !shortfalls.is_empty() {
+            metrics::SECOND_ROUNDS.inc_by(repeated_queries.len() as u64);
+            merged = self.run_second_round(request, merged, shortfalls).await?;
         }
+        if request.columns.is_empty() {
+            return merged.into_ranking(request);
+        }
+        process_hits(request, |request| merged.into_ranking(request)).await
+    }
 
-        metrics::SECOND_ROUNDS.inc_by(repeated_queries.len() as u64);
-        let second_rounds = shortfalls.into_iter().map(|Shortfall { segments, query_indexes }| {
-            // K rows are known to reach `min_score`, so no row below it is in the result.
-            let create_query = |&index: &usize| RankQuery {
-                vector: vectors[index].clone(),
-                min_score: rankings[index].get(k - 1).map(|row| row.score),
-            };
-            let queries = query_indexes.iter().map(create_query).collect();
-            async move {
-                Ok::<_, Error>((
-                    query_indexes,
-                    self.run_round(request, segments, queries, |_| k).await?,
-                ))
-            }
+    async fn run_second_round(
+        &self,
+        request: &Arc<RankRequest>,
+        merged: MergedHits,
+        shortfalls: Vec<Shortfall>,
+    ) -> Result<MergedHits> {
+        // K rows are known to reach this score, so no row below it is in the result.
+        let get_min_score = |query_index| merged.find_kth_row(query_index).map(|(score, _)| score);
+        let rounds = shortfalls.into_iter().map(|Shortfall { segments, query_indexes }| {
+            self.run_round(request, segments, query_indexes, get_min_score, |_| request.k)
         });
-        let second_rounds = try_join_all(second_rounds).await?;
-        run_computation(is_expensive, move || {
-            for (query_indexes, round) in second_rounds {
-                for (round_index, index) in query_indexes.into_iter().enumerate() {
-                    rankings[index] = round.merge_hits(round_index, &rankings[index], k);
-                }
-            }
-            Ok(Ranking { hits: rankings, rows: None })
-        })
-        .await
+        let second_replies = try_join_all(rounds).await?;
+        let replies =
+            merged.replies.into_iter().chain(second_replies.into_iter().flatten()).collect();
+        process_hits(request, |request| Ok(MergedHits::merge(replies, request))).await
     }
 
     async fn run_round(
         &self,
         request: &RankRequest,
         segments: Vec<FileId>,
-        queries: Arc<[RankQuery]>,
+        query_indexes: Arc<[usize]>,
+        get_min_score: impl Fn(usize) -> Option<f64>,
         compute_quota: impl Fn(&[usize]) -> usize,
-    ) -> Result<Round> {
+    ) -> Result<Vec<NodeHits>> {
+        let create_query = |&index: &usize| RankQuery {
+            vector: request.vectors[index].clone(),
+            min_score: get_min_score(index),
+        };
+        let queries: Arc<[_]> = query_indexes.iter().map(create_query).collect();
+        let columns =
+            if can_attach_columns(request) { request.columns.clone() } else { Arc::default() };
         let filter = request.filter.as_deref().map(Arc::from);
         let create_part = |segment_indexes: &[usize]| RankPart {
             snapshot: request.snapshot.id,
@@ -191,7 +192,7 @@ impl SearchCluster {
             queries: queries.clone(),
             quota: compute_quota(segment_indexes),
             priority: request.priority,
-            columns: request.columns.clone(),
+            columns: columns.clone(),
         };
         let mean_row_count =
             request.snapshot.summary.row_count as usize / request.snapshot.segments.len().max(1);
@@ -206,8 +207,21 @@ impl SearchCluster {
             size: query_cost.saturating_mul(queries.len() as u64),
         };
         let replies = self.state.ranks.cover_segments(scatter_request, create_part).await?;
-        Ok(Round { segments, replies })
+        Ok(replies
+            .into_iter()
+            .map(|reply| NodeHits::new(reply, &segments, query_indexes.clone()))
+            .collect())
     }
+}
+
+/// Runs `process`, whose time is proportional to the rows of `request`.
+async fn process_hits<T: Send + 'static>(
+    request: &Arc<RankRequest>,
+    process: impl FnOnce(&RankRequest) -> Result<T> + Send + 'static,
+) -> Result<T> {
+    let request = request.clone();
+    let is_expensive = request.vectors.len() * request.k > MAX_INTERACTIVE_HIT_COUNT;
+    run_computation(is_expensive, move || process(&request)).await
 }
 
 fn is_interactive_size(query_count: usize, k: usize) -> bool {

@@ -2,6 +2,7 @@
 
 mod config;
 mod filter_queue;
+mod hit_lists;
 mod loaded_segment;
 mod masks;
 mod metrics;

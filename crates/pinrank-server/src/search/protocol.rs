@@ -1,21 +1,27 @@
 //! The messages between coordinators and search nodes.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use arrow::ipc::reader::read_record_batch;
 use arrow::ipc::writer::{DictionaryTracker, IpcDataGenerator, IpcWriteOptions};
 use arrow::ipc::{MetadataVersion, root_as_message};
-use bytes::{Buf, BufMut, Bytes};
+use bytes::Bytes;
+use futures::FutureExt;
 use pinrank_core::api::RowSelector;
 use pinrank_core::{Error, FileId, Result, SnapshotId, TableSchema};
-use pinrank_index::Hit;
-use pinrank_rpc::Request;
+use pinrank_rpc::{Request, Router, RpcClient};
 use pinrank_table::SegmentRef;
 use roaring::RoaringBitmap;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+
+use super::hit_lists::HitLists;
+
+/// Serialization copies bytes on a runtime thread at each end, so more than this many bypass it.
+const MAX_SERIALIZED_BYTES: usize = 64 << 10;
 
 /// How a search node schedules a query.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,6 +36,11 @@ pub enum Priority {
 pub(crate) trait Part: Serialize + DeserializeOwned + Send + Sync + 'static {
     const METHOD: &'static str;
     type Output: Serialize + DeserializeOwned + Send + 'static;
+
+    /// Returns the field of `output` that can be large.
+    fn get_payload(_output: &mut Self::Output) -> Option<&mut Bytes> {
+        None
+    }
 
     /// Estimates the size of the reply, if the node sends it at once.
     fn estimate_reply_bytes(&self) -> usize {
@@ -48,7 +59,47 @@ pub(crate) struct PartBatch<P, const IS_BULK: bool = false> {
 impl<P: Part, const IS_BULK: bool> Request for PartBatch<P, IS_BULK> {
     const METHOD: &'static str = P::METHOD;
     const IS_BULK: bool = IS_BULK;
-    type Response = Vec<Result<P::Output, Refusal>>;
+    type Response = PartResults<P>;
+}
+
+/// The result of each part of a [`PartBatch`].
+pub(crate) type PartResults<P> = Vec<Result<<P as Part>::Output, Refusal>>;
+
+impl<P: Part, const IS_BULK: bool> PartBatch<P, IS_BULK> {
+    /// Sends the batch to the handler that [`add_part_route`] added on the node at `address`.
+    pub async fn call_node(
+        &self,
+        rpc_client: &RpcClient,
+        address: &str,
+        call_timeout: Duration,
+    ) -> Result<PartResults<P>> {
+        let (mut results, payload) =
+            rpc_client.call_with_payload(address, self, Bytes::new(), call_timeout).await?;
+        if let Some(field) = find_payload::<P>(&mut results).filter(|field| field.is_empty()) {
+            *field = payload;
+        }
+        Ok(results)
+    }
+}
+
+/// Adds the handler of parts of type `P`.
+pub(crate) fn add_part_route<P: Part, F: Future<Output = PartResults<P>> + Send + 'static>(
+    router: &mut Router,
+    serve_batch: impl Fn(PartBatch<P>) -> F + Send + Sync + 'static,
+) {
+    router.add_with_payload(move |batch, _| {
+        serve_batch(batch).map(|mut results| {
+            let field =
+                find_payload::<P>(&mut results).filter(|field| field.len() > MAX_SERIALIZED_BYTES);
+            let payload = field.map(std::mem::take).unwrap_or_default();
+            Ok((results, payload))
+        })
+    });
+}
+
+/// Only the first part of a message can have a payload. A large part is alone in its message.
+fn find_payload<P: Part>(results: &mut PartResults<P>) -> Option<&mut Bytes> {
+    P::get_payload(results.first_mut()?.as_mut().ok()?)
 }
 
 /// Why a part has no output.
@@ -90,7 +141,7 @@ pub(crate) struct RankPart {
 pub(crate) struct RankOutput {
     /// The part's quota. A shorter hit list holds every matching row.
     pub quota: usize,
-    pub hit_lists: Vec<HitList>,
+    pub hit_lists: HitLists,
     /// The part's columns of all hits in order, unless there are none or they are too large.
     pub rows: Option<EncodedRows>,
     /// Whether the waiting interactive work exceeds the node's queue budget.
@@ -100,43 +151,9 @@ pub(crate) struct RankOutput {
 impl Part for RankPart {
     const METHOD: &'static str = "search.rank";
     type Output = RankOutput;
-}
 
-/// The hits of one query in rank order, at a fixed width so that a merge decodes only those that
-/// it uses. [`Hit::target_index`] is an index into [`RankPart::segments`].
-#[derive(Serialize, Deserialize)]
-pub(crate) struct HitList(Bytes);
-
-impl HitList {
-    const HIT_BYTES: usize = 24;
-
-    pub fn encode(hits: &[Hit]) -> Self {
-        let mut bytes = Vec::with_capacity(hits.len() * Self::HIT_BYTES);
-        for hit in hits {
-            bytes.put_f64_le(hit.score);
-            bytes.put_i64_le(hit.id);
-            bytes.put_u32_le(hit.target_index);
-            bytes.put_u32_le(hit.position);
-        }
-        Self(bytes.into())
-    }
-
-    pub fn count_hits(&self) -> usize {
-        self.0.len() / Self::HIT_BYTES
-    }
-
-    pub fn get(&self, index: usize) -> Option<Hit> {
-        let mut bytes = self.0.chunks_exact(Self::HIT_BYTES).nth(index)?;
-        Some(Hit {
-            score: bytes.get_f64_le(),
-            id: bytes.get_i64_le(),
-            target_index: bytes.get_u32_le(),
-            position: bytes.get_u32_le(),
-        })
-    }
-
-    pub fn iter(&self) -> impl Iterator<Item = Hit> {
-        (0..).map_while(|index| self.get(index))
+    fn get_payload(output: &mut RankOutput) -> Option<&mut Bytes> {
+        Some(&mut output.hit_lists.bytes)
     }
 }
 
@@ -171,6 +188,10 @@ impl Part for TakePart {
     const METHOD: &'static str = "search.take_rows";
     /// The rows in the order of the request.
     type Output = EncodedRows;
+
+    fn get_payload(output: &mut EncodedRows) -> Option<&mut Bytes> {
+        Some(&mut output.body)
+    }
 
     fn estimate_reply_bytes(&self) -> usize {
         self.row_bytes * self.positions.iter().map(Vec::len).sum::<usize>()

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
 use moka::sync::Cache;
 use pinrank_core::api::RowSelector;
@@ -17,11 +16,12 @@ use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 use super::SearchConfig;
+use super::hit_lists::HitLists;
 use super::loaded_segment::{LoadedSegment, is_quick_to_load};
 use super::masks::MaskCache;
 use super::protocol::{
-    EncodedRows, EncodedSchema, FindPart, HitList, PartBatch, PreloadRequest, RankOutput, RankPart,
-    Refusal, TakePart,
+    EncodedRows, EncodedSchema, FindPart, PartBatch, PreloadRequest, RankOutput, RankPart, Refusal,
+    TakePart, add_part_route,
 };
 use super::scheduler::Scheduler;
 use super::segment_cache::{LoadReason, SegmentCache};
@@ -35,6 +35,8 @@ const SHARED_FILTER_TIMEOUT: Duration = Duration::from_millis(10);
 const MASK_PRECOMPUTATION_TIMEOUT: Duration = Duration::from_secs(1);
 /// Takes of at most this many rows run without a thread switch.
 const MAX_INLINE_TAKE_ROW_COUNT: usize = 256;
+/// Encoding this many hits takes about half a millisecond.
+const MAX_INLINE_HIT_COUNT: usize = 1 << 17;
 /// Most hits of a node are not in the result, so the coordinator takes larger rows separately.
 const MAX_HIT_ROWS_BYTES: usize = 256 << 10;
 
@@ -48,6 +50,21 @@ impl PartSegments {
     fn encode_rows(&self, rows: &[(usize, usize)], columns: &[usize]) -> Result<EncodedRows> {
         let segments: Vec<_> = self.segments.iter().map(|segment| &segment.rows).collect();
         EncodedRows::encode(&gather_rows(&segments, &self.schema, rows, columns)?)
+    }
+
+    /// Returns the value of [`RankOutput::rows`].
+    fn encode_hit_rows(
+        &self,
+        hit_lists: &[Vec<Hit>],
+        columns: &[usize],
+    ) -> Result<Option<EncodedRows>> {
+        if columns.is_empty() {
+            return Ok(None);
+        }
+        let locate_hit = |hit: &Hit| (hit.target_index as usize, hit.position as usize);
+        let rows =
+            self.encode_rows(&Vec::from_iter(hit_lists.iter().flatten().map(locate_hit)), columns)?;
+        Ok((rows.count_bytes() <= MAX_HIT_ROWS_BYTES).then_some(rows))
     }
 }
 
@@ -63,16 +80,16 @@ pub(super) struct SearchService {
 impl SearchService {
     pub fn add_routes(self: &Arc<Self>, router: &mut Router) {
         let service = self.clone();
-        router.add(move |batch: PartBatch<RankPart>| service.clone().rank_parts(batch).map(Ok));
+        add_part_route(router, move |batch| service.clone().rank_parts(batch));
         let service = self.clone();
-        router.add(move |PartBatch { parts, waits_for_loads }: PartBatch<TakePart>| {
+        add_part_route(router, move |PartBatch { parts, waits_for_loads }: PartBatch<TakePart>| {
             let serve_part = |part| service.clone().take_rows(part, waits_for_loads);
-            join_all(parts.into_iter().map(serve_part)).map(Ok)
+            join_all(parts.into_iter().map(serve_part))
         });
         let service = self.clone();
-        router.add(move |PartBatch { parts, waits_for_loads }: PartBatch<FindPart>| {
+        add_part_route(router, move |PartBatch { parts, waits_for_loads }: PartBatch<FindPart>| {
             let serve_part = |part| service.clone().find_rows(part, waits_for_loads);
-            join_all(parts.into_iter().map(serve_part)).map(Ok)
+            join_all(parts.into_iter().map(serve_part))
         });
         let service = self.clone();
         router.add(move |request| service.clone().preload_segments(request));
@@ -106,18 +123,14 @@ impl SearchService {
         part: &RankPart,
         (segments, receivers): (PartSegments, Vec<oneshot::Receiver<Vec<Hit>>>),
     ) -> Result<RankOutput> {
-        let (mut hit_lists, mut hit_rows) = (Vec::with_capacity(receivers.len()), Vec::new());
+        let mut hit_lists = Vec::with_capacity(receivers.len());
         for receiver in receivers {
-            let hits = receiver.await.map_err(|_| Error::internal("a scan pass panicked"))?;
-            hit_lists.push(HitList::encode(&hits));
-            if !part.columns.is_empty() {
-                hit_rows.extend(
-                    hits.iter().map(|hit| (hit.target_index as usize, hit.position as usize)),
-                );
-            }
+            hit_lists.push(receiver.await.map_err(|_| Error::internal("a scan pass panicked"))?);
         }
-        let rows = (!hit_rows.is_empty()).then(|| segments.encode_rows(&hit_rows, &part.columns));
-        let rows = rows.transpose()?.filter(|rows| rows.count_bytes() <= MAX_HIT_ROWS_BYTES);
+        let rows = segments.encode_hit_rows(&hit_lists, &part.columns)?;
+        let is_expensive = hit_lists.iter().map(Vec::len).sum::<usize>() > MAX_INLINE_HIT_COUNT;
+        let hit_lists =
+            run_computation(is_expensive, move || Ok(HitLists::encode(&hit_lists))).await?;
         let is_congested = self.scheduler.estimate_backlog() > self.config.interactive_queue_budget;
         Ok(RankOutput { quota: part.quota, hit_lists, rows, is_congested })
     }

@@ -4,24 +4,30 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use arrow::array::{ArrayRef, Float64Array, Int64Array, RecordBatch, UInt32Array};
+use arrow::array::{ArrayRef, RecordBatch};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use pinrank_core::api::ReadRequest;
 use pinrank_core::{Error, Predicate, Result, TableSchema};
 use pinrank_rpc::plan::ReadHeader;
 use pinrank_table::{RowAddress, RowSource, Snapshot};
 
-use super::ranked::{self, RankedRows};
+use super::ranked::{self, RankedRows, SliceRows};
 use super::selected::{SelectedRows, read_vectors};
 use crate::coordinator::admission::Reservation;
 use crate::coordinator::metrics::observe_phase;
-use crate::scatter::{RankedRow, SearchCluster, estimate_row_bytes};
+use crate::scatter::{SearchCluster, estimate_row_bytes};
 
 /// The first block is small, so that it arrives early and reveals the size of a row.
 const FIRST_BLOCK_ROW_COUNT: usize = 1024;
 /// IDs and scores have a known size, and a result that fits one block needs no lease.
-const FIRST_ID_BLOCK_ROW_COUNT: usize = 32_768;
-const BLOCK_BYTES: usize = 4 << 20;
+pub(super) const FIRST_ID_BLOCK_ROW_COUNT: usize = 32_768;
+/// Interactive replies can wait behind a block on the coordinator's link.
+const BLOCK_BYTES: usize = 1 << 20;
+/// Blocks of IDs and scores need no take, so their time is mostly their round trips.
+const ID_BLOCK_BYTES: usize = 4 << 20;
+/// The blocks that are being read ahead, encoded and sent.
+const RESIDENT_BLOCK_BYTES: usize = 8 << 20;
+const RANKED_ROW_BYTES: usize = size_of::<(f64, i64, RowAddress)>();
 /// Limits the number of concurrent reads, however small they are.
 const MIN_READ_BYTES: usize = 256 << 10;
 
@@ -42,14 +48,28 @@ enum RowOrder {
     Selected(SelectedRows),
 }
 
+/// The rows of a block whose columns have not been read.
+pub(super) enum BlockRows {
+    Ranked(SliceRows),
+    Selected(Vec<RowAddress>),
+}
+
+impl BlockRows {
+    pub fn count_rows(&self) -> usize {
+        match self {
+            Self::Ranked(rows) => rows.range.len(),
+            Self::Selected(addresses) => addresses.len(),
+        }
+    }
+}
+
 impl Cursor {
     /// Returns the memory to reserve for a cursor on `request`.
     pub fn estimate_bytes(request: &ReadRequest) -> usize {
         let resident_row_count = request.max_row_count().min(ranked::MAX_RESIDENT_ROW_COUNT);
-        let order_bytes =
-            if request.scan { 0 } else { resident_row_count * size_of::<RankedRow>() };
+        let order_bytes = if request.scan { 0 } else { resident_row_count * RANKED_ROW_BYTES };
         let block_bytes =
-            if resident_row_count > FIRST_BLOCK_ROW_COUNT { 2 * BLOCK_BYTES } else { 0 };
+            if resident_row_count > FIRST_BLOCK_ROW_COUNT { RESIDENT_BLOCK_BYTES } else { 0 };
         MIN_READ_BYTES + request.count_vector_bytes() + order_bytes + block_bytes
     }
 
@@ -117,7 +137,7 @@ impl Cursor {
         let rows = if cursor.header.range.is_empty() {
             RecordBatch::new_empty(cursor.schema.clone())
         } else {
-            cursor.read_rows(cursor.header.range.start).await?
+            cursor.read_block(cursor.select_block(cursor.header.range.start)?).await?
         };
         Ok((cursor, rows))
     }
@@ -136,8 +156,8 @@ impl Cursor {
         self.blob_columns().is_empty() && range.start + first_rows.num_rows() as u64 == range.end
     }
 
-    /// Reads one block of at least one row, from row `offset` of the whole result.
-    pub async fn read_rows(&self, offset: u64) -> Result<RecordBatch> {
+    /// Selects a block of at least one row, from row `offset` of the whole result.
+    pub fn select_block(&self, offset: u64) -> Result<BlockRows> {
         let range = &self.header.range;
         if !range.contains(&offset) {
             return Err(Error::invalid_argument(format!(
@@ -146,48 +166,40 @@ impl Cursor {
         }
         let max_row_count =
             self.block_row_count.load(Ordering::Relaxed).min((range.end - offset) as usize);
-        let arrays = match &self.order {
-            RowOrder::Ranked(ranking) => {
-                let (rows, columns) = ranking.read_rows(offset as usize, max_row_count).await?;
-                self.create_ranked_arrays(
-                    &rows,
-                    columns,
-                    offset as u32,
-                    ranking.rows_per_query() as u32,
-                )
-                .await?
+        Ok(match &self.order {
+            RowOrder::Ranked(rows) => {
+                BlockRows::Ranked(rows.select_rows(offset as usize, max_row_count)?)
             }
             RowOrder::Selected(rows) => {
-                self.take_columns(&rows.get_addresses(offset, max_row_count), &self.columns).await?
+                BlockRows::Selected(rows.get_addresses(offset, max_row_count))
             }
+        })
+    }
+
+    pub async fn read_block(&self, rows: BlockRows) -> Result<RecordBatch> {
+        let arrays = match rows {
+            BlockRows::Ranked(rows) => self.read_ranked_arrays(rows).await?,
+            BlockRows::Selected(addresses) => self.take_columns(&addresses, &self.columns).await?,
         };
         let rows = RecordBatch::try_new(self.schema.clone(), arrays)?;
         let row_bytes = count_batch_bytes(&rows)?.div_ceil(rows.num_rows());
-        self.block_row_count.store(BLOCK_BYTES.div_ceil(row_bytes), Ordering::Relaxed);
+        let block_bytes = match (&self.order, self.columns.len()) {
+            (RowOrder::Ranked(_), 1) => ID_BLOCK_BYTES,
+            _ => BLOCK_BYTES,
+        };
+        self.block_row_count.store(block_bytes.div_ceil(row_bytes), Ordering::Relaxed);
         Ok(rows)
     }
 
-    async fn create_ranked_arrays(
-        &self,
-        rows: &[RankedRow],
-        columns: Option<RecordBatch>,
-        offset: u32,
-        rows_per_query: u32,
-    ) -> Result<Vec<ArrayRef>> {
-        let offsets = offset..offset + rows.len() as u32;
-        let mut arrays: Vec<ArrayRef> = vec![
-            Arc::new(UInt32Array::from_iter_values(
-                offsets.clone().map(|offset| offset / rows_per_query),
-            )),
-            Arc::new(UInt32Array::from_iter_values(offsets.map(|offset| offset % rows_per_query))),
-            Arc::new(Float64Array::from_iter_values(rows.iter().map(|row| row.score))),
-            Arc::new(Int64Array::from_iter_values(rows.iter().map(|row| row.id))),
-        ];
-        if let Some(columns) = columns {
-            arrays.extend(columns.into_parts().1);
+    async fn read_ranked_arrays(&self, rows: SliceRows) -> Result<Vec<ArrayRef>> {
+        let ranking = rows.wait_for_ranking().await?;
+        let mut arrays = rows.create_arrays(&ranking);
+        if let Some(columns) = &ranking.rows {
+            arrays.extend(columns.slice(rows.range.start, rows.range.len()).into_parts().1);
         } else if self.columns.len() > 1 {
-            let addresses: Vec<_> = rows.iter().map(|row| row.address).collect();
-            arrays.extend(self.take_columns(&addresses, &self.columns[1..]).await?);
+            arrays.extend(
+                self.take_columns(&ranking.addresses[rows.range], &self.columns[1..]).await?,
+            );
         }
         Ok(arrays)
     }

@@ -5,11 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use pinrank_core::{CursorId, Error, LeaseId, Result};
-use pinrank_rpc::plan::ReadSession;
+use pinrank_core::{CursorId, Error, Result};
 use tokio::time::{Instant, sleep};
 
-use super::cursor::Cursor;
+use super::read_ahead::BlockReader;
 
 /// An assembler renews its cursor every second.
 const CURSOR_TTL: Duration = Duration::from_secs(15);
@@ -18,20 +17,18 @@ const CURSOR_TTL: Duration = Duration::from_secs(15);
 pub(in crate::coordinator) struct Cursors(Mutex<HashMap<CursorId, Entry>>);
 
 struct Entry {
-    cursor: Arc<Cursor>,
-    lease: LeaseId,
+    reader: Arc<BlockReader>,
     renewal_time: Instant,
 }
 
 impl Cursors {
-    pub(super) fn insert_cursor(&self, session: &ReadSession, cursor: Cursor) {
-        let entry =
-            Entry { cursor: Arc::new(cursor), lease: session.lease, renewal_time: Instant::now() };
-        self.0.lock().insert(session.cursor, entry);
+    pub(super) fn insert_cursor(&self, id: CursorId, reader: BlockReader) {
+        let entry = Entry { reader: Arc::new(reader), renewal_time: Instant::now() };
+        self.0.lock().insert(id, entry);
     }
 
-    pub(super) fn get_cursor(&self, id: CursorId) -> Result<(Arc<Cursor>, LeaseId)> {
-        let cursor = self.0.lock().get(&id).map(|entry| (entry.cursor.clone(), entry.lease));
+    pub(super) fn get_cursor(&self, id: CursorId) -> Result<Arc<BlockReader>> {
+        let cursor = self.0.lock().get(&id).map(|entry| entry.reader.clone());
         cursor.ok_or_else(|| {
             Error::unavailable(format!("cursor {id} is not open on this coordinator"))
         })

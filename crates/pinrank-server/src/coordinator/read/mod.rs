@@ -2,9 +2,11 @@
 
 mod cursor;
 mod cursors;
+mod lease;
 mod opening;
 mod plan;
 mod ranked;
+mod read_ahead;
 mod selected;
 
 use std::pin::pin;
@@ -13,7 +15,7 @@ use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use async_trait::async_trait;
-use futures::TryStreamExt;
+use futures::{TryStreamExt, poll};
 use pinrank_client::{ResultStream, StreamOptions};
 use pinrank_core::api::{ReadRequest, parse_json};
 use pinrank_core::blocking::run_computation;
@@ -27,11 +29,14 @@ use pinrank_rpc::plan::{
 use pinrank_table::{Pin, SnapshotSelector};
 use tokio::time::timeout;
 
-use self::cursor::Cursor;
 pub(crate) use self::cursor::count_batch_bytes;
+use self::cursor::{Cursor, FIRST_ID_BLOCK_ROW_COUNT};
 pub(super) use self::cursors::Cursors;
+use self::lease::LeaseGuard;
+pub(crate) use self::lease::LeasePolicy;
 pub(super) use self::opening::TableIdHints;
 use self::plan::create_plan_block;
+use self::read_ahead::BlockReader;
 use super::Coordinator;
 use super::admission::Reservation;
 use super::metrics::{observe_phase, observe_request};
@@ -48,13 +53,6 @@ const STREAM_BUFFER_BYTES_PER_ROW: usize = 32 << 10;
 const STREAM_BATCH_BYTES: usize = 1 << 20;
 /// Parsing this much JSON takes about half a millisecond.
 const MAX_INLINE_JSON_BYTES: usize = 128 << 10;
-
-/// The lease that the server holds for a read that is not complete after its first block.
-pub(crate) struct LeasePolicy {
-    pub ttl: Duration,
-    /// Whether rows beyond the request's `limit` also call for a lease, for the next page.
-    pub covers_later_rows: bool,
-}
 
 pub(crate) async fn parse_read_request(json: bytes::Bytes) -> Result<ReadRequest> {
     run_computation(json.len() > MAX_INLINE_JSON_BYTES, move || parse_json("request", &json)).await
@@ -81,11 +79,11 @@ impl PlanService for Coordinator {
     }
 
     async fn next_block(&self, request: NextBlock) -> Result<PlanBlock> {
-        let (cursor, lease) = self.cursors.get_cursor(request.cursor)?;
-        match cursor.read_rows(request.offset).await {
-            Ok(rows) => create_plan_block(&self.context, rows, cursor.blob_columns(), lease).await,
+        let reader = self.cursors.get_cursor(request.cursor)?;
+        match reader.read_block(request.offset).await {
+            Ok(block) => Ok(block),
             // If the lease was lost, that is the cause to report.
-            Err(error) => self.context.tables.check_lease(lease).await.and(Err(error)),
+            Err(error) => self.context.tables.check_lease(reader.lease).await.and(Err(error)),
         }
     }
 
@@ -205,14 +203,23 @@ impl Coordinator {
         OpenRead { request, is_server_held }: OpenRead,
         policy: LeasePolicy,
     ) -> Result<(ReadHeader, PlanBlock)> {
-        let permit = match request.query_count().zip(request.k) {
+        let search_size = request.query_count().zip(request.k);
+        let permit = match search_size {
             Some((query_count, k)) => self.search.admit_search(query_count, k)?,
             None => None,
         };
-        let caller_lease = request.lease;
+        let (caller_lease, limit) = (request.lease, request.limit.unwrap_or(u64::MAX));
         let (pin, opening) = self.start_opening(request, permit).await?;
         let (table_id, mut opening) = (pin.snapshot().id.table_id, pin!(opening));
-        let _ = timeout(SHORT_READ_DURATION, opening.as_mut()).await;
+        let expected_row_count = search_size.map_or(0, |(query_count, k)| {
+            limit.min(query_count as u64 * pin.snapshot().summary.row_count.min(k as u64))
+        });
+        if expected_row_count > FIRST_ID_BLOCK_ROW_COUNT as u64 {
+            // One poll validates the request and starts the ranking, during which the lease is granted.
+            let _ = poll!(opening.as_mut());
+        } else {
+            let _ = timeout(SHORT_READ_DURATION, opening.as_mut()).await;
+        }
         pin.confirm().await?;
         match opening.as_mut().output_mut() {
             Some(Err(error)) => return Err(error.clone()),
@@ -234,6 +241,7 @@ impl Coordinator {
             Some(lease) => lease,
             None => self.context.tables.grant_lease(&pin, policy.ttl).await?.lease,
         };
+        let guard = LeaseGuard::new(&self.context.tables, caller_lease.is_none().then_some(lease));
         drop(pin);
         opening.as_mut().await;
         let (cursor, rows) = opening.take_output().expect("the future has completed")?;
@@ -244,7 +252,9 @@ impl Coordinator {
             session: Some((session, self.sign_grant(&session))),
             ..cursor.header().clone()
         };
-        self.cursors.insert_cursor(&session, cursor);
+        self.cursors
+            .insert_cursor(session.cursor, BlockReader::new(self.context.clone(), cursor, lease));
+        guard.keep_lease();
         Ok((header, block))
     }
 

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use arrow::array::RecordBatch;
+use arrow::array::{ArrayRef, Float64Array, Int64Array, UInt32Array};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
@@ -17,24 +17,24 @@ use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
 
 use crate::coordinator::metrics::observe_phase;
-use crate::scatter::{Priority, RankRequest, RankedRow, Ranking, SearchCluster};
+use crate::scatter::{Priority, RankRequest, Ranking, SearchCluster};
 
-/// Fetching blobs takes far longer than ranking, so such a result starts with a short slice, and
-/// the longer, more efficient slices are ranked while its blobs flow.
-const FIRST_BLOB_SLICE_LENGTH: usize = 8;
-const MAX_BLOB_SLICE_LENGTH: usize = 128;
+/// Sending blobs or vectors takes longer than ranking, so such a wide result starts with a short
+/// slice, and the longer, more efficient slices are ranked while its rows flow.
+const FIRST_WIDE_SLICE_LENGTH: usize = 8;
+const MAX_WIDE_SLICE_LENGTH: usize = 128;
 const SLICE_GROWTH_FACTOR: usize = 4;
 const MAX_SLICE_LENGTH: usize = 512;
 const MAX_SLICE_ROW_COUNT: usize = 1 << 20;
-/// Without blobs, each slice takes at most half of the remaining queries, until this many rows
-/// remain. Only that last slice is merged and sent after the scans have ended.
-const LAST_SLICE_ROW_COUNT: usize = 1 << 16;
+/// Each slice of another result costs a pass over the table, but only the last is merged and sent
+/// after the scans have ended. So above these sizes, a quarter of the queries is left for it.
+const MAX_LAST_SLICE_LENGTH: usize = 128;
+const MAX_LAST_SLICE_ROW_COUNT: usize = 1 << 18;
 /// Slices that start together are sent this far apart, so that search nodes queue them in order.
 const SLICE_START_INTERVAL: Duration = Duration::from_millis(2);
-/// The slice being read and those after it.
-const RESIDENT_BLOB_SLICE_COUNT: usize = 2;
-const RESIDENT_SLICE_COUNT: usize = 4;
-pub(super) const MAX_RESIDENT_ROW_COUNT: usize = 2 * MAX_SLICE_ROW_COUNT;
+/// The slice being read and the next.
+const RESIDENT_SLICE_COUNT: usize = 2;
+pub(super) const MAX_RESIDENT_ROW_COUNT: usize = RESIDENT_SLICE_COUNT * MAX_SLICE_ROW_COUNT;
 
 pub(super) struct RankedRows {
     slices: Mutex<Slices>,
@@ -54,8 +54,8 @@ struct Slices {
     k: usize,
     filter: Option<String>,
     columns: Arc<[usize]>,
-    /// The query count of the next slice, if the result has blobs.
-    next_blob_slice_length: Option<usize>,
+    /// The query count of the next slice, if the result is wide.
+    next_wide_slice_length: Option<usize>,
     resident: VecDeque<Slice>,
 }
 
@@ -63,6 +63,46 @@ struct Slices {
 struct Slice {
     queries: Range<usize>,
     ranking: Shared<BoxFuture<'static, Result<Arc<Ranking>>>>,
+}
+
+/// Consecutive rows of a slice that may still be being ranked.
+pub(super) struct SliceRows {
+    slice: Slice,
+    rows_per_query: usize,
+    /// Indexes into the slice's ranking.
+    pub range: Range<usize>,
+}
+
+impl SliceRows {
+    pub async fn wait_for_ranking(&self) -> Result<Arc<Ranking>> {
+        let ranking = self.slice.ranking.clone().await?;
+        let rows_per_query = ranking.ids.len() / self.slice.queries.len();
+        if rows_per_query != self.rows_per_query {
+            return Err(Error::internal(format!(
+                "queries with one filter matched {} and {rows_per_query} rows",
+                self.rows_per_query
+            )));
+        }
+        Ok(ranking)
+    }
+
+    /// Returns the query index, rank, score and ID of the rows.
+    pub fn create_arrays(&self, ranking: &Ranking) -> Vec<ArrayRef> {
+        let (start, row_count) = (self.range.start, self.range.len());
+        let [mut query_indexes, mut ranks] = [(); 2].map(|()| Vec::with_capacity(row_count));
+        while ranks.len() < row_count {
+            let index = start + ranks.len();
+            let (query, rank) = (index / self.rows_per_query, index % self.rows_per_query);
+            ranks.extend((rank as u32..self.rows_per_query as u32).take(self.range.end - index));
+            query_indexes.resize(ranks.len(), (self.slice.queries.start + query) as u32);
+        }
+        vec![
+            Arc::new(UInt32Array::from(query_indexes)),
+            Arc::new(UInt32Array::from(ranks)),
+            Arc::new(Float64Array::new(ranking.scores.slice(start, row_count), None)),
+            Arc::new(Int64Array::new(ranking.ids.slice(start, row_count), None)),
+        ]
+    }
 }
 
 impl RankedRows {
@@ -73,8 +113,8 @@ impl RankedRows {
         request: ReadRequest,
         columns: &[usize],
     ) -> Result<Self> {
-        let has_blobs =
-            columns.iter().any(|column| snapshot.schema.blob_columns().contains(column));
+        let is_wide = columns.contains(&snapshot.schema.vector_column())
+            || columns.iter().any(|column| snapshot.schema.blob_columns().contains(column));
         let range = request.row_range();
         let (start_offset, end_offset) = (range.start as usize, range.end as usize);
         let ReadRequest { vectors: Some(vectors), k: Some(k), filter, omitted_queries, .. } =
@@ -84,7 +124,7 @@ impl RankedRows {
         };
         let preceding_count = usize::from(omitted_queries[0]);
         let queries = preceding_count..preceding_count + vectors.len();
-        // Assumes k rows for each query. If there are fewer, `read_rows` ranks another slice.
+        // Assumes k rows for each query. If there are fewer, `select_rows` ranks another slice.
         let first_query = (start_offset / k).clamp(queries.start, queries.end - 1);
         let end_query = end_offset.div_ceil(k).max(first_query + 1);
         let mut slices = Slices {
@@ -95,14 +135,14 @@ impl RankedRows {
             k,
             filter,
             columns: columns.into(),
-            next_blob_slice_length: has_blobs.then_some(FIRST_BLOB_SLICE_LENGTH),
+            next_wide_slice_length: is_wide.then_some(FIRST_WIDE_SLICE_LENGTH),
             resident: VecDeque::new(),
         };
         let first_slice = slices.start_slice(first_query..end_query);
-        if !has_blobs {
+        if !is_wide {
             slices.start_following_slices(end_query);
         }
-        let rows_per_query = first_slice.ranking.await?.hits[0].len();
+        let rows_per_query = first_slice.ranking.await?.ids.len() / first_slice.queries.len();
         Ok(Self { slices: Mutex::new(slices), rows_per_query, end_offset })
     }
 
@@ -110,32 +150,14 @@ impl RankedRows {
         self.rows_per_query
     }
 
-    /// Returns from 1 to `max_row_count` rows, starting at the existing row `offset`, and their
-    /// columns if those arrived with the ranking.
-    pub async fn read_rows(
-        &self,
-        offset: usize,
-        max_row_count: usize,
-    ) -> Result<(Vec<RankedRow>, Option<RecordBatch>)> {
-        let (query, rank) = (offset / self.rows_per_query, offset % self.rows_per_query);
-        let slice = self
-            .slices
-            .lock()
-            .seek_queries(query..self.end_offset.div_ceil(self.rows_per_query))?;
-        let ranking = slice.ranking.await.inspect_err(|_| self.slices.lock().resident.clear())?;
-        let hits = &ranking.hits[query - slice.queries.start..];
-        if let Some(rows) = hits.iter().find(|rows| rows.len() != self.rows_per_query) {
-            return Err(Error::internal(format!(
-                "queries with one filter matched {} and {} rows",
-                self.rows_per_query,
-                rows.len()
-            )));
-        }
-        let mut rows = Vec::with_capacity(max_row_count.min(hits.len() * self.rows_per_query));
-        rows.extend(hits.iter().flatten().skip(rank).take(max_row_count));
-        let slice_offset = offset - slice.queries.start * self.rows_per_query;
-        let columns = ranking.rows.as_ref().map(|columns| columns.slice(slice_offset, rows.len()));
-        Ok((rows, columns))
+    /// Selects from 1 to `max_row_count` rows, starting at the existing row `offset`.
+    pub fn select_rows(&self, offset: usize, max_row_count: usize) -> Result<SliceRows> {
+        let rows_per_query = self.rows_per_query;
+        let remaining_queries = offset / rows_per_query..self.end_offset.div_ceil(rows_per_query);
+        let slice = self.slices.lock().seek_queries(remaining_queries)?;
+        let start = offset - slice.queries.start * rows_per_query;
+        let end = (start + max_row_count).min(slice.queries.len() * rows_per_query);
+        Ok(SliceRows { slice, rows_per_query, range: start..end })
     }
 }
 
@@ -159,16 +181,11 @@ impl Slices {
         Ok(slice)
     }
 
-    /// Starts slices after the resident ones, up to `end_query` and within the resident limits.
+    /// Starts slices after the resident ones, up to `end_query` and within the resident limit.
     fn start_following_slices(&mut self, end_query: usize) {
-        let slice_row_count = (MAX_SLICE_LENGTH * self.k).min(MAX_SLICE_ROW_COUNT);
-        let max_count = match self.next_blob_slice_length {
-            Some(_) => RESIDENT_BLOB_SLICE_COUNT,
-            None => RESIDENT_SLICE_COUNT.min(MAX_RESIDENT_ROW_COUNT / slice_row_count),
-        };
         while let Some(last) = self.resident.back()
             && last.queries.end < end_query.min(self.queries.end)
-            && self.resident.len() < max_count
+            && self.resident.len() < RESIDENT_SLICE_COUNT
         {
             self.start_slice(last.queries.end..end_query);
         }
@@ -176,12 +193,14 @@ impl Slices {
 
     /// Returns how many of `query_count` remaining queries the next slice has, at least one.
     fn choose_slice_length(&mut self, query_count: usize) -> usize {
-        let length = match &mut self.next_blob_slice_length {
+        let length = match &mut self.next_wide_slice_length {
             Some(length) => {
-                let next_length = (*length * SLICE_GROWTH_FACTOR).min(MAX_BLOB_SLICE_LENGTH);
+                let next_length = (*length * SLICE_GROWTH_FACTOR).min(MAX_WIDE_SLICE_LENGTH);
                 std::mem::replace(length, next_length)
             }
-            None if query_count * self.k > LAST_SLICE_ROW_COUNT => query_count.div_ceil(2),
+            None if query_count > MAX_LAST_SLICE_LENGTH.max(MAX_LAST_SLICE_ROW_COUNT / self.k) => {
+                query_count - query_count / 4
+            }
             None => query_count,
         };
         length.min(query_count).min(MAX_SLICE_LENGTH).min(MAX_SLICE_ROW_COUNT / self.k)

@@ -65,7 +65,7 @@ async fn bursts_and_ties_beyond_the_quota_are_complete() {
     // All matches are on one node, so the first round returns fewer than K rows.
     let request =
         RankRequest { filter: Some("id < 250".into()), ..table.create_request(1, 260, 100) };
-    assert_eq!(cluster.search.rank(request).await.unwrap().hits[0].len(), 250);
+    assert_eq!(cluster.search.rank(request).await.unwrap().ids.len(), 250);
 }
 
 #[tokio::test(flavor = "multi_thread")]

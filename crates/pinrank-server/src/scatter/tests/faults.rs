@@ -14,7 +14,7 @@ use tokio::time::sleep;
 
 use super::cluster::{TestCluster, wait_until};
 use super::table::TestTable;
-use crate::search::protocol::{Part, PartBatch, RankPart, Refusal, TakePart};
+use crate::search::protocol::{Part, PartBatch, RankPart, Refusal, TakePart, add_part_route};
 
 /// Creates a node that answers pings but no request.
 fn create_stalled_router() -> Router {
@@ -38,12 +38,12 @@ fn add_refusing_route<P: Part>(router: &mut Router, refuse_part: fn(&P) -> Refus
 fn add_delaying_route<P: Part>(router: &mut Router, address: &str, seed: u64) {
     let (client, address) = (create_client(), address.to_owned());
     let rng = Mutex::new(StdRng::seed_from_u64(seed));
-    router.add(move |batch: PartBatch<P>| {
+    add_part_route(router, move |batch: PartBatch<P>| {
         let delay = Duration::from_millis(rng.lock().random_range(0..400_u64).saturating_sub(340));
         let (client, address) = (client.clone(), address.clone());
         async move {
             sleep(delay).await;
-            client.call(&address, &batch, Duration::from_secs(60)).await
+            batch.call_node(&client, &address, Duration::from_secs(60)).await.unwrap()
         }
     });
 }
@@ -128,14 +128,14 @@ async fn slow_parts_are_repeated_in_their_own_messages() {
     let (client, address) = (create_client(), backend.membership.local_node().address.clone());
     let mut router = Router::new();
     add_delaying_route::<TakePart>(&mut router, &address, 0);
-    router.add(move |batch: PartBatch<RankPart>| {
+    add_part_route(&mut router, move |batch: PartBatch<RankPart>| {
         let (client, address) = (client.clone(), address.clone());
         async move {
             if !batch.waits_for_loads {
-                return Ok(batch.parts.iter().map(|_| Err(Refusal::Slow)).collect());
+                return batch.parts.iter().map(|_| Err(Refusal::Slow)).collect();
             }
             assert_eq!(batch.parts.len(), 1);
-            client.call(&address, &batch, Duration::from_secs(60)).await
+            batch.call_node(&client, &address, Duration::from_secs(60)).await.unwrap()
         }
     });
     cluster.add_mock_node(0, router).await;

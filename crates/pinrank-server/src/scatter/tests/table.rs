@@ -17,7 +17,7 @@ use rand::{Rng, SeedableRng};
 use tokio::time::timeout;
 
 use super::cluster::{TEST_TIMEOUT, TestCluster};
-use crate::scatter::{Priority, RankRequest, RankedRow, SearchCluster};
+use crate::scatter::{Priority, RankRequest, Ranking, SearchCluster};
 
 const TABLE_NAME: &str = "photos";
 const DIMENSION: usize = 33;
@@ -141,24 +141,19 @@ impl TestTable {
     pub async fn verify_request(&self, request: RankRequest) {
         let ranking =
             timeout(TEST_TIMEOUT, self.search.rank(request.clone())).await.unwrap().unwrap();
-        assert_eq!(ranking.hits.len(), request.vectors.len());
-        let convert_to_bits = |rows: &[RankedRow]| -> Vec<_> {
-            rows.iter().map(|row| (row.score.to_bits(), row.id, row.address)).collect()
-        };
-        for (rows, vector) in ranking.hits.iter().zip(&request.vectors) {
-            assert_eq!(
-                convert_to_bits(rows),
-                convert_to_bits(&self.rank_by_brute_force(&request, vector))
-            );
-        }
-        let (ids, addresses): (Vec<_>, Vec<_>) =
-            ranking.hits.iter().flatten().map(|row| (row.id, row.address)).unzip();
+        let Ranking { scores, ids, addresses, rows } = ranking;
+        let expected =
+            request.vectors.iter().flat_map(|vector| self.rank_by_brute_force(&request, vector));
+        itertools::assert_equal(
+            (0..ids.len()).map(|index| (scores[index].to_bits(), ids[index], addresses[index])),
+            expected.map(|(score, id, address)| (score.to_bits(), id, address)),
+        );
         let take = self.search.take_rows(&request.snapshot, &addresses, &request.columns);
         let batch = timeout(TEST_TIMEOUT, take).await.unwrap().unwrap();
         assert_eq!(batch.column(1).as_primitive::<Int64Type>().values(), &ids);
         let captions = batch.column(0).as_string::<i32>().iter().flatten();
         assert!(captions.eq(ids.iter().map(|id| format!("photo {id}"))));
-        assert!(ranking.rows.is_none_or(|rows| rows == batch));
+        assert!(rows.is_none_or(|rows| rows == batch));
     }
 
     /// Verifies concurrent requests of several sizes and selectivities on the latest version.
@@ -169,7 +164,11 @@ impl TestTable {
         futures::future::join_all(requests.map(|request| self.verify_request(request))).await;
     }
 
-    fn rank_by_brute_force(&self, request: &RankRequest, query: &[f32]) -> Vec<RankedRow> {
+    fn rank_by_brute_force(
+        &self,
+        request: &RankRequest,
+        query: &[f32],
+    ) -> Vec<(f64, i64, RowAddress)> {
         let percent = request
             .filter
             .as_ref()
@@ -177,15 +176,11 @@ impl TestTable {
         let metric = request.snapshot.schema.metric();
         let mut rows: Vec<_> = list_live_rows(&request.snapshot)
             .filter(|(id, _)| id % 100 < percent)
-            .map(|(id, address)| RankedRow {
-                score: compute_score(metric, query, &self.vectors[id as usize]),
-                id,
-                address,
+            .map(|(id, address)| {
+                (compute_score(metric, query, &self.vectors[id as usize]), id, address)
             })
             .collect();
-        rows.sort_unstable_by(|left, right| {
-            compare_ranks((left.score, left.id), (right.score, right.id))
-        });
+        rows.sort_unstable_by(|left, right| compare_ranks((left.0, left.1), (right.0, right.1)));
         rows.truncate(request.k);
         rows
     }

@@ -43,7 +43,7 @@ impl Scheduler {
             let (shared, scanner) = (scheduler.shared.clone(), Scanner::new(config.thread_count));
             std::thread::Builder::new()
                 .name(format!("scan-{lane:?}").to_lowercase())
-                .spawn(move || shared.run_lane(lane, &scanner))
+                .spawn(move || scanner.run_on_scan_thread(|| shared.run_lane(lane, &scanner)))
                 .map_err(|error| Error::internal(format!("starting a scan thread: {error}")))?;
         }
         Ok(scheduler)

@@ -1,0 +1,37 @@
+//! The lease that a coordinator holds on behalf of a read.
+
+use std::time::Duration;
+
+use pinrank_core::LeaseId;
+use pinrank_table::Tables;
+use tokio::runtime::Handle;
+
+/// The lease that the server holds for a read that is not complete after its first block.
+pub(crate) struct LeasePolicy {
+    pub ttl: Duration,
+    /// Whether rows beyond the request's `limit` also call for a lease, for the next page.
+    pub covers_later_rows: bool,
+}
+
+/// Releases a new lease if its read fails or is cancelled before any caller has received it.
+pub(super) struct LeaseGuard(Option<(Tables, LeaseId)>);
+
+impl LeaseGuard {
+    /// Guards `new_lease`, if there is one.
+    pub fn new(tables: &Tables, new_lease: Option<LeaseId>) -> Self {
+        Self(new_lease.map(|lease| (tables.clone(), lease)))
+    }
+
+    pub fn keep_lease(mut self) {
+        self.0 = None;
+    }
+}
+
+impl Drop for LeaseGuard {
+    fn drop(&mut self) {
+        if let (Some((tables, lease)), Ok(runtime)) = (self.0.take(), Handle::try_current()) {
+            // If this fails, the lease expires after its TTL.
+            runtime.spawn(async move { tables.release_lease(lease).await });
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! Prepares the next plan blocks of an open read while earlier ones travel to the client.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use pinrank_core::{Error, LeaseId, Result};
+use pinrank_rpc::plan::PlanBlock;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::cursor::Cursor;
+use super::plan::create_plan_block;
+use crate::node::NodeContext;
+
+/// The requested block and those after it.
+const CONCURRENT_BLOCK_COUNT: usize = 4;
+
+pub(super) struct BlockReader {
+    context: Arc<NodeContext>,
+    cursor: Arc<Cursor>,
+    pub lease: LeaseId,
+    /// Consecutive blocks that no caller has requested yet.
+    pending_blocks: Mutex<VecDeque<PendingBlock>>,
+}
+
+struct PendingBlock {
+    rows: Range<u64>,
+    task: AbortOnDropHandle<Result<PlanBlock>>,
+}
+
+impl BlockReader {
+    pub fn new(context: Arc<NodeContext>, cursor: Cursor, lease: LeaseId) -> Self {
+        Self { context, cursor: Arc::new(cursor), lease, pending_blocks: Mutex::default() }
+    }
+
+    /// Returns a block of at least one row, from row `offset` of the whole result.
+    pub async fn read_block(&self, offset: u64) -> Result<PlanBlock> {
+        self.take_block(offset)?.task.await.map_err(Error::internal)?
+    }
+
+    /// Returns the block at `offset`, and starts those after it.
+    fn take_block(&self, offset: u64) -> Result<PendingBlock> {
+        let mut blocks = self.pending_blocks.lock();
+        let block = match blocks.pop_front_if(|block| block.rows.start == offset) {
+            Some(block) => block,
+            None => {
+                blocks.clear();
+                self.start_block(offset)?
+            }
+        };
+        while blocks.len() + 1 < CONCURRENT_BLOCK_COUNT
+            && let next_offset = blocks.back().unwrap_or(&block).rows.end
+            && next_offset < self.cursor.header().range.end
+            // The error is repeated when its block is requested.
+            && let Ok(next_block) = self.start_block(next_offset)
+        {
+            blocks.push_back(next_block);
+        }
+        Ok(block)
+    }
+
+    fn start_block(&self, offset: u64) -> Result<PendingBlock> {
+        let block_rows = self.cursor.select_block(offset)?;
+        let rows = offset..offset + block_rows.count_rows() as u64;
+        let (context, cursor, lease) = (self.context.clone(), self.cursor.clone(), self.lease);
+        let task = tokio::spawn(async move {
+            let rows = cursor.read_block(block_rows).await?;
+            create_plan_block(&context, rows, cursor.blob_columns(), lease).await
+        });
+        Ok(PendingBlock { rows, task: AbortOnDropHandle::new(task) })
+    }
+}

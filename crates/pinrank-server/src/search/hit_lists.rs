@@ -1,0 +1,53 @@
+//! The hits that a search node returns for the queries of one part.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use pinrank_index::Hit;
+use serde::{Deserialize, Serialize};
+
+/// The score, the ID, and the target index above the position, as little-endian words.
+type EncodedHit = [[u8; 8]; 3];
+
+/// The hits of each query in rank order, at a fixed width so that a merge decodes only those that
+/// it uses. [`Hit::target_index`] is an index into the part's segments.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct HitLists {
+    /// The index of each list's first hit, and the number of all hits.
+    offsets: Vec<usize>,
+    pub(super) bytes: Bytes,
+}
+
+impl HitLists {
+    pub fn encode(lists: &[Vec<Hit>]) -> Self {
+        let encode_hit = |hit: &Hit| -> EncodedHit {
+            let address = u64::from(hit.target_index) << 32 | u64::from(hit.position);
+            [hit.score.to_le_bytes(), hit.id.to_le_bytes(), address.to_le_bytes()]
+        };
+        let mut hits = Vec::with_capacity(lists.iter().map(Vec::len).sum());
+        let mut offsets = Vec::with_capacity(lists.len() + 1);
+        offsets.push(0);
+        for list in lists {
+            hits.extend(list.iter().map(encode_hit));
+            offsets.push(hits.len());
+        }
+        Self { offsets, bytes: hits.into_flattened().into_flattened().into() }
+    }
+
+    /// Returns the indexes of the hits of one list.
+    pub fn get_range(&self, list_index: usize) -> Range<usize> {
+        self.offsets[list_index]..self.offsets[list_index + 1]
+    }
+
+    #[inline]
+    pub fn get_hit(&self, hit_index: usize) -> Hit {
+        let [score, id, address]: EncodedHit = self.bytes.as_chunks().0.as_chunks().0[hit_index];
+        let address = u64::from_le_bytes(address);
+        Hit {
+            score: f64::from_le_bytes(score),
+            id: i64::from_le_bytes(id),
+            target_index: (address >> 32) as u32,
+            position: address as u32,
+        }
+    }
+}
