@@ -18,6 +18,7 @@ use super::node_choice::NodeChooser;
 use super::progress::Progress;
 use super::routes::RouteCache;
 use super::waves::{OutgoingPart, WaveSender};
+use crate::search::placement::Member;
 use crate::search::protocol::Part;
 
 /// If groups share cores, a hedge slows down the busy node that it is meant to relieve. So only a
@@ -84,6 +85,11 @@ impl<P: Part> Scatterer<P> {
         checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (health, loads) = (&*self.health, &self.routes.loads);
         let mut stalls = health.subscribe_stalls();
+        // A brief stall costs a bulk request less than repeating its parts would.
+        let is_unresponsive = |node: &Member| match request.is_bulk {
+            true => health.is_suspect(node),
+            false => health.is_unresponsive(node),
+        };
 
         let mut progress = Progress::new(request.segments);
         let mut receivers = FuturesUnordered::new();
@@ -114,8 +120,8 @@ impl<P: Part> Scatterer<P> {
                     let result = result.map_err(|_| Error::unavailable("the coordinator is stopping"))?;
                     progress.record_result(attempt_index, result, |node, ids| loads.track_loads(node, request.snapshot, ids))?;
                 }
-                _ = checks.tick() => progress.check_attempts(health, &mut policy.lock(), min_hedge_delay),
-                _ = stalls.changed() => progress.check_attempts(health, &mut policy.lock(), min_hedge_delay),
+                _ = checks.tick() => progress.check_attempts(is_unresponsive, &mut policy.lock(), min_hedge_delay),
+                _ = stalls.changed() => progress.check_attempts(is_unresponsive, &mut policy.lock(), min_hedge_delay),
             }
         }
         policy.lock().record_request(progress.replies.len(), start_time.elapsed());

@@ -108,12 +108,12 @@ impl NodeChooser<'_> {
         &self,
         history: &mut SegmentHistory,
     ) -> Result<Option<(Availability, Arc<Member>)>> {
-        let choice = self
-            .choose_holder(history)
+        let expects_reply = history.pending_nodes.iter().any(|node| !self.health.is_suspect(node));
+        // A hedge to a node that has stalled too would only lengthen its backlog.
+        let choice = (self.choose_holder(history))
+            .filter(|(availability, _)| !expects_reply || *availability != Availability::Suspect)
             .or_else(|| Some((Availability::Loading, self.choose_substitute(history)?)));
-        if choice.is_some()
-            || history.pending_nodes.iter().any(|node| !self.health.is_suspect(node))
-        {
+        if choice.is_some() || expects_reply {
             history.unreachable_since = None;
             return Ok(choice);
         }

@@ -8,7 +8,6 @@ use pinrank_core::{ErrorCode, FileId, NodeId, Result};
 use tokio::time::Instant;
 
 use super::coverage::Reply;
-use super::health::NodeHealth;
 use super::hedging::HedgePolicy;
 use super::metrics;
 use super::node_choice::{Availability, NodeChooser, SegmentHistory};
@@ -151,14 +150,14 @@ impl<'a, T> Progress<'a, T> {
     /// Reassigns the segments of unresponsive nodes and, within the hedge budget, of slow nodes.
     pub fn check_attempts(
         &mut self,
-        health: &NodeHealth,
+        is_unresponsive: impl Fn(&Member) -> bool,
         policy: &mut HedgePolicy,
         min_hedge_delay: Duration,
     ) {
         let hedge_delay = policy.get_delay().max(min_hedge_delay);
         let mut overdue = Vec::new();
         for attempt in self.attempts.iter_mut().flatten() {
-            let is_unresponsive = health.is_unresponsive(&attempt.node);
+            let is_unresponsive = is_unresponsive(&attempt.node);
             let is_slow = attempt.start_time.elapsed() >= hedge_delay;
             if !attempt.is_overdue && (is_unresponsive || (is_slow && policy.try_acquire_hedge())) {
                 metrics::HEDGES.inc();

@@ -101,7 +101,8 @@ async fn loading_node_gets_no_part_until_its_preload_returns() {
     router.add(move |_: PreloadRequest| signal.clone().cancelled_owned().map(Ok));
     cluster.add_mock_node(0, router).await;
     let node = cluster.add_node(Some(1), create_config()).await;
-    let request = TestTable::create_random(&cluster, &[100]).await.create_request(1, 5, 100);
+    let mut table = TestTable::create_random(&cluster, &[100]).await;
+    let request = table.create_request(1, 5, 100);
     wait_until(|| node.search.get_status().loaded_segment_count == 1).await;
 
     for _ in 0..20 {
