@@ -6,11 +6,16 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
 use pinrank_core::{Error, ErrorCode, Result};
 use tokio::time::Instant;
 
 use super::coordinator::{Coordinator, Health};
 use crate::backoff::wait_before_retry;
+
+/// After every coordinator has refused a call, one refusal ends a read for this long. Otherwise
+/// each excess search would cost a message to every coordinator. See journal/search-overload.md.
+const CLUSTER_OVERLOAD_PERIOD: Duration = Duration::from_millis(100);
 
 /// Whether a call may be sent again.
 #[derive(Clone, Copy)]
@@ -53,12 +58,14 @@ pub(super) struct CoordinatorSet {
     coordinators: Vec<Arc<Coordinator>>,
     next_index: AtomicUsize,
     retry_timeout: Duration,
+    /// When all healthy coordinators last refused one call.
+    cluster_overload_time: Mutex<Option<Instant>>,
 }
 
 impl CoordinatorSet {
     pub fn new(coordinators: Vec<Arc<Coordinator>>, retry_timeout: Duration) -> Self {
         let next_index = rand::random_range(0..coordinators.len()).into();
-        Self { coordinators, next_index, retry_timeout }
+        Self { coordinators, next_index, retry_timeout, cluster_overload_time: Mutex::default() }
     }
 
     /// Orders the coordinators by health. The healthiest rotate, or start with `preferred`.
@@ -108,6 +115,9 @@ impl CoordinatorSet {
                 }
                 tracing::debug!(%error, address = coordinator.address, "repeating a call");
                 if error.code == ErrorCode::Overloaded {
+                    if matches!(kind, CallKind::Idempotent) && self.is_cluster_overloaded() {
+                        break 'rounds error;
+                    }
                     overload_error = Some(error);
                 }
                 let has_healthy_candidate =
@@ -115,6 +125,7 @@ impl CoordinatorSet {
                 if let Some(error) =
                     overload_error.take_if(|_| !has_healthy_candidate && !is_outcome_unknown)
                 {
+                    *self.cluster_overload_time.lock() = Some(Instant::now());
                     break 'rounds error;
                 }
             }
@@ -122,6 +133,12 @@ impl CoordinatorSet {
             round_index += 1;
         };
         Err(if is_outcome_unknown { describe_unknown_outcome(error) } else { error })
+    }
+
+    fn is_cluster_overloaded(&self) -> bool {
+        self.cluster_overload_time
+            .lock()
+            .is_some_and(|time| time.elapsed() < CLUSTER_OVERLOAD_PERIOD)
     }
 
     /// Runs `attempt` on `first`, and on one more coordinator whenever the latest one is late.
