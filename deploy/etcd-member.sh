@@ -126,7 +126,7 @@ transfer_leadership() {
             $8 > best_index { best_index = $8; best_id = $2 }
             END { if (!has_other_leader) print best_id }')
     etcd_endpoint=$local_url
-    [[ $successor ]] && run_etcdctl move-leader "$successor" &>/dev/null
+    [[ $successor ]] && run_etcdctl --command-timeout=10s move-leader "$successor" &>/dev/null
 }
 
 # Every request waits for the leader's disk, and etcd keeps a leader as long as it sends heartbeats.

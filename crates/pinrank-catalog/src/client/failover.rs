@@ -53,7 +53,8 @@ impl Policy {
 pub(super) struct Endpoint {
     pub(super) address: String,
     pub(super) backend: Arc<dyn Backend>,
-    /// Lets watches detect a silent endpoint without messages of their own.
+    /// Counts linearizable calls, by which watches detect a stale endpoint. Renewals do not count:
+    /// a former leader whose disk has stalled still acknowledges them.
     pub(super) success_count: AtomicUsize,
 }
 
@@ -66,7 +67,7 @@ impl Endpoint {
         let response = timeout(limit, self.backend.call(request))
             .await
             .map_err(|_| CallError::Unknown(format!("no reply within {limit:?}")))??;
-        self.success_count.fetch_add(1, Ordering::Relaxed);
+        self.success_count.fetch_add(response.get_revision().is_some().into(), Ordering::Relaxed);
         Ok(response)
     }
 }

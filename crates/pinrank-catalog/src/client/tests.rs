@@ -4,7 +4,8 @@ use futures::StreamExt;
 use pinrank_core::ErrorCode;
 
 use super::*;
-use crate::{Compare, WatchUpdate, encode_value};
+use crate::backend::{Backend, CallResult};
+use crate::{Compare, WatchStream, WatchUpdate, encode_value};
 
 const FREQUENT_FAULTS: FaultConfig = FaultConfig {
     max_delay: Duration::from_millis(40),
@@ -59,6 +60,43 @@ async fn watch_follows_the_preferred_endpoint_instead_of_probing_another() {
     let expected_count = success_count.load(Ordering::Relaxed);
     sleep(Duration::from_secs(60)).await;
     assert_eq!(success_count.load(Ordering::Relaxed), expected_count);
+}
+
+/// A former etcd leader whose disk has stalled. It still acknowledges renewals, without effect.
+struct StalledLeader {
+    inner: Arc<dyn Backend>,
+    stall_time: Instant,
+}
+
+#[async_trait::async_trait]
+impl Backend for StalledLeader {
+    async fn call(&self, request: &Request) -> CallResult<Response> {
+        match request {
+            _ if Instant::now() < self.stall_time => self.inner.call(request).await,
+            Request::RenewLease(_) => Ok(Response::Empty),
+            _ => std::future::pending().await,
+        }
+    }
+
+    async fn watch(&self, range: &KeyRange, from_revision: Revision) -> CallResult<WatchStream> {
+        self.inner.watch(range, from_revision).await
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn idle_client_leaves_an_endpoint_that_answers_only_renewals() {
+    let ttl = CatalogConfig::DEFAULT_MEMBER_TTL;
+    for seed in 0..8 {
+        let inner: Arc<dyn Backend> = Arc::new(LocalBackend::in_memory());
+        let leader = StalledLeader { inner: inner.clone(), stall_time: Instant::now() + ttl };
+        let endpoints =
+            vec![Endpoint::new("leader", Arc::new(leader)), Endpoint::new("other", inner)];
+        let client = Catalog::new(endpoints, ttl, seed);
+        let _mirror = crate::Mirror::<()>::start(client.clone(), "key").await.unwrap();
+        let renewals = client.keep_lease_alive(client.grant_lease(ttl).await.unwrap(), ttl);
+        tokio::time::timeout(3 * ttl, renewals).await.ok();
+        assert_eq!(client.shared.pool.get_preferred_index(), 1, "seed {seed}");
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -10,8 +10,8 @@ use super::{ATTEMPT_TIMEOUT, Catalog, create_probe_query, metrics};
 use crate::backend::Request;
 use crate::{KeyRange, Revision, WatchStream, WatchUpdate};
 
-/// An endpoint that answered no call for this part of the member TTL is probed. With jitter it still
-/// exceeds the interval of renewals, so a node's watches on its preferred endpoint send nothing.
+/// An endpoint that answered no linearizable call for this part of the member TTL is probed. A failed
+/// probe also moves the node's renewals to another endpoint.
 const PROBE_INTERVAL_FRACTION: f64 = 0.467;
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The wait before a watch that failed at once is opened again.

@@ -36,8 +36,10 @@ pub struct Deployment {
 impl Deployment {
     /// Returns `None`, and reports the skipped test, if a program is missing.
     pub async fn start(minio: Option<&Minio>) -> Result<Option<Self>> {
-        if !check_programs(&["etcd", "etcdctl", "openssl", "pgrep"])? {
-            return Ok(None);
+        for program in ["etcd", "etcdctl", "openssl", "pgrep"] {
+            if Command::new(program).arg("--help").output().await.is_err() {
+                return report_skipped_test(&format!("{program} is not on PATH")).map(|()| None);
+            }
         }
         let (directory, ports) =
             (tempfile::tempdir()?, [(); HOST_COUNT].map(|()| find_free_ports()));
@@ -181,14 +183,9 @@ impl Drop for Deployment {
     }
 }
 
-/// Returns `false`, and reports the skipped test, if one of `programs` is missing.
-pub fn check_programs(programs: &[&str]) -> Result<bool> {
-    let directories = Vec::from_iter(std::env::split_paths(&std::env::var("PATH")?));
-    let is_missing = |program: &&&str| !directories.iter().any(|path| path.join(program).exists());
-    let Some(program) = programs.iter().find(is_missing) else { return Ok(true) };
+pub fn report_skipped_test(cause: &str) -> Result<()> {
     // Unlike `eprintln!`, this is not captured by the test harness.
-    writeln!(std::io::stderr(), "SKIPPED: a deployment test; {program} is not on PATH")?;
-    Ok(false)
+    Ok(writeln!(std::io::stderr(), "SKIPPED: a deployment test; {cause}")?)
 }
 
 async fn run_command(command: &mut Command) -> Result<String> {

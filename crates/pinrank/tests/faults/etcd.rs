@@ -8,15 +8,39 @@ use anyhow::Result;
 use pinrank_client::api::PinSnapshot;
 use rustix::process::Signal;
 use tokio::process::Command;
+use tokio::time::sleep;
 
-use crate::deployment::{Deployment, HOST_COUNT, check_programs};
+use crate::deployment::{Deployment, HOST_COUNT, report_skipped_test};
 use crate::harness::*;
 use crate::minio::Minio;
 
-/// Before 3.4.31 and 3.5.13, the resumed leader revokes every etcd lease shorter than its pause.
+/// Longer than the TTL of each etcd lease in these clusters.
+const STALL_DURATION: Duration = Duration::from_secs(13);
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_renewed_lease_survives_a_paused_etcd_leader() -> Result<()> {
-    const PAUSE_DURATION: Duration = Duration::from_secs(13);
+    check_lease_survival(async |deployment, leader| {
+        deployment.send_etcd_signal(leader, Signal::STOP).await?;
+        sleep(STALL_DURATION).await;
+        deployment.send_etcd_signal(leader, Signal::CONT).await
+    })
+    .await
+}
+
+/// Before 3.4.31 and 3.5.13, the former leader then revokes every etcd lease. After a pause it does
+/// so only sometimes.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_renewed_lease_survives_an_etcd_leader_with_a_stalled_disk() -> Result<()> {
+    check_lease_survival(async |deployment, leader| {
+        let process_ids = deployment.list_process_ids(leader, "etcd").await?;
+        delay_syncs_during(&process_ids, STALL_DURATION, sleep(STALL_DURATION)).await
+    })
+    .await
+}
+
+async fn check_lease_survival(
+    stall_leader: impl AsyncFn(&Deployment, usize) -> Result<()>,
+) -> Result<()> {
     let Some(deployment) = Deployment::start(None).await? else { return Ok(()) };
     let client = deployment.connect_client().await?;
     let photos = load_photos(&client).await?;
@@ -25,10 +49,7 @@ async fn a_renewed_lease_survives_a_paused_etcd_leader() -> Result<()> {
     let pin = PinSnapshot { table, version: None, tag: None, ttl_seconds: Some(5) };
     let snapshot = client.open_snapshot(client.call_action(&pin).await?.lease).await?;
 
-    let leader = deployment.find_leader().await?;
-    deployment.send_etcd_signal(leader, Signal::STOP).await?;
-    tokio::time::sleep(PAUSE_DURATION).await;
-    deployment.send_etcd_signal(leader, Signal::CONT).await?;
+    stall_leader(&deployment, deployment.find_leader().await?).await?;
     wait_until(async || deployment.run_etcdctl(&["endpoint", "health"]).await.is_ok()).await;
     check_recorded_history(recorder).await?;
     assert_eq!(read_all_rows(snapshot.scan()).await?.num_rows(), 1000);
@@ -37,31 +58,32 @@ async fn a_renewed_lease_survives_a_paused_etcd_leader() -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_etcd_leader_with_a_slow_disk_transfers_its_leadership() -> Result<()> {
-    if !check_programs(&["strace"])? {
-        return Ok(());
-    }
     let Some(deployment) = Deployment::start(None).await? else { return Ok(()) };
     let recorder = start_recorder(&deployment.connect_client().await?).await?;
     let leader = deployment.find_leader().await?;
     let process_ids = deployment.list_process_ids(leader, "etcd|bash").await?;
-    let mut tracer = Command::new("strace")
-        .args([
-            "-f",
-            "-qq",
-            "-o/dev/null",
-            "-etrace=fdatasync",
-            "-einject=fdatasync:delay_enter=400ms",
-        ])
+    let transfer =
+        wait_until(async || deployment.find_leader().await.is_ok_and(|index| index != leader));
+    delay_syncs_during(&process_ids, Duration::from_millis(400), transfer).await?;
+    check_recorded_history(recorder).await
+}
+
+/// Delays each `fdatasync` of the processes, and of their new children, until `task` completes.
+async fn delay_syncs_during(
+    process_ids: &[i32],
+    delay: Duration,
+    task: impl Future<Output = ()>,
+) -> Result<()> {
+    let tracer = Command::new("strace")
+        .args(["-f", "-qq", "-o/dev/null", "-etrace=fdatasync"])
+        .arg(format!("-einject=fdatasync:delay_enter={}ms", delay.as_millis()))
         .args(process_ids.iter().map(|process_id| format!("-p{process_id}")))
         .kill_on_drop(true)
-        .spawn()?;
-    let has_other_leader =
-        async || deployment.find_leader().await.is_ok_and(|index| index != leader);
+        .status();
     tokio::select! {
-        () = wait_until(has_other_leader) => deployment.wait_for_log(leader, "transferred").await,
-        status = tracer.wait() => eprintln!("SKIPPED: strace cannot attach: {}", status?),
+        () = task => Ok(()),
+        status = tracer => report_skipped_test(&format!("strace cannot attach: {status:?}")),
     }
-    check_recorded_history(recorder).await
 }
 
 #[tokio::test(flavor = "multi_thread")]
