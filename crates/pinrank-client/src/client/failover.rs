@@ -241,3 +241,38 @@ fn describe_unknown_outcome(last_error: Error) -> Error {
         )),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use pinrank_rpc::RpcClient;
+
+    use super::*;
+
+    async fn count_refused_attempts(coordinators: &CoordinatorSet, kind: CallKind<'_>) -> usize {
+        let attempt_count = AtomicUsize::new(0);
+        let refuse_call = async |_| {
+            attempt_count.fetch_add(1, Ordering::Relaxed);
+            Err::<(), _>(Error::overloaded("the queue is full"))
+        };
+        let error = coordinators.call_any(kind, None, refuse_call).await.unwrap_err();
+        assert_eq!(error.code, ErrorCode::Overloaded);
+        attempt_count.into_inner()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_reads_skip_other_coordinators_after_all_have_refused() {
+        let client = RpcClient::new(String::new(), None);
+        let coordinators = (1..=3).map(|port| {
+            Arc::new(
+                Coordinator::new(format!("127.0.0.1:{port}"), client.clone(), client.clone())
+                    .unwrap(),
+            )
+        });
+        let coordinators = CoordinatorSet::new(coordinators.collect(), Duration::from_secs(30));
+        assert_eq!(count_refused_attempts(&coordinators, CallKind::Idempotent).await, 3);
+        assert_eq!(count_refused_attempts(&coordinators, CallKind::Idempotent).await, 1);
+        assert_eq!(count_refused_attempts(&coordinators, CallKind::Write).await, 3);
+        tokio::time::sleep(CLUSTER_OVERLOAD_PERIOD).await;
+        assert_eq!(count_refused_attempts(&coordinators, CallKind::Idempotent).await, 3);
+    }
+}
