@@ -8,6 +8,7 @@ use arrow::buffer::BooleanBuffer;
 use pinrank_core::{compare_ranks, compute_score};
 use pinrank_index::{ScanQuery, ScanTarget};
 use rand::prelude::*;
+use rand_distr::StandardNormal;
 use rayon::prelude::*;
 
 use crate::dataset::{Dataset, compute_norm};
@@ -58,11 +59,15 @@ impl Workload {
         let mut rng = SmallRng::seed_from_u64(4);
         let mut vectors: Vec<_> =
             dataset.queries.chunks(dataset.dimension).map(Vec::from).collect();
-        match self.variant {
-            // Each of these needs its own brute-force ranking.
-            Variant::Distant => vectors.truncate(16),
-            Variant::Foreign => vectors.iter_mut().for_each(|vector| skew_vector(&mut rng, vector)),
-            _ => {}
+        let center = vectors[0].clone();
+        let deviation = compute_norm(&center) / (center.len() as f32).sqrt();
+        for (value, center) in vectors.iter_mut().flatten().zip(center.iter().cycle()) {
+            let noise: f32 = rng.sample(StandardNormal);
+            match self.variant {
+                Variant::Distant => *value = center + deviation * noise / 10.0,
+                Variant::Foreign => *value = deviation * noise.powi(3),
+                _ => {}
+            }
         }
         let select_randomly =
             |rate| BooleanBuffer::collect_bool(dataset.row_count(), |_| rng.random_bool(rate));
@@ -70,9 +75,7 @@ impl Workload {
             Variant::Masked(rate) => [rate].map(select_randomly).into(),
             Variant::Mixed => [1.0, 0.05, 0.5, 0.01, 0.85, 0.15].map(select_randomly).into(),
             Variant::Foreign => [1.0].map(select_randomly).into(),
-            Variant::Distant => {
-                vectors.iter().map(|vector| select_distant_rows(dataset, vector)).collect()
-            }
+            Variant::Distant => vec![select_distant_rows(dataset, &center)],
         };
         let mut expected_ids = rank_all_rows(dataset, &vectors[0]);
         expected_ids.retain(|&id| selections[0].value(id as usize));
@@ -89,14 +92,6 @@ impl Workload {
         });
         (queries.collect(), expected_ids)
     }
-}
-
-/// Replaces `vector` by a heavy-tailed positive one of the same norm.
-fn skew_vector(rng: &mut SmallRng, vector: &mut [f32]) {
-    let norm = compute_norm(vector);
-    vector.fill_with(|| rng.random::<f32>().powi(8));
-    let factor = norm / compute_norm(vector);
-    vector.iter_mut().for_each(|value| *value *= factor);
 }
 
 fn select_distant_rows(dataset: &Dataset, query: &[f32]) -> BooleanBuffer {
