@@ -1,25 +1,28 @@
 //! Row sets with one 64-bit word for each tile.
 
-use std::ops::Range;
+use std::sync::{Arc, Weak};
 
 use arrow::buffer::BooleanBuffer;
+use parking_lot::Mutex;
 
-use crate::kernel::TILE_ROWS;
+use crate::codes::RowOrder;
+use crate::kernel::{Kernel, TILE_ROWS};
 
-/// A set of rows of one segment. It is valid for the index that created it and for that index's
-/// optimized form.
-#[derive(Clone, Debug)]
+/// A set of rows of one segment. It is valid for every index of that segment.
+#[derive(Debug)]
 pub struct RowMask {
-    /// Bits past the segment's last row are zero.
-    words: Vec<u64>,
+    /// One bit for each position. Bits past the segment's last row are zero.
+    words: Arc<[u64]>,
     row_count: usize,
+    /// The order of the latest scan of reordered codes, and one bit for each of its slots.
+    reordered: Mutex<(Weak<RowOrder>, Arc<[u64]>)>,
 }
 
 impl RowMask {
     pub(crate) fn from_selection(selection: &BooleanBuffer) -> Self {
         let word_count = selection.len().div_ceil(TILE_ROWS);
         let words = selection.bit_chunks().iter_padded().take(word_count).collect();
-        Self { words, row_count: selection.count_set_bits() }
+        Self { words, row_count: selection.count_set_bits(), reordered: Mutex::default() }
     }
 
     /// Returns the number of selected rows, in constant time.
@@ -27,31 +30,58 @@ impl RowMask {
         self.row_count
     }
 
-    /// Returns the heap size of the mask.
+    /// Returns the heap size of the mask, including the reordered copy that a scan may add.
     pub fn memory_bytes(&self) -> usize {
-        size_of_val(self.words.as_slice())
+        2 * size_of_val(self.words())
     }
 
     pub(crate) fn words(&self) -> &[u64] {
         &self.words
     }
 
-    /// Returns the rows of each of `tiles` that are in both masks.
-    pub(crate) fn intersect_words(
-        &self,
-        other: &Self,
-        tiles: Range<usize>,
-    ) -> impl Iterator<Item = u64> {
-        self.words[tiles.clone()].iter().zip(&other.words[tiles]).map(|(left, right)| left & right)
+    /// Returns one bit for each slot of `order`, or for each position if it is `None`.
+    pub(crate) fn get_slot_words(&self, order: Option<&Arc<RowOrder>>) -> Arc<[u64]> {
+        let Some(order) = order else { return self.words.clone() };
+        let mut reordered = self.reordered.lock();
+        if reordered.0.as_ptr() != Arc::as_ptr(order) {
+            let tiles = order.positions.chunks(TILE_ROWS);
+            let kernel = Kernel::get_default();
+            let words = tiles.map(|positions| {
+                kernel.vectorize(
+                    #[inline(always)]
+                    |_| gather_bits(&self.words, positions),
+                )
+            });
+            *reordered = (Arc::downgrade(order), words.collect());
+        }
+        reordered.1.clone()
     }
 
-    pub(crate) fn clear_position(&mut self, position: usize) {
-        if let Some(word) = self.words.get_mut(position / TILE_ROWS) {
-            let bit = 1 << (position % TILE_ROWS);
-            self.row_count -= usize::from(*word & bit != 0);
-            *word &= !bit;
+    /// Returns this mask without `positions`.
+    pub(crate) fn clear_positions(&self, positions: impl IntoIterator<Item = u32>) -> Self {
+        let (mut words, mut row_count) = (self.words.clone(), self.row_count);
+        let copied_words = Arc::make_mut(&mut words);
+        for position in positions {
+            if let Some(word) = copied_words.get_mut(position as usize / TILE_ROWS) {
+                let bit = 1 << (position as usize % TILE_ROWS);
+                row_count -= usize::from(*word & bit != 0);
+                *word &= !bit;
+            }
         }
+        Self { words, row_count, reordered: Mutex::default() }
     }
+}
+
+#[inline(always)]
+pub(crate) fn is_bit_set(words: &[u64], index: usize) -> bool {
+    words[index / TILE_ROWS] >> (index % TILE_ROWS) & 1 == 1
+}
+
+/// Returns the bits of `words` at up to 64 `positions`.
+#[inline(always)]
+fn gather_bits(words: &[u64], positions: &[u32]) -> u64 {
+    let bits = positions.iter().map(|&position| u64::from(is_bit_set(words, position as usize)));
+    bits.rfold(0, |word, bit| word << 1 | bit)
 }
 
 /// Returns the word that selects every row of tile `tile_index` among `row_count` rows.

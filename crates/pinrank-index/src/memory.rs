@@ -19,10 +19,11 @@ pub fn allocate_zeroed<T: Pod>(length: usize) -> Vec<T> {
     elements
 }
 
-/// Starts loading all of `lines`.
+/// Starts loading all of `elements`.
 #[inline(always)]
-pub fn prefetch_lines(lines: &[Line]) {
-    (0..lines.len()).for_each(|index| prefetch_element(lines, index));
+pub fn prefetch_elements<T>(elements: &[T]) {
+    let indexes = (0..elements.len()).step_by(LINE_BYTES / size_of::<T>());
+    indexes.for_each(|index| prefetch_element(elements, index));
 }
 
 /// Starts loading the cache line that holds the start of `elements[index]`. Any index is harmless.
@@ -37,4 +38,16 @@ pub fn prefetch_element<T>(elements: &[T], index: usize) {
     }
     #[cfg(not(target_arch = "x86_64"))]
     let _ = address;
+}
+
+/// Like `Vec::retain`, but without a branch to mispredict.
+#[inline(always)]
+pub fn retain_branchless<T: Copy>(elements: &mut Vec<T>, is_kept: impl Fn(T) -> bool) {
+    let (slice, mut kept_count) = (elements.as_mut_slice(), 0);
+    for index in 0..slice.len() {
+        let element = slice[index];
+        slice[kept_count] = element;
+        kept_count += usize::from(is_kept(element));
+    }
+    elements.truncate(kept_count);
 }

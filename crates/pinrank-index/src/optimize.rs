@@ -2,56 +2,33 @@
 
 use std::sync::Arc;
 
-use crate::codes::{Basis, Frame, NibbleCodes, Prefilter, PrefixCodes, RowCodes, sample_rows};
+use crate::codes::{
+    Frame, LinearQuery, NibbleCodes, Precision, Prefilter, PrefixCodes, PrefixQuantizer, RowCodes,
+    choose_axis_count, sample_rows,
+};
 use crate::kernel::{TILE_ROWS, TileBuffer};
 use crate::scan::cost::estimate_relative_cost;
 use crate::{Kernel, ScanQuery, ScanTarget, Scanner, SegmentIndex};
 
 /// Below this, encoding a second form of each query costs about as much as a prefilter saves.
 const MIN_ROWS: usize = 8192;
-/// Fitting a basis takes time cubic in the dimension, and the proof assumes this limit.
-const MAX_PREFIX_SOURCE_DIMENSION: usize = 1024;
 const SAMPLE_ROWS: usize = 4096;
 const PROBE_QUERIES: usize = 60;
 /// A probe query asks for one row in this many.
 const PROBE_SELECTIVITY: usize = 4096;
 /// About this many times more rows survive a scan's rising threshold than its final one.
 const THRESHOLD_SLACK: f64 = 2.0;
-/// The survivors of a typical query, which asks for fewer rows, over those of a probe query.
-const TYPICAL_SURVIVAL_FACTOR: f64 = 0.5;
 /// The batch sizes whose costs count equally.
 const BATCH_SIZES: [usize; 3] = [1, 16, 256];
+/// Rows are clustered if at most this fraction of them survives half of a PCA prefix. Otherwise
+/// most tiles would survive it in any order.
+const MAX_CLUSTERED_SURVIVAL: f64 = 0.1;
 /// A prefilter must reduce the estimated cost to at most this fraction.
 const MAX_RELATIVE_COST: f64 = 0.97;
 
-/// A prefilter with the fraction of row-query pairs that survived it in the probe.
-pub struct ProbedPrefilter {
-    pub prefilter: Prefilter,
-    survival_rate: f64,
-}
-
-impl ProbedPrefilter {
-    /// Returns the cost of a typical pass with the prefilter over that without it.
-    pub fn estimate_typical_cost(&self, dimension: usize, query_count: usize) -> f64 {
-        self.estimate_cost(dimension, query_count, TYPICAL_SURVIVAL_FACTOR)
-    }
-
-    fn estimate_cost(&self, dimension: usize, query_count: usize, survival_factor: f64) -> f64 {
-        let pairs_per_row = survival_factor * self.survival_rate * query_count as f64;
-        estimate_relative_cost(&self.prefilter, dimension, query_count, pairs_per_row)
-    }
-
-    fn estimate_mean_cost(&self, dimension: usize) -> f64 {
-        // A scan bypasses a prefilter that does not pay for its batch.
-        let costs =
-            BATCH_SIZES.map(|count| self.estimate_cost(dimension, count, THRESHOLD_SLACK).min(1.0));
-        costs.iter().sum::<f64>() / costs.len() as f64
-    }
-}
-
-/// Returns the prefilter with the lowest estimated scan cost, followed by its first half if it is a
-/// PCA prefix, or `None` if none pays.
-pub fn build_prefilters(index: &SegmentIndex) -> Option<Vec<ProbedPrefilter>> {
+/// Returns the prefilter with the lowest estimated scan cost, and the row codes in its order, or
+/// `None` if none pays.
+pub fn build_prefilter(index: &SegmentIndex) -> Option<(Arc<RowCodes>, Prefilter)> {
     let codes = index.codes.as_ref().filter(|_| index.row_count() >= MIN_ROWS)?;
     let (dimension, frame) = (index.dimension, &codes.frame);
     let sample = sample_rows(&index.vectors, dimension, SAMPLE_ROWS).collect::<Vec<_>>().concat();
@@ -59,37 +36,58 @@ pub fn build_prefilters(index: &SegmentIndex) -> Option<Vec<ProbedPrefilter>> {
 
     let sample_codes = Arc::new(RowCodes::build(index.metric, dimension, &sample));
     let nibbles = Prefilter::Nibbles(NibbleCodes::build(sample_codes.clone()));
-    let mut best = probe.measure_prefilter(&sample_codes.frame, nibbles);
-    if dimension <= MAX_PREFIX_SOURCE_DIMENSION
-        && let Some(basis) = Basis::fit(frame, &sample)
+    let nibble_cost = probe.estimate_cost(&sample_codes.frame, &nibbles);
+    if let Some(axis_count) = choose_axis_count(dimension)
+        && let Some(quantizer) = PrefixQuantizer::fit(frame, &sample, axis_count)
     {
-        for axis_count in list_prefix_dimensions(dimension) {
-            let prefix = PrefixCodes::build(frame, basis.take_axes(axis_count), &sample);
-            let option = probe.measure_prefilter(frame, Prefilter::Prefix(prefix));
-            if option.estimate_mean_cost(dimension) < best.estimate_mean_cost(dimension) {
-                best = option;
+        let (prefix, _) = PrefixCodes::build(frame, quantizer.clone(), &sample, false);
+        let prefix = Prefilter::Prefix(prefix);
+        if probe.estimate_cost(frame, &prefix) < nibble_cost.min(MAX_RELATIVE_COST) {
+            let clusters_rows =
+                probe.measure_survival(frame, &prefix, Precision::Half) <= MAX_CLUSTERED_SURVIVAL;
+            let (prefix, order) =
+                PrefixCodes::build(frame, quantizer, &index.vectors, clusters_rows);
+            let codes = order.map_or(codes.clone(), |order| Arc::new(codes.reorder_rows(order)));
+            return Some((codes, Prefilter::Prefix(prefix)));
+        }
+    }
+    (nibble_cost <= MAX_RELATIVE_COST)
+        .then(|| (codes.clone(), Prefilter::Nibbles(NibbleCodes::build(codes.clone()))))
+}
+
+/// Returns, for each of the first `tile_count` tiles, the rows that survive `prefilter`. Only a
+/// PCA prefix has more than one `precision`.
+pub fn list_survivors(
+    kernel: Kernel,
+    prefilter: &Prefilter,
+    precision: Precision,
+    tile_count: usize,
+    (query, threshold): (&LinearQuery, f64),
+) -> Vec<u64> {
+    let mut words = vec![0; tile_count];
+    let tiles = words.chunks_mut(1).enumerate();
+    match prefilter {
+        Prefilter::Nibbles(nibbles) => {
+            let (code, mut buffer) = (nibbles.encode_query(kernel, query), TileBuffer::default());
+            for (tile_index, words) in tiles {
+                let tile = nibbles.load_tile(kernel, tile_index, &mut buffer);
+                kernel.scan_tile(tile, &[code.with_threshold(threshold)], words, &[]);
+            }
+        }
+        Prefilter::Prefix(prefix) => {
+            let codes = [prefix.quantizer.encode_query(kernel, query)];
+            let queries = prefix.quantizer.pack_queries(&codes, &[threshold], precision);
+            for (tile_index, words) in tiles {
+                let mut tile = prefix.get_full_tile(tile_index);
+                if precision == Precision::Half {
+                    (tile.codes[1], tile.errors) = (&[], prefix.get_half_tile(tile_index).errors);
+                }
+                kernel.scan_prefix(&tile, &queries, &[0], words, [&[]; 2]);
+                words[0] |= prefix.get_unbounded_rows(tile_index);
             }
         }
     }
-    (best.estimate_mean_cost(dimension) <= MAX_RELATIVE_COST).then(|| {
-        let Prefilter::Prefix(sampled) = &best.prefilter else {
-            let prefilter = Prefilter::Nibbles(NibbleCodes::build(codes.clone()));
-            return vec![ProbedPrefilter { prefilter, ..best }];
-        };
-        let prefix = PrefixCodes::build(frame, sampled.basis.clone(), &index.vectors);
-        let mut half = probe.measure_prefilter(frame, Prefilter::Prefix(sampled.take_half()));
-        half.prefilter = Prefilter::Prefix(prefix.take_half());
-        vec![ProbedPrefilter { prefilter: Prefilter::Prefix(prefix), ..best }, half]
-    })
-}
-
-/// Returns multiples of 8 from 1/16 to 6/16 of `dimension`. Longer prefixes would take more memory
-/// than 4-bit codes.
-fn list_prefix_dimensions(dimension: usize) -> Vec<usize> {
-    let lengths = (1..=6).map(|sixteenths| dimension * sixteenths / 16 / 8 * 8);
-    let mut lengths: Vec<usize> = lengths.filter(|&length| length > 0).collect();
-    lengths.dedup();
-    lengths
+    words
 }
 
 /// Rows of a segment used as queries, each with the threshold at which its search ends.
@@ -122,21 +120,31 @@ impl Probe {
         }
     }
 
-    /// Measures the survival rate of `prefilter`, which encodes the sample.
-    fn measure_prefilter(&self, frame: &Frame, prefilter: Prefilter) -> ProbedPrefilter {
-        let kernel = Kernel::get_default();
-        let mut buffer = TileBuffer::default();
-        let mut survivor_count = 0;
-        for (vector, threshold) in &self.queries {
-            let code = prefilter.encode_query(kernel, &frame.transform_query(vector));
-            for tile_index in 0..self.sample_tile_count {
-                let tile = prefilter.load_tile(kernel, tile_index, &mut buffer);
-                let mut words = [0];
-                kernel.scan_tile(tile, &[code.with_threshold(*threshold)], &mut words, &[]);
-                survivor_count += words[0].count_ones();
-            }
-        }
+    /// Returns the fraction of the row-query pairs that survive `prefilter`, which encodes the sample.
+    fn measure_survival(&self, frame: &Frame, prefilter: &Prefilter, precision: Precision) -> f64 {
+        let words = self.queries.iter().flat_map(|(vector, threshold)| {
+            let query = (&frame.transform_query(vector), *threshold);
+            list_survivors(
+                Kernel::get_default(),
+                prefilter,
+                precision,
+                self.sample_tile_count,
+                query,
+            )
+        });
         let pair_count = self.queries.len() * self.sample_tile_count * TILE_ROWS;
-        ProbedPrefilter { prefilter, survival_rate: f64::from(survivor_count) / pair_count as f64 }
+        f64::from(words.map(u64::count_ones).sum::<u32>()) / pair_count as f64
+    }
+
+    /// Returns the cost of scans with `prefilter` over that without it.
+    fn estimate_cost(&self, frame: &Frame, prefilter: &Prefilter) -> f64 {
+        let survival_rate = self.measure_survival(frame, prefilter, Precision::Full);
+        let costs = BATCH_SIZES.map(|query_count| {
+            let pairs_per_row = THRESHOLD_SLACK * survival_rate * query_count as f64;
+            // A scan bypasses a prefilter that does not pay for its batch.
+            estimate_relative_cost(prefilter, frame.dimension(), query_count, pairs_per_row)
+                .min(1.0)
+        });
+        costs.iter().sum::<f64>() / costs.len() as f64
     }
 }

@@ -1,13 +1,11 @@
 //! The requests and results of a scan.
 
 use std::cmp::Ordering;
-use std::ops::Range;
 use std::sync::Arc;
 
 use pinrank_core::compare_ranks;
 
-use crate::kernel::TILE_ROWS;
-use crate::mask::create_full_word;
+use crate::mask::is_bit_set;
 use crate::{RowMask, SegmentIndex};
 
 /// One segment of a query. A row matches if it is in both masks; `None` selects every row.
@@ -28,8 +26,8 @@ impl ScanTarget {
             (None, None) => self.index.row_count(),
             (Some(mask), None) | (None, Some(mask)) => mask.row_count(),
             (Some(filter), Some(live)) => {
-                let words = filter.intersect_words(live, 0..filter.words().len());
-                words.map(|word| word.count_ones() as usize).sum()
+                let words = filter.words().iter().zip(live.words());
+                words.map(|(left, right)| (left & right).count_ones() as usize).sum()
             }
         }
     }
@@ -40,24 +38,11 @@ impl ScanTarget {
         self.iter_masks().map(|mask| mask.row_count() as f64 / row_count).product()
     }
 
-    /// Appends the matching rows of each of `tiles` to `output`.
-    pub(crate) fn append_words(&self, tiles: Range<usize>, output: &mut Vec<u64>) {
-        match (&self.filter, &self.live) {
-            (None, None) => {
-                let row_count = self.index.row_count();
-                output.extend(tiles.map(|tile_index| create_full_word(row_count, tile_index)));
-            }
-            (Some(mask), None) | (None, Some(mask)) => output.extend(&mask.words()[tiles]),
-            (Some(filter), Some(live)) => output.extend(filter.intersect_words(live, tiles)),
-        }
-    }
-
     pub(crate) fn contains(&self, position: usize) -> bool {
-        self.iter_masks()
-            .all(|mask| mask.words()[position / TILE_ROWS] >> (position % TILE_ROWS) & 1 == 1)
+        self.iter_masks().all(|mask| is_bit_set(mask.words(), position))
     }
 
-    fn iter_masks(&self) -> impl Iterator<Item = &Arc<RowMask>> {
+    pub(crate) fn iter_masks(&self) -> impl Iterator<Item = &Arc<RowMask>> {
         self.filter.iter().chain(&self.live)
     }
 }

@@ -8,7 +8,7 @@ use pinrank_core::Metric;
 
 use crate::RowMask;
 use crate::codes::{Prefilter, RowCodes};
-use crate::optimize::{ProbedPrefilter, build_prefilters};
+use crate::optimize::build_prefilter;
 
 /// The rounding margins of the bounds hold up to this dimension.
 const MAX_PROVED_DIMENSION: usize = 4096;
@@ -25,8 +25,7 @@ pub struct SegmentIndex {
     pub(crate) ids: ScalarBuffer<i64>,
     /// `None` below [`MIN_ENCODED_ROWS`]: every matching row is then scored exactly.
     pub(crate) codes: Option<Arc<RowCodes>>,
-    /// The prefilter, if any, followed by the shorter forms that share its codes.
-    prefilters: Arc<[ProbedPrefilter]>,
+    pub(crate) prefilter: Option<Arc<Prefilter>>,
 }
 
 impl SegmentIndex {
@@ -47,17 +46,17 @@ impl SegmentIndex {
         assert_eq!(vectors.len(), ids.len() * dimension, "vectors must hold one row for each ID");
         let codes = (ids.len() >= MIN_ENCODED_ROWS)
             .then(|| Arc::new(RowCodes::build(metric, dimension, &vectors)));
-        Self { metric, dimension, vectors, ids, codes, prefilters: Arc::default() }
+        Self { metric, dimension, vectors, ids, codes, prefilter: None }
     }
 
     /// Returns this index with the prefilter that suits its rows best, or `None` if none would
-    /// make it faster. It blocks and uses one core. The result shares this index's memory and
-    /// accepts its masks.
+    /// make it faster. It blocks and uses one core. The result accepts the masks of this index.
     pub fn optimize(&self) -> Option<Self> {
-        if !self.prefilters.is_empty() {
+        if self.prefilter.is_some() {
             return None;
         }
-        Some(Self { prefilters: build_prefilters(self)?.into(), ..self.clone() })
+        let (codes, prefilter) = build_prefilter(self)?;
+        Some(Self { codes: Some(codes), prefilter: Some(Arc::new(prefilter)), ..self.clone() })
     }
 
     /// Returns the number of rows.
@@ -68,7 +67,7 @@ impl SegmentIndex {
     /// Returns the heap size of the scan structures, without the shared vectors and IDs.
     pub fn memory_bytes(&self) -> usize {
         self.codes.as_deref().map_or(0, RowCodes::memory_bytes)
-            + self.prefilters.iter().map(|probed| probed.prefilter.memory_bytes()).sum::<usize>()
+            + self.prefilter.as_deref().map_or(0, Prefilter::memory_bytes)
     }
 
     /// Returns the mask of the positions set in `selection`.
@@ -86,18 +85,17 @@ impl SegmentIndex {
         mask: Option<&RowMask>,
         positions: impl IntoIterator<Item = u32>,
     ) -> RowMask {
-        let select_all = || self.create_mask(&BooleanBuffer::new_set(self.row_count()));
-        let mut mask = mask.cloned().unwrap_or_else(select_all);
-        positions.into_iter().for_each(|position| mask.clear_position(position as usize));
-        mask
+        match mask {
+            Some(mask) => mask.clear_positions(positions),
+            None => self
+                .create_mask(&BooleanBuffer::new_set(self.row_count()))
+                .clear_positions(positions),
+        }
     }
 
-    /// Returns the prefilter with the lowest estimated cost for a pass of `query_count` queries.
-    pub(crate) fn choose_prefilter(&self, query_count: usize) -> Option<&Prefilter> {
-        let costs = self.prefilters.iter().map(|probed| {
-            (probed.estimate_typical_cost(self.dimension, query_count), &probed.prefilter)
-        });
-        Some(costs.min_by(|left, right| left.0.total_cmp(&right.0))?.1)
+    /// Returns whether the codes hold the rows in cluster order.
+    pub(crate) fn is_reordered(&self) -> bool {
+        self.codes.as_ref().is_some_and(|codes| codes.order.is_some())
     }
 
     pub(crate) fn get_vector(&self, position: usize) -> &[f32] {
@@ -108,11 +106,12 @@ impl SegmentIndex {
 impl fmt::Debug for SegmentIndex {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{} x {} {} index", self.row_count(), self.dimension, self.metric)?;
-        match self.prefilters.first().map(|probed| &probed.prefilter) {
+        match self.prefilter.as_deref() {
             None => Ok(()),
             Some(Prefilter::Nibbles(_)) => write!(formatter, " with 4-bit codes"),
             Some(Prefilter::Prefix(prefix)) => {
-                write!(formatter, " with a PCA prefix of {}", prefix.dimension())
+                let order = if self.is_reordered() { " in cluster order" } else { "" };
+                write!(formatter, " with a PCA prefix of {}{order}", prefix.dimension())
             }
         }
     }

@@ -182,11 +182,39 @@ fn the_prefilter_suits_the_rows_and_fits_200_bytes() {
         let expected = if case.1 == Distribution::Uniform { "4-bit" } else { "PCA" };
         assert!(format!("{index:?}").contains(expected), "{index:?}");
         assert!(index.memory_bytes() / index.row_count() <= 200);
-        // The smallest batches read only half of a PCA prefix.
         for query_count in [8, 1, 2] {
             table.check_batch(rng, query_count, &[1, 10]);
         }
     });
+}
+
+#[test]
+fn rows_in_cluster_order_are_exact() {
+    use Distribution::*;
+    let distributions =
+        [LowRank, HugeLowRank, SubnormalLowRank, OffsetLowRank, LowRankTies, LowRankOutliers];
+    for_each_case(&distributions, |rng, case| {
+        let dimension = rng.random_range(60..100);
+        let table = Table::generate(rng, case, dimension, &[8_200, 100]);
+        let description = format!("{:?}", table.segments[0].index);
+        assert!(description.contains("cluster order"), "{case:?}: {description}");
+        for query_count in [2, 150] {
+            table.check_batch(rng, query_count, &[1, 10, 300]);
+        }
+    });
+}
+
+#[test]
+fn one_mask_serves_indexes_with_different_row_orders() {
+    let rng = &mut StdRng::seed_from_u64(3);
+    let tables = [Distribution::LowRank, Distribution::Uniform, Distribution::LowRank]
+        .map(|distribution| Table::generate(rng, (Metric::L2, distribution), 64, &[8_200]));
+    let (targets, matches) = tables[0].select_rows(rng, 0.5, 0.1);
+    let cases = tables.map(|table| {
+        let target = ScanTarget { index: table.segments[0].index.clone(), ..targets[0].clone() };
+        table.generate_query(rng, &(Arc::new([target]), matches.clone()), 20)
+    });
+    assert_results(cases.into(), 3, "shared masks");
 }
 
 #[test]

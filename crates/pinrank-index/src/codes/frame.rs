@@ -10,6 +10,7 @@ use super::{compute_dot, power_of_two};
 const CENTER_SAMPLE_ROWS: usize = 1024;
 
 /// The origin and length unit of a segment's residuals.
+#[derive(Clone)]
 pub struct Frame {
     metric: Metric,
     center: Vec<f64>,

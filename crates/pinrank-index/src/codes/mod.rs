@@ -4,6 +4,7 @@
 mod bound_tests;
 mod frame;
 mod nibbles;
+mod order;
 mod prefix;
 mod quantize;
 mod rows;
@@ -11,13 +12,11 @@ mod terms;
 
 pub use frame::{Frame, LinearQuery, sample_rows};
 pub use nibbles::NibbleCodes;
-pub use prefix::{Basis, PrefixCodes};
+pub use order::RowOrder;
+pub use prefix::{PrefixCodes, PrefixQuantizer, PrefixQuery, choose_axis_count};
 pub use quantize::QueryCode;
 pub use rows::RowCodes;
 pub use terms::{Precision, RowTerms};
-
-use crate::kernel::{Kernel, Tile, TileBuffer};
-use crate::memory::Line;
 
 /// Shorter codes in tile order. A scan streams them instead of the row codes, and reads the row
 /// codes only of the rows that they cannot discard.
@@ -29,48 +28,10 @@ pub enum Prefilter {
 }
 
 impl Prefilter {
-    /// Returns the number of products in one row-query bound.
-    pub fn dimension(&self) -> usize {
-        match self {
-            Self::Nibbles(nibbles) => nibbles.dimension(),
-            Self::Prefix(prefix) => prefix.dimension(),
-        }
-    }
-
     pub fn memory_bytes(&self) -> usize {
         match self {
             Self::Nibbles(nibbles) => nibbles.memory_bytes(),
             Self::Prefix(prefix) => prefix.memory_bytes(),
-        }
-    }
-
-    #[inline(always)]
-    pub fn encode_query(&self, kernel: Kernel, query: &LinearQuery) -> QueryCode {
-        match self {
-            Self::Nibbles(nibbles) => nibbles.encode_query(kernel, query),
-            Self::Prefix(prefix) => prefix.encode_query(kernel, query),
-        }
-    }
-
-    /// Returns a tile. What is not stored in the kernel's format is decoded into `buffer`.
-    pub fn load_tile<'a>(
-        &'a self,
-        kernel: Kernel,
-        tile_index: usize,
-        buffer: &'a mut TileBuffer,
-    ) -> Tile<'a> {
-        match self {
-            Self::Nibbles(nibbles) => nibbles.load_tile(kernel, tile_index, buffer),
-            Self::Prefix(prefix) => prefix.load_tile(kernel, tile_index, buffer),
-        }
-    }
-
-    /// Returns the memory that [`Self::load_tile`] reads: the codes and the terms.
-    #[inline(always)]
-    pub fn get_tile_lines(&self, tile_index: usize) -> [&[Line]; 2] {
-        match self {
-            Self::Nibbles(nibbles) => nibbles.get_tile_lines(tile_index),
-            Self::Prefix(prefix) => prefix.get_tile_lines(tile_index),
         }
     }
 }

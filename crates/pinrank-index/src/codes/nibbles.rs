@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::terms::unpack_terms;
 use super::{LinearQuery, Precision, QueryCode, RowCodes};
-use crate::kernel::{Kernel, TILE_ROWS, Tile, TileBuffer, count_tile_lines};
+use crate::kernel::{Kernel, TILE_ROWS, Tile, TileBuffer, count_tile_lines, list_tile_slots};
 use crate::memory::{LINE_BYTES, Line, allocate_zeroed};
 
 /// Tiles in which one line holds the high nibbles of two. The terms are those of the row codes.
@@ -17,12 +17,12 @@ pub struct NibbleCodes {
 impl NibbleCodes {
     pub fn build(rows: Arc<RowCodes>) -> Self {
         let lines_per_tile = count_tile_lines(rows.frame.dimension()) / 2;
-        let positions: Vec<u32> = (0..rows.row_count() as u32).collect();
-        let tiles = positions.chunks(TILE_ROWS);
-        let mut lines = allocate_zeroed::<Line>(tiles.len() * lines_per_tile);
+        let tile_count = rows.row_count().div_ceil(TILE_ROWS);
+        let mut lines = allocate_zeroed::<Line>(tile_count * lines_per_tile);
         let mut buffer = TileBuffer::default();
-        for (positions, packed_lines) in tiles.zip(lines.chunks_exact_mut(lines_per_tile)) {
-            let tile = rows.gather_tile(Kernel::get_default(), positions, &mut buffer);
+        for (tile_index, packed_lines) in lines.chunks_exact_mut(lines_per_tile).enumerate() {
+            let slots = &list_tile_slots(rows.row_count(), tile_index);
+            let tile = rows.gather_tile(Kernel::get_default(), slots, &mut buffer);
             for (packed, [first, second]) in packed_lines.iter_mut().zip(tile.codes.as_chunks().0) {
                 packed.0 =
                     std::array::from_fn(|index| first.0[index] & 0xF0 | second.0[index] >> 4);

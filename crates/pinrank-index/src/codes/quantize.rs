@@ -8,8 +8,8 @@ use crate::memory::{LINE_BYTES, Line, allocate_zeroed};
 pub const ZERO_POINT: u8 = 128;
 /// The typical relative error of 8-bit codes. It affects only how tight the bound is.
 pub const INT8_RELATIVE_ERROR: f64 = 0.0065;
+pub const MAX_ROW_CODE: f64 = 127.0;
 
-const MAX_ROW_CODE: f64 = 127.0;
 /// Adding this rounds a small value to an integer, which ends up in the low mantissa bits.
 const ROUNDING_OFFSET: f64 = 1.5 * power_of_two(52);
 
@@ -39,11 +39,10 @@ pub struct QueryCode {
     margin: f64,
 }
 
-/// Writes the 8-bit codes of `values` and returns their scale, which is at least about `min_scale`
-/// and whose low 16 bits are zero.
+/// Writes the 8-bit codes of `values` and returns their scale, whose low 16 bits are zero.
 #[inline(always)]
-pub fn quantize_row(values: &[f64], min_scale: f64, codes: &mut [u8]) -> f32 {
-    let scale = (find_max_magnitude(values) / MAX_ROW_CODE).max(min_scale).max(power_of_two(-60));
+pub fn quantize_row(values: &[f64], codes: &mut [u8]) -> f32 {
+    let scale = (find_max_magnitude(values) / MAX_ROW_CODE).max(power_of_two(-60));
     let scale = f32::from_bits((scale as f32).to_bits().next_multiple_of(1 << 16));
     round_values(values, f64::from(scale).recip(), ZERO_POINT, codes);
     scale
@@ -51,14 +50,12 @@ pub fn quantize_row(values: &[f64], min_scale: f64, codes: &mut [u8]) -> f32 {
 
 impl CodeFormat {
     /// Returns the error norm, in `error_unit`s, of `values` stored as `codes` times `scale`.
-    /// `squared_tail` is the squared norm of the components that have no code.
     #[inline(always)]
     pub fn measure_row_error(
         self,
         values: &[f64],
         codes: &[u8],
         scale: f32,
-        squared_tail: f64,
         scratch: &mut [f64],
     ) -> f64 {
         for (output, &code) in scratch.iter_mut().zip(codes) {
@@ -67,24 +64,16 @@ impl CodeFormat {
         let squared_norm = compute_dot(scratch, scratch);
         scratch.iter_mut().zip(values).for_each(|(output, value)| *output -= value);
         let squared_error = compute_dot(scratch, scratch);
-        let sum =
-            squared_error / self.relative_error + squared_norm * INT8_RELATIVE_ERROR + squared_tail;
+        let sum = squared_error / self.relative_error + squared_norm * INT8_RELATIVE_ERROR;
         sum.sqrt() / self.error_unit
     }
 
-    /// Quantizes `direction`, the part of `query.direction` for which the rows have codes.
-    /// `tail_norm` is the norm of the other part.
     #[inline(always)]
-    pub fn encode_query(
-        self,
-        kernel: Kernel,
-        query: &LinearQuery,
-        direction: &[f64],
-        tail_norm: f64,
-    ) -> QueryCode {
+    pub fn encode_query(self, kernel: Kernel, query: &LinearQuery) -> QueryCode {
+        let direction = &query.direction;
         // The lower limits keep every f32 weight, and so every key, far from overflow.
         let scale = (find_max_magnitude(direction) / f64::from(kernel.max_query_code()))
-            .max(query.bias_weight.abs().max(tail_norm) * power_of_two(-40))
+            .max(query.bias_weight.abs() * power_of_two(-40))
             .max(power_of_two(-400));
         let inverse_scale = scale.recip();
         let mut codes = allocate_zeroed::<Line>(direction.len().div_ceil(LINE_BYTES));
@@ -96,9 +85,8 @@ impl CodeFormat {
         let squared_norm = compute_dot(&values, &values);
         values.iter_mut().zip(signed_codes).for_each(|(value, &code)| *value -= f64::from(code));
         let error_norm = (squared_norm * self.relative_error
-            + compute_dot(&values, &values) / INT8_RELATIVE_ERROR
-            + (tail_norm * inverse_scale).powi(2))
-        .sqrt();
+            + compute_dot(&values, &values) / INT8_RELATIVE_ERROR)
+            .sqrt();
         let error_weight =
             error_norm * (1.0 + power_of_two(-10)) + query.bias_error * inverse_scale;
         // Errors in independent directions use about 0.7 / sqrt(dimension) of the proved width.
@@ -151,7 +139,7 @@ fn find_max_magnitude(values: &[f64]) -> f64 {
 
 /// Writes `round(value * factor) + zero_point`, modulo 256, for each value.
 #[inline(always)]
-fn round_values(values: &[f64], factor: f64, zero_point: u8, codes: &mut [u8]) {
+pub fn round_values(values: &[f64], factor: f64, zero_point: u8, codes: &mut [u8]) {
     for (code, value) in codes.iter_mut().zip(values) {
         *code = ((value * factor + ROUNDING_OFFSET).to_bits() as u8).wrapping_add(zero_point);
     }

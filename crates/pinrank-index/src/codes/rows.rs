@@ -1,17 +1,21 @@
 //! Row-major 8-bit codes: the form that every index has.
 
+use std::sync::Arc;
+
 use pinrank_core::Metric;
 
 use super::quantize::{CodeFormat, INT8_RELATIVE_ERROR, ZERO_POINT, quantize_row};
 use super::terms::{Precision, RowTerms, TERM_LINES_PER_TILE, unpack_terms};
-use super::{Frame, LinearQuery, QueryCode};
-use crate::kernel::{CodeMatrix, Kernel, TILE_ROWS, Tile, TileBuffer, is_whole_tile};
+use super::{Frame, LinearQuery, QueryCode, RowOrder};
+use crate::kernel::{CodeMatrix, Kernel, TILE_ROWS, Tile, TileBuffer, TileSlots, is_whole_tile};
 use crate::memory::{LINE_BYTES, Line, allocate_zeroed, prefetch_element};
 
 /// The 8-bit codes and bound terms of a segment's rows. One row is a few adjacent cache lines, so
 /// any subset of the rows is cheap to read.
 pub struct RowCodes {
     pub frame: Frame,
+    /// If `None`, a row's slot is its position in the segment.
+    pub order: Option<Arc<RowOrder>>,
     lines_per_row: usize,
     lines: Vec<Line>,
     /// One [`RowTerms`] for each row, padded to whole tiles.
@@ -32,7 +36,33 @@ impl RowCodes {
                 frame
             },
         );
-        Self { frame, lines_per_row, lines, term_lines }
+        Self { frame, order: None, lines_per_row, lines, term_lines }
+    }
+
+    /// Returns a copy, in `order`, of codes that are in the order of the segment.
+    pub fn reorder_rows(&self, order: RowOrder) -> Self {
+        let mut lines = allocate_zeroed(self.lines.len());
+        let mut term_lines = allocate_zeroed::<Line>(self.term_lines.len());
+        let terms: &mut [RowTerms] = bytemuck::cast_slice_mut(&mut term_lines);
+        let rows = lines.chunks_exact_mut(self.lines_per_row).zip(terms);
+        for ((lines, terms), &position) in rows.zip(&order.positions) {
+            lines.copy_from_slice(self.matrix().get_row(position));
+            *terms = self.terms()[position as usize];
+        }
+        Self { frame: self.frame.clone(), order: Some(Arc::new(order)), lines, term_lines, ..*self }
+    }
+
+    /// Returns the position in the segment of the row in `slot`.
+    #[inline(always)]
+    pub fn get_position(&self, slot: u32) -> u32 {
+        self.order.as_ref().map_or(slot, |order| order.positions[slot as usize])
+    }
+
+    #[inline(always)]
+    pub fn prefetch_position(&self, slot: u32) {
+        if let Some(order) = &self.order {
+            prefetch_element(&order.positions, slot as usize);
+        }
     }
 
     pub fn row_count(&self) -> usize {
@@ -42,6 +72,7 @@ impl RowCodes {
     pub fn memory_bytes(&self) -> usize {
         (self.lines.len() + self.term_lines.len()) * LINE_BYTES
             + 2 * self.frame.dimension() * size_of::<f64>()
+            + self.order.as_ref().map_or(0, |order| size_of_val(order.positions.as_slice()))
     }
 
     #[inline(always)]
@@ -54,10 +85,11 @@ impl RowCodes {
         bytemuck::cast_slice(&self.term_lines)
     }
 
-    /// Returns the codes and the terms of a tile that has [`TILE_ROWS`] rows.
+    /// Returns the codes and the terms of a tile.
     pub fn get_tile_lines(&self, tile_index: usize) -> [&[Line]; 2] {
         let line_count = TILE_ROWS * self.lines_per_row;
-        [&self.lines[tile_index * line_count..][..line_count], self.get_term_lines(tile_index)]
+        let lines = &self.lines[tile_index * line_count..];
+        [&lines[..line_count.min(lines.len())], self.get_term_lines(tile_index)]
     }
 
     pub fn get_term_lines(&self, tile_index: usize) -> &[Line] {
@@ -72,35 +104,36 @@ impl RowCodes {
         precision: Precision,
     ) -> QueryCode {
         let format = get_format(precision, self.frame.dimension());
-        format.encode_query(kernel, query, &query.direction, 0.0)
+        format.encode_query(kernel, query)
     }
 
     #[inline(always)]
-    pub fn prefetch_row(&self, position: u32) {
-        let start = position as usize * self.lines_per_row;
-        let last = start + self.lines_per_row - 1;
-        prefetch_element(self.terms(), position as usize);
-        // Rows of one or two lines skip the loop.
-        prefetch_element(&self.lines, start);
-        prefetch_element(&self.lines, last);
-        (start + 1..last).for_each(|index| prefetch_element(&self.lines, index));
+    pub fn prefetch_rows(&self, slots: &[u32]) {
+        let (CodeMatrix { lines, lines_per_row }, terms) = (self.matrix(), self.terms());
+        for &slot in slots {
+            let start = slot as usize * lines_per_row;
+            let last = start + lines_per_row - 1;
+            prefetch_element(terms, slot as usize);
+            // Rows of one or two lines skip the loop.
+            prefetch_element(lines, start);
+            prefetch_element(lines, last);
+            (start + 1..last).for_each(|index| prefetch_element(lines, index));
+        }
     }
 
-    /// Transposes 1 to [`TILE_ROWS`] ascending rows into `buffer`. Spare lanes repeat the first row.
+    /// Transposes the rows in `slots` into `buffer`.
     pub fn gather_tile<'a>(
         &self,
         kernel: Kernel,
-        positions: &[u32],
+        slots: &TileSlots,
         buffer: &'a mut TileBuffer,
     ) -> Tile<'a> {
-        let mut padded_positions = [positions[0]; TILE_ROWS];
-        padded_positions[..positions.len()].copy_from_slice(positions);
         buffer.fill_tile(self.frame.dimension(), |codes, tile_terms| {
-            kernel.transpose_rows(self.matrix(), &padded_positions, codes);
+            kernel.transpose_rows(self.matrix(), slots, codes);
             let all_terms = self.terms();
-            let terms = match is_whole_tile(positions) {
-                true => &all_terms[positions[0] as usize..][..TILE_ROWS],
-                false => &padded_positions.map(|position| all_terms[position as usize]),
+            let terms = match is_whole_tile(slots) {
+                true => &all_terms[slots[0] as usize..][..TILE_ROWS],
+                false => &slots.map(|slot| all_terms[slot as usize]),
             };
             kernel.vectorize(
                 #[inline(always)]
@@ -119,13 +152,13 @@ fn encode_rows(frame: &Frame, vectors: &[f32], lines: &mut [Line], terms: &mut [
     for (row, (lines, terms)) in vectors.chunks_exact(dimension).zip(outputs) {
         let codes: &mut [u8] = bytemuck::cast_slice_mut(lines);
         let bias = frame.transform_row(row, &mut residual);
-        let scale = quantize_row(&residual, 0.0, codes);
+        let scale = quantize_row(&residual, codes);
         nibbles.iter_mut().zip(&*codes).for_each(|(nibble, code)| *nibble = code & 0xF0);
         let mut errors = [0.0; 2];
         for (precision, codes) in [(Precision::Full, &*codes), (Precision::Half, &nibbles)] {
             let format = get_format(precision, dimension);
             errors[precision as usize] =
-                format.measure_row_error(&residual, codes, scale, 0.0, &mut scratch);
+                format.measure_row_error(&residual, codes, scale, &mut scratch);
         }
         *terms = RowTerms::new(bias, scale, errors);
     }

@@ -15,6 +15,10 @@ pub enum Precision {
     Half,
 }
 
+impl Precision {
+    pub const ALL: [Self; 2] = [Self::Full, Self::Half];
+}
+
 /// From the high bits down: the bias (32 bits), the high half of the scale (16 bits), and the
 /// error norms for [`Precision::Half`] and [`Precision::Full`] as multiples of the scale.
 #[derive(Clone, Copy, Pod, Zeroable)]

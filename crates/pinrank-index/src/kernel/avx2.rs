@@ -2,14 +2,15 @@
 
 use std::arch::x86_64::*;
 use std::array;
+use std::ops::Range;
 
 use bytemuck::{cast, cast_ref, cast_slice, cast_slice_mut};
 
 use super::{
-    CodeMatrix, ExactQuery, InstructionSet, Kernel, QUERY_GROUP, SCORE_LANES, TILE_ROWS, Tile,
-    TileQuery, portable,
+    CodeMatrix, ExactQuery, InstructionSet, Kernel, PAIR_LANES, PrefixQueries, PrefixTerms,
+    PrefixTile, QUERY_GROUP, SCORE_LANES, TERM_FRACTION_BITS, TILE_ROWS, Tile, TileQuery, portable,
 };
-use crate::memory::{Line, prefetch_lines};
+use crate::memory::{Line, prefetch_elements};
 
 const LANES: usize = 8;
 const TILE_REGISTERS: usize = TILE_ROWS / LANES;
@@ -18,10 +19,11 @@ pub fn is_supported() -> bool {
     is_x86_feature_detected!("avx2")
         && is_x86_feature_detected!("fma")
         && is_x86_feature_detected!("bmi1")
+        && is_x86_feature_detected!("bmi2")
         && is_x86_feature_detected!("popcnt")
 }
 
-#[target_feature(enable = "avx2,fma,bmi1,popcnt")]
+#[target_feature(enable = "avx2,fma,bmi1,bmi2,popcnt")]
 pub fn vectorize<T>(function: impl FnOnce(Kernel) -> T) -> T {
     function(Kernel(InstructionSet::Avx2))
 }
@@ -34,36 +36,105 @@ pub fn scan_tile(tile: Tile, queries: &[TileQuery], words: &mut [u64], upcoming:
     let is_spread = (1..=QUERY_GROUP).contains(&queries.len()) && !upcoming.is_empty();
     let step_count = if is_spread { groups.len() * queries.len() } else { 1 };
     if !is_spread {
-        prefetch_lines(upcoming);
+        prefetch_elements(upcoming);
     }
     let mut upcoming = upcoming.chunks(upcoming.len().div_ceil(step_count).max(1));
     for (query, word) in queries.iter().zip(words) {
         let mut dots = [_mm256_set1_epi32(query.terms.initial_dot); TILE_REGISTERS];
         for (group, &codes) in groups.iter().zip(cast_slice::<_, i32>(query.codes)) {
             if is_spread && let Some(lines) = upcoming.next() {
-                prefetch_lines(lines);
+                prefetch_elements(lines);
             }
             for (dot, &rows) in dots.iter_mut().zip(group) {
                 *dot = add_products(*dot, rows, _mm256_set1_epi32(codes));
             }
         }
-        *word = 0;
+        let mut kept_rows = 0;
         for (index, dot) in dots.into_iter().enumerate() {
             let key = _mm256_mul_ps(biases[index], _mm256_set1_ps(query.terms.bias_weight));
             let key = _mm256_fmadd_ps(errors[index], _mm256_set1_ps(query.terms.error_weight), key);
             let key = _mm256_fmadd_ps(scales[index], _mm256_cvtepi32_ps(dot), key);
             let is_kept = _mm256_cmp_ps::<_CMP_GE_OQ>(key, _mm256_set1_ps(query.terms.min_key));
-            *word |= (_mm256_movemask_ps(is_kept) as u64) << (index * LANES);
+            kept_rows |= (_mm256_movemask_ps(is_kept) as u64) << (index * LANES);
         }
+        *word = kept_rows;
     }
 }
 
 #[target_feature(enable = "avx2")]
-pub fn transpose_rows(matrix: CodeMatrix, positions: &[u32; TILE_ROWS], output: &mut [Line]) {
+pub fn scan_prefix(
+    tile: &PrefixTile<2>,
+    queries: &PrefixQueries,
+    members: &[u32],
+    words: &mut [u64],
+    upcoming: [&[Line]; 2],
+) {
+    upcoming.into_iter().for_each(prefetch_elements);
+    let terms = interleave_terms(tile);
+    for (word, &member) in words.iter_mut().zip(members) {
+        *word = bound_prefix(tile, &terms, queries.get_query(member));
+    }
+}
+
+#[target_feature(enable = "avx2")]
+pub fn select_members(
+    tile: &PrefixTile<1>,
+    queries: &PrefixQueries,
+    range: Range<u32>,
+    members: &mut Vec<u32>,
+    upcoming: [&[Line]; 1],
+) {
+    upcoming.into_iter().for_each(prefetch_elements);
+    let terms = interleave_terms(tile);
+    members
+        .extend(range.filter(|&member| bound_prefix(tile, &terms, queries.get_query(member)) != 0));
+}
+
+#[target_feature(enable = "avx2")]
+#[inline]
+fn interleave_terms<const RUNS: usize>(tile: &PrefixTile<RUNS>) -> [__m256i; TILE_REGISTERS] {
+    let [biases, errors]: [[__m128i; TILE_REGISTERS]; 2] = cast([*tile.biases, *tile.errors]);
+    array::from_fn(|index| {
+        let errors = _mm256_slli_epi32::<16>(_mm256_cvtepu16_epi32(errors[index]));
+        _mm256_or_si256(_mm256_cvtepu16_epi32(biases[index]), errors)
+    })
+}
+
+#[target_feature(enable = "avx2")]
+#[inline]
+fn bound_prefix<const RUNS: usize>(
+    tile: &PrefixTile<RUNS>,
+    row_terms: &[__m256i; TILE_REGISTERS],
+    (terms, codes): (&PrefixTerms, &[i32]),
+) -> u64 {
+    let (mut keys, mut codes) = (*row_terms, codes.iter());
+    for key in &mut keys {
+        let weighted = _mm256_madd_epi16(*key, _mm256_set1_epi32(cast(terms.weights)));
+        *key = _mm256_srai_epi32::<{ TERM_FRACTION_BITS as i32 }>(weighted);
+    }
+    for run in tile.codes {
+        for (group, &codes) in
+            cast_slice::<_, [__m256i; TILE_REGISTERS]>(run).iter().zip(&mut codes)
+        {
+            for (key, &rows) in keys.iter_mut().zip(group) {
+                *key = add_products(*key, rows, _mm256_set1_epi32(codes));
+            }
+        }
+    }
+    let mut discarded_rows = 0;
+    for (index, key) in keys.into_iter().enumerate() {
+        let is_discarded = _mm256_cmpgt_epi32(_mm256_set1_epi32(terms.min_key), key);
+        discarded_rows |= (_mm256_movemask_ps(cast(is_discarded)) as u64) << (index * LANES);
+    }
+    !discarded_rows
+}
+
+#[target_feature(enable = "avx2")]
+pub fn transpose_rows(matrix: CodeMatrix, slots: &[u32; TILE_ROWS], output: &mut [Line]) {
     let blocks: &mut [[[__m256; TILE_REGISTERS]; LANES]] = cast_slice_mut(output);
-    for (register_index, positions) in positions.as_chunks::<LANES>().0.iter().enumerate() {
+    for (register_index, slots) in slots.as_chunks::<LANES>().0.iter().enumerate() {
         let rows: [&[__m256]; LANES] =
-            array::from_fn(|lane| cast_slice(matrix.get_row(positions[lane])));
+            array::from_fn(|lane| cast_slice(matrix.get_row(slots[lane])));
         for (block_index, groups) in blocks.iter_mut().enumerate() {
             let columns = transpose_block(array::from_fn(|lane| rows[lane][block_index]));
             for (group, column) in groups.iter_mut().zip(columns) {
@@ -75,24 +146,30 @@ pub fn transpose_rows(matrix: CodeMatrix, positions: &[u32; TILE_ROWS], output: 
 
 #[target_feature(enable = "avx2")]
 #[inline]
-pub fn multiply_row(row: &[Line], query: &[Line]) -> [i32; 4] {
-    let mut sums = _mm256_setzero_si256();
-    for (&row, &query) in cast_slice(row).iter().zip(cast_slice(query)) {
-        sums = add_products(sums, row, query);
+pub fn multiply_pairs<'a>(mut get_pair: impl FnMut(usize) -> [&'a [Line]; 2]) -> [i32; PAIR_LANES] {
+    let mut quads = [_mm_setzero_si128(); 4];
+    for (quad_index, quad) in quads.iter_mut().enumerate() {
+        let mut sums = [_mm256_setzero_si256(); 4];
+        for (index, sum) in sums.iter_mut().enumerate() {
+            let [row, query] = get_pair(4 * quad_index + index);
+            for (&row, &query) in cast_slice(row).iter().zip(cast_slice(query)) {
+                *sum = add_products(*sum, row, query);
+            }
+        }
+        let pairs = [_mm256_hadd_epi32(sums[0], sums[1]), _mm256_hadd_epi32(sums[2], sums[3])];
+        let [low, high] = cast(_mm256_hadd_epi32(pairs[0], pairs[1]));
+        *quad = _mm_add_epi32(low, high);
     }
-    add_halves(sums)
-}
-
-#[target_feature(enable = "avx2")]
-#[inline]
-pub fn add_halves(sums: __m256i) -> [i32; 4] {
-    let [low, high] = cast(sums);
-    cast(_mm_add_epi32(low, high))
+    cast(quads)
 }
 
 #[target_feature(enable = "bmi1")]
-pub fn expand_words(words: &[u64], start: u32, output: &mut Vec<u32>) {
-    portable::expand_words(words, start, output);
+pub fn expand_words(
+    words: &[u64],
+    prepare_word: impl FnMut(usize) -> (u32, u64),
+    output: &mut Vec<u32>,
+) {
+    portable::expand_words(words, prepare_word, output);
 }
 
 #[target_feature(enable = "avx2")]

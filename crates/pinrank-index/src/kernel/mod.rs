@@ -6,20 +6,26 @@ mod avx2;
 mod avx512;
 mod exact;
 mod portable;
+mod prefix;
 mod tile;
 
 use std::fmt;
+use std::ops::Range;
 use std::str::FromStr;
 use std::sync::LazyLock;
 
 pub(crate) use exact::{ExactQuery, SCORE_LANES};
 use pinrank_core::{Error, Result};
+pub(crate) use prefix::*;
 pub(crate) use tile::*;
 
 use crate::memory::Line;
 
 /// [`Kernel::scan_tile`] is fastest for multiples of this many queries.
 pub(crate) const QUERY_GROUP: usize = 4;
+
+/// The number of row-query pairs that [`Kernel::multiply_pairs`] multiplies at once.
+pub(crate) const PAIR_LANES: usize = 16;
 
 /// An instruction set that this CPU supports. Every kernel gives the same results.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -123,26 +129,62 @@ impl Kernel {
         dispatch!(self, scan_tile(tile, queries, words, upcoming))
     }
 
-    /// Writes the rows at `positions` to `output` in tile order.
+    /// Sets `words[i]` to the rows of `tile` whose key reaches the threshold of query `members[i]`,
+    /// and prefetches `upcoming` meanwhile.
+    #[inline(always)]
+    pub(crate) fn scan_prefix(
+        self,
+        tile: &PrefixTile<2>,
+        queries: &PrefixQueries,
+        members: &[u32],
+        words: &mut [u64],
+        upcoming: [&[Line]; 2],
+    ) {
+        dispatch!(self, scan_prefix(tile, queries, members, words, upcoming))
+    }
+
+    /// Appends to `members` those of the queries `range` for which [`Self::scan_prefix`] would find any row.
+    #[inline(always)]
+    pub(crate) fn select_members(
+        self,
+        tile: &PrefixTile<1>,
+        queries: &PrefixQueries,
+        range: Range<u32>,
+        members: &mut Vec<u32>,
+        upcoming: [&[Line]; 1],
+    ) {
+        dispatch!(self, select_members(tile, queries, range, members, upcoming))
+    }
+
+    /// Writes the rows at `slots` to `output` in tile order.
     pub(crate) fn transpose_rows(
         self,
         matrix: CodeMatrix,
-        positions: &[u32; TILE_ROWS],
+        slots: &[u32; TILE_ROWS],
         output: &mut [Line],
     ) {
-        dispatch!(self, transpose_rows(matrix, positions, output))
+        dispatch!(self, transpose_rows(matrix, slots, output))
     }
 
-    /// Returns four partial sums of the inner product of the unsigned codes `row` and the signed
-    /// codes `query`. Adding them up is cheaper for many rows at once.
+    /// Returns the inner products of [`PAIR_LANES`] pairs of unsigned row codes and signed query
+    /// codes, which `get_pair` returns by index.
     #[inline(always)]
-    pub(crate) fn multiply_row(self, row: &[Line], query: &[Line]) -> [i32; 4] {
-        dispatch!(self, multiply_row(row, query))
+    pub(crate) fn multiply_pairs<'a>(
+        self,
+        get_pair: impl FnMut(usize) -> [&'a [Line]; 2],
+    ) -> [i32; PAIR_LANES] {
+        dispatch!(self, multiply_pairs(get_pair))
     }
 
-    /// Appends `start` plus the index of each set bit of `words` to `output`, in ascending order.
-    pub(crate) fn expand_words(self, words: &[u64], start: u32, output: &mut Vec<u32>) {
-        dispatch!(self, expand_words(words, start, output))
+    /// Calls `prepare_word` with the index of each nonzero word. It returns a start and a word, and
+    /// the start plus the index of each set bit of that word is appended to `output`.
+    pub(crate) fn expand_words(
+        self,
+        words: &[u64],
+        prepare_word: impl FnMut(usize) -> (u32, u64),
+        output: &mut Vec<u32>,
+    ) {
+        dispatch!(self, expand_words(words, prepare_word, output))
     }
 
     /// Returns `compute_score` of each row, bit for bit.

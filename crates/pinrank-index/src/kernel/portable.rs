@@ -1,13 +1,15 @@
 //! The kernel for any CPU, and the definition of what the others compute.
 
 use std::array;
+use std::ops::Range;
 
 use super::{
-    CodeMatrix, ExactQuery, GROUP_DIMENSIONS, InstructionSet, Kernel, SCORE_LANES, TILE_ROWS, Tile,
+    CodeMatrix, ExactQuery, GROUP_DIMENSIONS, GROUP_LINES, InstructionSet, Kernel, PAIR_LANES,
+    PrefixQueries, PrefixTerms, PrefixTile, SCORE_LANES, TERM_FRACTION_BITS, TILE_ROWS, Tile,
     TileQuery, TileTerms, write_tile_row,
 };
 use crate::mask::iter_set_bits;
-use crate::memory::{Line, prefetch_lines};
+use crate::memory::{Line, prefetch_elements};
 
 /// The pairs of adjacent codes in one group of dimensions of a tile.
 const GROUP_PAIRS: usize = TILE_ROWS * GROUP_DIMENSIONS / 2;
@@ -17,27 +19,71 @@ pub fn vectorize<T>(function: impl FnOnce(Kernel) -> T) -> T {
 }
 
 pub fn scan_tile(tile: Tile, queries: &[TileQuery], words: &mut [u64], upcoming: &[Line]) {
-    prefetch_lines(upcoming);
+    prefetch_elements(upcoming);
     let TileTerms { scales, biases, errors } = tile.terms;
     for (query, word) in queries.iter().zip(words) {
-        let dots = multiply_tile(tile.codes, query.codes);
+        let dots = multiply_tile(tile.codes, bytemuck::cast_slice(query.codes));
         let keys: [f32; TILE_ROWS] = array::from_fn(|lane| {
             query.terms.compute_key(dots[lane], scales[lane], biases[lane], errors[lane])
         });
-        let bits = keys.iter().map(|&key| u64::from(key >= query.terms.min_key));
-        // Most words are zero, and testing for that vectorizes better than packing bits.
-        *word = match bits.clone().fold(0, |union, bit| union | bit) {
-            0 => 0,
-            _ => bits.rfold(0, |word, bit| word << 1 | bit),
-        };
+        *word = pack_bits(|row| keys[row] >= query.terms.min_key);
+    }
+}
+
+pub fn scan_prefix(
+    tile: &PrefixTile<2>,
+    queries: &PrefixQueries,
+    members: &[u32],
+    words: &mut [u64],
+    upcoming: [&[Line]; 2],
+) {
+    upcoming.into_iter().for_each(prefetch_elements);
+    for (word, &member) in words.iter_mut().zip(members) {
+        *word = bound_prefix(tile, queries.get_query(member));
+    }
+}
+
+pub fn select_members(
+    tile: &PrefixTile<1>,
+    queries: &PrefixQueries,
+    range: Range<u32>,
+    members: &mut Vec<u32>,
+    upcoming: [&[Line]; 1],
+) {
+    upcoming.into_iter().for_each(prefetch_elements);
+    members.extend(range.filter(|&member| bound_prefix(tile, queries.get_query(member)) != 0));
+}
+
+fn bound_prefix<const RUNS: usize>(
+    tile: &PrefixTile<RUNS>,
+    (terms, mut codes): (&PrefixTerms, &[i32]),
+) -> u64 {
+    let [bias_weight, error_weight] = terms.weights.map(i32::from);
+    let mut keys: [i32; TILE_ROWS] = array::from_fn(|row| {
+        let (bias, error) = (i32::from(tile.biases.0[row]), i32::from(tile.errors.0[row]));
+        (bias * bias_weight + error * error_weight) >> TERM_FRACTION_BITS
+    });
+    for run in tile.codes {
+        let dots = multiply_tile(run, bytemuck::cast_slice(codes));
+        keys.iter_mut().zip(dots).for_each(|(key, dot)| *key += dot);
+        codes = &codes[run.len() / GROUP_LINES..];
+    }
+    pack_bits(|row| keys[row] >= terms.min_key)
+}
+
+#[inline(always)]
+fn pack_bits(is_kept: impl Fn(usize) -> bool) -> u64 {
+    // Most words are zero, and testing for that vectorizes better than packing bits.
+    match (0..TILE_ROWS).fold(false, |union, row| union | is_kept(row)) {
+        false => 0,
+        true => (0..TILE_ROWS).rfold(0, |word, row| word << 1 | u64::from(is_kept(row))),
     }
 }
 
 /// Returns each row's inner product with `query`. The loops use only 16-bit multiplications and
 /// shifts within lanes, which compilers vectorize for any SIMD instruction set.
-fn multiply_tile(codes: &[Line], query: &[Line]) -> [i32; TILE_ROWS] {
+fn multiply_tile(codes: &[Line], query: &[[i8; GROUP_DIMENSIONS]]) -> [i32; TILE_ROWS] {
     let groups: &[[u16; GROUP_PAIRS]] = bytemuck::cast_slice(codes);
-    let query: &[[i8; GROUP_DIMENSIONS]] = bytemuck::cast_slice(query);
     let mut dots = [0; TILE_ROWS];
     for (group, codes) in groups.iter().zip(query) {
         let codes = codes.map(i16::from);
@@ -60,20 +106,28 @@ fn repeat_pair(pair: [i16; 2]) -> [i16; GROUP_PAIRS] {
     bytemuck::cast([bytemuck::cast::<_, u32>(pair); TILE_ROWS])
 }
 
-pub fn transpose_rows(matrix: CodeMatrix, positions: &[u32; TILE_ROWS], output: &mut [Line]) {
-    for (lane, &position) in positions.iter().enumerate() {
-        write_tile_row(output, lane, bytemuck::cast_slice(matrix.get_row(position)));
+pub fn transpose_rows(matrix: CodeMatrix, slots: &[u32; TILE_ROWS], output: &mut [Line]) {
+    for (lane, &slot) in slots.iter().enumerate() {
+        write_tile_row(output, lane, bytemuck::cast_slice(matrix.get_row(slot)));
     }
 }
 
-pub fn multiply_row(row: &[Line], query: &[Line]) -> [i32; 4] {
-    [multiply_codes(bytemuck::cast_slice(row), bytemuck::cast_slice(query)), 0, 0, 0]
+pub fn multiply_pairs<'a>(mut get_pair: impl FnMut(usize) -> [&'a [Line]; 2]) -> [i32; PAIR_LANES] {
+    array::from_fn(|index| {
+        let [row, query] = get_pair(index);
+        multiply_codes(bytemuck::cast_slice(row), bytemuck::cast_slice(query))
+    })
 }
 
 #[inline(always)]
-pub fn expand_words(words: &[u64], start: u32, output: &mut Vec<u32>) {
-    for (&word, word_start) in words.iter().zip((start..).step_by(TILE_ROWS)) {
-        iter_set_bits(word).for_each(|index| output.push(word_start + index as u32));
+pub fn expand_words(
+    words: &[u64],
+    mut prepare_word: impl FnMut(usize) -> (u32, u64),
+    output: &mut Vec<u32>,
+) {
+    for word_index in (0..words.len()).filter(|&index| words[index] != 0) {
+        let (start, word) = prepare_word(word_index);
+        iter_set_bits(word).for_each(|index| output.push(start + index as u32));
     }
 }
 

@@ -67,8 +67,8 @@ pub struct CodeMatrix<'a> {
 
 impl<'a> CodeMatrix<'a> {
     #[inline(always)]
-    pub fn get_row(self, position: u32) -> &'a [Line] {
-        let start = position as usize * self.lines_per_row;
+    pub fn get_row(self, slot: u32) -> &'a [Line] {
+        let start = slot as usize * self.lines_per_row;
         &self.lines[start..start + self.lines_per_row]
     }
 }
@@ -106,12 +106,24 @@ pub fn count_tile_lines(dimension: usize) -> usize {
     dimension.div_ceil(GROUP_DIMENSIONS) * GROUP_LINES
 }
 
-/// Returns whether the ascending `positions` are all rows of one tile of their segment.
+/// The ascending slots of a tile's rows. Spare lanes repeat the last one.
+pub type TileSlots = [u32; TILE_ROWS];
+
+/// Returns the slots of tile `tile_index` among `row_count` rows.
 #[inline(always)]
-pub fn is_whole_tile(positions: &[u32]) -> bool {
-    positions.len() == TILE_ROWS
-        && (positions[0] as usize).is_multiple_of(TILE_ROWS)
-        && (positions[TILE_ROWS - 1] - positions[0]) as usize == TILE_ROWS - 1
+pub fn list_tile_slots(row_count: usize, tile_index: usize) -> TileSlots {
+    let (first_slot, last_slot) = ((tile_index * TILE_ROWS) as u32, row_count as u32 - 1);
+    let mut slots = [0; TILE_ROWS];
+    (first_slot..).zip(&mut slots).for_each(|(index, slot)| *slot = index.min(last_slot));
+    slots
+}
+
+/// Returns whether `slots` are all rows of one tile of their segment.
+#[inline(always)]
+pub fn is_whole_tile(slots: &TileSlots) -> bool {
+    (slots[0] as usize).is_multiple_of(TILE_ROWS)
+        && (slots[TILE_ROWS - 1] - slots[0]) as usize == TILE_ROWS - 1
+        && slots[TILE_ROWS - 1] != slots[TILE_ROWS - 2]
 }
 
 /// Copies whole dimension groups of one row into lane `lane` of a tile's codes.

@@ -1,102 +1,120 @@
 //! Runs the tile kernel over one block of rows, with loads overlapping arithmetic.
 
-use std::ops::Range;
-
-use super::refine::{Block, CHUNK_PAIRS, Refiner};
-use super::source::Part;
+use super::pairs::CHUNK_PAIRS;
+use super::refine::Refiner;
+use super::source::Block;
+use super::survivors::Survivors;
 use crate::Kernel;
-use crate::kernel::{TILE_ROWS, TileBuffer, TileQuery};
-use crate::memory::prefetch_lines;
 
 /// The number of tiles by which prefetching runs ahead.
 const PREFETCH_DISTANCE: usize = 2;
 /// Collecting survivors costs mispredicted branches, so a small batch does it only once for a
-/// strip of consecutive tiles. A strip has up to this many result words, but at least one tile.
-const STRIP_WORDS: usize = 128;
-/// Only whole strips are skipped when no mask selects their rows.
-const MAX_STRIP_TILES: usize = 8;
+/// strip of tiles. A strip has up to this many tile-query pairs, but at least one tile.
+const STRIP_WORDS: usize = 512;
+const MAX_STRIP_TILES: usize = 32;
+
+/// The first bound of a block's rows. Tile indexes are relative to the block.
+pub trait TileFilter {
+    /// Returns whether the row codes of a filtered tile are in the cache.
+    fn reads_row_codes(&self) -> bool;
+
+    /// Returns the number of similar steps in which a tile is filtered.
+    fn step_count(&self) -> usize;
+
+    fn prefetch_tile(&self, tile_index: usize);
+
+    /// Adds the rows of a tile that no bound discards to `output`. Meanwhile it prefetches
+    /// `upcoming_tile`, and calls `start_step` once for each step.
+    fn filter_tile(
+        &mut self,
+        tile_index: usize,
+        upcoming_tile: Option<usize>,
+        output: &mut Survivors,
+        start_step: impl FnMut(),
+    );
+}
+
+/// What the first bound of a block left to the row codes.
+#[derive(Default)]
+pub struct RemainingWork {
+    /// The row-query pairs that were bounded one at a time.
+    pub pair_count: usize,
+    /// The tile-query pairs that were bounded as a whole.
+    pub dense_word_count: usize,
+}
 
 /// One thread's buffers for scanning blocks.
 pub struct BlockScanner<'a> {
     kernel: Kernel,
     pub refiner: Refiner<'a>,
-    tile_buffer: TileBuffer,
-    /// For each tile of the current strip, each member's surviving rows.
-    words: Vec<u64>,
+    /// The survivors of the current strip.
+    survivors: Survivors,
     /// The pairs that survived their tile and await refinement.
     pairs: Vec<u32>,
-    /// The indexes in the block of the previous strip's rows whose row codes are needed.
-    surviving_rows: Vec<u32>,
+    /// The slots of the previous strip whose row codes are needed.
+    surviving_slots: Vec<u32>,
 }
 
 impl<'a> BlockScanner<'a> {
     pub fn new(kernel: Kernel, refiner: Refiner<'a>) -> Self {
-        let (tile_buffer, words, pairs, surviving_rows) = Default::default();
-        Self { kernel, refiner, tile_buffer, words, pairs, surviving_rows }
+        let (pairs, surviving_slots) = Default::default();
+        Self { kernel, refiner, survivors: Survivors::new(kernel), pairs, surviving_slots }
     }
 
-    /// Scans `block` with `queries`, which are encoded for its source, and returns the number of
-    /// pairs that had to be refined. `selections` holds, for each mask group, each tile's rows.
-    pub fn scan_block(
+    pub fn scan_block(&mut self, block: &Block, mut filter: impl TileFilter) -> RemainingWork {
+        let tiles = list_selected_tiles(block);
+        let mut upcoming_tiles = tiles.iter().copied();
+        upcoming_tiles
+            .by_ref()
+            .take(PREFETCH_DISTANCE)
+            .for_each(|index| filter.prefetch_tile(index));
+        let (is_prefiltered, mut work) = (!filter.reads_row_codes(), RemainingWork::default());
+        self.survivors.start_block();
+        for strip in tiles.chunks((STRIP_WORDS / block.members.len()).clamp(1, MAX_STRIP_TILES)) {
+            self.kernel.vectorize(
+                #[inline(always)]
+                |_| self.filter_strip(block, &mut filter, strip, &mut upcoming_tiles),
+            );
+            // Only earlier strips' pairs are refined now: their rows have been prefetched.
+            work.pair_count +=
+                self.refine_pairs(block, self.pairs.len() / CHUNK_PAIRS * CHUNK_PAIRS);
+            work.dense_word_count +=
+                self.survivors.drain_pairs(block, is_prefiltered, &mut self.pairs);
+            if is_prefiltered {
+                self.survivors.list_slots(
+                    block,
+                    strip[0]..=strip[strip.len() - 1],
+                    &mut self.surviving_slots,
+                );
+            }
+        }
+        block.codes.prefetch_rows(self.surviving_slots.drain(..).as_slice());
+        work.pair_count += self.refine_pairs(block, self.pairs.len());
+        self.refiner.finish_block(block);
+        work
+    }
+
+    /// Filters the tiles `strip`, and prefetches the surviving slots of the previous strip meanwhile.
+    #[inline(always)]
+    fn filter_strip(
         &mut self,
         block: &Block,
-        queries: &[TileQuery],
-        selections: &[u64],
-    ) -> usize {
-        let (source, words_per_tile) = (block.source, block.words_per_tile());
-        let strip_tiles = (STRIP_WORDS / words_per_tile).clamp(1, MAX_STRIP_TILES);
-        let strips = list_selected_strips(selections, source.tile_count(), strip_tiles);
-        let mut upcoming_tiles = strips.iter().cloned().flatten();
-        for tile_index in upcoming_tiles.by_ref().take(PREFETCH_DISTANCE) {
-            prefetch_lines(source.prefetch_tile(tile_index, &Part::WHOLE_TILE));
+        filter: &mut impl TileFilter,
+        strip: &[usize],
+        upcoming_tiles: &mut impl Iterator<Item = usize>,
+    ) {
+        let slots_per_step = self.surviving_slots.len().div_ceil(strip.len() * filter.step_count());
+        let mut steps = self.surviving_slots.chunks(slots_per_step.max(1));
+        for &tile_index in strip {
+            let prefetch_rows = || block.codes.prefetch_rows(steps.next().unwrap_or_default());
+            filter.filter_tile(
+                tile_index,
+                upcoming_tiles.next(),
+                &mut self.survivors,
+                prefetch_rows,
+            );
         }
-
-        self.words.clear();
-        self.words.resize(strip_tiles * words_per_tile, 0);
-        self.surviving_rows.clear();
-        let parts = Part::split_queries(queries.len());
-        let mut pair_count = 0;
-        for strip in &strips {
-            let rows_per_part = self.surviving_rows.len().div_ceil(strip.len() * parts.len());
-            let mut surviving_rows = self.surviving_rows.chunks(rows_per_part.max(1));
-            for (tile_index, words) in strip.clone().zip(self.words.chunks_mut(words_per_tile)) {
-                let upcoming_tile = upcoming_tiles.next();
-                let tile = source.load_tile(self.kernel, tile_index, &mut self.tile_buffer);
-                for part in &parts {
-                    let upcoming = upcoming_tile.map(|index| source.prefetch_tile(index, part));
-                    source.prefetch_rows(surviving_rows.next().unwrap_or_default());
-                    let (queries, words) =
-                        (&queries[part.queries.clone()], &mut words[part.queries.clone()]);
-                    self.kernel.scan_tile(tile, queries, words, upcoming.unwrap_or_default());
-                }
-            }
-            // Only earlier strips' pairs are refined now: their rows have been prefetched.
-            pair_count += self.refine_pairs(block, self.pairs.len() / CHUNK_PAIRS * CHUNK_PAIRS);
-            self.collect_survivors(block, strip.clone(), selections);
-        }
-        source.prefetch_rows(&self.surviving_rows);
-        pair_count + self.refine_pairs(block, self.pairs.len())
-    }
-
-    /// Applies `selections` to the words of `strip`, and lists the remaining pairs and rows.
-    fn collect_survivors(&mut self, block: &Block, strip: Range<usize>, selections: &[u64]) {
-        let words_per_tile = block.words_per_tile();
-        let words = &mut self.words[..strip.len() * words_per_tile];
-        let mut unions = [0; MAX_STRIP_TILES];
-        self.kernel.vectorize(
-            #[inline(always)]
-            |_| {
-                for (index, words) in words.chunks_mut(words_per_tile).enumerate() {
-                    unions[index] = apply_selections(words, block, selections, strip.start + index);
-                }
-            },
-        );
-        let first_row = strip.start * TILE_ROWS;
-        self.kernel.expand_words(words, (first_row * words_per_tile) as u32, &mut self.pairs);
-        self.surviving_rows.clear();
-        if block.source.prefilter.is_some() {
-            self.kernel.expand_words(&unions, first_row as u32, &mut self.surviving_rows);
-        }
+        self.surviving_slots.clear();
     }
 
     /// Refines and removes the oldest `count` pairs, and returns `count`.
@@ -106,41 +124,10 @@ impl<'a> BlockScanner<'a> {
     }
 }
 
-/// Returns the tile ranges of length `strip_tiles` in which any mask group selects a row.
-fn list_selected_strips(
-    selections: &[u64],
-    tile_count: usize,
-    strip_tiles: usize,
-) -> Vec<Range<usize>> {
-    let starts = (0..tile_count).step_by(strip_tiles);
-    let mut strips: Vec<_> =
-        starts.map(|start| start..tile_count.min(start + strip_tiles)).collect();
-    strips.retain(|strip| {
-        selections
-            .chunks(tile_count)
-            .any(|words| words[strip.clone()].iter().any(|&word| word != 0))
-    });
-    strips
-}
-
-/// Intersects each member's word for one tile with its group's selection, and returns their union.
-#[inline(always)]
-fn apply_selections(
-    words: &mut [u64],
-    block: &Block,
-    selections: &[u64],
-    tile_index: usize,
-) -> u64 {
-    let tile_count = block.source.tile_count();
-    let intersect = |union: u64, (word, selection): (&mut u64, u64)| {
-        *word &= selection;
-        union | *word
-    };
-    if selections.len() == tile_count {
-        let selection = selections[tile_index];
-        return words.iter_mut().map(|word| (word, selection)).fold(0, intersect);
-    }
-    let members = block.members.iter();
-    let selections = members.map(|member| selections[member.group_index * tile_count + tile_index]);
-    words.iter_mut().zip(selections).fold(0, intersect)
+/// Returns the tiles in which any mask group selects a row.
+fn list_selected_tiles(block: &Block) -> Vec<usize> {
+    let groups = block.selections.chunks(block.tile_count());
+    let mut tiles: Vec<usize> = (0..block.tile_count()).collect();
+    tiles.retain(|&tile_index| groups.clone().any(|words| words[tile_index] != 0));
+    tiles
 }

@@ -1,17 +1,19 @@
 //! One query's threshold and best rows, shared by all threads and segments.
 
+use std::ops::RangeBounds;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::{cmp, mem};
 
 use parking_lot::Mutex;
 use rayon::prelude::*;
 
-use super::rescore::rescore_candidates;
+use super::rescore::{rescore_candidates, select_best_hits};
+use crate::memory::{prefetch_elements, retain_branchless};
 use crate::{Hit, Kernel, ScanQuery};
 
 /// Rescoring is split among threads in parts of this many rows.
 const RESCORE_PART_ROWS: usize = 4096;
-
+const PIVOT_SAMPLE_SIZE: usize = 64;
 /// A thread hands over its candidates in batches of at most this size.
 const MAX_BUFFERED_CANDIDATES: usize = 64;
 /// A typical candidate count at `k` = 1,000. Reserving it avoids repeated copies.
@@ -23,14 +25,6 @@ pub struct Candidate {
     pub upper_bound: f64,
     pub target_index: u32,
     pub position: u32,
-}
-
-/// What one thread has found for one query and not yet handed to the collector.
-#[derive(Clone, Default)]
-pub struct CandidateBuffer {
-    pub candidates: Vec<Candidate>,
-    /// Scores that distinct rows almost certainly reach.
-    pub lower_estimates: Vec<f64>,
 }
 
 /// What a collector keeps, and what raises its threshold.
@@ -86,44 +80,56 @@ impl<'a> Collector<'a> {
         let _ = self.threshold.fetch_update(Ordering::Relaxed, Ordering::Relaxed, raise);
     }
 
-    /// Returns whether `buffer` is due for [`Self::add_candidates`]. A call costs cache misses,
-    /// but buffered estimates delay the threshold.
-    pub fn is_buffer_full(&self, buffer: &CandidateBuffer) -> bool {
-        let max_estimate_count = self.k.min(4 + self.k / 8) / 2;
-        buffer.candidates.len() >= MAX_BUFFERED_CANDIDATES
-            || (self.mode != Mode::Sampling && buffer.lower_estimates.len() > max_estimate_count)
+    /// Returns how many candidates to pass to [`Self::add_candidates`] at once. A call costs cache
+    /// misses, but buffered estimates delay the threshold.
+    pub fn get_batch_size(&self) -> usize {
+        match self.mode {
+            Mode::Sampling => MAX_BUFFERED_CANDIDATES,
+            _ => MAX_BUFFERED_CANDIDATES.min(1 + self.k / 5),
+        }
     }
 
-    /// Drains `buffer` into the collector, whose memory stays proportional to `k`.
-    pub fn add_candidates(&self, buffer: &mut CandidateBuffer) {
-        if buffer.candidates.is_empty() {
+    /// Adds `candidates`, and the scores that each almost certainly reaches. The collector's memory
+    /// stays proportional to `k`.
+    pub fn add_candidates(
+        &self,
+        candidates: impl ExactSizeIterator<Item = Candidate>,
+        lower_estimates: impl Iterator<Item = f64>,
+    ) {
+        if candidates.len() == 0 {
             return;
         }
+        let (mut lower_estimates, threshold): (Vec<f64>, _) =
+            (lower_estimates.collect(), self.get_threshold());
+        retain_branchless(&mut lower_estimates, |estimate| estimate > threshold);
         let mut state = self.state.lock();
         if self.mode != Mode::Exact {
-            state.lower_estimates.extend(&buffer.lower_estimates);
-            if state.lower_estimates.len() >= self.k.saturating_add(self.k / 8) {
+            state.lower_estimates.extend(lower_estimates);
+            if state.lower_estimates.len() >= self.k.saturating_add(self.k / 4) {
                 self.apply_estimates(&mut state.lower_estimates);
             }
         }
-        buffer.lower_estimates.clear();
         let max_retained_count = match self.mode {
-            Mode::Sampling => return buffer.candidates.clear(),
+            Mode::Sampling => return,
             Mode::Speculative => self.k.saturating_mul(6).saturating_add(512),
             Mode::Exact => self.k,
         };
         if state.candidates.capacity() == 0 {
             state.candidates.reserve(max_retained_count.min(MAX_RESERVED_CANDIDATES));
         }
-        state.candidates.append(&mut buffer.candidates);
-        if state.candidates.len() / 2 < max_retained_count {
-            return;
+        let is_full = candidates.len() > state.candidates.spare_capacity_mut().len();
+        if is_full {
+            retain_candidates(&mut state.candidates, self.get_threshold()..);
+            let extra_count = state.candidates.len() / 4 + candidates.len();
+            state.candidates.reserve(extra_count);
         }
-        self.prune_candidates(&mut state.candidates);
+        prefetch_elements(&state.candidates.spare_capacity_mut()[..candidates.len()]);
+        state.candidates.extend(candidates);
         // Bounds cannot separate ties and near-ties. Exact scores and IDs can.
-        if state.candidates.len() > max_retained_count {
-            let retained = mem::take(&mut state.candidates);
+        if is_full && state.candidates.len() > max_retained_count {
+            let mut retained = mem::take(&mut state.candidates);
             drop(state);
+            retain_candidates(&mut retained, self.get_threshold()..);
             let hits = self.rescore(&retained);
             self.merge_hits(&mut self.state.lock().hits, hits);
         }
@@ -140,26 +146,21 @@ impl<'a> Collector<'a> {
         if self.k == 0 {
             return Some(Vec::new());
         }
-        let State { mut candidates, mut hits, .. } = mem::take(&mut *self.state.lock());
-        self.merge_hits(&mut hits, self.rescore(&list_unencoded_rows(self.query)));
-        self.prune_candidates(&mut candidates);
-        // The exact scores of the `k` most promising candidates discard most of the others.
-        let split_index = self.k.min(candidates.len());
-        if split_index < candidates.len() {
-            candidates.select_nth_unstable_by(split_index, |left, right| {
-                compare_descending(left.upper_bound, right.upper_bound)
-            });
-        }
-        for round in [&candidates[..split_index], &candidates[split_index..]] {
-            let parts = round.par_chunks(RESCORE_PART_ROWS).map(|part| self.rescore(part));
-            self.merge_hits(&mut hits, parts.collect::<Vec<_>>().concat());
-        }
+        let State { mut candidates, mut hits, mut lower_estimates, .. } =
+            mem::take(&mut *self.state.lock());
+        self.apply_estimates(&mut lower_estimates);
+        retain_candidates(&mut candidates, self.get_threshold()..);
+        candidates.extend(list_unencoded_rows(self.query));
+        // The exact scores of the most promising candidates discard most of the others.
+        let pivot = estimate_pivot(&candidates, self.k.midpoint(candidates.len()));
+        let mut promising = candidates.clone();
+        retain_candidates(&mut promising, pivot..);
+        self.merge_hits(&mut hits, self.rescore(&promising));
+        retain_candidates(&mut candidates, self.get_threshold()..pivot);
+        self.merge_hits(&mut hits, self.rescore(&candidates));
         // Every hit reaches the threshold, and every discarded row is below it.
         let is_verified = hits.len() == self.k || self.get_threshold() == get_min_score(self.query);
-        is_verified.then(|| {
-            sort_hits(&mut hits);
-            hits
-        })
+        is_verified.then_some(hits)
     }
 
     /// Raises the threshold to the k-th best of `estimates`, and keeps only the better ones.
@@ -173,32 +174,54 @@ impl<'a> Collector<'a> {
         }
     }
 
-    fn prune_candidates(&self, candidates: &mut Vec<Candidate>) {
-        let threshold = self.get_threshold();
-        // Unlike `retain`, this has no branch to mispredict.
-        let mut kept_count = 0;
-        for index in 0..candidates.len() {
-            let candidate = candidates[index];
-            candidates[kept_count] = candidate;
-            kept_count += usize::from(candidate.upper_bound >= threshold);
-        }
-        candidates.truncate(kept_count);
-    }
-
+    /// Returns the best `k` hits of `candidates` that reach the threshold, in rank order.
     fn rescore(&self, candidates: &[Candidate]) -> Vec<Hit> {
-        rescore_candidates(self.kernel, self.query, candidates, self.get_threshold())
+        let threshold = self.get_threshold();
+        let rescore_part = |part| rescore_candidates(self.kernel, self.query, part, threshold);
+        let hits = match candidates.len() <= 4 * RESCORE_PART_ROWS {
+            true => rescore_part(candidates),
+            false => candidates.par_chunks(RESCORE_PART_ROWS).flat_map_iter(rescore_part).collect(),
+        };
+        select_best_hits(self.query, &hits, self.k)
     }
 
-    /// Leaves in `hits` the best `k` of both lists that reach the threshold.
+    /// Leaves in `hits` the best `k` of two sorted lists that reach the threshold.
     fn merge_hits(&self, hits: &mut Vec<Hit>, mut new_hits: Vec<Hit>) {
-        hits.append(&mut new_hits);
-        if hits.len() >= self.k {
-            let (_, kth, _) = hits.select_nth_unstable_by(self.k - 1, Hit::compare_rank);
-            self.raise_threshold(kth.score);
+        if hits.is_empty() {
+            *hits = new_hits;
+        } else if !new_hits.is_empty() {
+            hits.append(&mut new_hits);
+            // The stable sort merges sorted runs in linear time.
+            hits.sort_by(Hit::compare_rank);
             hits.truncate(self.k);
         }
+        if let Some(kth) = hits.get(self.k - 1) {
+            self.raise_threshold(kth.score);
+        }
         let threshold = self.get_threshold();
-        hits.retain(|hit| hit.score >= threshold);
+        hits.truncate(hits.partition_point(|hit| hit.score >= threshold));
+    }
+}
+
+/// Keeps the `candidates` whose upper bounds are in `range`.
+fn retain_candidates(candidates: &mut Vec<Candidate>, range: impl RangeBounds<f64>) {
+    retain_branchless(candidates, |candidate| range.contains(&candidate.upper_bound));
+}
+
+/// Returns an upper bound that about `count` of `candidates` reach.
+fn estimate_pivot(candidates: &[Candidate], count: usize) -> f64 {
+    let stride = candidates.len().div_ceil(PIVOT_SAMPLE_SIZE).max(1);
+    let mut bounds: Vec<f64> =
+        candidates.iter().step_by(stride).map(|candidate| candidate.upper_bound).collect();
+    match count < candidates.len() {
+        true => {
+            *bounds
+                .select_nth_unstable_by(count / stride, |&left, &right| {
+                    compare_descending(left, right)
+                })
+                .1
+        }
+        false => f64::NEG_INFINITY,
     }
 }
 
@@ -210,14 +233,6 @@ fn compare_descending(left: f64, right: f64) -> cmp::Ordering {
         cmp::Ordering::Greater
     } else {
         cmp::Ordering::Equal
-    }
-}
-
-/// Sorting by score alone and then ordering the rare ties is faster than comparing ranks.
-fn sort_hits(hits: &mut [Hit]) {
-    hits.sort_unstable_by(|left, right| compare_descending(left.score, right.score));
-    for ties in hits.chunk_by_mut(|left, right| left.score == right.score) {
-        ties.sort_unstable_by(Hit::compare_rank);
     }
 }
 
@@ -264,10 +279,7 @@ mod tests {
         let collector = Collector::new(Kernel::get_default(), &query, 3, Mode::Speculative);
         for position in 0..row_count as u32 {
             let candidate = Candidate { upper_bound: 1.5, target_index: 0, position };
-            collector.add_candidates(&mut CandidateBuffer {
-                candidates: vec![candidate],
-                lower_estimates: vec![0.5],
-            });
+            collector.add_candidates([candidate].into_iter(), [0.5].into_iter());
             let state = collector.state.lock();
             assert!(state.candidates.len() + state.hits.len() < 2_000);
         }

@@ -27,12 +27,16 @@ impl TileCost {
     }
 
     pub fn for_prefilter(prefilter: &Prefilter) -> Self {
-        let dimension = prefilter.dimension();
         match prefilter {
-            Prefilter::Nibbles(_) => {
+            Prefilter::Nibbles(nibbles) => {
+                let dimension = nibbles.dimension();
                 Self::new(dimension, dimension / 2 + 8, dimension as f64 / 48.0)
             }
-            Prefilter::Prefix(_) => Self::new(dimension, dimension + 12, 0.0),
+            Prefilter::Prefix(prefix) => {
+                // Most tiles need only half of the prefix for most queries.
+                let dimension = prefix.dimension();
+                Self::new(dimension * 3 / 4, dimension, 0.0)
+            }
         }
     }
 

@@ -3,12 +3,18 @@
 mod block;
 mod collector;
 pub(crate) mod cost;
+mod encode;
+mod flat;
 mod metrics;
+mod pairs;
 mod plan;
+mod prefix;
 mod refine;
 mod rescore;
 mod sample;
+mod selection;
 mod source;
+mod survivors;
 mod worker;
 
 use std::sync::atomic::AtomicUsize;
@@ -24,6 +30,10 @@ use crate::{Hit, Kernel, ScanQuery};
 
 /// Larger batches are split, so that the queries of a pass stay in the L2 cache.
 const MAX_BATCH_QUERIES: usize = 512;
+/// A block is the unit of work sharing, and its thresholds are read once.
+const MAX_BLOCK_TILES: usize = 128;
+/// Fewer queries than this do not pay for reading the rows of the sample once more.
+const MIN_SAMPLE_PART_QUERIES: usize = 60;
 /// A thread is woken only for at least this many row-query pairs.
 const MIN_PAIRS_PER_THREAD: usize = 16_384;
 
@@ -73,7 +83,13 @@ impl Scanner {
             .map(|query| Collector::new(self.kernel, query, query.k, Mode::Speculative))
             .collect();
         if let Some(sample) = Sample::for_batch(queries) {
-            self.seed_thresholds(&collectors, sample);
+            // Threads that share a query's sample would each start it without a threshold.
+            let thread_count = self.pool.current_num_threads();
+            let part_count = (queries.len() / MIN_SAMPLE_PART_QUERIES).clamp(1, thread_count);
+            let parts = collectors.par_chunks(queries.len().div_ceil(part_count));
+            parts.for_each(|part| {
+                self.seed_thresholds(part, sample, thread_count.div_ceil(part_count))
+            });
         }
         let results = self.collect_hits(collectors);
 
@@ -90,7 +106,7 @@ impl Scanner {
     }
 
     /// Raises each threshold to a score that `k` rows almost certainly reach.
-    fn seed_thresholds(&self, collectors: &[Collector], sample: Sample) {
+    fn seed_thresholds(&self, collectors: &[Collector], sample: Sample, thread_count: usize) {
         let (seeded, samplers): (Vec<_>, Vec<_>) = collectors
             .iter()
             .filter_map(|collector| {
@@ -102,7 +118,7 @@ impl Scanner {
                 ))
             })
             .unzip();
-        self.scan_rows(&samplers, Coverage::Sample(sample));
+        self.scan_rows(&samplers, Coverage::Sample(sample), thread_count);
         for (collector, sampler) in seeded.into_iter().zip(samplers) {
             collector.raise_threshold(sampler.into_threshold());
         }
@@ -110,15 +126,14 @@ impl Scanner {
 
     /// Returns each collector's hits, or `None` where its threshold turned out too high.
     fn collect_hits(&self, collectors: Vec<Collector>) -> Vec<Option<Vec<Hit>>> {
-        self.scan_rows(&collectors, Coverage::Full);
+        self.scan_rows(&collectors, Coverage::Full, self.pool.current_num_threads());
         collectors.into_par_iter().with_max_len(1).map(Collector::into_hits).collect()
     }
 
-    fn scan_rows(&self, collectors: &[Collector], coverage: Coverage) {
+    fn scan_rows(&self, collectors: &[Collector], coverage: Coverage, max_thread_count: usize) {
         let passes = plan_passes(collectors, coverage);
         let pair_count: usize = passes.iter().map(|pass| pass.estimate_pair_count()).sum();
-        let thread_count =
-            pair_count.div_ceil(MIN_PAIRS_PER_THREAD).min(self.pool.current_num_threads());
+        let thread_count = pair_count.div_ceil(MIN_PAIRS_PER_THREAD).min(max_thread_count);
         let next_pass = AtomicUsize::new(0);
         let run_worker = || Worker::new(self.kernel, collectors).scan_passes(&passes, &next_pass);
         rayon::scope(|scope| {

@@ -3,14 +3,16 @@
 use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::Mutex;
 
 use super::collector::Collector;
 use super::cost::{TileCost, estimate_relative_cost};
+use super::encode::EncodedQueries;
 use super::sample::Sample;
-use crate::codes::{Precision, Prefilter, QueryCode, RowCodes};
+use super::selection::Selection;
+use crate::codes::{Prefilter, RowCodes};
 use crate::kernel::TILE_ROWS;
 use crate::{Kernel, ScanTarget};
 
@@ -44,19 +46,18 @@ pub struct Member {
 
 /// The queries that search one segment with the same masks.
 pub struct MaskGroup<'a> {
-    pub target: &'a ScanTarget,
+    target: &'a ScanTarget,
     codes: &'a RowCodes,
     density: f64,
-    members: Vec<Member>,
+    pub members: Vec<Member>,
+    selection: OnceLock<Selection>,
 }
 
-/// A member with its query quantized for the pass's segment.
-pub struct EncodedMember {
-    pub member: Member,
-    pub group_index: usize,
-    pub row_code: QueryCode,
-    /// Present if the pass has a prefilter.
-    pub prefilter_code: Option<QueryCode>,
+impl MaskGroup<'_> {
+    /// Returns the matching slots. The first call may have to reorder the masks.
+    pub fn get_selection(&self) -> &Selection {
+        self.selection.get_or_init(|| Selection::new(self.target, self.codes))
+    }
 }
 
 /// One traversal of a segment, which any number of threads share block by block.
@@ -67,9 +68,9 @@ pub struct Pass<'a> {
     pub groups: Vec<MaskGroup<'a>>,
     /// The estimated fraction of the segment's rows that the pass reads.
     density: f64,
-    next_position: AtomicUsize,
+    next_slot: AtomicUsize,
     /// Alive only while a thread works on the pass, so memory does not grow with the segment count.
-    encoded_members: Mutex<Weak<Vec<EncodedMember>>>,
+    encoded_queries: Mutex<Weak<EncodedQueries<'a>>>,
 }
 
 impl<'a> Pass<'a> {
@@ -78,69 +79,52 @@ impl<'a> Pass<'a> {
         let (prefilter, density) = match access {
             Access::Sequential => {
                 let (index, query_count) = (&target.index, count_members(&groups));
-                let prefilter = index.choose_prefilter(query_count);
                 let can_pay = |prefilter: &&Prefilter| {
                     estimate_relative_cost(prefilter, index.dimension, query_count, 0.0)
                         < MAX_PREFILTER_COST
                 };
-                (prefilter.filter(can_pay), 1.0)
+                (index.prefilter.as_deref().filter(can_pay), 1.0)
             }
             Access::Gather(Coverage::Full) => (None, density),
             Access::Gather(Coverage::Sample(sample)) => (None, density / sample.stride as f64),
         };
-        let (next_position, encoded_members) = Default::default();
-        Self { access, codes, prefilter, groups, density, next_position, encoded_members }
+        let (next_slot, encoded_queries) = Default::default();
+        Self { access, codes, prefilter, groups, density, next_slot, encoded_queries }
+    }
+
+    pub fn count_members(&self) -> usize {
+        count_members(&self.groups)
     }
 
     pub fn estimate_pair_count(&self) -> usize {
-        (self.density * (self.codes.row_count() * count_members(&self.groups)) as f64) as usize
+        (self.density * (self.codes.row_count() * self.count_members()) as f64) as usize
     }
 
-    /// Claims the next tile-aligned positions, of which the pass reads about `tile_count` tiles.
+    /// Claims the next tile-aligned slots, of which the pass reads about `tile_count` tiles.
     pub fn claim_range(&self, tile_count: usize) -> Option<Range<usize>> {
         let row_count = self.codes.row_count();
         let length = ((tile_count as f64 / self.density) as usize).min(row_count) * TILE_ROWS;
         let advance = |start| (start < row_count).then_some(start + length);
         let start =
-            self.next_position.fetch_update(Ordering::Relaxed, Ordering::Relaxed, advance).ok()?;
+            self.next_slot.fetch_update(Ordering::Relaxed, Ordering::Relaxed, advance).ok()?;
         Some(start..row_count.min(start + length))
     }
 
-    /// Returns the encoded members, which the threads that are in the pass at one time share.
-    pub fn encode_members(
+    /// Returns the encoded queries, which the threads that are in the pass at one time share.
+    pub fn encode_queries(
         &self,
         kernel: Kernel,
         collectors: &[Collector],
-    ) -> Arc<Vec<EncodedMember>> {
-        let mut shared = self.encoded_members.lock();
-        if let Some(members) = shared.upgrade() {
-            return members;
-        }
-        let mut members = Vec::with_capacity(count_members(&self.groups));
-        for (group_index, group) in self.groups.iter().enumerate() {
-            for &member in &group.members {
-                let vector = &collectors[member.query_index].query.vector;
-                let (row_code, prefilter_code) = self.encode_query(kernel, vector);
-                members.push(EncodedMember { member, group_index, row_code, prefilter_code });
-            }
-        }
-        let members = Arc::new(members);
-        *shared = Arc::downgrade(&members);
-        members
-    }
-
-    fn encode_query(&self, kernel: Kernel, vector: &[f32]) -> (QueryCode, Option<QueryCode>) {
-        kernel.vectorize(
-            #[inline(always)]
-            |_| {
-                let query = self.codes.frame.transform_query(vector);
-                let row_code = self.codes.encode_query(kernel, &query, Precision::Full);
-                match self.prefilter {
-                    Some(prefilter) => (row_code, Some(prefilter.encode_query(kernel, &query))),
-                    None => (row_code, None),
-                }
-            },
-        )
+    ) -> Arc<EncodedQueries<'a>> {
+        let mut shared = self.encoded_queries.lock();
+        shared.upgrade().unwrap_or_else(|| {
+            let queries = Arc::new(kernel.vectorize(
+                #[inline(always)]
+                |kernel| EncodedQueries::new(kernel, self, collectors),
+            ));
+            *shared = Arc::downgrade(&queries);
+            queries
+        })
     }
 }
 
@@ -184,7 +168,8 @@ fn group_targets<'a>(collectors: &[Collector<'a>]) -> Vec<Vec<MaskGroup<'a>>> {
             let groups = &mut segments[segment_index];
             let masks = [&target.filter, &target.live].map(|mask| mask.as_ref().map(Arc::as_ptr));
             let group_index = *group_indexes.entry((segment_index, masks)).or_insert_with(|| {
-                groups.push(MaskGroup { target, codes, density, members: Vec::new() });
+                let (members, selection) = Default::default();
+                groups.push(MaskGroup { target, codes, density, members, selection });
                 groups.len() - 1
             });
             let members = run.iter().map(|&(query_index, _)| Member { query_index, target_index });
@@ -199,8 +184,7 @@ fn group_targets<'a>(collectors: &[Collector<'a>]) -> Vec<Vec<MaskGroup<'a>>> {
 fn count_sequential_groups(groups: &[MaskGroup]) -> usize {
     let index = &groups[0].target.index;
     let row_cost = TileCost::for_rows(index.dimension);
-    let prefilter = index.choose_prefilter(count_members(groups));
-    let sequential_cost = prefilter.map_or(row_cost, TileCost::for_prefilter);
+    let sequential_cost = index.prefilter.as_deref().map_or(row_cost, TileCost::for_prefilter);
     let (mut best_count, mut best_saving) = (0, 0.0);
     let (mut query_count, mut gather_cycles) = (0, 0.0);
     for (group_index, MaskGroup { density, members, .. }) in groups.iter().enumerate() {

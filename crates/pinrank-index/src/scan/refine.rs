@@ -1,159 +1,123 @@
-//! Bounds the row-query pairs that survive a tile again, from the row codes.
+//! Turns the row-query pairs that survive their tile into candidates.
+
+use std::mem;
 
 use bytemuck::Zeroable;
 
-use super::collector::{Candidate, CandidateBuffer, Collector};
+use super::collector::{Candidate, Collector};
+use super::encode::EncodedMember;
 use super::metrics::REFINED_ROWS;
-use super::plan::EncodedMember;
-use super::source::TileSource;
+use super::pairs::{CHUNK_PAIRS, PairChunk};
+use super::source::Block;
 use crate::Kernel;
-use crate::codes::{Precision, RowTerms};
-use crate::kernel::{CodeMatrix, QueryTerms, TILE_ROWS, TileQuery};
 use crate::mask::iter_set_bits;
 use crate::memory::prefetch_element;
 
-/// The number of pairs that are bounded at once: one for each bit of a word.
-pub const CHUNK_PAIRS: usize = 64;
-
-/// The rows and queries to which pair indexes refer. The index of a pair is
-/// `(tile_index * words_per_tile + member_index) * TILE_ROWS + lane`.
-#[derive(Clone, Copy)]
-pub struct Block<'a> {
-    pub source: TileSource<'a>,
-    pub members: &'a [EncodedMember],
-    /// Each member's row code with its threshold.
-    pub queries: &'a [TileQuery<'a>],
+/// A pair whose key from the row codes reached its threshold.
+#[derive(Clone, Copy, Zeroable)]
+struct KeptPair {
+    member_index: u32,
+    /// The row's slot until the end of its block, and then its position.
+    row_index: u32,
+    key: f32,
+    error: f32,
 }
 
-impl Block<'_> {
-    /// Returns the member count rounded up to a power of two, so that pairs decode by shifts.
-    #[inline(always)]
-    pub fn words_per_tile(&self) -> usize {
-        self.members.len().next_power_of_two()
-    }
-
-    /// Returns the member index and the position of a pair.
-    #[inline(always)]
-    fn decode_pair(&self, pair: u32) -> (usize, u32) {
-        let (word_index, lane) = (pair as usize / TILE_ROWS, pair as usize % TILE_ROWS);
-        let tile_index = word_index >> self.words_per_tile().trailing_zeros();
-        (
-            word_index & (self.words_per_tile() - 1),
-            self.source.positions[tile_index * TILE_ROWS + lane],
-        )
-    }
-}
-
-/// Turns one thread's surviving pairs into candidates.
+/// One thread's pairs of the current pass that the collectors do not have yet.
 pub struct Refiner<'a> {
     kernel: Kernel,
     collectors: &'a [Collector<'a>],
-    /// One for each collector.
-    buffers: Vec<CandidateBuffer>,
     chunk: PairChunk,
+    /// One list for all members. With a list for each, most appends would miss the cache.
+    kept_pairs: Vec<KeptPair>,
+    /// The index in `kept_pairs` of the current block's first pair.
+    block_start: usize,
+    /// The mean number of pairs that a member accumulates.
+    batch_size: usize,
+    sorted_pairs: Vec<KeptPair>,
     refined_count: usize,
 }
 
 impl<'a> Refiner<'a> {
     pub fn new(kernel: Kernel, collectors: &'a [Collector<'a>]) -> Self {
-        let buffers = vec![CandidateBuffer::default(); collectors.len()];
-        Self { kernel, collectors, buffers, chunk: PairChunk::zeroed(), refined_count: 0 }
+        Self {
+            kernel,
+            collectors,
+            chunk: PairChunk::zeroed(),
+            kept_pairs: Vec::new(),
+            block_start: 0,
+            batch_size: collectors.iter().map(Collector::get_batch_size).min().unwrap_or(1),
+            sorted_pairs: Vec::new(),
+            refined_count: 0,
+        }
     }
 
+    /// Bounds `pairs`. [`Self::finish_block`] must follow before the pairs of another block.
     pub fn refine_pairs(&mut self, block: &Block, pairs: &[u32]) {
         self.refined_count += pairs.len();
         for pairs in pairs.chunks(CHUNK_PAIRS) {
             let chunk = &mut self.chunk;
             let kept_pairs = self.kernel.vectorize(
                 #[inline(always)]
-                |kernel| {
-                    // A constant length removes the loop over a short row.
-                    match block.source.codes.matrix().lines_per_row {
-                        1 => chunk.load_pairs(kernel, 1, block, pairs),
-                        2 => chunk.load_pairs(kernel, 2, block, pairs),
-                        line_count => chunk.load_pairs(kernel, line_count, block, pairs),
-                    }
-                    chunk.compute_keys()
-                },
+                |kernel| chunk.bound_pairs(kernel, block, pairs),
             );
-            for index in iter_set_bits(kept_pairs & u64::MAX >> (CHUNK_PAIRS - pairs.len())) {
-                let (member_index, position) = block.decode_pair(pairs[index]);
-                self.add_candidate(&block.members[member_index], position, index);
+            for index in iter_set_bits(kept_pairs) {
+                block.codes.prefetch_position(chunk.slots[index]);
+                prefetch_element(&self.kept_pairs, self.kept_pairs.len() + CHUNK_PAIRS);
+                self.kept_pairs.push(KeptPair {
+                    member_index: chunk.member_indexes[index],
+                    row_index: chunk.slots[index],
+                    key: chunk.keys[index],
+                    error: chunk.errors[index],
+                });
             }
         }
     }
 
-    /// Buffers the pair at `index` of the current chunk.
-    fn add_candidate(&mut self, encoded: &EncodedMember, position: u32, index: usize) {
-        let EncodedMember { member, row_code, .. } = encoded;
-        let (key, error) = (self.chunk.keys[index], self.chunk.rows[index].error(Precision::Full));
-        let collector = &self.collectors[member.query_index];
-        let buffer = &mut self.buffers[member.query_index];
-        let (upper_bound, target_index) = (row_code.compute_upper_bound(key), member.target_index);
-        buffer.candidates.push(Candidate { upper_bound, target_index, position });
-        // The buffers of a large batch do not fit the L1 cache.
-        prefetch_element(&buffer.candidates, buffer.candidates.len() + 1);
-        let lower_estimate = row_code.estimate_lower_bound(key, error);
-        // Pushing and truncating avoids an unpredictable branch.
-        let is_kept = lower_estimate > collector.get_threshold();
-        let kept_count = buffer.lower_estimates.len() + usize::from(is_kept);
-        buffer.lower_estimates.push(lower_estimate);
-        buffer.lower_estimates.truncate(kept_count);
-        if collector.is_buffer_full(buffer) {
-            collector.add_candidates(buffer);
+    /// Ends a block. [`Self::flush_pairs`] must follow before the blocks of another pass.
+    pub fn finish_block(&mut self, block: &Block) {
+        for pair in &mut self.kept_pairs[self.block_start..] {
+            pair.row_index = block.codes.get_position(pair.row_index);
+        }
+        self.block_start = self.kept_pairs.len();
+        if self.kept_pairs.len() >= self.batch_size * block.members.len() {
+            self.flush_pairs(block.members);
         }
     }
 
-    /// Hands one query's buffered candidates to its collector.
-    pub fn flush_query(&mut self, query_index: usize) {
-        self.collectors[query_index].add_candidates(&mut self.buffers[query_index]);
-    }
-
-    /// Hands the remaining candidates to their collectors.
-    pub fn finish(mut self) {
-        (0..self.collectors.len()).for_each(|query_index| self.flush_query(query_index));
-        REFINED_ROWS.inc_by(self.refined_count as u64);
-    }
-}
-
-/// The inputs and keys of up to [`CHUNK_PAIRS`] pairs. Two short loops, the second vectorized,
-/// avoid the long dependency chain of bounding one pair at a time.
-#[derive(Zeroable)]
-#[repr(align(64))]
-struct PairChunk {
-    partial_dots: [[i32; 4]; CHUNK_PAIRS],
-    rows: [RowTerms; CHUNK_PAIRS],
-    queries: [QueryTerms; CHUNK_PAIRS],
-    keys: [f32; CHUNK_PAIRS],
-}
-
-impl PairChunk {
-    #[inline(always)]
-    fn load_pairs(&mut self, kernel: Kernel, lines_per_row: usize, block: &Block, pairs: &[u32]) {
-        let block = *block;
-        let matrix = CodeMatrix { lines_per_row, ..block.source.codes.matrix() };
-        let row_terms = block.source.codes.terms();
-        for (index, &pair) in (0..CHUNK_PAIRS).zip(pairs) {
-            let (member_index, position) = block.decode_pair(pair);
-            let query = &block.queries[member_index];
-            self.partial_dots[index] =
-                kernel.multiply_row(matrix.get_row(position), &query.codes[..lines_per_row]);
-            self.rows[index] = row_terms[position as usize];
-            self.queries[index] = query.terms;
+    /// Hands the kept pairs to the collectors of the pass's `members`.
+    pub fn flush_pairs(&mut self, members: &[EncodedMember]) {
+        let mut start = 0;
+        for (end, EncodedMember { member, row_code, .. }) in
+            self.sort_pairs(members.len()).into_iter().zip(members)
+        {
+            let pairs = self.sorted_pairs[mem::replace(&mut start, end)..end].iter();
+            let candidates = pairs.clone().map(|pair| Candidate {
+                upper_bound: row_code.compute_upper_bound(pair.key),
+                target_index: member.target_index,
+                position: pair.row_index,
+            });
+            let estimates = pairs.map(|pair| row_code.estimate_lower_bound(pair.key, pair.error));
+            self.collectors[member.query_index].add_candidates(candidates, estimates);
         }
+        self.block_start = 0;
+        REFINED_ROWS.inc_by(mem::take(&mut self.refined_count) as u64);
     }
 
-    /// Returns one bit for each pair, which is set if the pair's key reaches its threshold.
-    #[inline(always)]
-    fn compute_keys(&mut self) -> u64 {
-        let mut word = 0;
-        for index in 0..CHUNK_PAIRS {
-            let (row, query) = (self.rows[index], &self.queries[index]);
-            let dot = self.partial_dots[index].into_iter().fold(0, i32::wrapping_add);
-            let key = query.compute_key(dot, row.scale(), row.bias(), row.error(Precision::Full));
-            self.keys[index] = key;
-            word |= u64::from(key >= query.min_key) << index;
+    /// Moves the kept pairs to `sorted_pairs` by counting sort, and returns where each member's end.
+    fn sort_pairs(&mut self, member_count: usize) -> Vec<usize> {
+        let mut offsets = vec![0; member_count];
+        self.kept_pairs.iter().for_each(|pair| offsets[pair.member_index as usize] += 1);
+        let pair_count =
+            offsets.iter_mut().fold(0, |start, count| start + mem::replace(count, start));
+        // Writing it in order first brings it into the cache. Scattered stores would miss one by one.
+        self.sorted_pairs.clear();
+        self.sorted_pairs.resize(pair_count, KeptPair::zeroed());
+        for pair in self.kept_pairs.drain(..) {
+            let offset = &mut offsets[pair.member_index as usize];
+            self.sorted_pairs[*offset] = pair;
+            *offset += 1;
         }
-        word
+        offsets
     }
 }

@@ -6,7 +6,7 @@ use crate::{ScanQuery, ScanTarget};
 
 const MIN_TOTAL_K: usize = 512;
 
-/// One row from each run of `stride` positions.
+/// One row from each run of `stride` slots.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Sample {
     /// A power of two.
@@ -18,7 +18,7 @@ impl Sample {
     /// ask for too few rows to pay for another round of the scan threads.
     pub fn for_batch(queries: &[ScanQuery]) -> Option<Self> {
         let total_k = queries.iter().fold(0, |sum, query| query.k.saturating_add(sum));
-        (total_k >= MIN_TOTAL_K)
+        (total_k >= MIN_TOTAL_K || queries.iter().any(has_reordered_rows))
             .then(|| Self { stride: (1024 / queries.len().isqrt()).next_power_of_two() })
     }
 
@@ -32,20 +32,27 @@ impl Sample {
         let estimate_matches =
             |target: &ScanTarget| target.estimate_density() * target.index.row_count() as f64;
         let match_count: f64 = query.targets.iter().map(estimate_matches).sum();
-        let max_rank = (match_count / self.stride as f64).min(query.k as f64) / 4.0;
-        (rank <= max_rank).then_some(rank as usize)
+        let rank = rank.min(query.k as f64);
+        let is_tighter = 4.0 * rank <= query.k as f64 || has_reordered_rows(query);
+        (is_tighter && rank >= 1.0 && 4.0 * rank <= match_count / self.stride as f64)
+            .then_some(rank as usize)
     }
 
-    /// Returns the sampled positions in `range`.
-    pub fn list_positions(self, range: Range<usize>) -> impl Iterator<Item = usize> {
+    /// Returns the sampled slots in `range`.
+    pub fn list_slots(self, range: Range<usize>) -> impl Iterator<Item = usize> {
         let strata = range.start / self.stride..range.end.div_ceil(self.stride);
-        let choose_position = move |stratum: usize| {
+        let choose_slot = move |stratum: usize| {
             // Fibonacci hashing keeps the sample from aligning with periodic data.
             let hash = (stratum as u64).wrapping_mul(0x9E37_79B9_7F4A_7C15);
             stratum * self.stride + (hash >> (u64::BITS - self.stride.ilog2())) as usize
         };
-        strata.map(choose_position).filter(move |position| range.contains(position))
+        strata.map(choose_slot).filter(move |slot| range.contains(slot))
     }
+}
+
+/// Returns whether a scan may meet the worst rows first, so that its threshold would rise slowly.
+fn has_reordered_rows(query: &ScanQuery) -> bool {
+    query.targets.iter().any(|target| target.index.is_reordered())
 }
 
 #[cfg(test)]
@@ -63,7 +70,7 @@ mod tests {
         let sample = Sample { stride: 1024 };
         let (row_count, k) = (100 * sample.stride, MIN_TOTAL_K);
         let mut values: Vec<f32> = (0..row_count).map(|position| position as f32).collect();
-        sample.list_positions(0..row_count).for_each(|position| values[position] += 1e6);
+        sample.list_slots(0..row_count).for_each(|position| values[position] += 1e6);
         let ids = (0..row_count as i64).collect();
         let index = Arc::new(SegmentIndex::build(Metric::Dot, 1, values.clone().into(), ids));
         let targets = Arc::new([ScanTarget { index, filter: None, live: None }]);

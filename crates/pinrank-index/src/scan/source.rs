@@ -1,103 +1,74 @@
-//! The tiles of one block of rows, and their prefetching.
+//! The rows and queries of one block.
 
 use std::ops::Range;
 
-use crate::Kernel;
-use crate::codes::{Prefilter, RowCodes};
-use crate::kernel::{QUERY_GROUP, TILE_ROWS, Tile, TileBuffer, is_whole_tile};
-use crate::memory::{Line, prefetch_lines};
+use super::encode::EncodedMember;
+use crate::codes::RowCodes;
+use crate::kernel::{TILE_ROWS, TileQuery, TileSlots, list_tile_slots};
 
-/// Long bursts of prefetches stall, so a tile's are spread between up to this many kernel calls.
-const MAX_PARTS: usize = 8;
-
-/// Where the tiles of a block come from. Tile indexes are relative to the block.
-#[derive(Clone, Copy)]
-pub struct TileSource<'a> {
-    pub codes: &'a RowCodes,
-    /// The rows of the block, in ascending order.
-    pub positions: &'a [u32],
-    /// If set, `positions` are consecutive and start a tile, and the tiles are the prefilter's.
-    pub prefilter: Option<&'a Prefilter>,
+/// The rows of a block.
+#[derive(Clone)]
+pub enum BlockRows<'a> {
+    /// Consecutive tiles of the segment.
+    Tiles(Range<usize>),
+    /// Selected rows, in tiles of their own.
+    Gathered(&'a [TileSlots]),
 }
 
-impl<'a> TileSource<'a> {
+/// The unit of a thread's work. Its tile indexes and row indexes start at zero.
+pub struct Block<'a> {
+    pub codes: &'a RowCodes,
+    pub rows: BlockRows<'a>,
+    /// For each mask group, each tile's matching rows.
+    pub selections: &'a [u64],
+    pub members: &'a [EncodedMember],
+    /// Each member's row code with its threshold.
+    pub queries: &'a [TileQuery<'a>],
+}
+
+impl Block<'_> {
+    #[inline(always)]
     pub fn tile_count(&self) -> usize {
-        self.positions.len().div_ceil(TILE_ROWS)
-    }
-
-    fn get_positions(&self, tile_index: usize) -> &'a [u32] {
-        self.positions.chunks(TILE_ROWS).nth(tile_index).unwrap_or_default()
-    }
-
-    pub fn load_tile(
-        &self,
-        kernel: Kernel,
-        tile_index: usize,
-        buffer: &'a mut TileBuffer,
-    ) -> Tile<'a> {
-        match self.prefilter {
-            Some(prefilter) => prefilter.load_tile(kernel, self.locate_tile(tile_index), buffer),
-            None => self.codes.gather_tile(kernel, self.get_positions(tile_index), buffer),
+        match &self.rows {
+            BlockRows::Tiles(tiles) => tiles.len(),
+            BlockRows::Gathered(tiles) => tiles.len(),
         }
     }
 
-    /// Prefetches one part of a tile, except for contiguous codes, which it returns for the kernel
-    /// to prefetch.
     #[inline(always)]
-    pub fn prefetch_tile(&self, tile_index: usize, part: &Part) -> &'a [Line] {
-        let positions = self.get_positions(tile_index);
-        let [codes, terms] = match self.prefilter {
-            Some(prefilter) => prefilter.get_tile_lines(self.locate_tile(tile_index)),
-            None if is_whole_tile(positions) => {
-                self.codes.get_tile_lines(positions[0] as usize / TILE_ROWS)
+    pub fn get_slots(&self, tile_index: usize) -> TileSlots {
+        match &self.rows {
+            BlockRows::Tiles(tiles) => {
+                list_tile_slots(self.codes.row_count(), tiles.start + tile_index)
             }
-            None => {
-                let positions = part.select_elements(positions);
-                positions.iter().for_each(|&position| self.codes.prefetch_row(position));
-                return &[];
+            BlockRows::Gathered(tiles) => tiles[tile_index],
+        }
+    }
+
+    #[inline(always)]
+    pub fn get_slot(&self, row_index: u32) -> u32 {
+        match &self.rows {
+            BlockRows::Tiles(tiles) => (tiles.start * TILE_ROWS) as u32 + row_index,
+            BlockRows::Gathered(tiles) => tiles.as_flattened()[row_index as usize],
+        }
+    }
+
+    /// Returns the index in the segment of one of consecutive tiles.
+    #[inline(always)]
+    pub fn locate_tile(&self, tile_index: usize) -> usize {
+        self.get_slot(0) as usize / TILE_ROWS + tile_index
+    }
+
+    /// Returns the rows of a tile that a member's masks select.
+    #[inline(always)]
+    pub fn get_selection(&self, member_index: usize, tile_index: usize) -> u64 {
+        let tile_count = self.tile_count();
+        // Reading a member's group index would miss the L1 cache in a large batch.
+        match self.selections.len() == tile_count {
+            true => self.selections[tile_index],
+            false => {
+                self.selections[self.members[member_index].group_index * tile_count + tile_index]
             }
-        };
-        prefetch_lines(part.select_elements(terms));
-        part.select_elements(codes)
-    }
-
-    /// Prefetches the row codes of the rows at `indexes` of the block.
-    #[inline(always)]
-    pub fn prefetch_rows(&self, indexes: &[u32]) {
-        indexes.iter().for_each(|&index| self.codes.prefetch_row(self.positions[index as usize]));
-    }
-
-    /// Returns the index in the segment of a tile of the block.
-    fn locate_tile(&self, tile_index: usize) -> usize {
-        self.positions[0] as usize / TILE_ROWS + tile_index
-    }
-}
-
-/// One kernel call's share of a tile's queries, and of the prefetches that overlap the tile.
-pub struct Part {
-    pub queries: Range<usize>,
-    lanes: Range<usize>,
-}
-
-impl Part {
-    pub const WHOLE_TILE: Self = Self { queries: 0..0, lanes: 0..TILE_ROWS };
-
-    /// Divides `query_count` queries into at most [`MAX_PARTS`] parts of whole query groups.
-    pub fn split_queries(query_count: usize) -> Vec<Self> {
-        let group_count = query_count.div_ceil(QUERY_GROUP);
-        let part_count = group_count.min(MAX_PARTS);
-        let create_part = |index: usize| {
-            let [start, end] = [index, index + 1]
-                .map(|index| query_count.min(index * group_count / part_count * QUERY_GROUP));
-            let lanes = start * TILE_ROWS / query_count..end * TILE_ROWS / query_count;
-            Self { queries: start..end, lanes }
-        };
-        (0..part_count).map(create_part).collect()
-    }
-
-    #[inline(always)]
-    fn select_elements<'a, T>(&self, elements: &'a [T]) -> &'a [T] {
-        let convert_lane = |lane| lane * elements.len() / TILE_ROWS;
-        &elements[convert_lane(self.lanes.start)..convert_lane(self.lanes.end)]
+        }
     }
 }

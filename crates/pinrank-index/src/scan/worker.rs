@@ -3,18 +3,20 @@
 use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use super::block::BlockScanner;
+use super::MAX_BLOCK_TILES;
+use super::block::{BlockScanner, RemainingWork};
 use super::collector::Collector;
 use super::cost::estimate_relative_cost;
-use super::plan::{Access, Coverage, EncodedMember, Pass};
-use super::refine::{Block, Refiner};
-use super::source::TileSource;
+use super::encode::{EncodedMember, EncodedQueries, PrefilterQueries};
+use super::flat::FlatFilter;
+use super::plan::{Access, Coverage, Pass};
+use super::prefix::PrefixFilter;
+use super::refine::Refiner;
+use super::source::{Block, BlockRows};
 use crate::Kernel;
-use crate::kernel::TILE_ROWS;
+use crate::codes::{QueryCode, RowCodes};
+use crate::kernel::{TILE_ROWS, TileQuery};
 use crate::mask::create_full_word;
-
-/// A block is the unit of work sharing, and its thresholds are read once.
-const MAX_BLOCK_TILES: usize = 128;
 
 pub struct Worker<'a> {
     kernel: Kernel,
@@ -36,49 +38,52 @@ impl<'a> Worker<'a> {
             self.scan_pass(pass);
         }
         passes.iter().for_each(|pass| self.scan_pass(pass));
-        self.block_scanner.refiner.finish();
     }
 
     fn scan_pass(&mut self, pass: &Pass) {
-        let mut members = None;
+        let mut queries = None;
         let mut backoff = PrefilterBackoff::default();
         while let Some(range) = pass.claim_range(self.block_tiles) {
-            let members =
-                members.get_or_insert_with(|| pass.encode_members(self.kernel, self.collectors));
+            let queries =
+                queries.get_or_insert_with(|| pass.encode_queries(self.kernel, self.collectors));
             match pass.access {
-                Access::Sequential => self.scan_range(pass, members, range, &mut backoff),
-                Access::Gather(coverage) => self.gather_range(pass, members, range, coverage),
+                Access::Sequential => self.scan_range(pass, queries, range, &mut backoff),
+                Access::Gather(coverage) => {
+                    self.gather_range(pass, &queries.members, range, coverage)
+                }
             }
             if matches!(pass.access, Access::Gather(Coverage::Sample(_))) {
                 // A sample has few blocks, and each raises the thresholds a lot.
-                for encoded in members.iter() {
-                    self.block_scanner.refiner.flush_query(encoded.member.query_index);
-                }
+                self.block_scanner.refiner.flush_pairs(&queries.members);
             }
             self.block_tiles = MAX_BLOCK_TILES.min(2 * self.block_tiles);
+        }
+        if let Some(queries) = queries {
+            self.block_scanner.refiner.flush_pairs(&queries.members);
         }
     }
 
     fn scan_range(
         &mut self,
         pass: &Pass,
-        members: &[EncodedMember],
+        queries: &EncodedQueries,
         range: Range<usize>,
         backoff: &mut PrefilterBackoff,
     ) {
         let tiles = convert_to_tiles(&range);
         let mut selections = Vec::with_capacity(pass.groups.len() * tiles.len());
         for group in &pass.groups {
-            group.target.append_words(tiles.clone(), &mut selections);
+            group.get_selection().append_words(tiles.clone(), &mut selections);
         }
-        let positions: Vec<u32> = (range.start as u32..range.end as u32).collect();
-        let prefilter = pass.prefilter.filter(|_| backoff.take_turn());
-        let source = TileSource { codes: pass.codes, positions: &positions, prefilter };
-        let pair_count = self.scan_block(source, members, &selections);
-        if let Some(prefilter) = prefilter {
+        let rows = BlockRows::Tiles(tiles.clone());
+        let members = &queries.members;
+        let prefilter_queries = queries.prefilter.as_ref().filter(|_| backoff.take_turn());
+        let work = self.scan_block(pass.codes, rows, members, prefilter_queries, &selections);
+        if let Some(prefilter) = prefilter_queries.and(pass.prefilter) {
             let dimension = pass.codes.frame.dimension();
-            let pairs_per_row = pair_count as f64 / range.len() as f64;
-            let cost = estimate_relative_cost(prefilter, dimension, members.len(), pairs_per_row);
+            let pairs_per_row = work.pair_count as f64 / range.len() as f64;
+            let cost = estimate_relative_cost(prefilter, dimension, members.len(), pairs_per_row)
+                + work.dense_word_count as f64 / (tiles.len() * members.len()) as f64;
             backoff.record_outcome(cost < 1.0);
         }
     }
@@ -90,46 +95,67 @@ impl<'a> Worker<'a> {
         range: Range<usize>,
         coverage: Coverage,
     ) {
-        let target = pass.groups[0].target;
+        let selection = pass.groups[0].get_selection();
         let mut matches = Vec::new();
         if let Coverage::Sample(sample) = coverage {
-            let sampled =
-                sample.list_positions(range).filter(|&position| target.contains(position));
-            matches.extend(sampled.map(|position| position as u32));
+            let sampled = sample.list_slots(range).filter(|&slot| selection.contains(slot));
+            matches.extend(sampled.map(|slot| slot as u32));
         } else {
             let mut words = Vec::new();
-            target.append_words(convert_to_tiles(&range), &mut words);
-            self.kernel.expand_words(&words, range.start as u32, &mut matches);
+            selection.append_words(convert_to_tiles(&range), &mut words);
+            self.kernel.expand_words(
+                &words,
+                |index| ((range.start + index * TILE_ROWS) as u32, words[index]),
+                &mut matches,
+            );
         }
+        let Some(&last_slot) = matches.last() else { return };
+        let tiles = 0..matches.len().div_ceil(TILE_ROWS);
+        let selections: Vec<u64> =
+            tiles.map(|index| create_full_word(matches.len(), index)).collect();
+        matches.resize(selections.len() * TILE_ROWS, last_slot);
         // The range was sized for one block on average, but matches may be concentrated.
-        for positions in matches.chunks(2 * self.block_tiles * TILE_ROWS) {
-            let source = TileSource { codes: pass.codes, positions, prefilter: None };
-            let select_tile = |tile_index| create_full_word(positions.len(), tile_index);
-            let selections: Vec<u64> = (0..source.tile_count()).map(select_tile).collect();
-            self.scan_block(source, members, &selections);
+        let blocks = matches.as_chunks().0.chunks(MAX_BLOCK_TILES).map(BlockRows::Gathered);
+        for (rows, selections) in blocks.zip(selections.chunks(MAX_BLOCK_TILES)) {
+            self.scan_block(pass.codes, rows, members, None, selections);
         }
     }
 
-    /// Scans `source` with the current thresholds, and returns the number of surviving pairs.
+    /// Scans `rows` with the current thresholds.
     fn scan_block(
         &mut self,
-        source: TileSource,
+        codes: &RowCodes,
+        rows: BlockRows,
         members: &[EncodedMember],
+        prefilter_queries: Option<&PrefilterQueries>,
         selections: &[u64],
-    ) -> usize {
-        let mut row_queries = Vec::with_capacity(members.len());
-        let mut tile_queries = Vec::with_capacity(members.len());
-        for EncodedMember { member, row_code, prefilter_code, .. } in members {
-            let threshold = self.collectors[member.query_index].get_threshold();
-            let row_query = row_code.with_threshold(threshold);
-            let prefilter_code = source.prefilter.and(prefilter_code.as_ref());
-            row_queries.push(row_query);
-            tile_queries
-                .push(prefilter_code.map_or(row_query, |code| code.with_threshold(threshold)));
+    ) -> RemainingWork {
+        let Self { kernel, collectors, block_scanner, .. } = self;
+        let get_threshold =
+            |encoded: &EncodedMember| collectors[encoded.member.query_index].get_threshold();
+        let thresholds: Vec<f64> = members.iter().map(get_threshold).collect();
+        let row_queries =
+            apply_thresholds(members.iter().map(|member| &member.row_code), &thresholds);
+        let block = Block { codes, rows, selections, members, queries: &row_queries };
+        match prefilter_queries {
+            None => block_scanner
+                .scan_block(&block, FlatFilter::new(*kernel, &block, None, &row_queries)),
+            Some(PrefilterQueries::Nibbles(nibbles, codes)) => {
+                let queries = apply_thresholds(codes.iter(), &thresholds);
+                block_scanner
+                    .scan_block(&block, FlatFilter::new(*kernel, &block, Some(nibbles), &queries))
+            }
+            Some(PrefilterQueries::Prefix(prefix, codes)) => block_scanner
+                .scan_block(&block, PrefixFilter::new(*kernel, &block, prefix, codes, &thresholds)),
         }
-        let block = Block { source, members, queries: &row_queries };
-        self.block_scanner.scan_block(&block, &tile_queries, selections)
     }
+}
+
+fn apply_thresholds<'a>(
+    codes: impl Iterator<Item = &'a QueryCode>,
+    thresholds: &[f64],
+) -> Vec<TileQuery<'a>> {
+    codes.zip(thresholds).map(|(code, &threshold)| code.with_threshold(threshold)).collect()
 }
 
 /// Bypasses a prefilter, for exponentially more blocks, while it discards too few rows to pay.
@@ -153,6 +179,6 @@ impl PrefilterBackoff {
     }
 }
 
-fn convert_to_tiles(positions: &Range<usize>) -> Range<usize> {
-    positions.start / TILE_ROWS..positions.end.div_ceil(TILE_ROWS)
+fn convert_to_tiles(slots: &Range<usize>) -> Range<usize> {
+    slots.start / TILE_ROWS..slots.end.div_ceil(TILE_ROWS)
 }

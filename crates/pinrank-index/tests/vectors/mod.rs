@@ -10,6 +10,14 @@ pub enum Distribution {
     Uniform,
     /// Close to a subspace of six dimensions.
     LowRank,
+    HugeLowRank,
+    SubnormalLowRank,
+    /// Close to a subspace that is far from the origin.
+    OffsetLowRank,
+    /// 64 distinct vectors in a subspace, so that tie groups fill whole tiles.
+    LowRankTies,
+    /// A few rows are far from the subspace, and up to a million times longer.
+    LowRankOutliers,
     /// Three distinct vectors.
     Duplicates,
     /// Components of -1 and 1, which have the largest codes and many equal scores.
@@ -27,9 +35,14 @@ pub enum Distribution {
 }
 
 impl Distribution {
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 15] = [
         Self::Uniform,
         Self::LowRank,
+        Self::HugeLowRank,
+        Self::SubnormalLowRank,
+        Self::OffsetLowRank,
+        Self::LowRankTies,
+        Self::LowRankOutliers,
         Self::Duplicates,
         Self::Signs,
         Self::Huge,
@@ -65,9 +78,16 @@ impl Distribution {
         let variant: usize = rng.random_range(0..300);
         let generate_component = |index: usize| {
             let value: f32 = rng.random_range(-1.0..1.0);
+            let combine_factors = |factors: [f32; 6]| factors[index % 6] + factors[index / 6 % 6];
+            let low_rank = combine_factors(factors) + 0.02 * value;
             match self {
                 Self::Uniform => value,
-                Self::LowRank => factors[index % 6] + factors[index / 6 % 6] + 0.02 * value,
+                Self::LowRankOutliers if variant < 3 => value * [4.0, 100.0, 1e6][variant],
+                Self::LowRank | Self::LowRankOutliers => low_rank,
+                Self::HugeLowRank => low_rank * (f32::MAX / 2.1),
+                Self::SubnormalLowRank => low_rank * 1e-42,
+                Self::OffsetLowRank => 1e3 + low_rank,
+                Self::LowRankTies => combine_factors(factors.map(f32::signum)),
                 Self::Duplicates => ((index + variant) % 3) as f32 - 0.7,
                 Self::Signs => value.signum(),
                 Self::Huge => value * f32::MAX,
