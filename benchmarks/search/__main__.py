@@ -6,7 +6,7 @@
 import argparse
 from pathlib import Path
 
-from . import open_loop, sequential, timing
+from . import columns, open_loop, sequential, timing
 from .peers import describe_faiss
 from .workload import CORE_COUNT
 
@@ -16,7 +16,14 @@ SUITES = {
     "queries": sequential.measure_queries,
     "duplicates": sequential.measure_duplicates,
     "shape": sequential.measure_shape,
+    "columns": columns.measure_columns,
     "concurrent": open_loop.measure_concurrent_searches,
+    "commits": open_loop.measure_commits,
+}
+HEADERS = {
+    "columns": columns.COLUMNS,
+    "concurrent": open_loop.RATE_COLUMNS,
+    "commits": open_loop.COMMIT_COLUMNS,
 }
 
 
@@ -39,7 +46,7 @@ def main() -> None:
     options = parser.parse_args()
 
     print(f"{CORE_COUNT} cores; {describe_faiss()}\n")
-    timing.print_header(open_loop.COLUMNS if options.suite == "concurrent" else timing.COLUMNS)
+    timing.print_header(HEADERS.get(options.suite, timing.COLUMNS))
     SUITES[options.suite](options)
 
 

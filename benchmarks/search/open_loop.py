@@ -1,47 +1,65 @@
-"""The suite of concurrent requests, which `pinrank-bench` sends and verifies."""
+"""The suites of concurrent requests, which `pinrank-bench` sends and verifies."""
 
-import json
-import os
-import subprocess
+import csv
 from argparse import Namespace
-from pathlib import Path
+from itertools import product
 
-from .cluster import Cluster, start_cluster
-from .timing import print_row
+from .cluster import start_cluster
+from .driver import Driver
+from .timing import format_range, print_row
 from .workload import CORE_COUNT
 
 FIGURES = ["editor rate", "editor errors", "editor p50", "editor p99", "takedown p99"]
-COLUMNS = ["Engine", "Offered searches/s", *FIGURES, "M pairs/s/core"]
+RATE_COLUMNS = ["Engine", "Offered searches/s", *FIGURES, "M pairs/s/core"]
+COMMIT_COLUMNS = ["Engine", "Offered searches/s", "Writes", "p99 of each second", "New segments"]
+EDITOR_OPTIONS = ["--editor-columns=ids"]
 WRITE_OPTIONS = ["--takedown-rate=5", "--ingest-interval=2"]
+#: Eight of these commits start a compaction.
+HEAVY_WRITE_OPTIONS = ["--takedown-rate=5", "--ingest-interval=0.5"]
+HEAVY_COMMIT_ROW_COUNT = 15_000
 
 
-def run_driver(cluster: Cluster, *arguments: str | Path) -> str:
-    environment = os.environ | cluster.environment
-    return subprocess.check_output(["pinrank-bench", *arguments], env=environment, text=True)
+def fill_filter_caches(driver: Driver) -> None:
+    driver.run_load(*EDITOR_OPTIONS, "--editor-rate=1000", "--duration=3")
 
 
-def measure_rate(cluster: Cluster, rate: int, options: Namespace) -> None:
-    table = [f"--rows={options.rows}", "--vectors=random", "--metric=dot", "--blob-bytes=0"]
-    run_driver(cluster, "load", "--commits=4", *table)
-    cluster.wait_until_optimized()
-    load = ["run", *table, "--editor-columns=ids", "--progress-interval=0"]
-    run_path, oracle_path = cluster.directory / "run.bench", cluster.directory / "oracle.bench"
-    # The first run fills the caches of filter masks.
-    run_driver(cluster, *load, "--editor-rate=1000", "--duration=3", f"--output={run_path}")
-    load += [f"--editor-rate={rate}", f"--duration={options.seconds}", *WRITE_OPTIONS]
-    run_driver(cluster, *load, f"--output={run_path}")
-    run_driver(cluster, "verify", run_path, f"--output={oracle_path}")
-    report = json.loads(run_driver(cluster, "report", "--json", run_path, oracle_path))
-    # A quantile that falls among failed requests is infinite, which is null in JSON.
-    figures = ["failed" if report[name] is None else f"{report[name]:,.0f}" for name in FIGURES]
-    pair_rate = report["editor rate"] * options.rows / CORE_COUNT / 1e6
-    print_row(cluster.name, f"{rate:,}", *figures, f"{pair_rate:,.0f}")
+def list_editor_options(rate: int, options: Namespace) -> list[str]:
+    return [*EDITOR_OPTIONS, f"--editor-rate={rate}", f"--duration={options.seconds}"]
 
 
 def measure_concurrent_searches(options: Namespace) -> None:
     """Separate top-50 requests with mixed filters at each of --rates, beside live writes."""
-    for _ in range(options.runs):
-        for rate in options.rates:
-            for node_count in options.nodes:
-                with start_cluster(node_count) as cluster:
-                    measure_rate(cluster, rate, options)
+    for _, rate, node_count in product(range(options.runs), options.rates, options.nodes):
+        with start_cluster(node_count) as cluster:
+            driver = Driver.load_table(cluster, options.rows)
+            fill_filter_caches(driver)
+            driver.run_load(*list_editor_options(rate, options), *WRITE_OPTIONS)
+            report = driver.verify_run()
+        # A quantile that falls among failed requests is infinite, which is null in JSON.
+        figures = ["failed" if report[name] is None else f"{report[name]:,.0f}" for name in FIGURES]
+        pair_rate = report["editor rate"] * options.rows / CORE_COUNT / 1e6
+        print_row(cluster.name, f"{rate:,}", *figures, f"{pair_rate:,.0f}")
+
+
+def read_editor_p99s(driver: Driver) -> list[float]:
+    """Return the p99 of each whole second of the verified run."""
+    with driver.csv_path.open() as file:
+        rows = [row for row in csv.DictReader(file) if row["kind"] == "editor"]
+    return [float(row["p99_ms"]) for row in rows[1:-1]]
+
+
+def measure_commits(options: Namespace) -> None:
+    """The same requests without writes, and then beside large commits and their compaction."""
+    for _, rate, node_count in product(range(options.runs), options.rates, options.nodes):
+        with start_cluster(node_count) as cluster:
+            driver = Driver.load_table(
+                cluster, options.rows, f"--ingest-rows={HEAVY_COMMIT_ROW_COUNT}"
+            )
+            fill_filter_caches(driver)
+            for case, write_options in (("None", []), ("Heavy", HEAVY_WRITE_OPTIONS)):
+                segment_count = driver.table.describe()["segment_count"]
+                driver.run_load(*list_editor_options(rate, options), *write_options)
+                driver.verify_run()
+                added_count = driver.table.describe()["segment_count"] - segment_count
+                summary = format_range(read_editor_p99s(driver))
+                print_row(cluster.name, f"{rate:,}", case, summary, added_count)

@@ -33,6 +33,10 @@ def print_header(columns: Sequence[str]) -> None:
     print_row(*["---"] * len(columns))
 
 
+def format_range(values: Sequence[float]) -> str:
+    return f"{statistics.median(values):.4g} ({min(values):.4g} to {max(values):.4g})"
+
+
 def time_requests(engine: Cluster | FlatPeer, search: Search) -> Run:
     requests = search.split_requests()
     time.sleep(IDLE_SECONDS)
@@ -50,10 +54,12 @@ class Comparison:
     run_count: int
 
     def measure_search(self, case: str, search: Search, peers: Sequence[FlatPeer] = ()) -> None:
-        """Print the median and the range of each engine's runs, after one untimed run."""
+        """Print the median and the range of each engine's runs, after untimed ones."""
+        # The client rotates over the coordinators, so each of them serves an untimed run.
+        untimed_count = max(len(cluster.urls) for cluster in self.clusters)
         engines: list[Cluster | FlatPeer] = [*self.clusters, *peers]
         runs: dict[Cluster | FlatPeer, list[Run]] = {engine: [] for engine in engines}
-        for _ in range(1 + self.run_count):
+        for _ in range(untimed_count + self.run_count):
             for engine in engines:
                 runs[engine].append(time_requests(engine, search))
 
@@ -69,12 +75,14 @@ class Comparison:
         for peer in peers:
             verify_peer_result(self.dataset, search, np.vstack(runs[peer][-1].replies), scores)
 
-        times = {key: [run.seconds_per_request for run in runs[key][1:]] for key in engines}
+        times = {
+            key: [run.seconds_per_request for run in runs[key][untimed_count:]] for key in engines
+        }
         peer_time = min((statistics.median(times[peer]) for peer in peers), default=None)
         pair_count = len(self.dataset.vectors) * search.request_size
         for engine, seconds in times.items():
             median = statistics.median(seconds)
-            summary = f"{1e3 * median:.4g} ({1e3 * min(seconds):.4g} to {1e3 * max(seconds):.4g})"
+            summary = format_range([1e3 * value for value in seconds])
             rate = f"{pair_count / median / CORE_COUNT / 1e6:,.0f}"
             speedup = f"{peer_time / median:.1f}x" if peer_time else ""
             print_row(case, search, engine.name, summary, rate, speedup)

@@ -67,6 +67,11 @@ impl Scanner {
         self.pool.install(work);
     }
 
+    /// Runs `work` on every scan thread, with that thread's index.
+    pub fn run_on_each_thread(&self, work: impl Fn(usize) + Sync) {
+        self.pool.broadcast(|context| work(context.index()));
+    }
+
     /// Returns the best `k` matching rows of each query, in rank order. It blocks. The queries may
     /// belong to different tables.
     ///

@@ -6,12 +6,12 @@ use std::sync::Arc;
 use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::compute::{concat_batches, interleave_record_batch};
 use async_trait::async_trait;
-use foldhash::{HashMap, HashMapExt, HashSet};
+use foldhash::{HashMap, HashMapExt};
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use pinrank_core::Result;
 use pinrank_core::api::RowSelector;
 use pinrank_core::blocking::run_computation;
+use pinrank_core::{FileId, Result, TableSchema};
 use pinrank_table::{RowAddress, RowSource, SegmentRef, Snapshot};
 use roaring::RoaringBitmap;
 
@@ -20,11 +20,10 @@ use super::coverage::ScatterRequest;
 use crate::search::get_segment_entry;
 use crate::search::protocol::{EncodedSchema, FindPart, TakePart};
 
-/// A take is divided into chunks that ask each node for about this much.
+/// A larger take gets messages of its own, each of which asks for about this much.
 const REPLY_BYTES: usize = 256 << 10;
 const CONCURRENT_CHUNK_COUNT: usize = 4;
 /// Larger requests get messages of their own, so that interactive ones do not wait for them.
-const MAX_SHARED_TAKE_BYTES: usize = 256 << 10;
 const MAX_SHARED_ID_COUNT: usize = 4096;
 
 #[async_trait]
@@ -80,14 +79,20 @@ impl RowSource for SearchCluster {
             let options = RecordBatchOptions::new().with_row_count(Some(addresses.len()));
             return Ok(RecordBatch::try_new_with_options(schema, Vec::new(), &options)?);
         }
-        let row_bytes = estimate_row_bytes(snapshot, columns);
-        let is_bulk = addresses.len() * row_bytes > MAX_SHARED_TAKE_BYTES;
         let node_count =
             self.state.routes.get_topology().map_or(1, |topology| topology.groups[0].len());
-        let chunks: Vec<_> =
-            split_addresses(addresses, REPLY_BYTES.div_ceil(row_bytes), node_count)
-                .map(|chunk| self.take_chunk(snapshot, chunk, columns, row_bytes, is_bulk))
-                .collect();
+        let get_row_bytes = |segment| {
+            snapshot
+                .find_segment(segment)
+                .map_or(1, |entry| compute_row_bytes(&entry.segment, &snapshot.schema, columns))
+        };
+        let chunks = split_addresses(addresses, node_count, get_row_bytes).collect_vec();
+        let is_bulk = chunks.iter().map(|(_, byte_count)| byte_count).sum::<usize>() > REPLY_BYTES;
+        let chunks: Vec<_> = (chunks.into_iter())
+            .map(|(chunk, byte_count)| {
+                self.take_chunk(snapshot, chunk, columns, byte_count / chunk.len(), is_bulk)
+            })
+            .collect();
         let batches: Vec<_> =
             stream::iter(chunks).buffered(CONCURRENT_CHUNK_COUNT).try_collect().await?;
         run_computation(batches.len() > 1, move || Ok(concat_batches(&schema, &batches)?)).await
@@ -148,36 +153,38 @@ impl SearchCluster {
 }
 
 /// Estimates the size of `columns` of a row from the segment with the largest rows, at least 1.
-/// Any narrow column counts as all of them.
 pub(crate) fn estimate_row_bytes(snapshot: &Snapshot, columns: &[usize]) -> usize {
-    let sizes = (snapshot.segments.iter())
-        .map(|entry| entry.segment.memory_bytes / u64::from(entry.segment.row_count.max(1)));
-    let omitted_bytes = match columns.contains(&snapshot.schema.vector_column()) {
-        true => 0,
-        false => snapshot.schema.dimension() * size_of::<f32>(),
-    };
-    (sizes.max().unwrap_or(0) as usize).saturating_sub(omitted_bytes).max(1)
+    let segments = snapshot.segments.iter().map(|entry| &entry.segment);
+    let largest =
+        segments.max_by_key(|segment| segment.memory_bytes / u64::from(segment.row_count.max(1)));
+    largest.map_or(1, |segment| compute_row_bytes(segment, &snapshot.schema, columns))
 }
 
-/// Splits `addresses` into chunks of `node_row_count` rows for each node that they can involve: one
-/// for each segment, and at most `node_count`.
+/// Returns the mean size of `columns` of a row, at least 1. All narrow columns count as selected.
+fn compute_row_bytes(segment: &SegmentRef, schema: &TableSchema, columns: &[usize]) -> usize {
+    let omitted_bytes = match columns.contains(&schema.vector_column()) {
+        true => 0,
+        false => schema.dimension() * size_of::<f32>(),
+    };
+    let row_bytes = segment.memory_bytes as usize / segment.row_count.max(1) as usize;
+    row_bytes.saturating_sub(omitted_bytes).max(1)
+}
+
+/// Splits `addresses` into chunks, and returns each with its size. That is about [`REPLY_BYTES`]
+/// for each node that the chunk can involve: one for each segment, and at most `node_count`.
 fn split_addresses(
     mut addresses: &[RowAddress],
-    node_row_count: usize,
     node_count: usize,
-) -> impl Iterator<Item = &[RowAddress]> {
+    get_row_bytes: impl Fn(FileId) -> usize,
+) -> impl Iterator<Item = (&[RowAddress], usize)> {
     std::iter::from_fn(move || {
-        let (mut segments, mut length) = (HashSet::default(), 0);
-        for address in addresses {
-            if segments.len() < node_count {
-                segments.insert(address.segment);
-            }
-            if length >= segments.len() * node_row_count {
-                break;
-            }
-            length += 1;
-        }
-        addresses.split_off(..length).filter(|chunk| !chunk.is_empty())
+        let (mut row_sizes, mut byte_count) = (HashMap::new(), 0);
+        let last_index = addresses.iter().position(|&RowAddress { segment, .. }| {
+            byte_count += *row_sizes.entry(segment).or_insert_with(|| get_row_bytes(segment));
+            byte_count >= row_sizes.len().min(node_count) * REPLY_BYTES
+        });
+        let last_index = last_index.or(addresses.len().checked_sub(1))?;
+        Some((addresses.split_off(..=last_index)?, byte_count))
     })
 }
 
@@ -204,8 +211,6 @@ fn restrict_selector(selector: &RowSelector, segments: &[SegmentRef]) -> RowSele
 
 #[cfg(test)]
 mod tests {
-    use pinrank_core::FileId;
-
     use super::*;
 
     #[test]
@@ -216,7 +221,9 @@ mod tests {
                 position,
             };
             let addresses = (0..35).map(create_address).collect_vec();
-            split_addresses(&addresses, 10, 3).map(<[_]>::len).collect_vec()
+            split_addresses(&addresses, 3, |_| REPLY_BYTES.div_ceil(10))
+                .map(|(chunk, _)| chunk.len())
+                .collect_vec()
         };
         assert_eq!(list_lengths(1), [10, 10, 10, 5]);
         assert_eq!(list_lengths(2), [20, 15]);

@@ -64,6 +64,7 @@ impl SearchNode {
         let mask_budget_bytes = config.memory_budget_bytes / MASK_BUDGET_DIVISOR;
         let loader = SegmentLoader::new(storage, &config)?;
         let segments = SegmentCache::new(loader, config.memory_budget_bytes - mask_budget_bytes);
+        let scheduler = Scheduler::start(&config, &membership)?;
         let heads = tables.subscribe_heads().await?;
         let tracker = OwnershipTracker::new(
             membership,
@@ -76,7 +77,7 @@ impl SearchNode {
             segments,
             schemas: Cache::new(MAX_CACHED_SCHEMA_COUNT),
             masks: MaskCache::new(mask_budget_bytes, config.thread_count),
-            scheduler: Scheduler::start(&config)?,
+            scheduler,
             config,
         };
         let (ready_sender, is_ready) = watch::channel(false);

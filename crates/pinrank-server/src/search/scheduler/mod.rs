@@ -1,5 +1,6 @@
 //! Merges all waiting queries into shared scan passes.
 
+mod affinity;
 mod queue;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -7,10 +8,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
+use pinrank_catalog::Membership;
 use pinrank_core::{Error, Result};
 use pinrank_index::{Hit, ScanQuery, Scanner};
 use tokio::sync::oneshot;
 
+use self::affinity::CoreBinding;
 pub(crate) use self::queue::estimate_scan_cost;
 use self::queue::{Lane, ScanQueue, Task};
 use super::{Priority, SearchConfig, metrics};
@@ -31,19 +34,23 @@ pub(super) struct Scheduler {
 struct SharedState {
     /// `None` once the scheduler has stopped.
     queue: Mutex<Option<ScanQueue>>,
-    queue_changed: Condvar,
+    /// Indexed by [`Lane`].
+    queue_changed: [Condvar; 2],
 }
 
 impl Scheduler {
-    pub fn start(config: &SearchConfig) -> Result<Self> {
+    pub fn start(config: &SearchConfig, membership: &Membership) -> Result<Self> {
         let queue = Mutex::new(Some(ScanQueue::new(config.clone())));
         let scheduler =
-            Self { shared: Arc::new(SharedState { queue, queue_changed: Condvar::new() }) };
+            Self { shared: Arc::new(SharedState { queue, queue_changed: Default::default() }) };
         for lane in [Lane::Foreground, Lane::Background] {
             let (shared, scanner) = (scheduler.shared.clone(), Scanner::new(config.thread_count));
+            let binding = CoreBinding::new(config, membership);
             std::thread::Builder::new()
                 .name(format!("scan-{lane:?}").to_lowercase())
-                .spawn(move || scanner.run_on_scan_thread(|| shared.run_lane(lane, &scanner)))
+                .spawn(move || {
+                    scanner.run_on_scan_thread(|| shared.run_lane(lane, &scanner, binding))
+                })
                 .map_err(|error| Error::internal(format!("starting a scan thread: {error}")))?;
         }
         Ok(scheduler)
@@ -54,8 +61,12 @@ impl Scheduler {
         let mut guard = self.shared.queue.lock();
         let queue = guard.as_mut().expect("the queue exists until the scheduler is dropped");
         let output = push_all(&mut |queries, priority| queue.push_queries(queries, priority));
+        let has_batch_work = queue.has_batch_work();
         drop(guard);
-        self.shared.queue_changed.notify_all();
+        self.shared.wake_lane(Lane::Foreground);
+        if has_batch_work {
+            self.shared.wake_lane(Lane::Background);
+        }
         output
     }
 
@@ -68,13 +79,19 @@ impl Scheduler {
 impl Drop for Scheduler {
     fn drop(&mut self) {
         *self.shared.queue.lock() = None;
-        self.shared.queue_changed.notify_all();
+        self.shared.wake_lane(Lane::Foreground);
+        self.shared.wake_lane(Lane::Background);
     }
 }
 
 impl SharedState {
-    fn run_lane(&self, lane: Lane, scanner: &Scanner) {
+    fn wake_lane(&self, lane: Lane) {
+        self.queue_changed[lane as usize].notify_one();
+    }
+
+    fn run_lane(&self, lane: Lane, scanner: &Scanner, mut binding: CoreBinding) {
         while let Some(tasks) = self.wait_for_pass(lane) {
+            binding.update_threads(scanner);
             let cost = tasks.iter().map(|task| task.cost).sum();
             let (queries, senders): (Vec<_>, Vec<_>) =
                 tasks.into_iter().map(|task| (task.query, task.sender)).unzip();
@@ -104,9 +121,9 @@ impl SharedState {
                 return Some(tasks);
             }
             if queue.is_empty() {
-                self.queue_changed.wait(&mut guard);
+                self.queue_changed[lane as usize].wait(&mut guard);
             } else {
-                self.queue_changed.wait_for(&mut guard, LANE_POLL_INTERVAL);
+                self.queue_changed[lane as usize].wait_for(&mut guard, LANE_POLL_INTERVAL);
             }
         }
     }

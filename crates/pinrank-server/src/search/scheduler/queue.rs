@@ -161,6 +161,10 @@ impl ScanQueue {
         Duration::from_secs_f64(self.interactive.total_cost as f64 / self.get_scan_rate())
     }
 
+    pub fn has_batch_work(&self) -> bool {
+        !self.batch.tasks.is_empty()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.interactive.tasks.is_empty() && self.batch.tasks.is_empty()
     }
