@@ -42,7 +42,7 @@ far above 100 ms), and reading from all members (three times the load).
 A watch resumes from the revision after its last event. It is reopened when its endpoint has answered
 no call for about 1.4 s and then fails a linearizable read. Lease renewals count as calls, so watches
 on the preferred endpoint send nothing. etcd's progress notifications would cost messages for each
-watch, and a partitioned member sends them too.
+watch, and a partitioned member sends them too. Renewals later stopped counting (lease-expiry.md).
 
 Two precautions rest on our recollection of etcd's source and were not reproduced: a transaction
 without operations gets a dummy read, because etcd would evaluate it on one member's state; and a

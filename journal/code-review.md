@@ -33,6 +33,8 @@ retained snapshot. Three of the ten defects involve `add_columns`.
 - If every replica of a pack is damaged in a different blob, reads work but repair does not, because
   it copies whole files.
 
+Releasing and repair were fixed later: see lease-expiry.md and file-reconstruction.md.
+
 ## Assumptions
 
 All of these held.
@@ -85,10 +87,16 @@ Parquet library would have to check. It is not fixed: only nodes write segments,
 is verified before it is decoded. The test now mutates only the metadata. The bodies of messages that
 need the node role are not fuzzed.
 
+This was fixed later. The library does not expose a page header before it decompresses the page, so
+`segment/page_headers.rs` parses the headers first. It bounds the decompressed size by LZ4's ratio, a dictionary's
+count by its size, and a column's values by the segment's size in the catalog. The writer runs the same check, so a
+library upgrade cannot commit a segment that readers refuse. The test mutates whole segments again: seeds 0, 1 and 2
+passed 1,000,000 inputs each, of which about 113,000 were accepted.
+
 ## Structure
 
 - `run_blocking` existed four times and `advise_huge_pages` twice. Both are now in `pinrank-core`.
-  Storage keeps its own `run_blocking`, which takes infallible tasks and propagates panics.
+  Storage's own `run_blocking` was removed later, and the RPC and HTTP servers now share one accept loop.
 - A search for repeated lines found 34 short pairs. Most in Rust are trait signatures, field lists and
   metric declarations, which a shared helper would not shorten.
 - One unused workspace dependency and twelve needless exports of `pinrank-table` were removed.

@@ -50,3 +50,10 @@ Each of these planted bugs fails the simulation at seed 0:
 | A range lease ignores running pins | A protected file was deleted |
 | Packs shared with older segments are ignored | A protected file was deleted |
 | Collector steps do not compare their revision | A protected file is not listed as live |
+
+## What a report counts
+
+`collect_garbage` counted the files for which that call wrote tombstones, so it reported 0 whenever the background
+collection had run first. Each sweep step now adds to a total in the catalog, and a report is the difference from the
+total at the previous report. Pausing background collection after a purge was rejected by reasoning: it would keep
+deleted bytes for the sake of a counter.

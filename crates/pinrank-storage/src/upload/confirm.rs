@@ -20,8 +20,11 @@ use crate::placement::{Group, PlacementMap};
 use crate::protocol::ConfirmFiles;
 
 const REPLY_TIMEOUT: Duration = Duration::from_secs(4);
-/// How long a worker that refuses calls, as during a restart, is waited for before it is replaced.
-const REPLACEMENT_DELAY: Duration = Duration::from_secs(1);
+/// The limits of the wait for a live member that does not answer. Between them, it is the time to
+/// transfer the upload at [`MIN_BYTES_PER_SECOND`], because a bulk load saturates the workers' links.
+const MIN_REPLACEMENT_DELAY: Duration = Duration::from_secs(1);
+const MAX_REPLACEMENT_DELAY: Duration = Duration::from_secs(60);
+const MIN_BYTES_PER_SECOND: u64 = 10 << 20;
 /// How long the number of missing copies may stay unchanged.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(20);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -62,14 +65,17 @@ pub(crate) async fn confirm_replicas(
     if files.is_empty() || confirmation_time.lock().is_some_and(|time| time.elapsed() < max_age) {
         return Ok(());
     }
-    let start_time = Instant::now();
-    let (mut progress_time, mut least_missing_count) = (start_time, usize::MAX);
-    let mut failed_workers = HashSet::new();
+    let byte_count: u64 = files.iter().map(|file| file.length).sum();
+    let transfer_duration = Duration::from_secs(byte_count / MIN_BYTES_PER_SECOND);
+    let replacement_time =
+        Instant::now() + transfer_duration.clamp(MIN_REPLACEMENT_DELAY, MAX_REPLACEMENT_DELAY);
+    let (mut progress_time, mut least_missing_count) = (replacement_time, usize::MAX);
+    let (mut unconfirmed_files, mut lost_workers) = (files.clone(), HashSet::new());
     loop {
-        let survey_time = Instant::now();
-        let survey = survey_replicas(context, files, &failed_workers).await;
-        let Some(file) = survey.incomplete_files.first() else {
-            *confirmation_time.lock() = Some(survey_time);
+        let survey = survey_replicas(context, &unconfirmed_files, &lost_workers).await;
+        unconfirmed_files = survey.incomplete_files;
+        let Some(file) = unconfirmed_files.first() else {
+            *confirmation_time.lock() = Some(Instant::now());
             return Ok(());
         };
         if !ticket.is_open(&context.catalog).await? {
@@ -77,7 +83,8 @@ pub(crate) async fn confirm_replicas(
             return Ok(());
         }
         if survey.missing_copy_count < least_missing_count {
-            (progress_time, least_missing_count) = (Instant::now(), survey.missing_copy_count);
+            (progress_time, least_missing_count) =
+                (replacement_time.max(Instant::now()), survey.missing_copy_count);
         } else if progress_time.elapsed() >= PROGRESS_TIMEOUT {
             return Err(Error::unavailable(format!(
                 "uploaded file {} has fewer than {} replicas, and none was rebuilt in \
@@ -85,10 +92,13 @@ pub(crate) async fn confirm_replicas(
                 file.id, context.replica_count
             )));
         }
-        if start_time.elapsed() >= REPLACEMENT_DELAY && !survey.failed_workers.is_empty() {
-            replace_failed_workers(context, &survey).await?;
+        lost_workers = survey.failed_workers;
+        if Instant::now() < replacement_time {
+            lost_workers.retain(|&worker| context.get_address(worker).is_none());
         }
-        failed_workers = survey.failed_workers;
+        if !lost_workers.is_empty() {
+            replace_workers(context, &unconfirmed_files, &lost_workers).await?;
+        }
         sleep(RETRY_DELAY).await;
     }
 }
@@ -97,7 +107,7 @@ pub(crate) async fn confirm_replicas(
 async fn survey_replicas(
     context: &Context,
     files: &[FileRef],
-    previous_failures: &HashSet<NodeId>,
+    lost_workers: &HashSet<NodeId>,
 ) -> ReplicaSurvey {
     let map = &context.placement.get_map();
     let mut files_by_holder = HashMap::<NodeId, Vec<FileRef>>::new();
@@ -109,8 +119,8 @@ async fn survey_replicas(
     let calls = stream::iter(files_by_holder).map(|(node_id, files)| async move {
         let address = context.get_holder_address(map, node_id);
         let request = ConfirmFiles { node_id, epoch: map.epoch, files };
-        // A busy worker is often suspect, so the short timeout applies only after a failure.
-        let reply = if previous_failures.contains(&node_id) {
+        // A busy worker is often suspect, so the short timeout applies only to lost ones.
+        let reply = if lost_workers.contains(&node_id) {
             context.call_node(&address, &request, REPLY_TIMEOUT).await
         } else {
             context.rpc_client.call(&address, &request, REPLY_TIMEOUT).await
@@ -135,35 +145,39 @@ async fn survey_replicas(
     survey
 }
 
-/// Starts moves of the incomplete files' groups. The files cannot change groups, because blob
+/// Starts moves of the groups of `files`. The files cannot change groups, because blob
 /// handles name the group. The controller completes the moves after the commit.
-async fn replace_failed_workers(context: &Context, survey: &ReplicaSurvey) -> Result<()> {
-    let group_ids = BTreeSet::from_iter(survey.incomplete_files.iter().map(|file| file.group));
+async fn replace_workers(
+    context: &Context,
+    files: &[FileRef],
+    lost_workers: &HashSet<NodeId>,
+) -> Result<()> {
+    let group_ids = BTreeSet::from_iter(files.iter().map(|file| file.group));
     let edit = |map: &mut PlacementMap| {
         for &group_id in &group_ids {
-            start_move(context, map, group_id, &survey.failed_workers);
+            start_move(context, map, group_id, lost_workers);
         }
         Ok(())
     };
     context.placement.update_map(edit).await
 }
 
-/// Replaces each planned member that is in `failed_workers`, if another worker is healthy.
+/// Replaces each planned member that is in `lost_workers`, if another worker is healthy.
 fn start_move(
     context: &Context,
     map: &mut PlacementMap,
     group_id: GroupId,
-    failed_workers: &HashSet<NodeId>,
+    lost_workers: &HashSet<NodeId>,
 ) {
     let Some(mut group) = map.groups.get(&group_id).cloned() else { return };
     let nodes = context.get_nodes();
     let mut failed_members = group.get_planned_members().to_vec();
-    failed_members.retain(|member| failed_workers.contains(member));
+    failed_members.retain(|member| lost_workers.contains(member));
     for member in failed_members {
         let candidates = nodes.iter().filter(|node| {
             node.roles.fetch
                 && !group.has_holder(node.id)
-                && !failed_workers.contains(&node.id)
+                && !lost_workers.contains(&node.id)
                 && !map.is_draining(node.id)
                 && !context.rpc_client.is_suspect(&node.address)
         });

@@ -130,7 +130,9 @@ impl Drop for Upload {
 
 async fn discard_upload(context: &Context, upload_id: UploadId, files: Vec<FileRef>) -> Result<()> {
     let has_files = !files.is_empty();
-    if UploadTicket::new(upload_id, files).fence_upload(&context.catalog).await? && has_files {
+    let (ticket, catalog) = (UploadTicket::new(upload_id, files), &context.catalog);
+    // Most of these uploads were committed, and a read costs the catalog less than a failed write.
+    if ticket.is_open(catalog).await? && ticket.fence_upload(catalog).await? && has_files {
         tombstone::apply_tombstones(context).await?;
     }
     Ok(())

@@ -21,7 +21,7 @@ const MAX_SPECULATIVE_FAILURES: u32 = 8;
 /// Replicas that were written or confirmed this recently, as a takedown's are, need no confirmation.
 pub(super) const MAX_CONFIRMATION_AGE: Duration = Duration::from_millis(250);
 /// The limit during a turn is longer, because a confirmation there delays other writes.
-const MAX_CONFIRMATION_AGE_IN_TURN: Duration = Duration::from_secs(5);
+const MAX_CONFIRMATION_AGE_IN_TURN: Duration = Duration::from_secs(60);
 
 const MIN_PRELOAD_TIMEOUT: Duration = Duration::from_millis(20);
 const MAX_PRELOAD_TIMEOUT: Duration = Duration::from_secs(20);
