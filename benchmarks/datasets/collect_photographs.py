@@ -100,7 +100,7 @@ def read_encoded_images(package_directory: Path) -> Iterator[tuple[str, bytes]]:
     """Yield (source name, encoded bytes), including WebP entries of Qt resource files."""
     for pattern in FILE_PATTERNS:
         for path in sorted(package_directory.glob(pattern)):
-            source = str(path.relative_to(package_directory), strict=True)
+            source = str(path.relative_to(package_directory))
             if path.suffix == ".rcc":
                 content = path.read_bytes()
                 for match in re.finditer(rb"RIFF(....)WEBP", content, re.DOTALL):
