@@ -4,15 +4,16 @@ use std::sync::Arc;
 
 use crate::codes::{
     Frame, LinearQuery, NibbleCodes, Precision, Prefilter, PrefixCodes, PrefixQuantizer, RowCodes,
-    choose_axis_count, sample_rows,
+    RunCodes, sample_rows,
 };
-use crate::kernel::{TILE_ROWS, TileBuffer};
+use crate::kernel::{TILE_ROWS, TileBuffer, convert_to_tiles};
 use crate::scan::cost::estimate_relative_cost;
 use crate::{Kernel, ScanQuery, ScanTarget, Scanner, SegmentIndex};
 
 /// Below this, encoding a second form of each query costs about as much as a prefilter saves.
 const MIN_ROWS: usize = 8192;
 const SAMPLE_ROWS: usize = 4096;
+const RUN_PROBE_TILES: usize = 1024;
 const PROBE_QUERIES: usize = 60;
 /// A probe query asks for one row in this many.
 const PROBE_SELECTIVITY: usize = 4096;
@@ -32,34 +33,43 @@ pub fn build_prefilter(index: &SegmentIndex) -> Option<(Arc<RowCodes>, Prefilter
     let codes = index.codes.as_ref().filter(|_| index.row_count() >= MIN_ROWS)?;
     let (dimension, frame) = (index.dimension, &codes.frame);
     let sample = sample_rows(&index.vectors, dimension, SAMPLE_ROWS).collect::<Vec<_>>().concat();
-    let probe = Probe::new(index, sample.len() / dimension);
+    let (probe, tile_count) = (Probe::new(index), sample.len() / dimension / TILE_ROWS);
 
     let sample_codes = Arc::new(RowCodes::build(index.metric, dimension, &sample));
     let nibbles = Prefilter::Nibbles(NibbleCodes::build(sample_codes.clone()));
-    let nibble_cost = probe.estimate_cost(&sample_codes.frame, &nibbles);
-    if let Some(axis_count) = choose_axis_count(dimension)
-        && let Some(quantizer) = PrefixQuantizer::fit(frame, &sample, axis_count)
-    {
-        let (prefix, _) = PrefixCodes::build(frame, quantizer.clone(), &sample, false);
-        let prefix = Prefilter::Prefix(prefix);
-        if probe.estimate_cost(frame, &prefix) < nibble_cost.min(MAX_RELATIVE_COST) {
-            let clusters_rows =
-                probe.measure_survival(frame, &prefix, Precision::Half) <= MAX_CLUSTERED_SURVIVAL;
-            let (prefix, order) =
-                PrefixCodes::build(frame, quantizer, &index.vectors, clusters_rows);
-            let codes = order.map_or(codes.clone(), |order| Arc::new(codes.reorder_rows(order)));
-            return Some((codes, Prefilter::Prefix(prefix)));
-        }
+    let mut options =
+        vec![(probe.estimate_cost(&sample_codes.frame, &nibbles, tile_count), nibbles)];
+    if let Some(quantizer) = PrefixQuantizer::fit(frame, &sample) {
+        let prefix = Prefilter::Prefix(PrefixCodes::build(frame, quantizer, &sample, false).0);
+        options.push((probe.estimate_cost(frame, &prefix, tile_count), prefix));
     }
-    (nibble_cost <= MAX_RELATIVE_COST)
-        .then(|| (codes.clone(), Prefilter::Nibbles(NibbleCodes::build(codes.clone()))))
+    // The sample has no consecutive rows, so this option is built for all rows.
+    if let Some(runs) = RunCodes::build(frame, &index.vectors).map(Prefilter::Runs) {
+        let tile_count = (index.row_count() / TILE_ROWS).min(RUN_PROBE_TILES);
+        options.push((probe.estimate_cost(frame, &runs, tile_count), runs));
+    }
+
+    options.retain(|&(cost, _)| cost <= MAX_RELATIVE_COST);
+    let (_, best) = options.into_iter().min_by(|left, right| left.0.total_cmp(&right.0))?;
+    let (prefilter, order) = match &best {
+        Prefilter::Nibbles(_) => (Prefilter::Nibbles(NibbleCodes::build(codes.clone())), None),
+        Prefilter::Prefix(PrefixCodes { quantizer, .. }) => {
+            let survival_rate = probe.measure_survival(frame, &best, Precision::Half, tile_count);
+            let clusters_rows = survival_rate <= MAX_CLUSTERED_SURVIVAL;
+            let (prefix, order) =
+                PrefixCodes::build(frame, quantizer.clone(), &index.vectors, clusters_rows);
+            (Prefilter::Prefix(prefix), order)
+        }
+        Prefilter::Runs(_) => (best, None),
+    };
+    Some((order.map_or(codes.clone(), |order| Arc::new(codes.reorder_rows(order))), prefilter))
 }
 
 /// Returns, for each of the first `tile_count` tiles, the rows that survive `prefilter`. Only a
 /// PCA prefix has more than one `precision`.
 pub fn list_survivors(
     kernel: Kernel,
-    prefilter: &Prefilter,
+    (frame, prefilter): (&Frame, &Prefilter),
     precision: Precision,
     tile_count: usize,
     (query, threshold): (&LinearQuery, f64),
@@ -72,6 +82,25 @@ pub fn list_survivors(
             for (tile_index, words) in tiles {
                 let tile = nibbles.load_tile(kernel, tile_index, &mut buffer);
                 kernel.scan_tile(tile, &[code.with_threshold(threshold)], words, &[]);
+            }
+        }
+        Prefilter::Runs(runs) => {
+            let code = RunCodes::encode_query(kernel, frame, query);
+            let (queries, mut kept_runs) = ([code.with_threshold(threshold)], Vec::new());
+            for (row_tile, words) in tiles {
+                for tile_index in convert_to_tiles(&runs.get_runs(row_tile..row_tile + 1)) {
+                    if tile_index == kept_runs.len() {
+                        kept_runs.push(0);
+                        kernel.scan_tile(
+                            runs.get_tile(tile_index),
+                            &queries,
+                            &mut kept_runs[tile_index..],
+                            &[],
+                        );
+                    }
+                    words[0] |=
+                        runs.expand_runs(kernel, tile_index, kept_runs[tile_index], row_tile);
+                }
             }
         }
         Prefilter::Prefix(prefix) => {
@@ -93,11 +122,10 @@ pub fn list_survivors(
 /// Rows of a segment used as queries, each with the threshold at which its search ends.
 struct Probe {
     queries: Vec<(Vec<f32>, f64)>,
-    sample_tile_count: usize,
 }
 
 impl Probe {
-    fn new(index: &SegmentIndex, sample_row_count: usize) -> Self {
+    fn new(index: &SegmentIndex) -> Self {
         let target = ScanTarget { index: Arc::new(index.clone()), filter: None, live: None };
         let targets: Arc<[ScanTarget]> = Arc::new([target]);
         // The best hit of a probe query is the query itself.
@@ -116,29 +144,28 @@ impl Probe {
             queries: queries
                 .filter_map(|(query, hits)| Some((query.vector, hits.last()?.score)))
                 .collect(),
-            sample_tile_count: sample_row_count / TILE_ROWS,
         }
     }
 
-    /// Returns the fraction of the row-query pairs that survive `prefilter`, which encodes the sample.
-    fn measure_survival(&self, frame: &Frame, prefilter: &Prefilter, precision: Precision) -> f64 {
+    /// Returns the fraction of the row-query pairs that survive `prefilter` in its first tiles.
+    fn measure_survival(
+        &self,
+        frame: &Frame,
+        prefilter: &Prefilter,
+        precision: Precision,
+        tile_count: usize,
+    ) -> f64 {
         let words = self.queries.iter().flat_map(|(vector, threshold)| {
             let query = (&frame.transform_query(vector), *threshold);
-            list_survivors(
-                Kernel::get_default(),
-                prefilter,
-                precision,
-                self.sample_tile_count,
-                query,
-            )
+            list_survivors(Kernel::get_default(), (frame, prefilter), precision, tile_count, query)
         });
-        let pair_count = self.queries.len() * self.sample_tile_count * TILE_ROWS;
+        let pair_count = self.queries.len() * tile_count * TILE_ROWS;
         f64::from(words.map(u64::count_ones).sum::<u32>()) / pair_count as f64
     }
 
     /// Returns the cost of scans with `prefilter` over that without it.
-    fn estimate_cost(&self, frame: &Frame, prefilter: &Prefilter) -> f64 {
-        let survival_rate = self.measure_survival(frame, prefilter, Precision::Full);
+    fn estimate_cost(&self, frame: &Frame, prefilter: &Prefilter, tile_count: usize) -> f64 {
+        let survival_rate = self.measure_survival(frame, prefilter, Precision::Full, tile_count);
         let costs = BATCH_SIZES.map(|query_count| {
             let pairs_per_row = THRESHOLD_SLACK * survival_rate * query_count as f64;
             // A scan bypasses a prefilter that does not pay for its batch.

@@ -109,6 +109,9 @@ impl fmt::Debug for SegmentIndex {
         match self.prefilter.as_deref() {
             None => Ok(()),
             Some(Prefilter::Nibbles(_)) => write!(formatter, " with 4-bit codes"),
+            Some(Prefilter::Runs(runs)) => {
+                write!(formatter, " with runs of {:.1} rows", runs.runs_per_row().recip())
+            }
             Some(Prefilter::Prefix(prefix)) => {
                 let order = if self.is_reordered() { " in cluster order" } else { "" };
                 write!(formatter, " with a PCA prefix of {}{order}", prefix.dimension())

@@ -205,6 +205,20 @@ fn rows_in_cluster_order_are_exact() {
 }
 
 #[test]
+fn runs_of_similar_rows_are_exact() {
+    for_each_case(&[Distribution::Runs], |rng, case| {
+        let table = Table::generate(rng, case, 128, &[20_001, 8_192]);
+        for Segment { index, .. } in &table.segments {
+            assert!(format!("{index:?}").contains("runs"), "{index:?}");
+            assert!(index.memory_bytes() / index.row_count() <= 200);
+        }
+        for query_count in [1, 7, 100] {
+            table.check_batch(rng, query_count, &[1, 5, 40]);
+        }
+    });
+}
+
+#[test]
 fn one_mask_serves_indexes_with_different_row_orders() {
     let rng = &mut StdRng::seed_from_u64(3);
     let tables = [Distribution::LowRank, Distribution::Uniform, Distribution::LowRank]

@@ -9,7 +9,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 use arrow::buffer::ScalarBuffer;
-use pinrank_core::Metric;
+use pinrank_core::{Metric, advise_huge_pages};
 use pinrank_index::SegmentIndex;
 use rand::prelude::*;
 use rand_distr::StandardNormal;
@@ -32,7 +32,7 @@ pub struct DatasetOptions {
     queries: Option<PathBuf>,
     #[arg(long, default_value_t = 262_144)]
     segment_rows: usize,
-    /// The fraction of rows to replace by copies of the first 500 queries.
+    /// The fraction of rows to replace by copies of the first 100 queries.
     #[arg(long, default_value_t = 0.0)]
     duplicates: f64,
     /// Build no prefilters.
@@ -59,12 +59,12 @@ impl Dataset {
         let mut vectors = load_vectors(&options.vectors, options.rows, 1)?;
         let queries = load_vectors(&options.queries, 1_000, 2)?;
         let mut rng = SmallRng::seed_from_u64(3);
-        let copies = queries.chunks(dimension).take(500).cycle();
+        let copies = queries.chunks(dimension).take(100).cycle();
         let replaced =
             vectors.chunks_mut(dimension).filter(|_| rng.random_bool(options.duplicates));
         replaced.zip(copies).for_each(|(row, copy)| row.copy_from_slice(copy));
 
-        let vectors = ScalarBuffer::from(vectors);
+        let vectors = move_to_huge_pages(vectors);
         let row_count = vectors.len() / dimension;
         let build_segment = |start: usize| {
             let rows = start..row_count.min(start + segment_rows);
@@ -92,6 +92,14 @@ impl Dataset {
     pub fn row_count(&self) -> usize {
         self.vectors.len() / self.dimension
     }
+}
+
+/// Stores `vectors` as a search node does.
+fn move_to_huge_pages(vectors: Vec<f32>) -> ScalarBuffer<f32> {
+    let mut output = Vec::with_capacity(vectors.len());
+    advise_huge_pages(output.spare_capacity_mut());
+    output.extend(vectors);
+    output.into()
 }
 
 fn generate_unit_vectors(count: usize, dimension: usize, seed: u64) -> Vec<f32> {

@@ -21,6 +21,16 @@ fn no_code_discards_a_row_at_its_own_score() {
             for dimension in [1, 2, 5, 16, 17, 50] {
                 let rows = distribution.generate_vectors(rng, metric, dimension, TILE_ROWS);
                 let mut queries = rows[..10].to_vec();
+                queries
+                    .extend(rows[..6].iter().map(|row| row.iter().map(|value| -value).collect()));
+                // The bound of a run of two rows is tightest along their difference.
+                queries.extend([(0, 1), (1, 0)].map(|(left, right)| {
+                    let components = rows[left].iter().zip(&rows[right]);
+                    components.map(|(left, right)| left / 2.0 - right / 2.0).collect()
+                }));
+                queries.retain(|query| {
+                    metric != Metric::Cosine || query.iter().any(|&value| value != 0.0)
+                });
                 for query_distribution in Distribution::ALL {
                     queries.extend(query_distribution.generate_vectors(rng, metric, dimension, 3));
                 }
@@ -33,12 +43,14 @@ fn no_code_discards_a_row_at_its_own_score() {
 fn check_bounds(metric: Metric, rows: &[Vec<f32>], queries: &[Vec<f32>]) {
     let (dimension, vectors) = (rows[0].len(), rows.concat());
     let codes = Arc::new(RowCodes::build(metric, dimension, &vectors));
-    let mut prefilters = vec![Prefilter::Nibbles(NibbleCodes::build(codes.clone()))];
+    let run_starts = &[0, 2, 3, 5, 8, 16, 18, 20, 21, 32, TILE_ROWS as u32];
+    let mut prefilters = vec![
+        Prefilter::Nibbles(NibbleCodes::build(codes.clone())),
+        Prefilter::Runs(RunCodes::encode_runs(&codes.frame, &vectors, run_starts)),
+    ];
     // The scales of a tiny sample leave rows with clipped codes or with terms out of range.
     for sample in [&vectors, &vectors[..3 * dimension]] {
-        if let Some(axis_count) = choose_axis_count(dimension)
-            && let Some(quantizer) = PrefixQuantizer::fit(&codes.frame, sample, axis_count)
-        {
+        if let Some(quantizer) = PrefixQuantizer::fit(&codes.frame, sample) {
             let (prefix, _) = PrefixCodes::build(&codes.frame, quantizer, &vectors, false);
             prefilters.push(Prefilter::Prefix(prefix));
         }
@@ -50,15 +62,18 @@ fn check_bounds(metric: Metric, rows: &[Vec<f32>], queries: &[Vec<f32>]) {
         for vector in queries {
             let query = codes.frame.transform_query(vector);
             let row_code = codes.encode_query(kernel, &query, Precision::Full);
+            let fine_code = codes.encode_fine_query(kernel, &query);
             for (slot, row) in rows.iter().enumerate() {
                 let score = compute_score(metric, vector, row);
+                let bound = compute_fine_bound(kernel, &codes, slot, &fine_code);
+                assert!(bound >= score, "{kernel} {metric} {vector:?} {row:?}");
                 let mut words = vec![0];
                 kernel.scan_tile(tile, &[row_code.with_threshold(score)], &mut words, &[]);
                 for prefilter in &prefilters {
                     for precision in Precision::ALL {
                         words.extend(list_survivors(
                             kernel,
-                            prefilter,
+                            (&codes.frame, prefilter),
                             precision,
                             1,
                             (&query, score),
@@ -70,4 +85,16 @@ fn check_bounds(metric: Metric, rows: &[Vec<f32>], queries: &[Vec<f32>]) {
             }
         }
     }
+}
+
+fn compute_fine_bound(kernel: Kernel, codes: &RowCodes, slot: usize, code: &QueryCode) -> f64 {
+    let (query, row) = (code.with_threshold(0.0), codes.matrix().get_row(slot as u32));
+    let dot = kernel.multiply_pairs::<2>(|_| (row, query.codes.split_at(row.len()).into()))[0];
+    let terms = codes.terms()[slot];
+    code.compute_upper_bound(query.terms.compute_key(
+        dot,
+        terms.scale(),
+        terms.bias(),
+        terms.scale(),
+    ))
 }

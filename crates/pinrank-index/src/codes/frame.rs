@@ -21,6 +21,7 @@ pub struct Frame {
 }
 
 /// A query as a linear function of a row's residual and bias.
+#[derive(Clone)]
 pub struct LinearQuery {
     pub direction: Vec<f64>,
     pub bias_weight: f64,
@@ -52,6 +53,12 @@ impl Frame {
 
     pub fn dimension(&self) -> usize {
         self.center.len()
+    }
+
+    /// Returns the sign of the bias weight of every query under l2, and otherwise of a query on the
+    /// same side of the origin as the rows.
+    pub fn get_usual_bias_sign(&self) -> f64 {
+        if self.metric == Metric::L2 { -1.0 } else { 1.0 }
     }
 
     /// Writes the residual of `row` and returns its bias.
@@ -93,7 +100,7 @@ impl Frame {
         LinearQuery {
             direction,
             bias_weight,
-            bias_error: bias_weight.abs() * power_of_two(-16),
+            bias_error: bias_weight.abs() * power_of_two(-14),
             offset,
             margin: squared_norms.sqrt() * power_of_two(-34),
         }

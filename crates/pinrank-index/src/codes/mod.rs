@@ -8,14 +8,16 @@ mod order;
 mod prefix;
 mod quantize;
 mod rows;
+mod runs;
 mod terms;
 
 pub use frame::{Frame, LinearQuery, sample_rows};
 pub use nibbles::NibbleCodes;
 pub use order::RowOrder;
-pub use prefix::{PrefixCodes, PrefixQuantizer, PrefixQuery, choose_axis_count};
+pub use prefix::{PrefixCodes, PrefixQuantizer, PrefixQuery};
 pub use quantize::QueryCode;
 pub use rows::RowCodes;
+pub use runs::RunCodes;
 pub use terms::{Precision, RowTerms};
 
 /// Shorter codes in tile order. A scan streams them instead of the row codes, and reads the row
@@ -25,6 +27,8 @@ pub enum Prefilter {
     Nibbles(NibbleCodes),
     /// The leading principal components at 8 bits: less memory traffic and less arithmetic.
     Prefix(PrefixCodes),
+    /// One code for several consecutive rows: less memory traffic and less arithmetic.
+    Runs(RunCodes),
 }
 
 impl Prefilter {
@@ -32,6 +36,7 @@ impl Prefilter {
         match self {
             Self::Nibbles(nibbles) => nibbles.memory_bytes(),
             Self::Prefix(prefix) => prefix.memory_bytes(),
+            Self::Runs(runs) => runs.memory_bytes(),
         }
     }
 }

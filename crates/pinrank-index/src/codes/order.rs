@@ -5,7 +5,7 @@ use std::array;
 use crate::kernel::{Kernel, TILE_ROWS};
 
 /// The leading components by which rows are clustered. More of them prune no better.
-pub const CLUSTER_DIMENSIONS: usize = 16;
+const CLUSTER_DIMENSIONS: usize = 16;
 const AXIS_SAMPLE_ROWS: usize = 128;
 const AXIS_ITERATIONS: usize = 4;
 

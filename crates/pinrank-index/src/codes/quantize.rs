@@ -1,7 +1,7 @@
 //! Scalar quantization and the error norms of docs/exact-search.md, "Quantization".
 
 use super::{LinearQuery, compute_dot, power_of_two};
-use crate::kernel::{Kernel, QueryTerms, TileQuery};
+use crate::kernel::{FINE_QUERY_BITS, Kernel, QueryTerms, TileQuery};
 use crate::memory::{LINE_BYTES, Line, allocate_zeroed};
 
 /// The stored byte of the row code 0.
@@ -20,13 +20,15 @@ pub struct CodeFormat {
     pub zero_point: u8,
     /// The typical ratio of a row's quantization error to its norm.
     pub relative_error: f64,
+    /// If set, a query has a second code in each dimension, for [`FINE_QUERY_BITS`] more bits.
+    pub is_fine: bool,
     /// The unit in which the rows' error norms are stored.
     pub error_unit: f64,
 }
 
 /// A quantized query for one segment and one code format.
 pub struct QueryCode {
-    /// Signed codes, padded with zeros.
+    /// Signed codes, padded with zeros. In a fine format, the second codes follow.
     codes: Vec<Line>,
     initial_dot: i32,
     bias_weight: f32,
@@ -48,49 +50,79 @@ pub fn quantize_row(values: &[f64], codes: &mut [u8]) -> f32 {
     scale
 }
 
+/// The squared norms of a quantized row and of its quantization error.
+#[derive(Clone, Copy)]
+pub struct SquaredNorms {
+    row: f64,
+    error: f64,
+}
+
 impl CodeFormat {
-    /// Returns the error norm, in `error_unit`s, of `values` stored as `codes` times `scale`.
+    /// Measures `values` stored as `codes` times `scale`.
     #[inline(always)]
-    pub fn measure_row_error(
+    pub fn measure_row(
         self,
         values: &[f64],
         codes: &[u8],
         scale: f32,
         scratch: &mut [f64],
-    ) -> f64 {
+    ) -> SquaredNorms {
         for (output, &code) in scratch.iter_mut().zip(codes) {
             *output = f64::from(i32::from(code) - i32::from(self.zero_point)) * f64::from(scale);
         }
-        let squared_norm = compute_dot(scratch, scratch);
+        let row = compute_dot(scratch, scratch);
         scratch.iter_mut().zip(values).for_each(|(output, value)| *output -= value);
-        let squared_error = compute_dot(scratch, scratch);
-        let sum = squared_error / self.relative_error + squared_norm * INT8_RELATIVE_ERROR;
-        sum.sqrt() / self.error_unit
+        SquaredNorms { row, error: compute_dot(scratch, scratch) }
+    }
+
+    /// Returns a row's error norm in `error_unit`s.
+    #[inline(always)]
+    pub fn compute_row_error(self, norms: SquaredNorms) -> f64 {
+        (norms.error / self.relative_error + norms.row * self.get_query_error()).sqrt()
+            / self.error_unit
+    }
+
+    /// Returns the value of the first code 1 of a query, in units of the query's scale.
+    #[inline(always)]
+    fn get_first_code_value(self) -> f64 {
+        if self.is_fine { power_of_two(FINE_QUERY_BITS as i32) } else { 1.0 }
+    }
+
+    /// Returns the typical ratio of a query's quantization error to its norm.
+    #[inline(always)]
+    fn get_query_error(self) -> f64 {
+        INT8_RELATIVE_ERROR / self.get_first_code_value()
     }
 
     #[inline(always)]
     pub fn encode_query(self, kernel: Kernel, query: &LinearQuery) -> QueryCode {
-        let direction = &query.direction;
+        let (direction, first_code_value) = (&query.direction, self.get_first_code_value());
+        let max_code = f64::from(kernel.max_query_code()) * first_code_value;
         // The lower limits keep every f32 weight, and so every key, far from overflow.
-        let scale = (find_max_magnitude(direction) / f64::from(kernel.max_query_code()))
+        let scale = (find_max_magnitude(direction) / max_code)
             .max(query.bias_weight.abs() * power_of_two(-40))
             .max(power_of_two(-400));
         let inverse_scale = scale.recip();
-        let mut codes = allocate_zeroed::<Line>(direction.len().div_ceil(LINE_BYTES));
-        round_values(direction, inverse_scale, 0, bytemuck::cast_slice_mut(&mut codes));
-        let signed_codes: &[i8] = bytemuck::cast_slice(&codes);
-        let code_sum: i32 = signed_codes.iter().map(|&code| i32::from(code)).sum();
-
-        let mut values: Vec<f64> = direction.iter().map(|value| value * inverse_scale).collect();
-        let squared_norm = compute_dot(&values, &values);
-        values.iter_mut().zip(signed_codes).for_each(|(value, &code)| *value -= f64::from(code));
+        let line_count = direction.len().div_ceil(LINE_BYTES);
+        let mut codes = allocate_zeroed::<Line>(line_count << u32::from(self.is_fine));
+        let mut errors: Vec<f64> = direction.iter().map(|value| value * inverse_scale).collect();
+        let (squared_norm, mut code_sum) = (compute_dot(&errors, &errors), 0);
+        for (lines, code_value) in codes.chunks_mut(line_count).zip([first_code_value, 1.0]) {
+            round_values(&errors, code_value.recip(), 0, bytemuck::cast_slice_mut(lines));
+            let signed_codes: &[i8] = bytemuck::cast_slice(lines);
+            code_sum +=
+                signed_codes.iter().map(|&code| i32::from(code)).sum::<i32>() * code_value as i32;
+            for (error, &code) in errors.iter_mut().zip(signed_codes) {
+                *error -= f64::from(code) * code_value;
+            }
+        }
         let error_norm = (squared_norm * self.relative_error
-            + compute_dot(&values, &values) / INT8_RELATIVE_ERROR)
-            .sqrt();
+            + compute_dot(&errors, &errors) / self.get_query_error())
+        .sqrt();
         let error_weight =
             error_norm * (1.0 + power_of_two(-10)) + query.bias_error * inverse_scale;
-        // Errors in independent directions use about 0.7 / sqrt(dimension) of the proved width.
-        let likely_fraction = (4.0 / (direction.len() as f64).sqrt()).min(1.0);
+        // Errors in independent directions use about 0.8 / sqrt(dimension) of the proved width.
+        let likely_fraction = (4.5 / (direction.len() as f64).sqrt()).min(1.0);
         QueryCode {
             codes,
             width_weight: (error_weight * self.error_unit * (1.0 + likely_fraction)) as f32,

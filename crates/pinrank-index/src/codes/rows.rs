@@ -10,12 +10,21 @@ use super::{Frame, LinearQuery, QueryCode, RowOrder};
 use crate::kernel::{CodeMatrix, Kernel, TILE_ROWS, Tile, TileBuffer, TileSlots, is_whole_tile};
 use crate::memory::{LINE_BYTES, Line, allocate_zeroed, prefetch_element};
 
+const FINE_FORMAT: CodeFormat = CodeFormat {
+    zero_point: ZERO_POINT,
+    relative_error: INT8_RELATIVE_ERROR,
+    is_fine: true,
+    error_unit: 1.0,
+};
+
 /// The 8-bit codes and bound terms of a segment's rows. One row is a few adjacent cache lines, so
 /// any subset of the rows is cheap to read.
 pub struct RowCodes {
     pub frame: Frame,
     /// If `None`, a row's slot is its position in the segment.
     pub order: Option<Arc<RowOrder>>,
+    /// Times a row's scale, this is an upper bound of its error norm in the fine format.
+    fine_error: f64,
     lines_per_row: usize,
     lines: Vec<Line>,
     /// One [`RowTerms`] for each row, padded to whole tiles.
@@ -28,15 +37,20 @@ impl RowCodes {
         let lines_per_row = dimension.div_ceil(LINE_BYTES);
         let mut lines = allocate_zeroed::<Line>(row_count * lines_per_row);
         let mut term_lines = allocate_zeroed(row_count.div_ceil(TILE_ROWS) * TERM_LINES_PER_TILE);
-        let frame = Kernel::get_default().vectorize(
+        let (frame, fine_error) = Kernel::get_default().vectorize(
             #[inline(always)]
             |_| {
                 let frame = Frame::fit(metric, dimension, vectors);
-                encode_rows(&frame, vectors, &mut lines, bytemuck::cast_slice_mut(&mut term_lines));
-                frame
+                let fine_error = encode_rows(
+                    &frame,
+                    vectors,
+                    &mut lines,
+                    bytemuck::cast_slice_mut(&mut term_lines),
+                );
+                (frame, fine_error)
             },
         );
-        Self { frame, order: None, lines_per_row, lines, term_lines }
+        Self { frame, order: None, fine_error, lines_per_row, lines, term_lines }
     }
 
     /// Returns a copy, in `order`, of codes that are in the order of the segment.
@@ -107,6 +121,13 @@ impl RowCodes {
         format.encode_query(kernel, query)
     }
 
+    /// Returns a code with about half the error of the others, for bounding one row at a time. A row's
+    /// scale stands for its error norm.
+    #[inline(always)]
+    pub fn encode_fine_query(&self, kernel: Kernel, query: &LinearQuery) -> QueryCode {
+        CodeFormat { error_unit: self.fine_error, ..FINE_FORMAT }.encode_query(kernel, query)
+    }
+
     #[inline(always)]
     pub fn prefetch_rows(&self, slots: &[u32]) {
         let (CodeMatrix { lines, lines_per_row }, terms) = (self.matrix(), self.terms());
@@ -143,25 +164,29 @@ impl RowCodes {
     }
 }
 
+/// Returns the largest ratio of a row's error norm in the fine format to its scale.
 #[inline(always)]
-fn encode_rows(frame: &Frame, vectors: &[f32], lines: &mut [Line], terms: &mut [RowTerms]) {
+fn encode_rows(frame: &Frame, vectors: &[f32], lines: &mut [Line], terms: &mut [RowTerms]) -> f64 {
     let dimension = frame.dimension();
     let (mut residual, mut scratch) = (vec![0.0; dimension], vec![0.0; dimension]);
-    let mut nibbles = vec![0; dimension];
+    let (mut nibbles, mut fine_error) = (vec![0; dimension], 0.0);
+    let [full, half] = Precision::ALL.map(|precision| get_format(precision, dimension));
     let outputs = lines.chunks_exact_mut(dimension.div_ceil(LINE_BYTES)).zip(terms);
     for (row, (lines, terms)) in vectors.chunks_exact(dimension).zip(outputs) {
         let codes: &mut [u8] = bytemuck::cast_slice_mut(lines);
         let bias = frame.transform_row(row, &mut residual);
         let scale = quantize_row(&residual, codes);
         nibbles.iter_mut().zip(&*codes).for_each(|(nibble, code)| *nibble = code & 0xF0);
-        let mut errors = [0.0; 2];
-        for (precision, codes) in [(Precision::Full, &*codes), (Precision::Half, &nibbles)] {
-            let format = get_format(precision, dimension);
-            errors[precision as usize] =
-                format.measure_row_error(&residual, codes, scale, &mut scratch);
-        }
-        *terms = RowTerms::new(bias, scale, errors);
+        let norms = full.measure_row(&residual, codes, scale, &mut scratch);
+        let half_norms = half.measure_row(&residual, &nibbles, scale, &mut scratch);
+        *terms = RowTerms::new(
+            bias,
+            scale,
+            [full.compute_row_error(norms), half.compute_row_error(half_norms)],
+        );
+        fine_error = f64::max(fine_error, FINE_FORMAT.compute_row_error(norms) / f64::from(scale));
     }
+    fine_error
 }
 
 fn get_format(precision: Precision, dimension: usize) -> CodeFormat {
@@ -172,5 +197,5 @@ fn get_format(precision: Precision, dimension: usize) -> CodeFormat {
         // A truncated code stands for the middle of its 16 values.
         Precision::Half => (ZERO_POINT - 8, 16.0 * INT8_RELATIVE_ERROR),
     };
-    CodeFormat { zero_point, relative_error, error_unit }
+    CodeFormat { zero_point, relative_error, is_fine: false, error_unit }
 }

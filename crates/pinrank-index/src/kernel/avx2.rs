@@ -1,5 +1,6 @@
 //! The kernel for x86-64 CPUs with AVX2 and FMA.
 
+pub use std::arch::x86_64::_pdep_u64 as deposit_bits;
 use std::arch::x86_64::*;
 use std::array;
 use std::ops::Range;
@@ -7,8 +8,9 @@ use std::ops::Range;
 use bytemuck::{cast, cast_ref, cast_slice, cast_slice_mut};
 
 use super::{
-    CodeMatrix, ExactQuery, InstructionSet, Kernel, PAIR_LANES, PrefixQueries, PrefixTerms,
-    PrefixTile, QUERY_GROUP, SCORE_LANES, TERM_FRACTION_BITS, TILE_ROWS, Tile, TileQuery, portable,
+    CodeMatrix, ExactQuery, FINE_QUERY_BITS, InstructionSet, Kernel, PAIR_LANES, PrefixQueries,
+    PrefixTerms, PrefixTile, QUERY_GROUP, SCORE_LANES, TERM_FRACTION_BITS, TILE_ROWS, Tile,
+    TileQuery, portable,
 };
 use crate::memory::{Line, prefetch_elements};
 
@@ -146,14 +148,19 @@ pub fn transpose_rows(matrix: CodeMatrix, slots: &[u32; TILE_ROWS], output: &mut
 
 #[target_feature(enable = "avx2")]
 #[inline]
-pub fn multiply_pairs<'a>(mut get_pair: impl FnMut(usize) -> [&'a [Line]; 2]) -> [i32; PAIR_LANES] {
+pub fn multiply_pairs<'a, const PLANES: usize>(
+    mut get_pair: impl FnMut(usize) -> (&'a [Line], [&'a [Line]; PLANES]),
+) -> [i32; PAIR_LANES] {
     let mut quads = [_mm_setzero_si128(); 4];
     for (quad_index, quad) in quads.iter_mut().enumerate() {
         let mut sums = [_mm256_setzero_si256(); 4];
         for (index, sum) in sums.iter_mut().enumerate() {
-            let [row, query] = get_pair(4 * quad_index + index);
-            for (&row, &query) in cast_slice(row).iter().zip(cast_slice(query)) {
-                *sum = add_products(*sum, row, query);
+            let (row, planes) = get_pair(4 * quad_index + index);
+            for query in planes {
+                *sum = _mm256_slli_epi32::<{ FINE_QUERY_BITS as i32 }>(*sum);
+                for (&row, &query) in cast_slice(row).iter().zip(cast_slice(query)) {
+                    *sum = add_products(*sum, row, query);
+                }
             }
         }
         let pairs = [_mm256_hadd_epi32(sums[0], sums[1]), _mm256_hadd_epi32(sums[2], sums[3])];
@@ -173,9 +180,14 @@ pub fn expand_words(
 }
 
 #[target_feature(enable = "avx2")]
-pub fn score_rows(query: &ExactQuery, rows: [&[f32]; SCORE_LANES]) -> [f64; SCORE_LANES] {
+pub fn score_rows(
+    query: &ExactQuery,
+    rows: [&[f32]; SCORE_LANES],
+    upcoming: &[&[f32]; SCORE_LANES],
+) -> [f64; SCORE_LANES] {
     query.score_rows(
         rows,
+        upcoming,
         #[inline]
         |block| cast(transpose_block(cast(block))),
     )

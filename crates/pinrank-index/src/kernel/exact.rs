@@ -2,6 +2,8 @@
 
 use pinrank_core::Metric;
 
+use crate::memory::prefetch_element;
+
 /// The number of rows that are scored at once.
 pub const SCORE_LANES: usize = 8;
 
@@ -26,18 +28,24 @@ impl ExactQuery {
     pub(super) fn score_rows(
         &self,
         rows: [&[f32]; SCORE_LANES],
+        upcoming: &[&[f32]; SCORE_LANES],
         transpose_block: impl Fn(Block) -> Block,
     ) -> [f64; SCORE_LANES] {
         let scores = match self.metric {
-            Metric::Dot => self.sum_terms(rows, transpose_block, |query, row| [query * row])[0],
+            Metric::Dot => {
+                self.sum_terms(rows, upcoming, transpose_block, |query, row| [query * row])[0]
+            }
             Metric::Cosine => {
                 let [dots, squared_norms] =
-                    self.sum_terms(rows, transpose_block, |query, row| [query * row, row * row]);
+                    self.sum_terms(rows, upcoming, transpose_block, |query, row| {
+                        [query * row, row * row]
+                    });
                 std::array::from_fn(|lane| dots[lane] / (self.norm * squared_norms[lane].sqrt()))
             }
             Metric::L2 => {
                 let square_difference = |query: f64, row: f64| [(query - row) * (query - row)];
-                self.sum_terms(rows, transpose_block, square_difference)[0].map(|sum| -sum)
+                self.sum_terms(rows, upcoming, transpose_block, square_difference)[0]
+                    .map(|sum| -sum)
             }
         };
         scores.map(|score| score + 0.0)
@@ -47,6 +55,7 @@ impl ExactQuery {
     fn sum_terms<const SUM_COUNT: usize>(
         &self,
         rows: [&[f32]; SCORE_LANES],
+        upcoming: &[&[f32]; SCORE_LANES],
         transpose_block: impl Fn(Block) -> Block,
         compute_terms: impl Fn(f64, f64) -> [f64; SUM_COUNT],
     ) -> [[f64; SCORE_LANES]; SUM_COUNT] {
@@ -54,6 +63,12 @@ impl ExactQuery {
         let (blocks, rest) = self.values.as_chunks::<SCORE_LANES>();
         let row_blocks = rows.map(|row| &row.as_chunks::<SCORE_LANES>().0[..blocks.len()]);
         for (block_index, values) in blocks.iter().enumerate() {
+            // A cache line holds two blocks, so each block prefetches a line of half of the rows.
+            // Their first lines are already loading.
+            let prefetched_index = (block_index / 2 + 1) * 2 * SCORE_LANES;
+            for row in &upcoming.as_chunks::<{ SCORE_LANES / 2 }>().0[block_index % 2] {
+                prefetch_element(row, prefetched_index.min(self.values.len() - 1));
+            }
             let mut block = Block::default();
             for (output, blocks) in block.iter_mut().zip(&row_blocks) {
                 *output = blocks[block_index];

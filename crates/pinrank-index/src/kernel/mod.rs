@@ -27,6 +27,9 @@ pub(crate) const QUERY_GROUP: usize = 4;
 /// The number of row-query pairs that [`Kernel::multiply_pairs`] multiplies at once.
 pub(crate) const PAIR_LANES: usize = 16;
 
+/// A fine query's code is its first code shifted left by this many bits, plus its second code.
+pub(crate) const FINE_QUERY_BITS: u32 = 4;
+
 /// An instruction set that this CPU supports. Every kernel gives the same results.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Kernel(InstructionSet);
@@ -99,6 +102,17 @@ impl Kernel {
         64
     }
 
+    /// Returns the approximate number of codes that the kernel multiplies in one CPU cycle.
+    pub(crate) fn products_per_cycle(self) -> f64 {
+        match self.0 {
+            InstructionSet::Portable => 8.0,
+            #[cfg(target_arch = "x86_64")]
+            InstructionSet::Avx2 => 32.0,
+            #[cfg(target_arch = "x86_64")]
+            InstructionSet::Avx512 => 128.0,
+        }
+    }
+
     /// Calls `function` with this kernel as a compile-time constant. Code that is inlined into
     /// `function` is compiled for the kernel's instruction set.
     #[inline(always)]
@@ -167,11 +181,11 @@ impl Kernel {
     }
 
     /// Returns the inner products of [`PAIR_LANES`] pairs of unsigned row codes and signed query
-    /// codes, which `get_pair` returns by index.
+    /// codes, which `get_pair` returns by index. Fine queries have two `PLANES` of codes.
     #[inline(always)]
-    pub(crate) fn multiply_pairs<'a>(
+    pub(crate) fn multiply_pairs<'a, const PLANES: usize>(
         self,
-        get_pair: impl FnMut(usize) -> [&'a [Line]; 2],
+        get_pair: impl FnMut(usize) -> (&'a [Line], [&'a [Line]; PLANES]),
     ) -> [i32; PAIR_LANES] {
         dispatch!(self, multiply_pairs(get_pair))
     }
@@ -187,13 +201,20 @@ impl Kernel {
         dispatch!(self, expand_words(words, prepare_word, output))
     }
 
-    /// Returns `compute_score` of each row, bit for bit.
+    /// Moves the low bits of `bits`, in order, to the set bits of `mask`.
+    #[inline(always)]
+    pub(crate) fn deposit_bits(self, bits: u64, mask: u64) -> u64 {
+        dispatch!(self, deposit_bits(bits, mask))
+    }
+
+    /// Returns `compute_score` of each row, bit for bit, and prefetches `upcoming` meanwhile.
     pub(crate) fn score_rows(
         self,
         query: &ExactQuery,
         rows: [&[f32]; SCORE_LANES],
+        upcoming: &[&[f32]; SCORE_LANES],
     ) -> [f64; SCORE_LANES] {
-        dispatch!(self, score_rows(query, rows))
+        dispatch!(self, score_rows(query, rows, upcoming))
     }
 }
 

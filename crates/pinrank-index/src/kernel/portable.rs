@@ -4,9 +4,9 @@ use std::array;
 use std::ops::Range;
 
 use super::{
-    CodeMatrix, ExactQuery, GROUP_DIMENSIONS, GROUP_LINES, InstructionSet, Kernel, PAIR_LANES,
-    PrefixQueries, PrefixTerms, PrefixTile, SCORE_LANES, TERM_FRACTION_BITS, TILE_ROWS, Tile,
-    TileQuery, TileTerms, write_tile_row,
+    CodeMatrix, ExactQuery, FINE_QUERY_BITS, GROUP_DIMENSIONS, GROUP_LINES, InstructionSet, Kernel,
+    PAIR_LANES, PrefixQueries, PrefixTerms, PrefixTile, SCORE_LANES, TERM_FRACTION_BITS, TILE_ROWS,
+    Tile, TileQuery, TileTerms, write_tile_row,
 };
 use crate::mask::iter_set_bits;
 use crate::memory::{Line, prefetch_elements};
@@ -112,10 +112,17 @@ pub fn transpose_rows(matrix: CodeMatrix, slots: &[u32; TILE_ROWS], output: &mut
     }
 }
 
-pub fn multiply_pairs<'a>(mut get_pair: impl FnMut(usize) -> [&'a [Line]; 2]) -> [i32; PAIR_LANES] {
+pub fn multiply_pairs<'a, const PLANES: usize>(
+    mut get_pair: impl FnMut(usize) -> (&'a [Line], [&'a [Line]; PLANES]),
+) -> [i32; PAIR_LANES] {
     array::from_fn(|index| {
-        let [row, query] = get_pair(index);
-        multiply_codes(bytemuck::cast_slice(row), bytemuck::cast_slice(query))
+        let (row, planes) = get_pair(index);
+        planes.into_iter().fold(0, |sum: i32, query| {
+            (sum << FINE_QUERY_BITS).wrapping_add(multiply_codes(
+                bytemuck::cast_slice(row),
+                bytemuck::cast_slice(query),
+            ))
+        })
     })
 }
 
@@ -131,8 +138,16 @@ pub fn expand_words(
     }
 }
 
-pub fn score_rows(query: &ExactQuery, rows: [&[f32]; SCORE_LANES]) -> [f64; SCORE_LANES] {
-    query.score_rows(rows, |block| array::from_fn(|index| block.map(|row| row[index])))
+pub fn deposit_bits(bits: u64, mask: u64) -> u64 {
+    iter_set_bits(mask).enumerate().map(|(source, target)| (bits >> source & 1) << target).sum()
+}
+
+pub fn score_rows(
+    query: &ExactQuery,
+    rows: [&[f32]; SCORE_LANES],
+    upcoming: &[&[f32]; SCORE_LANES],
+) -> [f64; SCORE_LANES] {
+    query.score_rows(rows, upcoming, |block| array::from_fn(|index| block.map(|row| row[index])))
 }
 
 #[inline(always)]

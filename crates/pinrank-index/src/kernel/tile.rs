@@ -1,5 +1,7 @@
 //! The data formats that kernels read.
 
+use std::ops::Range;
+
 use bytemuck::{Pod, Zeroable};
 
 use crate::memory::{LINE_BYTES, Line};
@@ -104,6 +106,11 @@ impl QueryTerms {
 /// Returns the number of code lines in a tile of `dimension` dimensions.
 pub fn count_tile_lines(dimension: usize) -> usize {
     dimension.div_ceil(GROUP_DIMENSIONS) * GROUP_LINES
+}
+
+/// Returns the tiles that hold `slots`.
+pub fn convert_to_tiles(slots: &Range<usize>) -> Range<usize> {
+    slots.start / TILE_ROWS..slots.end.div_ceil(TILE_ROWS)
 }
 
 /// The ascending slots of a tile's rows. Spare lanes repeat the last one.

@@ -7,16 +7,23 @@ use super::survivors::Survivors;
 use crate::Kernel;
 
 /// The number of tiles by which prefetching runs ahead.
-const PREFETCH_DISTANCE: usize = 2;
+pub const PREFETCH_DISTANCE: usize = 2;
 /// Collecting survivors costs mispredicted branches, so a small batch does it only once for a
 /// strip of tiles. A strip has up to this many tile-query pairs, but at least one tile.
 const STRIP_WORDS: usize = 512;
 const MAX_STRIP_TILES: usize = 32;
+/// Bounding a whole tile from its row codes costs a query as much as bounding this many pairs.
+const MAX_SPARSE_WORD_ROWS: u32 = 12;
 
-/// The first bound of a block's rows. Tile indexes are relative to the block.
+/// The first bound of a block's rows.
 pub trait TileFilter {
     /// Returns whether the row codes of a filtered tile are in the cache.
-    fn reads_row_codes(&self) -> bool;
+    fn reads_row_codes(&self) -> bool {
+        false
+    }
+
+    /// Returns the indexes of the tiles to filter.
+    fn list_tiles(&self) -> Vec<usize>;
 
     /// Returns the number of similar steps in which a tile is filtered.
     fn step_count(&self) -> usize;
@@ -49,7 +56,9 @@ pub struct BlockScanner<'a> {
     pub refiner: Refiner<'a>,
     /// The survivors of the current strip.
     survivors: Survivors,
-    /// The pairs that survived their tile and await refinement.
+    /// The pairs that survived a prefilter and await the bound from the row codes.
+    prefiltered_pairs: Vec<u32>,
+    /// The pairs that survived the bound from the row codes and await the fine one.
     pairs: Vec<u32>,
     /// The slots of the previous strip whose row codes are needed.
     surviving_slots: Vec<u32>,
@@ -57,39 +66,47 @@ pub struct BlockScanner<'a> {
 
 impl<'a> BlockScanner<'a> {
     pub fn new(kernel: Kernel, refiner: Refiner<'a>) -> Self {
-        let (pairs, surviving_slots) = Default::default();
-        Self { kernel, refiner, survivors: Survivors::new(kernel), pairs, surviving_slots }
+        let (prefiltered_pairs, pairs, surviving_slots) = Default::default();
+        Self {
+            kernel,
+            refiner,
+            survivors: Survivors::new(kernel),
+            prefiltered_pairs,
+            pairs,
+            surviving_slots,
+        }
     }
 
     pub fn scan_block(&mut self, block: &Block, mut filter: impl TileFilter) -> RemainingWork {
-        let tiles = list_selected_tiles(block);
+        let tiles = filter.list_tiles();
         let mut upcoming_tiles = tiles.iter().copied();
         upcoming_tiles
             .by_ref()
             .take(PREFETCH_DISTANCE)
             .for_each(|index| filter.prefetch_tile(index));
         let (is_prefiltered, mut work) = (!filter.reads_row_codes(), RemainingWork::default());
-        self.survivors.start_block();
+        self.survivors.clear_slots();
         for strip in tiles.chunks((STRIP_WORDS / block.members.len()).clamp(1, MAX_STRIP_TILES)) {
             self.kernel.vectorize(
                 #[inline(always)]
                 |_| self.filter_strip(block, &mut filter, strip, &mut upcoming_tiles),
             );
             // Only earlier strips' pairs are refined now: their rows have been prefetched.
-            work.pair_count +=
-                self.refine_pairs(block, self.pairs.len() / CHUNK_PAIRS * CHUNK_PAIRS);
-            work.dense_word_count +=
-                self.survivors.drain_pairs(block, is_prefiltered, &mut self.pairs);
-            if is_prefiltered {
-                self.survivors.list_slots(
-                    block,
-                    strip[0]..=strip[strip.len() - 1],
-                    &mut self.surviving_slots,
-                );
+            work.pair_count += self.refine_pairs(block, CHUNK_PAIRS);
+            if !is_prefiltered {
+                self.survivors.drain_words(block, u64::BITS, &mut self.pairs);
+                continue;
             }
+            self.survivors.drain_words(block, MAX_SPARSE_WORD_ROWS, &mut self.prefiltered_pairs);
+            work.dense_word_count += self.survivors.drain_dense_words(
+                block,
+                &mut self.prefiltered_pairs,
+                &mut self.pairs,
+            );
+            self.survivors.drain_slots(block, &mut self.surviving_slots);
         }
         block.codes.prefetch_rows(self.surviving_slots.drain(..).as_slice());
-        work.pair_count += self.refine_pairs(block, self.pairs.len());
+        work.pair_count += self.refine_pairs(block, 1);
         self.refiner.finish_block(block);
         work
     }
@@ -117,17 +134,14 @@ impl<'a> BlockScanner<'a> {
         self.surviving_slots.clear();
     }
 
-    /// Refines and removes the oldest `count` pairs, and returns `count`.
-    fn refine_pairs(&mut self, block: &Block, count: usize) -> usize {
+    /// Bounds the oldest pairs of both lists in whole chunks of `chunk_size`, and returns how many
+    /// came from a prefilter.
+    fn refine_pairs(&mut self, block: &Block, chunk_size: usize) -> usize {
+        let prefiltered_count = self.prefiltered_pairs.len() / chunk_size * chunk_size;
+        let prefiltered = self.prefiltered_pairs.drain(..prefiltered_count);
+        self.refiner.filter_pairs(block, prefiltered.as_slice(), &mut self.pairs);
+        let count = self.pairs.len() / chunk_size * chunk_size;
         self.refiner.refine_pairs(block, self.pairs.drain(..count).as_slice());
-        count
+        prefiltered_count
     }
-}
-
-/// Returns the tiles in which any mask group selects a row.
-fn list_selected_tiles(block: &Block) -> Vec<usize> {
-    let groups = block.selections.chunks(block.tile_count());
-    let mut tiles: Vec<usize> = (0..block.tile_count()).collect();
-    tiles.retain(|&tile_index| groups.clone().any(|words| words[tile_index] != 0));
-    tiles
 }

@@ -4,7 +4,7 @@ use std::ops::RangeBounds;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::{cmp, mem};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use rayon::prelude::*;
 
 use super::rescore::{rescore_candidates, select_best_hits};
@@ -16,8 +16,6 @@ const RESCORE_PART_ROWS: usize = 4096;
 const PIVOT_SAMPLE_SIZE: usize = 64;
 /// A thread hands over its candidates in batches of at most this size.
 const MAX_BUFFERED_CANDIDATES: usize = 64;
-/// A typical candidate count at `k` = 1,000. Reserving it avoids repeated copies.
-const MAX_RESERVED_CANDIDATES: usize = 4096;
 
 /// A row that has a bound but no exact score yet.
 #[derive(Clone, Copy)]
@@ -106,7 +104,11 @@ impl<'a> Collector<'a> {
         if self.mode != Mode::Exact {
             state.lower_estimates.extend(lower_estimates);
             if state.lower_estimates.len() >= self.k.saturating_add(self.k / 4) {
-                self.apply_estimates(&mut state.lower_estimates);
+                // For a large `k`, selecting takes too long to hold the lock.
+                let mut estimates = mem::take(&mut state.lower_estimates);
+                MutexGuard::unlocked(&mut state, || self.apply_estimates(&mut estimates));
+                estimates.append(&mut state.lower_estimates);
+                state.lower_estimates = estimates;
             }
         }
         let max_retained_count = match self.mode {
@@ -115,7 +117,8 @@ impl<'a> Collector<'a> {
             Mode::Exact => self.k,
         };
         if state.candidates.capacity() == 0 {
-            state.candidates.reserve(max_retained_count.min(MAX_RESERVED_CANDIDATES));
+            // Few queries have more, and reserving them avoids repeated copies.
+            state.candidates.reserve(self.k.saturating_mul(4).clamp(256, 1 << 20));
         }
         let is_full = candidates.len() > state.candidates.spare_capacity_mut().len();
         if is_full {
@@ -182,7 +185,7 @@ impl<'a> Collector<'a> {
             true => rescore_part(candidates),
             false => candidates.par_chunks(RESCORE_PART_ROWS).flat_map_iter(rescore_part).collect(),
         };
-        select_best_hits(self.query, &hits, self.k)
+        select_best_hits(&hits, self.k)
     }
 
     /// Leaves in `hits` the best `k` of two sorted lists that reach the threshold.

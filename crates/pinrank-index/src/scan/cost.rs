@@ -1,14 +1,13 @@
 //! A cost model, in approximate CPU cycles for each row of a segment, that chooses between equally
 //! exact ways to scan. journal/scan-layout.md has the measurements behind the constants.
 
+use crate::Kernel;
 use crate::codes::Prefilter;
 
 /// Memory bandwidth of one core: about 6 alone, and 3 while all other cores also read.
 const BYTES_PER_CYCLE: f64 = 4.5;
 /// An isolated row costs this many times more memory time than a row of a sequential read.
 const RANDOM_ACCESS_PENALTY: f64 = 2.5;
-/// Two 64-byte multiply-add instructions.
-const PRODUCTS_PER_CYCLE: f64 = 128.0;
 /// The floating-point part of a bound costs as much as this many more dimensions.
 const KEY_DIMENSIONS: f64 = 16.0;
 
@@ -26,11 +25,17 @@ impl TileCost {
         Self::new(dimension, dimension + 8, 2.0 + dimension as f64 / 24.0)
     }
 
-    pub fn for_prefilter(prefilter: &Prefilter) -> Self {
+    pub fn for_prefilter(prefilter: &Prefilter, dimension: usize) -> Self {
         match prefilter {
-            Prefilter::Nibbles(nibbles) => {
-                let dimension = nibbles.dimension();
+            Prefilter::Nibbles(_) => {
                 Self::new(dimension, dimension / 2 + 8, dimension as f64 / 48.0)
+            }
+            Prefilter::Runs(runs) => {
+                let Self { memory_cycles, query_cycles, .. } =
+                    Self::new(dimension, dimension + 16, 0.0);
+                let [memory_cycles, query_cycles] =
+                    [memory_cycles, query_cycles].map(|cycles| cycles * runs.runs_per_row());
+                Self { memory_cycles, decode_cycles: 0.0, query_cycles }
             }
             Prefilter::Prefix(prefix) => {
                 // Most tiles need only half of the prefix for most queries.
@@ -44,7 +49,8 @@ impl TileCost {
         Self {
             memory_cycles: row_bytes as f64 / BYTES_PER_CYCLE,
             decode_cycles,
-            query_cycles: (dimension as f64 + KEY_DIMENSIONS) / PRODUCTS_PER_CYCLE,
+            query_cycles: (dimension as f64 + KEY_DIMENSIONS)
+                / Kernel::get_default().products_per_cycle(),
         }
     }
 
@@ -70,8 +76,8 @@ pub fn estimate_relative_cost(
     pairs_per_row: f64,
 ) -> f64 {
     let row_cost = TileCost::for_rows(dimension);
-    let pair_cycles = 20.0 + dimension as f64 / 20.0;
-    let cycles = TileCost::for_prefilter(prefilter).estimate_cycles(query_count, 1.0)
+    let pair_cycles = 20.0 + dimension as f64 / 25.0 + row_cost.query_cycles;
+    let cycles = TileCost::for_prefilter(prefilter, dimension).estimate_cycles(query_count, 1.0)
         + row_cost.add_memory_cycles(pairs_per_row, pairs_per_row * pair_cycles);
     cycles / row_cost.estimate_cycles(query_count, 1.0)
 }

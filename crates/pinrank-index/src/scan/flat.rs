@@ -67,6 +67,10 @@ impl TileFilter for FlatFilter<'_> {
         self.nibbles.is_none()
     }
 
+    fn list_tiles(&self) -> Vec<usize> {
+        self.block.list_selected_tiles()
+    }
+
     fn step_count(&self) -> usize {
         self.parts.len()
     }

@@ -11,6 +11,7 @@ mod plan;
 mod prefix;
 mod refine;
 mod rescore;
+mod runs;
 mod sample;
 mod selection;
 mod source;

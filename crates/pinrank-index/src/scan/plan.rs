@@ -184,7 +184,10 @@ fn group_targets<'a>(collectors: &[Collector<'a>]) -> Vec<Vec<MaskGroup<'a>>> {
 fn count_sequential_groups(groups: &[MaskGroup]) -> usize {
     let index = &groups[0].target.index;
     let row_cost = TileCost::for_rows(index.dimension);
-    let sequential_cost = index.prefilter.as_deref().map_or(row_cost, TileCost::for_prefilter);
+    let sequential_cost = index
+        .prefilter
+        .as_deref()
+        .map_or(row_cost, |prefilter| TileCost::for_prefilter(prefilter, index.dimension));
     let (mut best_count, mut best_saving) = (0, 0.0);
     let (mut query_count, mut gather_cycles) = (0, 0.0);
     for (group_index, MaskGroup { density, members, .. }) in groups.iter().enumerate() {

@@ -38,8 +38,8 @@ impl<'a> PrefixFilter<'a> {
 }
 
 impl TileFilter for PrefixFilter<'_> {
-    fn reads_row_codes(&self) -> bool {
-        false
+    fn list_tiles(&self) -> Vec<usize> {
+        self.block.list_selected_tiles()
     }
 
     fn step_count(&self) -> usize {

@@ -13,7 +13,7 @@ use crate::Kernel;
 use crate::mask::iter_set_bits;
 use crate::memory::prefetch_element;
 
-/// A pair whose key from the row codes reached its threshold.
+/// A pair whose fine key reached its threshold.
 #[derive(Clone, Copy, Zeroable)]
 struct KeptPair {
     member_index: u32,
@@ -52,16 +52,22 @@ impl<'a> Refiner<'a> {
         }
     }
 
-    /// Bounds `pairs`. [`Self::finish_block`] must follow before the pairs of another block.
+    /// Appends to `output` the `pairs` that a bound from the row codes does not discard.
+    pub fn filter_pairs(&mut self, block: &Block, pairs: &[u32], output: &mut Vec<u32>) {
+        self.refined_count += pairs.len();
+        for pairs in pairs.chunks(CHUNK_PAIRS) {
+            let kept_pairs = self.chunk.bound_pairs::<1>(self.kernel, block, pairs);
+            output.extend(iter_set_bits(kept_pairs).map(|index| pairs[index]));
+        }
+    }
+
+    /// Keeps the `pairs` that the fine bound does not discard. [`Self::finish_block`] must follow
+    /// before the pairs of another block.
     pub fn refine_pairs(&mut self, block: &Block, pairs: &[u32]) {
         self.refined_count += pairs.len();
         for pairs in pairs.chunks(CHUNK_PAIRS) {
             let chunk = &mut self.chunk;
-            let kept_pairs = self.kernel.vectorize(
-                #[inline(always)]
-                |kernel| chunk.bound_pairs(kernel, block, pairs),
-            );
-            for index in iter_set_bits(kept_pairs) {
+            for index in iter_set_bits(chunk.bound_pairs::<2>(self.kernel, block, pairs)) {
                 block.codes.prefetch_position(chunk.slots[index]);
                 prefetch_element(&self.kept_pairs, self.kept_pairs.len() + CHUNK_PAIRS);
                 self.kept_pairs.push(KeptPair {
@@ -88,16 +94,16 @@ impl<'a> Refiner<'a> {
     /// Hands the kept pairs to the collectors of the pass's `members`.
     pub fn flush_pairs(&mut self, members: &[EncodedMember]) {
         let mut start = 0;
-        for (end, EncodedMember { member, row_code, .. }) in
+        for (end, EncodedMember { member, fine_code, .. }) in
             self.sort_pairs(members.len()).into_iter().zip(members)
         {
             let pairs = self.sorted_pairs[mem::replace(&mut start, end)..end].iter();
             let candidates = pairs.clone().map(|pair| Candidate {
-                upper_bound: row_code.compute_upper_bound(pair.key),
+                upper_bound: fine_code.compute_upper_bound(pair.key),
                 target_index: member.target_index,
                 position: pair.row_index,
             });
-            let estimates = pairs.map(|pair| row_code.estimate_lower_bound(pair.key, pair.error));
+            let estimates = pairs.map(|pair| fine_code.estimate_lower_bound(pair.key, pair.error));
             self.collectors[member.query_index].add_candidates(candidates, estimates);
         }
         self.block_start = 0;

@@ -24,6 +24,8 @@ pub struct Block<'a> {
     pub members: &'a [EncodedMember],
     /// Each member's row code with its threshold.
     pub queries: &'a [TileQuery<'a>],
+    /// Each member's fine code with its threshold.
+    pub fine_queries: &'a [TileQuery<'a>],
 }
 
 impl Block<'_> {
@@ -57,6 +59,14 @@ impl Block<'_> {
     #[inline(always)]
     pub fn locate_tile(&self, tile_index: usize) -> usize {
         self.get_slot(0) as usize / TILE_ROWS + tile_index
+    }
+
+    /// Returns the tiles in which any mask group selects a row.
+    pub fn list_selected_tiles(&self) -> Vec<usize> {
+        let groups = self.selections.chunks(self.tile_count());
+        let mut tiles: Vec<usize> = (0..self.tile_count()).collect();
+        tiles.retain(|&tile_index| groups.clone().any(|words| words[tile_index] != 0));
+        tiles
     }
 
     /// Returns the rows of a tile that a member's masks select.

@@ -1,7 +1,6 @@
 //! Turns the surviving rows of a strip of tiles into a list of row-query pairs.
 
 use std::mem;
-use std::ops::RangeInclusive;
 
 use super::MAX_BLOCK_TILES;
 use super::pairs::MAX_BLOCK_ROWS;
@@ -9,8 +8,6 @@ use super::source::Block;
 use crate::Kernel;
 use crate::kernel::{TILE_ROWS, TileBuffer};
 
-/// Bounding a whole tile from its row codes costs a query as much as refining this many rows.
-const MAX_SPARSE_WORD_ROWS: u32 = 12;
 /// Loading and transposing a tile's row codes pays only if it saves refining this many rows.
 const MIN_DENSE_TILE_ROWS: u32 = 256;
 
@@ -21,7 +18,7 @@ pub struct Survivors {
     first_pairs: Vec<u32>,
     /// It never shrinks, which saves initializing the words of each strip.
     words: Vec<u64>,
-    /// The first pairs and the masked words that have more than [`MAX_SPARSE_WORD_ROWS`] rows.
+    /// The first pairs and the masked words that have many rows.
     dense_words: Vec<(u32, u64)>,
     /// For each tile of the block, the rows that are in drained pairs.
     unions: [u64; MAX_BLOCK_TILES],
@@ -49,16 +46,10 @@ impl Survivors {
         &mut self.words[start..self.first_pairs.len()]
     }
 
-    /// Removes all words, and appends their matching rows to `pairs`. If `is_prefiltered`, tiles with
-    /// many survivors are first bounded from their row codes; it returns for how many members.
-    pub fn drain_pairs(
-        &mut self,
-        block: &Block,
-        is_prefiltered: bool,
-        pairs: &mut Vec<u32>,
-    ) -> usize {
+    /// Appends the matching rows of the words to `pairs`, except for words with more than
+    /// `max_sparse_rows` of them, which remain as dense words.
+    pub fn drain_words(&mut self, block: &Block, max_sparse_rows: u32, pairs: &mut Vec<u32>) {
         let Self { kernel, first_pairs, words, dense_words, unions, .. } = self;
-        let max_sparse_rows = if is_prefiltered { MAX_SPARSE_WORD_ROWS } else { u64::BITS };
         let (first_pairs, words) = (first_pairs.as_slice(), &words[..first_pairs.len()]);
         let prepare_word = move |index: usize| {
             let (member_index, tile_index) = decode_first_pair(first_pairs[index]);
@@ -71,18 +62,27 @@ impl Survivors {
         };
         kernel.expand_words(words, prepare_word, pairs);
         self.first_pairs.clear();
-        self.drain_dense_words(block, pairs)
     }
 
-    fn drain_dense_words(&mut self, block: &Block, pairs: &mut Vec<u32>) -> usize {
+    /// Bounds the tiles that have enough dense words from their row codes, appends the survivors to
+    /// `bounded_pairs`, and returns the number of those words. The others are appended to `pairs`.
+    pub fn drain_dense_words(
+        &mut self,
+        block: &Block,
+        pairs: &mut Vec<u32>,
+        bounded_pairs: &mut Vec<u32>,
+    ) -> usize {
         let mut bounded_count = 0;
         let get_tile_index = |&(first_pair, _): &(u32, u64)| decode_first_pair(first_pair).1;
         for words in
             self.dense_words.chunk_by(|left, right| get_tile_index(left) == get_tile_index(right))
         {
             let kept_rows = &mut self.words[..words.len()];
-            if words.iter().map(|(_, word)| word.count_ones()).sum::<u32>() < MIN_DENSE_TILE_ROWS {
+            let output = if words.iter().map(|(_, word)| word.count_ones()).sum::<u32>()
+                < MIN_DENSE_TILE_ROWS
+            {
                 kept_rows.fill(u64::MAX);
+                &mut *pairs
             } else {
                 let tile_index = get_tile_index(&words[0]);
                 let get_query =
@@ -102,26 +102,24 @@ impl Survivors {
                     block.codes.get_tile_lines(next_tile)[0],
                 );
                 bounded_count += words.len();
-            }
+                &mut *bounded_pairs
+            };
             let prepare_word = |index: usize| (words[index].0, words[index].1 & kept_rows[index]);
-            self.kernel.expand_words(kept_rows, prepare_word, pairs);
+            self.kernel.expand_words(kept_rows, prepare_word, output);
         }
         self.dense_words.clear();
         bounded_count
     }
 
-    /// Appends to `slots`, once each, the rows of the consecutive `tiles` that are in drained pairs.
-    pub fn list_slots(&self, block: &Block, tiles: RangeInclusive<usize>, slots: &mut Vec<u32>) {
-        let first_slot = block.get_slot((tiles.start() * TILE_ROWS) as u32);
-        let unions = &self.unions[tiles];
-        self.kernel.expand_words(
-            unions,
-            |index| (first_slot + (index * TILE_ROWS) as u32, unions[index]),
-            slots,
-        );
+    /// Appends to `slots`, once each, the rows that were drained since the previous call.
+    pub fn drain_slots(&mut self, block: &Block, slots: &mut Vec<u32>) {
+        let prepare_word =
+            |index: usize| (block.get_slot((index * TILE_ROWS) as u32), self.unions[index]);
+        self.kernel.expand_words(&self.unions, prepare_word, slots);
+        self.clear_slots();
     }
 
-    pub fn start_block(&mut self) {
+    pub fn clear_slots(&mut self) {
         self.unions.fill(0);
     }
 }

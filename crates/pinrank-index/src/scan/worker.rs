@@ -12,11 +12,15 @@ use super::flat::FlatFilter;
 use super::plan::{Access, Coverage, Pass};
 use super::prefix::PrefixFilter;
 use super::refine::Refiner;
+use super::runs::RunFilter;
 use super::source::{Block, BlockRows};
 use crate::Kernel;
 use crate::codes::{QueryCode, RowCodes};
-use crate::kernel::{TILE_ROWS, TileQuery};
+use crate::kernel::{TILE_ROWS, TileQuery, convert_to_tiles};
 use crate::mask::create_full_word;
+
+/// Retrying a prefilter that never pays adds about this fraction to the cost of a long pass.
+const MAX_RETRY_OVERHEAD: f64 = 0.05;
 
 pub struct Worker<'a> {
     kernel: Kernel,
@@ -79,12 +83,15 @@ impl<'a> Worker<'a> {
         let members = &queries.members;
         let prefilter_queries = queries.prefilter.as_ref().filter(|_| backoff.take_turn());
         let work = self.scan_block(pass.codes, rows, members, prefilter_queries, &selections);
-        if let Some(prefilter) = prefilter_queries.and(pass.prefilter) {
+        // The first, short blocks have no useful thresholds yet.
+        if let Some(prefilter) = prefilter_queries.and(pass.prefilter)
+            && self.block_tiles == MAX_BLOCK_TILES
+        {
             let dimension = pass.codes.frame.dimension();
             let pairs_per_row = work.pair_count as f64 / range.len() as f64;
             let cost = estimate_relative_cost(prefilter, dimension, members.len(), pairs_per_row)
                 + work.dense_word_count as f64 / (tiles.len() * members.len()) as f64;
-            backoff.record_outcome(cost < 1.0);
+            backoff.record_cost(cost);
         }
     }
 
@@ -136,7 +143,9 @@ impl<'a> Worker<'a> {
         let thresholds: Vec<f64> = members.iter().map(get_threshold).collect();
         let row_queries =
             apply_thresholds(members.iter().map(|member| &member.row_code), &thresholds);
-        let block = Block { codes, rows, selections, members, queries: &row_queries };
+        let fine_queries =
+            &apply_thresholds(members.iter().map(|member| &member.fine_code), &thresholds);
+        let block = Block { codes, rows, selections, members, queries: &row_queries, fine_queries };
         match prefilter_queries {
             None => block_scanner
                 .scan_block(&block, FlatFilter::new(*kernel, &block, None, &row_queries)),
@@ -144,6 +153,10 @@ impl<'a> Worker<'a> {
                 let queries = apply_thresholds(codes.iter(), &thresholds);
                 block_scanner
                     .scan_block(&block, FlatFilter::new(*kernel, &block, Some(nibbles), &queries))
+            }
+            Some(PrefilterQueries::Runs(runs, codes)) => {
+                let queries = apply_thresholds(codes.iter(), &thresholds);
+                block_scanner.scan_block(&block, RunFilter::new(*kernel, &block, runs, &queries))
             }
             Some(PrefilterQueries::Prefix(prefix, codes)) => block_scanner
                 .scan_block(&block, PrefixFilter::new(*kernel, &block, prefix, codes, &thresholds)),
@@ -173,12 +186,10 @@ impl PrefilterBackoff {
         is_due
     }
 
-    fn record_outcome(&mut self, has_paid: bool) {
-        self.failure_count = if has_paid { 0 } else { self.failure_count + 1 };
-        self.blocks_to_skip = 3usize.saturating_pow(self.failure_count) / 2;
+    /// Records the cost of a block with the prefilter over that without it.
+    fn record_cost(&mut self, relative_cost: f64) {
+        self.failure_count = if relative_cost < 1.0 { 0 } else { self.failure_count + 1 };
+        let max_blocks = ((relative_cost - 1.0) / MAX_RETRY_OVERHEAD) as usize;
+        self.blocks_to_skip = max_blocks.min(2usize.saturating_pow(self.failure_count) / 2);
     }
-}
-
-fn convert_to_tiles(slots: &Range<usize>) -> Range<usize> {
-    slots.start / TILE_ROWS..slots.end.div_ceil(TILE_ROWS)
 }

@@ -32,10 +32,12 @@ pub enum Distribution {
     Offset,
     /// Mostly zero components, and a few vectors that are a million times longer.
     SparseOutliers,
+    /// Runs of about ten similar rows, some of them equal, with a mean away from the origin.
+    Runs,
 }
 
 impl Distribution {
-    pub const ALL: [Self; 15] = [
+    pub const ALL: [Self; 16] = [
         Self::Uniform,
         Self::LowRank,
         Self::HugeLowRank,
@@ -51,6 +53,7 @@ impl Distribution {
         Self::MixedComponents,
         Self::Offset,
         Self::SparseOutliers,
+        Self::Runs,
     ];
 
     /// Returns `count` vectors that are valid under `metric`.
@@ -61,8 +64,18 @@ impl Distribution {
         dimension: usize,
         count: usize,
     ) -> Vec<Vec<f32>> {
+        let mut run_center = Vec::new();
         let generate_valid_vector = |_| {
             let mut vector = self.generate_vector(rng, dimension);
+            if self == Self::Runs {
+                if run_center.is_empty() || rng.random_bool(0.1) {
+                    run_center = self.generate_vector(rng, dimension);
+                }
+                let amplitude = [0.0, 0.01, 0.2].choose(rng).unwrap();
+                for (value, center) in vector.iter_mut().zip(&run_center) {
+                    *value = 0.3 + center + amplitude * *value;
+                }
+            }
             if metric == Metric::Cosine && vector.iter().all(|&value| value == 0.0) {
                 vector[0] = f32::from_bits(1);
             }
@@ -81,7 +94,7 @@ impl Distribution {
             let combine_factors = |factors: [f32; 6]| factors[index % 6] + factors[index / 6 % 6];
             let low_rank = combine_factors(factors) + 0.02 * value;
             match self {
-                Self::Uniform => value,
+                Self::Uniform | Self::Runs => value,
                 Self::LowRankOutliers if variant < 3 => value * [4.0, 100.0, 1e6][variant],
                 Self::LowRank | Self::LowRankOutliers => low_rank,
                 Self::HugeLowRank => low_rank * (f32::MAX / 2.1),

@@ -3,9 +3,12 @@
 use nalgebra::DMatrix;
 
 use crate::codes::{Frame, compute_dot, power_of_two};
+use crate::kernel::GROUP_DIMENSIONS;
 
+/// Fitting a basis takes time cubic in the dimension, and the proof assumes this limit.
+const MAX_DIMENSION: usize = 1024;
 /// A vector is projected onto this many axes at once, so that the sums stay in registers.
-pub const MIN_AXIS_COUNT: usize = 16;
+const MIN_AXIS_COUNT: usize = 16;
 /// Rows are projected in matrices of this many, which fit the L2 cache.
 const PROJECTED_ROWS: usize = 128;
 
@@ -25,10 +28,16 @@ pub struct Projection<'a> {
 }
 
 impl Basis {
-    /// Returns the first `axis_count` principal axes of the rows in `sample`, or `None` if the
-    /// computed axes are not as close to orthonormal as the bound requires.
-    pub fn fit(frame: &Frame, sample: &[f32], axis_count: usize) -> Option<Self> {
+    /// Returns the leading principal axes of the rows in `sample`, or `None` if the dimension is out
+    /// of range or the computed axes are not as close to orthonormal as the bound requires.
+    pub fn fit(frame: &Frame, sample: &[f32]) -> Option<Self> {
         let dimension = frame.dimension();
+        if !(MIN_AXIS_COUNT..=MAX_DIMENSION).contains(&dimension) {
+            return None;
+        }
+        // A longer prefix, with its terms and order, would take more memory than 4-bit codes.
+        let axis_count =
+            (dimension * 13 / 32 / GROUP_DIMENSIONS * GROUP_DIMENSIONS).max(MIN_AXIS_COUNT);
         let (residuals, _) = transform_rows(frame, sample);
         let moments = &residuals * residuals.transpose();
         let eigen = moments.try_symmetric_eigen(f64::EPSILON, 100 * dimension)?;

@@ -5,17 +5,11 @@ mod quantizer;
 
 use bytemuck::{cast_slice, cast_slice_mut};
 
-use self::basis::MIN_AXIS_COUNT;
 pub use self::quantizer::{PrefixQuantizer, PrefixQuery};
-use super::order::CLUSTER_DIMENSIONS;
 use super::{Frame, Precision, RowOrder};
-use crate::kernel::{
-    GROUP_DIMENSIONS, Kernel, PrefixTile, TILE_ROWS, TermLanes, count_tile_lines, write_tile_row,
-};
+use crate::kernel::{Kernel, PrefixTile, TILE_ROWS, TermLanes, count_tile_lines, write_tile_row};
 use crate::memory::{LINE_BYTES, Line, allocate_zeroed, prefetch_element, prefetch_elements};
 
-/// Fitting a basis takes time cubic in the dimension, and the proof assumes this limit.
-const MAX_SOURCE_DIMENSION: usize = 1024;
 const TERM_LINES: usize = size_of::<TermLanes>() / LINE_BYTES;
 
 /// Tiles of similar rows. For most queries, the first half of the components discards a whole tile.
@@ -28,14 +22,6 @@ pub struct PrefixCodes {
     rest: Plane<1>,
     /// For each tile, the rows whose terms are out of range.
     unbounded_rows: Vec<u64>,
-}
-
-/// Returns the length of the prefix of a vector, or `None` if `dimension` is too small or too large.
-pub fn choose_axis_count(dimension: usize) -> Option<usize> {
-    // A longer prefix, with its terms and order, would take more memory than 4-bit codes.
-    let axis_count = dimension * 13 / 32 / GROUP_DIMENSIONS * GROUP_DIMENSIONS;
-    let axis_count = axis_count.max(MIN_AXIS_COUNT).max(CLUSTER_DIMENSIONS);
-    (axis_count..=MAX_SOURCE_DIMENSION).contains(&dimension).then_some(axis_count)
 }
 
 impl PrefixCodes {

@@ -50,8 +50,8 @@ pub struct PrefixRowTerms {
 
 impl PrefixQuantizer {
     /// Chooses axes and scales for the rows in `sample`, or returns `None` if no basis was found.
-    pub fn fit(frame: &Frame, sample: &[f32], axis_count: usize) -> Option<Self> {
-        let basis = Basis::fit(frame, sample, axis_count)?;
+    pub fn fit(frame: &Frame, sample: &[f32]) -> Option<Self> {
+        let basis = Basis::fit(frame, sample)?;
         let mut columns = vec![Vec::new(); basis.axis_count()];
         let (mut biases, mut norms) = (Vec::new(), Vec::new());
         basis.project_rows(frame, sample, |projection, bias| {

@@ -8,9 +8,10 @@ use std::array;
 use bytemuck::{cast, cast_slice_mut};
 
 pub use self::scan::{scan_prefix, scan_tile, select_members};
+pub use super::avx2::deposit_bits;
 use super::{
-    CodeMatrix, ExactQuery, GROUP_LINES, InstructionSet, Kernel, PAIR_LANES, SCORE_LANES,
-    TILE_ROWS, avx2,
+    CodeMatrix, ExactQuery, FINE_QUERY_BITS, GROUP_LINES, InstructionSet, Kernel, PAIR_LANES,
+    SCORE_LANES, TILE_ROWS, avx2,
 };
 use crate::memory::Line;
 
@@ -47,14 +48,19 @@ pub fn transpose_rows(matrix: CodeMatrix, slots: &[u32; TILE_ROWS], output: &mut
 
 #[target_feature(enable = "avx512vnni")]
 #[inline]
-pub fn multiply_pairs<'a>(mut get_pair: impl FnMut(usize) -> [&'a [Line]; 2]) -> [i32; PAIR_LANES] {
+pub fn multiply_pairs<'a, const PLANES: usize>(
+    mut get_pair: impl FnMut(usize) -> (&'a [Line], [&'a [Line]; PLANES]),
+) -> [i32; PAIR_LANES] {
     let mut quads = [_mm512_setzero_si512(); 4];
     for (quad_index, quad) in quads.iter_mut().enumerate() {
         let mut sums = [_mm512_setzero_si512(); 4];
         for (index, sum) in sums.iter_mut().enumerate() {
-            let [row, query] = get_pair(4 * quad_index + index);
-            for (&row, &query) in row.iter().zip(query) {
-                *sum = _mm512_dpbusd_epi32(*sum, cast(row), cast(query));
+            let (row, planes) = get_pair(4 * quad_index + index);
+            for query in planes {
+                *sum = _mm512_slli_epi32::<FINE_QUERY_BITS>(*sum);
+                for (&row, &query) in row.iter().zip(query) {
+                    *sum = _mm512_dpbusd_epi32(*sum, cast(row), cast(query));
+                }
             }
         }
         // Each quarter of the result holds one partial sum of each of the four pairs.
@@ -93,9 +99,14 @@ pub fn expand_words(
 }
 
 #[target_feature(enable = "avx512vl")]
-pub fn score_rows(query: &ExactQuery, rows: [&[f32]; SCORE_LANES]) -> [f64; SCORE_LANES] {
+pub fn score_rows(
+    query: &ExactQuery,
+    rows: [&[f32]; SCORE_LANES],
+    upcoming: &[&[f32]; SCORE_LANES],
+) -> [f64; SCORE_LANES] {
     query.score_rows(
         rows,
+        upcoming,
         #[inline]
         |block| cast(avx2::transpose_block(cast(block))),
     )

@@ -237,7 +237,7 @@ fn add_products<const LINES: usize, const COUNT: usize, const PREFETCHES: usize>
     if PREFETCHES > 0 {
         prefetcher.bytes = prefetcher.bytes.get(groups.len() * step..).unwrap_or_default();
     }
-    let mut add_group = |group_index: usize, group| {
+    for (group_index, group) in groups.iter().enumerate() {
         for index in 0..PREFETCHES.min(LINES) {
             prefetch_element(upcoming, group_index * step + index * step / PREFETCHES.min(LINES));
         }
@@ -249,15 +249,6 @@ fn add_products<const LINES: usize, const COUNT: usize, const PREFETCHES: usize>
                 *sum = _mm512_dpbusd_epi32(*sum, rows, word);
             }
         }
-    };
-    // A core that is shared with another thread is limited by the number of instructions.
-    let (pairs, rest) = groups.as_chunks::<2>();
-    for (pair_index, [first, second]) in pairs.iter().enumerate() {
-        add_group(2 * pair_index, first);
-        add_group(2 * pair_index + 1, second);
-    }
-    if let [last] = rest {
-        add_group(groups.len() - 1, last);
     }
 }
 
