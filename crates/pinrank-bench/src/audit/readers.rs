@@ -34,39 +34,59 @@ pub(super) async fn run_reader(context: Arc<RecorderContext>, mut random: StdRng
 
 /// Reads through a lease, sometimes until it has expired, and once more after its release.
 pub(super) async fn run_lease_holder(context: Arc<RecorderContext>, mut random: StdRng) {
-    let client = &context.client;
     while context.wait_for_next_request(&mut random, 200).await {
         let ttl_seconds = if random.random_ratio(1, 4) { 2 } else { 60 };
-        let pin = PinSnapshot {
-            table: context.table.clone(),
-            version: None,
-            tag: None,
-            ttl_seconds: Some(ttl_seconds),
-        };
-        let describe_pin = |reply: Option<&PinnedSnapshot>| Call::Pin {
-            ttl_seconds,
-            grant: reply.map(|reply| (reply.lease, reply.version)),
-        };
-        let Ok(PinnedSnapshot { lease, .. }) =
-            context.record_call(client.call_action(&pin), describe_pin).await
-        else {
-            continue;
-        };
-        while !random.random_ratio(1, 20) && context.wait_for_next_request(&mut random, 400).await {
-            record_read(&context, Target::Lease(lease), generate_query(&mut random)).await.ok();
-            if random.random_ratio(1, 10) {
-                context
-                    .record_call(client.call_action(&RenewLease { lease }), |_| Call::Renew(lease))
-                    .await
-                    .ok();
-            }
-        }
-        context
-            .record_call(client.call_action(&ReleaseLease { lease }), |_| Call::Release(lease))
-            .await
-            .ok();
-        record_read(&context, Target::Lease(lease), generate_query(&mut random)).await.ok();
+        let usage = LeaseUsage { ttl_seconds, mean_read_count: 20, reads_per_renewal: 10 };
+        record_lease(&context, &mut random, usage).await;
     }
+}
+
+/// Renews a lease for many times its TTL, which is shorter than a typical fault. That detects a
+/// lease that ends although it was renewed, for example when a paused etcd leader resumes.
+pub(super) async fn run_lease_renewer(context: Arc<RecorderContext>, mut random: StdRng) {
+    while context.wait_for_next_request(&mut random, 200).await {
+        let usage = LeaseUsage { ttl_seconds: 5, mean_read_count: 300, reads_per_renewal: 3 };
+        record_lease(&context, &mut random, usage).await;
+    }
+}
+
+struct LeaseUsage {
+    ttl_seconds: u64,
+    mean_read_count: u32,
+    reads_per_renewal: u32,
+}
+
+/// Pins the latest version, uses the lease, releases it, and reads through it once more.
+async fn record_lease(context: &RecorderContext, random: &mut StdRng, usage: LeaseUsage) {
+    let LeaseUsage { ttl_seconds, mean_read_count, reads_per_renewal } = usage;
+    let client = &context.client;
+    let pin = PinSnapshot {
+        table: context.table.clone(),
+        version: None,
+        tag: None,
+        ttl_seconds: Some(ttl_seconds),
+    };
+    let describe_pin = |reply: Option<&PinnedSnapshot>| Call::Pin {
+        ttl_seconds,
+        grant: reply.map(|reply| (reply.lease, reply.version)),
+    };
+    let Ok(PinnedSnapshot { lease, .. }) =
+        context.record_call(client.call_action(&pin), describe_pin).await
+    else {
+        return;
+    };
+    while !random.random_ratio(1, mean_read_count)
+        && context.wait_for_next_request(random, 400).await
+    {
+        record_read(context, Target::Lease(lease), generate_query(random)).await.ok();
+        if random.random_ratio(1, reads_per_renewal) {
+            let renewal = RenewLease { lease };
+            context.record_call(client.call_action(&renewal), |_| Call::Renew(lease)).await.ok();
+        }
+    }
+    let release = ReleaseLease { lease };
+    context.record_call(client.call_action(&release), |_| Call::Release(lease)).await.ok();
+    record_read(context, Target::Lease(lease), generate_query(random)).await.ok();
 }
 
 pub(super) async fn scan_final_version(context: &RecorderContext) {

@@ -20,6 +20,7 @@ use crate::clock::get_time;
 const WRITER_COUNT: usize = 4;
 const READER_COUNT: usize = 3;
 const LEASE_HOLDER_COUNT: usize = 2;
+const LEASE_RENEWER_COUNT: usize = 2;
 const RETAINED_VERSION_COUNT: u64 = 6;
 /// Longer than the client's retries, so that only a call that hangs reaches it.
 const CALL_TIMEOUT: Duration = Duration::from_secs(90);
@@ -76,6 +77,10 @@ impl Recorder {
                 .map(|_| readers::run_lease_holder(context.clone(), create_random())),
         );
         clients.spawn(writers::run_maintenance(context.clone(), create_random()));
+        clients.extend(
+            (0..LEASE_RENEWER_COUNT)
+                .map(|_| readers::run_lease_renewer(context.clone(), create_random())),
+        );
         Ok(Self { context, clients })
     }
 
