@@ -1,15 +1,13 @@
 //! The process's memory allocator, and when it returns free memory to the system.
 //!
 //! A batch that must fault its buffers in again takes 20 to 50 ms longer. So free memory is kept for
-//! a minute, except while the process's peak is growing. See journal/search-latency.md.
+//! a minute, unless it raises the process's peak. See journal/search-memory.md.
 
 use std::ffi::c_long;
-use std::ptr::null_mut;
 use std::time::Duration;
 
-use libmimalloc_sys::{
-    mi_collect, mi_option_set_default, mi_option_t, mi_process_info, mi_thread_init,
-};
+use libmimalloc_sys::{mi_collect, mi_option_set_default, mi_option_t, mi_thread_init};
+use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -17,37 +15,35 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 /// `mi_option_purge_delay` in mimalloc.h, which the binding does not name.
 const PURGE_DELAY_OPTION: mi_option_t = 15;
 const PURGE_DELAY_MS: c_long = 60_000;
-const PEAK_CHECK_INTERVAL: Duration = Duration::from_millis(500);
-/// Free memory is returned whenever the peak has grown by this much.
-const MAX_PEAK_GROWTH_BYTES: usize = 64 << 20;
+const CHECK_INTERVAL: Duration = Duration::from_millis(200);
+/// How far the resident size may exceed the most memory that has been seen in use.
+const MAX_EXCESS_BYTES: u64 = 192 << 20;
 
 /// Sets the allocator's defaults. `MIMALLOC_PURGE_DELAY` takes precedence.
 pub fn configure_allocator() {
     // SAFETY: The option exists, and `main` calls this before it starts any thread.
     unsafe { mi_option_set_default(PURGE_DELAY_OPTION, PURGE_DELAY_MS) };
-    std::thread::spawn(purge_on_peak_growth);
+    std::thread::spawn(purge_excess_memory);
 }
 
-fn purge_on_peak_growth() {
+fn purge_excess_memory() {
     // SAFETY: Any thread may call this. Without it, `mi_collect` does nothing.
     unsafe { mi_thread_init() };
-    let mut purged_peak_bytes = 0;
+    let Ok(mut system) = System::new() else { return };
+    let mut peak_used_bytes = 0;
     loop {
-        std::thread::sleep(PEAK_CHECK_INTERVAL);
-        let peak_bytes = get_peak_resident_bytes();
-        if peak_bytes > purged_peak_bytes + MAX_PEAK_GROWTH_BYTES {
-            purged_peak_bytes = peak_bytes;
+        std::thread::sleep(CHECK_INTERVAL);
+        if get_resident_bytes(&mut system) > peak_used_bytes + MAX_EXCESS_BYTES {
             // SAFETY: Any thread may call this.
             unsafe { mi_collect(true) };
+            peak_used_bytes = peak_used_bytes.max(get_resident_bytes(&mut system));
         }
     }
 }
 
-fn get_peak_resident_bytes() -> usize {
-    let (mut peak_bytes, unused) = (0, null_mut());
-    // SAFETY: Each output is optional, and `peak_bytes` outlives the call.
-    unsafe {
-        mi_process_info(unused, unused, unused, unused, &mut peak_bytes, unused, unused, unused)
-    };
-    peak_bytes
+fn get_resident_bytes(system: &mut System) -> u64 {
+    let pid = Pid::from_u32(std::process::id());
+    let fields = ProcessRefreshKind::nothing().without_tasks().with_memory();
+    system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), false, fields);
+    system.process(pid).map_or(0, |process| process.memory())
 }

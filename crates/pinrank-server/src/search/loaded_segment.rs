@@ -14,6 +14,10 @@ use tokio::sync::Semaphore;
 
 use super::{SearchConfig, metrics};
 
+/// Files that are read but not yet decoded take at most this part of the memory budget, in addition
+/// to it. A larger file is loaded alone. See journal/search-memory.md.
+const LOAD_BUDGET_DIVISOR: usize = 10;
+
 /// Returns whether `segment` loads within a few milliseconds.
 pub(super) fn is_quick_to_load(segment: &SegmentRef) -> bool {
     segment.memory_bytes <= 2 << 20
@@ -52,8 +56,9 @@ impl LoadedSegment {
 
 pub(super) struct SegmentLoader {
     storage: Storage,
-    /// Bounds the memory of files that are read but not yet decoded.
     load_permits: Semaphore,
+    permit_count: u64,
+    bytes_per_permit: u64,
     optimizer_pool: Option<rayon::ThreadPool>,
 }
 
@@ -68,9 +73,13 @@ impl SegmentLoader {
                 .build()
         });
         let optimizer_pool = optimizer_pool.transpose().map_err(Error::internal)?;
+        let permit_count = config.get_load_concurrency();
+        let bytes_per_permit = config.memory_budget_bytes / LOAD_BUDGET_DIVISOR / permit_count;
         Ok(Self {
             storage,
-            load_permits: Semaphore::new(config.get_load_concurrency()),
+            load_permits: Semaphore::new(permit_count),
+            permit_count: permit_count as u64,
+            bytes_per_permit: bytes_per_permit.max(1) as u64,
             optimizer_pool,
         })
     }
@@ -81,9 +90,7 @@ impl SegmentLoader {
         schema: &TableSchema,
         segment: &SegmentRef,
     ) -> Result<Arc<LoadedSegment>> {
-        // The segment of a small commit takes no permit, so it never waits behind large ones.
-        let is_large = !is_quick_to_load(segment);
-        let _permit = self.load_permits.acquire_many(is_large.into()).await;
+        let _permits = self.load_permits.acquire_many(self.count_permits(segment)).await;
         let _timer = metrics::LOAD_SECONDS.start_timer();
         let rows = Segment::load(&self.storage, segment).await?;
         let (metric, dimension) = (schema.metric(), schema.dimension());
@@ -99,6 +106,14 @@ impl SegmentLoader {
         });
         self.schedule_optimization(&loaded);
         Ok(loaded)
+    }
+
+    /// The segment of a small commit takes no permit, so it never waits behind large ones.
+    fn count_permits(&self, segment: &SegmentRef) -> u32 {
+        if is_quick_to_load(segment) {
+            return 0;
+        }
+        segment.file.length.div_ceil(self.bytes_per_permit).min(self.permit_count) as u32
     }
 
     fn schedule_optimization(&self, segment: &Arc<LoadedSegment>) {
