@@ -55,7 +55,7 @@ pub(crate) fn add_missing_groups(
 }
 
 /// The groups that are not moving and have only healthy members, listed under each member.
-pub(crate) struct WritableGroups<'a>(Vec<Vec<(GroupId, &'a Group)>>);
+pub(crate) struct WritableGroups<'a>(Vec<(NodeId, Vec<(GroupId, &'a Group)>)>);
 
 impl<'a> WritableGroups<'a> {
     pub fn new(map: &'a PlacementMap, healthy_workers: &HashSet<NodeId>) -> Self {
@@ -70,14 +70,33 @@ impl<'a> WritableGroups<'a> {
                     .push((group_id, group));
             }
         }
-        Self(groups_by_member.into_values().collect())
+        Self(
+            groups_by_member
+                .into_iter()
+                .map(|(member, groups)| (NodeId(member.to_be_bytes()), groups))
+                .collect(),
+        )
     }
 
     /// Draws up to `sample_size` workers and one group of each, so that a worker with few groups
     /// is not disadvantaged.
     pub fn sample_groups(&self, sample_size: usize, rng: &mut impl Rng) -> Vec<(GroupId, Group)> {
         let groups =
-            self.0.choose_multiple(rng, sample_size).filter_map(|groups| groups.choose(rng));
+            self.0.choose_multiple(rng, sample_size).filter_map(|(_, groups)| groups.choose(rng));
+        groups.map(|&(group_id, group)| (group_id, group.clone())).collect()
+    }
+
+    /// Draws up to `sample_size` of the groups that `member` belongs to.
+    pub fn sample_member_groups(
+        &self,
+        member: NodeId,
+        sample_size: usize,
+        rng: &mut impl Rng,
+    ) -> Vec<(GroupId, Group)> {
+        let Some((_, groups)) = self.0.iter().find(|(node_id, _)| *node_id == member) else {
+            return Vec::new();
+        };
+        let groups = groups.choose_multiple(rng, sample_size);
         groups.map(|&(group_id, group)| (group_id, group.clone())).collect()
     }
 }

@@ -14,6 +14,11 @@ use crate::protocol::{GetUsage, SMALL_FILE_BYTES};
 
 /// A large file goes to the emptiest of this many groups. See journal/placement-groups.md.
 const CANDIDATE_COUNT: usize = 4;
+/// A writer that is a worker also considers this many of its own groups, because its own replica
+/// does not cross the network.
+const LOCAL_CANDIDATE_COUNT: usize = 2;
+/// It prefers them unless their members hold this many more files of the same length.
+const LOCAL_EXCESS_FILE_COUNT: u64 = 8;
 const PROBE_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// Returns a writable group without `avoided_workers`, creating one if necessary, or `None` if too
@@ -41,7 +46,9 @@ pub(super) async fn select_group(
         if length <= SMALL_FILE_BYTES {
             return Vec::from_iter(map.find_writable_group(&worker_ids));
         }
-        WritableGroups::new(map, &worker_ids).sample_groups(CANDIDATE_COUNT, &mut rand::rng())
+        let (groups, rng) = (WritableGroups::new(map, &worker_ids), &mut rand::rng());
+        let local_groups = groups.sample_member_groups(context.node_id, LOCAL_CANDIDATE_COUNT, rng);
+        [groups.sample_groups(CANDIDATE_COUNT, rng), local_groups].concat()
     };
     let mut candidates = sample_groups(&map);
     if candidates.is_empty() {
@@ -81,6 +88,10 @@ async fn select_emptiest_group(
         (usage.available_bytes >= length).then_some((member, usage.stored_bytes))
     });
     let stored_bytes: HashMap<_, _> = join_all(probes).await.into_iter().flatten().collect();
-    let get_cost = |member: &NodeId| u128::from(*stored_bytes.get(member).unwrap_or(&u64::MAX));
-    candidates.into_iter().min_by_key(|(_, group)| group.members.iter().map(get_cost).sum::<u128>())
+    let get_bytes = |member: &NodeId| u128::from(*stored_bytes.get(member).unwrap_or(&u64::MAX));
+    candidates.into_iter().min_by_key(|(_, group)| {
+        let is_local = group.members.contains(&context.node_id);
+        let penalty_bytes = if is_local { 0 } else { LOCAL_EXCESS_FILE_COUNT * length };
+        group.members.iter().map(get_bytes).sum::<u128>() + u128::from(penalty_bytes)
+    })
 }
