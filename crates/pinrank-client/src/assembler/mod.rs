@@ -38,7 +38,8 @@ pub struct StreamOptions {
     pub buffer_bytes: usize,
     /// The size limit of a batch with more than one row, without IPC headers and padding.
     pub max_batch_bytes: usize,
-    /// The blob bytes to request at once. Raise it if the link's bandwidth-delay product is larger.
+    /// The blob bytes to request at once. While requests take over 8 ms, only a quarter is used.
+    /// Raise it if the link's bandwidth-delay product is larger than that quarter.
     pub max_in_flight_bytes: usize,
     /// How long the consumer may wait without any progress before the stream fails.
     pub progress_timeout: Duration,
@@ -52,7 +53,7 @@ impl Default for StreamOptions {
         Self {
             buffer_bytes: 256 << 20,
             max_batch_bytes: 4 << 20,
-            max_in_flight_bytes: 16 << 20,
+            max_in_flight_bytes: 64 << 20,
             progress_timeout: Duration::from_secs(60),
             release_lease_on_drop: true,
         }

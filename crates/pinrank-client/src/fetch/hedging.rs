@@ -1,13 +1,18 @@
 //! Decides when a transfer is late enough to repeat on another replica.
 //!
 //! The delay follows the durations of the stream's own transfers. When the receiver's link is the
-//! bottleneck, all of them are slow, so none of them is late.
+//! bottleneck, all of them are slow, so none of them is late. They keep receiving bytes, though, so a
+//! silence can be recognized sooner than a slow transfer.
 
 use std::time::Duration;
 
 /// Shorter silences are ordinary scheduling delays on a busy machine.
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(40);
 const MAX_HEDGE_DELAY: Duration = Duration::from_secs(4);
+/// A silence shorter than the hedge delay is unusual if it exceeds both this duration and this
+/// multiple of the mean of the transfers' longest silences. See journal/fetch-scheduling.md.
+const MIN_UNUSUAL_SILENCE: Duration = Duration::from_millis(60);
+const UNUSUAL_SILENCE_FACTOR: u32 = 4;
 const INITIAL_MEAN_DURATION: Duration = Duration::from_millis(50);
 /// A worker that is silent for this long has failed, and failover needs no credit.
 const MIN_FAILOVER_DELAY: Duration = Duration::from_secs(1);
@@ -27,21 +32,37 @@ pub(super) struct TransferTiming {
 
 pub(super) struct HedgePolicy {
     mean_duration: Duration,
+    mean_longest_silence: Duration,
     /// May be overdrawn, so that a blob of any size can be hedged.
     credit_bytes: isize,
 }
 
 impl HedgePolicy {
     pub fn new() -> Self {
-        Self { mean_duration: INITIAL_MEAN_DURATION, credit_bytes: MAX_CREDIT_BYTES }
+        Self {
+            mean_duration: INITIAL_MEAN_DURATION,
+            mean_longest_silence: INITIAL_MEAN_DURATION,
+            credit_bytes: MAX_CREDIT_BYTES,
+        }
     }
 
-    pub fn record_success(&mut self, byte_count: usize, duration: Duration) {
+    pub fn record_success(
+        &mut self,
+        byte_count: usize,
+        duration: Duration,
+        longest_silence: Duration,
+    ) {
         // The cap keeps one paused worker from raising the delay for the others.
         let sample = duration.min(2 * self.get_delay());
         self.mean_duration = (15 * self.mean_duration + sample) / 16;
+        self.mean_longest_silence =
+            (15 * self.mean_longest_silence + longest_silence.min(sample)) / 16;
         let earned_bytes = (byte_count / RECEIVED_BYTES_PER_CREDIT) as isize;
         self.credit_bytes = MAX_CREDIT_BYTES.min(self.credit_bytes + earned_bytes);
+    }
+
+    pub fn get_mean_duration(&self) -> Duration {
+        self.mean_duration
     }
 
     pub fn record_hedge(&mut self, byte_count: usize) {
@@ -49,11 +70,16 @@ impl HedgePolicy {
     }
 
     /// A transfer is late if it is silent for the delay, or takes twice the delay for each MiB.
+    /// An unusual silence is weaker evidence, so it may use only half of the credit.
     pub fn should_hedge(&self, timing: TransferTiming) -> bool {
         let delay = self.get_delay();
         let max_age = 2 * delay * timing.byte_count.div_ceil(1 << 20) as u32;
         let is_late = timing.silence > delay || timing.age > max_age;
-        (is_late && self.credit_bytes > 0) || timing.silence > MIN_FAILOVER_DELAY.max(2 * delay)
+        let is_silence_unusual = timing.silence
+            > MIN_UNUSUAL_SILENCE.max(UNUSUAL_SILENCE_FACTOR * self.mean_longest_silence);
+        (is_silence_unusual && self.credit_bytes > MAX_CREDIT_BYTES / 2)
+            || (is_late && self.credit_bytes > 0)
+            || timing.silence > MIN_FAILOVER_DELAY.max(2 * delay)
     }
 
     fn get_delay(&self) -> Duration {
@@ -65,11 +91,14 @@ impl HedgePolicy {
 mod tests {
     use super::*;
 
-    fn create_policy(transfer_duration_ms: u64) -> HedgePolicy {
+    fn create_policy(duration_ms: u64) -> HedgePolicy {
+        create_policy_with_silence(duration_ms, duration_ms)
+    }
+
+    fn create_policy_with_silence(duration_ms: u64, silence_ms: u64) -> HedgePolicy {
         let mut policy = HedgePolicy::new();
-        for _ in 0..200 {
-            policy.record_success(1 << 20, Duration::from_millis(transfer_duration_ms));
-        }
+        let [duration, silence] = [duration_ms, silence_ms].map(Duration::from_millis);
+        (0..200).for_each(|_| policy.record_success(1 << 20, duration, silence));
         policy
     }
 
@@ -86,6 +115,17 @@ mod tests {
     }
 
     #[test]
+    fn unusual_silence_is_hedged_early_with_half_of_the_credit() {
+        let timing = create_timing(1, 70, 70);
+        assert!(!create_policy_with_silence(100, 30).should_hedge(timing));
+        let mut policy = create_policy_with_silence(100, 10);
+        assert!(policy.should_hedge(timing));
+        policy.record_hedge(MAX_CREDIT_BYTES as usize / 2);
+        assert!(!policy.should_hedge(timing));
+        assert!(policy.should_hedge(create_timing(1, 210, 210)));
+    }
+
+    #[test]
     fn slow_transfer_is_late_unless_it_is_large() {
         assert!(create_policy(2).should_hedge(create_timing(1, 500, 0)));
         assert!(!create_policy(2).should_hedge(create_timing(128, 500, 0)));
@@ -97,7 +137,7 @@ mod tests {
         policy.record_hedge(MAX_CREDIT_BYTES as usize);
         assert!(!policy.should_hedge(create_timing(1, 900, 900)));
         assert!(policy.should_hedge(create_timing(1, 1100, 1100)));
-        policy.record_success(1 << 20, Duration::from_millis(2));
+        policy.record_success(1 << 20, Duration::from_millis(2), Duration::ZERO);
         assert!(policy.should_hedge(create_timing(1, 900, 900)));
     }
 }

@@ -26,6 +26,10 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(15);
 const MIN_TRANSFER_COUNT: usize = 8;
 /// Bounds the connections that a stream of small blobs uses at once.
 const MAX_TRANSFER_COUNT: usize = 128;
+/// Only while transfers are this short does a stream use all of `max_in_flight_bytes`, which keeps
+/// the workers' cores busy. On a saturated link, more bytes would only delay the hedges.
+const MAX_FAST_TRANSFER_DURATION: Duration = Duration::from_millis(8);
+const SLOW_IN_FLIGHT_DIVISOR: usize = 4;
 /// Leaves a worker a few seconds to replace a corrupt copy.
 const MAX_PERMANENT_FAILURE_COUNT: u32 = 16;
 
@@ -52,6 +56,7 @@ struct RunningTransfer {
     byte_count: usize,
     start_time: Instant,
     progress_time: Instant,
+    longest_silence: Duration,
     has_progressed: Arc<AtomicBool>,
 }
 
@@ -61,6 +66,7 @@ impl RunningTransfer {
             self.progress_time = now;
         }
         let (age, silence) = (now - self.start_time, now - self.progress_time);
+        self.longest_silence = self.longest_silence.max(silence);
         TransferTiming { byte_count: self.byte_count, age, silence }
     }
 
@@ -130,8 +136,9 @@ impl Scheduler {
         let transfers = self.transfers.values().filter(|transfer| !transfer.is_hedged());
         let (count, byte_count) =
             transfers.fold((0, 0), |(count, sum), transfer| (count + 1, sum + transfer.byte_count));
-        count < MIN_TRANSFER_COUNT
-            || (count < MAX_TRANSFER_COUNT && byte_count < self.max_in_flight_bytes)
+        let is_fast = self.policy.get_mean_duration() < MAX_FAST_TRANSFER_DURATION;
+        let max_bytes = self.max_in_flight_bytes / if is_fast { 1 } else { SLOW_IN_FLIGHT_DIVISOR };
+        count < MIN_TRANSFER_COUNT || (count < MAX_TRANSFER_COUNT && byte_count < max_bytes)
     }
 
     fn start_transfer(&mut self, worker_index: usize, grant: LeaseGrant, now: Instant) {
@@ -159,6 +166,7 @@ impl Scheduler {
             hedged_slots: Vec::new(),
             start_time: now,
             progress_time: now,
+            longest_silence: Duration::ZERO,
             has_progressed,
         };
         self.transfers.insert(transfer.task.id(), transfer);
@@ -195,7 +203,8 @@ impl Scheduler {
         worker.transfer_count -= 1;
         match &outcome {
             Ok(errors) if errors.is_empty() => {
-                self.policy.record_success(transfer.byte_count, now - transfer.start_time);
+                let duration = now - transfer.start_time;
+                self.policy.record_success(transfer.byte_count, duration, transfer.longest_silence);
             }
             Ok(_) => {}
             Err(_) => {
