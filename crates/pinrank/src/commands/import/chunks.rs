@@ -7,7 +7,6 @@ use anyhow::{Context, Result};
 use arrow::array::RecordBatch;
 use arrow::datatypes::Schema;
 use itertools::Itertools;
-use parking_lot::Mutex;
 use pinrank_client::{find_batch_end, measure_rows};
 use pinrank_core::TableSchema;
 use tokio::runtime::Handle;
@@ -16,6 +15,10 @@ use super::blobs::BlobLoader;
 use super::progress::{ChunkRecord, ProgressFile};
 use super::survey::CountedSplit;
 use crate::commands::input::{Batches, ColumnHints, InputFile};
+
+/// A chunk may grow by this fraction of its size to take the last rows of its split, which would
+/// otherwise cost a whole commit.
+const CHUNK_EXTENSION_DIVISOR: usize = 4;
 
 /// The rows of one commit. They stay in memory, so that another coordinator can take over.
 pub(super) struct Chunk {
@@ -85,12 +88,12 @@ impl ChunkReader {
     pub fn read_chunk(
         &mut self,
         converter: &RowConverter,
-        progress: &Mutex<ProgressFile>,
+        progress: &ProgressFile,
     ) -> Result<Option<Chunk>> {
         let file = self.remainder.split.file.clone();
         while !self.remainder.rows.is_empty() {
             let Range { start, end } = self.remainder.rows;
-            let next_record = progress.lock().find_chunk(&file, start..end);
+            let next_record = progress.find_chunk(&file, start..end);
             let (end, max_bytes, unconfirmed) = match next_record {
                 None => (end, converter.chunk_bytes, None),
                 Some(record) if record.rows.start > start => {
@@ -103,7 +106,7 @@ impl ChunkReader {
                 Some(record) => (record.rows.end, usize::MAX, Some(record)),
             };
             let batches = self
-                .convert_rows(converter, end, max_bytes)
+                .convert_chunk(converter, end, max_bytes)
                 .map_err(|error| file.locate_error(error))?;
             return Ok(Some(Chunk {
                 file,
@@ -113,6 +116,26 @@ impl ChunkReader {
             }));
         }
         Ok(None)
+    }
+
+    /// Consumes about `max_bytes` of rows, and the rest up to row `end` if those are few.
+    fn convert_chunk(
+        &mut self,
+        converter: &RowConverter,
+        end: u64,
+        max_bytes: usize,
+    ) -> Result<Vec<RecordBatch>> {
+        let start = self.remainder.rows.start;
+        let mut batches = self.convert_rows(converter, end, max_bytes)?;
+        let next_row = self.remainder.rows.start;
+        if end - next_row <= (next_row - start) / CHUNK_EXTENSION_DIVISOR as u64 {
+            batches.extend(self.convert_rows(
+                converter,
+                end,
+                max_bytes / CHUNK_EXTENSION_DIVISOR,
+            )?);
+        }
+        Ok(batches)
     }
 
     /// Consumes rows until row `end` or `max_bytes` is reached.

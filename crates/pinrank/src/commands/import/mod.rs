@@ -42,8 +42,8 @@ pub struct ImportCommand {
     /// The ID of the first row of the .npy files [default: 0, for an empty table]
     #[arg(long, value_name = "ID", allow_negative_numbers = true)]
     first_id: Option<i64>,
-    /// The number of chunks to read, and to commit, at a time
-    #[arg(long, value_name = "N", default_value_t = 4, value_parser = value_parser!(u16).range(1..=256))]
+    /// The number of chunks that are being read or committed at a time
+    #[arg(long, value_name = "N", default_value_t = 8, value_parser = value_parser!(u16).range(1..=256))]
     jobs: u16,
     /// The size of one commit
     #[arg(long, value_name = "SIZE", default_value = "60MiB")]
@@ -88,7 +88,7 @@ impl ImportCommand {
                 create_state_directory("imports")?.join(format!("{}.jsonl", description.table_id))
             }
         };
-        let mut progress = ProgressFile::open(&progress_path, description.table_id)
+        let progress = ProgressFile::open(&progress_path, description.table_id)
             .with_context(|| format!("progress file {}", progress_path.display()))?;
         let files = survey.list_files();
         let is_resumed = files.iter().any(|file| progress.has_chunks(file));
@@ -114,7 +114,7 @@ impl ImportCommand {
                 blob_loader,
                 chunk_bytes: self.chunk_size.as_u64() as usize,
             },
-            progress: Mutex::new(progress),
+            progress,
             progress_bar: create_progress_bar("Importing rows", row_count),
             repeat_unconfirmed: self.repeat_unconfirmed,
             first_error: Mutex::default(),
@@ -126,7 +126,7 @@ impl ImportCommand {
             "table '{}' was dropped during the import",
             self.table
         );
-        uploader.progress.lock().remove_files(&files)?;
+        uploader.progress.remove_files(&files)?;
         let summary = json!({
             "table": self.table,
             "version": latest.version,

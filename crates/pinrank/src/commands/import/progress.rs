@@ -14,6 +14,7 @@ use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
+use parking_lot::Mutex;
 use pinrank_core::{CommitId, TableId};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -53,11 +54,11 @@ enum Event {
 /// Holds an exclusive lock. Dropping it deletes the file if no chunk is recorded.
 pub(super) struct ProgressFile {
     path: PathBuf,
-    file: File,
+    _locked_file: File,
     /// By input path and first row.
-    chunks: HashMap<String, BTreeMap<u64, ChunkRecord>>,
+    chunks: Mutex<HashMap<String, BTreeMap<u64, ChunkRecord>>>,
     /// After a failed write, the file may end with a partial line that nothing may follow.
-    has_failed: bool,
+    has_failed: Mutex<bool>,
 }
 
 impl ProgressFile {
@@ -90,7 +91,8 @@ impl ProgressFile {
         let partial_line = lines.next_back().unwrap_or_default();
         let events = lines.map(serde_json::from_slice).collect::<Result<Vec<_>, _>>()?;
         file.set_len((bytes.len() - partial_line.len()) as u64)?;
-        let mut progress = Self { path, file, chunks: HashMap::new(), has_failed: false };
+        let progress =
+            Self { path, _locked_file: file, chunks: Mutex::default(), has_failed: false.into() };
         events.into_iter().for_each(|event| progress.apply_event(event));
         Ok(progress)
     }
@@ -101,14 +103,14 @@ impl ProgressFile {
 
     /// Returns the first recorded chunk that starts within `rows`.
     pub fn find_chunk(&self, file: &InputFile, rows: Range<u64>) -> Option<ChunkRecord> {
-        self.chunks.get(&get_key(file))?.range(rows).next().map(|(_, chunk)| chunk.clone())
+        self.chunks.lock().get(&get_key(file))?.range(rows).next().map(|(_, chunk)| chunk.clone())
     }
 
     /// Fails if one of `files` has changed since a chunk of it was sent.
     pub fn count_committed_rows(&self, files: &[Arc<InputFile>]) -> Result<u64> {
-        let mut row_count = 0;
+        let (chunks, mut row_count) = (self.chunks.lock(), 0);
         for file in files {
-            for chunk in self.chunks.get(&get_key(file)).into_iter().flat_map(BTreeMap::values) {
+            for chunk in chunks.get(&get_key(file)).into_iter().flat_map(BTreeMap::values) {
                 ensure!(
                     chunk.fingerprint == file.fingerprint,
                     "{} or its first ID changed since an unfinished import; --restart writes all rows again",
@@ -121,7 +123,7 @@ impl ProgressFile {
     }
 
     /// Records that `rows` are about to be sent, and returns their request ID.
-    pub fn start_chunk(&mut self, file: &InputFile, rows: Range<u64>) -> Result<String> {
+    pub fn start_chunk(&self, file: &InputFile, rows: Range<u64>) -> Result<String> {
         let request_id = format!("import-{}", CommitId::generate());
         let chunk = ChunkRecord {
             fingerprint: file.fingerprint.clone(),
@@ -134,49 +136,53 @@ impl ProgressFile {
     }
 
     /// Records that a chunk was committed, or that it certainly was not.
-    pub fn finish_chunk(
-        &mut self,
-        file: &InputFile,
-        first_row: u64,
-        is_committed: bool,
-    ) -> Result<()> {
+    pub fn finish_chunk(&self, file: &InputFile, first_row: u64, is_committed: bool) -> Result<()> {
         self.append_event(Event::Finish { path: get_key(file), first_row, is_committed })
     }
 
     /// Removes the chunks of `files`, so that their next import starts from the first row.
-    pub fn remove_files(&mut self, files: &[Arc<InputFile>]) -> Result<()> {
+    pub fn remove_files(&self, files: &[Arc<InputFile>]) -> Result<()> {
         self.append_event(Event::Remove { paths: files.iter().map(|file| get_key(file)).collect() })
     }
 
-    fn append_event(&mut self, event: Event) -> Result<()> {
-        ensure!(!self.has_failed, "an earlier write to {} failed", self.path.display());
+    /// Concurrent calls overlap their fsyncs, each of which may wait behind the cluster's writes.
+    /// Each has its own descriptor, because a descriptor reports a writeback error only once.
+    fn append_event(&self, event: Event) -> Result<()> {
         let line = serde_json::to_string(&event)? + "\n";
-        let outcome = self.file.write_all(line.as_bytes()).and_then(|()| self.file.sync_data());
-        self.has_failed = outcome.is_err();
-        outcome.with_context(|| format!("cannot write {}", self.path.display()))?;
+        let mut has_failed = self.has_failed.lock();
+        ensure!(!*has_failed, "an earlier write to {} failed", self.path.display());
+        let written_file = (File::options().append(true).open(&self.path))
+            .and_then(|mut file| file.write_all(line.as_bytes()).and(Ok(file)));
+        *has_failed = written_file.is_err();
+        drop(has_failed);
+        written_file
+            .and_then(|file| file.sync_data())
+            .inspect_err(|_| *self.has_failed.lock() = true)
+            .with_context(|| format!("cannot write {}", self.path.display()))?;
         self.apply_event(event);
         Ok(())
     }
 
-    fn apply_event(&mut self, event: Event) {
+    fn apply_event(&self, event: Event) {
+        let mut chunks = self.chunks.lock();
         match event {
             Event::Start { path, chunk } => {
-                drop(self.chunks.entry(path).or_default().insert(chunk.rows.start, chunk))
+                drop(chunks.entry(path).or_default().insert(chunk.rows.start, chunk))
             }
             Event::Finish { path, first_row, is_committed } => {
-                let chunks = self.chunks.entry(path).or_default();
+                let chunks = chunks.entry(path).or_default();
                 if let Some(chunk) = chunks.remove(&first_row).filter(|_| is_committed) {
                     chunks.insert(first_row, ChunkRecord { is_committed, ..chunk });
                 }
             }
-            Event::Remove { paths } => paths.iter().for_each(|path| drop(self.chunks.remove(path))),
+            Event::Remove { paths } => paths.iter().for_each(|path| drop(chunks.remove(path))),
         }
     }
 }
 
 impl Drop for ProgressFile {
     fn drop(&mut self) {
-        if self.chunks.values().all(BTreeMap::is_empty) {
+        if self.chunks.get_mut().values().all(BTreeMap::is_empty) {
             let _ = std::fs::remove_file(&self.path);
         }
     }

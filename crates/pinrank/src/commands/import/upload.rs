@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use pinrank_client::{Client, WriteData};
 use pinrank_core::ErrorCode;
 use pinrank_core::api::WriteCommand;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::task::{block_in_place, spawn_blocking};
 use tokio::time::sleep;
 
@@ -27,7 +28,7 @@ pub(super) struct Uploader {
     pub client: Client,
     pub table: String,
     pub converter: RowConverter,
-    pub progress: Mutex<ProgressFile>,
+    pub progress: ProgressFile,
     pub progress_bar: ProgressBar,
     pub repeat_unconfirmed: bool,
     /// Once this is set, no more chunks are read.
@@ -41,12 +42,15 @@ impl Uploader {
         splits: Vec<CountedSplit>,
         job_count: usize,
     ) -> Result<()> {
+        let permits = Semaphore::new(job_count);
         let uploads = stream::iter(splits)
-            .flat_map_unordered(job_count, |split| Box::pin(self.read_chunks(split)))
-            .for_each_concurrent(job_count, |chunk| async {
-                let uploader = self.clone();
-                let task = tokio::spawn(async move { uploader.commit_chunk(chunk?).await });
-                if let Err(error) = task.await.unwrap_or_else(|error| Err(error.into())) {
+            .flat_map_unordered(job_count, |split| Box::pin(self.read_chunks(split, &permits)))
+            .for_each_concurrent(None, |job| async {
+                let commit = async {
+                    let ((chunk, _permit), uploader) = (job?, self.clone());
+                    tokio::spawn(async move { uploader.commit_chunk(chunk).await }).await?
+                };
+                if let Err(error) = commit.await {
                     self.first_error.lock().get_or_insert(error);
                 }
             });
@@ -75,18 +79,22 @@ impl Uploader {
         std::process::exit(INTERRUPTED_EXIT_CODE)
     }
 
-    fn read_chunks(self: &Arc<Self>, split: CountedSplit) -> impl Stream<Item = Result<Chunk>> {
+    /// Yields each chunk with the permit that covers its memory.
+    fn read_chunks<'a>(
+        self: &Arc<Self>,
+        split: CountedSplit,
+        permits: &'a Semaphore,
+    ) -> impl Stream<Item = Result<(Chunk, SemaphorePermit<'a>)>> {
         stream::try_unfold(ChunkReader::new(split), move |mut reader| async move {
+            let permit = permits.acquire().await?;
             if self.first_error.lock().is_some() {
                 return Ok(None);
             }
             let uploader = self.clone();
-            let read_chunk = move || {
-                Ok(reader
-                    .read_chunk(&uploader.converter, &uploader.progress)?
-                    .map(|chunk| (chunk, reader)))
-            };
-            spawn_blocking(read_chunk).await?
+            let read_chunk =
+                move || (reader.read_chunk(&uploader.converter, &uploader.progress), reader);
+            let (chunk, reader) = spawn_blocking(read_chunk).await?;
+            Ok(chunk?.map(|chunk| ((chunk, permit), reader)))
         })
     }
 
@@ -99,7 +107,7 @@ impl Uploader {
                  --repeat-unconfirmed writes them again, which undoes any later delete or update of them"
             ),
             Some(record) => record.request_id.clone(),
-            None => block_in_place(|| self.progress.lock().start_chunk(file, rows.clone()))?,
+            None => block_in_place(|| self.progress.start_chunk(file, rows.clone()))?,
         };
         let outcome = self.send_chunk(&chunk, request_id).await;
         // A refusal says nothing about the attempt of an earlier run.
@@ -108,9 +116,7 @@ impl Uploader {
             .err()
             .is_none_or(|error| is_refusal(error.code) && unconfirmed.is_none())
         {
-            block_in_place(|| {
-                self.progress.lock().finish_chunk(file, rows.start, outcome.is_ok())
-            })?;
+            block_in_place(|| self.progress.finish_chunk(file, rows.start, outcome.is_ok()))?;
         }
         outcome.context(location)?;
         self.progress_bar.inc(rows.end - rows.start);
