@@ -5,7 +5,7 @@
 
 import argparse
 
-from . import limits, throughput
+from . import ingest, limits, throughput
 
 SUITES = {
     "peers": throughput.compare_with_lance,
@@ -14,6 +14,7 @@ SUITES = {
     "s3": throughput.measure_s3,
     "cold": throughput.measure_cold_disk,
     "narrow": throughput.measure_narrow_rows,
+    "ingest": ingest.measure_ingest,
     "memory": limits.measure_memory,
     "pauses": limits.measure_pauses,
 }
@@ -33,6 +34,7 @@ def main() -> None:
     parser.add_argument("--nodes", type=int, default=4)
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--stock-client", action="store_true", help="for the memory suite")
+    parser.add_argument("--replicas", type=int, help="for the ingest suite, instead of a store")
     options = parser.parse_args()
     SUITES[options.suite](options)
 

@@ -34,9 +34,9 @@ def summarize_values(values: list[float]) -> str:
 
 
 def get_cpu_seconds() -> float:
-    """Return the user and system time of this process and all its descendants."""
+    """Return the user and system time of this process and all its descendants, ended or not."""
     processes = [psutil.Process(), *psutil.Process().children(recursive=True)]
-    return float(sum(sum(process.cpu_times()[:2]) for process in processes))
+    return float(sum(sum(process.cpu_times()[:4]) for process in processes))
 
 
 def time_stream(archive: Archive, reader: Reader, search: Search) -> dict[str, float]:

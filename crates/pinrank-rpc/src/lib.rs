@@ -6,6 +6,7 @@
 mod auth;
 pub mod blob;
 mod client;
+pub mod flight;
 mod frame;
 pub mod grpc;
 mod hedge;

@@ -5,6 +5,7 @@
 //! on the fetch workers of the file's placement group. docs/replication.md gives the protocols.
 
 mod config;
+mod contents;
 mod context;
 mod controller;
 mod disk;
@@ -21,6 +22,7 @@ mod upload;
 mod worker;
 
 pub use config::{StorageConfig, StoreLocation};
+pub use contents::{FileContents, FileContentsBuilder};
 pub use controller::LiveFiles;
 pub use status::{DeletionReport, OfflineNode, ReplicationStatus, StorageStatus, WorkerStatus};
 pub use storage::Storage;

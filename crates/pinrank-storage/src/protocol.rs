@@ -1,5 +1,7 @@
 //! The messages between writers, readers, workers and the controller.
 
+use std::io::IoSlice;
+
 use pinrank_catalog::{decode_value, encode_value};
 use pinrank_core::{BlobHandle, Error, FileId, FileRef, NodeId, Result, UploadId};
 use pinrank_rpc::{Request, Stream};
@@ -128,11 +130,16 @@ pub(crate) struct AwaitRound;
 pub(crate) async fn send_message(stream: &mut Stream, message: &impl Serialize) -> Result<()> {
     let body = encode_value(message);
     let length = u16::try_from(body.len()).map_err(Error::internal)?;
-    send_bytes(stream, &[&length.to_be_bytes(), &body[..]].concat()).await
+    send_slices(stream, &mut [IoSlice::new(&length.to_be_bytes()), IoSlice::new(&body)]).await
 }
 
-pub(crate) async fn send_bytes(stream: &mut Stream, bytes: &[u8]) -> Result<()> {
-    stream.write_all(bytes).await.map_err(Error::unavailable)?;
+pub(crate) async fn send_slices(stream: &mut Stream, mut slices: &mut [IoSlice<'_>]) -> Result<()> {
+    while !slices.is_empty() {
+        match stream.write_vectored(slices).await.map_err(Error::unavailable)? {
+            0 => return Err(Error::unavailable("the connection is closed")),
+            byte_count => IoSlice::advance_slices(&mut slices, byte_count),
+        }
+    }
     stream.flush().await.map_err(Error::unavailable)
 }
 

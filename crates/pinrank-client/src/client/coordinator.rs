@@ -3,7 +3,6 @@
 use std::io;
 use std::time::Duration;
 
-use arrow_flight::flight_service_client::FlightServiceClient;
 use hyper_util::rt::TokioIo;
 use pinrank_core::{Error, Result};
 use pinrank_rpc::RpcClient;
@@ -63,9 +62,8 @@ impl Coordinator {
         self.rpc_client.mark_suspect(&self.address);
     }
 
-    pub fn get_flight_client(&self) -> FlightServiceClient<Channel> {
-        let channel = self.channel.lock().get_or_insert_with(|| self.create_channel()).clone();
-        FlightServiceClient::new(channel).max_decoding_message_size(usize::MAX)
+    pub fn get_channel(&self) -> Channel {
+        self.channel.lock().get_or_insert_with(|| self.create_channel()).clone()
     }
 
     fn create_channel(&self) -> Channel {

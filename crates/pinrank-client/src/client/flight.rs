@@ -52,7 +52,8 @@ impl Client {
             None => CallKind::Idempotent,
         };
         let action = &arrow_flight::Action::new(name, encode_json(&body)?);
-        let attempt = |mut flight: FlightServiceClient<Channel>| async move {
+        let attempt = |channel| async move {
+            let mut flight = create_flight_client(channel);
             read_result(flight.do_action(self.create_request(action.clone())).await?).await
         };
         decode_result(&self.call_flight(kind, attempt).await?.body)
@@ -61,8 +62,8 @@ impl Client {
     /// Returns the schema of the batches that `request` would yield, without running it.
     pub async fn get_schema(&self, request: &ReadRequest) -> Result<SchemaRef> {
         let descriptor = &FlightDescriptor::new_cmd(encode_json(request)?);
-        let attempt = |mut flight: FlightServiceClient<Channel>| async move {
-            flight.get_schema(self.create_request(descriptor.clone())).await
+        let attempt = |channel| async move {
+            create_flight_client(channel).get_schema(self.create_request(descriptor.clone())).await
         };
         let result = self.call_flight(CallKind::Idempotent, attempt).await?.into_inner();
         Ok(Arc::new(Schema::try_from(result)?))
@@ -71,10 +72,10 @@ impl Client {
     pub(super) async fn call_flight<T, F: Future<Output = Result<T, Status>>>(
         &self,
         kind: CallKind<'_>,
-        attempt: impl Fn(FlightServiceClient<Channel>) -> F,
+        attempt: impl Fn(Channel) -> F,
     ) -> Result<T> {
         let attempt = |coordinator: Arc<Coordinator>| {
-            let call = attempt(coordinator.get_flight_client());
+            let call = attempt(coordinator.get_channel());
             async move { call.await.map_err(|status| convert_failure(status, &coordinator, kind)) }
         };
         let preferred = match kind {
@@ -89,7 +90,7 @@ impl Client {
     async fn find_serving_coordinator(&self) -> Result<Arc<Coordinator>> {
         let kind = CallKind::Idempotent;
         let attempt = |coordinator: Arc<Coordinator>| async move {
-            let mut flight = coordinator.get_flight_client();
+            let mut flight = create_flight_client(coordinator.get_channel());
             let call = async {
                 let response = flight.list_actions(self.create_request(Empty {})).await?;
                 response.into_inner().trailers().await
@@ -105,6 +106,10 @@ impl Client {
         request.metadata_mut().insert("authorization", self.authorization.clone());
         request
     }
+}
+
+fn create_flight_client(channel: Channel) -> FlightServiceClient<Channel> {
+    FlightServiceClient::new(channel).max_decoding_message_size(usize::MAX)
 }
 
 /// A status without an error code came from the transport, so the call's outcome is unknown.

@@ -1,21 +1,30 @@
 //! Sends record batches in one `DoPut` stream, which is one atomic commit.
 
+use std::convert::Infallible;
+use std::mem;
 use std::sync::{Arc, OnceLock};
 
-use arrow::array::RecordBatch;
+use arrow::array::{RecordBatch, RecordBatchOptions};
+use arrow::compute::cast;
 use arrow::datatypes::SchemaRef;
 use arrow_flight::encode::{DictionaryHandling, FlightDataEncoderBuilder};
-use arrow_flight::error::FlightError;
 use arrow_flight::flight_service_client::FlightServiceClient;
-use arrow_flight::{FlightData, FlightDescriptor, PutResult};
+use arrow_flight::{FlightData, FlightDescriptor, PutResult, SchemaAsIpc};
+use bytes::Bytes;
 use futures::future::{BoxFuture, ready};
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
+use http_body::Frame;
+use http_body_util::StreamBody;
 use parking_lot::Mutex;
 use pinrank_core::api::{Acknowledgment, CommitMarker, WriteCommand};
 use pinrank_core::{Error, Result};
+use pinrank_rpc::flight::{BatchEncoder, frame_message};
+use tonic::body::Body;
+use tonic::codegen::http;
 use tonic::transport::Channel;
 use tonic::{Request, Status};
+use tower::ServiceExt;
 
 use super::Client;
 use super::failover::CallKind;
@@ -90,19 +99,16 @@ impl Client {
         data.buffer_prefix().await?;
         let source = &Arc::new(MessageSource {
             descriptor: FlightDescriptor::new_cmd(encode_json(&command)?),
-            commit_marker: FlightData::new()
-                .with_app_metadata(encode_json(&CommitMarker { commit: true })?),
             schema: data.schema,
             batches: data.batches,
             remainder: data.remainder.map(|remainder| Mutex::new(Some(remainder))),
         });
         let input_error = Mutex::new(Arc::<OnceLock<Error>>::default());
-        let attempt = |flight| {
+        let attempt = |channel| {
             // The transport may still poll the messages of an abandoned attempt.
             *input_error.lock() = Arc::default();
-            let request =
-                self.create_request(source.clone().encode_messages(input_error.lock().clone()));
-            send_messages(flight, request)
+            let body = source.clone().create_body(input_error.lock().clone());
+            send_body(channel, self.create_request(stream::empty()), body)
         };
         let outcome =
             self.call_flight(CallKind::StreamedWrite(&|| source.can_replay()), attempt).await;
@@ -113,18 +119,21 @@ impl Client {
     }
 }
 
-/// Returns a boxed future, because the compiler cannot prove the unboxed one to be `Send`.
-fn send_messages(
-    mut flight: FlightServiceClient<Channel>,
-    request: Request<impl Stream<Item = FlightData> + Send + 'static>,
+/// Calls `DoPut` with `body` in place of the one that tonic's codec would produce. The future is
+/// boxed, because the compiler cannot prove the unboxed one to be `Send`.
+fn send_body(
+    channel: Channel,
+    request: Request<stream::Empty<FlightData>>,
+    mut body: Body,
 ) -> BoxFuture<'static, Result<PutResult, Status>> {
+    let replace_body = move |request: http::Request<Body>| request.map(|_| mem::take(&mut body));
+    let mut flight = FlightServiceClient::new(channel.map_request(replace_body));
     Box::pin(async move { read_result(flight.do_put(request).await?).await })
 }
 
 /// Produces the messages of each attempt of one write.
 struct MessageSource {
     descriptor: FlightDescriptor,
-    commit_marker: FlightData,
     schema: SchemaRef,
     batches: Vec<RecordBatch>,
     /// Emptied by the first attempt that gets past `batches`.
@@ -144,28 +153,35 @@ impl MessageSource {
     }
 
     /// An error in the input ends the messages before the commit marker, and goes to `input_error`.
-    fn encode_messages(
-        self: Arc<Self>,
-        input_error: Arc<OnceLock<Error>>,
-    ) -> BoxStream<'static, FlightData> {
-        let encoder = FlightDataEncoderBuilder::new()
-            .with_flight_descriptor(Some(self.descriptor.clone()))
-            .with_dictionary_handling(DictionaryHandling::Hydrate)
-            .with_max_flight_data_size(usize::MAX)
-            .with_schema(self.schema.clone());
-        let (schema, commit_marker) = (self.schema.clone(), self.commit_marker.clone());
-        let batches = stream::iter(self.batches.clone())
+    fn create_body(self: Arc<Self>, input_error: Arc<OnceLock<Error>>) -> Body {
+        let stop_at_error = move |(): &mut (), message: Result<Vec<Bytes>>| {
+            ready(message.map_err(|error| input_error.set(error)).ok())
+        };
+        let messages = stream::iter([self.frame_messages()]).try_flatten().scan((), stop_at_error);
+        let parts = messages.flat_map(stream::iter);
+        Body::new(StreamBody::new(parts.map(|part| Ok::<_, Infallible>(Frame::data(part)))))
+    }
+
+    fn frame_messages(self: Arc<Self>) -> Result<BoxStream<'static, Result<Vec<Bytes>>>> {
+        let (schema, wire_schema) = (self.schema.clone(), remove_dictionaries(&self.schema));
+        let first_message = FlightData::from(SchemaAsIpc::new(&wire_schema, &Default::default()))
+            .with_descriptor(self.descriptor.clone());
+        let commit_marker =
+            FlightData::new().with_app_metadata(encode_json(&CommitMarker { commit: true })?);
+        let mut encoder = BatchEncoder::new(wire_schema.clone()).map_err(convert_encoding_error)?;
+        let batch_messages = stream::iter(self.batches.clone())
             .map(Ok)
             .chain(stream::once(async move { self.take_remainder() }).try_flatten())
             .and_then(move |batch| ready(check_columns(batch, &schema)))
             .map_ok(|batch| stream::iter(split_batch(&batch, MESSAGE_BYTES)).map(Ok))
             .try_flatten()
-            .map_err(|error: Error| FlightError::ExternalError(error.into()));
-        let messages = encoder.build(batches).chain(stream::iter([Ok(commit_marker)]));
-        let stop_at_error = move |(): &mut (), message: Result<FlightData, FlightError>| {
-            ready(message.map_err(|error| input_error.set(convert_input_error(error))).ok())
-        };
-        messages.scan((), stop_at_error).boxed()
+            .and_then(move |batch| {
+                let parts =
+                    cast_batch(&batch, &wire_schema).and_then(|batch| encoder.frame_batch(&batch));
+                ready(parts.map_err(convert_encoding_error))
+            });
+        let messages = stream::iter([frame_message(&first_message)]).chain(batch_messages);
+        Ok(messages.chain(stream::iter([frame_message(&commit_marker)])).boxed())
     }
 }
 
@@ -187,11 +203,23 @@ fn check_columns(batch: RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> 
     Ok(batch)
 }
 
-fn convert_input_error(error: FlightError) -> Error {
-    match error {
-        FlightError::ExternalError(cause) => {
-            cause.downcast().map_or_else(Error::invalid_argument, |error| *error)
-        }
-        error => Error::invalid_argument(format!("cannot encode a batch: {error}")),
-    }
+/// Replaces each dictionary type, at any depth, with the type of its values.
+fn remove_dictionaries(schema: &SchemaRef) -> SchemaRef {
+    let encoder = FlightDataEncoderBuilder::new()
+        .with_dictionary_handling(DictionaryHandling::Hydrate)
+        .with_schema(schema.clone())
+        .build(stream::empty());
+    encoder.known_schema().expect("the encoder was given a schema")
+}
+
+fn cast_batch(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
+    let columns = (batch.columns().iter().zip(schema.fields()))
+        .map(|(column, field)| cast(column, field.data_type()))
+        .collect::<Result<_, _>>()?;
+    let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
+    Ok(RecordBatch::try_new_with_options(schema.clone(), columns, &options)?)
+}
+
+fn convert_encoding_error(error: Error) -> Error {
+    Error::invalid_argument(format!("cannot encode a batch: {}", error.message))
 }

@@ -1,5 +1,6 @@
 //! Arrow Flight, for stock clients and for the writes and actions of our own.
 
+mod decode;
 mod get;
 mod partitions;
 mod put;

@@ -139,7 +139,7 @@ async fn time_many_workers() {
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "benchmark"]
 async fn time_saturated_link() {
-    for (worker_count, rate) in [(8, 300e6), (400, 300e6), (400, 500e6)] {
+    for (worker_count, rate) in [(8, 300e6), (37, 160e6), (37, 300e6), (400, 300e6), (400, 500e6)] {
         let config = ClusterConfig { link: Some(Link::new(rate)), ..create_config(worker_count) };
         let benchmark = Benchmark::start::<65536>(4 * rate as usize, config).await;
         let name = format!("{worker_count} workers, {} MB/s link", rate / 1e6);

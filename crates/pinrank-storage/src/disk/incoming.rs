@@ -60,7 +60,7 @@ impl IncomingFile {
 
     pub fn append_bytes(&mut self, bytes: &[u8]) -> Result<()> {
         self.digest.update(bytes);
-        write_chunks(self.partial_file.as_file(), self.written_bytes, bytes)
+        write_chunks(self.partial_file.as_file(), self.written_bytes, &[bytes])
             .map_err(|error| self.reservation.disk.convert_error(error))?;
         self.written_bytes += bytes.len() as u64;
         Ok(())

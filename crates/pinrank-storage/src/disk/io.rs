@@ -1,15 +1,17 @@
 //! Blocking file system primitives, shared by workers' disks and directory stores.
 
 use std::fs::File;
-use std::io::{self, ErrorKind};
-use std::os::unix::fs::FileExt;
+use std::io::{self, ErrorKind, IoSlice};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use moka::sync::Cache;
 use pinrank_core::{Error, FileId, Result};
+use rustix::io::{pwritev, retry_on_intr};
 use rustix::process::{Resource, getrlimit};
+
+use crate::contents::split_chunks;
 
 /// The unit in which files are received, written and verified.
 pub(crate) const CHUNK_BYTES: usize = 1 << 20;
@@ -37,28 +39,37 @@ pub(crate) fn create_directory(directory: &Path) -> io::Result<()> {
     directory.ancestors().take(missing_count.max(1) + 1).try_for_each(sync_directory)
 }
 
-/// Writes `bytes` at `offset`. Writeback of each full chunk starts at once, so that the disk works
+/// Writes `buffers` at `offset`. Writeback of each full chunk starts at once, so that the disk works
 /// during the transfer, and so that the fsync of a small file finds few dirty pages ahead of it.
-pub(crate) fn write_chunks(file: &File, mut offset: u64, bytes: &[u8]) -> io::Result<()> {
-    for chunk in bytes.chunks(CHUNK_BYTES) {
-        file.write_all_at(chunk, offset)?;
-        #[cfg(target_os = "linux")]
-        if chunk.len() == CHUNK_BYTES {
-            let descriptor = std::os::fd::AsRawFd::as_raw_fd(file);
-            // SAFETY: the descriptor is open and the call accesses no memory of this process.
-            // Its result is ignored because the final fsync reports any writeback error.
-            unsafe {
-                libc::sync_file_range(
-                    descriptor,
-                    offset as _,
-                    CHUNK_BYTES as _,
-                    libc::SYNC_FILE_RANGE_WRITE,
-                );
+pub(crate) fn write_chunks(
+    file: &File,
+    mut offset: u64,
+    buffers: &[impl AsRef<[u8]>],
+) -> io::Result<()> {
+    for mut chunk in split_chunks(buffers) {
+        let (chunk_offset, mut slices) = (offset, chunk.as_mut_slice());
+        while !slices.is_empty() {
+            let byte_count = retry_on_intr(|| pwritev(file, slices, offset))?;
+            if byte_count == 0 {
+                return Err(ErrorKind::WriteZero.into());
             }
+            IoSlice::advance_slices(&mut slices, byte_count);
+            offset += byte_count as u64;
         }
-        offset += chunk.len() as u64;
+        if offset - chunk_offset == CHUNK_BYTES as u64 {
+            #[cfg(target_os = "linux")]
+            start_writeback(file, chunk_offset);
+        }
     }
     Ok(())
+}
+
+/// Ignores errors, because the final fsync reports them.
+#[cfg(target_os = "linux")]
+fn start_writeback(file: &File, chunk_offset: u64) {
+    let (descriptor, flags) = (std::os::fd::AsRawFd::as_raw_fd(file), libc::SYNC_FILE_RANGE_WRITE);
+    // SAFETY: the descriptor is open and the call accesses no memory of this process.
+    unsafe { libc::sync_file_range(descriptor, chunk_offset as _, CHUNK_BYTES as _, flags) };
 }
 
 /// The space of a file system, or of a quota within it.

@@ -4,10 +4,10 @@ use std::fs::File;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use pinrank_core::blocking::run_blocking;
 use pinrank_core::{FileId, Result};
 
+use crate::FileContents;
 use crate::disk::{
     OpenFiles, Space, WritePurpose, convert_io_error, create_directory, sync_directory,
     write_chunks,
@@ -27,17 +27,21 @@ impl StoreDirectory {
 
     /// Writes under the final name, which nothing references before the commit. A crash thus leaves
     /// a listable orphan, whereas `object_store` would leave a staging file that its listing hides.
-    pub async fn write_file(self: &Arc<Self>, file_id: FileId, bytes: Bytes) -> Result<()> {
+    pub async fn write_file(
+        self: &Arc<Self>,
+        file_id: FileId,
+        contents: FileContents,
+    ) -> Result<()> {
         let directory = self.clone();
         run_blocking(move || {
             Space::measure(&directory.path)?.check_write(
-                bytes.len() as u64,
+                contents.content_length() as u64,
                 WritePurpose::Upload,
                 directory.reserved_bytes,
             )?;
             let path = directory.get_path(file_id);
             let outcome = File::create_new(&path).and_then(|file| {
-                write_chunks(&file, 0, &bytes)?;
+                write_chunks(&file, 0, contents.as_ref())?;
                 file.sync_all()?;
                 sync_directory(&directory.path)
             });

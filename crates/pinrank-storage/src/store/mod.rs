@@ -16,7 +16,7 @@ use object_store::{ObjectStore, ObjectStoreExt};
 use pinrank_core::{Error, FileId, FileRef, GroupId, Result};
 
 pub use self::s3::create_s3_client;
-use crate::{StorageConfig, StoreLocation};
+use crate::{FileContents, StorageConfig, StoreLocation};
 
 const FILES_PREFIX: &str = "files";
 
@@ -52,12 +52,12 @@ impl Store {
     }
 
     /// The file is durable on return.
-    pub async fn write_file(&self, file_id: FileId, bytes: Bytes) -> Result<()> {
+    pub async fn write_file(&self, file_id: FileId, contents: FileContents) -> Result<()> {
         match &self.directory {
-            Some(directory) => directory.write_file(file_id, bytes).await,
+            Some(directory) => directory.write_file(file_id, contents).await,
             None => self
                 .objects
-                .put(&get_path(file_id), bytes.into())
+                .put(&get_path(file_id), contents)
                 .await
                 .map(drop)
                 .map_err(convert_error),

@@ -8,18 +8,17 @@ mod select;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use bytes::Bytes;
 pub(crate) use confirm::confirm_replicas;
 use parking_lot::Mutex;
 use pinrank_core::blocking::run_computation;
-use pinrank_core::{FileId, FileRef, GroupId, Result, UploadId, compute_checksum};
+use pinrank_core::{FileId, FileRef, GroupId, Result, UploadId, extend_checksum};
 pub(crate) use record::UploadListing;
 pub use record::UploadTicket;
 
 use self::confirm::ReplicatedFiles;
 use self::replicate::HedgeDelays;
 use crate::context::{Context, MAX_INLINE_CHECKSUM_BYTES};
-use crate::{metrics, placement, tombstone};
+use crate::{FileContents, metrics, placement, tombstone};
 
 /// The files that one writer stores before a commit. Dropping it fences the upload, unless it has
 /// committed, and only after a successful fence are its files deleted.
@@ -56,12 +55,12 @@ impl Upload {
     }
 
     /// Stores a file, which is durable on return. Calls may be concurrent. They make no catalog
-    /// request and hold no buffer but `bytes`. A full disk or store is `OVERLOADED`.
-    pub async fn write_file(&self, bytes: Bytes) -> Result<FileRef> {
-        let length = bytes.len() as u64;
-        let checksum_input = bytes.clone();
-        let checksum = run_computation(bytes.len() > MAX_INLINE_CHECKSUM_BYTES, move || {
-            Ok(compute_checksum(&checksum_input))
+    /// request and hold no buffer but `contents`. A full disk or store is `OVERLOADED`.
+    pub async fn write_file(&self, contents: impl Into<FileContents>) -> Result<FileRef> {
+        let contents: FileContents = contents.into();
+        let (length, buffers) = (contents.content_length() as u64, contents.clone());
+        let checksum = run_computation(length > MAX_INLINE_CHECKSUM_BYTES as u64, move || {
+            Ok(buffers.iter().fold(0, |checksum, buffer| extend_checksum(checksum, buffer)))
         })
         .await?;
         let attempts = Mutex::new(Vec::new());
@@ -77,11 +76,16 @@ impl Upload {
         let outcome = match &self.context.store {
             Some(store) => {
                 let file = allocate_file(placement::choose_store_group());
-                store.write_file(file.id, bytes).await.map(|()| file)
+                store.write_file(file.id, contents).await.map(|()| file)
             }
             None => {
-                replicate::write_replicas(&self.context, bytes, &allocate_file, &self.hedge_delays)
-                    .await
+                replicate::write_replicas(
+                    &self.context,
+                    contents,
+                    &allocate_file,
+                    &self.hedge_delays,
+                )
+                .await
             }
         };
         let mut abandoned_files = attempts.into_inner();

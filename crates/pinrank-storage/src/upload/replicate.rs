@@ -3,7 +3,6 @@
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
@@ -12,12 +11,13 @@ use pinrank_core::{Error, ErrorCode, FileId, FileRef, GroupId, NodeId, Result};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::select::select_group;
+use crate::FileContents;
+use crate::contents::split_chunks;
 use crate::context::Context;
-use crate::disk::CHUNK_BYTES;
 use crate::placement::Group;
 use crate::protocol::{
-    DeleteFiles, SMALL_FILE_BYTES, WRITE_SERVICE, WriteReplica, receive_message, send_bytes,
-    send_message,
+    DeleteFiles, SMALL_FILE_BYTES, WRITE_SERVICE, WriteReplica, receive_message, send_message,
+    send_slices,
 };
 
 /// A member without progress for this long is stalled, and the write is hedged to another group.
@@ -76,14 +76,14 @@ pub(super) fn delete_abandoned_replicas(context: &Context, files: &[FileRef]) {
 /// Returns the file of the first attempt that every member of its group has made durable.
 pub(super) async fn write_replicas(
     context: &Context,
-    bytes: Bytes,
+    contents: FileContents,
     allocate_file: &(dyn Fn(GroupId) -> FileRef + Sync),
     hedge_delays: &HedgeDelays,
 ) -> Result<FileRef> {
-    let hedge_delay = hedge_delays.get_delay(bytes.len() as u64);
+    let hedge_delay = hedge_delays.get_delay(contents.content_length() as u64);
     let write = ReplicatedWrite {
         context,
-        bytes,
+        contents,
         allocate_file,
         hedge_delay,
         hedge_delays,
@@ -122,7 +122,7 @@ enum AttemptOutcome {
 
 struct ReplicatedWrite<'a> {
     context: &'a Context,
-    bytes: Bytes,
+    contents: FileContents,
     allocate_file: &'a (dyn Fn(GroupId) -> FileRef + Sync),
     hedge_delay: Duration,
     hedge_delays: &'a HedgeDelays,
@@ -155,7 +155,8 @@ impl ReplicatedWrite<'_> {
         let mut avoided_workers: HashSet<_> = self.failures.lock().keys().copied().collect();
         avoided_workers.extend(self.list_stalls().into_iter().map(|(_, member)| member));
         let Some((group_id, group)) =
-            select_group(self.context, self.bytes.len() as u64, &avoided_workers).await?
+            select_group(self.context, self.contents.content_length() as u64, &avoided_workers)
+                .await?
         else {
             return Ok(AttemptOutcome::TooFewWorkers);
         };
@@ -186,7 +187,7 @@ impl ReplicatedWrite<'_> {
             let call = rpc_client.call_with_payload(
                 &address,
                 &request,
-                self.bytes.clone(),
+                self.contents.clone().into(),
                 PROGRESS_TIMEOUT,
             );
             return self.track_step(&request, call).await.map(drop);
@@ -195,8 +196,8 @@ impl ReplicatedWrite<'_> {
             self.track_step(&request, rpc_client.open_stream(&address, WRITE_SERVICE)).await?;
         self.track_step(&request, send_message(&mut stream, &request)).await?;
         self.track_step(&request, receive_message::<Result<()>>(&mut stream)).await??;
-        for chunk in self.bytes.chunks(CHUNK_BYTES) {
-            self.track_step(&request, send_bytes(&mut stream, chunk)).await?;
+        for mut chunk in split_chunks(self.contents.as_ref()) {
+            self.track_step(&request, send_slices(&mut stream, &mut chunk)).await?;
         }
         self.track_step(&request, receive_message(&mut stream)).await?
     }

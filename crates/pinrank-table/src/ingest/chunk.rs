@@ -65,8 +65,8 @@ impl Chunk {
         Ok(full_chunks)
     }
 
-    /// Uploads the blobs and replaces them by handles. The user's batches are released as soon as
-    /// the pack is assembled, before it is uploaded.
+    /// Uploads the blobs and replaces them by handles. The result shares no buffer with the user's
+    /// batches.
     pub async fn store_blobs(
         self,
         upload: &Upload,

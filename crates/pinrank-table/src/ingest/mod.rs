@@ -13,6 +13,7 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
+use arrow::datatypes::DataType;
 use futures::channel::mpsc::{Receiver, Sender, channel};
 use futures::stream::FuturesOrdered;
 use futures::{SinkExt, Stream, StreamExt, TryStreamExt};
@@ -64,7 +65,7 @@ async fn read_chunks(
     let mut ids = Vec::new();
     while let Some(batch) = batches.try_next().await? {
         let (task_schema, first_row_index) = (schema.clone(), ids.len());
-        let byte_count = batch.get_array_memory_size() as u64;
+        let byte_count = estimate_normalized_bytes(schema, &batch)?;
         let batch =
             run_cpu_task(byte_count, move || task_schema.normalize_batch(&batch, first_row_index))
                 .await?;
@@ -78,6 +79,16 @@ async fn read_chunks(
     }
     let schema = schema.clone();
     run_cpu_task(size_of_val(ids.as_slice()) as u64, move || schema.sort_unique_ids(&ids, 0)).await
+}
+
+/// Estimates the bytes that normalizing `batch` reads. Of binary blobs it reads only the offsets.
+fn estimate_normalized_bytes(schema: &TableSchema, batch: &RecordBatch) -> Result<u64> {
+    let columns = batch.schema_ref().fields().iter().zip(batch.columns()).filter(|(field, _)| {
+        let index = schema.find_column(field.name());
+        !(matches!(field.data_type(), DataType::Binary | DataType::LargeBinary)
+            && index.is_ok_and(|index| schema.blob_columns().contains(&index)))
+    });
+    count_array_bytes(columns.map(|(_, column)| column))
 }
 
 /// Uploads the packs and segments of `chunks`. One loop polls all uploads, so that none of them

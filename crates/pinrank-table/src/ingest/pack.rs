@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use pinrank_core::{BlobHandle, FileRef, Result, compute_checksum};
-use pinrank_storage::Upload;
+use pinrank_storage::{FileContents, FileContentsBuilder, Upload};
 
 use crate::segment::run_cpu_task;
 
@@ -17,6 +17,9 @@ pub const TARGET_PACK_BYTES: usize = 32 << 20;
 
 /// The size limit of a pack that holds more than one blob.
 const MAX_PACK_BYTES: usize = 64 << 20;
+
+/// Smaller blobs are concatenated, so that one system call can write a whole chunk of a pack.
+const MIN_SHARED_BLOB_BYTES: usize = 4 << 10;
 
 /// The result of [`write_packs`].
 #[derive(Debug, Default)]
@@ -33,10 +36,10 @@ pub async fn write_packs(upload: &Upload, mut blobs: Vec<Bytes>) -> Result<Store
     while !blobs.is_empty() {
         let (blob_count, pack_bytes) = measure_first_pack(&blobs);
         let members = Vec::from_iter(blobs.drain(..blob_count));
-        let encode = move || Ok(encode_pack(members, pack_bytes));
-        let (bytes, mut handles) = run_cpu_task(pack_bytes as u64, encode).await?;
+        let encode = move || Ok(encode_pack(members));
+        let (contents, mut handles) = run_cpu_task(pack_bytes as u64, encode).await?;
         if pack_bytes > PACK_HEADER.len() {
-            let pack = upload.write_file(bytes).await?;
+            let pack = upload.write_file(contents).await?;
             for handle in handles.iter_mut().filter(|handle| handle.length > 0) {
                 (handle.pack, handle.group) = (pack.id, pack.group);
             }
@@ -60,16 +63,21 @@ fn measure_first_pack(blobs: &[Bytes]) -> (usize, usize) {
 }
 
 /// Returns a pack and its handles, which still lack the pack's ID and group.
-fn encode_pack(blobs: Vec<Bytes>, pack_bytes: usize) -> (Bytes, Vec<BlobHandle>) {
-    let mut pack = Vec::with_capacity(pack_bytes);
-    pack.extend_from_slice(PACK_HEADER);
+fn encode_pack(blobs: Vec<Bytes>) -> (FileContents, Vec<BlobHandle>) {
+    let mut pack = FileContentsBuilder::new();
+    pack.push(Bytes::from_static(PACK_HEADER));
     let handles = Vec::from_iter(blobs.into_iter().map(|blob| {
         if blob.is_empty() {
             return BlobHandle::EMPTY;
         }
-        let (offset, length) = (pack.len() as u32, blob.len() as u32);
-        pack.extend_from_slice(&blob);
-        BlobHandle { offset, length, checksum: compute_checksum(&blob), ..BlobHandle::EMPTY }
+        let (offset, length) = (pack.content_length() as u32, blob.len() as u32);
+        let checksum = compute_checksum(&blob);
+        if blob.len() < MIN_SHARED_BLOB_BYTES {
+            pack.extend_from_slice(&blob);
+        } else {
+            pack.push(blob);
+        }
+        BlobHandle { offset, length, checksum, ..BlobHandle::EMPTY }
     }));
-    (pack.into(), handles)
+    (pack.freeze(), handles)
 }

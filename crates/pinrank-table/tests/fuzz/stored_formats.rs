@@ -23,7 +23,7 @@ fn fuzz_file<T>(name: &str, sample: &[u8], read: impl AsyncFn(&Storage, FileRef)
         runtime.block_on(async {
             let storage = Storage::in_memory(Catalog::in_memory());
             let upload = storage.begin_upload().await.unwrap();
-            let file = upload.write_file(input.to_vec().into()).await.unwrap();
+            let file = upload.write_file(input.to_vec()).await.unwrap();
             upload.mark_committed();
             read(&storage, file).await.is_ok()
         })

@@ -1,0 +1,67 @@
+//! Decodes the IPC messages of `DoPut`. Arrow's Flight decoder copies every message whose body is
+//! not aligned to 64 bytes. This copies only misaligned arrays, which blobs never are.
+
+use std::collections::HashMap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, RecordBatch};
+use arrow::datatypes::{Schema, SchemaRef};
+use arrow::error::ArrowError;
+use arrow::ipc::reader::{read_dictionary, read_record_batch};
+use arrow::ipc::{Message, MessageHeader, root_as_message};
+use arrow_flight::FlightData;
+use pinrank_core::ipc::validate_array_lengths;
+use pinrank_core::{Error, Result};
+
+pub(super) struct BatchDecoder {
+    schema: SchemaRef,
+    dictionaries: HashMap<i64, ArrayRef>,
+}
+
+impl BatchDecoder {
+    pub fn new(first_message: Option<FlightData>) -> Result<Self> {
+        match first_message {
+            Some(message) if parse_header(&message)?.header_type() == MessageHeader::Schema => {
+                let schema = Arc::new(run_reader(|| Schema::try_from(&message))?);
+                Ok(Self { schema, dictionaries: HashMap::new() })
+            }
+            _ => Err(Error::invalid_argument("the DoPut stream does not start with a schema")),
+        }
+    }
+
+    pub fn schema(&self) -> SchemaRef {
+        self.schema.clone()
+    }
+
+    /// Returns `None` for a dictionary, which later batches may reference.
+    pub fn decode_message(&mut self, message: FlightData) -> Result<Option<RecordBatch>> {
+        let (header, body) = (parse_header(&message)?, &message.data_body.clone().into());
+        let (schema, dictionaries, version) =
+            (self.schema(), &mut self.dictionaries, &header.version());
+        if let Some(dictionary) = header.header_as_dictionary_batch() {
+            run_reader(|| read_dictionary(body, dictionary, &schema, dictionaries, version))?;
+            return Ok(None);
+        }
+        let layout = header.header_as_record_batch().ok_or_else(|| {
+            Error::invalid_argument("a DoPut message after the schema is not a record batch")
+        })?;
+        let batch =
+            run_reader(|| read_record_batch(body, layout, schema, dictionaries, None, version))?;
+        validate_array_lengths(&batch).map(|()| Some(batch))
+    }
+}
+
+fn parse_header(message: &FlightData) -> Result<Message<'_>> {
+    root_as_message(&message.data_header).map_err(create_malformed_error)
+}
+
+/// Arrow's IPC reader panics on some malformed buffer offsets.
+fn run_reader<T>(read: impl FnOnce() -> Result<T, ArrowError>) -> Result<T> {
+    let outcome = catch_unwind(AssertUnwindSafe(read));
+    outcome.map_err(|_| create_malformed_error("invalid layout"))?.map_err(create_malformed_error)
+}
+
+fn create_malformed_error(cause: impl std::fmt::Display) -> Error {
+    Error::invalid_argument(format!("a DoPut message is malformed: {cause}"))
+}
