@@ -58,11 +58,13 @@ impl IncomingFile {
         Ok(Self { file, partial_file, written_bytes: 0, digest: create_digest(), reservation })
     }
 
-    pub fn append_bytes(&mut self, bytes: &[u8]) -> Result<()> {
-        self.digest.update(bytes);
-        write_chunks(self.partial_file.as_file(), self.written_bytes, &[bytes])
+    pub fn append_buffers(&mut self, buffers: &[impl AsRef<[u8]>]) -> Result<()> {
+        write_chunks(self.partial_file.as_file(), self.written_bytes, buffers)
             .map_err(|error| self.reservation.disk.convert_error(error))?;
-        self.written_bytes += bytes.len() as u64;
+        for buffer in buffers.iter().map(AsRef::as_ref) {
+            self.digest.update(buffer);
+            self.written_bytes += buffer.len() as u64;
+        }
         Ok(())
     }
 

@@ -143,7 +143,7 @@ impl Disk {
         purpose: WritePurpose,
     ) -> Result<()> {
         let mut incoming_file = IncomingFile::create(self, file, purpose)?;
-        incoming_file.append_bytes(bytes)?;
+        incoming_file.append_buffers(&[bytes])?;
         incoming_file.publish_file()
     }
 

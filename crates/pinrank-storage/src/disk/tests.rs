@@ -61,7 +61,7 @@ fn tombstone_cancels_a_write_in_progress() {
     let disk = open_disk(&directory);
     let file = describe_file(b"abc");
     let mut incoming_file = IncomingFile::create(&disk, file, WritePurpose::Repair).unwrap();
-    incoming_file.append_bytes(b"abc").unwrap();
+    incoming_file.append_buffers(&[b"abc"]).unwrap();
     disk.apply_tombstones(&[file.id]).unwrap();
     assert_eq!(incoming_file.publish_file().unwrap_err().code, ErrorCode::Conflict);
     assert_eq!(std::fs::read_dir(&disk.directory).unwrap().count(), 0);

@@ -12,13 +12,14 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::select::select_group;
 use crate::FileContents;
-use crate::contents::split_chunks;
+use crate::contents::{split_chunks, split_shared_chunks};
 use crate::context::Context;
 use crate::placement::Group;
 use crate::protocol::{
     DeleteFiles, SMALL_FILE_BYTES, WRITE_SERVICE, WriteReplica, receive_message, send_message,
     send_slices,
 };
+use crate::worker::IncomingReplica;
 
 /// A member without progress for this long is stalled, and the write is hedged to another group.
 /// The delay of large files is long, because their hedges add load to a busy cluster.
@@ -192,6 +193,9 @@ impl ReplicatedWrite<'_> {
             );
             return self.track_step(&request, call).await.map(drop);
         }
+        if request.node_id == self.context.node_id {
+            return self.write_local_replica(&request).await;
+        }
         let mut stream =
             self.track_step(&request, rpc_client.open_stream(&address, WRITE_SERVICE)).await?;
         self.track_step(&request, send_message(&mut stream, &request)).await?;
@@ -200,6 +204,16 @@ impl ReplicatedWrite<'_> {
             self.track_step(&request, send_slices(&mut stream, &mut chunk)).await?;
         }
         self.track_step(&request, receive_message(&mut stream)).await?
+    }
+
+    /// Writes this node's own replica without the two copies of a loopback connection.
+    async fn write_local_replica(&self, request: &WriteReplica) -> Result<()> {
+        let mut replica =
+            self.track_step(request, IncomingReplica::create(self.context, request)).await?;
+        for chunk in split_shared_chunks(&self.contents) {
+            (replica, _) = self.track_step(request, replica.append_buffers(chunk)).await?;
+        }
+        self.track_step(request, replica.publish_file()).await
     }
 
     /// Records progress of the transfer for `request`, then runs its next `step`.

@@ -17,8 +17,11 @@ const CANDIDATE_COUNT: usize = 4;
 /// A writer that is a worker also considers this many of its own groups, because its own replica
 /// does not cross the network.
 const LOCAL_CANDIDATE_COUNT: usize = 2;
-/// It prefers them unless their members hold this many more files of the same length.
+/// It prefers them unless their members hold this many more files of the same length, and also
+/// this fraction more bytes. Without the fraction, writers that are slightly ahead would send
+/// every copy to the slower ones.
 const LOCAL_EXCESS_FILE_COUNT: u64 = 8;
+const LOCAL_EXCESS_DIVISOR: u128 = 8;
 const PROBE_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// Returns a writable group without `avoided_workers`, creating one if necessary, or `None` if too
@@ -90,8 +93,9 @@ async fn select_emptiest_group(
     let stored_bytes: HashMap<_, _> = join_all(probes).await.into_iter().flatten().collect();
     let get_bytes = |member: &NodeId| u128::from(*stored_bytes.get(member).unwrap_or(&u64::MAX));
     candidates.into_iter().min_by_key(|(_, group)| {
-        let is_local = group.members.contains(&context.node_id);
-        let penalty_bytes = if is_local { 0 } else { LOCAL_EXCESS_FILE_COUNT * length };
-        group.members.iter().map(get_bytes).sum::<u128>() + u128::from(penalty_bytes)
+        let byte_count: u128 = group.members.iter().map(get_bytes).sum();
+        let excess_bytes =
+            u128::from(LOCAL_EXCESS_FILE_COUNT * length).max(byte_count / LOCAL_EXCESS_DIVISOR);
+        byte_count + if group.members.contains(&context.node_id) { 0 } else { excess_bytes }
     })
 }

@@ -4,6 +4,7 @@ mod cache;
 mod local_file;
 mod reconstruct;
 mod repair;
+mod replica;
 mod scrub;
 mod service;
 
@@ -14,6 +15,7 @@ pub use local_file::LocalFile;
 use parking_lot::Mutex;
 use pinrank_core::blocking::run_blocking;
 use pinrank_core::{FileId, FileRef, GroupId, Result};
+pub(crate) use replica::IncomingReplica;
 pub(crate) use service::add_routes;
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, sleep_until};

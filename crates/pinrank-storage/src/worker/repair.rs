@@ -99,7 +99,7 @@ async fn copy_file(
         Err(error) => reconstructor.reconstruct_file(context, file).await?.ok_or(error)?,
     };
     run_blocking(move || {
-        incoming_file.append_bytes(&bytes).and_then(|()| incoming_file.publish_file())
+        incoming_file.append_buffers(&[&bytes]).and_then(|()| incoming_file.publish_file())
     })
     .await?;
     metrics::REPAIRED_BYTES.inc_by(file.length);

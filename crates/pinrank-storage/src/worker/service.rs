@@ -1,25 +1,20 @@
 //! The handlers of a worker's storage requests.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use pinrank_core::blocking::run_blocking;
 use pinrank_core::{Error, FileId, NodeId, Result};
-use pinrank_rpc::{Role, Router, Stream};
-use tokio::io::AsyncReadExt;
+use pinrank_rpc::{Role, Router};
 
 use super::local_file::create_missing_error;
+use super::replica::{serve_write_stream, write_small_file};
 use super::{LocalFile, Worker, repair};
 use crate::context::Context;
-use crate::disk::{CHUNK_BYTES, IncomingFile, WritePurpose};
 use crate::protocol::{
     ConfirmFiles, DeleteFiles, GetUsage, MAX_READ_BYTES, ReadRange, Reconcile, ReconcileReport,
-    VerifyFile, WRITE_SERVICE, WriteReplica, receive_message, send_message,
+    VerifyFile, WRITE_SERVICE,
 };
-
-/// A silent writer loses its buffer and its reserved space after this long.
-const RECEIVE_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(crate) fn add_routes(context: &Arc<Context>, router: &mut Router) {
     context.add_route(router, delete_files);
@@ -41,7 +36,7 @@ pub(crate) fn add_routes(context: &Arc<Context>, router: &mut Router) {
     });
 }
 
-fn get_worker(context: &Context) -> Result<&Worker> {
+pub(super) fn get_worker(context: &Context) -> Result<&Worker> {
     context
         .worker
         .as_ref()
@@ -49,65 +44,11 @@ fn get_worker(context: &Context) -> Result<&Worker> {
 }
 
 /// Refuses a request for another disk that had this node's address.
-fn check_node_id(context: &Context, node_id: NodeId) -> Result<()> {
+pub(super) fn check_node_id(context: &Context, node_id: NodeId) -> Result<()> {
     if node_id == context.node_id {
         return Ok(());
     }
     Err(Error::unavailable(format!("node {node_id} was replaced by node {}", context.node_id)))
-}
-
-async fn admit_write(context: &Context, request: &WriteReplica) -> Result<()> {
-    check_node_id(context, request.node_id)?;
-    context.placement.wait_for_epoch(request.epoch).await
-}
-
-async fn write_small_file(
-    context: Arc<Context>,
-    request: WriteReplica,
-    bytes: Bytes,
-) -> Result<((), Bytes)> {
-    admit_write(&context, &request).await?;
-    let permit = get_worker(&context)?.small_write_permits.clone().acquire_owned().await;
-    run_blocking(move || {
-        let _permit = permit;
-        get_worker(&context)?.disk.write_file(request.file, &bytes, WritePurpose::Upload)
-    })
-    .await?;
-    Ok(((), Bytes::new()))
-}
-
-async fn serve_write_stream(context: Arc<Context>, mut stream: Stream) {
-    let outcome = receive_file(&context, &mut stream).await;
-    // The writer counts the replica only if this reply arrives.
-    let _ = send_message(&mut stream, &outcome).await;
-}
-
-async fn receive_file(context: &Context, stream: &mut Stream) -> Result<()> {
-    let request: WriteReplica = limit_wait(receive_message(stream)).await??;
-    admit_write(context, &request).await?;
-    let (worker, file) = (get_worker(context)?, request.file);
-    let _permit = limit_wait(worker.stream_permits.acquire()).await?;
-    let disk = worker.disk.clone();
-    let mut incoming_file =
-        run_blocking(move || IncomingFile::create(&disk, file, WritePurpose::Upload)).await?;
-    send_message(stream, &Result::<()>::Ok(())).await?;
-
-    // The socket's receive buffer overlaps the transfer with each write.
-    let mut buffer = vec![0; CHUNK_BYTES];
-    for offset in (0..file.length).step_by(CHUNK_BYTES) {
-        buffer.truncate((file.length - offset) as usize);
-        limit_wait(stream.read_exact(&mut buffer)).await?.map_err(Error::unavailable)?;
-        (incoming_file, buffer) = run_blocking(move || {
-            incoming_file.append_bytes(&buffer).map(|()| (incoming_file, buffer))
-        })
-        .await?;
-    }
-    run_blocking(move || incoming_file.publish_file()).await
-}
-
-async fn limit_wait<T>(future: impl Future<Output = T>) -> Result<T> {
-    let outcome = tokio::time::timeout(RECEIVE_TIMEOUT, future).await;
-    outcome.map_err(|_| Error::unavailable(format!("the transfer stalled for {RECEIVE_TIMEOUT:?}")))
 }
 
 async fn read_range(context: Arc<Context>, request: ReadRange<false>) -> Result<((), Bytes)> {
