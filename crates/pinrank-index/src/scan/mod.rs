@@ -42,6 +42,7 @@ const MIN_PAIRS_PER_THREAD: usize = 16_384;
 pub struct Scanner {
     pool: ThreadPool,
     kernel: Kernel,
+    checkpoint: Box<dyn Fn() + Send + Sync>,
 }
 
 impl Scanner {
@@ -60,7 +61,12 @@ impl Scanner {
             .thread_name(|index| format!("scan-{index}"))
             .build()
             .expect("the scan threads must start");
-        Self { pool, kernel }
+        Self { pool, kernel, checkpoint: Box::new(|| ()) }
+    }
+
+    /// Has each thread call `checkpoint` between blocks of rows. It may block to pause the scan.
+    pub fn with_checkpoint(self, checkpoint: impl Fn() + Send + Sync + 'static) -> Self {
+        Self { checkpoint: Box::new(checkpoint), ..self }
     }
 
     /// Runs `work` on one of the scan threads, where [`Self::rank`] needs no thread switch.
@@ -133,7 +139,12 @@ impl Scanner {
     /// Returns each collector's hits, or `None` where its threshold turned out too high.
     fn collect_hits(&self, collectors: Vec<Collector>) -> Vec<Option<Vec<Hit>>> {
         self.scan_rows(&collectors, Coverage::Full, self.pool.current_num_threads());
-        collectors.into_par_iter().with_max_len(1).map(Collector::into_hits).collect()
+        collectors
+            .into_par_iter()
+            .with_max_len(1)
+            .inspect(|_| (self.checkpoint)())
+            .map(Collector::into_hits)
+            .collect()
     }
 
     fn scan_rows(&self, collectors: &[Collector], coverage: Coverage, max_thread_count: usize) {
@@ -141,7 +152,9 @@ impl Scanner {
         let pair_count: usize = passes.iter().map(|pass| pass.estimate_pair_count()).sum();
         let thread_count = pair_count.div_ceil(MIN_PAIRS_PER_THREAD).min(max_thread_count);
         let next_pass = AtomicUsize::new(0);
-        let run_worker = || Worker::new(self.kernel, collectors).scan_passes(&passes, &next_pass);
+        let run_worker = || {
+            Worker::new(self.kernel, collectors, &self.checkpoint).scan_passes(&passes, &next_pass)
+        };
         rayon::scope(|scope| {
             (1..thread_count).for_each(|_| scope.spawn(|_| run_worker()));
             run_worker();

@@ -28,12 +28,13 @@ pub struct Worker<'a> {
     /// Starts at 1 and doubles, so that few rows are scanned before the thresholds take effect.
     block_tiles: usize,
     block_scanner: BlockScanner<'a>,
+    checkpoint: &'a dyn Fn(),
 }
 
 impl<'a> Worker<'a> {
-    pub fn new(kernel: Kernel, collectors: &'a [Collector<'a>]) -> Self {
+    pub fn new(kernel: Kernel, collectors: &'a [Collector<'a>], checkpoint: &'a dyn Fn()) -> Self {
         let block_scanner = BlockScanner::new(kernel, Refiner::new(kernel, collectors));
-        Self { kernel, collectors, block_tiles: 1, block_scanner }
+        Self { kernel, collectors, block_tiles: 1, block_scanner, checkpoint }
     }
 
     /// Takes passes that no thread has started, then helps with the unfinished ones.
@@ -60,6 +61,7 @@ impl<'a> Worker<'a> {
                 // A sample has few blocks, and each raises the thresholds a lot.
                 self.block_scanner.refiner.flush_pairs(&queries.members);
             }
+            (self.checkpoint)();
             self.block_tiles = MAX_BLOCK_TILES.min(2 * self.block_tiles);
         }
         if let Some(queries) = queries {

@@ -56,6 +56,8 @@ struct ClusterState {
     takes: Scatterer<TakePart>,
     finds: Scatterer<FindPart>,
     interactive_limit: ConcurrencyLimit,
+    /// Each running ranking holds one reference.
+    rankings: Arc<()>,
     /// By table and the logarithm of K.
     quota_policies: Cache<(TableId, u32), Arc<Mutex<QuotaPolicy>>>,
 }
@@ -72,6 +74,7 @@ impl SearchCluster {
             takes: Scatterer::start(routes.clone(), health.clone()),
             finds: Scatterer::start(routes.clone(), health),
             interactive_limit: ConcurrencyLimit::default(),
+            rankings: Arc::default(),
             quota_policies: Cache::new(MAX_QUOTA_POLICY_COUNT),
             routes,
         };

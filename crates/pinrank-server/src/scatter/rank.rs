@@ -87,8 +87,14 @@ impl SearchCluster {
         is_interactive_size(query_count, k).then(|| limit.try_acquire_permit()).transpose()
     }
 
+    /// Returns whether any call of [`Self::rank`] is running.
+    pub fn is_ranking(&self) -> bool {
+        Arc::strong_count(&self.state.rankings) > 1
+    }
+
     /// Returns exactly the best rows for each vector. Dropping the future cancels the scans.
     pub async fn rank(&self, mut request: RankRequest) -> Result<Ranking> {
+        let _ranking = self.state.rankings.clone();
         validate_request(&request).await?;
         let (query_count, k) = (request.vectors.len(), request.k);
         if !is_interactive_size(query_count, k) {

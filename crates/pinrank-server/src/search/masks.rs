@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::quality::FixedState;
+use futures::FutureExt;
 use futures::future::try_join_all;
 use moka::future::Cache;
 use moka::policy::EvictionPolicy;
@@ -12,6 +13,8 @@ use pinrank_core::blocking::run_computation;
 use pinrank_core::{Error, FileId, Predicate, Result, TableSchema};
 use pinrank_index::RowMask;
 use roaring::RoaringBitmap;
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
 
 use super::filter_queue::FilterQueue;
 use super::loaded_segment::{LiveMask, LoadedSegment};
@@ -23,6 +26,9 @@ const ENTRY_OVERHEAD_BYTES: usize = 256;
 /// The bounds on the filters that are evaluated on a segment before queries reach it.
 const MAX_FREQUENT_FILTER_COUNT: u64 = 128;
 const FREQUENT_FILTER_RETENTION: Duration = Duration::from_secs(60);
+/// An evaluation outlives its cancelled query by this long, because a refused or hedged query is
+/// usually repeated. See journal/search-overload.md.
+const CANCELLATION_DELAY: Duration = Duration::from_secs(2);
 
 #[derive(PartialEq, Eq, Hash)]
 struct FilterKey {
@@ -41,7 +47,7 @@ pub(super) struct MaskCache {
     live_masks: Cache<LiveKey, LiveMask>,
     /// Filters with the hash of their schema. The cache admits by frequency of use.
     frequent_filters: Cache<(Arc<str>, u64), ()>,
-    evaluations: FilterQueue,
+    evaluations: Arc<FilterQueue>,
 }
 
 impl MaskCache {
@@ -67,7 +73,7 @@ impl MaskCache {
             filter_masks,
             live_masks,
             frequent_filters,
-            evaluations: FilterQueue::new(thread_count),
+            evaluations: Arc::new(FilterQueue::new(thread_count)),
         }
     }
 
@@ -138,10 +144,13 @@ impl MaskCache {
             let selection = Predicate::parse(&filter, &schema)?.evaluate(&rows)?;
             Ok(Arc::new(segment.get_index().create_mask(&selection)))
         };
-        let evaluation = async {
-            if is_queued { self.evaluations.run_evaluation(evaluate).await } else { evaluate() }
+        let (masks, queue) = (self.filter_masks.clone(), self.evaluations.clone());
+        let evaluation = async move {
+            let mask =
+                async { if is_queued { queue.run_evaluation(evaluate).await } else { evaluate() } };
+            masks.try_get_with(key, mask).await.map_err(Arc::unwrap_or_clone)
         };
-        self.filter_masks.try_get_with(key, evaluation).await.map_err(Arc::unwrap_or_clone)
+        if is_queued { delay_cancellation(evaluation).await } else { evaluation.await }
     }
 
     /// Returns the rows of `segment` that are not `deleted`, or `None` for all rows.
@@ -179,6 +188,23 @@ impl MaskCache {
     }
 }
 
+/// Runs `work` in a task that ends at most [`CANCELLATION_DELAY`] after this future is dropped.
+async fn delay_cancellation<T: Send + 'static>(
+    work: impl Future<Output = Result<T>> + Send + 'static,
+) -> Result<T> {
+    let token = CancellationToken::new();
+    let _guard = token.clone().drop_guard();
+    let task = tokio::spawn(async move {
+        tokio::select! {
+            output = work => output,
+            () = token.cancelled().then(|()| sleep(CANCELLATION_DELAY)) => {
+                Err(Error::internal("the evaluation was cancelled"))
+            }
+        }
+    });
+    task.await.map_err(Error::internal)?
+}
+
 fn hash_schema(schema: &TableSchema) -> u64 {
     FixedState::default().hash_one(schema.stored_schema().fields())
 }
@@ -189,4 +215,23 @@ fn is_expensive(segment: &LoadedSegment, filter: &str) -> bool {
 
 fn compute_weight(mask: &RowMask, other_bytes: usize) -> u32 {
     u32::try_from(mask.memory_bytes() + other_bytes + ENTRY_OVERHEAD_BYTES).unwrap_or(u32::MAX)
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::sync::oneshot;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn cancelled_work_completes_only_within_the_delay() {
+        for (duration, expected) in
+            [(CANCELLATION_DELAY / 2, true), (CANCELLATION_DELAY * 2, false)]
+        {
+            let (sender, receiver) = oneshot::channel();
+            let work = sleep(duration).map(|()| Ok(sender.send(())));
+            assert!(delay_cancellation(work).now_or_never().is_none());
+            assert_eq!(receiver.await.is_ok(), expected);
+        }
+    }
 }

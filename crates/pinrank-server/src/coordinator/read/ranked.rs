@@ -20,9 +20,10 @@ use crate::coordinator::metrics::observe_phase;
 use crate::scatter::{Priority, RankRequest, Ranking, SearchCluster};
 
 /// Sending blobs or vectors takes longer than ranking, so such a wide result starts with a short
-/// slice, and the longer, more efficient slices are ranked while its rows flow.
-const FIRST_WIDE_SLICE_LENGTH: usize = 8;
-const MAX_WIDE_SLICE_LENGTH: usize = 128;
+/// slice, and the longer, more efficient slices are ranked while its rows flow. So does a long result
+/// that competes with other rankings, because its first rows would otherwise wait for all of them.
+const FIRST_GROWING_SLICE_LENGTH: usize = 8;
+const MAX_GROWING_SLICE_LENGTH: usize = 128;
 const SLICE_GROWTH_FACTOR: usize = 4;
 const MAX_SLICE_LENGTH: usize = 512;
 const MAX_SLICE_ROW_COUNT: usize = 1 << 20;
@@ -54,8 +55,8 @@ struct Slices {
     k: usize,
     filter: Option<String>,
     columns: Arc<[usize]>,
-    /// The query count of the next slice, if the result is wide.
-    next_wide_slice_length: Option<usize>,
+    /// The query count of the next slice, if the result started with a short one.
+    next_growing_slice_length: Option<usize>,
     resident: VecDeque<Slice>,
 }
 
@@ -127,6 +128,9 @@ impl RankedRows {
         // Assumes k rows for each query. If there are fewer, `select_rows` ranks another slice.
         let first_query = (start_offset / k).clamp(queries.start, queries.end - 1);
         let end_query = end_offset.div_ceil(k).max(first_query + 1);
+        let starts_short = is_wide
+            || (end_query.min(queries.end) - first_query > MAX_GROWING_SLICE_LENGTH
+                && search.is_ranking());
         let mut slices = Slices {
             search,
             snapshot,
@@ -135,11 +139,11 @@ impl RankedRows {
             k,
             filter,
             columns: columns.into(),
-            next_wide_slice_length: is_wide.then_some(FIRST_WIDE_SLICE_LENGTH),
+            next_growing_slice_length: starts_short.then_some(FIRST_GROWING_SLICE_LENGTH),
             resident: VecDeque::new(),
         };
         let first_slice = slices.start_slice(first_query..end_query);
-        if !is_wide {
+        if !starts_short {
             slices.start_following_slices(end_query);
         }
         let rows_per_query = first_slice.ranking.await?.ids.len() / first_slice.queries.len();
@@ -193,9 +197,9 @@ impl Slices {
 
     /// Returns how many of `query_count` remaining queries the next slice has, at least one.
     fn choose_slice_length(&mut self, query_count: usize) -> usize {
-        let length = match &mut self.next_wide_slice_length {
+        let length = match &mut self.next_growing_slice_length {
             Some(length) => {
-                let next_length = (*length * SLICE_GROWTH_FACTOR).min(MAX_WIDE_SLICE_LENGTH);
+                let next_length = (*length * SLICE_GROWTH_FACTOR).min(MAX_GROWING_SLICE_LENGTH);
                 std::mem::replace(length, next_length)
             }
             None if query_count > MAX_LAST_SLICE_LENGTH.max(MAX_LAST_SLICE_ROW_COUNT / self.k) => {

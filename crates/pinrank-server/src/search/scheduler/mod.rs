@@ -1,4 +1,7 @@
 //! Merges all waiting queries into shared scan passes.
+//!
+//! Each priority has its own threads. A batch pass pauses while an interactive pass runs, and gets a
+//! time slice after it. See journal/search-scheduling.md.
 
 mod affinity;
 mod queue;
@@ -7,7 +10,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, RwLock};
 use pinrank_catalog::Membership;
 use pinrank_core::{Error, Result};
 use pinrank_index::{Hit, ScanQuery, Scanner};
@@ -15,11 +18,14 @@ use tokio::sync::oneshot;
 
 use self::affinity::CoreBinding;
 pub(crate) use self::queue::estimate_scan_cost;
-use self::queue::{Lane, ScanQueue, Task};
+use self::queue::{ScanQueue, Task};
 use super::{Priority, SearchConfig, metrics};
 
-/// Waiting batch work changes lanes as time passes, so an idle lane checks again this often.
-const LANE_POLL_INTERVAL: Duration = Duration::from_millis(10);
+const PRIORITIES: [Priority; 2] = [Priority::Interactive, Priority::Batch];
+/// The usual time for which a batch pass delays the next interactive pass.
+const BATCH_TIME_SLICE: Duration = Duration::from_micros(1500);
+/// However long interactive passes become, they get at most this many times a batch's time.
+const MAX_INTERACTIVE_TIME_RATIO: u32 = 8;
 
 /// Enqueues the queries of one part, and returns a receiver of hits for each. Dropping a receiver
 /// cancels its query.
@@ -31,25 +37,35 @@ pub(super) struct Scheduler {
     shared: Arc<SharedState>,
 }
 
+#[derive(Default)]
 struct SharedState {
     /// `None` once the scheduler has stopped.
     queue: Mutex<Option<ScanQueue>>,
-    /// Indexed by [`Lane`].
+    /// Indexed by [`Priority`].
     queue_changed: [Condvar; 2],
+    /// The total duration of interactive passes. Each holds the write lock, and the threads of a
+    /// batch pass pause by reading it.
+    interactive_time: RwLock<Duration>,
+    /// Held during a batch pass.
+    batch_pass: Mutex<()>,
 }
 
 impl Scheduler {
     pub fn start(config: &SearchConfig, membership: &Membership) -> Result<Self> {
         let queue = Mutex::new(Some(ScanQueue::new(config.clone())));
-        let scheduler =
-            Self { shared: Arc::new(SharedState { queue, queue_changed: Default::default() }) };
-        for lane in [Lane::Foreground, Lane::Background] {
-            let (shared, scanner) = (scheduler.shared.clone(), Scanner::new(config.thread_count));
-            let binding = CoreBinding::new(config, membership);
+        let scheduler = Self { shared: Arc::new(SharedState { queue, ..SharedState::default() }) };
+        for priority in PRIORITIES {
+            let mut scanner = Scanner::new(config.thread_count);
+            if priority == Priority::Batch {
+                let shared = scheduler.shared.clone();
+                scanner = scanner.with_checkpoint(move || drop(shared.interactive_time.read()));
+            }
+            let (shared, binding) =
+                (scheduler.shared.clone(), CoreBinding::new(config, membership));
             std::thread::Builder::new()
-                .name(format!("scan-{lane:?}").to_lowercase())
+                .name(format!("scan-{priority:?}").to_lowercase())
                 .spawn(move || {
-                    scanner.run_on_scan_thread(|| shared.run_lane(lane, &scanner, binding))
+                    scanner.run_on_scan_thread(|| shared.run_passes(priority, &scanner, binding))
                 })
                 .map_err(|error| Error::internal(format!("starting a scan thread: {error}")))?;
         }
@@ -61,12 +77,9 @@ impl Scheduler {
         let mut guard = self.shared.queue.lock();
         let queue = guard.as_mut().expect("the queue exists until the scheduler is dropped");
         let output = push_all(&mut |queries, priority| queue.push_queries(queries, priority));
-        let has_batch_work = queue.has_batch_work();
+        let waiting = PRIORITIES.map(|priority| queue.has_tasks(priority).then_some(priority));
         drop(guard);
-        self.shared.wake_lane(Lane::Foreground);
-        if has_batch_work {
-            self.shared.wake_lane(Lane::Background);
-        }
+        self.shared.wake_threads(waiting.into_iter().flatten());
         output
     }
 
@@ -79,52 +92,88 @@ impl Scheduler {
 impl Drop for Scheduler {
     fn drop(&mut self) {
         *self.shared.queue.lock() = None;
-        self.shared.wake_lane(Lane::Foreground);
-        self.shared.wake_lane(Lane::Background);
+        self.shared.wake_threads(PRIORITIES);
     }
 }
 
 impl SharedState {
-    fn wake_lane(&self, lane: Lane) {
-        self.queue_changed[lane as usize].notify_one();
+    fn wake_threads(&self, priorities: impl IntoIterator<Item = Priority>) {
+        for priority in priorities {
+            self.queue_changed[priority as usize].notify_one();
+        }
     }
 
-    fn run_lane(&self, lane: Lane, scanner: &Scanner, mut binding: CoreBinding) {
-        while let Some(tasks) = self.wait_for_pass(lane) {
+    fn run_passes(&self, priority: Priority, scanner: &Scanner, mut binding: CoreBinding) {
+        while let Some(tasks) = self.wait_for_pass(priority) {
             binding.update_threads(scanner);
-            let cost = tasks.iter().map(|task| task.cost).sum();
-            let (queries, senders): (Vec<_>, Vec<_>) =
-                tasks.into_iter().map(|task| (task.query, task.sender)).unzip();
-            let start_time = Instant::now();
-            // A panic drops the senders, which fails the queries of this pass only.
-            let Ok(hit_lists) = catch_unwind(AssertUnwindSafe(|| scanner.rank(&queries))) else {
-                continue;
+            let (query_count, cost) = (tasks.len(), tasks.iter().map(|task| task.cost).sum());
+            let duration = match priority {
+                Priority::Interactive => self.run_interactive_pass(|| rank_tasks(scanner, tasks)),
+                Priority::Batch => self.run_batch_pass(|| rank_tasks(scanner, tasks)),
             };
-            let duration = start_time.elapsed();
-            for (sender, hits) in senders.into_iter().zip(hit_lists) {
-                sender.send(hits).ok();
-            }
             metrics::PASS_SECONDS.observe(duration.as_secs_f64());
-            metrics::PASS_QUERIES.observe(queries.len() as f64);
+            metrics::PASS_QUERIES.observe(query_count as f64);
             if let Some(queue) = &mut *self.queue.lock() {
-                queue.record_pass(queries.len(), cost, duration);
+                queue.record_pass(query_count, cost, duration);
             }
         }
     }
 
-    fn wait_for_pass(&self, lane: Lane) -> Option<Vec<Task>> {
+    /// Runs `pass`, and returns its duration once a batch pass has had its time slice or ended.
+    fn run_interactive_pass(&self, pass: impl FnOnce()) -> Duration {
+        let (mut total_time, start_time) = (self.interactive_time.write(), Instant::now());
+        pass();
+        let duration = start_time.elapsed();
+        *total_time += duration;
+        drop(total_time);
+        drop(self.batch_pass.try_lock_for(compute_batch_time_slice(duration)));
+        duration
+    }
+
+    /// Runs `pass`, and returns its duration without the pauses.
+    fn run_batch_pass(&self, pass: impl FnOnce()) -> Duration {
+        let _guard = self.batch_pass.lock();
+        let (earlier_time, start_time) = (*self.interactive_time.read(), Instant::now());
+        pass();
+        let paused_time = *self.interactive_time.read() - earlier_time;
+        start_time.elapsed().saturating_sub(paused_time)
+    }
+
+    fn wait_for_pass(&self, priority: Priority) -> Option<Vec<Task>> {
         let mut guard = self.queue.lock();
         loop {
-            let queue = guard.as_mut()?;
-            let tasks = queue.take_pass(lane, Instant::now());
+            let tasks = guard.as_mut()?.take_pass(priority, Instant::now());
             if !tasks.is_empty() {
                 return Some(tasks);
             }
-            if queue.is_empty() {
-                self.queue_changed[lane as usize].wait(&mut guard);
-            } else {
-                self.queue_changed[lane as usize].wait_for(&mut guard, LANE_POLL_INTERVAL);
-            }
+            self.queue_changed[priority as usize].wait(&mut guard);
+        }
+    }
+}
+
+fn rank_tasks(scanner: &Scanner, tasks: Vec<Task>) {
+    let (queries, senders): (Vec<_>, Vec<_>) =
+        tasks.into_iter().map(|task| (task.query, task.sender)).unzip();
+    // A panic drops the senders, which fails the queries of this pass only.
+    let hit_lists = catch_unwind(AssertUnwindSafe(|| scanner.rank(&queries))).unwrap_or_default();
+    for (sender, hits) in senders.into_iter().zip(hit_lists) {
+        sender.send(hits).ok();
+    }
+}
+
+fn compute_batch_time_slice(interactive_duration: Duration) -> Duration {
+    BATCH_TIME_SLICE.clamp(interactive_duration / MAX_INTERACTIVE_TIME_RATIO, interactive_duration)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn batch_gets_from_a_ninth_to_half_of_a_saturated_node() {
+        for (pass_us, expected_us) in [(200, 200), (6_000, 1_500), (80_000, 10_000)] {
+            let time_slice = compute_batch_time_slice(Duration::from_micros(pass_us));
+            assert_eq!(time_slice, Duration::from_micros(expected_us));
         }
     }
 }

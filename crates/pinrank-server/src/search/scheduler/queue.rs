@@ -13,17 +13,15 @@ use crate::search::{Priority, SearchConfig};
 /// The limit on the interactive work of a pass. Only a backlog reaches it, and shorter passes
 /// would then hold too few queries to be efficient.
 const INTERACTIVE_PASS_BUDGET: Duration = Duration::from_millis(80);
-/// The limit on the batch work of a foreground pass, which interactive queries wait for.
-const FOREGROUND_BATCH_BUDGET: Duration = Duration::from_millis(8);
-/// The limit on a background pass, which cancellation cannot interrupt.
-const BACKGROUND_PASS_BUDGET: Duration = Duration::from_millis(400);
-/// Batch work stays in the foreground lane for this long after an interactive query.
+/// The limit on a batch pass, which cancellation cannot interrupt.
+const BATCH_PASS_BUDGET: Duration = Duration::from_millis(400);
+/// The same limit during interactive traffic, which can pause a pass for 8/9 of its time.
+const PREEMPTED_BATCH_PASS_BUDGET: Duration = Duration::from_millis(60);
+/// Interactive traffic is assumed to continue for this long after an interactive query.
 const INTERACTIVE_TRAFFIC_WINDOW: Duration = Duration::from_millis(100);
-/// Batch queries stay in the background lane unless a foreground pass can hold this many.
-const MIN_FOREGROUND_BATCH_QUERY_COUNT: f64 = 4.0;
-/// A background pass of this many queries is compute-bound. It takes no further request, so that
-/// the results of one request are sent while the next is scanned.
-const MIN_BACKGROUND_QUERY_COUNT: usize = 48;
+/// A batch pass of this many queries is compute-bound. It takes no further request, so that the
+/// results of one request are sent while the next is scanned.
+const MIN_BATCH_QUERY_COUNT: usize = 48;
 
 /// Selecting and rescoring one hit takes about as long as scanning this many rows.
 const ROWS_PER_HIT: usize = 750;
@@ -32,16 +30,6 @@ const NOMINAL_THREAD_RATE: f64 = 1.5e9 * 128.0;
 /// Smaller passes are limited by memory bandwidth or overhead, and do not show the scan rate.
 const MIN_MEASURED_QUERY_COUNT: usize = 16;
 const MIN_MEASURED_SECONDS: f64 = 0.002;
-
-/// A thread that runs passes. The two lanes run concurrently, so the operating system preempts a
-/// long background pass for an interactive query.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Lane {
-    /// Short passes of interactive queries, shared with a few batch queries.
-    Foreground,
-    /// Long passes of batch queries.
-    Background,
-}
 
 pub(super) struct Task {
     pub query: ScanQuery,
@@ -65,20 +53,20 @@ impl TaskQueue {
             .unwrap_or(self.tasks.len())
     }
 
-    /// Moves tasks of up to `max_cost`, but at least one, to `pass` until it has `max_count`.
-    /// Drops cancelled tasks.
-    fn move_tasks(&mut self, max_cost: f64, max_count: usize, pass: &mut Vec<Task>) {
-        let mut moved_cost = 0;
+    /// Removes up to `max_count` tasks of up to `max_cost`, but at least one. Drops cancelled tasks.
+    fn take_tasks(&mut self, max_cost: f64, max_count: usize) -> Vec<Task> {
+        let (mut pass, mut pass_cost) = (Vec::new(), 0);
         while pass.len() < max_count
             && let Some(task) = (self.tasks)
-                .pop_front_if(|task| moved_cost == 0 || (moved_cost + task.cost) as f64 <= max_cost)
+                .pop_front_if(|task| pass_cost == 0 || (pass_cost + task.cost) as f64 <= max_cost)
         {
             self.total_cost -= task.cost;
             if !task.sender.is_closed() {
-                moved_cost += task.cost;
+                pass_cost += task.cost;
                 pass.push(task);
             }
         }
+        pass
     }
 }
 
@@ -125,33 +113,23 @@ impl ScanQueue {
         Ok(queries.into_iter().map(push_query).collect())
     }
 
-    /// Removes the tasks that `lane` should run at `now`, possibly none.
-    pub fn take_pass(&mut self, lane: Lane, now: Instant) -> Vec<Task> {
+    /// Removes the tasks of a pass of `priority` that starts at `now`, possibly none.
+    pub fn take_pass(&mut self, priority: Priority, now: Instant) -> Vec<Task> {
         let rate = self.get_scan_rate();
-        let convert_to_cost = |budget: Duration| budget.as_secs_f64() * rate;
-        let mut pass = Vec::new();
-        if lane == Lane::Foreground && !self.interactive.tasks.is_empty() {
-            self.last_interactive_time = Some(now);
-            self.interactive.move_tasks(
-                convert_to_cost(INTERACTIVE_PASS_BUDGET),
-                usize::MAX,
-                &mut pass,
-            );
-        }
-        let has_interactive_traffic =
-            self.last_interactive_time.is_some_and(|time| now < time + INTERACTIVE_TRAFFIC_WINDOW);
-        let max_cost = convert_to_cost(FOREGROUND_BATCH_BUDGET) / MIN_FOREGROUND_BATCH_QUERY_COUNT;
-        let is_short = self.batch.tasks.front().is_some_and(|task| task.cost as f64 <= max_cost);
-        let (batch_lane, budget) = match has_interactive_traffic && is_short {
-            true => (Lane::Foreground, FOREGROUND_BATCH_BUDGET),
-            false => (Lane::Background, BACKGROUND_PASS_BUDGET),
+        let (max_count, budget, queue) = match priority {
+            Priority::Interactive => (usize::MAX, INTERACTIVE_PASS_BUDGET, &mut self.interactive),
+            Priority::Batch => {
+                let is_recent = |time| now < time + INTERACTIVE_TRAFFIC_WINDOW;
+                let budget = match self.last_interactive_time.is_some_and(is_recent) {
+                    true => PREEMPTED_BATCH_PASS_BUDGET,
+                    false => BATCH_PASS_BUDGET,
+                };
+                (self.batch.find_request_end(MIN_BATCH_QUERY_COUNT), budget, &mut self.batch)
+            }
         };
-        if lane == batch_lane {
-            let max_count = match lane {
-                Lane::Foreground => usize::MAX,
-                Lane::Background => self.batch.find_request_end(MIN_BACKGROUND_QUERY_COUNT),
-            };
-            self.batch.move_tasks(convert_to_cost(budget), max_count, &mut pass);
+        let pass = queue.take_tasks(budget.as_secs_f64() * rate, max_count);
+        if priority == Priority::Interactive && !pass.is_empty() {
+            self.last_interactive_time = Some(now);
         }
         pass
     }
@@ -161,12 +139,11 @@ impl ScanQueue {
         Duration::from_secs_f64(self.interactive.total_cost as f64 / self.get_scan_rate())
     }
 
-    pub fn has_batch_work(&self) -> bool {
-        !self.batch.tasks.is_empty()
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.interactive.tasks.is_empty() && self.batch.tasks.is_empty()
+    pub fn has_tasks(&self, priority: Priority) -> bool {
+        match priority {
+            Priority::Interactive => !self.interactive.tasks.is_empty(),
+            Priority::Batch => !self.batch.tasks.is_empty(),
+        }
     }
 
     /// Calibrates the scan rate with a finished pass.
@@ -214,25 +191,24 @@ mod tests {
     }
 
     #[test]
-    fn batch_work_is_sliced_only_during_interactive_traffic() {
+    fn batch_passes_are_short_only_during_interactive_traffic() {
         let (mut queue, now) = (create_queue(), Instant::now());
         let _batch = queue.push_queries(create_queries(500), Priority::Batch).unwrap();
         let _interactive = queue.push_queries(create_queries(3), Priority::Interactive).unwrap();
-        assert_eq!(queue.take_pass(Lane::Foreground, now).len(), 3 + 15);
-        assert_eq!(queue.take_pass(Lane::Background, now).len(), 0);
-        assert_eq!(queue.take_pass(Lane::Foreground, now).len(), 15);
+        assert_eq!(queue.take_pass(Priority::Interactive, now).len(), 3);
+        assert_eq!(queue.take_pass(Priority::Batch, now).len(), 119);
         let later = now + INTERACTIVE_TRAFFIC_WINDOW;
-        assert_eq!(queue.take_pass(Lane::Foreground, later).len(), 0);
-        assert_eq!(queue.take_pass(Lane::Background, later).len(), 470);
+        assert_eq!(queue.take_pass(Priority::Interactive, later).len(), 0);
+        assert_eq!(queue.take_pass(Priority::Batch, later).len(), 381);
     }
 
     #[test]
-    fn background_passes_merge_only_small_requests() {
+    fn batch_passes_merge_only_small_requests() {
         let mut queue = create_queue();
         let _receivers = [250, 20, 20, 20, 30]
             .map(|count| queue.push_queries(create_queries(count), Priority::Batch).unwrap());
         for expected_count in [250, 60, 30, 0] {
-            assert_eq!(queue.take_pass(Lane::Background, Instant::now()).len(), expected_count);
+            assert_eq!(queue.take_pass(Priority::Batch, Instant::now()).len(), expected_count);
         }
     }
 
@@ -241,8 +217,8 @@ mod tests {
         let mut queue = create_queue();
         drop(queue.push_queries(create_queries(200), Priority::Interactive).unwrap());
         let _receivers = queue.push_queries(create_queries(2), Priority::Interactive).unwrap();
-        assert_eq!(queue.take_pass(Lane::Foreground, Instant::now()).len(), 2);
-        assert!(queue.is_empty());
+        assert_eq!(queue.take_pass(Priority::Interactive, Instant::now()).len(), 2);
+        assert!(!queue.has_tasks(Priority::Interactive));
     }
 
     #[test]
@@ -253,7 +229,7 @@ mod tests {
         let error = queue.push_queries(create_queries(1), Priority::Interactive).unwrap_err();
         assert_eq!(error.code, ErrorCode::Overloaded);
         assert!(queue.push_queries(create_queries(1), Priority::Batch).is_ok());
-        queue.take_pass(Lane::Foreground, Instant::now());
+        queue.take_pass(Priority::Interactive, Instant::now());
         assert!(queue.push_queries(create_queries(1), Priority::Interactive).is_ok());
     }
 }
