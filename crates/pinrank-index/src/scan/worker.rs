@@ -3,6 +3,8 @@
 use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use bytemuck::Zeroable;
+
 use super::MAX_BLOCK_TILES;
 use super::block::{BlockScanner, RemainingWork};
 use super::collector::Collector;
@@ -16,7 +18,7 @@ use super::runs::RunFilter;
 use super::source::{Block, BlockRows};
 use crate::Kernel;
 use crate::codes::{QueryCode, RowCodes};
-use crate::kernel::{TILE_ROWS, TileQuery, convert_to_tiles};
+use crate::kernel::{SelectedMembers, TILE_ROWS, TileQuery, convert_to_tiles};
 use crate::mask::create_full_word;
 
 /// Retrying a prefilter that never pays adds about this fraction to the cost of a long pass.
@@ -29,12 +31,21 @@ pub struct Worker<'a> {
     block_tiles: usize,
     block_scanner: BlockScanner<'a>,
     checkpoint: &'a dyn Fn(),
+    /// Allocated for the first PCA prefix.
+    selected_members: Option<Box<SelectedMembers>>,
 }
 
 impl<'a> Worker<'a> {
     pub fn new(kernel: Kernel, collectors: &'a [Collector<'a>], checkpoint: &'a dyn Fn()) -> Self {
         let block_scanner = BlockScanner::new(kernel, Refiner::new(kernel, collectors));
-        Self { kernel, collectors, block_tiles: 1, block_scanner, checkpoint }
+        Self {
+            kernel,
+            collectors,
+            block_tiles: 1,
+            selected_members: None,
+            block_scanner,
+            checkpoint,
+        }
     }
 
     /// Takes passes that no thread has started, then helps with the unfinished ones.
@@ -61,8 +72,8 @@ impl<'a> Worker<'a> {
                 // A sample has few blocks, and each raises the thresholds a lot.
                 self.block_scanner.refiner.flush_pairs(&queries.members);
             }
-            (self.checkpoint)();
             self.block_tiles = MAX_BLOCK_TILES.min(2 * self.block_tiles);
+            (self.checkpoint)();
         }
         if let Some(queries) = queries {
             self.block_scanner.refiner.flush_pairs(&queries.members);
@@ -139,7 +150,7 @@ impl<'a> Worker<'a> {
         prefilter_queries: Option<&PrefilterQueries>,
         selections: &[u64],
     ) -> RemainingWork {
-        let Self { kernel, collectors, block_scanner, .. } = self;
+        let Self { kernel, collectors, block_scanner, selected_members, .. } = self;
         let get_threshold =
             |encoded: &EncodedMember| collectors[encoded.member.query_index].get_threshold();
         let thresholds: Vec<f64> = members.iter().map(get_threshold).collect();
@@ -160,8 +171,12 @@ impl<'a> Worker<'a> {
                 let queries = apply_thresholds(codes.iter(), &thresholds);
                 block_scanner.scan_block(&block, RunFilter::new(*kernel, &block, runs, &queries))
             }
-            Some(PrefilterQueries::Prefix(prefix, codes)) => block_scanner
-                .scan_block(&block, PrefixFilter::new(*kernel, &block, prefix, codes, &thresholds)),
+            Some(PrefilterQueries::Prefix(prefix, codes)) => {
+                let selected = selected_members.get_or_insert_with(|| Box::new(Zeroable::zeroed()));
+                let filter =
+                    PrefixFilter::new(*kernel, &block, prefix, codes, &thresholds, selected);
+                block_scanner.scan_block(&block, filter)
+            }
         }
     }
 }
