@@ -94,7 +94,7 @@ impl SegmentIndex {
     }
 
     /// Returns whether the codes hold the rows in cluster order.
-    pub(crate) fn is_reordered(&self) -> bool {
+    fn is_reordered(&self) -> bool {
         self.codes.as_ref().is_some_and(|codes| codes.order.is_some())
     }
 

@@ -13,6 +13,7 @@ mod refine;
 mod rescore;
 mod runs;
 mod sample;
+mod schedule;
 mod selection;
 mod source;
 mod survivors;

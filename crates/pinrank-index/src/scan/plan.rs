@@ -66,6 +66,8 @@ pub struct Pass<'a> {
     pub codes: &'a RowCodes,
     pub prefilter: Option<&'a Prefilter>,
     pub groups: Vec<MaskGroup<'a>>,
+    /// How a sequential pass scans the blocks that use no prefilter.
+    pub bypass: GroupSplit,
     /// The estimated fraction of the segment's rows that the pass reads.
     density: f64,
     next_slot: AtomicUsize,
@@ -89,7 +91,8 @@ impl<'a> Pass<'a> {
             Access::Gather(Coverage::Sample(sample)) => (None, density / sample.stride as f64),
         };
         let (next_slot, encoded_queries) = Default::default();
-        Self { access, codes, prefilter, groups, density, next_slot, encoded_queries }
+        let bypass = split_groups(&groups, None);
+        Self { access, codes, prefilter, groups, bypass, density, next_slot, encoded_queries }
     }
 
     pub fn count_members(&self) -> usize {
@@ -135,7 +138,9 @@ pub fn plan_passes<'a>(collectors: &[Collector<'a>], coverage: Coverage) -> Vec<
         groups.sort_by(|left, right| right.density.total_cmp(&left.density));
         let sequential_count = match coverage {
             Coverage::Sample(_) => 0,
-            Coverage::Full => count_sequential_groups(&groups),
+            Coverage::Full => {
+                split_groups(&groups, groups[0].target.index.prefilter.as_deref()).sequential_count
+            }
         };
         let gathered = groups.drain(sequential_count..);
         passes.extend(gathered.map(|group| Pass::new(Access::Gather(coverage), vec![group])));
@@ -179,15 +184,21 @@ fn group_targets<'a>(collectors: &[Collector<'a>]) -> Vec<Vec<MaskGroup<'a>>> {
     segments
 }
 
-/// Returns how many of a segment's `groups`, which are sorted by decreasing density, should share
-/// a sequential pass. Each of the others gathers its own rows.
-fn count_sequential_groups(groups: &[MaskGroup]) -> usize {
-    let index = &groups[0].target.index;
-    let row_cost = TileCost::for_rows(index.dimension);
-    let sequential_cost = index
-        .prefilter
-        .as_deref()
-        .map_or(row_cost, |prefilter| TileCost::for_prefilter(prefilter, index.dimension));
+/// A division of mask groups, sorted by decreasing density, between the two kinds of [`Access`].
+#[derive(Clone, Copy)]
+pub struct GroupSplit {
+    /// This many groups share a sequential scan. Each of the others gathers its own rows.
+    pub sequential_count: usize,
+    /// The estimated cycles for each row of the segment.
+    pub cycles: f64,
+}
+
+/// Returns the cheapest split of a segment's `groups`, if no row survives `prefilter`.
+fn split_groups(groups: &[MaskGroup], prefilter: Option<&Prefilter>) -> GroupSplit {
+    let dimension = groups[0].target.index.dimension;
+    let row_cost = TileCost::for_rows(dimension);
+    let sequential_cost =
+        prefilter.map_or(row_cost, |prefilter| TileCost::for_prefilter(prefilter, dimension));
     let (mut best_count, mut best_saving) = (0, 0.0);
     let (mut query_count, mut gather_cycles) = (0, 0.0);
     for (group_index, MaskGroup { density, members, .. }) in groups.iter().enumerate() {
@@ -198,9 +209,9 @@ fn count_sequential_groups(groups: &[MaskGroup]) -> usize {
             (best_count, best_saving) = (group_index + 1, saving);
         }
     }
-    best_count
+    GroupSplit { sequential_count: best_count, cycles: gather_cycles - best_saving }
 }
 
-fn count_members(groups: &[MaskGroup]) -> usize {
+pub fn count_members(groups: &[MaskGroup]) -> usize {
     groups.iter().map(|group| group.members.len()).sum()
 }

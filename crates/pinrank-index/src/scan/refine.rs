@@ -71,7 +71,7 @@ impl<'a> Refiner<'a> {
                 block.codes.prefetch_position(chunk.slots[index]);
                 prefetch_element(&self.kept_pairs, self.kept_pairs.len() + CHUNK_PAIRS);
                 self.kept_pairs.push(KeptPair {
-                    member_index: chunk.member_indexes[index],
+                    member_index: block.first_member as u32 + chunk.member_indexes[index],
                     row_index: chunk.slots[index],
                     key: chunk.keys[index],
                     error: chunk.errors[index],
@@ -86,9 +86,11 @@ impl<'a> Refiner<'a> {
             pair.row_index = block.codes.get_position(pair.row_index);
         }
         self.block_start = self.kept_pairs.len();
-        if self.kept_pairs.len() >= self.batch_size * block.members.len() {
-            self.flush_pairs(block.members);
-        }
+    }
+
+    /// Returns whether the `member_count` members of the pass have enough pairs to hand over.
+    pub fn is_full(&self, member_count: usize) -> bool {
+        self.kept_pairs.len() >= self.batch_size * member_count
     }
 
     /// Hands the kept pairs to the collectors of the pass's `members`.

@@ -18,7 +18,7 @@ impl Sample {
     /// ask for too few rows to pay for another round of the scan threads.
     pub fn for_batch(queries: &[ScanQuery]) -> Option<Self> {
         let total_k = queries.iter().fold(0, |sum, query| query.k.saturating_add(sum));
-        (total_k >= MIN_TOTAL_K || queries.iter().any(has_reordered_rows))
+        (total_k >= MIN_TOTAL_K)
             .then(|| Self { stride: (1024 / queries.len().isqrt()).next_power_of_two() })
     }
 
@@ -32,9 +32,7 @@ impl Sample {
         let estimate_matches =
             |target: &ScanTarget| target.estimate_density() * target.index.row_count() as f64;
         let match_count: f64 = query.targets.iter().map(estimate_matches).sum();
-        let rank = rank.min(query.k as f64);
-        let is_tighter = 4.0 * rank <= query.k as f64 || has_reordered_rows(query);
-        (is_tighter && rank >= 1.0 && 4.0 * rank <= match_count / self.stride as f64)
+        (4.0 * rank <= (query.k as f64).min(match_count / self.stride as f64))
             .then_some(rank as usize)
     }
 
@@ -48,11 +46,6 @@ impl Sample {
         };
         strata.map(choose_slot).filter(move |slot| range.contains(slot))
     }
-}
-
-/// Returns whether a scan may meet the worst rows first, so that its threshold would rise slowly.
-fn has_reordered_rows(query: &ScanQuery) -> bool {
-    query.targets.iter().any(|target| target.index.is_reordered())
 }
 
 #[cfg(test)]

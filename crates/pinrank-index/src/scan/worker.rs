@@ -8,27 +8,24 @@ use bytemuck::Zeroable;
 use super::MAX_BLOCK_TILES;
 use super::block::{BlockScanner, RemainingWork};
 use super::collector::Collector;
-use super::cost::estimate_relative_cost;
+use super::cost::{TileCost, estimate_relative_cost};
 use super::encode::{EncodedMember, EncodedQueries, PrefilterQueries};
 use super::flat::FlatFilter;
-use super::plan::{Access, Coverage, Pass};
+use super::plan::{Access, Coverage, MaskGroup, Pass, count_members};
 use super::prefix::PrefixFilter;
 use super::refine::Refiner;
 use super::runs::RunFilter;
+use super::schedule::BlockSchedule;
 use super::source::{Block, BlockRows};
 use crate::Kernel;
-use crate::codes::{QueryCode, RowCodes};
+use crate::codes::{Prefilter, QueryCode, RowCodes};
 use crate::kernel::{SelectedMembers, TILE_ROWS, TileQuery, convert_to_tiles};
 use crate::mask::create_full_word;
-
-/// Retrying a prefilter that never pays adds about this fraction to the cost of a long pass.
-const MAX_RETRY_OVERHEAD: f64 = 0.05;
 
 pub struct Worker<'a> {
     kernel: Kernel,
     collectors: &'a [Collector<'a>],
-    /// Starts at 1 and doubles, so that few rows are scanned before the thresholds take effect.
-    block_tiles: usize,
+    schedule: BlockSchedule,
     block_scanner: BlockScanner<'a>,
     checkpoint: &'a dyn Fn(),
     /// Allocated for the first PCA prefix.
@@ -41,7 +38,7 @@ impl<'a> Worker<'a> {
         Self {
             kernel,
             collectors,
-            block_tiles: 1,
+            schedule: BlockSchedule::default(),
             selected_members: None,
             block_scanner,
             checkpoint,
@@ -58,21 +55,29 @@ impl<'a> Worker<'a> {
 
     fn scan_pass(&mut self, pass: &Pass) {
         let mut queries = None;
-        let mut backoff = PrefilterBackoff::default();
-        while let Some(range) = pass.claim_range(self.block_tiles) {
+        loop {
+            let uses_prefilter = pass.prefilter.is_some() && self.schedule.is_prefilter_due();
+            let tile_count = self.schedule.choose_tile_count(uses_prefilter);
+            let Some(range) = pass.claim_range(tile_count) else { break };
             let queries =
                 queries.get_or_insert_with(|| pass.encode_queries(self.kernel, self.collectors));
-            match pass.access {
-                Access::Sequential => self.scan_range(pass, queries, range, &mut backoff),
-                Access::Gather(coverage) => {
-                    self.gather_range(pass, &queries.members, range, coverage)
+            let mut relative_cost = None;
+            match (pass.access, pass.prefilter.filter(|_| uses_prefilter)) {
+                (Access::Gather(coverage), _) => {
+                    self.gather_range(pass, 0, &queries.members, range, coverage)
                 }
+                (_, Some(prefilter)) => {
+                    relative_cost = Some(self.prefilter_range(pass, prefilter, queries, range))
+                }
+                (_, None) => self.scan_range(pass, &queries.members, range),
             }
-            if matches!(pass.access, Access::Gather(Coverage::Sample(_))) {
-                // A sample has few blocks, and each raises the thresholds a lot.
+            self.schedule.record_block(tile_count, relative_cost);
+            // A sample has few blocks, and each raises the thresholds a lot.
+            if matches!(pass.access, Access::Gather(Coverage::Sample(_)))
+                || self.block_scanner.refiner.is_full(queries.members.len())
+            {
                 self.block_scanner.refiner.flush_pairs(&queries.members);
             }
-            self.block_tiles = MAX_BLOCK_TILES.min(2 * self.block_tiles);
             (self.checkpoint)();
         }
         if let Some(queries) = queries {
@@ -80,42 +85,59 @@ impl<'a> Worker<'a> {
         }
     }
 
-    fn scan_range(
+    /// Scans `range` with a prefilter, and returns its cost over that of [`Self::scan_range`].
+    fn prefilter_range(
         &mut self,
         pass: &Pass,
+        prefilter: &Prefilter,
         queries: &EncodedQueries,
         range: Range<usize>,
-        backoff: &mut PrefilterBackoff,
-    ) {
-        let tiles = convert_to_tiles(&range);
-        let mut selections = Vec::with_capacity(pass.groups.len() * tiles.len());
-        for group in &pass.groups {
-            group.get_selection().append_words(tiles.clone(), &mut selections);
+    ) -> f64 {
+        let (tiles, members) = (convert_to_tiles(&range), &queries.members);
+        let (rows, selections) =
+            (BlockRows::Tiles(tiles.clone()), list_selections(&pass.groups, &tiles));
+        let work = self.scan_block(
+            pass.codes,
+            rows,
+            (0, members),
+            queries.prefilter.as_ref(),
+            &selections,
+        );
+        let dimension = pass.codes.frame.dimension();
+        let pairs_per_row = work.pair_count as f64 / range.len() as f64;
+        let cost = estimate_relative_cost(prefilter, dimension, members.len(), pairs_per_row)
+            + work.dense_word_count as f64 / (tiles.len() * members.len()) as f64;
+        cost * TileCost::for_rows(dimension).estimate_cycles(members.len(), 1.0)
+            / pass.bypass.cycles
+    }
+
+    /// Scans `range` from its row codes.
+    fn scan_range(&mut self, pass: &Pass, members: &[EncodedMember], range: Range<usize>) {
+        let (tiles, groups) =
+            (convert_to_tiles(&range), &pass.groups[..pass.bypass.sequential_count]);
+        if !groups.is_empty() {
+            let (members, selections) =
+                (&members[..count_members(groups)], list_selections(groups, &tiles));
+            self.scan_block(pass.codes, BlockRows::Tiles(tiles), (0, members), None, &selections);
         }
-        let rows = BlockRows::Tiles(tiles.clone());
-        let members = &queries.members;
-        let prefilter_queries = queries.prefilter.as_ref().filter(|_| backoff.take_turn());
-        let work = self.scan_block(pass.codes, rows, members, prefilter_queries, &selections);
-        // The first, short blocks have no useful thresholds yet.
-        if let Some(prefilter) = prefilter_queries.and(pass.prefilter)
-            && self.block_tiles == MAX_BLOCK_TILES
-        {
-            let dimension = pass.codes.frame.dimension();
-            let pairs_per_row = work.pair_count as f64 / range.len() as f64;
-            let cost = estimate_relative_cost(prefilter, dimension, members.len(), pairs_per_row)
-                + work.dense_word_count as f64 / (tiles.len() * members.len()) as f64;
-            backoff.record_cost(cost);
+        for group_index in groups.len()..pass.groups.len() {
+            self.gather_range(pass, group_index, members, range.clone(), Coverage::Full);
         }
     }
 
+    /// Scans the rows of `range` that one mask group selects, for the members of that group.
     fn gather_range(
         &mut self,
         pass: &Pass,
+        group_index: usize,
         members: &[EncodedMember],
         range: Range<usize>,
         coverage: Coverage,
     ) {
-        let selection = pass.groups[0].get_selection();
+        let (group, first_member) =
+            (&pass.groups[group_index], count_members(&pass.groups[..group_index]));
+        let (selection, members) =
+            (group.get_selection(), &members[first_member..][..group.members.len()]);
         let mut matches = Vec::new();
         if let Coverage::Sample(sample) = coverage {
             let sampled = sample.list_slots(range).filter(|&slot| selection.contains(slot));
@@ -137,7 +159,7 @@ impl<'a> Worker<'a> {
         // The range was sized for one block on average, but matches may be concentrated.
         let blocks = matches.as_chunks().0.chunks(MAX_BLOCK_TILES).map(BlockRows::Gathered);
         for (rows, selections) in blocks.zip(selections.chunks(MAX_BLOCK_TILES)) {
-            self.scan_block(pass.codes, rows, members, None, selections);
+            self.scan_block(pass.codes, rows, (first_member, members), None, selections);
         }
     }
 
@@ -146,7 +168,7 @@ impl<'a> Worker<'a> {
         &mut self,
         codes: &RowCodes,
         rows: BlockRows,
-        members: &[EncodedMember],
+        (first_member, members): (usize, &[EncodedMember]),
         prefilter_queries: Option<&PrefilterQueries>,
         selections: &[u64],
     ) -> RemainingWork {
@@ -158,7 +180,15 @@ impl<'a> Worker<'a> {
             apply_thresholds(members.iter().map(|member| &member.row_code), &thresholds);
         let fine_queries =
             &apply_thresholds(members.iter().map(|member| &member.fine_code), &thresholds);
-        let block = Block { codes, rows, selections, members, queries: &row_queries, fine_queries };
+        let block = Block {
+            codes,
+            rows,
+            selections,
+            first_member,
+            members,
+            queries: &row_queries,
+            fine_queries,
+        };
         match prefilter_queries {
             None => block_scanner
                 .scan_block(&block, FlatFilter::new(*kernel, &block, None, &row_queries)),
@@ -181,32 +211,18 @@ impl<'a> Worker<'a> {
     }
 }
 
+/// Returns, for each of `groups`, the matching rows of each of `tiles`.
+fn list_selections(groups: &[MaskGroup], tiles: &Range<usize>) -> Vec<u64> {
+    let mut selections = Vec::with_capacity(groups.len() * tiles.len());
+    for group in groups {
+        group.get_selection().append_words(tiles.clone(), &mut selections);
+    }
+    selections
+}
+
 fn apply_thresholds<'a>(
     codes: impl Iterator<Item = &'a QueryCode>,
     thresholds: &[f64],
 ) -> Vec<TileQuery<'a>> {
     codes.zip(thresholds).map(|(code, &threshold)| code.with_threshold(threshold)).collect()
-}
-
-/// Bypasses a prefilter, for exponentially more blocks, while it discards too few rows to pay.
-#[derive(Default)]
-struct PrefilterBackoff {
-    failure_count: u32,
-    blocks_to_skip: usize,
-}
-
-impl PrefilterBackoff {
-    /// Returns whether the next block uses the prefilter.
-    fn take_turn(&mut self) -> bool {
-        let is_due = self.blocks_to_skip == 0;
-        self.blocks_to_skip = self.blocks_to_skip.saturating_sub(1);
-        is_due
-    }
-
-    /// Records the cost of a block with the prefilter over that without it.
-    fn record_cost(&mut self, relative_cost: f64) {
-        self.failure_count = if relative_cost < 1.0 { 0 } else { self.failure_count + 1 };
-        let max_blocks = ((relative_cost - 1.0) / MAX_RETRY_OVERHEAD) as usize;
-        self.blocks_to_skip = max_blocks.min(2usize.saturating_pow(self.failure_count) / 2);
-    }
 }
