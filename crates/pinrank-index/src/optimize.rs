@@ -2,13 +2,11 @@
 
 use std::sync::Arc;
 
-use bytemuck::Zeroable;
-
 use crate::codes::{
     Frame, LinearQuery, NibbleCodes, Precision, Prefilter, PrefixCodes, PrefixQuantizer, RowCodes,
     RunCodes, sample_rows,
 };
-use crate::kernel::{SelectedMembers, TILE_ROWS, TileBuffer, convert_to_tiles};
+use crate::kernel::{TILE_ROWS, TileBuffer, convert_to_tiles};
 use crate::scan::cost::estimate_relative_cost;
 use crate::{Kernel, ScanQuery, ScanTarget, Scanner, SegmentIndex};
 
@@ -107,19 +105,13 @@ pub fn list_survivors(
         }
         Prefilter::Prefix(prefix) => {
             let codes = [prefix.quantizer.encode_query(kernel, query)];
-            let [full_queries, half_queries] = &Precision::ALL
-                .map(|precision| prefix.quantizer.pack_queries(&codes, &[threshold], precision));
-            let mut members = SelectedMembers::zeroed();
+            let queries = prefix.quantizer.pack_queries(&codes, &[threshold], precision);
             for (tile_index, words) in tiles {
-                let [rest, head] =
-                    Precision::ALL.map(|precision| prefix.get_tile(tile_index, precision));
+                let mut tile = prefix.get_full_tile(tile_index);
                 if precision == Precision::Half {
-                    members.select_queries(0..1, |_, _| u64::MAX);
-                    kernel.scan_prefix(head, half_queries, &members, words, &[]);
-                } else {
-                    kernel.select_members(head, half_queries, 0..1, &mut members, &[]);
-                    kernel.scan_prefix(rest, full_queries, &members, words, &[]);
+                    (tile.codes[1], tile.errors) = (&[], prefix.get_half_tile(tile_index).errors);
                 }
+                kernel.scan_prefix(&tile, &queries, &[0], words, [&[]; 2]);
                 words[0] |= prefix.get_unbounded_rows(tile_index);
             }
         }

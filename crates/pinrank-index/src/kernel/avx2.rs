@@ -8,9 +8,9 @@ use std::ops::Range;
 use bytemuck::{cast, cast_ref, cast_slice, cast_slice_mut};
 
 use super::{
-    CodeMatrix, ExactQuery, FINE_QUERY_BITS, InstructionSet, Kernel, KeyLanes, PAIR_LANES,
-    PrefixQueries, PrefixTerms, PrefixTile, QUERY_GROUP, SCORE_LANES, SelectedMembers,
-    TERM_FRACTION_BITS, TILE_ROWS, Tile, TileQuery, portable,
+    CodeMatrix, ExactQuery, FINE_QUERY_BITS, InstructionSet, Kernel, PAIR_LANES, PrefixQueries,
+    PrefixTerms, PrefixTile, QUERY_GROUP, SCORE_LANES, TERM_FRACTION_BITS, TILE_ROWS, Tile,
+    TileQuery, portable,
 };
 use crate::memory::{Line, prefetch_elements};
 
@@ -64,71 +64,71 @@ pub fn scan_tile(tile: Tile, queries: &[TileQuery], words: &mut [u64], upcoming:
 }
 
 #[target_feature(enable = "avx2")]
+pub fn scan_prefix(
+    tile: &PrefixTile<2>,
+    queries: &PrefixQueries,
+    members: &[u32],
+    words: &mut [u64],
+    upcoming: [&[Line]; 2],
+) {
+    upcoming.into_iter().for_each(prefetch_elements);
+    let terms = interleave_terms(tile);
+    for (word, &member) in words.iter_mut().zip(members) {
+        *word = bound_prefix(tile, &terms, queries.get_query(member));
+    }
+}
+
+#[target_feature(enable = "avx2")]
 pub fn select_members(
-    tile: PrefixTile,
+    tile: &PrefixTile<1>,
     queries: &PrefixQueries,
     range: Range<u32>,
-    members: &mut SelectedMembers,
-    upcoming: &[Line],
+    members: &mut Vec<u32>,
+    upcoming: [&[Line]; 1],
 ) {
-    prefetch_elements(upcoming);
-    let terms = &interleave_terms(tile);
-    members.select_queries(range, |index, keys| {
-        add_prefix((tile.codes, terms), queries.get_query(index), keys)
-    });
+    upcoming.into_iter().for_each(prefetch_elements);
+    let terms = interleave_terms(tile);
+    members
+        .extend(range.filter(|&member| bound_prefix(tile, &terms, queries.get_query(member)) != 0));
 }
 
-#[target_feature(enable = "avx2")]
-pub fn scan_prefix(
-    tile: PrefixTile,
-    queries: &PrefixQueries,
-    members: &SelectedMembers,
-    words: &mut [u64],
-    upcoming: &[Line],
-) {
-    prefetch_elements(upcoming);
-    let terms = &interleave_terms(tile);
-    for ((word, &index), &(mut keys)) in words.iter_mut().zip(members.indexes()).zip(&members.keys)
-    {
-        *word = add_prefix((tile.codes, terms), queries.get_query(index), &mut keys);
-    }
-}
-
-/// Adds a tile to `keys`, and returns the rows that then reach the query's threshold.
 #[target_feature(enable = "avx2")]
 #[inline]
-fn add_prefix(
-    (row_codes, row_terms): (&[Line], &[__m256i; TILE_REGISTERS]),
+fn interleave_terms<const RUNS: usize>(tile: &PrefixTile<RUNS>) -> [__m256i; TILE_REGISTERS] {
+    let [biases, errors]: [[__m128i; TILE_REGISTERS]; 2] = cast([*tile.biases, *tile.errors]);
+    array::from_fn(|index| {
+        let errors = _mm256_slli_epi32::<16>(_mm256_cvtepu16_epi32(errors[index]));
+        _mm256_or_si256(_mm256_cvtepu16_epi32(biases[index]), errors)
+    })
+}
+
+#[target_feature(enable = "avx2")]
+#[inline]
+fn bound_prefix<const RUNS: usize>(
+    tile: &PrefixTile<RUNS>,
+    row_terms: &[__m256i; TILE_REGISTERS],
     (terms, codes): (&PrefixTerms, &[i32]),
-    key_lanes: &mut KeyLanes,
 ) -> u64 {
-    let mut keys: [__m256i; TILE_REGISTERS] = cast(*key_lanes);
-    for (key, &row_terms) in keys.iter_mut().zip(row_terms) {
-        let weighted = _mm256_madd_epi16(row_terms, _mm256_set1_epi32(cast(terms.weights)));
-        *key = _mm256_add_epi32(*key, _mm256_srai_epi32::<{ TERM_FRACTION_BITS as i32 }>(weighted));
+    let (mut keys, mut codes) = (*row_terms, codes.iter());
+    for key in &mut keys {
+        let weighted = _mm256_madd_epi16(*key, _mm256_set1_epi32(cast(terms.weights)));
+        *key = _mm256_srai_epi32::<{ TERM_FRACTION_BITS as i32 }>(weighted);
     }
-    for (group, &codes) in cast_slice::<_, [__m256i; TILE_REGISTERS]>(row_codes).iter().zip(codes) {
-        for (key, &rows) in keys.iter_mut().zip(group) {
-            *key = add_products(*key, rows, _mm256_set1_epi32(codes));
+    for run in tile.codes {
+        for (group, &codes) in
+            cast_slice::<_, [__m256i; TILE_REGISTERS]>(run).iter().zip(&mut codes)
+        {
+            for (key, &rows) in keys.iter_mut().zip(group) {
+                *key = add_products(*key, rows, _mm256_set1_epi32(codes));
+            }
         }
     }
-    *key_lanes = cast(keys);
     let mut discarded_rows = 0;
     for (index, key) in keys.into_iter().enumerate() {
         let is_discarded = _mm256_cmpgt_epi32(_mm256_set1_epi32(terms.min_key), key);
         discarded_rows |= (_mm256_movemask_ps(cast(is_discarded)) as u64) << (index * LANES);
     }
     !discarded_rows
-}
-
-#[target_feature(enable = "avx2")]
-#[inline]
-fn interleave_terms(tile: PrefixTile) -> [__m256i; TILE_REGISTERS] {
-    let [low, high]: [&[__m128i; TILE_REGISTERS]; 2] = tile.terms.map(cast_ref);
-    array::from_fn(|index| {
-        let high = _mm256_slli_epi32::<16>(_mm256_cvtepu16_epi32(high[index]));
-        _mm256_or_si256(_mm256_cvtepu16_epi32(low[index]), high)
-    })
 }
 
 #[target_feature(enable = "avx2")]

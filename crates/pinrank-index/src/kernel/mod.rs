@@ -143,32 +143,31 @@ impl Kernel {
         dispatch!(self, scan_tile(tile, queries, words, upcoming))
     }
 
-    /// Sets `members` to those of the queries `range` for which the key of any row of `tile` reaches
-    /// the threshold, and prefetches `upcoming` meanwhile.
-    #[inline(always)]
-    pub(crate) fn select_members(
-        self,
-        tile: PrefixTile,
-        queries: &PrefixQueries,
-        range: Range<u32>,
-        members: &mut SelectedMembers,
-        upcoming: &[Line],
-    ) {
-        dispatch!(self, select_members(tile, queries, range, members, upcoming))
-    }
-
-    /// Adds `tile` to the keys of `members`, sets `words[i]` to the rows that reach the threshold of
-    /// member `i`, and prefetches `upcoming` meanwhile.
+    /// Sets `words[i]` to the rows of `tile` whose key reaches the threshold of query `members[i]`,
+    /// and prefetches `upcoming` meanwhile.
     #[inline(always)]
     pub(crate) fn scan_prefix(
         self,
-        tile: PrefixTile,
+        tile: &PrefixTile<2>,
         queries: &PrefixQueries,
-        members: &SelectedMembers,
+        members: &[u32],
         words: &mut [u64],
-        upcoming: &[Line],
+        upcoming: [&[Line]; 2],
     ) {
         dispatch!(self, scan_prefix(tile, queries, members, words, upcoming))
+    }
+
+    /// Appends to `members` those of the queries `range` for which [`Self::scan_prefix`] would find any row.
+    #[inline(always)]
+    pub(crate) fn select_members(
+        self,
+        tile: &PrefixTile<1>,
+        queries: &PrefixQueries,
+        range: Range<u32>,
+        members: &mut Vec<u32>,
+        upcoming: [&[Line]; 1],
+    ) {
+        dispatch!(self, select_members(tile, queries, range, members, upcoming))
     }
 
     /// Writes the rows at `slots` to `output` in tile order.

@@ -4,9 +4,9 @@ use std::array;
 use std::ops::Range;
 
 use super::{
-    CodeMatrix, ExactQuery, FINE_QUERY_BITS, GROUP_DIMENSIONS, InstructionSet, Kernel, KeyLanes,
-    PAIR_LANES, PrefixQueries, PrefixTerms, PrefixTile, SCORE_LANES, SelectedMembers,
-    TERM_FRACTION_BITS, TILE_ROWS, Tile, TileQuery, TileTerms, write_tile_row,
+    CodeMatrix, ExactQuery, FINE_QUERY_BITS, GROUP_DIMENSIONS, GROUP_LINES, InstructionSet, Kernel,
+    PAIR_LANES, PrefixQueries, PrefixTerms, PrefixTile, SCORE_LANES, TERM_FRACTION_BITS, TILE_ROWS,
+    Tile, TileQuery, TileTerms, write_tile_row,
 };
 use crate::mask::iter_set_bits;
 use crate::memory::{Line, prefetch_elements};
@@ -30,44 +30,45 @@ pub fn scan_tile(tile: Tile, queries: &[TileQuery], words: &mut [u64], upcoming:
     }
 }
 
+pub fn scan_prefix(
+    tile: &PrefixTile<2>,
+    queries: &PrefixQueries,
+    members: &[u32],
+    words: &mut [u64],
+    upcoming: [&[Line]; 2],
+) {
+    upcoming.into_iter().for_each(prefetch_elements);
+    for (word, &member) in words.iter_mut().zip(members) {
+        *word = bound_prefix(tile, queries.get_query(member));
+    }
+}
+
 pub fn select_members(
-    tile: PrefixTile,
+    tile: &PrefixTile<1>,
     queries: &PrefixQueries,
     range: Range<u32>,
-    members: &mut SelectedMembers,
-    upcoming: &[Line],
+    members: &mut Vec<u32>,
+    upcoming: [&[Line]; 1],
 ) {
-    prefetch_elements(upcoming);
-    members.select_queries(range, |index, keys| add_prefix(tile, queries.get_query(index), keys));
+    upcoming.into_iter().for_each(prefetch_elements);
+    members.extend(range.filter(|&member| bound_prefix(tile, queries.get_query(member)) != 0));
 }
 
-pub fn scan_prefix(
-    tile: PrefixTile,
-    queries: &PrefixQueries,
-    members: &SelectedMembers,
-    words: &mut [u64],
-    upcoming: &[Line],
-) {
-    prefetch_elements(upcoming);
-    for ((word, &index), &(mut keys)) in words.iter_mut().zip(members.indexes()).zip(&members.keys)
-    {
-        *word = add_prefix(tile, queries.get_query(index), &mut keys);
-    }
-}
-
-/// Adds a tile to `keys`, and returns the rows that then reach the query's threshold.
-fn add_prefix(
-    tile: PrefixTile,
-    (terms, codes): (&PrefixTerms, &[i32]),
-    keys: &mut KeyLanes,
+fn bound_prefix<const RUNS: usize>(
+    tile: &PrefixTile<RUNS>,
+    (terms, mut codes): (&PrefixTerms, &[i32]),
 ) -> u64 {
-    let dots = multiply_tile(tile.codes, bytemuck::cast_slice(codes));
-    for (row, key) in keys.0.iter_mut().enumerate() {
-        let weight_term =
-            |index: usize| i32::from(tile.terms[index].0[row]) * i32::from(terms.weights[index]);
-        *key += dots[row] + ((weight_term(0) + weight_term(1)) >> TERM_FRACTION_BITS);
+    let [bias_weight, error_weight] = terms.weights.map(i32::from);
+    let mut keys: [i32; TILE_ROWS] = array::from_fn(|row| {
+        let (bias, error) = (i32::from(tile.biases.0[row]), i32::from(tile.errors.0[row]));
+        (bias * bias_weight + error * error_weight) >> TERM_FRACTION_BITS
+    });
+    for run in tile.codes {
+        let dots = multiply_tile(run, bytemuck::cast_slice(codes));
+        keys.iter_mut().zip(dots).for_each(|(key, dot)| *key += dot);
+        codes = &codes[run.len() / GROUP_LINES..];
     }
-    pack_bits(|row| keys.0[row] >= terms.min_key)
+    pack_bits(|row| keys[row] >= terms.min_key)
 }
 
 #[inline(always)]

@@ -1,7 +1,5 @@
 //! The data formats of the integer kernel, which bounds rows from their leading components.
 
-use std::ops::Range;
-
 use bytemuck::{Pod, Zeroable};
 
 use super::TILE_ROWS;
@@ -18,53 +16,20 @@ pub const MAX_SELECTED_QUERIES: usize = 128;
 #[repr(C, align(64))]
 pub struct TermLanes(pub [i16; TILE_ROWS]);
 
-/// Half of the leading components of [`TILE_ROWS`] rows, with one row in each SIMD lane.
+/// The leading components of [`TILE_ROWS`] rows, with one row in each SIMD lane.
 #[derive(Clone, Copy)]
-pub struct PrefixTile<'a> {
-    /// Dimension groups in the format of a [`super::Tile`].
-    pub codes: &'a [Line],
-    pub terms: [&'a TermLanes; 2],
-}
-
-/// One query's key for each row of a tile.
-#[derive(Clone, Copy, Pod, Zeroable)]
-#[repr(C, align(64))]
-pub struct KeyLanes(pub [i32; TILE_ROWS]);
-
-/// The queries that keep a row of a tile after its first half, with the keys to continue from.
-#[derive(Zeroable)]
-pub struct SelectedMembers {
-    pub(super) count: usize,
-    pub(super) indexes: [u32; MAX_SELECTED_QUERIES],
-    pub(super) keys: [KeyLanes; MAX_SELECTED_QUERIES],
-}
-
-impl SelectedMembers {
-    #[inline(always)]
-    pub fn indexes(&self) -> &[u32] {
-        &self.indexes[..self.count]
-    }
-
-    /// Selects the queries of `range` for which `bound_rows`, given keys of zero, returns any row.
-    #[inline(always)]
-    pub fn select_queries(
-        &mut self,
-        range: Range<u32>,
-        bound_rows: impl Fn(u32, &mut KeyLanes) -> u64,
-    ) {
-        self.count = 0;
-        for index in range {
-            (self.indexes[self.count], self.keys[self.count]) = (index, KeyLanes::zeroed());
-            self.count += usize::from(bound_rows(index, &mut self.keys[self.count]) != 0);
-        }
-    }
+pub struct PrefixTile<'a, const RUNS: usize> {
+    /// Runs of dimension groups in the format of a [`super::Tile`].
+    pub codes: [&'a [Line]; RUNS],
+    pub biases: &'a TermLanes,
+    pub errors: &'a TermLanes,
 }
 
 /// The per-query terms of the integer bound.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
 pub struct PrefixTerms {
-    /// The weights of a row's terms.
+    /// The weights of a row's bias and error norm.
     pub weights: [i16; 2],
     /// A row with a lower key is discarded.
     pub min_key: i32,

@@ -1,14 +1,15 @@
-//! Bounds tiles from half of a PCA prefix, and add the other half for the queries that keep a row.
-
-use std::mem;
+//! Bounds tiles from half of a PCA prefix, and again from all of it for the queries that keep a row.
 
 use super::block::TileFilter;
 use super::source::Block;
 use super::survivors::Survivors;
 use crate::Kernel;
 use crate::codes::{Precision, PrefixCodes, PrefixQuery};
-use crate::kernel::{MAX_SELECTED_QUERIES, PrefixQueries, SelectedMembers};
+use crate::kernel::{MAX_SELECTED_QUERIES, PrefixQueries};
 use crate::memory::prefetch_elements;
+
+/// After half precision has kept most members, this many tiles skip it.
+const BYPASSED_TILES: usize = 15;
 
 /// Filters a block of consecutive tiles.
 pub struct PrefixFilter<'a> {
@@ -17,7 +18,8 @@ pub struct PrefixFilter<'a> {
     prefix: &'a PrefixCodes,
     /// The members at each precision.
     queries: [PrefixQueries; 2],
-    members: &'a mut SelectedMembers,
+    members: Vec<u32>,
+    tiles_to_bypass: usize,
 }
 
 impl<'a> PrefixFilter<'a> {
@@ -27,11 +29,11 @@ impl<'a> PrefixFilter<'a> {
         prefix: &'a PrefixCodes,
         queries: &[PrefixQuery],
         thresholds: &[f64],
-        members: &'a mut SelectedMembers,
     ) -> Self {
         let queries = Precision::ALL
             .map(|precision| prefix.quantizer.pack_queries(queries, thresholds, precision));
-        Self { kernel, block, prefix, queries, members }
+        let (members, tiles_to_bypass) = Default::default();
+        Self { kernel, block, prefix, queries, members, tiles_to_bypass }
     }
 }
 
@@ -66,39 +68,39 @@ impl TileFilter for PrefixFilter<'_> {
         let unbounded_rows = prefix.get_unbounded_rows(segment_tile);
         let upcoming_segment_tile = block.locate_tile(upcoming_tile.unwrap_or(tile_index));
         let mut upcoming_head = prefix.prefetch_terms(upcoming_segment_tile, Precision::Half);
-        let mut upcoming_rest_tile = Some(upcoming_segment_tile);
-        let head = prefix.get_tile(segment_tile, Precision::Half);
-        for start in (0..member_count).step_by(MAX_SELECTED_QUERIES) {
-            start_step();
-            let range = start as u32..member_count.min(start + MAX_SELECTED_QUERIES) as u32;
-            kernel.select_members(
-                head,
-                half_queries,
-                range,
-                self.members,
-                mem::take(&mut upcoming_head),
-            );
-            if self.members.indexes().is_empty() {
-                continue;
+
+        self.members.clear();
+        if self.tiles_to_bypass > 0 || unbounded_rows != 0 {
+            self.tiles_to_bypass = self.tiles_to_bypass.saturating_sub(1);
+            self.members.extend(0..member_count as u32);
+            (0..self.step_count()).for_each(|_| start_step());
+        } else {
+            let tile = prefix.get_half_tile(segment_tile);
+            for start in (0..member_count).step_by(MAX_SELECTED_QUERIES) {
+                start_step();
+                let range = start as u32..member_count.min(start + MAX_SELECTED_QUERIES) as u32;
+                let upcoming = [std::mem::take(&mut upcoming_head)];
+                kernel.select_members(&tile, half_queries, range, &mut self.members, upcoming);
             }
-            let words = output.append_members(tile_index, self.members.indexes().iter().copied());
-            let rest = prefix.get_tile(segment_tile, Precision::Full);
-            let upcoming = upcoming_rest_tile
-                .take()
-                .map(|index| prefix.prefetch_terms(index, Precision::Full));
-            kernel.scan_prefix(
-                rest,
-                full_queries,
-                self.members,
-                words,
-                upcoming.unwrap_or_default(),
-            );
-            if unbounded_rows != 0 {
-                words.iter_mut().for_each(|word| *word &= !unbounded_rows);
+            if self.members.is_empty() {
+                return;
+            } else if self.members.len() > member_count / 2 + 1 {
+                self.tiles_to_bypass = BYPASSED_TILES;
             }
         }
+
+        let words = output.append_members(tile_index, self.members.iter().copied());
+        let upcoming =
+            [upcoming_head, prefix.prefetch_terms(upcoming_segment_tile, Precision::Full)];
+        kernel.scan_prefix(
+            &prefix.get_full_tile(segment_tile),
+            full_queries,
+            &self.members,
+            words,
+            upcoming,
+        );
         if unbounded_rows != 0 {
-            output.append_members(tile_index, 0..member_count as u32).fill(unbounded_rows);
+            words.iter_mut().for_each(|word| *word |= unbounded_rows);
         }
     }
 }

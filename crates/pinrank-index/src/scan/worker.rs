@@ -3,8 +3,6 @@
 use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use bytemuck::Zeroable;
-
 use super::MAX_BLOCK_TILES;
 use super::block::{BlockScanner, RemainingWork};
 use super::collector::Collector;
@@ -19,7 +17,7 @@ use super::schedule::BlockSchedule;
 use super::source::{Block, BlockRows};
 use crate::Kernel;
 use crate::codes::{Prefilter, QueryCode, RowCodes};
-use crate::kernel::{SelectedMembers, TILE_ROWS, TileQuery, convert_to_tiles};
+use crate::kernel::{TILE_ROWS, TileQuery, convert_to_tiles};
 use crate::mask::create_full_word;
 
 pub struct Worker<'a> {
@@ -28,21 +26,12 @@ pub struct Worker<'a> {
     schedule: BlockSchedule,
     block_scanner: BlockScanner<'a>,
     checkpoint: &'a dyn Fn(),
-    /// Allocated for the first PCA prefix.
-    selected_members: Option<Box<SelectedMembers>>,
 }
 
 impl<'a> Worker<'a> {
     pub fn new(kernel: Kernel, collectors: &'a [Collector<'a>], checkpoint: &'a dyn Fn()) -> Self {
         let block_scanner = BlockScanner::new(kernel, Refiner::new(kernel, collectors));
-        Self {
-            kernel,
-            collectors,
-            schedule: BlockSchedule::default(),
-            selected_members: None,
-            block_scanner,
-            checkpoint,
-        }
+        Self { kernel, collectors, schedule: BlockSchedule::default(), block_scanner, checkpoint }
     }
 
     /// Takes passes that no thread has started, then helps with the unfinished ones.
@@ -172,7 +161,7 @@ impl<'a> Worker<'a> {
         prefilter_queries: Option<&PrefilterQueries>,
         selections: &[u64],
     ) -> RemainingWork {
-        let Self { kernel, collectors, block_scanner, selected_members, .. } = self;
+        let Self { kernel, collectors, block_scanner, .. } = self;
         let get_threshold =
             |encoded: &EncodedMember| collectors[encoded.member.query_index].get_threshold();
         let thresholds: Vec<f64> = members.iter().map(get_threshold).collect();
@@ -201,12 +190,8 @@ impl<'a> Worker<'a> {
                 let queries = apply_thresholds(codes.iter(), &thresholds);
                 block_scanner.scan_block(&block, RunFilter::new(*kernel, &block, runs, &queries))
             }
-            Some(PrefilterQueries::Prefix(prefix, codes)) => {
-                let selected = selected_members.get_or_insert_with(|| Box::new(Zeroable::zeroed()));
-                let filter =
-                    PrefixFilter::new(*kernel, &block, prefix, codes, &thresholds, selected);
-                block_scanner.scan_block(&block, filter)
-            }
+            Some(PrefilterQueries::Prefix(prefix, codes)) => block_scanner
+                .scan_block(&block, PrefixFilter::new(*kernel, &block, prefix, codes, &thresholds)),
         }
     }
 }

@@ -89,17 +89,19 @@ impl PrefixCodes {
         self.unbounded_rows[tile_index]
     }
 
-    /// Returns what `precision` adds to the keys of a tile.
+    /// Returns a tile at [`Precision::Half`].
     #[inline(always)]
-    pub fn get_tile(&self, tile_index: usize, precision: Precision) -> PrefixTile<'_> {
-        let ([half_errors, biases], codes) = self.head.get_tile(tile_index);
-        match precision {
-            Precision::Half => PrefixTile { codes, terms: [biases, half_errors] },
-            Precision::Full => {
-                let ([errors], codes) = self.rest.get_tile(tile_index);
-                PrefixTile { codes, terms: [half_errors, errors] }
-            }
-        }
+    pub fn get_half_tile(&self, tile_index: usize) -> PrefixTile<'_, 1> {
+        let ([errors, biases], codes) = self.head.get_tile(tile_index);
+        PrefixTile { codes: [codes], biases, errors }
+    }
+
+    /// Returns a tile at [`Precision::Full`].
+    #[inline(always)]
+    pub fn get_full_tile(&self, tile_index: usize) -> PrefixTile<'_, 2> {
+        let ([_, biases], head_codes) = self.head.get_tile(tile_index);
+        let ([errors], rest_codes) = self.rest.get_tile(tile_index);
+        PrefixTile { codes: [head_codes, rest_codes], biases, errors }
     }
 
     /// Prefetches the terms that `precision` adds to a tile, and returns its codes for the kernel to

@@ -140,8 +140,6 @@ impl PrefixQuantizer {
                 min_key: code_sum * i32::from(ZERO_POINT),
             };
         }
-        // The full key continues from the half key: it keeps its bias, and cancels its error term.
-        terms[Precision::Full as usize].weights[0] = -terms[Precision::Half as usize].weights[1];
         // A row's bias and its weight are each rounded by up to a half.
         let rounding_margin = ((MAX_TERM + bias_weight.abs()) / 2.0 + 2.0) / terms_per_score;
         PrefixQuery {
@@ -159,18 +157,14 @@ impl PrefixQuantizer {
         thresholds: &[f64],
         precision: Precision,
     ) -> PrefixQueries {
-        let [full_count, half_count] =
-            Precision::ALL.map(|precision| self.count_axes(precision) / GROUP_DIMENSIONS);
-        let groups =
-            if precision == Precision::Half { 0..half_count } else { half_count..full_count };
         let queries = queries.iter().zip(thresholds).map(|(query, threshold)| {
             let mut terms = query.terms[precision as usize];
             let min_key = (threshold - query.offset) / query.scale;
-            // This quotient, its conversion and the kernel's two shifts each round by less than 1.
-            terms.min_key += min_key.clamp(-MAX_THRESHOLD, MAX_THRESHOLD) as i32 - 4;
-            (terms, &query.codes[groups.start..])
+            // This quotient, its conversion and the kernel's shift each round by less than 1.
+            terms.min_key += min_key.clamp(-MAX_THRESHOLD, MAX_THRESHOLD) as i32 - 3;
+            (terms, query.codes.as_slice())
         });
-        PrefixQueries::new(groups.len(), queries)
+        PrefixQueries::new(self.count_axes(precision) / GROUP_DIMENSIONS, queries)
     }
 
     /// Returns the smallest scale at which the query's codes and weights are in range.

@@ -6,9 +6,10 @@ use std::ops::Range;
 
 use bytemuck::{cast, cast_mut, cast_ref, cast_slice, cast_slice_mut};
 
+use super::LANES;
 use crate::kernel::{
     GROUP_LINES, MAX_SELECTED_QUERIES, PrefixQueries, PrefixTerms, PrefixTile, QUERY_GROUP,
-    SelectedMembers, TERM_FRACTION_BITS, Tile, TileQuery,
+    TERM_FRACTION_BITS, Tile, TileQuery,
 };
 use crate::memory::{Line, prefetch_element};
 
@@ -101,7 +102,7 @@ fn scan_lines<const LINES: usize>(
             codes[index] = cast_slice(queries[index].codes);
             dots[index] = [_mm512_set1_epi32(queries[index].terms.initial_dot); GROUP_LINES];
         }
-        add_products::<LINES, COUNT, PREFETCHES>(&mut dots, groups, codes, prefetcher);
+        add_products::<LINES, COUNT, PREFETCHES>(&mut dots, groups, &mut codes, prefetcher);
         for ((query, dots), masks) in queries.iter().zip(&dots).zip(&mut masks[start..][..COUNT]) {
             for line in 0..GROUP_LINES {
                 let key = _mm512_mul_ps(biases[line], _mm512_set1_ps(query.terms.bias_weight));
@@ -116,46 +117,17 @@ fn scan_lines<const LINES: usize>(
 }
 
 #[target_feature(enable = "avx512bw,avx512vnni")]
-pub fn select_members(
-    tile: PrefixTile,
-    queries: &PrefixQueries,
-    range: Range<u32>,
-    members: &mut SelectedMembers,
-    upcoming: &[Line],
-) {
-    let mut tile = PrefixLanes::new(tile, upcoming, range.len());
-    let (mut queries, mut member_count) = (queries.iter_queries(range.start), 0);
-    for_each_query_group!(range.len(), |start| {
-        let mut keys = [[_mm512_setzero_si512(); GROUP_LINES]; COUNT];
-        let min_keys = tile.add_to_keys::<COUNT, PREFETCHES>(&mut keys, &mut queries);
-        for index in 0..COUNT {
-            let [first, second, third, fourth] = keys[index];
-            let max_keys =
-                _mm512_max_epi32(_mm512_max_epi32(first, second), _mm512_max_epi32(third, fourth));
-            // Writing every query avoids an unpredictable branch, and the remainder a bounds check.
-            let output_index = member_count % MAX_SELECTED_QUERIES;
-            members.indexes[output_index] = range.start + (start + index) as u32;
-            members.keys[output_index] = cast(keys[index]);
-            let mask = _mm512_cmpge_epi32_mask(max_keys, _mm512_set1_epi32(*min_keys[index]));
-            member_count += usize::from(mask != 0);
-        }
-    });
-    members.count = member_count;
-}
-
-#[target_feature(enable = "avx512bw,avx512vnni")]
 pub fn scan_prefix(
-    tile: PrefixTile,
+    tile: &PrefixTile<2>,
     queries: &PrefixQueries,
-    members: &SelectedMembers,
+    members: &[u32],
     words: &mut [u64],
-    upcoming: &[Line],
+    upcoming: [&[Line]; 2],
 ) {
-    let mut tile = PrefixLanes::new(tile, upcoming, members.count);
-    for_each_query_group!(members.count, |start| {
-        let group = members.indexes[start..][..COUNT].iter().map(|&index| queries.get_query(index));
-        let mut keys: [TileLanes; COUNT] = cast_slice(&members.keys[start..][..COUNT])[0];
-        let min_keys = tile.add_to_keys::<COUNT, PREFETCHES>(&mut keys, group);
+    let mut tile = PrefixLanes::new(tile, upcoming, members.len());
+    for_each_query_group!(members.len(), |start| {
+        let group = members[start..][..COUNT].iter().map(|&member| queries.get_query(member));
+        let (keys, min_keys) = tile.compute_keys::<COUNT, PREFETCHES>(group);
         for (index, word) in words[start..][..COUNT].iter_mut().enumerate() {
             for (mask, key) in cast_mut::<_, [u16; GROUP_LINES]>(word).iter_mut().zip(keys[index]) {
                 *mask = _mm512_cmpge_epi32_mask(key, _mm512_set1_epi32(*min_keys[index]));
@@ -164,68 +136,98 @@ pub fn scan_prefix(
     });
 }
 
+#[target_feature(enable = "avx512bw,avx512vl,avx512vnni,popcnt")]
+pub fn select_members(
+    tile: &PrefixTile<1>,
+    queries: &PrefixQueries,
+    range: Range<u32>,
+    members: &mut Vec<u32>,
+    upcoming: [&[Line]; 1],
+) {
+    let mut tile = PrefixLanes::new(tile, upcoming, range.len());
+    let (mut queries, mut masks) = (queries.iter_queries(range.start), [0; MAX_SELECTED_QUERIES]);
+    for_each_query_group!(range.len(), |start| {
+        let (keys, min_keys) = tile.compute_keys::<COUNT, PREFETCHES>(&mut queries);
+        for (index, mask) in masks[start..][..COUNT].iter_mut().enumerate() {
+            let [first, second, third, fourth] = keys[index];
+            let max_keys =
+                _mm512_max_epi32(_mm512_max_epi32(first, second), _mm512_max_epi32(third, fourth));
+            *mask = _mm512_cmpge_epi32_mask(max_keys, _mm512_set1_epi32(*min_keys[index]));
+        }
+    });
+    let lane_indexes: __m512i = cast(array::from_fn::<u32, LANES, _>(|lane| lane as u32));
+    for (start, &masks) in range.step_by(LANES).zip(masks.as_chunks::<LANES>().0) {
+        let selected = _mm256_test_epi16_mask(cast(masks), cast(masks));
+        let indexes = _mm512_add_epi32(lane_indexes, _mm512_set1_epi32(start as i32));
+        let member_count = members.len() + selected.count_ones() as usize;
+        members.extend(cast::<_, [u32; LANES]>(_mm512_mask_compress_epi32(
+            indexes, selected, indexes,
+        )));
+        members.truncate(member_count);
+    }
+}
+
 /// A [`PrefixTile`] in register format.
-struct PrefixLanes<'a> {
-    groups: &'a [TileLanes],
-    prefetcher: Prefetcher<'a>,
-    /// Each row's two terms.
+struct PrefixLanes<'a, const RUNS: usize> {
+    runs: [&'a [TileLanes]; RUNS],
+    prefetchers: [Prefetcher<'a>; RUNS],
+    /// Each row's bias and error norm.
     terms: TileLanes,
 }
 
-impl<'a> PrefixLanes<'a> {
+impl<'a, const RUNS: usize> PrefixLanes<'a, RUNS> {
     #[target_feature(enable = "avx512f")]
     #[inline]
-    fn new(tile: PrefixTile<'a>, upcoming: &'a [Line], query_count: usize) -> Self {
-        let [low, high]: [&[__m256i; GROUP_LINES]; 2] = tile.terms.map(cast_ref);
+    fn new(tile: &PrefixTile<'a, RUNS>, upcoming: [&'a [Line]; RUNS], query_count: usize) -> Self {
+        let [biases, errors]: [[__m256i; GROUP_LINES]; 2] = cast([*tile.biases, *tile.errors]);
         let terms = array::from_fn(|line| {
-            let high = _mm512_slli_epi32::<16>(_mm512_cvtepu16_epi32(high[line]));
-            _mm512_or_si512(_mm512_cvtepu16_epi32(low[line]), high)
+            let errors = _mm512_slli_epi32::<16>(_mm512_cvtepu16_epi32(errors[line]));
+            _mm512_or_si512(_mm512_cvtepu16_epi32(biases[line]), errors)
         });
-        let groups: &[TileLanes] = cast_slice(tile.codes);
-        Self { groups, prefetcher: Prefetcher::new(upcoming, groups.len(), query_count), terms }
+        let runs: [&[TileLanes]; RUNS] = tile.codes.map(cast_slice);
+        let prefetchers =
+            array::from_fn(|run| Prefetcher::new(upcoming[run], runs[run].len(), query_count));
+        Self { runs, prefetchers, terms }
     }
 
-    /// Adds the tile to the `keys` of the next `COUNT` of `queries`, and returns their thresholds.
+    /// Returns the keys of the next `COUNT` of `queries`, and their thresholds.
     #[target_feature(enable = "avx512bw,avx512vnni")]
     #[inline]
-    fn add_to_keys<'q, const COUNT: usize, const PREFETCHES: usize>(
+    fn compute_keys<'q, const COUNT: usize, const PREFETCHES: usize>(
         &mut self,
-        keys: &mut [TileLanes; COUNT],
         mut queries: impl Iterator<Item = (&'q PrefixTerms, &'q [i32])>,
-    ) -> [&'q i32; COUNT] {
+    ) -> ([TileLanes; COUNT], [&'q i32; COUNT]) {
         let mut codes: [&[i32]; COUNT] = [&[]; COUNT];
-        let mut min_keys = [&0; COUNT];
+        let (mut keys, mut min_keys) = ([self.terms; COUNT], [&0; COUNT]);
         for index in 0..COUNT {
             let (terms, query_codes) = queries.next().expect("a group has COUNT queries");
             (codes[index], min_keys[index]) = (query_codes, &terms.min_key);
             let weights = _mm512_set1_epi32(cast(terms.weights));
-            for (key, &terms) in keys[index].iter_mut().zip(&self.terms) {
-                let weighted = _mm512_madd_epi16(terms, weights);
-                *key = _mm512_add_epi32(*key, _mm512_srai_epi32::<TERM_FRACTION_BITS>(weighted));
+            for key in &mut keys[index] {
+                *key = _mm512_srai_epi32::<TERM_FRACTION_BITS>(_mm512_madd_epi16(*key, weights));
             }
         }
-        add_products::<GROUP_LINES, COUNT, PREFETCHES>(
-            keys,
-            self.groups,
-            codes,
-            &mut self.prefetcher,
-        );
-        min_keys
+        for (groups, prefetcher) in self.runs.iter().zip(&mut self.prefetchers) {
+            add_products::<GROUP_LINES, COUNT, PREFETCHES>(
+                &mut keys, groups, &mut codes, prefetcher,
+            );
+        }
+        (keys, min_keys)
     }
 }
 
-/// Adds the products of `groups` and of each query's `codes` to its `sums`.
+/// Adds the products of `groups` and of the next words of each query's `codes` to its `sums`.
 #[target_feature(enable = "avx512bw,avx512vnni")]
 #[inline]
 fn add_products<const LINES: usize, const COUNT: usize, const PREFETCHES: usize>(
     sums: &mut [TileLanes; COUNT],
     groups: &[[__m512i; LINES]],
-    codes: [&[i32]; COUNT],
+    codes: &mut [&[i32]; COUNT],
     prefetcher: &mut Prefetcher,
 ) {
     let mut words: [&[i32]; COUNT] = [&[]; COUNT];
     for index in 0..COUNT {
-        words[index] = &codes[index][..groups.len()];
+        (words[index], codes[index]) = codes[index].split_at(groups.len());
     }
     // Without lines to prefetch, the loop repeats one that is in the cache.
     let (upcoming, step) = match prefetcher.bytes {
@@ -241,7 +243,7 @@ fn add_products<const LINES: usize, const COUNT: usize, const PREFETCHES: usize>
         }
         let group = unpack_group(group);
         for (sums, words) in sums.iter_mut().zip(words) {
-            // SAFETY: Slicing above gave each query one word for each of `groups`.
+            // SAFETY: `split_at` gave each query one word for each of `groups`.
             let word = _mm512_set1_epi32(unsafe { *words.get_unchecked(group_index) });
             for (sum, &rows) in sums.iter_mut().zip(&group) {
                 *sum = _mm512_dpbusd_epi32(*sum, rows, word);
