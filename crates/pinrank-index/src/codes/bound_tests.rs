@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use pinrank_core::{Metric, compute_score};
 use rand::prelude::*;
+use rayon::prelude::*;
 
 use self::vectors::{Distribution, METRICS};
 use super::*;
@@ -15,9 +16,9 @@ use crate::optimize::list_survivors;
 
 #[test]
 fn no_code_discards_a_row_at_its_own_score() {
-    let rng = &mut StdRng::seed_from_u64(0);
-    for metric in METRICS {
-        for distribution in Distribution::ALL {
+    Distribution::ALL.into_par_iter().enumerate().for_each(|(seed, distribution)| {
+        let rng = &mut StdRng::seed_from_u64(seed as u64);
+        for metric in METRICS {
             for dimension in [1, 2, 5, 16, 17, 50] {
                 let rows = distribution.generate_vectors(rng, metric, dimension, TILE_ROWS);
                 let mut queries = rows[..10].to_vec();
@@ -37,7 +38,7 @@ fn no_code_discards_a_row_at_its_own_score() {
                 check_bounds(metric, &rows, &queries);
             }
         }
-    }
+    });
 }
 
 fn check_bounds(metric: Metric, rows: &[Vec<f32>], queries: &[Vec<f32>]) {

@@ -27,9 +27,18 @@ struct Point {
 impl RowOrder {
     /// Orders rows by their leading `codes`: it splits them along their principal axis, between two
     /// tiles and close to their mean, until each part is one tile.
-    pub fn cluster_rows(codes: impl Iterator<Item = [u8; CLUSTER_DIMENSIONS]>) -> Self {
-        let create_point = |(position, codes)| Point { codes, position, component: 0 };
-        let mut points: Vec<Point> = (0..).zip(codes).map(create_point).collect();
+    /// A row has one code for each of `scales`.
+    pub fn cluster_rows(codes: &[u8], scales: &[f64]) -> Self {
+        // Codes with a scale for each axis would give the minor axes the weight of the major ones.
+        let max_scale = scales.iter().copied().fold(0.0, f64::max);
+        let weights: [u16; CLUSTER_DIMENSIONS] =
+            array::from_fn(|axis| (256.0 * scales[axis] / max_scale) as u16);
+        let create_point = |(position, row): (u32, &[u8])| {
+            let codes = array::from_fn(|axis| (u16::from(row[axis]) * weights[axis] / 256) as u8);
+            Point { codes, position, component: 0 }
+        };
+        let mut points: Vec<Point> =
+            (0..).zip(codes.chunks(scales.len())).map(create_point).collect();
         let mut parts = vec![points.as_mut_slice()];
         while let Some(part) = parts.pop() {
             if part.len() > TILE_ROWS {

@@ -51,8 +51,7 @@ impl PrefixCodes {
                 );
             },
         );
-        let leading_codes = row_codes.chunks(length).filter_map(|row| row.first_chunk().copied());
-        let order = clusters_rows.then(|| RowOrder::cluster_rows(leading_codes));
+        let order = clusters_rows.then(|| RowOrder::cluster_rows(&row_codes, &quantizer.scales));
 
         let tile_count = row_count.div_ceil(TILE_ROWS);
         let mut head = Plane::new(tile_count, head_length);

@@ -21,7 +21,7 @@ const CODE_HEADROOM: f64 = 1.15;
 pub struct PrefixQuantizer {
     pub(super) basis: Basis,
     /// The value of the row code 1, for each axis.
-    scales: Vec<f64>,
+    pub(super) scales: Vec<f64>,
     bias_unit: f64,
     error_unit: f64,
     /// The weight of the squared norm of a row's codes in its squared error norm.
