@@ -3,8 +3,9 @@
 ## Problem
 
 Each crate had its own simulations, but nothing checked what clients of a whole cluster see while
-machines fail. This audit was done by a model that did not write the server. docs/guarantees.md has
-the guarantees, the method and the fault table. The binaries were built at commit e49444b plus the recorder.
+machines fail. This audit was done by a model that did not write the server. docs/fault-tests.md has
+the method and the latest results. The first audit ran commit e49444b plus the recorder; its fault table is in
+docs/guarantees.md at commit 86447c0.
 
 ## What was checked, and how
 
@@ -62,6 +63,50 @@ No wrong answer and no lost commit was found.
 ## The repeat
 
 The recorder and checker ran again on commit ed7e1a4 under random faults, and found no violation and no
-failed request (docs/guarantees.md). The fault schedule had begun before the servers were started, so the
+failed request. The fault schedule had begun before the servers were started, so the
 load covers 1,096 of its 1,200 s. Later commits, among them the coordinator's hedging limits and the choice of a
 group for small files, were checked only by the fault suite on one machine.
+
+## Second audit
+
+Leases, replica confirmation, repair, node identities and search hedging had changed, so another model that wrote
+none of it repeated the fault matrix, at commit 1144d50. Three gaps of the first audit were closed:
+
+- Two clients renew leases of 5 s, which is shorter than a fault. None was lost early in 2,873 renewals.
+- Takedowns lasted for the whole run, and every blob was read back after it.
+- All clients ran on one machine, so no check compares two clocks.
+
+No wrong answer and no lost commit was found. Longest wait of a read / a write in seconds, from one trial each; the
+first audit had 16 machines:
+
+| Fault | First audit | Second audit |
+| --- | --- | --- |
+| Coordinator paused | 2.3 / 3.4 | 0.4 / 3.2 |
+| Slow disk under the etcd leader | 8.5 / 6.7 | 3.5 / 3.5 |
+| The etcd leader cannot send | 1.6 / 1.6 | **8.4 / 8.7** |
+
+### An outage of 8.7 s after an election
+
+Both coordinators logged that reads timed out on the healthy members. To separate etcd from our client, the leader was
+paused 13 times under load, while `etcdctl` probed both survivors. Every time, exactly one of them answered no read for
+about 8 s, although a delete on the same member worked again within 3 s. That matches etcd's issue 9566: a read index
+request that is dropped at a leader change blocks all reads of that member until it times out. Hedging hides one
+such member, which is why the first audit missed it. We infer that both were blocked in the long outage; that did not
+recur in the 13 trials.
+
+### Staleness between machines
+
+A load test reported stale reads between the writer's machine and the editors', which vanished with a tolerance of
+150 ms instead of 100. Within a process, that check is exact. Between machines it assumes a bound on the clocks' offset
+that nothing measures, and an offset estimated from the same reads cannot be told from real staleness. With readers
+and writers in one process and no tolerance, none of 248,792 searches was stale.
+
+### Review
+
+The changes since 86447c0 were read for protocol races, unsound `unsafe` and weakened tests, and the integer bound of
+the PCA prefix was derived again. Nothing wrong was found. Two suspicions were tested through a stock Flight client:
+
+| Suspicion | Test | Result |
+| --- | --- | --- |
+| The page header check refuses a legal column, or columns that return with the hits are misplaced | 19 column types with nulls, added columns and compaction; 285 searches | All equal to the input |
+| Integer keys discard an outlier or a tie | 8,040 queries on integer vectors of 16 to 1,024 dimensions, against NumPy | All IDs and scores equal |
