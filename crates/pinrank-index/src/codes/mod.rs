@@ -52,6 +52,8 @@ fn compute_dot(left: &[f64], right: &[f64]) -> f64 {
             sums[lane] += left[lane] * right[lane];
         }
     }
+    // Otherwise the compiler splits the loop above into the narrow registers of this reduction.
+    let mut sums = std::hint::black_box(sums);
     for width in [8, 4, 2, 1] {
         for lane in 0..width {
             sums[lane] += sums[lane + width];

@@ -67,12 +67,16 @@ impl CodeFormat {
         scale: f32,
         scratch: &mut [f64],
     ) -> SquaredNorms {
-        for (output, &code) in scratch.iter_mut().zip(codes) {
-            *output = f64::from(i32::from(code) - i32::from(self.zero_point)) * f64::from(scale);
+        let (scale, mut squared_codes) = (f64::from(scale), 0);
+        for (error, (value, &code)) in scratch.iter_mut().zip(values.iter().zip(codes)) {
+            let code = i32::from(code) - i32::from(self.zero_point);
+            *error = f64::from(code) * scale - value;
+            squared_codes += code * code;
         }
-        let row = compute_dot(scratch, scratch);
-        scratch.iter_mut().zip(values).for_each(|(output, value)| *output -= value);
-        SquaredNorms { row, error: compute_dot(scratch, scratch) }
+        SquaredNorms {
+            row: f64::from(squared_codes) * scale * scale,
+            error: compute_dot(scratch, scratch),
+        }
     }
 
     /// Returns a row's error norm in `error_unit`s.

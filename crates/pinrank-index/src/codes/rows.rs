@@ -8,7 +8,7 @@ use super::quantize::{CodeFormat, INT8_RELATIVE_ERROR, ZERO_POINT, quantize_row}
 use super::terms::{Precision, RowTerms, TERM_LINES_PER_TILE, unpack_terms};
 use super::{Frame, LinearQuery, QueryCode, RowOrder};
 use crate::kernel::{CodeMatrix, Kernel, TILE_ROWS, Tile, TileBuffer, TileSlots, is_whole_tile};
-use crate::memory::{LINE_BYTES, Line, allocate_zeroed, prefetch_element};
+use crate::memory::{LINE_BYTES, Line, allocate_zeroed, prefetch_element, prefetch_elements};
 
 const FINE_FORMAT: CodeFormat = CodeFormat {
     zero_point: ZERO_POINT,
@@ -172,7 +172,9 @@ fn encode_rows(frame: &Frame, vectors: &[f32], lines: &mut [Line], terms: &mut [
     let (mut nibbles, mut fine_error) = (vec![0; dimension], 0.0);
     let [full, half] = Precision::ALL.map(|precision| get_format(precision, dimension));
     let outputs = lines.chunks_exact_mut(dimension.div_ceil(LINE_BYTES)).zip(terms);
+    let mut upcoming_rows = vectors.chunks_exact(dimension).skip(2);
     for (row, (lines, terms)) in vectors.chunks_exact(dimension).zip(outputs) {
+        prefetch_elements(upcoming_rows.next().unwrap_or_default());
         let codes: &mut [u8] = bytemuck::cast_slice_mut(lines);
         let bias = frame.transform_row(row, &mut residual);
         let scale = quantize_row(&residual, codes);
