@@ -1,5 +1,6 @@
 //! Calls over real loopback sockets.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -48,6 +49,21 @@ async fn concurrent_calls_receive_their_own_replies() {
     .await;
     let outcome = client.call(&server.address, &Double(u32::MAX), TIMEOUT).await;
     assert_eq!(outcome, Err(Error::invalid_argument("overflow")));
+}
+
+#[tokio::test]
+async fn local_router_serves_only_its_address_and_only_while_it_exists() {
+    let [local, remote] = [(); 2].map(|()| start_server(Router::new()));
+    let (router, client) = (Arc::new(create_router()), create_client());
+    client.set_local_router(&local.address, &router);
+    let call = async |address: &str, value| {
+        client.call(address, &Double(value), TIMEOUT).await.map_err(|error| error.code)
+    };
+    assert_eq!(call(&local.address, 2).await, Ok(4));
+    assert_eq!(call(&local.address, u32::MAX).await, Err(ErrorCode::InvalidArgument));
+    assert_eq!(call(&remote.address, 2).await, Err(ErrorCode::Unavailable));
+    drop(router);
+    assert_eq!(call(&local.address, 2).await, Err(ErrorCode::Unavailable));
 }
 
 #[tokio::test]

@@ -54,6 +54,7 @@ pub struct RemainingWork {
 pub struct BlockScanner<'a> {
     kernel: Kernel,
     pub refiner: Refiner<'a>,
+    checkpoint: &'a dyn Fn(),
     /// The survivors of the current strip.
     survivors: Survivors,
     /// The pairs that survived a prefilter and await the bound from the row codes.
@@ -65,11 +66,12 @@ pub struct BlockScanner<'a> {
 }
 
 impl<'a> BlockScanner<'a> {
-    pub fn new(kernel: Kernel, refiner: Refiner<'a>) -> Self {
+    pub fn new(kernel: Kernel, refiner: Refiner<'a>, checkpoint: &'a dyn Fn()) -> Self {
         let (prefiltered_pairs, pairs, surviving_slots) = Default::default();
         Self {
             kernel,
             refiner,
+            checkpoint,
             survivors: Survivors::new(kernel),
             prefiltered_pairs,
             pairs,
@@ -87,6 +89,7 @@ impl<'a> BlockScanner<'a> {
         let (is_prefiltered, mut work) = (!filter.reads_row_codes(), RemainingWork::default());
         self.survivors.clear_slots();
         for strip in tiles.chunks((STRIP_WORDS / block.members.len()).clamp(1, MAX_STRIP_TILES)) {
+            (self.checkpoint)();
             self.kernel.vectorize(
                 #[inline(always)]
                 |_| self.filter_strip(block, &mut filter, strip, &mut upcoming_tiles),

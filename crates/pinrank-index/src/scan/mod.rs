@@ -65,7 +65,7 @@ impl Scanner {
         Self { pool, kernel, checkpoint: Box::new(|| ()) }
     }
 
-    /// Has each thread call `checkpoint` between blocks of rows. It may block to pause the scan.
+    /// Has each thread call `checkpoint` between strips of rows. It may block to pause the scan.
     pub fn with_checkpoint(self, checkpoint: impl Fn() + Send + Sync + 'static) -> Self {
         Self { checkpoint: Box::new(checkpoint), ..self }
     }

@@ -25,13 +25,12 @@ pub struct Worker<'a> {
     collectors: &'a [Collector<'a>],
     schedule: BlockSchedule,
     block_scanner: BlockScanner<'a>,
-    checkpoint: &'a dyn Fn(),
 }
 
 impl<'a> Worker<'a> {
     pub fn new(kernel: Kernel, collectors: &'a [Collector<'a>], checkpoint: &'a dyn Fn()) -> Self {
-        let block_scanner = BlockScanner::new(kernel, Refiner::new(kernel, collectors));
-        Self { kernel, collectors, schedule: BlockSchedule::default(), block_scanner, checkpoint }
+        let block_scanner = BlockScanner::new(kernel, Refiner::new(kernel, collectors), checkpoint);
+        Self { kernel, collectors, schedule: BlockSchedule::default(), block_scanner }
     }
 
     /// Takes passes that no thread has started, then helps with the unfinished ones.
@@ -67,7 +66,6 @@ impl<'a> Worker<'a> {
             {
                 self.block_scanner.refiner.flush_pairs(&queries.members);
             }
-            (self.checkpoint)();
         }
         if let Some(queries) = queries {
             self.block_scanner.refiner.flush_pairs(&queries.members);

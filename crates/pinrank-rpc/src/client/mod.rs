@@ -5,20 +5,23 @@ mod dialer;
 
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::RwLock;
 use pinrank_core::{Error, ErrorCode, Result};
 use tokio::time::{Instant, sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
 
 use self::connection::Connection;
 use self::dialer::Dialer;
-use crate::frame::{MAX_FRAME_BYTES, check_frame_length, decode_message, encode_message};
+use crate::frame::{
+    Frame, MAX_FRAME_BYTES, check_frame_length, decode_message, encode_error, encode_message,
+};
 use crate::server::Ping;
 use crate::tls::HTTP2_PROTOCOL;
-use crate::{ClientTls, Request, Stream};
+use crate::{ClientTls, Request, Router, Stream};
 
 /// A peer that is silent for this long loses its connections. After a partition, a new connection
 /// recovers sooner than TCP's retransmission backoff.
@@ -36,6 +39,8 @@ pub struct RpcClient {
 struct Pool {
     dialer: Arc<Dialer>,
     peers: RwLock<HashMap<String, Arc<Peer>>>,
+    /// The address of this process, and its handlers that are called without a connection.
+    local_routes: OnceLock<(String, Weak<Router>)>,
 }
 
 #[derive(Default)]
@@ -49,7 +54,19 @@ impl RpcClient {
     /// Creates a client that presents `token`, and uses TLS if `tls` is given.
     pub fn new(token: String, tls: Option<ClientTls>) -> Self {
         let dialer = Arc::new(Dialer { token, tls });
-        Self { pool: Arc::new(Pool { dialer, peers: RwLock::default() }) }
+        Self {
+            pool: Arc::new(Pool {
+                dialer,
+                peers: RwLock::default(),
+                local_routes: OnceLock::new(),
+            }),
+        }
+    }
+
+    /// Serves this client's calls to `address` directly, if `router` still exists and has their
+    /// method. That saves copies and thread switches. Only the first call has an effect.
+    pub fn set_local_router(&self, address: &str, router: &Arc<Router>) {
+        self.pool.local_routes.get_or_init(|| (address.to_owned(), Arc::downgrade(router)));
     }
 
     /// Calls the node at `address` (`host:port`). A timeout or a broken connection gives
@@ -73,8 +90,7 @@ impl RpcClient {
     ) -> Result<(R::Response, Bytes)> {
         let message = encode_message(&(R::METHOD, request))?;
         check_frame_length(message.len() + payload.len(), MAX_FRAME_BYTES)?;
-        let connection = self.get_connection(address, R::IS_BULK);
-        let reply = timeout(call_timeout, connection.call(message, payload))
+        let reply = timeout(call_timeout, self.send_request(address, R::IS_BULK, message, payload))
             .await
             .unwrap_or_else(|_| {
                 Err(Error::unavailable(format!("no reply within {call_timeout:?}")))
@@ -116,6 +132,26 @@ impl RpcClient {
         if !peer.is_suspect.swap(true, Ordering::Relaxed) {
             tokio::spawn(probe_peer(Arc::downgrade(&self.pool), address.to_owned(), peer));
         }
+    }
+
+    async fn send_request(
+        &self,
+        address: &str,
+        is_bulk: bool,
+        message: Bytes,
+        payload: Bytes,
+    ) -> Result<Frame> {
+        let local_routes = self.pool.local_routes.get().filter(|routes| routes.0 == address);
+        let local_call =
+            local_routes.and_then(|(_, router)| router.upgrade()?.call_handler(&message, &payload));
+        let Some(call) = local_call else {
+            return self.get_connection(address, is_bulk).call(message, payload).await;
+        };
+        let (message, payload) = AbortOnDropHandle::new(tokio::spawn(call))
+            .await
+            .map_err(Error::internal)?
+            .unwrap_or_else(|error| (encode_error(error), Bytes::new()));
+        Ok(Frame { message, payload, ..Frame::default() })
     }
 
     fn get_peer(&self, address: &str) -> Arc<Peer> {

@@ -75,6 +75,13 @@ impl Router {
         assert!(previous.is_none(), "method {} has two handlers", R::METHOD);
     }
 
+    /// Runs the handler of an encoded request from this process, if there is one.
+    pub(crate) fn call_handler(&self, message: &[u8], payload: &Bytes) -> Option<ReplyFuture> {
+        let (method, body) = postcard::take_from_bytes::<&str>(message).ok()?;
+        let (_, handler) = self.methods.get(method)?;
+        handler(body, payload.clone()).ok()
+    }
+
     /// Adds a service that takes over each connection that a token with `role` opens to `name`.
     pub fn add_stream_service<F>(
         &mut self,

@@ -54,6 +54,8 @@ pub struct Node {
     /// The Flight and HTTP servers, which end after `shutdown` once their calls have ended.
     client_servers: JoinSet<()>,
     _background_tasks: JoinSet<()>,
+    /// The handlers that the node's own coordinator calls directly.
+    _local_router: Arc<Router>,
 }
 
 impl Node {
@@ -89,7 +91,7 @@ impl Node {
             let (secret, clock) = (authenticator.secret().clone(), tables.clock().clone());
             fetch::add_routes(&mut router, storage.clone(), secret, clock);
         }
-        let mut search = None;
+        let (mut search, mut local_router) = (None, Router::new());
         if config.roles.search {
             let node = SearchNode::start(
                 tables.clone(),
@@ -98,8 +100,11 @@ impl Node {
                 config.search.clone(),
             )
             .await?;
+            node.add_routes(&mut local_router);
             search.insert(node).add_routes(&mut router);
         }
+        let local_router = Arc::new(local_router);
+        context.rpc_client.set_local_router(&membership.local_node().address, &local_router);
         let shutdown = CancellationToken::new();
         let readiness =
             Readiness { membership: membership.clone(), search, shutdown: shutdown.clone() };
@@ -133,6 +138,7 @@ impl Node {
             shutdown,
             client_servers,
             _background_tasks: background_tasks,
+            _local_router: local_router,
         })
     }
 

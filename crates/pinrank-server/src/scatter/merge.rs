@@ -116,6 +116,12 @@ impl MergedHits {
         let mut lists: BinaryHeap<_> =
             self.replies.iter().enumerate().filter_map(open_list).collect();
         let (start, mut last_id) = (self.ids.len(), None);
+        if let [list] = lists.as_slice()
+            && !self.replies[list.reply_index].segments.contains(&None)
+        {
+            self.copy_list(list);
+            lists.clear();
+        }
         while self.ids.len() - start < self.k
             && let Some(mut list) = lists.peek_mut()
         {
@@ -137,6 +143,17 @@ impl MergedHits {
             }
         }
         self.row_ranges.push(start..self.ids.len());
+    }
+
+    /// Appends the rows of a query that has only one list.
+    fn copy_list(&mut self, ListRemainder { reply_index, hit_indexes, .. }: &ListRemainder) {
+        let (lists, indexes) =
+            (&self.replies[*reply_index].output.hit_lists, hit_indexes.clone().take(self.k));
+        self.scores.extend(indexes.clone().map(|index| lists.get_hit(index).score));
+        self.ids.extend(indexes.clone().map(|index| lists.get_hit(index).id));
+        if let Some(origins) = &mut self.origins {
+            origins.extend(indexes.map(|index| (*reply_index, index)));
+        }
     }
 
     /// Returns the score and ID of a query's `k`-th row, if it has that many.

@@ -28,9 +28,8 @@ const SLICE_GROWTH_FACTOR: usize = 4;
 const MAX_SLICE_LENGTH: usize = 512;
 const MAX_SLICE_ROW_COUNT: usize = 1 << 20;
 /// Each slice of another result costs a pass over the table, but only the last is merged and sent
-/// after the scans have ended. So above these sizes, a quarter of the queries is left for it.
-const MAX_LAST_SLICE_LENGTH: usize = 128;
-const MAX_LAST_SLICE_ROW_COUNT: usize = 1 << 18;
+/// after the scans have ended. So above this size, a quarter of the queries is left for it.
+const MAX_LAST_SLICE_ROW_COUNT: usize = 1 << 17;
 /// Slices that start together are sent this far apart, so that search nodes queue them in order.
 const SLICE_START_INTERVAL: Duration = Duration::from_millis(2);
 /// The slice being read and the next.
@@ -202,7 +201,7 @@ impl Slices {
                 let next_length = (*length * SLICE_GROWTH_FACTOR).min(MAX_GROWING_SLICE_LENGTH);
                 std::mem::replace(length, next_length)
             }
-            None if query_count > MAX_LAST_SLICE_LENGTH.max(MAX_LAST_SLICE_ROW_COUNT / self.k) => {
+            None if query_count > MAX_LAST_SLICE_ROW_COUNT / self.k => {
                 query_count - query_count / 4
             }
             None => query_count,

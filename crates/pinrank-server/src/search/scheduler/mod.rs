@@ -58,7 +58,7 @@ impl Scheduler {
             let mut scanner = Scanner::new(config.thread_count);
             if priority == Priority::Batch {
                 let shared = scheduler.shared.clone();
-                scanner = scanner.with_checkpoint(move || drop(shared.interactive_time.read()));
+                scanner = scanner.with_checkpoint(move || shared.wait_for_interactive_pass());
             }
             let (shared, binding) =
                 (scheduler.shared.clone(), CoreBinding::new(config, membership));
@@ -130,6 +130,13 @@ impl SharedState {
         duration
     }
 
+    fn wait_for_interactive_pass(&self) {
+        // Unlike a read lock, this check writes no cache line that the scan threads share.
+        if self.interactive_time.is_locked_exclusive() {
+            drop(self.interactive_time.read());
+        }
+    }
+
     /// Runs `pass`, and returns its duration without the pauses.
     fn run_batch_pass(&self, pass: impl FnOnce()) -> Duration {
         let _guard = self.batch_pass.lock();
@@ -168,6 +175,21 @@ fn compute_batch_time_slice(interactive_duration: Duration) -> Duration {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn batch_thread_resumes_only_after_the_interactive_pass() {
+        let (shared, has_ended) = (SharedState::default(), Mutex::new(false));
+        std::thread::scope(|scope| {
+            shared.run_interactive_pass(|| {
+                scope.spawn(|| {
+                    shared.wait_for_interactive_pass();
+                    assert!(*has_ended.lock());
+                });
+                std::thread::sleep(BATCH_TIME_SLICE);
+                *has_ended.lock() = true;
+            })
+        });
+    }
 
     #[test]
     fn batch_gets_from_a_ninth_to_half_of_a_saturated_node() {
