@@ -11,6 +11,7 @@ readonly DISK_PROBE_TIMEOUT_SECONDS=0.4
 # Limits the transfers when every member's disk is slow.
 readonly LEADERSHIP_TRANSFER_INTERVAL_SECONDS=30
 readonly ETCD_QUOTA_BYTES=$((8 << 30))
+readonly PROMOTION_KEY=deploy/promoted-member
 
 format_etcd_url() {
     local address=$1 port_offset=$2
@@ -52,16 +53,65 @@ register_learner() {
     [[ $output =~ ETCD_INITIAL_CLUSTER=\"([^\"]+)\" ]] && initial_cluster=${BASH_REMATCH[1]}
 }
 
+# Prints the ID, the peer URL and the learner flag of each member in the view of host `address`.
+# `etcdctl member list` cannot do this, because since etcd 3.5 it needs a quorum.
+list_members_known_to() {
+    local address=$1 member options=(--silent --fail --http1.1 --max-time 2 --noproxy '*')
+    $is_insecure || options+=(--cacert "$ca_path" --cert "$certificate_path" --key "$key_path")
+    curl "${options[@]}" "$(format_etcd_url "$address" "$ETCD_PEER_PORT_OFFSET")/members" |
+        grep -o '{[^}]*}' | while read -r member; do
+        [[ $member =~ \"id\":([0-9]+),\"peerURLs\":\[\"([^\"]+)\"\](.*\"isLearner\":(true))? ]] || return
+        printf '%x %s %s\n' "${BASH_REMATCH[1]}" "${BASH_REMATCH[2]}" "${BASH_REMATCH[4]:-false}"
+    done
+}
+
+# Succeeds if this member is one of only two voters, and sets `initial_cluster` for it. That is the
+# state while a third member rejoins. The other voter then holds every committed entry and takes part
+# in every election, so this one may vote with an empty log. No quorum can form otherwise.
+find_two_voter_cluster() {
+    local address etcd_endpoint members promoted_id id url is_learner voter_urls cluster
+    for address in "${addresses[@]}"; do
+        [[ $address != "$local_address" ]] && has_role "$address" etcd || continue
+        etcd_endpoint=$(format_etcd_url "$address" "$ETCD_CLIENT_PORT_OFFSET")
+        members=$(list_members_known_to "$address") || continue
+        promoted_id=$(run_etcdctl get "$PROMOTION_KEY" --consistency=s --print-value-only 2>/dev/null) || continue
+        voter_urls=() cluster=$local_address=$peer_url
+        while read -r id url is_learner; do
+            [[ $url == "$peer_url" ]] || cluster+=,$id=$url
+            # The lost disk may have been the only one to record that a promotion was committed.
+            [[ $is_learner == true && $id != "$promoted_id" ]] || voter_urls+=("$url")
+        done <<<"$members"
+        url=$(format_etcd_url "$address" "$ETCD_PEER_PORT_OFFSET")
+        if [[ ${voter_urls[*]} == "$url $peer_url" || ${voter_urls[*]} == "$peer_url $url" ]]; then
+            initial_cluster=$cluster
+            return
+        fi
+    done
+    return 1
+}
+
+# Promotes the learner `member_id`, and records in PROMOTION_KEY that it may have become a voter.
+promote_learner() {
+    local member_id=$1 output
+    run_etcdctl put "$PROMOTION_KEY" "$member_id" >/dev/null || return
+    output=$(run_etcdctl member promote "$member_id" 2>&1) && return
+    log_message "cannot promote etcd member $local_address yet: ${output##*$'\n'}"
+    # After any other error, the promotion may still be applied.
+    [[ $output == *"in sync with leader"* ]] || is_promotion_unknown=true
+    $is_promotion_unknown || run_etcdctl del "$PROMOTION_KEY" >/dev/null
+    return 1
+}
+
 # Returns once this member votes. etcd refuses to promote a learner that has not caught up.
 promote_local_member() {
-    local etcd_endpoint member
+    local etcd_endpoint member is_promotion_unknown=false
     while sleep "$ETCD_RETRY_SECONDS"; do
         [[ ! -d $etcd_directory/member/wal ]] || rm -f "$bootstrap_marker"
         etcd_endpoint=$(format_etcd_url "$local_address" "$ETCD_CLIENT_PORT_OFFSET")
         # A learner refuses linearizable reads.
         run_etcdctl get health &>/dev/null && break
         etcd_endpoint=$(find_quorum_endpoint) && member=$(describe_local_member) || continue
-        [[ $member == *true ]] && run_etcdctl member promote "${member% *}" >/dev/null && break
+        [[ $member == *true ]] && promote_learner "${member% *}" && break
     done
     log_message "etcd member $local_address is a voter"
 }
@@ -87,6 +137,10 @@ prepare_etcd_member() {
         elif [[ -d $etcd_directory/member/wal ]] && ! $is_disk_restored; then
             log_message "the other etcd members have no quorum; starting from $etcd_directory"
             return
+        elif find_two_voter_cluster; then
+            log_message "the only other etcd voter holds every entry; starting with an empty log"
+            rm -rf "$etcd_directory"
+            return
         else
             log_message "waiting for a quorum of the other etcd members; a new cluster needs --bootstrap"
         fi
@@ -105,6 +159,8 @@ exec_etcd() {
         --initial-advertise-peer-urls="$peer_url"
         --quota-backend-bytes="$ETCD_QUOTA_BYTES" --snapshot-count=10000
         --pre-vote --enable-grpc-gateway=false --logger=zap
+        # The check refuses a new learner while any voter is down. A learner cannot affect the quorum.
+        --strict-reconfig-check=false
     )
     $is_insecure || for prefix in -- --peer-; do
         options+=("${prefix}client-cert-auth" "${prefix}trusted-ca-file=$ca_path")
@@ -118,12 +174,13 @@ exec_etcd() {
 transfer_leadership() {
     local etcd_endpoint local_url successor
     local_url=$(format_etcd_url "$local_address" "$ETCD_CLIENT_PORT_OFFSET")
-    # The fields are: URL, ID, version, size, is leader, is learner, term, index.
+    # The fields are: URL, ID, others that differ between versions, is leader, is learner, term, index.
     successor=$({ run_etcdctl --dial-timeout=1s --command-timeout=1s endpoint status 2>/dev/null || true; } |
         awk -F ', ' -v url="$local_url" '
-            $1 == url || $6 == "true" { next }
-            $5 == "true" { has_other_leader = 1 }
-            $8 > best_index { best_index = $8; best_id = $2 }
+            { for (field = 3; field < NF && $field !~ /^(true|false)$/; field++) continue }
+            $1 == url || $(field + 1) == "true" { next }
+            $field == "true" { has_other_leader = 1 }
+            $(field + 3) > best_index { best_index = $(field + 3); best_id = $2 }
             END { if (!has_other_leader) print best_id }')
     etcd_endpoint=$local_url
     [[ $successor ]] && run_etcdctl --command-timeout=10s move-leader "$successor" &>/dev/null

@@ -24,29 +24,37 @@ pub const HOST_COUNT: usize = 4;
 const MEMBER_COUNT: usize = 3;
 const PORTS_PER_HOST: u16 = 4;
 
-/// Four hosts with all node roles, of which the first three are etcd members.
+/// Hosts with all node roles, of which the first `member_count` are etcd members.
 pub struct Deployment {
     directory: TempDir,
-    ports: [u16; HOST_COUNT],
+    member_count: usize,
+    ports: Vec<u16>,
     /// Each process leads its own process group.
-    hosts: [Option<Child>; HOST_COUNT],
+    hosts: Vec<Option<Child>>,
     storage: StorageConfig,
 }
 
 impl Deployment {
     /// Returns `None`, and reports the skipped test, if a program is missing.
     pub async fn start(minio: Option<&Minio>) -> Result<Option<Self>> {
-        for program in ["etcd", "etcdctl", "openssl", "pgrep"] {
+        Self::start_with_members(MEMBER_COUNT, minio).await
+    }
+
+    pub async fn start_with_members(
+        member_count: usize,
+        minio: Option<&Minio>,
+    ) -> Result<Option<Self>> {
+        for program in ["etcd", "etcdctl", "curl", "openssl", "pgrep"] {
             if Command::new(program).arg("--help").output().await.is_err() {
                 return report_skipped_test(&format!("{program} is not on PATH")).map(|()| None);
             }
         }
-        let (directory, ports) =
-            (tempfile::tempdir()?, [(); HOST_COUNT].map(|()| find_free_ports()));
+        let (directory, host_count) = (tempfile::tempdir()?, member_count.max(HOST_COUNT));
+        let ports = Vec::from_iter((0..host_count).map(|_| find_free_ports()));
         let format_host = |(index, port)| {
             format!(
                 "127.0.0.1:{port} coordinator,search,fetch{}\n",
-                if index < MEMBER_COUNT { ",etcd" } else { "" }
+                if index < member_count { ",etcd" } else { "" }
             )
         };
         fs::write(
@@ -55,13 +63,14 @@ impl Deployment {
         )?;
         let mut storage = StorageConfig::new(PathBuf::new(), "none".parse()?);
         minio.inspect(|minio| minio.configure_store(&mut storage));
-        let mut deployment = Self { directory, ports, hosts: Default::default(), storage };
+        let hosts = (0..host_count).map(|_| None).collect();
+        let mut deployment = Self { directory, member_count, ports, hosts, storage };
         run_command(deployment.create_command("create-credentials").args(["hosts", "credentials"]))
             .await?;
-        for index in 0..HOST_COUNT {
+        for index in 0..host_count {
             deployment.start_host(index, &["--bootstrap"])?;
         }
-        for index in 0..HOST_COUNT {
+        for index in 0..host_count {
             deployment.wait_for_host(index).await;
         }
         Ok(Some(deployment))
@@ -113,7 +122,7 @@ impl Deployment {
 
     pub async fn wait_for_host(&self, index: usize) {
         self.wait_for_log(index, "node started").await;
-        if index < MEMBER_COUNT {
+        if index < self.member_count {
             self.wait_for_log(index, "is a voter").await;
         }
     }
@@ -174,7 +183,7 @@ impl Deployment {
 
 impl Drop for Deployment {
     fn drop(&mut self) {
-        for index in 0..HOST_COUNT {
+        for index in 0..self.hosts.len() {
             self.send_signal(index, Signal::KILL).ok();
             // The test harness shows this output only after a failure.
             let log = fs::read_to_string(self.get_data_directory(index).with_extension("log"));

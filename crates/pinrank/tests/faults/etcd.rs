@@ -119,6 +119,77 @@ async fn an_etcd_member_with_a_restored_disk_does_not_vote() -> Result<()> {
     check_member_does_not_vote(restore_directory, &["--restored-disk"]).await
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn etcd_recovers_from_a_lost_disk_while_another_member_rejoins() -> Result<()> {
+    let Some(mut deployment) = Deployment::start(None).await? else { return Ok(()) };
+    let recorder = start_recorder(&deployment.connect_client().await?).await?;
+    replace_with_learner(&mut deployment, 0).await?;
+    restart_with_empty_disk(&mut deployment, 1).await?;
+    deployment.start_host(0, &[])?;
+    for index in [0, 1] {
+        deployment.wait_for_host(index).await;
+    }
+    check_recorded_history(recorder).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_empty_etcd_member_does_not_vote_while_a_promotion_is_unresolved() -> Result<()> {
+    let Some(mut deployment) = Deployment::start(None).await? else { return Ok(()) };
+    let learner_id = replace_with_learner(&mut deployment, 0).await?;
+    deployment.run_etcdctl(&["put", "deploy/promoted-member", &learner_id]).await?;
+    restart_with_empty_disk(&mut deployment, 1).await?;
+    deployment.wait_for_log(1, "waiting for a quorum").await;
+    assert!(deployment.run_etcdctl(&["get", "key", "--command-timeout=3s"]).await.is_err());
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_of_five_etcd_members_rejoins_while_another_is_down() -> Result<()> {
+    let Some(mut deployment) = Deployment::start_with_members(5, None).await? else {
+        return Ok(());
+    };
+    let recorder = start_recorder(&deployment.connect_client().await?).await?;
+    deployment.kill_hosts(&[0]).await?;
+    restart_with_empty_disk(&mut deployment, 1).await?;
+    deployment.wait_for_host(1).await;
+    // The quorum now needs the new member.
+    deployment.send_etcd_signal(2, Signal::STOP).await?;
+    check_recorded_history(recorder).await
+}
+
+/// Leaves a host as if it had been killed while it rejoined, and returns the learner's ID.
+async fn replace_with_learner(deployment: &mut Deployment, index: usize) -> Result<String> {
+    let statuses = deployment.run_etcdctl(&["endpoint", "status"]).await?;
+    let old_id = statuses.lines().nth(index).unwrap().split(", ").nth(1).unwrap();
+    let old_member = describe_member(deployment, old_id).await.unwrap();
+    deployment.kill_hosts(&[index]).await?;
+    fs::remove_dir_all(deployment.get_data_directory(index).join("etcd"))?;
+    let addition = ["member", "add", &old_member[2], "--learner", "--peer-urls", &old_member[3]];
+    // The calls fail during an election, and when they are repeated.
+    wait_until(async || {
+        deployment.run_etcdctl(&["member", "remove", old_id]).await.ok();
+        deployment.run_etcdctl(&addition).await.ok();
+        describe_member(deployment, "true").await.is_some()
+    })
+    .await;
+    // Both voters have learned of the change once they have committed a later entry.
+    deployment.run_etcdctl(&["del", "key"]).await?;
+    Ok(describe_member(deployment, "true").await.unwrap().remove(0))
+}
+
+/// Returns the ID, state, name, peer URL, client URL and learner flag of the member with `field`.
+async fn describe_member(deployment: &Deployment, field: &str) -> Option<Vec<String>> {
+    let members = deployment.run_etcdctl(&["member", "list"]).await.ok()?;
+    let member = members.lines().find(|line| line.split(", ").any(|value| value == field))?;
+    Some(member.split(", ").map(str::to_owned).collect())
+}
+
+async fn restart_with_empty_disk(deployment: &mut Deployment, index: usize) -> Result<()> {
+    deployment.kill_hosts(&[index]).await?;
+    fs::remove_dir_all(deployment.get_data_directory(index))?;
+    deployment.start_host(index, &[])
+}
+
 /// Member 1 misses some commits and member 2 forgets them. If those two formed a quorum while
 /// member 0 is down, the commits would be lost.
 async fn check_member_does_not_vote(
