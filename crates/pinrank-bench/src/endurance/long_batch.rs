@@ -11,7 +11,7 @@ use pinrank_client::{Client, Table};
 use tokio::time::{Instant, sleep};
 use walkdir::WalkDir;
 
-use super::{RETAINED_VERSION_COUNT, set_retention};
+use super::{MIXED_LOAD_ARGUMENTS, RETAINED_VERSION_COUNT, check_mixed_load, set_retention};
 use crate::ClusterHarness;
 use crate::main_job::K;
 use crate::scenario::ScenarioOptions;
@@ -88,8 +88,7 @@ impl LongBatchOptions {
     }
 
     async fn check_batch(&self, client: &Client, directory: &Path) -> Result<()> {
-        let arguments = self.format_batch_arguments()
-            + " --editor-rate=20 --ingest-interval=10 --takedown-rate=2 --monitor";
+        let arguments = format!("{} {MIXED_LOAD_ARGUMENTS}", self.format_batch_arguments());
         let driver = self.scenario.prepare_driver(client, &arguments).await?;
         let mut deleted_file_count = 0;
         let measurement = tokio::select! {
@@ -100,10 +99,7 @@ impl LongBatchOptions {
         };
         let report = measurement.verify_and_report().await?;
         print!("{report}");
-        report.check_answers()?;
-        for kind in ["batch", "editor", "ingest", "takedown"] {
-            report.check_requests(kind, 1)?;
-        }
+        check_mixed_load(&report)?;
         ensure!(deleted_file_count > 0, "no file was deleted during the batch");
         Ok(())
     }
