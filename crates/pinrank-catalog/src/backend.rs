@@ -31,6 +31,14 @@ pub(crate) enum Request {
 }
 
 impl Request {
+    /// Returns whether this is a read of keys, which etcd answers without an entry in its log.
+    pub(crate) fn is_read(&self) -> bool {
+        match self {
+            Self::Transact(transaction) => transaction.is_read_only(),
+            request => matches!(request, Self::Read(_)),
+        }
+    }
+
     /// Returns the name used in errors and metrics.
     pub(crate) fn name(&self) -> &'static str {
         match self {

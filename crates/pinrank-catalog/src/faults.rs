@@ -2,6 +2,7 @@
 
 use std::future::pending;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -50,6 +51,8 @@ pub struct FaultConfig {
 pub struct FaultInjector {
     generator: Arc<Mutex<(FaultConfig, StdRng)>>,
     is_partitioned: watch::Sender<bool>,
+    /// Watches that were opened in an earlier generation are stalled.
+    watch_generation: Arc<AtomicUsize>,
 }
 
 /// The faults drawn for one call or watch update.
@@ -63,7 +66,11 @@ struct Faults {
 impl FaultInjector {
     pub(crate) fn new(seed: u64, config: FaultConfig) -> Self {
         let generator = Arc::new(Mutex::new((config, StdRng::seed_from_u64(seed))));
-        Self { generator, is_partitioned: watch::Sender::new(false) }
+        Self {
+            generator,
+            is_partitioned: watch::Sender::new(false),
+            watch_generation: Arc::default(),
+        }
     }
 
     /// Replaces the faults of later calls.
@@ -74,6 +81,11 @@ impl FaultInjector {
     /// Starts or ends a partition, which loses every call and stalls every watch.
     pub fn set_partitioned(&self, is_partitioned: bool) {
         self.is_partitioned.send_replace(is_partitioned);
+    }
+
+    /// Stalls the open watches forever, as a paused endpoint does. Calls and new watches succeed.
+    pub fn stall_open_watches(&self) {
+        self.watch_generation.fetch_add(1, Ordering::Relaxed);
     }
 
     pub(crate) fn wrap_backend(&self, inner: Arc<dyn Backend>) -> Arc<dyn Backend> {
@@ -139,8 +151,12 @@ impl Backend for FaultyBackend {
     async fn watch(&self, range: &KeyRange, from_revision: Revision) -> CallResult<WatchStream> {
         self.injector.wait_until_connected().await;
         let state = (self.inner.watch(range, from_revision).await?, self.injector.clone());
-        let updates = futures::stream::unfold(state, |(mut updates, injector)| async move {
+        let generation = self.injector.watch_generation.load(Ordering::Relaxed);
+        let updates = futures::stream::unfold(state, move |(mut updates, injector)| async move {
             let update = updates.next().await?;
+            if injector.watch_generation.load(Ordering::Relaxed) != generation {
+                pending().await
+            }
             let faults = injector.draw_faults();
             apply_delay(faults.reply_delay).await;
             injector.wait_until_connected().await;

@@ -12,7 +12,7 @@ use tokio_util::sync::CancellationToken;
 use crate::Snapshot;
 use crate::gc::{Collectors, LiveFileCache};
 use crate::keys::{HEAD_PREFIX, TableKeys, format_head_key, parse_key_suffix};
-use crate::lease::{RangeLeases, RecentRenewals};
+use crate::lease::{LeaseCache, RangeLeases};
 use crate::log::{TableLog, TableState};
 use crate::shared_read::SharedReader;
 use crate::snapshot::OpenTables;
@@ -38,7 +38,7 @@ pub(crate) struct TablesInner {
     pub reader: SharedReader,
     pub open_tables: OpenTables,
     pub range_leases: RangeLeases,
-    pub recent_renewals: RecentRenewals,
+    pub lease_cache: LeaseCache,
     pub collectors: Collectors,
     pub live_files: tokio::sync::Mutex<LiveFileCache>,
 }
@@ -60,7 +60,7 @@ impl Tables {
             shutdown: CancellationToken::new(),
             open_tables: OpenTables::default(),
             range_leases: RangeLeases::default(),
-            recent_renewals: RecentRenewals::new(),
+            lease_cache: LeaseCache::new(),
             collectors: Collectors::new(),
             live_files: tokio::sync::Mutex::default(),
         };

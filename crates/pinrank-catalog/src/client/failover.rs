@@ -22,6 +22,11 @@ pub(crate) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_PERIOD: Duration = Duration::from_secs(5);
 const MIN_BACKOFF: Duration = Duration::from_millis(10);
 const MAX_BACKOFF: Duration = Duration::from_millis(200);
+/// Bounds the weight of one slow read, such as one that waited for an election.
+const MAX_LATENCY_SAMPLE: Duration = Duration::from_millis(250);
+/// A call is hedged no earlier than this multiple of the mean read latency. Where every read is
+/// slow, hedges only add load. See journal/scaling-faults.md.
+const HEDGE_LATENCY_FACTOR: u32 = 3;
 
 /// How one call uses the endpoints.
 #[derive(Clone, Copy)]
@@ -76,13 +81,20 @@ pub(super) struct EndpointPool {
     pub(super) endpoints: Vec<Endpoint>,
     /// The endpoint that calls try first. It starts at random, which spreads the clients.
     preferred_index: AtomicUsize,
+    /// The moving average of the successful attempts of reads.
+    read_latency: Mutex<Duration>,
     random: Mutex<StdRng>,
 }
 
 impl EndpointPool {
     pub(super) fn new(endpoints: Vec<Endpoint>, mut random: StdRng) -> Self {
         let preferred_index = AtomicUsize::new(random.random_range(0..endpoints.len()));
-        Self { endpoints, preferred_index, random: Mutex::new(random) }
+        Self {
+            endpoints,
+            preferred_index,
+            read_latency: Mutex::default(),
+            random: Mutex::new(random),
+        }
     }
 
     pub(super) fn get_preferred_index(&self) -> usize {
@@ -100,9 +112,17 @@ impl EndpointPool {
         let endpoint_count = self.endpoints.len();
         let first_index = self.get_preferred_index();
         let start_attempt = |index: usize| async move {
-            (index, self.endpoints[index].call(request, policy.attempt_timeout).await)
+            let start_time = Instant::now();
+            let result = self.endpoints[index].call(request, policy.attempt_timeout).await;
+            if result.is_ok() && request.is_read() {
+                let mean = &mut *self.read_latency.lock();
+                *mean = (*mean * 3 + start_time.elapsed().min(MAX_LATENCY_SAMPLE)) / 4;
+            }
+            (index, result)
         };
-        let schedule_hedge = || policy.hedge_delay.map(|delay| Instant::now() + delay);
+        let min_delay = *self.read_latency.lock() * HEDGE_LATENCY_FACTOR;
+        let schedule_hedge =
+            || policy.hedge_delay.map(|delay| Instant::now() + delay.max(min_delay));
 
         let mut attempts = FuturesUnordered::from_iter([start_attempt(first_index)]);
         let mut idle_indexes: VecDeque<_> =

@@ -29,6 +29,8 @@ use crate::{
 };
 
 const PAGE_KEY_COUNT: usize = 1024;
+/// A key that never exists.
+const PROBE_KEY: &str = "cluster/probe";
 
 /// A handle to the catalog. Clones share connections.
 ///
@@ -86,8 +88,12 @@ impl Catalog {
 
     /// Reads `key`.
     pub async fn get(&self, key: &str) -> Result<Option<KeyValue>> {
-        let query = RangeQuery::new(KeyRange::key(key));
-        Ok(self.read_page(query, Policy::POINT_READ).await?.entries.pop())
+        Ok(self.read_small_range(RangeQuery::new(KeyRange::key(key))).await?.entries.pop())
+    }
+
+    /// Reads a range of a few keys in one call, which is hedged as early as [`get`](Self::get).
+    pub async fn read_small_range(&self, query: RangeQuery) -> Result<RangeResult> {
+        self.read_page(query, Policy::POINT_READ).await
     }
 
     /// Like [`get`](Self::get), for a read that no query waits for. It is hedged later, which
@@ -98,7 +104,7 @@ impl Catalog {
 
     /// Returns the current revision.
     pub async fn get_revision(&self) -> Result<Revision> {
-        Ok(self.read_page(create_probe_query(), Policy::POINT_READ).await?.revision)
+        Ok(self.read_small_range(create_probe_query()).await?.revision)
     }
 
     /// Reads every key that starts with `prefix`, in pages, at one revision.
@@ -185,25 +191,49 @@ impl Catalog {
     }
 
     async fn call(&self, request: &Request, policy: Policy) -> Result<Response> {
+        // Linearizability orders this call only after those that completed before it started.
+        let minimum_revision = self.get_highest_revision();
+        let is_stale = |response: &Response| {
+            request.is_read() && response.get_revision() < Some(minimum_revision)
+        };
+        let mut response = self.call_endpoints(request, policy).await?;
+        if is_stale(&response) {
+            // After a pause, etcd before 3.4.42, 3.5.28 and 3.6.9 can answer a read from an old
+            // state. A write passes through its log, so it distinguishes that from a rollback.
+            let write = Request::Transact(Transaction::new([], [Operation::delete(PROBE_KEY)]));
+            let reply = self.call_endpoints(&write, Policy::IDEMPOTENT_WRITE).await;
+            let reply = reply.map_err(|error| Error::unavailable(error.message))?;
+            self.record_revision(&reply, minimum_revision)?;
+            tracing::warn!("etcd returned a stale read; upgrade it to 3.4.42, 3.5.28 or 3.6.9");
+            response = self.call_endpoints(request, policy).await?;
+            if response.get_revision() < reply.get_revision() {
+                return Err(Error::unavailable("the catalog returned a stale read twice"));
+            }
+        }
+        self.record_revision(&response, minimum_revision)
+            .map_err(|error| classify_failure(request, error, true))?;
+        Ok(response)
+    }
+
+    async fn call_endpoints(&self, request: &Request, policy: Policy) -> Result<Response> {
         if let Some(error) = self.shared.mismatch.get() {
             return Err(error.clone());
         }
-        // Linearizability orders this call only after those that completed before it started.
-        let minimum_revision = self.get_highest_revision();
         let start = Instant::now();
         let result = self.shared.pool.call(request, policy).await;
         metrics::CALL_SECONDS
             .with_label_values(&[request.name(), if result.is_ok() { "ok" } else { "error" }])
             .observe(start.elapsed().as_secs_f64());
-        let response = result?;
-        if let Some(revision) = response.get_revision() {
-            if let Err(error) = check_revision(revision, minimum_revision) {
-                self.report_mismatch(error.clone());
-                return Err(classify_failure(request, error, true));
-            }
-            self.shared.highest_revision.fetch_max(revision, Ordering::AcqRel);
-        }
-        Ok(response)
+        result
+    }
+
+    /// Refuses the catalog if the revision of `response` is below `minimum_revision`.
+    fn record_revision(&self, response: &Response, minimum_revision: Revision) -> Result<()> {
+        let Some(revision) = response.get_revision() else { return Ok(()) };
+        check_revision(revision, minimum_revision)
+            .inspect_err(|error| self.report_mismatch(error.clone()))?;
+        self.shared.highest_revision.fetch_max(revision, Ordering::AcqRel);
+        Ok(())
     }
 
     pub(crate) fn get_member_ttl(&self) -> Duration {
@@ -248,7 +278,7 @@ pub(crate) fn check_revision(revision: Revision, observed_revision: Revision) ->
 
 /// Returns the cheapest linearizable read.
 fn create_probe_query() -> RangeQuery {
-    RangeQuery::new(KeyRange::key("cluster/probe")).with_limit(0)
+    RangeQuery::new(KeyRange::key(PROBE_KEY)).with_limit(0)
 }
 
 fn list_read_revisions(operations: &[Operation]) -> Vec<Option<Revision>> {

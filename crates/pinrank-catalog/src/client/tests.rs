@@ -1,5 +1,7 @@
 //! Failover across three simulated endpoints of one in-memory catalog.
 
+use std::sync::atomic::AtomicUsize;
+
 use futures::StreamExt;
 use pinrank_core::ErrorCode;
 
@@ -62,6 +64,19 @@ async fn watch_follows_the_preferred_endpoint_instead_of_probing_another() {
     assert_eq!(success_count.load(Ordering::Relaxed), expected_count);
 }
 
+#[tokio::test(start_paused = true)]
+async fn reads_are_rarely_hedged_when_every_endpoint_is_slow() {
+    let config = FaultConfig { max_delay: Duration::from_millis(100), ..FaultConfig::default() };
+    let (client, _) = create_client(&Catalog::in_memory(), 1, config);
+    let mut preferred_indexes = Vec::new();
+    for _ in 0..200 {
+        client.get_revision().await.unwrap();
+        preferred_indexes.push(client.shared.pool.get_preferred_index());
+    }
+    preferred_indexes.dedup();
+    assert!(preferred_indexes.len() <= 3, "{preferred_indexes:?}");
+}
+
 /// A former etcd leader whose disk has stalled. It still acknowledges renewals, without effect.
 struct StalledLeader {
     inner: Arc<dyn Backend>,
@@ -97,6 +112,39 @@ async fn idle_client_leaves_an_endpoint_that_answers_only_renewals() {
         tokio::time::timeout(3 * ttl, renewals).await.ok();
         assert_eq!(client.shared.pool.get_preferred_index(), 1, "seed {seed}");
     }
+}
+
+/// An etcd member that answers its next reads from an old state.
+struct StaleMember {
+    current: LocalBackend,
+    old: LocalBackend,
+    stale_read_count: AtomicUsize,
+}
+
+#[async_trait::async_trait]
+impl Backend for StaleMember {
+    async fn call(&self, request: &Request) -> CallResult<Response> {
+        if request.is_read() && self.stale_read_count.load(Ordering::Relaxed) > 0 {
+            self.stale_read_count.fetch_sub(1, Ordering::Relaxed);
+            return self.old.call(request).await;
+        }
+        self.current.call(request).await
+    }
+
+    async fn watch(&self, range: &KeyRange, from_revision: Revision) -> CallResult<WatchStream> {
+        self.current.watch(range, from_revision).await
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn stale_read_is_neither_returned_nor_reported_as_a_rollback() {
+    let [current, old] = [(); 2].map(|()| LocalBackend::in_memory());
+    let member = Arc::new(StaleMember { current, old, stale_read_count: 3.into() });
+    let endpoints = vec![Endpoint::new("stale", member)];
+    let client = Catalog::new(endpoints, CatalogConfig::DEFAULT_MEMBER_TTL, 0);
+    client.put("key", "value").await.unwrap();
+    assert_eq!(client.get("key").await.unwrap_err().code, ErrorCode::Unavailable);
+    assert_eq!(client.get("key").await.unwrap().unwrap().value, "value");
 }
 
 #[tokio::test(start_paused = true)]

@@ -20,7 +20,9 @@ impl History {
     }
 
     pub(super) fn append_event(&mut self, event: Event) {
-        self.versions.entry(event.key().to_owned()).or_default().push_back(event.clone());
+        // Most keys are request IDs, which are written once.
+        let events = self.versions.entry(event.key().to_owned());
+        events.or_insert_with(|| VecDeque::with_capacity(1)).push_back(event.clone());
         self.log.push_back(event);
     }
 

@@ -40,6 +40,9 @@ const MAX_PUT_MESSAGE_BYTES: usize = i32::MAX as usize;
 const MAX_MESSAGE_BYTES: usize = MAX_REQUEST_BYTES + 4096;
 /// Detects a vanished client whose stream still holds a lease and buffers.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(60);
+/// A node that resumes from a pause finds the calls that timed out meanwhile. Beyond this number
+/// (20 by default), `h2` closes the connection, which fails its other calls too.
+const MAX_QUEUED_CANCELLED_CALLS: usize = 4096;
 /// How long a stopping node refuses new calls before it closes connections. Unlike a closed
 /// connection, a refusal tells the client that its call had no effect.
 const REFUSAL_DURATION: Duration = Duration::from_millis(250);
@@ -70,6 +73,7 @@ pub(crate) async fn serve_flight(
         .initial_connection_window_size(grpc::HTTP2_CONNECTION_WINDOW_BYTES)
         .http2_keepalive_interval(Some(KEEPALIVE_INTERVAL))
         .http2_keepalive_timeout(Some(KEEPALIVE_INTERVAL))
+        .http2_max_pending_accept_reset_streams(Some(MAX_QUEUED_CANCELLED_CALLS))
         .add_routes(routes.into())
         .serve_with_incoming_shutdown(connections, async {
             shutdown.cancelled().await;

@@ -29,6 +29,8 @@ const FREQUENT_FILTER_RETENTION: Duration = Duration::from_secs(60);
 /// An evaluation outlives its cancelled query by this long, because a refused or hedged query is
 /// usually repeated. See journal/search-overload.md.
 const CANCELLATION_DELAY: Duration = Duration::from_secs(2);
+/// Each delete adds a mask, so without this the cache would grow with the number of commits.
+const LIVE_MASK_RETENTION: Duration = Duration::from_secs(30);
 
 #[derive(PartialEq, Eq, Hash)]
 struct FilterKey {
@@ -60,6 +62,7 @@ impl MaskCache {
             .build();
         let live_masks = Cache::builder()
             .max_capacity(live_capacity_bytes as u64)
+            .time_to_idle(LIVE_MASK_RETENTION)
             .weigher(|_, live: &LiveMask| {
                 compute_weight(&live.mask, live.deleted.serialized_size())
             })

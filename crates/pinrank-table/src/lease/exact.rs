@@ -6,7 +6,7 @@ use moka::policy::EvictionPolicy;
 use moka::sync::Cache;
 use pinrank_catalog::{ExpiryTimer, Operation, Transaction, encode_value};
 use pinrank_core::api::{LeaseInfo, PinnedSnapshot};
-use pinrank_core::{Error, LeaseId, Result, SnapshotId, TokenId};
+use pinrank_core::{Error, ErrorCode, LeaseId, Result, SnapshotId, TokenId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -25,20 +25,31 @@ pub const MAX_LEASE_TTL: Duration = Duration::from_secs(30 * 24 * 3600);
 /// A timer runs this much longer than its lease's TTL. So a node can skip the write of a renewal
 /// that follows its own grant or renewal within this time, as the last one of a short stream does.
 const RENEWAL_MARGIN: Duration = Duration::from_millis(400);
-const MAX_RECENT_RENEWAL_COUNT: u64 = 4096;
+const MAX_CACHED_LEASE_COUNT: u64 = 4096;
 
-/// When this node sent its last successful grant or renewal of each lease.
-pub(crate) struct RecentRenewals(Cache<LeaseId, Instant>);
+/// What this node remembers of the leases that it used recently.
+pub(crate) struct LeaseCache {
+    /// Records never change. They do not show that a lease is live.
+    records: Cache<LeaseId, LeaseRecord>,
+    /// When this node sent its last successful grant or renewal.
+    renewal_times: Cache<LeaseId, Instant>,
+}
 
-impl RecentRenewals {
+impl LeaseCache {
     pub fn new() -> Self {
-        let builder = Cache::builder().max_capacity(MAX_RECENT_RENEWAL_COUNT);
-        Self(builder.eviction_policy(EvictionPolicy::lru()).build())
+        Self { records: create_cache(), renewal_times: create_cache() }
     }
 }
 
+fn create_cache<T: Clone + Send + Sync + 'static>() -> Cache<LeaseId, T> {
+    Cache::builder()
+        .max_capacity(MAX_CACHED_LEASE_COUNT)
+        .eviction_policy(EvictionPolicy::lru())
+        .build()
+}
+
 /// The value of a lease's key. The lease is live while its hold exists too.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct LeaseRecord {
     pub table_name: String,
     pub snapshot: SnapshotId,
@@ -91,7 +102,8 @@ impl Tables {
             let (transaction, send_time) =
                 (Transaction::new([guard], operations.clone()), Instant::now());
             if timer.create_keys(transaction).await.map_err(make_retryable)? {
-                self.inner.recent_renewals.0.insert(id, send_time);
+                self.inner.lease_cache.records.insert(id, record.clone());
+                self.inner.lease_cache.renewal_times.insert(id, send_time);
                 return Ok(record.into_description(id));
             }
         }
@@ -104,31 +116,33 @@ impl Tables {
 
     /// Restarts the lease's TTL, or fails with `LEASE_LOST`.
     pub async fn renew_lease(&self, lease_id: LeaseId) -> Result<()> {
-        let record = self.read_lease(lease_id).await?;
-        let recent_renewals = &self.inner.recent_renewals.0;
-        if recent_renewals.get(&lease_id).is_some_and(|time| time.elapsed() < RENEWAL_MARGIN) {
-            return Ok(());
+        let record = self.get_lease_record(lease_id).await?;
+        let renewal_times = &self.inner.lease_cache.renewal_times;
+        if renewal_times.get(&lease_id).is_some_and(|time| time.elapsed() < RENEWAL_MARGIN) {
+            return self.check_hold(lease_id, &record.hold_key).await;
         }
         let send_time = Instant::now();
         let timer = self.create_lease_timer(lease_id, &record);
         if !timer.restart_ttl().await.map_err(make_retryable)? {
             return Err(create_lost_error(lease_id));
         }
-        recent_renewals.insert(lease_id, send_time);
+        renewal_times.insert(lease_id, send_time);
         Ok(())
     }
 
     /// Ends the lease. Succeeds also if it has already ended.
     pub async fn release_lease(&self, lease_id: LeaseId) -> Result<()> {
-        let record = self.inner.reader.read_value(format_lease_key(lease_id)).await?;
-        let Some(record) = record else { return Ok(()) };
+        let record = match self.get_lease_record(lease_id).await {
+            Err(error) if error.code == ErrorCode::LeaseLost => return Ok(()),
+            result => result?,
+        };
         self.create_lease_timer(lease_id, &record).delete_keys().await.map_err(make_retryable)
     }
 
     /// Like [`Self::check_lease`], and fails with `PERMISSION_DENIED` unless `owner` owns the lease.
     /// `None` stands for the server.
     pub async fn check_lease_owner(&self, lease_id: LeaseId, owner: Option<TokenId>) -> Result<()> {
-        let record: LeaseRecord = self.read_lease_key(lease_id, format_lease_key(lease_id)).await?;
+        let record = self.get_lease_record(lease_id).await?;
         if self.read_lease_key::<Hold>(lease_id, record.hold_key).await?.get_owner() != owner {
             return Err(Error::permission_denied(format!(
                 "releasing lease {lease_id} requires the token that pinned it, or role admin"
@@ -163,13 +177,23 @@ impl Tables {
     }
 
     pub(super) async fn read_lease(&self, lease_id: LeaseId) -> Result<LeaseRecord> {
-        let record: LeaseRecord = self.read_lease_key(lease_id, format_lease_key(lease_id)).await?;
+        let record = self.get_lease_record(lease_id).await?;
         self.check_hold(lease_id, &record.hold_key).await?;
         Ok(record)
     }
 
     pub(super) async fn check_hold(&self, lease_id: LeaseId, hold_key: &str) -> Result<()> {
         self.read_lease_key::<Hold>(lease_id, hold_key.to_owned()).await.map(drop)
+    }
+
+    async fn get_lease_record(&self, lease_id: LeaseId) -> Result<LeaseRecord> {
+        let records = &self.inner.lease_cache.records;
+        if let Some(record) = records.get(&lease_id) {
+            return Ok(record);
+        }
+        let record: LeaseRecord = self.read_lease_key(lease_id, format_lease_key(lease_id)).await?;
+        records.insert(lease_id, record.clone());
+        Ok(record)
     }
 
     async fn read_lease_key<T: DeserializeOwned>(&self, id: LeaseId, key: String) -> Result<T> {

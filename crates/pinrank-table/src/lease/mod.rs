@@ -15,7 +15,7 @@ use std::time::Duration;
 use pinrank_catalog::{ExpiryTimer, run_timer_expiry};
 use pinrank_core::{Error, ErrorCode, LeaseId};
 
-pub(crate) use self::exact::RecentRenewals;
+pub(crate) use self::exact::LeaseCache;
 pub use self::exact::{MAX_LEASE_TTL, MIN_LEASE_TTL};
 pub(crate) use self::hold::Hold;
 pub use self::pin::{Pin, SnapshotSelector};

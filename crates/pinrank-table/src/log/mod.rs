@@ -24,6 +24,8 @@ use crate::{Snapshot, VersionSummary};
 
 /// The number of log records in one catalog read: at most 4 MiB.
 const PAGE_RECORD_COUNT: u64 = 256;
+/// A read of at most this many current records usually has a query waiting for it.
+const MAX_URGENT_RECORD_COUNT: u64 = 16;
 
 /// A catalog value that describes one version.
 #[derive(Clone, Serialize, Deserialize)]
@@ -74,7 +76,14 @@ impl TableLog {
         revision: Option<Revision>,
     ) -> Result<Vec<KeyValue>> {
         let query = RangeQuery::new(self.keys.log_range(first_version..=last_version));
-        let entries = self.catalog.read_range(RangeQuery { revision, ..query }).await?.entries;
+        let query = RangeQuery { revision, ..query };
+        let is_urgent =
+            revision.is_none() && last_version - first_version < MAX_URGENT_RECORD_COUNT;
+        let entries = if is_urgent {
+            self.catalog.read_small_range(query).await?.entries
+        } else {
+            self.catalog.read_range(query).await?.entries
+        };
         if entries.len() as u64 <= last_version - first_version {
             return Err(Error::snapshot_expired(format!(
                 "the log of table {} no longer has versions {first_version} to {last_version}",

@@ -2,14 +2,15 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::TryStreamExt;
 use parking_lot::Mutex;
 use pinrank_core::blocking::run_blocking;
 use pinrank_core::{Result, SnapshotId};
-use tokio::sync::watch;
-use tokio::time::{Instant, timeout};
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Snapshot;
 use crate::log::{LogRecord, TableLog};
@@ -26,6 +27,9 @@ pub(crate) struct SnapshotCache {
     pub log: TableLog,
     /// The newest version seen, which may be behind the catalog's head.
     pub head: watch::Sender<Arc<Snapshot>>,
+    head_changed: Notify,
+    /// The newest version that the log's watch has delivered, or from which it started.
+    pub(super) watched_version: AtomicU64,
     versions: Mutex<BTreeMap<u64, CachedSnapshot>>,
     /// These serialize loads. There are two so that loading an old version never delays the head.
     new_version_lock: tokio::sync::Mutex<()>,
@@ -43,6 +47,8 @@ impl SnapshotCache {
         let cache = Self {
             log,
             head: watch::Sender::new(head.clone()),
+            head_changed: Notify::new(),
+            watched_version: AtomicU64::new(head.id.version),
             versions: Mutex::default(),
             new_version_lock: tokio::sync::Mutex::default(),
             old_version_lock: tokio::sync::Mutex::default(),
@@ -64,7 +70,8 @@ impl SnapshotCache {
             return Ok(snapshot);
         }
         let mut head = self.head.subscribe();
-        let wait = timeout(WATCH_TIMEOUT, head.wait_for(|head| head.id.version >= version));
+        let watch_timeout = if self.is_watch_behind() { Duration::ZERO } else { WATCH_TIMEOUT };
+        let wait = timeout(watch_timeout, head.wait_for(|head| head.id.version >= version));
         let is_new = wait.await.is_err();
         if let Some(snapshot) = self.find_version(version) {
             return Ok(snapshot);
@@ -108,6 +115,7 @@ impl SnapshotCache {
             let is_newer = version > head.id.version;
             if is_newer {
                 *head = snapshot.clone();
+                self.head_changed.notify_one();
             }
             is_newer
         });
@@ -120,6 +128,24 @@ impl SnapshotCache {
         self.versions.lock().retain(|&version, cached| {
             version >= head_version || cached.last_used.elapsed() < idle_timeout
         });
+    }
+
+    /// Returns when the watch has not delivered a version that has been cached for `max_lag`.
+    pub(super) async fn wait_for_watch_lag(&self, max_lag: Duration) {
+        loop {
+            while !self.is_watch_behind() {
+                self.head_changed.notified().await;
+            }
+            let cached_version = self.head.borrow().id.version;
+            sleep(max_lag).await;
+            if self.watched_version.load(Ordering::Relaxed) < cached_version {
+                return;
+            }
+        }
+    }
+
+    fn is_watch_behind(&self) -> bool {
+        self.watched_version.load(Ordering::Relaxed) < self.head.borrow().id.version
     }
 
     fn find_version(&self, version: u64) -> Option<Arc<Snapshot>> {

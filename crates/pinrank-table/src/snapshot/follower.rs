@@ -2,6 +2,8 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use futures::StreamExt;
 use parking_lot::Mutex;
@@ -15,6 +17,12 @@ use crate::Tables;
 use crate::keys::format_head_key;
 use crate::log::{LogRecord, TableLog, TableState};
 use crate::tables::{IDLE_TIMEOUT, RETRY_DELAY};
+
+/// A watch that is this far behind the node's reads is reopened, on the endpoint that answered them.
+/// etcd takes up to 100 ms to synchronize a new watch. See journal/watch-lag.md.
+const MAX_WATCH_LAG: Duration = Duration::from_millis(150);
+/// Limits the reopenings while an overloaded catalog delays every watch.
+const MIN_WATCH_DURATION: Duration = Duration::from_secs(2);
 
 /// The tables that this node follows.
 #[derive(Clone, Default)]
@@ -60,7 +68,7 @@ impl OpenTables {
                 match follow_log(&cache).await {
                     Err(error) if error.code == ErrorCode::NotFound => break,
                     Err(error) => tracing::warn!(%table_id, %error, "cannot follow the log"),
-                    Ok(()) => {}
+                    Ok(()) => continue,
                 }
                 sleep(RETRY_DELAY).await;
             }
@@ -121,11 +129,16 @@ async fn read_head(log: &TableLog) -> Result<(SnapshotId, Revision)> {
     }
 }
 
-/// Catches up, then applies each commit until the watch ends. A drop is `NOT_FOUND`.
+/// Catches up, then applies each commit until the watch ends or lags. A drop is `NOT_FOUND`.
 async fn follow_log(cache: &SnapshotCache) -> Result<()> {
     let log = &cache.log;
     let (head, revision) = read_head(log).await?;
-    let mut updates = log.catalog.watch(&log.keys.history_prefix(), revision + 1);
+    cache.watched_version.store(head.version, Ordering::Relaxed);
+    let lag = Box::pin(async {
+        sleep(MIN_WATCH_DURATION).await;
+        cache.wait_for_watch_lag(MAX_WATCH_LAG).await;
+    });
+    let mut updates = log.catalog.watch(&log.keys.history_prefix(), revision + 1).take_until(lag);
     cache.get_snapshot(head).await?;
     let state_key = log.keys.state_key();
     while let Some(WatchUpdate::Events(events)) = updates.next().await {
@@ -138,6 +151,7 @@ async fn follow_log(cache: &SnapshotCache) -> Result<()> {
                 continue;
             }
             let record: LogRecord = entry.decode()?;
+            cache.watched_version.store(record.id.version, Ordering::Relaxed);
             if record.id.version > cache.head.borrow().id.version {
                 cache.apply_record(record).await?;
             }

@@ -106,6 +106,25 @@ async fn followed_versions_need_no_catalog_read() -> Result<()> {
 }
 
 #[tokio::test(start_paused = true)]
+async fn request_for_a_newer_version_replaces_a_stalled_watch() -> Result<()> {
+    let cluster = Cluster::start(Retention::default()).await?;
+    let (node, injector) = cluster.start_faulty_node(0, FaultConfig::default());
+    let head = node.subscribe(node.read_head(TABLE).await?.table_id).await?;
+    tokio::time::sleep(Duration::from_secs(10)).await;
+    injector.stall_open_watches();
+    node.get_snapshot(cluster.append_segment(1).await?.id).await?;
+
+    // The clock is paused, so only a wait for the watch could make this time out.
+    let load = node.get_snapshot(cluster.append_segment(1).await?.id);
+    tokio::time::timeout(Duration::from_millis(5), load).await.expect("waited for the watch")?;
+
+    let unrequested = cluster.append_segment(1).await?;
+    tokio::time::sleep(Duration::from_millis(200)).await;
+    assert_eq!(head.borrow().id, unrequested.id);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
 async fn pin_sees_each_acknowledged_commit_despite_shared_reads() -> Result<()> {
     let cluster = Cluster::start(HEAD_ONLY).await?;
     cluster.append_segment(1).await?;
