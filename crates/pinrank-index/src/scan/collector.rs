@@ -4,7 +4,7 @@ use std::ops::RangeBounds;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::{cmp, mem};
 
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::Mutex;
 use rayon::prelude::*;
 
 use super::rescore::{rescore_candidates, select_best_hits};
@@ -13,6 +13,7 @@ use crate::{Hit, Kernel, ScanQuery};
 
 /// Rescoring is split among threads in parts of this many rows.
 const RESCORE_PART_ROWS: usize = 4096;
+const MAX_RESERVED_CANDIDATES: usize = 1 << 20;
 const PIVOT_SAMPLE_SIZE: usize = 64;
 /// A thread hands over its candidates in batches of at most this size.
 const MAX_BUFFERED_CANDIDATES: usize = 64;
@@ -104,11 +105,7 @@ impl<'a> Collector<'a> {
         if self.mode != Mode::Exact {
             state.lower_estimates.extend(lower_estimates);
             if state.lower_estimates.len() >= self.k.saturating_add(self.k / 4) {
-                // For a large `k`, selecting takes too long to hold the lock.
-                let mut estimates = mem::take(&mut state.lower_estimates);
-                MutexGuard::unlocked(&mut state, || self.apply_estimates(&mut estimates));
-                estimates.append(&mut state.lower_estimates);
-                state.lower_estimates = estimates;
+                self.apply_estimates(&mut state.lower_estimates);
             }
         }
         let max_retained_count = match self.mode {
@@ -118,7 +115,7 @@ impl<'a> Collector<'a> {
         };
         if state.candidates.capacity() == 0 {
             // Few queries have more, and reserving them avoids repeated copies.
-            state.candidates.reserve(self.k.saturating_mul(4).clamp(256, 1 << 20));
+            state.candidates.reserve(self.k.saturating_mul(4).clamp(256, MAX_RESERVED_CANDIDATES));
         }
         let is_full = candidates.len() > state.candidates.spare_capacity_mut().len();
         if is_full {
