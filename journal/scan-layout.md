@@ -16,7 +16,7 @@ variants in one table alternated call by call in one process. Treat differences 
 Every segment has row-major 8-bit codes (136 bytes). Any subset of rows is cheap to read, and 64 rows
 are transposed into a tile when needed, which took 1.0 to 1.4% of a 500-query batch. So there is one
 tile kernel, and no stored 8-bit tiles. The other 64 bytes go to a prefilter in tile order, chosen for
-each segment. Rows are never reordered, so masks stay valid when a segment is optimized.
+each segment. [Cluster order, integer keys](scan-cluster-order.md) and [runs](scan-runs.md) came later.
 
 ## What each part gains by itself
 
@@ -46,7 +46,7 @@ Huge pages, three alternating processes, off / on: one query 7.2, 7.3, 6.0 / 6.5
 500 x top 1,000: 167, 178, 223 / 180, 192, 188. That is within the noise here. In a microbenchmark a
 dependent random load took 539 ns without and 365 ns with them, so the one `madvise` call stays.
 
-## Cluster order: evaluated, not built
+## Cluster order: first estimate
 
 Percentage of SIFT rows and 64-row tiles that survive a PCA prefix at the final top-1,000 threshold
 (NumPy, one 262,144-row segment, clustered by recursive principal-axis splits):
@@ -62,8 +62,7 @@ A bounding box for each clustered tile skips 12% of the tiles, and a ball 8%. Cl
 when the next stage works on whole tiles. Ours works on single rows, so it needs only the first
 column. From the kernel timings we estimate (not measured) that cluster order with tile stages would
 take 8% off the SIFT batch, at the price of a permutation in every mask. Residual codes need clusters
-and were not tried. This and the integer key below are what is left to close the gap between our 9.6x
-FAISS on SIFT and the goal of 12x.
+and were not tried.
 
 ## The kernel
 
@@ -77,7 +76,35 @@ Nanoseconds for one query and one tile in L1, fastest runs of a microbenchmark:
 
 Six queries spill registers while computing the keys. Packing sign bits instead of comparing was a
 wrong guess: no gain. An integer key needs one scale for a whole segment, an escape for outliers and
-a second proof, for an estimated 6% of the SIFT batch; it was not built.
+a second proof, for an estimated 6% of the SIFT batch; only the PCA prefix has one.
+
+Later, on a guest of family 25, for 128 dimensions on 8 threads. The 10th percentile of short rounds
+stands for a core without other load; the medians are from two runs on a busy host.
+
+| Kernel | 10th percentile, ns | Medians |
+| --- | --- | --- |
+| Multiplies only | 54.0 | 63.9, 69.9 |
+| **4 queries** | 61.0 | 73.7, 82.5 |
+| Packed sign bits | 60.8 | 73.9, 82.4 |
+| A key without the error term; also without the bias | 59.3; 57.5 | 71.8, 80.5; 69.6, 78.9 |
+| An integer key | 57.5 | 69.0, 77.2 |
+| Winograd's inner product | 50.9 | 69.8, 77.2 |
+
+Winograd's beats the multiplication peak here, because byte additions use other ports. It was not built:
+its 7-bit codes would triple the survivors, which by our estimate leaves 9% on an idle core of this
+family, and nothing on a busy one or on family 26.
+
+## Building row codes
+
+Median milliseconds of seven alternating runs, for 262,144 rows on family 25:
+
+| Version | Random, dot | Random, cosine | SIFT |
+| --- | --- | --- | --- |
+| Four passes over a row for each error norm | 140 | 147 | 128 |
+| Two passes, and prefetching the vectors | 100 | 124 | 124 |
+| `black_box` before the reduction of `compute_dot` | 87 | 112 | 99 |
+
+Without it, the compiler built the summation loop from a mixture of 128-bit, 256-bit and 512-bit registers.
 
 ## Refining survivors
 

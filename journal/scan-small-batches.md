@@ -91,7 +91,7 @@ For 500 x top 1,000, an int8 peak of 2.4 to 3.1 G allows 105 to 81 ms on random 
 batches, a fast run spent 6 ms on the sample, 117 on the scan and 16 on rescoring and sorting. On SIFT
 these were 8, 85 and 18; the tile kernel is 48% of that profile, and refining 32,000 survivors a query
 26%. No other part exceeds 5%, so 12 times FAISS needs another design, such as cluster order with
-residual codes, and not tuning. Those are still not built.
+residual codes, and not tuning. See [scan-cluster-order.md](scan-cluster-order.md).
 
 Through a client, the speedup over FAISS for one query went from 3.7-4.4 to 4.8-5.0 (random) and from
 1.6-1.7 to 1.9-2.1 (SIFT), and did not move for 500 queries. The absolute times were worse than half an

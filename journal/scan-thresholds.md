@@ -50,11 +50,28 @@ SIFT.
 - Selecting the k-th estimate among all candidates at every pruning was wasted on the majority that
   lie below the threshold. Only estimates above it are kept now.
 
+## A second byte for the query
+
+Half of the width of a bound comes from the query's quantization, which costs no memory to reduce. The
+last bound of a pair now uses 12 bits. We had estimated 3% for the random batch and saw 1%, but it matters
+where scores are dense. By the method of [scan-cluster-order.md](scan-cluster-order.md), on SIFT:
+
+| Workload | Exact scores a query, before | After | Time, with the prefetching below |
+| --- | --- | --- | --- |
+| 500 x 1,000 | 1,605 | 1,342 | 0.95 |
+| Foreign queries | 6,713 | 1,865 | 0.82 |
+| Nearest 10% filtered out | 29,447 | 11,408 | 0.78 |
+| 20 x 100,000 | 119,397 | 111,866 | 0.81 |
+
+Spreading the prefetches of the next vectors over the scoring loop gives 0.93 to 0.96 by itself, on workloads
+that mostly rescore. An exact score now costs about 180 ns, twice the time of streaming its bytes.
+
+No gain at K = 100,000: selecting the k-th estimate outside the lock (0.99 to 1.05), sorting candidates by
+position before scoring them (1.08), and replacing rayon's parallel sort (0.98 to 0.99).
+
 ## Known limits
 
 - A filter that cuts exactly at a score (all but a query's best 10%) puts the threshold where scores
-  are densest: 53,000 exact scores a SIFT query instead of 137. Any 8-bit bound has this limit.
+  are densest: 11,400 exact scores for a SIFT top 1,000 instead of 1,340. Any 8-bit row code has this limit.
 - The sample's positions are fixed. Data arranged so that they hold the best rows costs a second scan,
   never a wrong answer; a test does exactly that.
-- Reasoned only: a second 8-bit plane for the query would narrow the refined bound by 30% and save
-  about 3% of the random batch.
