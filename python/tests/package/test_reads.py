@@ -101,6 +101,8 @@ def test_closed_result_releases_its_lease_and_never_appears_complete(large_table
 
     with large_table.search(generate_vectors(50), 1000, columns=["*"]) as result:
         next(result)
+        # A hedge of the read has its own lease, until the client has released it.
+        wait_until(lambda: count_new_leases() <= 1, timeout=30)
         assert count_new_leases() == 1
     with pytest.raises(pinrank.InvalidArgumentError, match="closed"):
         next(result)

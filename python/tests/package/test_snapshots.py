@@ -23,7 +23,9 @@ def test_snapshot_is_renewed_and_unaffected_by_writes_and_collection(table):
         assert_rows_equal(rows, search_rows(PHOTOS, QUERIES, 50))
         assert_rows_equal(snapshot.get([1, 2]).to_arrow(), PHOTOS[1:3])
         assert snapshot.scan().version == snapshot.version == 1
-    assert table.list_leases() == []
+    assert snapshot.lease not in [entry["lease"] for entry in table.list_leases()]
+    # A hedge of the pin has its own lease, until the client has released it.
+    wait_until(lambda: not table.list_leases())
     with pytest.raises(pinrank.LeaseLostError):
         snapshot.scan()
 

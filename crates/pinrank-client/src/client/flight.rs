@@ -6,8 +6,8 @@ use arrow::datatypes::{Schema, SchemaRef};
 use arrow_flight::flight_service_client::FlightServiceClient;
 use arrow_flight::{Empty, FlightDescriptor};
 use pinrank_core::api::{
-    Action, CollectGarbage, Compact, CreateTag, CreateToken, DeleteTag, DropTable, ReadRequest,
-    SetRetention,
+    Action, CollectGarbage, Compact, CreateTag, CreateToken, DeleteTag, DropTable, PinSnapshot,
+    PinnedSnapshot, ReadRequest, ReleaseLease, SetRetention,
 };
 use pinrank_core::{Error, ErrorCode, Result};
 use pinrank_rpc::grpc::convert_from_status;
@@ -17,6 +17,7 @@ use tonic::transport::Channel;
 use tonic::{Response, Status, Streaming};
 
 use super::Client;
+use super::abandonment::{Call, await_with_cleanup};
 use super::coordinator::Coordinator;
 use super::failover::CallKind;
 
@@ -53,10 +54,25 @@ impl Client {
         };
         let action = &arrow_flight::Action::new(name, encode_json(&body)?);
         let attempt = |channel| async move {
-            let mut flight = create_flight_client(channel);
-            read_result(flight.do_action(self.create_request(action.clone())).await?).await
+            let (mut flight, request) =
+                (create_flight_client(channel), self.create_request(action.clone()));
+            let call = async move { read_result(flight.do_action(request).await?).await };
+            let clean_up =
+                |call| (name == PinSnapshot::NAME).then(|| self.release_abandoned_pin(call));
+            await_with_cleanup(Box::pin(call), clean_up).await
         };
         decode_result(&self.call_flight(kind, attempt).await?.body)
+    }
+
+    fn release_abandoned_pin(&self, call: Call<Result<arrow_flight::Result, Status>>) -> Call<()> {
+        let client = self.clone();
+        Box::pin(async move {
+            if let Ok(result) = call.await
+                && let Ok(PinnedSnapshot { lease, .. }) = decode_result(&result.body)
+            {
+                let _ = client.call_action(&ReleaseLease { lease }).await;
+            }
+        })
     }
 
     /// Returns the schema of the batches that `request` would yield, without running it.

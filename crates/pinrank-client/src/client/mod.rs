@@ -1,5 +1,6 @@
 //! The connection to a cluster. Writes and actions use Flight; reads use the native protocol.
 
+mod abandonment;
 mod coordinator;
 mod failover;
 mod flight;

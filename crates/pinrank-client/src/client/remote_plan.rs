@@ -7,7 +7,6 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use pinrank_core::ipc::decode_batch;
 use pinrank_core::{CursorId, Error, Result};
@@ -16,17 +15,14 @@ use pinrank_rpc::plan::{
     CloseRead, KeepRead, LeaseGrant, Locations, NextBlock, OpenRead, PlanBlock, PlanService,
     ReadHeader,
 };
-use tokio::runtime::Handle;
-use tokio::time::timeout;
 
 use super::Client;
+use super::abandonment::{Call, await_with_cleanup};
 use super::coordinator::Coordinator;
 use super::failover::CallKind;
 
 /// Confirming a lease takes one catalog call. A coordinator that needs longer has lost its catalog.
 const LEASE_CALL_TIMEOUT: Duration = Duration::from_secs(3);
-/// An abandoned [`OpenRead`] is cancelled after this time, and its session is left to expire.
-const ABANDONED_OPEN_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The coordinators, as one result stream sees them.
 pub(super) struct RemotePlanService {
@@ -71,56 +67,39 @@ impl RemotePlanService {
             .call_any(CallKind::Idempotent, self.get_owner(cursor).as_ref(), attempt)
             .await
     }
-}
 
-type OpenReply = ((ReadHeader, Locations), Bytes);
-
-/// One [`OpenRead`] call. If it loses to a hedge, or is a hedge that loses, the session that it
-/// opened is closed in the background. Otherwise its cursor and lease would remain until they expire.
-struct OpenAttempt<'a> {
-    service: &'a RemotePlanService,
-    coordinator: Arc<Coordinator>,
-    creates_lease: bool,
-    pending_call: Option<BoxFuture<'static, Result<OpenReply>>>,
-}
-
-impl OpenAttempt<'_> {
-    async fn send_request(
-        service: &RemotePlanService,
+    /// Sends one [`OpenRead`]. If it loses a hedge, the session that it opens is closed.
+    async fn open_session(
+        &self,
         coordinator: Arc<Coordinator>,
         open: Arc<OpenRead>,
     ) -> Result<OpenReply> {
-        let creates_lease = open.request.lease.is_none();
-        let call = service.request_block(coordinator.clone(), open).boxed();
-        let mut attempt = OpenAttempt { service, coordinator, creates_lease, pending_call: None };
-        let outcome = attempt.pending_call.insert(call).await;
-        attempt.pending_call = None;
+        let (owner, creates_lease) = (coordinator.clone(), open.request.lease.is_none());
+        let call = self.request_block(coordinator.clone(), open).boxed();
+        let clean_up = |call| {
+            // A read without a cursor needs no session or was cancelled, so its call ends at once.
+            let has_cursor = !self.cursor_owners.lock().is_empty();
+            has_cursor.then(|| close_abandoned_session(call, coordinator, creates_lease).boxed())
+        };
+        let outcome = await_with_cleanup(call, clean_up).await;
         if let Ok(((ReadHeader { session: Some((session, _)), .. }, _), _)) = &outcome {
-            service.cursor_owners.lock().insert(session.cursor, attempt.coordinator.clone());
+            self.cursor_owners.lock().insert(session.cursor, owner);
         }
         outcome
     }
 }
 
-impl Drop for OpenAttempt<'_> {
-    fn drop(&mut self) {
-        let (Some(call), Ok(runtime)) = (self.pending_call.take(), Handle::try_current()) else {
-            return;
-        };
-        // A read without a cursor needs no session or was cancelled, so its call ends at once.
-        if self.service.cursor_owners.lock().is_empty() {
-            return;
-        }
-        let (coordinator, release_lease) = (self.coordinator.clone(), self.creates_lease);
-        runtime.spawn(async move {
-            if let Ok(Ok(((header, _), _))) = timeout(ABANDONED_OPEN_TIMEOUT, call).await
-                && let Some((session, _)) = header.session
-            {
-                let Coordinator { rpc_client, address, .. } = &*coordinator;
-                let request = CloseRead { session, release_lease };
-                let _ = rpc_client.call(address, &request, LEASE_CALL_TIMEOUT).await;
-            }
-        });
+type OpenReply = ((ReadHeader, Locations), Bytes);
+
+async fn close_abandoned_session(
+    call: Call<Result<OpenReply>>,
+    coordinator: Arc<Coordinator>,
+    release_lease: bool,
+) {
+    if let Ok(((ReadHeader { session: Some((session, _)), .. }, _), _)) = call.await {
+        let Coordinator { rpc_client, address, .. } = &*coordinator;
+        let request = CloseRead { session, release_lease };
+        let _ = rpc_client.call(address, &request, LEASE_CALL_TIMEOUT).await;
     }
 }
 
@@ -128,7 +107,7 @@ impl Drop for OpenAttempt<'_> {
 impl PlanService for RemotePlanService {
     async fn open_read(&self, request: OpenRead) -> Result<(ReadHeader, PlanBlock)> {
         let request = Arc::new(request);
-        let attempt = |coordinator| OpenAttempt::send_request(self, coordinator, request.clone());
+        let attempt = |coordinator| self.open_session(coordinator, request.clone());
         let ((header, locations), payload) =
             self.client.coordinators.call_any(CallKind::Idempotent, None, attempt).await?;
         Ok((header, PlanBlock { rows: decode_batch(payload)?, locations }))

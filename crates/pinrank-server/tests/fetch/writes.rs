@@ -255,6 +255,21 @@ async fn action_is_hedged_instead_of_failing_on_a_paused_coordinator() {
 }
 
 #[tokio::test]
+async fn pin_that_loses_a_hedge_is_released() {
+    let (cluster, mock, table) = start_cluster().await;
+    let count_calls = |name| mock.0.lock().calls.iter().filter(|call| call.name == name).count();
+    cluster.coordinators[0].set_condition(Condition::Paused);
+    // Calls rotate over the coordinators, so one of these starts on the paused one.
+    let pin_count = cluster.coordinators.len();
+    for _ in 0..pin_count {
+        table.pin().await.unwrap();
+    }
+    cluster.coordinators[0].set_condition(Condition::Healthy);
+    wait_until(|| count_calls("pin") > pin_count).await;
+    wait_until(|| count_calls("pin") - count_calls("release_lease") == pin_count).await;
+}
+
+#[tokio::test]
 async fn refused_connection_is_not_an_unknown_outcome() {
     let (mut cluster, mock, _) = start_cluster().await;
     let client = cluster.connect().await;

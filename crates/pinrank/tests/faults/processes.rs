@@ -115,7 +115,13 @@ async fn a_stream_that_loses_its_lease_fails() -> Result<()> {
     let table = load_photos(&client).await?;
     let mut result = create_large_search(&client, &table).await?;
     result.try_next().await?;
-    let leases = client.call_action(&ListLeases { table: table.name().to_owned() }).await?.leases;
+    // A hedge of the read has its own lease, until the client has released it.
+    let (action, mut leases) = (ListLeases { table: table.name().to_owned() }, Vec::new());
+    wait_until(async || {
+        leases = client.call_action(&action).await.unwrap().leases;
+        leases.len() <= 1
+    })
+    .await;
     client.call_action(&ReleaseLease { lease: leases[0].lease }).await?;
     let error = result.try_for_each(async |_| Ok(())).await.unwrap_err();
     assert_eq!(error.code, ErrorCode::LeaseLost);
