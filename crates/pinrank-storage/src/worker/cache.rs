@@ -1,5 +1,9 @@
 //! Fills the disk cache of an S3 store in the background. A miss is served by a ranged read.
 
+use std::collections::HashSet;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
 use pinrank_core::blocking::run_blocking;
 use pinrank_core::{FileId, FileRef, GroupId, Result, compute_checksum};
 
@@ -12,10 +16,25 @@ use crate::store::Store;
 /// the cache would otherwise download a whole pack for each blob.
 const MIN_IDLE_INTERVALS: u32 = 60;
 
+/// A single download gets too small a share of a store that is busy with ranged reads. Each holds
+/// one pack in memory. See journal/object-stores.md.
+const CONCURRENT_DOWNLOAD_COUNT: usize = 4;
+
 pub(super) async fn fill_cache(context: &Context, worker: &Worker, store: &Store) {
+    let active_ids = Mutex::default();
+    let start_downloads = |_| download_files(context, worker, store, &active_ids);
+    join_all((0..CONCURRENT_DOWNLOAD_COUNT).map(start_downloads)).await;
+}
+
+async fn download_files(
+    context: &Context,
+    worker: &Worker,
+    store: &Store,
+    active_ids: &Mutex<HashSet<FileId>>,
+) {
     loop {
         let (file_id, group) = worker.cache_queue.take_item().await;
-        if worker.disk.is_intact(file_id) {
+        if worker.disk.is_intact(file_id) || !active_ids.lock().insert(file_id) {
             continue;
         }
         let is_cached =
@@ -23,6 +42,7 @@ pub(super) async fn fill_cache(context: &Context, worker: &Worker, store: &Store
                 tracing::warn!(%file_id, %error, "cannot cache a file");
                 false
             });
+        active_ids.lock().remove(&file_id);
         if !is_cached {
             context.sleep_intervals(1).await;
         }
