@@ -50,7 +50,9 @@ const GRANT_TTL_MS: u64 = 30_000;
 /// The buffers of a stream that this node assembles for a Flight or HTTP client.
 const MAX_STREAM_BUFFER_BYTES: usize = 32 << 20;
 const STREAM_BUFFER_BYTES_PER_ROW: usize = 32 << 10;
-const STREAM_BATCH_BYTES: usize = 1 << 20;
+const MIN_STREAM_BUFFER_BYTES: usize = 1 << 20;
+/// Stays below the 4 MiB that gRPC clients accept by default. See journal/flight-streams.md.
+const STREAM_BATCH_BYTES: usize = 3 << 20;
 /// Parsing this much JSON takes about half a millisecond.
 const MAX_INLINE_JSON_BYTES: usize = 128 << 10;
 
@@ -116,7 +118,7 @@ impl Coordinator {
         request: ReadRequest,
     ) -> Result<(ResultStream, Reservation)> {
         let buffer_bytes = (request.max_row_count().saturating_mul(STREAM_BUFFER_BYTES_PER_ROW))
-            .clamp(STREAM_BATCH_BYTES, MAX_STREAM_BUFFER_BYTES);
+            .clamp(MIN_STREAM_BUFFER_BYTES, MAX_STREAM_BUFFER_BYTES);
         let reservation = self.reserve_memory(buffer_bytes)?;
         let options = StreamOptions {
             buffer_bytes,
