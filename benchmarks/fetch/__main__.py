@@ -5,18 +5,20 @@
 
 import argparse
 
-from . import ingest, limits, throughput
+from . import ingest, limits, sharing, throughput
 
 SUITES = {
     "peers": throughput.compare_with_lance,
     "stream": throughput.measure_stream,
     "tls": throughput.measure_tls,
     "s3": throughput.measure_s3,
+    "s3-cache": throughput.measure_cold_s3_cache,
     "cold": throughput.measure_cold_disk,
     "narrow": throughput.measure_narrow_rows,
     "ingest": ingest.measure_ingest,
     "memory": limits.measure_memory,
     "pauses": limits.measure_pauses,
+    "sharing": sharing.measure_sharing,
 }
 
 

@@ -1,4 +1,4 @@
-"""TLS certificates, a local S3 server and page cache eviction."""
+"""TLS certificates, a local S3 server, and the state of memory before a run."""
 
 import os
 import secrets
@@ -10,7 +10,11 @@ from contextlib import contextmanager
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
+import numpy as np
+
 from ..cluster import POLL_INTERVAL_SECONDS
+
+TOUCHED_MEMORY_BYTES = 8 << 30
 
 
 @contextmanager
@@ -51,6 +55,11 @@ def start_minio() -> Iterator[str]:
 def is_listening(host: str, port: int) -> bool:
     with socket.socket() as connection:
         return connection.connect_ex((host, port)) == 0
+
+
+def touch_free_memory() -> None:
+    """A virtual machine may return free pages to its host, which makes their next use very slow."""
+    np.ones(TOUCHED_MEMORY_BYTES, np.uint8)
 
 
 def evict_page_cache(directory: Path) -> None:

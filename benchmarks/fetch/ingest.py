@@ -10,13 +10,13 @@ from functools import partial
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
-import numpy as np
 import pyarrow as pa
 from pyarrow import parquet
 
 import pinrank
 
 from ..cluster import LocalCluster, run_cluster
+from .environment import touch_free_memory
 from .readers import create_package_reader
 from .timing import Report, get_cpu_seconds, time_stream
 from .workload import Archive, create_search
@@ -25,7 +25,6 @@ DISK_WRITER_COUNT = 8
 DISK_WRITE_BYTES = 1 << 20
 ROW_GROUP_BYTES = 64 << 20
 PAGE_BYTES = 1 << 20
-WARM_MEMORY_BYTES = 8 << 30
 VERIFIED_QUERY_COUNT = 5
 
 
@@ -72,14 +71,18 @@ def write_parquet(batches: list[pa.RecordBatch], blob_bytes: int, path: Path) ->
 
 def time_write(write: Callable[[], None], gigabytes: float) -> dict[str, float]:
     os.sync()
-    # A virtual machine may return free pages to its host, which makes their next use very slow.
-    np.ones(WARM_MEMORY_BYTES, np.uint8)
+    touch_free_memory()
     start_cpu_seconds, start_time = get_cpu_seconds(), time.perf_counter()
     write()
     return {
         "GB/s": gigabytes / (time.perf_counter() - start_time),
         "CPU s/GB": (get_cpu_seconds() - start_cpu_seconds) / gigabytes,
     }
+
+
+def get_peak_mebibytes(process_id: int) -> int:
+    words = Path(f"/proc/{process_id}/status").read_text().split()
+    return int(words[words.index("VmHWM:") + 1]) >> 10
 
 
 def measure_ingest(options: Namespace) -> None:
@@ -107,7 +110,9 @@ def measure_ingest(options: Namespace) -> None:
                     table = cluster.client.create_table(
                         "photos", batches[0][:0], vector_column="vector", blob_columns=["image"]
                     )
-                    report.add_run(name, time_write(partial(writer, cluster, table), gigabytes))
+                    figures = time_write(partial(writer, cluster, table), gigabytes)
+                    peak_size = max(map(get_peak_mebibytes, cluster.node_process_ids))
+                    report.add_run(name, figures | {"MiB in the largest node": peak_size})
                     verify_table(archive, table, seed)
     report.print_summary()
 

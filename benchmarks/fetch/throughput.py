@@ -9,10 +9,10 @@ from functools import partial
 import pinrank
 
 from ..cluster import LocalCluster, run_cluster
-from .environment import create_certificate, evict_page_cache, start_minio
+from .environment import create_certificate, evict_page_cache, start_minio, touch_free_memory
 from .lance_peer import start_lance
 from .readers import CONNECTION_COUNT, Reader, StockClient, create_package_reader
-from .timing import Report, compare_readers
+from .timing import Report, compare_readers, time_stream
 from .workload import Archive, K, create_search
 
 
@@ -62,6 +62,19 @@ def measure_s3(options: Namespace) -> None:
         measure_stream(options, f"--store={store_url}", "--cache-size=0")
 
 
+def measure_cold_s3_cache(options: Namespace) -> None:
+    """consecutive searches over a local S3 server, starting with empty disk caches; needs minio"""
+    with (
+        start_minio() as store_url,
+        load_cluster(options, f"--store={store_url}") as (archive, _, table),
+    ):
+        report, reader = Report(), create_package_reader(table)
+        searches = [create_search(table, options.queries, seed) for seed in range(options.runs)]
+        for index, search in enumerate(searches):
+            report.add_run(f"search {index + 1}", time_stream(archive, reader, search))
+        report.print_summary()
+
+
 def measure_cold_disk(options: Namespace) -> None:
     """the same with the page cache emptied before each run; TMPDIR must be on a disk"""
     with load_cluster(options) as (archive, cluster, table):
@@ -93,6 +106,7 @@ def measure_narrow_rows(options: Namespace) -> None:
                 row_counts += map(len, table.scan())
         for agency_id in range(options.runs):
             predicate = f"agency_id = {agency_id}"
+            touch_free_memory()
             with time_rows("update") as row_counts:
                 row_counts.append(table.update({"rights": "revoked"}, where=predicate).row_count)
             with time_rows("delete") as row_counts:

@@ -65,6 +65,15 @@ impl Benchmark {
         );
     }
 
+    /// Keeps one worker paused at all times, each for 50 to 100 ms.
+    async fn stall_each_worker(&self) {
+        for worker in self.cluster.workers.iter().cycle() {
+            worker.set_condition(Condition::Paused);
+            sleep(Duration::from_millis(rand::random_range(50..=100))).await;
+            worker.set_condition(Condition::Healthy);
+        }
+    }
+
     async fn time_runs(&self, name: &str) {
         for _ in 0..RUN_COUNT {
             self.time_stream(name).await;
@@ -150,7 +159,12 @@ async fn time_saturated_link() {
                 benchmark.cluster.workers[0].set_condition(condition);
             }
         };
-        let name = format!("{name}, 2 s pause");
-        tokio::join!(benchmark.time_stream(&name), pause_worker);
+        let pause_name = format!("{name}, 2 s pause");
+        tokio::join!(benchmark.time_stream(&pause_name), pause_worker);
+        let stall_name = format!("{name}, brief stalls");
+        tokio::select! {
+            () = benchmark.time_stream(&stall_name) => {}
+            () = benchmark.stall_each_worker() => {}
+        }
     }
 }
