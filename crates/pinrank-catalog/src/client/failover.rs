@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -44,6 +44,9 @@ impl Policy {
     pub(super) const BACKGROUND: Self = Self::hedge_after(Duration::from_millis(250));
     pub(super) const IDEMPOTENT_WRITE: Self = Self::hedge_after(Duration::from_millis(750));
     pub(super) const WRITE: Self = Self { hedge_delay: None, attempt_timeout: ATTEMPT_TIMEOUT };
+    /// An attempt that was forwarded to a lost leader is never answered, so it is abandoned early.
+    pub(super) const LOGGED_READ: Self =
+        Self { attempt_timeout: Duration::from_secs(1), ..Self::BACKGROUND };
     /// The first call, which may queue behind the password checks of every other starting node.
     pub(super) const CONNECT: Self = Self {
         hedge_delay: Some(Duration::from_secs(1)),
@@ -83,6 +86,8 @@ pub(super) struct EndpointPool {
     preferred_index: AtomicUsize,
     /// The moving average of the successful attempts of reads.
     read_latency: Mutex<Duration>,
+    /// Whether the last read was answered through the log.
+    pub(super) are_reads_blocked: AtomicBool,
     random: Mutex<StdRng>,
 }
 
@@ -93,6 +98,7 @@ impl EndpointPool {
             endpoints,
             preferred_index,
             read_latency: Mutex::default(),
+            are_reads_blocked: AtomicBool::new(false),
             random: Mutex::new(random),
         }
     }

@@ -2,6 +2,7 @@
 
 mod failover;
 mod lease;
+mod logged_read;
 mod metrics;
 #[cfg(test)]
 mod tests;
@@ -191,49 +192,45 @@ impl Catalog {
     }
 
     async fn call(&self, request: &Request, policy: Policy) -> Result<Response> {
-        // Linearizability orders this call only after those that completed before it started.
-        let minimum_revision = self.get_highest_revision();
-        let is_stale = |response: &Response| {
-            request.is_read() && response.get_revision() < Some(minimum_revision)
-        };
-        let mut response = self.call_endpoints(request, policy).await?;
-        if is_stale(&response) {
-            // After a pause, etcd before 3.4.42, 3.5.28 and 3.6.9 can answer a read from an old
-            // state. A write passes through its log, so it distinguishes that from a rollback.
-            let write = Request::Transact(Transaction::new([], [Operation::delete(PROBE_KEY)]));
-            let reply = self.call_endpoints(&write, Policy::IDEMPOTENT_WRITE).await;
-            let reply = reply.map_err(|error| Error::unavailable(error.message))?;
-            self.record_revision(&reply, minimum_revision)?;
-            tracing::warn!("etcd returned a stale read; upgrade it to 3.4.42, 3.5.28 or 3.6.9");
-            response = self.call_endpoints(request, policy).await?;
-            if response.get_revision() < reply.get_revision() {
-                return Err(Error::unavailable("the catalog returned a stale read twice"));
-            }
-        }
-        self.record_revision(&response, minimum_revision)
-            .map_err(|error| classify_failure(request, error, true))?;
-        Ok(response)
-    }
-
-    async fn call_endpoints(&self, request: &Request, policy: Policy) -> Result<Response> {
         if let Some(error) = self.shared.mismatch.get() {
             return Err(error.clone());
         }
+        // Linearizability orders this call only after those that completed before it started.
+        let minimum_revision = self.get_highest_revision();
         let start = Instant::now();
-        let result = self.shared.pool.call(request, policy).await;
+        let result = self.call_endpoints(request, policy, minimum_revision).await;
         metrics::CALL_SECONDS
             .with_label_values(&[request.name(), if result.is_ok() { "ok" } else { "error" }])
             .observe(start.elapsed().as_secs_f64());
-        result
+        let response = result?;
+        if let Some(revision) = response.get_revision() {
+            if let Err(error) = check_revision(revision, minimum_revision) {
+                self.report_mismatch(error.clone());
+                return Err(classify_failure(request, error, true));
+            }
+            self.shared.highest_revision.fetch_max(revision, Ordering::AcqRel);
+        }
+        Ok(response)
     }
 
-    /// Refuses the catalog if the revision of `response` is below `minimum_revision`.
-    fn record_revision(&self, response: &Response, minimum_revision: Revision) -> Result<()> {
-        let Some(revision) = response.get_revision() else { return Ok(()) };
-        check_revision(revision, minimum_revision)
-            .inspect_err(|error| self.report_mismatch(error.clone()))?;
-        self.shared.highest_revision.fetch_max(revision, Ordering::AcqRel);
-        Ok(())
+    async fn call_endpoints(
+        &self,
+        request: &Request,
+        policy: Policy,
+        minimum_revision: Revision,
+    ) -> Result<Response> {
+        let pool = &self.shared.pool;
+        if !request.is_read() {
+            return pool.call(request, policy).await;
+        }
+        let response = pool.read_with_fallback(request, policy).await?;
+        if response.get_revision() >= Some(minimum_revision) {
+            return Ok(response);
+        }
+        // After a pause, etcd before 3.4.42, 3.5.28 and 3.6.9 can answer a read from an old state.
+        // Only a logged read distinguishes that from a rollback.
+        tracing::warn!(minimum_revision, "the catalog returned a stale read; repeating it");
+        Box::pin(pool.read_through_log(request)).await
     }
 
     pub(crate) fn get_member_ttl(&self) -> Duration {

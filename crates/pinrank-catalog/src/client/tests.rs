@@ -1,7 +1,5 @@
 //! Failover across three simulated endpoints of one in-memory catalog.
 
-use std::sync::atomic::AtomicUsize;
-
 use futures::StreamExt;
 use pinrank_core::ErrorCode;
 
@@ -114,37 +112,53 @@ async fn idle_client_leaves_an_endpoint_that_answers_only_renewals() {
     }
 }
 
-/// An etcd member that answers its next reads from an old state.
-struct StaleMember {
-    current: LocalBackend,
-    old: LocalBackend,
-    stale_read_count: AtomicUsize,
+/// An etcd member that accepts writes, but answers reads from `old_state` or, without one, never.
+struct MemberWithFaultyReads {
+    current_state: LocalBackend,
+    old_state: Option<LocalBackend>,
 }
 
 #[async_trait::async_trait]
-impl Backend for StaleMember {
+impl Backend for MemberWithFaultyReads {
     async fn call(&self, request: &Request) -> CallResult<Response> {
-        if request.is_read() && self.stale_read_count.load(Ordering::Relaxed) > 0 {
-            self.stale_read_count.fetch_sub(1, Ordering::Relaxed);
-            return self.old.call(request).await;
+        match &self.old_state {
+            _ if !request.is_read() => self.current_state.call(request).await,
+            Some(old_state) => old_state.call(request).await,
+            None => std::future::pending().await,
         }
-        self.current.call(request).await
     }
 
     async fn watch(&self, range: &KeyRange, from_revision: Revision) -> CallResult<WatchStream> {
-        self.current.watch(range, from_revision).await
+        self.current_state.watch(range, from_revision).await
     }
+}
+
+fn create_client_with_faulty_reads(old_state: Option<LocalBackend>) -> Catalog {
+    let member = MemberWithFaultyReads { current_state: LocalBackend::in_memory(), old_state };
+    Catalog::new(
+        vec![Endpoint::new("test", Arc::new(member))],
+        CatalogConfig::DEFAULT_MEMBER_TTL,
+        0,
+    )
 }
 
 #[tokio::test(start_paused = true)]
 async fn stale_read_is_neither_returned_nor_reported_as_a_rollback() {
-    let [current, old] = [(); 2].map(|()| LocalBackend::in_memory());
-    let member = Arc::new(StaleMember { current, old, stale_read_count: 3.into() });
-    let endpoints = vec![Endpoint::new("stale", member)];
-    let client = Catalog::new(endpoints, CatalogConfig::DEFAULT_MEMBER_TTL, 0);
+    let client = create_client_with_faulty_reads(Some(LocalBackend::in_memory()));
     client.put("key", "value").await.unwrap();
-    assert_eq!(client.get("key").await.unwrap_err().code, ErrorCode::Unavailable);
     assert_eq!(client.get("key").await.unwrap().unwrap().value, "value");
+}
+
+#[tokio::test(start_paused = true)]
+async fn blocked_reads_pass_through_the_log_and_change_nothing() {
+    let client = create_client_with_faulty_reads(None);
+    let (revision, start_time) = (client.put("key", "value").await.unwrap(), Instant::now());
+    assert_eq!(client.list("key").await.unwrap().entries[0].value, "value");
+    let read = Transaction::new([Compare::absent("key")], []).with_failure([Operation::get("key")]);
+    assert_eq!(client.transact(read).await.unwrap().get_entry(0).unwrap().value, "value");
+    assert_eq!(client.get_revision().await, Ok(revision));
+    // The clock is simulated. Only the first read waits for the whole delay.
+    assert!(start_time.elapsed() < Duration::from_secs(2));
 }
 
 #[tokio::test(start_paused = true)]

@@ -117,3 +117,32 @@ async fn measure_renewal_load() {
         print_read_latency(&label, &clients).await;
     }
 }
+
+/// Each client knows only one surviving member, so no hedge hides a member whose reads are blocked.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "measurement"]
+async fn measure_read_outage_of_each_member() {
+    let Some(cluster) = EtcdCluster::start(3, "http", &["--pre-vote".to_owned()]) else { return };
+    cluster.connect_client().await.put("key", "value").await.unwrap();
+    let leader_index = cluster.find_leader().await;
+    let clients = try_join_all([1, 2].map(|offset| {
+        let endpoints = vec![cluster.config.endpoints[(leader_index + offset) % 3].clone()];
+        Catalog::connect(CatalogConfig { endpoints, ..cluster.config.clone() })
+    }));
+    let clients = clients.await.unwrap();
+    cluster.send_signal(leader_index, Signal::STOP);
+    let start = Instant::now();
+    let outages = clients.iter().map(async |client| {
+        let reads = (0..2000).map(async |index| {
+            let scheduled = start + Duration::from_millis(2 * index);
+            tokio::time::sleep_until(scheduled).await;
+            assert_eq!(
+                retry_until_ok(async || client.get("key").await).await.unwrap().value,
+                "value"
+            );
+            scheduled.elapsed()
+        });
+        join_all(reads).await.into_iter().max().unwrap()
+    });
+    println!("longest read on each survivor: {:.1?}", join_all(outages).await);
+}

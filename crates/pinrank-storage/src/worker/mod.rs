@@ -152,6 +152,10 @@ impl<T: Clone + PartialEq> WorkQueue<T> {
         self.items.lock().is_empty()
     }
 
+    fn take_item_if(&self, predicate: impl FnOnce(&mut T) -> bool) -> Option<T> {
+        self.items.lock().pop_if(predicate)
+    }
+
     async fn take_item(&self) -> T {
         loop {
             if let Some(item) = self.items.lock().pop() {

@@ -4,8 +4,10 @@
 use std::collections::HashSet;
 use std::time::Duration;
 
+use futures::future::join_all;
 use pinrank_core::blocking::run_blocking;
 use pinrank_core::{Error, FileId, FileRef, Result};
+use tokio::sync::Mutex;
 use tokio::time::Instant;
 
 use super::reconstruct::Reconstructor;
@@ -16,6 +18,10 @@ use crate::protocol::ReconcileReport;
 use crate::{metrics, read};
 
 const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
+/// Small files are copied concurrently, because each waits for round trips and two fsyncs.
+const MAX_BATCH_FILE_COUNT: usize = 16;
+/// Bounds the memory of a batch of several files.
+const MAX_BATCH_BYTES: u64 = 64 << 20;
 
 /// Compares the disk with `expected_files` and queues the missing ones for repair. Blocks.
 pub(super) fn reconcile_disk(
@@ -65,29 +71,47 @@ fn remove_former_groups(context: &Context, worker: &Worker) -> Result<()> {
     worker.disk.remove_files(&file_ids)
 }
 
-/// Copies one file at a time, which bounds memory. The next reconciliation retries failures.
+/// Copies the queued files in batches. The next reconciliation retries failures.
 pub(super) async fn repair_files(context: &Context, worker: &Worker) {
-    let mut reconstructor = Reconstructor::default();
+    let reconstructor = &Mutex::default();
     loop {
-        let file = worker.repair_queue.take_item().await;
+        let mut files = take_batch(worker).await;
         let start_time = Instant::now();
-        let is_missing = !worker.disk.is_intact(file.id);
-        if is_missing && let Err(error) = copy_file(context, worker, &mut reconstructor, file).await
-        {
-            tracing::warn!(file_id = %file.id, %error, "cannot repair a file");
-        } else if worker.repair_queue.is_empty() {
+        files.retain(|file| !worker.disk.is_intact(file.id));
+        let copies = files.iter().map(|&file| async move {
+            let result = copy_file(context, worker, reconstructor, file).await;
+            result.inspect_err(
+                |error| tracing::warn!(file_id = %file.id, %error, "cannot repair a file"),
+            )
+        });
+        let results = join_all(copies).await;
+        let has_progress = results.is_empty() || results.iter().any(Result::is_ok);
+        if has_progress && worker.repair_queue.is_empty() {
             worker.disk_changed.notify_one();
         }
-        if is_missing {
-            limit_rate(start_time, file.length, context.config.repair_bytes_per_second).await;
-        }
+        let byte_count = files.iter().map(|file| file.length).sum();
+        limit_rate(start_time, byte_count, context.config.repair_bytes_per_second).await;
     }
+}
+
+/// Waits for a queued file, and adds the following ones that fit in the limits of a batch.
+async fn take_batch(worker: &Worker) -> Vec<FileRef> {
+    let mut files = vec![worker.repair_queue.take_item().await];
+    let mut byte_count = files[0].length;
+    while files.len() < MAX_BATCH_FILE_COUNT
+        && let Some(file) =
+            worker.repair_queue.take_item_if(|file| byte_count + file.length <= MAX_BATCH_BYTES)
+    {
+        byte_count += file.length;
+        files.push(file);
+    }
+    files
 }
 
 async fn copy_file(
     context: &Context,
     worker: &Worker,
-    reconstructor: &mut Reconstructor,
+    reconstructor: &Mutex<Reconstructor>,
     file: FileRef,
 ) -> Result<()> {
     let disk = worker.disk.clone();
@@ -96,7 +120,9 @@ async fn copy_file(
         run_blocking(move || IncomingFile::create(&disk, file, WritePurpose::Repair)).await?;
     let bytes = match read::read_file(context, &file).await {
         Ok(bytes) => bytes,
-        Err(error) => reconstructor.reconstruct_file(context, file).await?.ok_or(error)?,
+        Err(error) => {
+            reconstructor.lock().await.reconstruct_file(context, file).await?.ok_or(error)?
+        }
     };
     run_blocking(move || {
         incoming_file.append_buffers(&[&bytes]).and_then(|()| incoming_file.publish_file())

@@ -12,7 +12,7 @@ use futures::StreamExt;
 use parking_lot::Mutex;
 use pinrank_catalog::{
     CatalogLeaseId, Compare, CompareOperator, CompareTarget, Event, ExpiryTimer, KeyValue,
-    Operation, Transaction, WatchUpdate, encode_value,
+    Operation, Transaction, WatchStream, WatchUpdate, encode_value,
 };
 use pinrank_core::{Error, ErrorCode, LeaseId, Result, TableId};
 use tokio::sync::Notify;
@@ -222,9 +222,7 @@ impl RangeLease {
 
     /// Returns `Ok` when the lease is idle, and `NOT_FOUND` when the table is dropped.
     async fn follow_floor(&self) -> Result<()> {
-        let revision = self.log.catalog.get_revision().await?;
-        let mut updates = self.log.catalog.watch(&self.log.keys.state_key(), revision + 1);
-        let (mut table, _) = self.log.read_state().await?;
+        let (mut table, mut updates) = self.watch_table_state().await?;
         let mut stored_version = 0;
         while !table.is_dropped() {
             let Some(first_version) = self.advance_locally(table.floor) else { return Ok(()) };
@@ -235,7 +233,8 @@ impl RangeLease {
             tokio::select! {
                 update = updates.next() => {
                     let Some(WatchUpdate::Events(events)) = update else {
-                        return Err(Error::unavailable("the watch on the floor was compacted"));
+                        (table, updates) = self.watch_table_state().await?;
+                        continue;
                     };
                     let Some(Event::Put(entry)) = events.last() else { break };
                     table = entry.decode()?;
@@ -245,6 +244,13 @@ impl RangeLease {
             }
         }
         Err(self.log.create_dropped_error())
+    }
+
+    /// Returns the table's state, and a watch that misses no later change.
+    async fn watch_table_state(&self) -> Result<(TableState, WatchStream)> {
+        let revision = self.log.catalog.get_revision().await?;
+        let updates = self.log.catalog.watch(&self.log.keys.state_key(), revision + 1);
+        Ok((self.log.read_state().await?.0, updates))
     }
 
     /// Returns the new first version, or closes the lease and returns `None` if it is idle.
