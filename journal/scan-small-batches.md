@@ -71,6 +71,19 @@ in a microbenchmark: 43 with a 32-bit sum for each pair of codes, 31 with 32-bit
 16-bit products in one loop, and **12** with the 16-bit and 32-bit steps in separate loops over a whole
 group. The same steps on arrays of one register gained under 10% in the scanner.
 
+### Which filters share the sequential pass
+
+Groups joined it in order of density. But many different 5% filters, with one query each, are cheapest in
+that pass, and they pulled in a 15% group of 17 queries that is cheaper to gather. They now join in order
+of the cost of gathering for each query. By the method of [scan-cluster-order.md](scan-cluster-order.md),
+with ten different 5% filters among the mixed ones, on 4M random rows:
+
+| Against the order by density | 16 x 50 | 48 x 50 | 100 x 50 |
+| --- | --- | --- | --- |
+| **Order by cost** | 1.01 | 1.00 | 0.92 |
+| Also assuming 64 products a cycle instead of 128, as on this CPU | 1.02 | 1.00 | 1.05 |
+| Also no sample | 0.95 | 0.96 | 1.00 |
+
 ## Tried without gain
 
 | Option | Result |

@@ -54,6 +54,11 @@ pub struct MaskGroup<'a> {
 }
 
 impl MaskGroup<'_> {
+    fn estimate_gather_cycles(&self) -> f64 {
+        TileCost::for_rows(self.target.index.dimension)
+            .estimate_cycles(self.members.len(), self.density)
+    }
+
     /// Returns the matching slots. The first call may have to reorder the masks.
     pub fn get_selection(&self) -> &Selection {
         self.selection.get_or_init(|| Selection::new(self.target, self.codes))
@@ -135,7 +140,11 @@ impl<'a> Pass<'a> {
 pub fn plan_passes<'a>(collectors: &[Collector<'a>], coverage: Coverage) -> Vec<Pass<'a>> {
     let mut passes = Vec::new();
     for mut groups in group_targets(collectors) {
-        groups.sort_by(|left, right| right.density.total_cmp(&left.density));
+        let estimate_member_cycles =
+            |group: &MaskGroup| group.estimate_gather_cycles() / group.members.len() as f64;
+        groups.sort_by(|left, right| {
+            estimate_member_cycles(right).total_cmp(&estimate_member_cycles(left))
+        });
         let sequential_count = match coverage {
             Coverage::Sample(_) => 0,
             Coverage::Full => {
@@ -184,7 +193,8 @@ fn group_targets<'a>(collectors: &[Collector<'a>]) -> Vec<Vec<MaskGroup<'a>>> {
     segments
 }
 
-/// A division of mask groups, sorted by decreasing density, between the two kinds of [`Access`].
+/// A division of mask groups between the two kinds of [`Access`]. The groups are sorted by
+/// decreasing cost of gathering for each member.
 #[derive(Clone, Copy)]
 pub struct GroupSplit {
     /// This many groups share a sequential scan. Each of the others gathers its own rows.
@@ -201,9 +211,9 @@ fn split_groups(groups: &[MaskGroup], prefilter: Option<&Prefilter>) -> GroupSpl
         prefilter.map_or(row_cost, |prefilter| TileCost::for_prefilter(prefilter, dimension));
     let (mut best_count, mut best_saving) = (0, 0.0);
     let (mut query_count, mut gather_cycles) = (0, 0.0);
-    for (group_index, MaskGroup { density, members, .. }) in groups.iter().enumerate() {
-        query_count += members.len();
-        gather_cycles += row_cost.estimate_cycles(members.len(), *density);
+    for (group_index, group) in groups.iter().enumerate() {
+        query_count += group.members.len();
+        gather_cycles += group.estimate_gather_cycles();
         let saving = gather_cycles - sequential_cost.estimate_cycles(query_count, 1.0);
         if saving > best_saving {
             (best_count, best_saving) = (group_index + 1, saving);
