@@ -39,11 +39,47 @@ The coordinator's gain is clear, but the client's is within the noise. About 1.6
 the pass, spread over two RPCs and their thread wake-ups. Reusing the previous pin's snapshot was
 rejected untried: the first search after every commit would wait for a wasted pass.
 
-## Narrow columns with the ranking: not built
+## The rest of a batch's overhead
 
-It could save at most the take phase, which was 1.0 of 6 to 8 ms on groups of 3 nodes, and 2.9 of 13 ms
-on groups of 25. Each node would have to materialize its whole quota, which on 25 nodes is 7 to 25
-times the rows of the result.
+This section and the next were measured later, on a slower guest (AMD family 25) with 4M rows and one node.
+Each cell has the client's mean time, and in parentheses its part outside scan passes, in ms. The 0.1%
+filter makes the scan short.
+
+351cda4 sent hits as fixed-width payloads, merged them straight into columns, read plan blocks ahead,
+granted the lease during the ranking, kept freed buffers for 10 s, and used two slices instead of four.
+These were timed only together. 22fff5e then bound the scan threads and kept buffers for 60 s. Two
+alternating runs on random rows:
+
+| | 500 x top 1,000 | The same, 0.1% filter | 20 x top 100,000 | Node's page faults for the first |
+| --- | --- | --- | --- | --- |
+| 95d7951 | 1,208 (35), 427 (18) | 87 (32), 76 (31) | 571 (130), 521 (127) | 9,359, 6,318 |
+| 351cda4 | 373 (17), 368 (16) | 50 (18), 56 (23) | 300 (66), 294 (75) | 247, 2 |
+| 22fff5e | 384 (15), 383 (16) | 61 (23), 55 (22) | 312 (112), 297 (55) | 574, 1,688 |
+
+So most of the gain is inside the passes, which are fewer and fault less. 22fff5e shows none on this
+guest, where requests ran back to back. Three more choices were each switched off alone, in one run on SIFT:
+
+| | 500 x top 1,000 | The same, 0.1% filter | 20 x top 100,000 | 1 x top 50 |
+| --- | --- | --- | --- | --- |
+| All three | 192 (10) | 46 (18) | 179 (16) | 5.05 (1.34) |
+| Without direct calls to the node's own search role | 217 (28) | 87 (32) | 220 (33) | 5.42 (1.88) |
+| Without copying a lone hit list past the heap | 172 (11) | 73 (29) | 305 (70) | 4.45 (1.17) |
+| Without a last slice of at most 131,072 rows | 238 (61) | 54 (31) | 181 (46) | 5.01 (1.32) |
+
+The scans themselves varied by more than the differences, so only the parentheses are comparable. At
+K = 100,000, the extra pass cost what the short last slice saved.
+
+## What remains of a single query
+
+About 1.3 ms are outside the pass: 0.9 in the client and its socket, 0.3 between the coordinator and the scan
+threads, and 0.15 in the coordinator. In a profile, only the kernel's thread wake-ups exceed 2%. Tried without gain:
+
+- Two runtime threads instead of eight: 1.45 and 1.35 ms, against 1.08 and 1.72.
+- Scan threads at niceness 5, so that replies overtake scans. At 1,000 searches/s the mean pin fell by 13 to 31%,
+  but p99 was 71 to 147 ms against 33 to 126 (six alternating runs on one and four nodes).
+
+Link-time optimization was not tried. The scan kernels are in one crate, and everything else is 5% of a
+batch's CPU time.
 
 ## Uncached filters
 
@@ -51,6 +87,13 @@ At 2,000 searches/s with 45 distinct filters, the runtime's threads took 30% of 
 symbols were page faults and casts: each string comparison first copied its column's offsets to 64
 bits. Strings are now compared in place. A filter that is still slow is refused after 10 ms and repeated
 in its own message, because a message is answered as a whole. Neither change was timed by itself.
+
+Such a refusal, or a hedge, also cancelled the evaluation and discarded its mask. An evaluation now
+outlives its query by 2 s. **This shows no gain** on one machine: four cold nodes at 700 searches/s made
+1,425 and 1,445 evaluations, against 1,450 and 1,407 before. The first second's p99 was 410 and 418 ms, against
+273 and 320, and both recovered within 3 s. A cold cluster on starved cores had once answered almost nothing
+for 30 s, which neither build reproduced, even on one core. The change stays so that repeated cancellation
+cannot prevent progress.
 
 ## A paused node
 

@@ -27,7 +27,7 @@ const ENTRY_OVERHEAD_BYTES: usize = 256;
 const MAX_FREQUENT_FILTER_COUNT: u64 = 128;
 const FREQUENT_FILTER_RETENTION: Duration = Duration::from_secs(60);
 /// An evaluation outlives its cancelled query by this long, because a refused or hedged query is
-/// usually repeated. See journal/search-overload.md.
+/// usually repeated. See journal/search-latency.md.
 const CANCELLATION_DELAY: Duration = Duration::from_secs(2);
 /// Each delete adds a mask, so without this the cache would grow with the number of commits.
 const LIVE_MASK_RETENTION: Duration = Duration::from_secs(30);
