@@ -19,3 +19,17 @@ first two filled their budgets. Their segments took 2.0 GiB. The machine was bus
 
 **Only reasoned about.** Decoding a file as it arrives would remove the second copy, but its checksum
 covers the whole file, so the decoder would see unverified bytes.
+
+## Preloads that evicted too early
+
+On 58 machines, in groups of three nodes, one node was cut off for 5 s, and a node of the other group
+was killed 7 s after it returned. No search succeeded for 7.7 s, and 19,384 were refused.
+
+The first node's absence had moved its segments for less than 3 s. Its peers charged all of those
+preloads to their budgets at once, which evicted the segments that had moved away from them. When the
+placement changed back, they needed those segments again, but the obsolete loads were ahead in the queue.
+The second fault then removed the only loaded copy. This is inferred from the nodes' load counts: the
+busiest spent 38 s in loads.
+
+A preload now takes memory only when its turn comes, and is abandoned if the node has lost the segment by
+then. With the same faults at the same times, no request failed, and the p99 was 65 ms.

@@ -18,9 +18,12 @@ The second build also had the cheaper routing of search-coordinator-cpu.md. A li
 latency was only reasoned about: it would refuse searches during a pause, or on a table so large that
 every query is slow. Queued work does neither.
 
-**Still open.** The limit starts unbounded. When the rate jumped from 300 to 9,000/s with uncached
-filters, 2,200 searches were admitted and waited 1.6 s. A refused search also costs one call to every
-coordinator, because the client tries them all.
+**The limit started unbounded.** When the rate jumped from 300 to 9,000/s with uncached
+filters, 2,200 searches were admitted and waited 1.6 s. It now starts at 384 (full-scale.md).
+
+**Refusals cost too.** A client tried every coordinator for each refused search. Now, after all have refused
+one call, a single refusal ends a read for 100 ms. By itself, with four nodes on a slower host, that
+raised the searches answered a second at 4,500 offered from 1,253 and 1,244 to 1,399 and 1,450.
 
 ## Shares of one machine
 

@@ -10,7 +10,7 @@ use pinrank_index::{RowMask, SegmentIndex};
 use pinrank_storage::Storage;
 use pinrank_table::{Segment, SegmentRef};
 use roaring::RoaringBitmap;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::{SearchConfig, metrics};
 
@@ -90,7 +90,6 @@ impl SegmentLoader {
         schema: &TableSchema,
         segment: &SegmentRef,
     ) -> Result<Arc<LoadedSegment>> {
-        let _permits = self.load_permits.acquire_many(self.count_permits(segment)).await;
         let _timer = metrics::LOAD_SECONDS.start_timer();
         let rows = Segment::load(&self.storage, segment).await?;
         let (metric, dimension) = (schema.metric(), schema.dimension());
@@ -108,12 +107,13 @@ impl SegmentLoader {
         Ok(loaded)
     }
 
-    /// The segment of a small commit takes no permit, so it never waits behind large ones.
-    fn count_permits(&self, segment: &SegmentRef) -> u32 {
+    /// Waits until `segment` may be loaded. That of a small commit never waits behind large ones.
+    pub async fn acquire_permits(&self, segment: &SegmentRef) -> Option<SemaphorePermit<'_>> {
         if is_quick_to_load(segment) {
-            return 0;
+            return None;
         }
-        segment.file.length.div_ceil(self.bytes_per_permit).min(self.permit_count) as u32
+        let count = segment.file.length.div_ceil(self.bytes_per_permit).min(self.permit_count);
+        self.load_permits.acquire_many(count as u32).await.ok()
     }
 
     fn schedule_optimization(&self, segment: &Arc<LoadedSegment>) {

@@ -12,7 +12,7 @@ use tokio::sync::watch;
 use tokio::time::{MissedTickBehavior, interval};
 
 use super::placement::{Placement, TopologyTracker};
-use super::segment_cache::{LoadReason, SegmentCache};
+use super::segment_cache::SegmentCache;
 
 /// How often idle segments are dropped and failed loads are retried.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(5);
@@ -95,9 +95,7 @@ impl OwnershipTracker {
     async fn load_segments(&self, mut segments: Vec<OwnedSegment>) {
         segments.sort_by_key(|(_, segment)| segment.memory_bytes);
         let load_segment = |(schema, segment)| async move {
-            if let Ok(load) = self.segments.start_load(&schema, &segment, LoadReason::Preload) {
-                load.await.ok();
-            }
+            self.segments.start_preload(&schema, &segment).await.ok();
         };
         stream::iter(segments).for_each_concurrent(self.load_concurrency, load_segment).await;
     }

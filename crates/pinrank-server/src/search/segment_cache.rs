@@ -39,7 +39,7 @@ pub struct SearchStatus {
 
 /// Why a segment is loaded, which decides what it may evict.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum LoadReason {
+enum LoadReason {
     /// A request needs it now. It may evict any segment that is not in use.
     Request,
     /// Requests will need it. It may evict only segments that the node does not own.
@@ -48,8 +48,11 @@ pub(super) enum LoadReason {
 
 struct Entry {
     load: SegmentLoad,
+    /// Zero while a preload waits for its turn.
     memory_bytes: usize,
     last_use_time: Instant,
+    /// Whether the node has lost the segment's ownership since the load was last requested.
+    is_obsolete: bool,
 }
 
 impl Entry {
@@ -119,59 +122,108 @@ impl SegmentCache {
         segments.iter().map(use_segment).collect()
     }
 
-    /// Returns the load of `segment`, starting it if necessary. Fails with `OVERLOADED` if the
-    /// segment does not fit in the budget.
+    /// Returns the load of `segment` for a request, which may evict any segment that is not in use.
+    /// Fails with `OVERLOADED` if the segment does not fit in the budget.
     pub fn start_load(
         self: &Arc<Self>,
         schema: &Arc<TableSchema>,
         segment: &SegmentRef,
-        reason: LoadReason,
     ) -> Result<SegmentLoad> {
-        let (id, last_use_time) = (segment.file.id, Instant::now());
-        let mut state = self.state.lock();
-        if let Some(entry) = state.entries.get_mut(&id) {
-            if reason == LoadReason::Request {
-                entry.last_use_time = last_use_time;
-            }
-            return Ok(entry.load.clone());
-        }
-        let memory_bytes = estimate_memory_bytes(schema, segment);
-        let excess_bytes = (state.count_bytes() + memory_bytes).saturating_sub(self.budget_bytes);
-        if excess_bytes > 0 && !state.try_evict(excess_bytes, reason) {
-            return Err(Error::overloaded(format!(
-                "segment {id} ({memory_bytes} bytes) does not fit in a search node's memory budget \
-                 of {} bytes for segments; add search nodes or raise the budget",
-                self.budget_bytes
-            )));
-        }
-        let (cache, schema, segment) = (self.clone(), schema.clone(), *segment);
-        let task = tokio::spawn(async move { cache.loader.load_segment(&schema, &segment).await });
-        let load = task.map(|result| result.map_err(Error::internal)?).boxed().shared();
-        state.entries.insert(id, Entry { load: load.clone(), memory_bytes, last_use_time });
-        let cache = self.clone();
-        tokio::spawn(load.clone().map(move |result| cache.finish_load(id, result)));
-        Ok(load)
+        let state = &mut *self.state.lock();
+        let entry = self.get_or_create_entry(state, schema, segment);
+        entry.last_use_time = Instant::now();
+        let load = entry.load.clone();
+        self.reserve_memory(state, schema, segment, LoadReason::Request).map(|()| load)
     }
 
-    fn finish_load(&self, id: FileId, result: Result<Arc<LoadedSegment>>) {
-        let entries = &mut self.state.lock().entries;
-        match result {
-            Ok(segment) => {
-                entries.entry(id).and_modify(|entry| entry.memory_bytes = segment.memory_bytes());
+    /// Returns the load of `segment` ahead of requests. It evicts only unowned segments, and only
+    /// when its turn comes, because a placement that changes back needs those segments again.
+    pub fn start_preload(
+        self: &Arc<Self>,
+        schema: &Arc<TableSchema>,
+        segment: &SegmentRef,
+    ) -> SegmentLoad {
+        self.get_or_create_entry(&mut self.state.lock(), schema, segment).load.clone()
+    }
+
+    fn get_or_create_entry<'a>(
+        self: &Arc<Self>,
+        state: &'a mut CacheState,
+        schema: &Arc<TableSchema>,
+        segment: &SegmentRef,
+    ) -> &'a mut Entry {
+        let id = segment.file.id;
+        let entry = state.entries.entry(id).or_insert_with(|| {
+            let task = tokio::spawn(self.clone().run_load(schema.clone(), *segment));
+            let load = task.map(|result| result.map_err(Error::internal)?).boxed().shared();
+            // A shared future stores its result only when it is polled.
+            tokio::spawn(load.clone().map(drop));
+            Entry { load, memory_bytes: 0, last_use_time: Instant::now(), is_obsolete: false }
+        });
+        entry.is_obsolete = false;
+        entry
+    }
+
+    async fn run_load(
+        self: Arc<Self>,
+        schema: Arc<TableSchema>,
+        segment: SegmentRef,
+    ) -> Result<Arc<LoadedSegment>> {
+        let _permits = self.loader.acquire_permits(&segment).await;
+        self.reserve_memory(&mut self.state.lock(), &schema, &segment, LoadReason::Preload)?;
+        let result = self.loader.load_segment(&schema, &segment).await;
+        let (id, entries) = (segment.file.id, &mut self.state.lock().entries);
+        match &result {
+            Ok(loaded) => {
+                entries.entry(id).and_modify(|entry| entry.memory_bytes = loaded.memory_bytes());
             }
             Err(error) => {
                 tracing::warn!(segment = %id, %error, "loading a segment failed");
                 entries.remove(&id);
             }
         }
+        result
+    }
+
+    /// Charges the entry of `segment` to the budget, unless it is charged already.
+    fn reserve_memory(
+        &self,
+        state: &mut CacheState,
+        schema: &TableSchema,
+        segment: &SegmentRef,
+        reason: LoadReason,
+    ) -> Result<()> {
+        let (id, memory_bytes) = (segment.file.id, estimate_memory_bytes(schema, segment));
+        if state.entries[&id].memory_bytes > 0 {
+            return Ok(());
+        }
+        let excess_bytes = (state.count_bytes() + memory_bytes).saturating_sub(self.budget_bytes);
+        let error = if state.entries[&id].is_obsolete {
+            Error::conflict(format!("segment {id} moved to another node before it was loaded"))
+        } else if excess_bytes > 0 && !state.try_evict(excess_bytes, reason) {
+            Error::overloaded(format!(
+                "segment {id} ({memory_bytes} bytes) does not fit in a search node's memory budget \
+                 of {} bytes for segments; add search nodes or raise the budget",
+                self.budget_bytes
+            ))
+        } else {
+            state.entries.entry(id).and_modify(|entry| entry.memory_bytes = memory_bytes);
+            return Ok(());
+        };
+        if reason == LoadReason::Preload {
+            // The load ends here, and a request must not join it.
+            state.entries.remove(&id);
+        }
+        Err(error)
     }
 
     /// Replaces the set of segments that stay loaded while they are idle.
     pub fn set_owned_segments(&self, owned: HashSet<FileId>) {
         let state = &mut *self.state.lock();
-        // The idle timeout of a segment starts when the node stops owning it.
-        for &id in state.owned.difference(&owned) {
-            state.entries.entry(id).and_modify(|entry| entry.last_use_time = Instant::now());
+        for id in state.owned.difference(&owned) {
+            let Some(entry) = state.entries.get_mut(id) else { continue };
+            // The idle timeout of a segment starts when the node stops owning it.
+            (entry.last_use_time, entry.is_obsolete) = (Instant::now(), true);
         }
         state.owned = owned;
     }
@@ -212,4 +264,63 @@ impl SegmentCache {
 /// Estimates the decoded rows, plus scan codes and an ID index.
 fn estimate_memory_bytes(schema: &TableSchema, segment: &SegmentRef) -> usize {
     segment.memory_bytes as usize + segment.row_count as usize * (schema.dimension() + 32)
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::datatypes::{DataType, Field, Schema};
+    use pinrank_catalog::Catalog;
+    use pinrank_core::{ErrorCode, FileRef, GroupId, Metric};
+    use pinrank_storage::Storage;
+
+    use super::*;
+    use crate::search::SearchConfig;
+
+    const SEGMENT_BYTES: u64 = 40 << 20;
+
+    /// Returns a cache with space for two segments, of which it loads one at a time.
+    fn create_cache() -> (Arc<SegmentCache>, Arc<TableSchema>) {
+        let config = SearchConfig { memory_budget_bytes: 100 << 20, ..SearchConfig::default() };
+        let loader = SegmentLoader::new(Storage::in_memory(Catalog::in_memory()), &config).unwrap();
+        let schema = Schema::new(vec![
+            Field::new("id", DataType::Int64, false),
+            Field::new("vector", DataType::new_fixed_size_list(DataType::Float32, 4, true), false),
+        ]);
+        let schema = TableSchema::new(&schema, "id", "vector", None, Metric::Dot, &[]).unwrap();
+        (SegmentCache::new(loader, config.memory_budget_bytes), Arc::new(schema))
+    }
+
+    /// Returns a segment whose file does not exist.
+    fn create_segment(index: u8) -> SegmentRef {
+        let id = FileId([index; 16]);
+        SegmentRef {
+            file: FileRef { id, group: GroupId(0), length: SEGMENT_BYTES, checksum: 0 },
+            pack_list: None,
+            row_count: 1,
+            min_id: 0,
+            max_id: 0,
+            blob_bytes: 0,
+            memory_bytes: SEGMENT_BYTES,
+        }
+    }
+
+    #[tokio::test]
+    async fn waiting_preload_takes_no_memory_and_ends_with_its_ownership() {
+        let ((cache, schema), segments) = (create_cache(), [0, 1, 2].map(create_segment));
+        let permits = cache.loader.acquire_permits(&segments[0]).await;
+        cache.set_owned_segments(segments.iter().map(|segment| segment.file.id).collect());
+        let loads = segments.map(|segment| cache.start_preload(&schema, &segment));
+        tokio::task::yield_now().await;
+        assert_eq!(cache.get_status().memory_bytes, 0);
+
+        cache.set_owned_segments(HashSet::from_iter([segments[0].file.id]));
+        let _request = cache.start_load(&schema, &segments[1]).unwrap();
+        assert_eq!(cache.get_status().memory_bytes, estimate_memory_bytes(&schema, &segments[1]));
+        drop(permits);
+        for (load, is_abandoned) in loads.into_iter().zip([false, false, true]) {
+            let error = load.await.err().unwrap();
+            assert_eq!(error.code == ErrorCode::Conflict, is_abandoned, "{error}");
+        }
+        assert_eq!(cache.get_status().loading_segment_count, 0);
+    }
 }

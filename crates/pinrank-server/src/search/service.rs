@@ -24,7 +24,7 @@ use super::protocol::{
     TakePart, add_part_route,
 };
 use super::scheduler::Scheduler;
-use super::segment_cache::{LoadReason, SegmentCache};
+use super::segment_cache::SegmentCache;
 
 /// How long a part waits for the snapshot or the small segments of a recent commit, which other
 /// groups are unlikely to have sooner.
@@ -218,9 +218,8 @@ impl SearchService {
 
     async fn preload_segments(self: Arc<Self>, request: PreloadRequest) -> Result<()> {
         let schema = self.get_schema(&request.schema)?;
-        let loads: Vec<_> = (request.segments.iter())
-            .map(|segment| self.segments.start_load(&schema, segment, LoadReason::Preload))
-            .collect::<Result<_>>()?;
+        let start_preload = |segment| self.segments.start_preload(&schema, segment);
+        let loads: Vec<_> = request.segments.iter().map(start_preload).collect();
         for segment in try_join_all(loads).await? {
             let precomputation = self.masks.precompute_masks(&segment, &schema);
             let _ = timeout(MASK_PRECOMPUTATION_TIMEOUT, precomputation).await;
@@ -260,7 +259,7 @@ impl SearchService {
             return Ok(loaded);
         }
         let loads: Vec<_> = (segments.iter())
-            .map(|segment| self.segments.start_load(schema, segment, LoadReason::Request))
+            .map(|segment| self.segments.start_load(schema, segment))
             .collect::<Result<_>>()?;
         let missing: Vec<_> = (segments.iter().zip(&loads))
             .filter_map(|(segment, load)| load.peek().is_none().then_some(*segment))
