@@ -175,9 +175,10 @@ impl Driver {
             if needs_block && self.cursor_row < end_row && self.block_call.is_empty() {
                 self.block_call.spawn(self.session.clone().pull_block(self.cursor_row));
             }
+            let awaited_position = self.window.get_awaited_position();
             tokio::select! {
                 () = self.window.wait_for_complete_batch() => self.emit_batches()?,
-                outcome = self.scheduler.handle_next_event() => outcome?,
+                outcome = self.scheduler.handle_next_event(awaited_position) => outcome?,
                 Some(outcome) = self.block_call.join_next() => {
                     self.accept_block(outcome.map_err(Error::internal)??)?;
                 }

@@ -138,10 +138,14 @@ impl Window {
     /// Returns the middle of the window. Blobs after it wait to share a request with others.
     /// The batch that the consumer needs next never waits, however large it is.
     pub fn get_dispatch_position(&self) -> u64 {
-        let middle = self.consumed_position + self.capacity / 2;
+        self.get_awaited_position().max(self.consumed_position + self.capacity / 2)
+    }
+
+    /// Returns the end of the batch that the consumer needs next, or 0 if that batch is complete.
+    pub fn get_awaited_position(&self) -> u64 {
         match self.admitted_batches.front() {
-            Some(head) if !self.has_unconsumed_batch() => middle.max(head.end_position),
-            _ => middle,
+            Some(head) if !self.has_unconsumed_batch() => head.end_position,
+            _ => 0,
         }
     }
 

@@ -13,11 +13,15 @@ const MAX_HEDGE_DELAY: Duration = Duration::from_secs(4);
 /// multiple of the mean of the transfers' longest silences. See journal/fetch-scheduling.md.
 const MIN_UNUSUAL_SILENCE: Duration = Duration::from_millis(60);
 const UNUSUAL_SILENCE_FACTOR: u32 = 4;
+/// The blobs that the consumer waits for are hedged after this silence, however slow the others are.
+const MAX_AWAITED_SILENCE: Duration = Duration::from_millis(40);
 const INITIAL_MEAN_DURATION: Duration = Duration::from_millis(50);
 /// A worker that is silent for this long has failed, and failover needs no credit.
 const MIN_FAILOVER_DELAY: Duration = Duration::from_secs(1);
 /// Hedges add at most one byte for this many received bytes, after an initial burst.
 const RECEIVED_BYTES_PER_CREDIT: usize = 20;
+/// Awaited blobs have their own credit, this much smaller, because congestion exhausts the other.
+const AWAITED_CREDIT_DIVISOR: isize = 4;
 const MAX_CREDIT_BYTES: isize = 32 << 20;
 
 /// The progress of a running transfer.
@@ -35,6 +39,7 @@ pub(super) struct HedgePolicy {
     mean_longest_silence: Duration,
     /// May be overdrawn, so that a blob of any size can be hedged.
     credit_bytes: isize,
+    awaited_credit_bytes: isize,
 }
 
 impl HedgePolicy {
@@ -43,6 +48,7 @@ impl HedgePolicy {
             mean_duration: INITIAL_MEAN_DURATION,
             mean_longest_silence: INITIAL_MEAN_DURATION,
             credit_bytes: MAX_CREDIT_BYTES,
+            awaited_credit_bytes: MAX_CREDIT_BYTES / AWAITED_CREDIT_DIVISOR,
         }
     }
 
@@ -59,6 +65,8 @@ impl HedgePolicy {
             (15 * self.mean_longest_silence + longest_silence.min(sample)) / 16;
         let earned_bytes = (byte_count / RECEIVED_BYTES_PER_CREDIT) as isize;
         self.credit_bytes = MAX_CREDIT_BYTES.min(self.credit_bytes + earned_bytes);
+        self.awaited_credit_bytes = (MAX_CREDIT_BYTES / AWAITED_CREDIT_DIVISOR)
+            .min(self.awaited_credit_bytes + earned_bytes / AWAITED_CREDIT_DIVISOR);
     }
 
     pub fn get_mean_duration(&self) -> Duration {
@@ -67,6 +75,10 @@ impl HedgePolicy {
 
     pub fn record_hedge(&mut self, byte_count: usize) {
         self.credit_bytes = (self.credit_bytes - byte_count as isize).max(-MAX_CREDIT_BYTES);
+    }
+
+    pub fn record_awaited_hedge(&mut self, byte_count: usize) {
+        self.awaited_credit_bytes -= byte_count as isize;
     }
 
     /// A transfer is late if it is silent for the delay, or takes twice the delay for each MiB.
@@ -80,6 +92,12 @@ impl HedgePolicy {
         (is_silence_unusual && self.credit_bytes > MAX_CREDIT_BYTES / 2)
             || (is_late && self.credit_bytes > 0)
             || timing.silence > MIN_FAILOVER_DELAY.max(2 * delay)
+    }
+
+    /// Returns whether to hedge the few blobs of a transfer that the consumer waits for. After a
+    /// burst of congestion, the delays of [`Self::should_hedge`] are long enough to leave a gap.
+    pub fn should_hedge_awaited_blobs(&self, timing: TransferTiming) -> bool {
+        timing.silence > MAX_AWAITED_SILENCE && self.awaited_credit_bytes > 0
     }
 
     fn get_delay(&self) -> Duration {
@@ -123,6 +141,17 @@ mod tests {
         policy.record_hedge(MAX_CREDIT_BYTES as usize / 2);
         assert!(!policy.should_hedge(timing));
         assert!(policy.should_hedge(create_timing(1, 210, 210)));
+    }
+
+    #[test]
+    fn awaited_blobs_are_hedged_after_a_fixed_silence_with_their_own_credit() {
+        let (mut policy, timing) = (create_policy(200), create_timing(1, 50, 50));
+        assert!(policy.should_hedge_awaited_blobs(timing) && !policy.should_hedge(timing));
+        assert!(!policy.should_hedge_awaited_blobs(create_timing(1, 300, 30)));
+        policy.record_hedge(MAX_CREDIT_BYTES as usize);
+        assert!(policy.should_hedge_awaited_blobs(timing));
+        policy.record_awaited_hedge(MAX_CREDIT_BYTES as usize);
+        assert!(!policy.should_hedge_awaited_blobs(timing));
     }
 
     #[test]

@@ -44,6 +44,8 @@ pub(crate) struct Scheduler {
     inspections: Interval,
     retry_time: Option<Instant>,
     has_exhausted_replicas: bool,
+    /// Lets one transfer exceed the capacity, because hedging awaited blobs frees none.
+    has_urgent_hedge: bool,
 }
 
 struct RunningTransfer {
@@ -53,6 +55,8 @@ struct RunningTransfer {
     jobs: Vec<Job>,
     /// The slots of the other jobs. The transfer still competes to fill them.
     hedged_slots: Vec<BlobSlot>,
+    /// Whether the transfer was late, and has hedged slots.
+    is_replaced: bool,
     byte_count: usize,
     start_time: Instant,
     progress_time: Instant,
@@ -70,13 +74,9 @@ impl RunningTransfer {
         TransferTiming { byte_count: self.byte_count, age, silence }
     }
 
-    fn is_hedged(&self) -> bool {
-        !self.hedged_slots.is_empty()
-    }
-
     fn is_superseded(&self) -> bool {
         let mut slots = self.hedged_slots.iter().chain(self.jobs.iter().map(|job| &job.slot));
-        self.is_hedged() && slots.all(|slot| slot.is_filled())
+        self.is_replaced && slots.all(|slot| slot.is_filled())
     }
 }
 
@@ -95,6 +95,7 @@ impl Scheduler {
             inspections,
             retry_time: None,
             has_exhausted_replicas: false,
+            has_urgent_hedge: false,
         }
     }
 
@@ -119,8 +120,8 @@ impl Scheduler {
     /// Contacts the workers that have a blob at or before `max_position`, in rank order. Each
     /// request also takes the worker's later blobs, which is what makes requests large.
     pub fn start_transfers(&mut self, max_position: u64, grant: LeaseGrant) {
-        while self.has_capacity()
-            && let Some(worker_index) = self.routes.find_next_worker(max_position)
+        while let Some(worker_index) = self.routes.find_next_worker(max_position)
+            && (self.has_capacity() || std::mem::take(&mut self.has_urgent_hedge))
         {
             let (worker, now) = (&self.routes.workers[worker_index], Instant::now());
             if worker.avoided_until <= now && self.fetcher.rpc_client.is_suspect(&worker.address) {
@@ -131,9 +132,9 @@ impl Scheduler {
         }
     }
 
-    /// Hedged transfers do not count, or a paused worker would block its own hedges.
+    /// Replaced transfers do not count, or a paused worker would block its own hedges.
     fn has_capacity(&self) -> bool {
-        let transfers = self.transfers.values().filter(|transfer| !transfer.is_hedged());
+        let transfers = self.transfers.values().filter(|transfer| !transfer.is_replaced);
         let (count, byte_count) =
             transfers.fold((0, 0), |(count, sum), transfer| (count + 1, sum + transfer.byte_count));
         let is_fast = self.policy.get_mean_duration() < MAX_FAST_TRANSFER_DURATION;
@@ -164,6 +165,7 @@ impl Scheduler {
             byte_count: jobs.iter().map(|job| job.slot.length()).sum(),
             jobs,
             hedged_slots: Vec::new(),
+            is_replaced: false,
             start_time: now,
             progress_time: now,
             longest_silence: Duration::ZERO,
@@ -173,8 +175,9 @@ impl Scheduler {
     }
 
     /// Waits until a transfer ends or an inspection is due, and handles that. An error is final.
-    /// The future may be dropped without losing an event.
-    pub async fn handle_next_event(&mut self) -> Result<()> {
+    /// The future may be dropped without losing an event. The consumer waits for the blobs before
+    /// `awaited_position`.
+    pub async fn handle_next_event(&mut self, awaited_position: u64) -> Result<()> {
         if self.transfers.is_empty() && !self.routes.has_deferred_jobs() {
             return std::future::pending().await;
         }
@@ -188,7 +191,7 @@ impl Scheduler {
             },
             _ = self.inspections.tick() => {
                 let now = Instant::now();
-                self.hedge_late_transfers(now);
+                self.hedge_late_transfers(awaited_position, now);
                 self.retry_deferred_jobs(now);
                 Ok(())
             }
@@ -230,33 +233,42 @@ impl Scheduler {
         Ok(())
     }
 
-    fn hedge_late_transfers(&mut self, now: Instant) {
+    fn hedge_late_transfers(&mut self, awaited_position: u64, now: Instant) {
         for transfer in self.transfers.values_mut() {
             let timing = transfer.measure_timing(now);
             if transfer.is_superseded() || timing.silence > SILENCE_TIMEOUT {
                 transfer.task.abort();
                 continue;
             }
-            if !self.policy.should_hedge(timing) {
+            let is_late = self.policy.should_hedge(timing);
+            if !is_late && !self.policy.should_hedge_awaited_blobs(timing) {
                 continue;
             }
             let worker_index = transfer.worker_index;
             let can_hedge = |job: &mut Job| {
-                self.routes.has_alternative(job, worker_index) && !job.slot.is_filled()
+                (is_late || job.slot.position < awaited_position)
+                    && self.routes.has_alternative(job, worker_index)
+                    && !job.slot.is_filled()
             };
             let jobs: Vec<_> = transfer.jobs.extract_if(.., can_hedge).collect();
-            if jobs.is_empty() {
+            self.has_urgent_hedge |= !is_late && !jobs.is_empty();
+            if is_late && jobs.is_empty() {
                 self.has_exhausted_replicas |= timing.silence > RETRY_INTERVAL;
-                continue;
+            } else if is_late {
+                self.routes.avoid_worker(worker_index, now);
             }
-            self.routes.avoid_worker(worker_index, now);
             for mut job in jobs {
-                self.policy.record_hedge(job.slot.length());
+                if is_late {
+                    self.policy.record_hedge(job.slot.length());
+                } else {
+                    self.policy.record_awaited_hedge(job.slot.length());
+                }
                 self.recorder.record_hedge();
                 transfer.hedged_slots.push(job.slot.clone());
                 job.excluded_workers.push(worker_index);
                 self.routes.queue_job(job, now);
             }
+            transfer.is_replaced |= is_late && !transfer.hedged_slots.is_empty();
         }
     }
 

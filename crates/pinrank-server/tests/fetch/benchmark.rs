@@ -74,6 +74,18 @@ impl Benchmark {
         }
     }
 
+    /// Repeatedly stalls all workers for 80 ms, as congestion does, and one of them for 300 ms.
+    async fn simulate_congestion(&self) {
+        for slow_worker in self.cluster.workers.iter().cycle() {
+            for (condition, duration_ms) in [(Condition::Paused, 80), (Condition::Healthy, 20)] {
+                self.cluster.workers.iter().for_each(|worker| worker.set_condition(condition));
+                sleep(Duration::from_millis(duration_ms)).await;
+            }
+            slow_worker.set_condition(Condition::Paused);
+            sleep(Duration::from_millis(300)).await;
+        }
+    }
+
     async fn time_runs(&self, name: &str) {
         for _ in 0..RUN_COUNT {
             self.time_stream(name).await;
@@ -166,5 +178,16 @@ async fn time_saturated_link() {
             () = benchmark.time_stream(&stall_name) => {}
             () = benchmark.stall_each_worker() => {}
         }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "benchmark"]
+async fn time_congested_link() {
+    let config = ClusterConfig { link: Some(Link::new(430e6)), ..create_config(37) };
+    let benchmark = Benchmark::start::<65536>(2 << 30, config).await;
+    tokio::select! {
+        () = benchmark.time_runs("37 workers, congested 430 MB/s link") => {}
+        () = benchmark.simulate_congestion() => {}
     }
 }
