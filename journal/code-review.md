@@ -57,6 +57,36 @@ plan cannot delete what a restore brings back, because the restore compares a pr
 plan saw. A hedged reply that is only partly accepted cannot hide a row, because the rows that filled
 its quota are real rows of the snapshot.
 
+### A second check
+
+This one also read etcd's issue tracker, and ran the deployment tests with three etcd versions. These assumptions were wrong:
+
+| Assumption | Evidence | Change |
+| --- | --- | --- |
+| A read with a lower revision proves a rollback, so the node exits | etcd issue 20418: stale reads after a pause, fixed in 3.4.42, 3.5.28 and 3.6.9. Simulated, not reproduced | The read is repeated through the log. A stale read that no node can recognize remains a documented assumption of P5 |
+| Reads resume with the election | etcd issue 9566; reproduced | logged-reads.md |
+| A watch is current while the node can reach etcd | etcd's API guarantees put no bound on a watch's delay; reproduced | watch-lag.md |
+| A learner can be added while a quorum exists | Reproduced with five members | etcd-rejoin.md |
+| `etcdctl member list` needs no quorum | Later clients request a linearizable list | etcd-rejoin.md |
+| `etcdctl endpoint status` has fixed columns | A third-party tool that imitates newer releases has four more before "is leader". Not run with 3.6 | The column is searched for |
+| Cancelling a Flight call affects no other call | `h2` 0.4 closes a connection that has over 20 cancelled calls that were not yet accepted, as a paused node's has | The limit is 4,096 |
+| S3 answers 404 for a missing object | The AWS SDK guide: 403 without `s3:ListBucket`, so a new store could not be initialized | The permissions are documented |
+
+These held:
+
+| Assumption | Checked against |
+| --- | --- |
+| A watch that starts at the compacted revision can miss a deletion, so it starts one earlier | etcd issue 18089 |
+| A former leader acknowledges renewals from its own state | `LeaseRenew` in etcd 3.4 |
+| A transaction with a write in either branch is logged | `isTxnReadonly` |
+| A `PUT` that timed out is repeated, which is harmless with unique names. Deletions are sent 1,000 at a time | `object_store` 0.14.3, `aws/mod.rs` and `client/retry.rs` |
+| A connection has no limit on concurrent Flight calls | `tonic` 0.14 overrides `hyper`'s default of 200 |
+| An endpoint without a location is redeemed at the same service, and `ordered` gives the endpoints' order | `arrow-flight` 60.3. A client may ignore `ordered`, but gets one endpoint unless it asks for more |
+
+`systemd-analyze verify` (systemd 252) accepts both instances of the unit. Their commands also started, served
+`status` and stopped with status 0 as an unprivileged user, with an empty environment and a read-only root. The unit has
+still not run under systemd itself.
+
 ## Fuzzing
 
 `crates/pinrank-table/tests/fuzz` mutates valid inputs, and fails on a panic or on 160 MiB of

@@ -32,6 +32,26 @@ These changes followed. **Their gains are reasoned about, not measured.**
 Written but not adopted: preferring groups with a local replica, sending consecutive small files to one group,
 and a second, 4 s usage probe. Nothing measured them, and they change how bytes are spread over workers.
 
+### Hedges multiplied the load on etcd
+
+The rehearsal was repeated with commit-time confirmation of replicas and timer leases: 3 coordinators,
+30 search nodes, 370 workers and 370 loaders on 8 cores, now with a higher CPU priority for etcd. All loaders
+finished without a retry, and no membership expired. But most reads were hedges: once every read takes over 25 ms,
+each goes to all three members. Each hedge that wins also changes the node's preferred member, and its watches follow.
+
+A call is now hedged no earlier than three times the mean latency of recent reads. One run each; the second build
+also added local replicas, and the machine was less busy (load average 44 against 81):
+
+| | Fixed 25 ms | Adaptive |
+| --- | --- | --- |
+| Start of 403 nodes: reads, of which hedges and retries | 12,330; 5,187 | 7,031; 128 |
+| Load: reads, of which hedges and retries | 21,404; 13,182 | 8,826; 1,516 |
+| Load: reopened watches | 1,017 | 353 |
+| Load: duration; etcd's CPU time | 14.2 s; 13 s | 9.0 s; 7 s |
+
+One cost still grows with nodes x nodes: every coordinator watches the members, so starting 370 workers with the
+coordinator role sent 88,000 events. Workers with only the fetch role do not watch them.
+
 ## Memory grew with the number of commits
 
 Over 100,000 commits, latency, start-up time and the catalog without its request IDs stayed flat. The peak memory
@@ -53,7 +73,21 @@ Anonymous memory of the largest node in MiB, with `--search-threads 1` and about
 | Blocking threads end after 200 idle ms (chosen) | 253 | 243 | 225 | 263 |
 
 The allocator settings give the smallest process, but it still grew, and they disable the huge pages that scans
-use. The chosen change was observed for 48,784 versions; the 100,000 commits were not repeated with it.
+use. The chosen change was observed for 48,784 versions.
+
+**That run was too short.** Over the full 100,000 commits the peak still rose in every round. The wrong guess above was
+half right: the cache of live-row masks is bounded, at 64 MiB, but each delete added an entry of about 3 kB, and only
+that bound removed any. With the allocator returning memory at once, a node grew until about 25,000 commits and then
+stayed near 105 MiB. With the default allocator the growth continued; fragmentation around those long-lived entries is
+the likely cause. Masks now expire after 30 idle seconds. Peak resident memory of a node in MiB:
+
+| After commits | 10,000 | 20,000 | 40,000 | 60,000 | 80,000 | 100,000 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before, at 90 commits a second | 271 | 295 | 368 | 433 | 472 | 538 |
+| After, at 170 commits a second | 417 | 481 | 529 | 529 | 529 | 529 |
+
+The comparison is not clean. The builds differ in other changes, the plateau depends on the commit rate, and the first
+run became faster as the machine's load fell. Only the absence of a trend in the second is established.
 
 The main job with faults (30,000 rows, 4 nodes), alternating: 10.1, 7.4 and 9.6 GB/s before, and 9.7, 8.6 and
 8.5 after. A node's peak in that short job was higher after: 739, 804 and 682 MiB against 686, 689 and 652. The
@@ -93,4 +127,4 @@ The pause scenario first reported a client peak of 841 MiB, against 249 MiB with
 between the two batches, and the peak is that of the whole process. With the oracle last, the peaks are 293 and 306 MiB.
 
 Of four clusters started at the same moment with `--port 0`, one failed with "Address already in use".
-`cluster up` releases the ports that it chose before its nodes bind them. This is not fixed.
+`cluster up` released the ports that it chose before its nodes bound them. It now reserves them.

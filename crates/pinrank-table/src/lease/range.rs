@@ -63,6 +63,15 @@ impl RangeState {
     }
 }
 
+/// The catalog lease that suspends a range lease's timer.
+enum Suspension {
+    Absent,
+    /// Its write may still be applied, which would detach the timer from any newer catalog lease.
+    /// So it is not replaced before it has ended.
+    Unconfirmed(CatalogLeaseId),
+    Attached(CatalogLeaseId),
+}
+
 /// Keeps a range lease from advancing past `version`.
 pub(super) struct Registration {
     lease: Arc<RangeLease>,
@@ -191,7 +200,7 @@ impl RangeLease {
     }
 
     async fn renew_until_lost(&self) {
-        let (mut suspension, mut delay) = (None, Duration::ZERO);
+        let (mut suspension, mut delay) = (Suspension::Absent, Duration::ZERO);
         loop {
             sleep(delay).await;
             let sent_at = Instant::now();
@@ -207,17 +216,27 @@ impl RangeLease {
     }
 
     /// Renews or replaces the catalog lease `suspension`. Returns `false` if this lease has ended.
-    async fn renew_suspension(&self, suspension: &mut Option<CatalogLeaseId>) -> Result<bool> {
-        if let Some(catalog_lease) = *suspension {
-            match self.log.catalog.renew_lease(catalog_lease).await {
-                Err(error) if error.code == ErrorCode::LeaseLost => *suspension = None,
+    async fn renew_suspension(&self, suspension: &mut Suspension) -> Result<bool> {
+        let catalog = &self.log.catalog;
+        if let Suspension::Attached(catalog_lease) = *suspension {
+            match catalog.renew_lease(catalog_lease).await {
+                Err(error) if error.code == ErrorCode::LeaseLost => {
+                    *suspension = Suspension::Absent
+                }
                 result => return result.map(|()| true),
             }
         }
-        let catalog_lease = self.log.catalog.grant_lease(SUSPENSION_TTL).await?;
-        let is_live = self.timer.suspend_during(catalog_lease).await?;
-        *suspension = Some(catalog_lease);
-        Ok(is_live)
+        let catalog_lease = match *suspension {
+            Suspension::Unconfirmed(catalog_lease) => catalog_lease,
+            _ => catalog.grant_lease(SUSPENSION_TTL).await?,
+        };
+        let result = self.timer.suspend_during(catalog_lease).await;
+        *suspension = match &result {
+            Ok(_) => Suspension::Attached(catalog_lease),
+            Err(error) if error.code == ErrorCode::LeaseLost => Suspension::Absent,
+            Err(_) => Suspension::Unconfirmed(catalog_lease),
+        };
+        result
     }
 
     /// Returns `Ok` when the lease is idle, and `NOT_FOUND` when the table is dropped.
