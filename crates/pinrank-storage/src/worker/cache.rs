@@ -1,6 +1,7 @@
 //! Fills the disk cache of an S3 store in the background. A miss is served by a ranged read.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -20,29 +21,32 @@ const MIN_IDLE_INTERVALS: u32 = 60;
 /// one pack in memory. See journal/object-stores.md.
 const CONCURRENT_DOWNLOAD_COUNT: usize = 4;
 
+/// The length of each file that is being downloaded, or 0 until that is known.
+type Downloads = Mutex<HashMap<FileId, u64>>;
+
 pub(super) async fn fill_cache(context: &Context, worker: &Worker, store: &Store) {
-    let active_ids = Mutex::default();
-    let start_downloads = |_| download_files(context, worker, store, &active_ids);
+    let downloads = Mutex::default();
+    let start_downloads = |_| download_files(context, worker, store, &downloads);
     join_all((0..CONCURRENT_DOWNLOAD_COUNT).map(start_downloads)).await;
 }
 
-async fn download_files(
-    context: &Context,
-    worker: &Worker,
-    store: &Store,
-    active_ids: &Mutex<HashSet<FileId>>,
-) {
+async fn download_files(context: &Context, worker: &Worker, store: &Store, downloads: &Downloads) {
     loop {
         let (file_id, group) = worker.cache_queue.take_item().await;
-        if worker.disk.is_intact(file_id) || !active_ids.lock().insert(file_id) {
+        if worker.disk.is_intact(file_id) {
             continue;
         }
-        let is_cached =
-            cache_file(context, worker, store, file_id, group).await.unwrap_or_else(|error| {
+        match downloads.lock().entry(file_id) {
+            Entry::Occupied(_) => continue,
+            Entry::Vacant(entry) => entry.insert(0),
+        };
+        let is_cached = cache_file(context, worker, store, downloads, file_id, group)
+            .await
+            .unwrap_or_else(|error| {
                 tracing::warn!(%file_id, %error, "cannot cache a file");
                 false
             });
-        active_ids.lock().remove(&file_id);
+        downloads.lock().remove(&file_id);
         if !is_cached {
             context.sleep_intervals(1).await;
         }
@@ -54,13 +58,16 @@ async fn cache_file(
     context: &Context,
     worker: &Worker,
     store: &Store,
+    downloads: &Downloads,
     id: FileId,
     group: GroupId,
 ) -> Result<bool> {
     let length = store.get_length(id).await?;
+    downloads.lock().insert(id, length);
+    let total_length = downloads.lock().values().sum();
     let disk = worker.disk.clone();
     let idle_files = disk.list_idle_files(context.config.maintenance_interval * MIN_IDLE_INTERVALS);
-    if !run_blocking(move || evict_files(&disk, &idle_files, length)).await? {
+    if !run_blocking(move || evict_files(&disk, &idle_files, total_length)).await? {
         return Ok(false);
     }
     let bytes = store.read_range(id, 0, length as usize).await?;
