@@ -22,3 +22,8 @@ every round. A worker holds all copies of one file in memory meanwhile.
 
 `read_blobs` had the same fault: it reads adjacent blobs as one extent, which failed if each replica had one damaged
 blob in it, and so did a compaction. It now falls back to single blobs.
+
+## Repair of small files
+
+Refilling an emptied worker with 2.3 GB in about 2,000 files took 120 s on virtual machines under load: 19 MB/s against
+a limit of 48 MiB/s, because files were copied one at a time. Up to 16 are now copied together, within 64 MiB.

@@ -89,6 +89,10 @@ the likely cause. Masks now expire after 30 idle seconds. Peak resident memory o
 The comparison is not clean. The builds differ in other changes, the plateau depends on the commit rate, and the first
 run became faster as the machine's load fell. Only the absence of a trend in the second is established.
 
+A third run said nothing, because the node that the scenario restarts in each round happened to be the one that
+commits. It now restarts the smallest node. The fourth, on a later build, 8 cores and 205 commits a second, was flat
+from 30,000 commits on, but at 828 MiB. The cause of that higher plateau was not isolated.
+
 The main job with faults (30,000 rows, 4 nodes), alternating: 10.1, 7.4 and 9.6 GB/s before, and 9.7, 8.6 and
 8.5 after. A node's peak in that short job was higher after: 739, 804 and 682 MiB against 686, 689 and 652. The
 two binaries also differ by changes to the scan, so that difference is not attributed.

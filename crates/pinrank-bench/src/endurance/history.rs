@@ -50,6 +50,7 @@ impl HistoryOptions {
         let dataset = Arc::new(Dataset::open(&self.scenario.dataset)?);
         let (table, catalog) = (&dataset.options.table, connect_catalog(cluster).await?);
         set_retention(client, table, self.retention_seconds).await?;
+        let mut restarted_index = 0;
         for index in 0..ROUND_COUNT {
             let commit_indexes = Shard { index, count: ROUND_COUNT }.select_range(self.commits);
             let latencies = self.commit_rows(client, &dataset, commit_indexes.clone()).await?;
@@ -59,7 +60,10 @@ impl HistoryOptions {
             client.call_action(&CollectGarbage { table: table.clone() }).await?;
             self.measure_queries(client).await?;
             measure_catalog(&catalog).await?;
-            measure_startup(cluster, client).await?;
+            if index == 0 {
+                restarted_index = find_smallest_node(cluster, client).await?;
+            }
+            measure_startup(cluster, client, restarted_index).await?;
         }
         Ok(())
     }
@@ -139,12 +143,28 @@ async fn measure_catalog(catalog: &Catalog) -> Result<()> {
     Ok(())
 }
 
-/// Kills the last node, and times its restart until every node has loaded its segments.
-async fn measure_startup(cluster: &mut ClusterHarness, client: &Client) -> Result<()> {
+/// Returns the index of the node with the lowest peak memory. Restarting the node that commits,
+/// which is larger, would hide its growth.
+async fn find_smallest_node(cluster: &ClusterHarness, client: &Client) -> Result<usize> {
+    let nodes = list_nodes(client).await?;
+    let smallest = nodes.iter().min_by_key(|node| node["status"]["peak_resident_bytes"].as_u64());
+    let address = smallest
+        .and_then(|node| node["address"].as_str())
+        .context("the cluster status has no `address`")?;
+    let index = cluster.manifest().nodes.iter().position(|node| node.flight.ends_with(address));
+    index.with_context(|| format!("node {address} is not in the manifest"))
+}
+
+/// Kills a node, and times its restart until every node has loaded its segments.
+async fn measure_startup(
+    cluster: &mut ClusterHarness,
+    client: &Client,
+    node_index: usize,
+) -> Result<()> {
     let node_count = cluster.manifest().nodes.len();
-    cluster.kill_node(node_count - 1).await?;
+    cluster.kill_node(node_index).await?;
     let start_time = Instant::now();
-    cluster.restart_node(node_count - 1).await?;
+    cluster.restart_node(node_index).await?;
     let wait_until_ready = async {
         let is_ready = |status: &&Value| status["is_ready"] == true;
         while list_node_statuses(client).await?.iter().filter(is_ready).count() < node_count {
@@ -160,7 +180,10 @@ async fn measure_startup(cluster: &mut ClusterHarness, client: &Client) -> Resul
 }
 
 async fn list_node_statuses(client: &Client) -> Result<Vec<Value>> {
+    Ok(list_nodes(client).await?.iter().map(|node| node["status"].clone()).collect())
+}
+
+async fn list_nodes(client: &Client) -> Result<Vec<Value>> {
     let cluster = client.call_action(&GetClusterStatus {}).await?;
-    let nodes = cluster["nodes"].as_array().context("the cluster status has no `nodes`")?;
-    Ok(nodes.iter().map(|node| node["status"].clone()).collect())
+    cluster["nodes"].as_array().cloned().context("the cluster status has no `nodes`")
 }
