@@ -133,3 +133,34 @@ passed 1,000,000 inputs each, of which about 113,000 were accepted.
 - Every stored format has a version (`docs/storage-format.md`). All catalog values share one version
   byte over `postcard`, so only the stored tables in `crates/pinrank/tests/fixtures` would show that a
   stored type was changed by accident. They hold no log entry or checkpoint that is large enough to be a file.
+
+## Second review
+
+Another model that wrote none of the code read every shipped crate and the Python package at commit 25ead31, and
+compared `docs/` with them. It did not read the tests, nor most of `pinrank-bench` and `benchmarks/`.
+
+Both defects were found by reading. The review reproduced neither, and their fixes added no test.
+
+| Defect | Fix |
+| --- | --- |
+| **P4.** After a write with an unknown outcome, a range lease attached its timer to a new catalog lease. The first write could still be applied, and move the timer to a catalog lease that nobody renewed. The node would then rely on a range lease that had expired | bf05223 |
+| An S3 cache's four concurrent downloads each counted the same free bytes, so a full cache wasted downloads | 25ead31 |
+
+Ten modules had their own code to register metrics; they now share `define_metrics!`.
+Listing a snapshot's segments, requiring one of them and listing its live rows were each written more than once, and
+are now methods. No dependency is unused, every `unsafe` block has a sound reason, and both switches that are off by
+default have their explanation.
+
+### Left as they are
+
+Scan loops and protocols were not restructured, so that measurements and fault tests of this commit stay valid.
+
+- The storage controller's election repeats the logic of `Membership::run_duty`.
+- `confirm_replicas` records the time at which it ends, although it confirmed some files at its start.
+- A cancelled `GetFlightInfo` keeps its lease for the whole TTL of 600 s, and an HTTP page that timed out for 300 s.
+  That delays garbage collection.
+- Read-ahead can hold four blocks of IDs of 4 MiB each, while a read reserves 8 MiB for its blocks.
+- `hedge_late_transfers` has many branches, and several modules have their own moving average.
+- In the index, `scan/source.rs` defines `Block` while `scan/block.rs` defines its scanner, and the prefix kernels'
+  `RUNS` is unrelated to the prefilter of that name.
+- Only tests call `Catalog::get_lease_ttl`, `Membership::get_node` and `Mirror::refresh`.

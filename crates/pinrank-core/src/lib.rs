@@ -8,6 +8,7 @@ mod file;
 mod huge_pages;
 mod id;
 pub mod ipc;
+mod metrics;
 mod predicate;
 mod scalar;
 mod schema;

@@ -45,7 +45,7 @@ fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
     Ok(socket)
 }
 
-/// Keepalives hold idle links open and detect vanished peers. Jitter spreads them over time.
+/// Keepalives hold idle connections open and detect dead peers. Jitter spreads them over time.
 pub(crate) fn configure_connection(socket: &TcpStream) -> io::Result<()> {
     let idle_time = Duration::from_secs(rand::random_range(12..=24));
     let keepalive = TcpKeepalive::new().with_time(idle_time).with_interval(Duration::from_secs(3));

@@ -1,25 +1,6 @@
 //! Prometheus metrics.
 
-use std::sync::LazyLock;
-
-use prometheus::{IntCounter, IntGauge};
-
-macro_rules! define_metrics {
-    ($($name:ident: $kind:ident = $metric:literal, $help:literal;)*) => {
-        $(pub(crate) static $name: LazyLock<$kind> = LazyLock::new(|| {
-            let metric = $kind::new($metric, $help).expect("the metric name is valid");
-            prometheus::register(Box::new(metric.clone())).expect("the metric name is unique");
-            metric
-        });)*
-
-        /// Exports every metric before its first update.
-        pub(crate) fn register_metrics() {
-            $(LazyLock::force(&$name);)*
-        }
-    };
-}
-
-define_metrics! {
+pinrank_core::define_metrics! {
     UPLOADED_BYTES: IntCounter = "pinrank_storage_uploaded_bytes_total",
         "Bytes of the files that this node stored durably, counting one copy";
     ABANDONED_WRITES: IntCounter = "pinrank_storage_abandoned_writes_total",

@@ -56,7 +56,7 @@ pub(super) fn start_driver(
     stream::try_unfold(consumer, Consumer::take_batch).fuse()
 }
 
-/// `Ok(None)` marks the successful end, so that a driver that vanishes cannot shorten a result.
+/// `Ok(None)` marks the successful end, so that an aborted driver cannot truncate a result.
 type Output = Result<Option<CompleteBatch>>;
 
 struct Consumer {

@@ -30,7 +30,7 @@ pub(super) struct Job {
     pub slot: BlobSlot,
     /// The indexes of the workers that were late or failed since the job was last deferred.
     pub excluded_workers: Vec<usize>,
-    /// The number of failures that waiting is unlikely to cure.
+    /// The number of failures that a later retry is unlikely to avoid.
     pub permanent_failure_count: u32,
 }
 

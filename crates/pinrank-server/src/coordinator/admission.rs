@@ -24,7 +24,7 @@ impl Default for MemoryBudget {
 }
 
 impl MemoryBudget {
-    /// Never waits: another coordinator may have room now.
+    /// Never waits: another coordinator may have `byte_count` bytes free now.
     pub fn reserve_bytes(&self, byte_count: usize) -> Result<Reservation> {
         if byte_count > MAX_SMALL_READ_BYTES {
             self.check_headroom(byte_count)?;

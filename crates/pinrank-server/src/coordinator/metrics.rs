@@ -1,27 +1,18 @@
 //! The coordinator's Prometheus metrics and request logs.
 
-use std::sync::LazyLock;
-
 use pinrank_core::{ErrorCode, Result};
-use prometheus::{HistogramVec, exponential_buckets, register_histogram_vec};
 use tokio::time::Instant;
 use tracing::Instrument;
 
-static REQUEST_SECONDS: LazyLock<HistogramVec> = LazyLock::new(|| {
-    register_latency(
-        "pinrank_request_seconds",
-        "Time to answer a request",
-        &["operation", "status"],
-    )
-});
+pinrank_core::define_metrics! {
+    REQUEST_SECONDS: HistogramVec = "pinrank_request_seconds",
+        "Time to answer a request", &["operation", "status"], create_latency_buckets();
+    PHASE_SECONDS: HistogramVec = "pinrank_read_phase_seconds",
+        "Time in one phase of a read", &["phase"], create_latency_buckets();
+}
 
-static PHASE_SECONDS: LazyLock<HistogramVec> = LazyLock::new(|| {
-    register_latency("pinrank_read_phase_seconds", "Time in one phase of a read", &["phase"])
-});
-
-fn register_latency(name: &str, help: &str, labels: &[&str]) -> HistogramVec {
-    let buckets = exponential_buckets(0.0005, 2.0, 18).expect("the bucket parameters are valid");
-    register_histogram_vec!(name, help, labels, buckets).expect("the metric name is unique")
+fn create_latency_buckets() -> Vec<f64> {
+    prometheus::exponential_buckets(0.0005, 2.0, 18).expect("the bucket parameters are valid")
 }
 
 /// Runs `request` in a span with a new request ID, and records its latency and status.

@@ -38,7 +38,7 @@ use crate::coordinator::Coordinator;
 const MAX_PUT_MESSAGE_BYTES: usize = i32::MAX as usize;
 /// Any other call has one request and a small envelope.
 const MAX_MESSAGE_BYTES: usize = MAX_REQUEST_BYTES + 4096;
-/// Detects a vanished client whose stream still holds a lease and buffers.
+/// Detects an unreachable client whose stream still holds a lease and buffers.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(60);
 /// A node that resumes from a pause finds the calls that timed out meanwhile. Beyond this number
 /// (20 by default), `h2` closes the connection, which fails its other calls too.

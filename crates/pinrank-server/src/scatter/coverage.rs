@@ -22,7 +22,7 @@ use crate::search::placement::Member;
 use crate::search::protocol::Part;
 
 /// If groups share cores, a hedge slows down the busy node that it is meant to relieve. So only a
-/// part that is probably stuck is hedged.
+/// part that has probably stalled is hedged.
 const SHARED_CORES_HEDGE_DELAY: Duration = Duration::from_secs(2);
 /// Attempts are first checked after the hedge delay, or at the latest after this.
 const MAX_CHECK_DELAY: Duration = Duration::from_millis(200);

@@ -1,21 +1,14 @@
 //! The metrics of the coordinator's requests to search nodes.
 
-use std::sync::LazyLock;
-
-use prometheus::{IntCounter, register_int_counter};
-
-fn register_counter(name: &str, help: &str) -> IntCounter {
-    register_int_counter!(format!("pinrank_scatter_{name}_total"), help)
-        .expect("the name is unique")
+pinrank_core::define_metrics! {
+    MESSAGES: IntCounter = "pinrank_scatter_messages_total",
+        "Messages sent to search nodes";
+    PARTS: IntCounter = "pinrank_scatter_parts_total",
+        "Parts of requests in those messages";
+    HEDGES: IntCounter = "pinrank_scatter_hedges_total",
+        "Parts repeated because a node was slow";
+    REFUSALS: IntCounter = "pinrank_scatter_refusals_total",
+        "Parts that failed or found a segment loading";
+    SECOND_ROUNDS: IntCounter = "pinrank_scatter_second_rounds_total",
+        "Queries for which a quota was too small";
 }
-
-pub(super) static MESSAGES: LazyLock<IntCounter> =
-    LazyLock::new(|| register_counter("messages", "Messages sent to search nodes"));
-pub(super) static PARTS: LazyLock<IntCounter> =
-    LazyLock::new(|| register_counter("parts", "Parts of requests in those messages"));
-pub(super) static HEDGES: LazyLock<IntCounter> =
-    LazyLock::new(|| register_counter("hedges", "Parts repeated because a node was slow"));
-pub(super) static REFUSALS: LazyLock<IntCounter> =
-    LazyLock::new(|| register_counter("refusals", "Parts that failed or found a segment loading"));
-pub(super) static SECOND_ROUNDS: LazyLock<IntCounter> =
-    LazyLock::new(|| register_counter("second_rounds", "Queries for which a quota was too small"));

@@ -7,7 +7,7 @@ use arrow::array::RecordBatch;
 use arrow::buffer::ScalarBuffer;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use pinrank_core::blocking::run_computation;
+use pinrank_core::blocking::{run_blocking, run_computation};
 use pinrank_core::{Error, FileId, Predicate, Result};
 use pinrank_table::{RowAddress, Snapshot};
 
@@ -116,7 +116,7 @@ impl SearchCluster {
             })
             .collect();
         let rankings: Vec<_> = stream::iter(chunks).buffered(2 * group_count).try_collect().await?;
-        run_computation(true, move || Ok(Ranking::concat(&rankings))).await
+        run_blocking(move || Ok(Ranking::concat(&rankings))).await
     }
 
     async fn rank_chunk(&self, request: RankRequest) -> Result<Ranking> {

@@ -127,7 +127,7 @@ impl RouteCache {
         let placement = match self.by_snapshot.get(&snapshot.id).filter(is_current) {
             Some(placement) => placement,
             None => {
-                let segments = snapshot.segments.iter().map(|entry| entry.segment).collect();
+                let segments = snapshot.list_segments();
                 let previous = self.get_newest_placement(table_id);
                 let placement = Placement::compute(topology.clone(), segments, previous).await?;
                 self.by_snapshot.insert(snapshot.id, placement.clone());

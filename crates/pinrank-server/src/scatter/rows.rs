@@ -17,7 +17,6 @@ use roaring::RoaringBitmap;
 
 use super::SearchCluster;
 use super::coverage::ScatterRequest;
-use crate::search::get_segment_entry;
 use crate::search::protocol::{EncodedSchema, FindPart, TakePart};
 
 /// A larger take gets messages of its own, each of which asks for about this much.
@@ -61,7 +60,7 @@ impl RowSource for SearchCluster {
         for reply in self.state.finds.cover_segments(request, create_part).await? {
             // Replies that overlap are equal on the segments that they share.
             for (index, positions) in reply.segment_indexes.into_iter().zip(reply.output) {
-                let deleted = &get_segment_entry(snapshot, candidates[index].file.id)?.deleted;
+                let deleted = &snapshot.get_segment(candidates[index].file.id)?.deleted;
                 matches[output_indexes[index]] = positions - &**deleted;
             }
         }
@@ -120,7 +119,7 @@ impl SearchCluster {
             rows_by_segment.into_iter().unzip();
         let segments: Vec<_> = segment_ids
             .iter()
-            .map(|&id| Ok(get_segment_entry(snapshot, id)?.segment))
+            .map(|&id| Ok(snapshot.get_segment(id)?.segment))
             .collect::<Result<_>>()?;
         let schema = EncodedSchema::encode(&snapshot.schema)?;
         let create_part = |indexes: &[usize]| TakePart {

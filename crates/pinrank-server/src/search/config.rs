@@ -23,7 +23,7 @@ pub struct SearchConfig {
     pub interactive_queue_budget: Duration,
     /// The estimated scan time of waiting batch queries above which the node refuses new ones.
     pub batch_queue_budget: Duration,
-    /// Whether flat indexes are replaced by clustered ones in the background.
+    /// Whether prefilters are added to flat indexes in the background.
     pub optimizes_indexes: bool,
     /// Whether the node, as a coordinator, uses other search groups than the first only on a
     /// fault. If all groups share the same cores, that doubles the queries in a scan pass. It is

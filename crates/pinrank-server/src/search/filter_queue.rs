@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use pinrank_core::Result;
-use pinrank_core::blocking::run_computation;
+use pinrank_core::blocking::run_blocking;
 use tokio::sync::Semaphore;
 
 pub(super) struct FilterQueue {
@@ -36,7 +36,7 @@ impl FilterQueue {
     ) -> Result<T> {
         let mean_duration = self.mean_duration.clone();
         let permit = self.permits.clone().acquire_owned().await;
-        run_computation(true, move || {
+        run_blocking(move || {
             let (_permit, start_time) = (permit, Instant::now());
             let output = evaluate();
             let mut mean_duration = mean_duration.lock();

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
-use pinrank_core::blocking::run_computation;
+use pinrank_core::blocking::run_blocking;
 use pinrank_core::{Error, FileId, Result, TableSchema};
 use pinrank_index::{RowMask, SegmentIndex};
 use pinrank_storage::Storage;
@@ -95,7 +95,7 @@ impl SegmentLoader {
         let (metric, dimension) = (schema.metric(), schema.dimension());
         let (vectors, ids) = (rows.vectors().clone(), rows.ids().clone());
         let build_index = move || Ok(SegmentIndex::build(metric, dimension, vectors, ids));
-        let index = Mutex::new(Arc::new(run_computation(true, build_index).await?));
+        let index = Mutex::new(Arc::new(run_blocking(build_index).await?));
         let loaded = Arc::new(LoadedSegment {
             id: segment.file.id,
             rows,

@@ -36,7 +36,6 @@ pub(crate) use self::segment_cache::SEGMENT_IDLE_TIMEOUT;
 pub use self::segment_cache::SearchStatus;
 use self::segment_cache::SegmentCache;
 use self::service::SearchService;
-pub(crate) use self::service::get_segment_entry;
 
 /// Masks get this part of the memory budget, and segments the rest.
 const MASK_BUDGET_DIVISOR: usize = 10;

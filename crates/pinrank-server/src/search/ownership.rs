@@ -75,7 +75,7 @@ impl OwnershipTracker {
         let mut previous_placements = std::mem::take(&mut self.placements);
         let mut owned = Vec::new();
         for (table_id, head) in heads {
-            let segments: Vec<_> = head.segments.iter().map(|entry| entry.segment).collect();
+            let segments = head.list_segments();
             let previous = previous_placements.remove(&table_id);
             let placement =
                 Placement::compute(topology.clone(), segments.clone(), previous).await?;

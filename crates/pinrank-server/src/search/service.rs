@@ -6,11 +6,11 @@ use std::time::Duration;
 use futures::future::{join_all, try_join_all};
 use moka::sync::Cache;
 use pinrank_core::api::RowSelector;
-use pinrank_core::blocking::run_computation;
-use pinrank_core::{Error, FileId, Predicate, Result, TableSchema};
+use pinrank_core::blocking::{run_blocking, run_computation};
+use pinrank_core::{Error, Predicate, Result, TableSchema};
 use pinrank_index::{Hit, ScanQuery, ScanTarget};
 use pinrank_rpc::Router;
-use pinrank_table::{SegmentEntry, SegmentRef, Snapshot, Tables, gather_rows};
+use pinrank_table::{SegmentRef, Snapshot, Tables, gather_rows};
 use roaring::RoaringBitmap;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
@@ -142,11 +142,8 @@ impl SearchService {
     ) -> Result<(PartSegments, Vec<ScanQuery>), Refusal> {
         let waits_for_loads = batch.waits_for_loads;
         let snapshot = self.get_snapshot(part, waits_for_loads).await?;
-        let entries: Vec<_> = part
-            .segments
-            .iter()
-            .map(|&id| get_segment_entry(&snapshot, id))
-            .collect::<Result<_>>()?;
+        let entries: Vec<_> =
+            part.segments.iter().map(|&id| snapshot.get_segment(id)).collect::<Result<_>>()?;
         let segments: Vec<_> = entries.iter().map(|entry| entry.segment).collect();
         let segments = self.get_segments(&snapshot.schema, &segments, waits_for_loads).await?;
         let mut targets = Vec::with_capacity(segments.len());
@@ -213,7 +210,7 @@ impl SearchService {
                 segments.iter().map(match_segment).collect()
             }
         };
-        Ok(run_computation(true, match_rows).await?)
+        Ok(run_blocking(match_rows).await?)
     }
 
     async fn preload_segments(self: Arc<Self>, request: PreloadRequest) -> Result<()> {
@@ -275,11 +272,4 @@ impl SearchService {
         }
         Err(Refusal::Loading(missing.iter().map(|segment| segment.file.id).collect()))
     }
-}
-
-/// Returns the entry of a segment that a request names as part of `snapshot`.
-pub(crate) fn get_segment_entry(snapshot: &Snapshot, id: FileId) -> Result<&Arc<SegmentEntry>> {
-    snapshot.find_segment(id).ok_or_else(|| {
-        Error::internal(format!("segment {id} is not part of version {}", snapshot.id.version))
-    })
 }

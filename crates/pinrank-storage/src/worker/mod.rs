@@ -114,7 +114,7 @@ async fn limit_rate(start_time: Instant, byte_count: u64, bytes_per_second: u64)
     .await;
 }
 
-/// Work for one consumer, newest first. Items are hints: a lost one is offered again later.
+/// Background work, newest first. Items are hints: a lost one is offered again later.
 struct WorkQueue<T> {
     items: Mutex<Vec<T>>,
     item_added: Notify,

@@ -1,4 +1,4 @@
-//! Rebuilds a file whose copies are all damaged, in different places.
+//! Rebuilds a file whose copies are all damaged, at different offsets.
 //!
 //! A result is accepted only if it has the file's checksum. See journal/file-reconstruction.md.
 

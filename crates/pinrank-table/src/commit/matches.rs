@@ -53,7 +53,7 @@ impl RowMatches {
         let found = match mutation.get_selector() {
             Some(RowSelector::Ids(ids)) => find_ids(row_source, snapshot, &segments, ids).await?,
             Some(selector) => find_rows(row_source, snapshot, &segments, selector).await?,
-            None => new_entries.iter().map(|entry| list_live_positions(entry)).collect(),
+            None => new_entries.iter().map(|entry| entry.list_live_positions()).collect(),
         };
         for (entry, positions) in new_entries.into_iter().zip(found) {
             self.segments
@@ -104,12 +104,6 @@ fn may_match(mutation: &Mutation, segment: &SegmentRef) -> bool {
 fn select_ids_in_range(ids: &[i64], min_id: i64, max_id: i64) -> &[i64] {
     let ids = &ids[ids.partition_point(|&id| id < min_id)..];
     &ids[..ids.partition_point(|&id| id <= max_id)]
-}
-
-fn list_live_positions(entry: &SegmentEntry) -> RoaringBitmap {
-    let mut positions = RoaringBitmap::new();
-    positions.insert_range(0..entry.segment.row_count);
-    positions - &*entry.deleted
 }
 
 /// Looks up `ids` in pieces, each in only the segments whose ID range it overlaps.

@@ -14,7 +14,7 @@ use super::request::WriteRequest;
 use super::request_log::mark_outcome_unknown;
 use super::{Mutation, TableWriter, metrics};
 
-/// Only a backstop: probes detect a failed coordinator long before.
+/// Probes normally detect a failed coordinator long before this timeout.
 const FORWARD_TIMEOUT: Duration = Duration::from_secs(1800);
 /// Executing a write of at most this many IDs twice costs almost nothing.
 const MAX_SMALL_WRITE_IDS: usize = 1000;

@@ -13,7 +13,7 @@ use pinrank_storage::Storage;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
-use crate::{Segment, SegmentEntry, SegmentRef, Snapshot};
+use crate::{Segment, SegmentRef, Snapshot};
 
 const SEGMENT_CACHE_BYTES: u32 = 256 << 20;
 
@@ -110,7 +110,7 @@ impl RowSource for LocalRowSource {
                         .collect()
                 }
             };
-            matches.push(positions - &*get_entry(snapshot, reference.file.id)?.deleted);
+            matches.push(positions - &*snapshot.get_segment(reference.file.id)?.deleted);
         }
         Ok(matches)
     }
@@ -123,7 +123,7 @@ impl RowSource for LocalRowSource {
     ) -> Result<RecordBatch> {
         let mut batches = Vec::new();
         for run in addresses.chunk_by(|left, right| left.segment == right.segment) {
-            let segment = self.load_segment(&get_entry(snapshot, run[0].segment)?.segment).await?;
+            let segment = self.load_segment(&snapshot.get_segment(run[0].segment)?.segment).await?;
             let positions: Vec<u32> = run.iter().map(|address| address.position).collect();
             batches.push(segment.take_rows(&snapshot.schema, &positions, columns)?);
         }
@@ -146,10 +146,4 @@ impl Preloader for LocalRowSource {
             }
         }
     }
-}
-
-fn get_entry(snapshot: &Snapshot, segment_id: FileId) -> Result<&Arc<SegmentEntry>> {
-    snapshot.find_segment(segment_id).ok_or_else(|| {
-        Error::internal(format!("segment {segment_id} is not in version {}", snapshot.id.version))
-    })
 }

@@ -81,7 +81,7 @@ impl TableWriter {
             LogEntry { schema: Some(schema), added_segments: segments, ..LogEntry::new("create") };
         let creation = tables.prepare_create(name, retention, entry).await?;
         let snapshot = creation.snapshot();
-        let segments = snapshot.segments.iter().map(|entry| entry.segment).collect();
+        let segments = snapshot.list_segments();
         self.preload_segments(snapshot, Vec::new(), segments).await;
 
         let acknowledgment =

@@ -27,10 +27,6 @@ pub(crate) fn read_pack_lists(
     stream::iter(segments).map(read).buffer_unordered(CONCURRENT_READ_COUNT).boxed()
 }
 
-fn list_segments(snapshot: &Snapshot) -> Vec<SegmentRef> {
-    snapshot.segments.iter().map(|entry| entry.segment).collect()
-}
-
 #[derive(Default)]
 struct PackStatistics {
     blob_bytes: u64,
@@ -59,7 +55,7 @@ pub(super) async fn find_sparse_packs(
         return Ok(BTreeSet::new());
     }
     let mut packs: HashMap<FileId, PackStatistics> = HashMap::new();
-    let mut pack_lists = read_pack_lists(context.tables.storage(), list_segments(snapshot));
+    let mut pack_lists = read_pack_lists(context.tables.storage(), snapshot.list_segments());
     while let Some((segment, usages)) = pack_lists.try_next().await? {
         for usage in usages {
             let statistics = packs.entry(usage.pack.id).or_default();
@@ -112,7 +108,7 @@ pub(super) async fn find_referencing_segments(
     if packs.is_empty() {
         return Ok(referencing);
     }
-    let mut pack_lists = read_pack_lists(storage, list_segments(snapshot));
+    let mut pack_lists = read_pack_lists(storage, snapshot.list_segments());
     while let Some((segment, usages)) = pack_lists.try_next().await? {
         for usage in usages.iter().filter(|usage| packs.contains(&usage.pack.id)) {
             referencing.entry(segment.file.id).or_default().push(usage.pack.id);

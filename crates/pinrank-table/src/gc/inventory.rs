@@ -58,7 +58,7 @@ impl Inventory {
         for (&version, record) in view.checkpoints.range(..=max_checkpoint_version) {
             if let Entry::Vacant(entry) = self.checkpoints.entry(version) {
                 let snapshot = record.payload.read(&log.storage).await?.validate_checkpoint()?;
-                let segments = snapshot.segments.iter().map(|entry| entry.segment).collect();
+                let segments = snapshot.list_segments();
                 entry.insert(References { payload_file: record.payload.get_file(), segments });
             }
         }

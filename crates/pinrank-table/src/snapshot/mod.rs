@@ -7,7 +7,7 @@ mod loader;
 
 use std::sync::Arc;
 
-use pinrank_core::blocking::run_blocking;
+use pinrank_core::blocking::run_computation;
 use pinrank_core::{Error, FileId, Result, SnapshotId, TableId, TableSchema};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
@@ -67,6 +67,13 @@ impl SegmentEntry {
     pub fn count_live_rows(&self) -> u64 {
         u64::from(self.segment.row_count) - self.deleted.len()
     }
+
+    /// Returns the positions of the rows that are not deleted.
+    pub fn list_live_positions(&self) -> RoaringBitmap {
+        let mut positions = RoaringBitmap::new();
+        positions.insert_range(0..self.segment.row_count);
+        positions - &*self.deleted
+    }
 }
 
 impl Snapshot {
@@ -107,6 +114,18 @@ impl Snapshot {
         self.search_segment(segment_id).ok().map(|index| &self.segments[index])
     }
 
+    /// Like [`Self::find_segment`], but an absent segment is `INTERNAL`.
+    pub fn get_segment(&self, segment_id: FileId) -> Result<&Arc<SegmentEntry>> {
+        self.find_segment(segment_id).ok_or_else(|| {
+            Error::internal(format!("segment {segment_id} is not in version {}", self.id.version))
+        })
+    }
+
+    /// Returns the [`SegmentRef`] of every segment, sorted by file ID.
+    pub fn list_segments(&self) -> Vec<SegmentRef> {
+        self.segments.iter().map(|entry| entry.segment).collect()
+    }
+
     /// Fails with `SNAPSHOT_EXPIRED` if `expected` names this version in another history.
     pub(crate) fn check_id(&self, expected: SnapshotId) -> Result<()> {
         if self.id == expected {
@@ -124,10 +143,7 @@ impl Snapshot {
             entry.removed_segments.len() + entry.added_segments.len() + entry.deleted_rows.len();
         let base = self.clone();
         let apply_entry = move || Ok((base.into_next(&entry)?, entry));
-        if change_count <= MAX_INLINE_CHANGE_COUNT {
-            return apply_entry();
-        }
-        run_blocking(apply_entry).await
+        run_computation(change_count > MAX_INLINE_CHANGE_COUNT, apply_entry).await
     }
 
     /// Like [`Self::apply`], but without copying the segment list.

@@ -43,7 +43,7 @@ impl Cursors {
         let _entry = self.0.lock().remove(&id);
     }
 
-    /// Frees the cursors of clients that vanished. Never returns.
+    /// Frees the cursors that clients abandoned without closing them. Never returns.
     pub async fn expire_abandoned(&self) {
         loop {
             sleep(CURSOR_TTL / 3).await;

@@ -94,18 +94,13 @@ async fn find_matches(
     snapshot: &Snapshot,
     selector: &RowSelector,
 ) -> Result<Matches> {
-    let segments: Vec<_> = snapshot.segments.iter().map(|entry| entry.segment).collect();
+    let segments = snapshot.list_segments();
     let positions = search.find_rows(snapshot, &segments, selector).await?;
     Ok(segments.into_iter().zip(positions).filter(|(_, positions)| !positions.is_empty()).collect())
 }
 
 fn list_live_rows(snapshot: &Snapshot) -> Matches {
-    let matches = snapshot.segments.iter().map(|entry| {
-        let mut positions = RoaringBitmap::new();
-        positions.insert_range(0..entry.segment.row_count);
-        (entry.segment, positions - &*entry.deleted)
-    });
-    matches.collect()
+    snapshot.segments.iter().map(|entry| (entry.segment, entry.list_live_positions())).collect()
 }
 
 fn list_addresses(matches: &Matches, mut offset: u64, max_row_count: usize) -> Vec<RowAddress> {

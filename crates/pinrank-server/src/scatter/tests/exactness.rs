@@ -91,7 +91,7 @@ async fn find_rows_returns_the_live_matches() {
     let _nodes = cluster.add_nodes(4, None).await;
     let mut table = TestTable::create_random(&cluster, &[1000; 12]).await;
     table.delete_rows(|id| id % 3 == 0).await;
-    let segments: Vec<_> = table.snapshot.segments.iter().map(|entry| entry.segment).collect();
+    let segments = table.snapshot.list_segments();
     type IdPredicate = fn(i64) -> bool;
     let cases: [(_, IdPredicate); _] = [
         (RowSelector::Ids(vec![-1, 3, 4, 1999, 2000, 50_000]), |id| [4, 1999, 2000].contains(&id)),
