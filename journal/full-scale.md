@@ -1,4 +1,4 @@
-# From 147 to 543 machines
+# Full scale
 
 Current figures are in docs/cluster-benchmarks.md. Every figure here is one run, of 16 to 280 s.
 
@@ -7,6 +7,23 @@ Current figures are in docs/cluster-benchmarks.md. Every figure here is one run,
 Clusters of 24, 57 and 147 machines ran at the same time, each with 135,000 rows a worker. Batches moved
 what raw TCP moved. On 147 machines an editor's search took 14.6 ms to pin, 48 ms to rank and 12 ms to
 take columns. Without batches its p99 was 136 ms instead of 147, so batches were not the cause.
+
+Each ran for 45 s with two search groups:
+
+| Machines | 24 | 57 | 147 |
+| --- | --- | --- | --- |
+| Rows | 1.62M | 5M | 14.2M |
+| Workers / search nodes / batch jobs | 12 / 2 / 2 | 37 / 6 / 6 | 105 / 16 / 17 |
+| Load time, s | 308 | 367 | 404 |
+| Batches, GB/s | 0.99 | 3.03 | 6.42 |
+| Share of raw TCP | 86% | 99% | 102% |
+| First row p95, ms | 270 | 252 | 516 |
+| Slowest job / median job | 86% | 72% | 82% |
+| Editors' p50 / p99, ms | 48 / 114 | 53 / 99 | 71 / 147 |
+| Takedown p99, ms | 166 | 147 | 176 |
+| Failed requests, wrong answers | 0, 0 | 0, 0 | 0, 0 |
+
+On 57 machines, three faults raised the editors' p99 to 146 ms.
 
 **Overlapping the pin** with the search had been limited to an idle coordinator, because on one machine
 a pin takes 0.7 ms. It now applies unless the cluster is congested. Its gain was not measured by itself.
@@ -62,12 +79,51 @@ senders, but 258 MB/s from 370.
 In the long run, fetch workers and clients still had the build of the rehearsal, and search nodes one
 from before the collapse. The fixes above concern only coordinators.
 
-## What remains between 150 and 100 ms
+The long run lasted 280 s, on 543 machines with 90 search nodes. It loaded in 472 s and gave 1,698
+batches an hour (101% of raw TCP) at 553 core-seconds each, with an editors' p99 of 156 to 191 ms. On
+50M random vectors without blobs or batches, p50 and p99 were 56 and 156 ms.
 
-None of these was tried.
+## The second full run
 
-- A search waits for the slowest of 30 nodes. Nodes owned 6 to 13 segments, and their mean pass took from
-  3.5 to 17 ms in the collapsed runs. Placement could weigh nodes by their measured speed.
-- The take is a second wave, of 15 ms. Narrow columns could return with the ranking.
-- Between 1 and 2.5% of pins took over 64 ms, even without batches, while etcd also served 465 members'
-  lease renewals. `--member-ttl-seconds` on the workers would cut that load.
+It used one build, 25ead31, with shared coordinators and 66 search nodes. In between came the changes of
+search-stalls.md, search-columns.md, search-scheduling.md and search-memory.md, and faster scans.
+
+| | First | Second |
+| --- | --- | --- |
+| Search cores | 360 | 264 |
+| Load, s | 472 | 334; the median loader took about 210 |
+| Server core-seconds a batch | 553 | 327 to 367 |
+| Editors' p50, ms | 63 | 28 to 32 |
+| Editors' p99 in a steady minute, ms | 156, or about 1,000 with shared coordinators | 124 |
+| Searches refused when the etcd leader was killed | 4,310 | 0 |
+| Takedown p99, ms | 213 | 649 to 696 |
+
+**Mistakes in the procedure.** The command that scheduled the warm-up and the run took 90 s to reach 509
+machines, and 55 s had been allowed. So the warm-up, the raw TCP test, the restart of all workers without
+the coordinator role, and the run itself began together. Five batch clients also had no route to many
+workers at first. There was machine time left for only one more minute of load. A start barrier, and a
+check of every client's routes before it, would have avoided both.
+
+In the rehearsal, four writer processes were started at once with different `--start-at` times. Each
+reads the table's progress when it starts, so the later three repeated old writes, and `report` found
+that their versions did not match. Against the first writer's history, the same reads had no violation.
+Those runs were discarded.
+
+**Clocks.** An earlier run reported stale reads, only between editors and the writer's machine, whose
+clock was about 132 ms behind. Raising the tolerance would have hidden real staleness too. The clients'
+clocks are now set from one machine by round trips that do not involve pinrank, and measured again after
+each run (at most 19 ms off). The writer's process also runs searches, which are checked with no tolerance.
+
+## What is not understood
+
+- **60 batches that start together** raised the editors' p99 to 2 s for three seconds, and to 0.7 s again
+  after seven. Scan passes stayed short (0.5% above 16 ms) and coordinators under 60% busy, but rankings,
+  takes and etcd reads all slowed, on every coordinator. That points to the network: either the 22,200
+  new connections, or the burst of plan blocks that fills 60 empty windows. With 54 jobs without blobs
+  or vectors on 58 machines, the first second's p99 was only 226 ms. Separate coordinators did not show
+  it in the first run, so plan blocks are the better guess. The reply budget stops counting a reply
+  after 10 ms, so it does not slow down on a congested link; that is the next thing to try.
+- **The steady tail.** In 39 of 130 seconds the p99 exceeded 100 ms, often at 200 to 500 ms, which resembles
+  TCP's retransmission timeout. Retransmissions were not counted.
+- **The network's limit.** Raw TCP gave 15.5 and 16.8 GB/s on two different sets of machines, and the rate
+  was flat from second to second, which suggests shared links.
