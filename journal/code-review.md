@@ -140,6 +140,7 @@ Another model that wrote none of the code read every shipped crate and the Pytho
 compared `docs/` with them. It did not read the tests, nor most of `pinrank-bench` and `benchmarks/`.
 
 Both defects were found by reading. The review reproduced neither, and their fixes added no test.
+The first was reproduced later, by `delayed_write_never_leaves_a_confirmed_pin_unprotected`.
 
 | Defect | Fix |
 | --- | --- |

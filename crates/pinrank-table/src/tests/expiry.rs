@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pinrank_catalog::{Catalog, FaultConfig};
+use pinrank_catalog::{Catalog, CatalogLeaseId, FaultConfig};
 use pinrank_core::ErrorCode::{LeaseLost, PermissionDenied};
 use pinrank_core::{LeaseId, Result, TokenId};
 
@@ -31,6 +31,40 @@ async fn leases_and_pins_survive_the_revocation_of_every_catalog_lease() -> Resu
     for pin in pins {
         pin.confirm().await?;
         assert!(cluster.has_all_files(pin.snapshot()).await?);
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn delayed_write_never_leaves_a_confirmed_pin_unprotected() -> Result<()> {
+    for seed in 0..20 {
+        let cluster = Cluster::start(HEAD_ONLY).await?;
+        cluster.append_segment(1).await?;
+        let config =
+            FaultConfig { max_delay: Duration::from_millis(100), ..FaultConfig::default() };
+        let (node, injector) = cluster.start_faulty_node(seed, config);
+        // With the snapshot cached, the pin returns as soon as it has the range lease.
+        node.get_head(TABLE).await?;
+        let pin = node.pin(TABLE, Latest).await?;
+        // The range lease has requested its catalog lease, so the write that uses it is delayed.
+        tokio::time::sleep(Duration::from_millis(10)).await;
+        let max_late_delay = Duration::from_secs(20);
+        injector.set_config(FaultConfig { late_apply_probability: 1.0, max_late_delay, ..config });
+        for second in 0..30 {
+            if second == 5 {
+                injector.set_config(config);
+            }
+            // An etcd election renews every catalog lease.
+            for id in 1..20 {
+                cluster.node.catalog().renew_lease(CatalogLeaseId(id)).await.ok();
+            }
+            sleep_seconds(1).await;
+        }
+        sleep_seconds(30).await;
+        cluster.replace_segments().await?;
+        cluster.node.collect_garbage(TABLE).await?;
+        let has_files = cluster.has_all_files(pin.snapshot()).await?;
+        assert!(has_files || pin.confirm().await.is_err(), "seed {seed}");
     }
     Ok(())
 }
