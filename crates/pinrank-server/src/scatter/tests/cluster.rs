@@ -86,6 +86,10 @@ impl TestCluster {
         for _ in 0..count {
             nodes.push(self.add_node(search_group, create_config()).await);
         }
+        // A node whose view lacks later nodes would also load their segments.
+        for node in &nodes {
+            node.membership.refresh().await.unwrap();
+        }
         nodes
     }
 
