@@ -114,15 +114,33 @@ clock was about 132 ms behind. Raising the tolerance would have hidden real stal
 clocks are now set from one machine by round trips that do not involve pinrank, and measured again after
 each run (at most 19 ms off). The writer's process also runs searches, which are checked with no tolerance.
 
+## Batches that start together
+
+In the final minute of load, the start of 60 batches raised the editors' p99 to 2 s for three seconds,
+and to 0.7 s again after seven. Scan passes stayed short (0.5% above 16 ms), but rankings, takes and etcd
+reads all slowed, on every coordinator. One coordinator was also just returning from its fault.
+
+**First guess:** the 22,200 new connections. That does not explain the second peak. Its time is that at which
+each batch starts its second slice of 128 queries. On one machine, a coordinator with ten jobs and 14 search
+nodes in use received 440 MB in their first 2.5 s, and another burst at that slice, against 35 MB/s
+otherwise. Hits were outside the reply budget, and each coordinator of the cluster had about ten jobs.
+
+A coordinator now ranks one slice at a time ahead of its consumers. A slice whose rows are selected starts
+at once, so no stream waits for another. The test limited the search nodes' replies to 150 MB/s without
+loss, with 20 jobs and 440 searches/s, in alternating runs of 15 s:
+
+| | Before | After |
+| --- | --- | --- |
+| Editors' p99, ms | 52, 63, 75 | 43, 36, 34 |
+| Their p50 in the worst second, ms | 41, 33, 38 | 21, 20, 20 |
+| First row p95, ms | 407, 731, 689 | 219, 364, 537 |
+
+That link did not reproduce delays of seconds, so packet loss probably did the rest. **The change has not
+run at full scale.** The reply budget also stops counting a take after 10 ms, so it does not slow down on
+a congested link; that is the next thing to try.
+
 ## What is not understood
 
-- **60 batches that start together** raised the editors' p99 to 2 s for three seconds, and to 0.7 s again
-  after seven. Scan passes stayed short (0.5% above 16 ms) and coordinators under 60% busy, but rankings,
-  takes and etcd reads all slowed, on every coordinator. That points to the network: either the 22,200
-  new connections, or the burst of plan blocks that fills 60 empty windows. With 54 jobs without blobs
-  or vectors on 58 machines, the first second's p99 was only 226 ms. Separate coordinators did not show
-  it in the first run, so plan blocks are the better guess. The reply budget stops counting a reply
-  after 10 ms, so it does not slow down on a congested link; that is the next thing to try.
 - **The steady tail.** In 39 of 130 seconds the p99 exceeded 100 ms, often at 200 to 500 ms, which resembles
   TCP's retransmission timeout. Retransmissions were not counted.
 - **The network's limit.** Raw TCP gave 15.5 and 16.8 GB/s on two different sets of machines, and the rate

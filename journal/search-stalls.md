@@ -54,3 +54,10 @@ In the last run, brief stalls also repeated whole batch slices, and hedges went 
 stalled too. Since 12a25f7, a bulk part moves only when its node is suspect, and no hedge goes to an
 unresponsive node. Before that fix, cutting the batches' share of a foreground pass from 8 to 3 ms gave
 42 / 115 ms, for 5% fewer batches.
+
+## That fix lengthened gaps in streams
+
+A bulk call first pinged its node after 200 ms, and suspicion took 100 ms more. So pausing a node with the
+search role could stop a stream for 300 ms. The first ping now leaves after 25 ms. In alternating runs of
+`pinrank-bench main-job --rows 60000 --queries 300` on a busy machine, the longest gap went from 38, 309,
+886, 242 and 59 ms to 54, 45, 47, 62 and 51 ms.

@@ -22,6 +22,9 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(300);
 /// The bounds on the time for which a call is unanswered before its node is pinged.
 const MIN_PROBE_DELAY: Duration = Duration::from_millis(10);
 const MAX_PROBE_DELAY: Duration = Duration::from_millis(200);
+/// The first such delay of a call whose latency is unknown. With [`PING_TIMEOUT`], it bounds the gap
+/// that a paused node leaves in a stream.
+const DEFAULT_PROBE_DELAY: Duration = Duration::from_millis(25);
 /// A node is avoided, without becoming suspect, while a ping has taken longer than this.
 const LATE_PING_DELAY: Duration = Duration::from_millis(15);
 /// A node that does not answer a ping in this time is suspect until it answers again.
@@ -87,7 +90,7 @@ impl NodeHealth {
         let (record, start_time) = (self.get_record(node), Instant::now());
         let get_latency = |record: &NodeRecord| record.latencies.get(P::METHOD).copied();
         let expected_latency = (get_latency(&record.lock()).filter(|_| is_short))
-            .map_or(MAX_PROBE_DELAY, |latency| latency.mean + latency.deviation * 2)
+            .map_or(DEFAULT_PROBE_DELAY, |latency| latency.mean + latency.deviation * 2)
             .max(MIN_PROBE_DELAY);
         let mut call = pin!(batch.call_node(&self.rpc_client, &node.address, CALL_TIMEOUT));
         let response = loop {

@@ -17,7 +17,7 @@ mod reply_budget;
 mod routes;
 mod rows;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 mod waves;
 
 use std::sync::Arc;
@@ -56,6 +56,7 @@ struct ClusterState {
     takes: Scatterer<TakePart>,
     finds: Scatterer<FindPart>,
     interactive_limit: ConcurrencyLimit,
+    lookahead_lock: Arc<tokio::sync::Mutex<()>>,
     /// Each running ranking holds one reference.
     rankings: Arc<()>,
     /// By table and the logarithm of K.
@@ -74,6 +75,7 @@ impl SearchCluster {
             takes: Scatterer::start(routes.clone(), health.clone()),
             finds: Scatterer::start(routes.clone(), health),
             interactive_limit: ConcurrencyLimit::default(),
+            lookahead_lock: Arc::default(),
             rankings: Arc::default(),
             quota_policies: Cache::new(MAX_QUOTA_POLICY_COUNT),
             routes,

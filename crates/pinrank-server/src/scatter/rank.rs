@@ -10,6 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use pinrank_core::blocking::{run_blocking, run_computation};
 use pinrank_core::{Error, FileId, Predicate, Result};
 use pinrank_table::{RowAddress, Snapshot};
+use tokio::sync::OwnedMutexGuard;
 
 use super::coverage::ScatterRequest;
 use super::merge::{MergedHits, NodeHits, Shortfall};
@@ -90,6 +91,12 @@ impl SearchCluster {
     /// Returns whether any call of [`Self::rank`] is running.
     pub fn is_ranking(&self) -> bool {
         Arc::strong_count(&self.state.rankings) > 1
+    }
+
+    /// Waits for the one permit to rank ahead of a consumer. The hits of many such rankings at once
+    /// would fill the coordinator's link for seconds. See journal/full-scale.md.
+    pub fn acquire_lookahead_permit(&self) -> impl Future<Output = OwnedMutexGuard<()>> + use<> {
+        self.state.lookahead_lock.clone().lock_owned()
     }
 
     /// Returns exactly the best rows for each vector. Dropping the future cancels the scans.

@@ -13,6 +13,7 @@ use pinrank_core::api::ReadRequest;
 use pinrank_core::{Error, Result};
 use pinrank_table::Snapshot;
 use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
 
@@ -63,6 +64,8 @@ struct Slices {
 struct Slice {
     queries: Range<usize>,
     ranking: Shared<BoxFuture<'static, Result<Arc<Ranking>>>>,
+    /// Cancelled once rows of the slice are selected, which ends its wait for a lookahead permit.
+    deferral: CancellationToken,
 }
 
 /// Consecutive rows of a slice that may still be being ranked.
@@ -180,6 +183,7 @@ impl Slices {
         {}
         let slice =
             self.resident.front().cloned().unwrap_or_else(|| self.start_slice(remaining.clone()));
+        slice.deferral.cancel();
         self.start_following_slices(remaining.end);
         Ok(slice)
     }
@@ -227,7 +231,13 @@ impl Slices {
         };
         let search = self.search.clone();
         let delay = SLICE_START_INTERVAL * self.resident.len() as u32;
+        let deferral = CancellationToken::new();
+        if self.resident.is_empty() || self.next_growing_slice_length.is_none() {
+            deferral.cancel();
+        }
+        let permit = deferral.clone().run_until_cancelled_owned(search.acquire_lookahead_permit());
         let ranking = async move {
+            let _permit = permit.await;
             if !delay.is_zero() {
                 sleep(delay).await;
             }
@@ -236,9 +246,43 @@ impl Slices {
         let task = AbortOnDropHandle::new(tokio::spawn(ranking.in_current_span()));
         let slice = Slice {
             queries,
+            deferral,
             ranking: task.map(|outcome| outcome.map_err(Error::internal)?).boxed().shared(),
         };
         self.resident.push_back(slice.clone());
         slice
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::timeout;
+
+    use super::*;
+    use crate::scatter::tests::cluster::{TEST_TIMEOUT, TestCluster};
+    use crate::scatter::tests::table::TestTable;
+
+    #[tokio::test]
+    async fn slice_waits_for_the_lookahead_permit_only_until_it_is_selected() {
+        let mut cluster = TestCluster::start().await;
+        let _nodes = cluster.add_nodes(1, None).await;
+        let mut table = TestTable::create_random(&cluster, &[100]).await;
+        let (query_count, k) = (FIRST_GROWING_SLICE_LENGTH + 1, 5);
+        let rank_request = table.create_request(query_count, k, 100);
+        let (snapshot, vectors) = (table.snapshot.clone(), Some(rank_request.vectors.clone()));
+        let request = ReadRequest { vectors, k: Some(k), ..ReadRequest::default() };
+        let columns = [snapshot.schema.vector_column()];
+
+        let _permit = cluster.search.acquire_lookahead_permit().await;
+        let rows =
+            RankedRows::open(cluster.search.clone(), snapshot, request, &columns).await.unwrap();
+        rows.select_rows(0, k).unwrap();
+        let lookahead = rows.slices.lock().resident[1].ranking.clone();
+        assert!(timeout(Duration::from_millis(100), lookahead).await.is_err());
+
+        let offset = FIRST_GROWING_SLICE_LENGTH * k;
+        let selection = rows.select_rows(offset, k).unwrap();
+        let ranking = timeout(TEST_TIMEOUT, selection.wait_for_ranking()).await.unwrap().unwrap();
+        assert_eq!(ranking.ids[..], cluster.search.rank(rank_request).await.unwrap().ids[offset..]);
     }
 }

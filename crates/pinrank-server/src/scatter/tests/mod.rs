@@ -1,7 +1,7 @@
 //! Search nodes and a coordinator in one process, over loopback sockets, against brute force.
 
-mod cluster;
+pub(crate) mod cluster;
 mod exactness;
 mod faults;
 mod loading;
-mod table;
+pub(crate) mod table;
