@@ -108,3 +108,25 @@ of six nodes paused for 2 s of a 5 s run at 660 searches/s, two alternating runs
 **This shows no gain.** At this rate, the hedge budget already covered the 100 ms. The change stays for
 rates that exhaust the budget, where it is unmeasured. The higher median is probably the pacing of small
 waves, which landed with it; on four busy nodes, that raised the parts in a message from 1.5 to 2.
+
+## Against the baseline
+
+The `baseline` tag has no Python client, so each commit ran its own `pinrank-bench run` against one node on
+the same 8 cores: 4M random rows, IDs only, three alternating runs, no wrong answer. The new commit is 70a70f0.
+
+| | Guest | Baseline | New |
+| --- | --- | --- | --- |
+| 500 x top 1,000, p50 in ms | A | 605, 537, 527 | 379, 391, 407 |
+| | B | 537, 537, 554 | 570, 491, 565 |
+| 20 unfiltered searches/s, p50 in ms | A | 15.7, 16.2, 14.6 | 7.8, 7.8, 7.7 |
+| | B | 11.8, 10.4, 12.1 | 7.4, 8.6, 9.0 |
+| 1,000 filtered searches/s, p99 in ms | A | 94, 128, 91 | 58, 48, 71 |
+| | B | 260, 64, 231 | 1.3% failed, 158, 163 |
+| Answered of 2,000/s, with writes | A | 1,213, 971, 1,051 | 1,554, 1,515, 1,462 |
+| | B | 955, 1,130, 879 | 1,212, 1,239, 1,169 |
+| Answered of 6,000/s | A | 1,188, 958, 1,032 | 1,638, 1,593, 1,613 |
+| Answered of 9,000/s | B | 779, 1,053, 909 | 1,235, 1,264, 1,070 |
+
+A is the busy guest of the sections above, and B a fresh one with the same CPU family. **On B, the batch shows
+no gain**, and the cause was not found. Both share their hosts: A later ran the new build's batch in 204 ms,
+and FAISS twice as fast too. Ratios moved with it, from 6.6 times FAISS to 4.5 and 5.2.

@@ -15,8 +15,12 @@ COMMIT_COLUMNS = ["Engine", "Offered searches/s", "Writes", "p99 of each second"
 EDITOR_OPTIONS = ["--editor-columns=ids"]
 WRITE_OPTIONS = ["--takedown-rate=5", "--ingest-interval=2"]
 #: Eight of these commits start a compaction.
-HEAVY_WRITE_OPTIONS = ["--takedown-rate=5", "--ingest-interval=0.5"]
-HEAVY_COMMIT_ROW_COUNT = 15_000
+LARGE_COMMIT_ROW_COUNT = 15_000
+COMMIT_CASES = {
+    "None": [],
+    "Every 2 s": ["--takedown-rate=5", "--ingest-interval=2"],
+    "Every 0.5 s": ["--takedown-rate=5", "--ingest-interval=0.5"],
+}
 
 
 def fill_filter_caches(driver: Driver) -> None:
@@ -49,17 +53,17 @@ def read_editor_p99s(driver: Driver) -> list[float]:
 
 
 def measure_commits(options: Namespace) -> None:
-    """The same requests without writes, and then beside large commits and their compaction."""
-    for _, rate, node_count in product(range(options.runs), options.rates, options.nodes):
+    """The same requests without writes, and beside large commits and their compaction."""
+    cases = product(range(options.runs), options.rates, options.nodes, COMMIT_CASES)
+    for _, rate, node_count, case in cases:
         with start_cluster(node_count) as cluster:
             driver = Driver.load_table(
-                cluster, options.rows, f"--ingest-rows={HEAVY_COMMIT_ROW_COUNT}"
+                cluster, options.rows, f"--ingest-rows={LARGE_COMMIT_ROW_COUNT}"
             )
             fill_filter_caches(driver)
-            for case, write_options in (("None", []), ("Heavy", HEAVY_WRITE_OPTIONS)):
-                segment_count = driver.table.describe()["segment_count"]
-                driver.run_load(*list_editor_options(rate, options), *write_options)
-                driver.verify_run()
-                added_count = driver.table.describe()["segment_count"] - segment_count
-                summary = format_range(read_editor_p99s(driver))
-                print_row(cluster.name, f"{rate:,}", case, summary, added_count)
+            segment_count = driver.table.describe()["segment_count"]
+            driver.run_load(*list_editor_options(rate, options), *COMMIT_CASES[case])
+            driver.verify_run()
+            added_count = driver.table.describe()["segment_count"] - segment_count
+            summary = format_range(read_editor_p99s(driver))
+        print_row(cluster.name, f"{rate:,}", case, summary, added_count)
