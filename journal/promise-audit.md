@@ -110,3 +110,24 @@ the PCA prefix was derived again. Nothing wrong was found. Two suspicions were t
 | --- | --- | --- |
 | The page header check refuses a legal column, or columns that return with the hits are misplaced | 19 column types with nulls, added columns and compaction; 285 searches | All equal to the input |
 | Integer keys discard an outlier or a tie | 8,040 queries on integer vectors of 16 to 1,024 dimensions, against NumPy | All IDs and scores equal |
+
+## Third audit
+
+Reads through etcd's log, concurrent repair, new scan bounds and new hedges followed, so another model that wrote none
+of it audited the final code. An earlier attempt on commit 25ead31 was interrupted, and its records were lost before any
+result was reported.
+
+### Review
+
+These verdicts come from reading the changes since 1144d50; no unit test was run for them.
+
+| Commit | Question | Verdict |
+| --- | --- | --- |
+| 432344d | Can a stream wait forever for the lookahead permit? | No. A stream awaits only its first slice or one that it has selected, and both have stopped waiting for the permit. The holder is a task of its own that never waits for a consumer, and aborting it releases the permit |
+| edac0ef | Was the flaky preloading test wrong, and is it as strict? | Yes to both. A node with an older view of the members loads extra segments, which is documented and harmless, and drops them after 60 s; the test waits 25 s. The assertions are unchanged. The changed helper is shared, so other tests no longer meet such views by accident |
+| 7788643 | Is a read through the log linearizable? | Yes. It is proposed after the call began and evaluated at its log position. Its deletion names a key that nothing writes, so a late or repeated one changes nothing. The flag for blocked reads affects only a delay |
+| bf05223 | Can a range lease end while its node trusts it? | Not by a delayed write: a catalog lease is replaced only after etcd reports that it has ended, and etcd refuses a write that uses it. A late confirmation also restarts the timer's 8 s |
+| d0454df, 027447b | Are the bounds of runs and 12-bit queries sound? | Yes; derived again and compared with the code. Errors are measured for each row against the shared code, both signs of the bias weight are covered, and no integer sum overflows |
+| 91001af | Three tests now wait for a hedge's lease to be released | Looser in time, but a leaked lease still fails the two Python tests |
+
+No other test change removes a check. The scheduler's tests changed with its design.
