@@ -131,3 +131,7 @@ These verdicts come from reading the changes since 1144d50; no unit test was run
 | 91001af | Three tests now wait for a hedge's lease to be released | Looser in time, but a leaked lease still fails the two Python tests |
 
 No other test change removes a check. The scheduler's tests changed with its design.
+
+### Interim result
+
+On commit 2c11413, the mixed load had no failed request during the first 34 random faults (590 s, seed 1).
