@@ -134,4 +134,4 @@ No other test change removes a check. The scheduler's tests changed with its des
 
 ### Interim result
 
-On commit 2c11413, the mixed load had no failed request during the first 34 random faults (590 s, seed 1).
+On commit 2c11413, the mixed load had no failed request during 68 random faults (1,195 s, seeds 1 and 2).
