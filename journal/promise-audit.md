@@ -128,10 +128,57 @@ These verdicts come from reading the changes since 1144d50; no unit test was run
 | 7788643 | Is a read through the log linearizable? | Yes. It is proposed after the call began and evaluated at its log position. Its deletion names a key that nothing writes, so a late or repeated one changes nothing. The flag for blocked reads affects only a delay |
 | bf05223 | Can a range lease end while its node trusts it? | Not by a delayed write: a catalog lease is replaced only after etcd reports that it has ended, and etcd refuses a write that uses it. A late confirmation also restarts the timer's 8 s |
 | d0454df, 027447b | Are the bounds of runs and 12-bit queries sound? | Yes; derived again and compared with the code. Errors are measured for each row against the shared code, both signs of the bias weight are covered, and no integer sum overflows |
-| 91001af | Three tests now wait for a hedge's lease to be released | Looser in time, but a leaked lease still fails the two Python tests |
+| 91001af | Three tests now wait for a hedge's lease to be released | Slightly looser. In `test_snapshots.py`, a hedge's leaked lease of 2 s would expire within the wait of 60 s; the new `pin_that_loses_a_hedge_is_released` covers that case |
 
 No other test change removes a check. The scheduler's tests changed with its design.
 
-### Interim result
+### Results
 
-On commit 2c11413, the mixed load had no failed request during 68 random faults (1,195 s, seeds 1 and 2).
+On commit 2c11413, no wrong answer and no lost commit was found. The second audit's whole table is in
+docs/fault-tests.md at that commit. Longest wait of a read / a write in seconds:
+
+| Fault | Second audit | Third audit |
+| --- | --- | --- |
+| The etcd leader cannot send | 8.4 / 8.7 (one trial) | 2.9 / 3.6 (worst of eight) |
+| Slow disk under the etcd leader | 3.5 / 3.5 (one trial) | **10.0 / 10.3** (one trial) |
+
+The long outage was rare, so eight short ones alone would prove little. We therefore sampled the coordinators' counter
+of logged reads each second. In three trials it rose for about 7 s on both, by 330 to 460 each: ordinary reads were
+blocked, and requests still waited at most 3.6 s.
+
+| Other promise | Result |
+| --- | --- |
+| Editors' p99 of 100 ms; takedowns' p99 of 250 ms | Not shown on these machines. Editors had 100 ms in the minute without faults, and 89 to 195 ms in minutes without a fault of the etcd leader or of all servers. Takedowns had 411 ms over the whole run |
+| 3 GiB a node | At most 576 MiB, on this small table |
+| Repaired copies are durable | After the repair, a power loss and the loss of two more workers, the last one served every blob |
+| No stream waits forever for the lookahead permit | The mixed load has one job, so 8 jobs also ran 24 batches of 300 queries while a search node paused for 5 s. All were right; the longest gap was 1.1 s |
+
+### The leadership stayed on a slow disk
+
+The member was still the leader, in the same term, 9 s into the fault. `pinrank-host` logged its transfer within a
+second of the fault's end. So the probe had detected the slow disk, but the transfer did not finish while it was slow. No
+request failed; editors' median was 1.5 to 4 s for nine seconds.
+
+**The cause is not established**, because the script logs neither a slow probe nor a failed attempt. There are two candidates:
+
+- The transfer starts `etcdctl` and `awk` from the limited disk. That host had never restarted, so its script had not
+  yet run `awk`, which may not have been in the page cache.
+- `move-leader` needs the slow leader's own Raft loop, and one attempt may wait for 10 s.
+
+Timestamps in `transfer_leadership` would distinguish them. The fault was not repeated.
+
+### Smaller findings
+
+| Finding | Evidence |
+| --- | --- |
+| After a restart of all servers, the waiting searches exceed a coordinator's limit | 1,422 searches, 42 recorder reads and 5 batches got `OVERLOADED`, "the search nodes are at capacity" |
+| Packet loss on a coordinator delays writes more than its loss does | One ingest commit took 5.4 s, against at most 3.7 s for any write with a coordinator partitioned |
+| Repair still warns about files that no replica has | 363 warnings in the first 11 minutes; no file was unavailable or under-replicated at the end |
+
+### Wrong guesses
+
+- We first wrote that a leaked lease still fails both changed Python tests. One test's lease expires before its timeout.
+- We expected uniform draws over 13 servers to cover all roles. The first 34 faults had one pause, and only two hit the
+  etcd leader, so the second schedule drew most faults by role. That one found the slow transfer.
+- The load's progress lines showed at most 3.7 s during the slow disk. They omit requests that end after their interval
+  is printed; the records have 10.3 s.
