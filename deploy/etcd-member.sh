@@ -171,19 +171,22 @@ exec_etcd() {
 }
 
 # Hands the leadership to the member with the longest log. Fails unless this member was the leader.
+# It starts only etcdctl, which has run before: loading another program would wait for the slow disk.
 transfer_leadership() {
-    local etcd_endpoint local_url successor
+    local etcd_endpoint local_url line output successor= max_index=0
+    # URL, ID, fields that differ between versions, is leader, is learner, term, index.
+    local voter_pattern='^([^,]+), ([0-9a-f]+), .*, (true|false), false, [0-9]+, ([0-9]+)'
     local_url=$(format_etcd_url "$local_address" "$ETCD_CLIENT_PORT_OFFSET")
-    # The fields are: URL, ID, others that differ between versions, is leader, is learner, term, index.
-    successor=$({ run_etcdctl --dial-timeout=1s --command-timeout=1s endpoint status 2>/dev/null || true; } |
-        awk -F ', ' -v url="$local_url" '
-            { for (field = 3; field < NF && $field !~ /^(true|false)$/; field++) continue }
-            $1 == url || $(field + 1) == "true" { next }
-            $field == "true" { has_other_leader = 1 }
-            $(field + 3) > best_index { best_index = $(field + 3); best_id = $2 }
-            END { if (!has_other_leader) print best_id }')
+    while read -r line; do
+        [[ $line =~ $voter_pattern && ${BASH_REMATCH[1]} != "$local_url" ]] || continue
+        [[ ${BASH_REMATCH[3]} == false ]] || return
+        ((BASH_REMATCH[4] <= max_index)) || successor=${BASH_REMATCH[2]} max_index=${BASH_REMATCH[4]}
+    done < <(run_etcdctl --dial-timeout=1s --command-timeout=1s endpoint status 2>/dev/null)
+    [[ $successor ]] || return
     etcd_endpoint=$local_url
-    [[ $successor ]] && run_etcdctl --command-timeout=10s move-leader "$successor" &>/dev/null
+    output=$(run_etcdctl --command-timeout=10s move-leader "$successor" 2>&1) && return
+    log_message "cannot transfer the etcd leadership to $successor: ${output##*$'\n'}"
+    return 1
 }
 
 # Every request waits for the leader's disk, and etcd keeps a leader as long as it sends heartbeats.

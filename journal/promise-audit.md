@@ -159,13 +159,13 @@ The member was still the leader, in the same term, 9 s into the fault. `pinrank-
 second of the fault's end. So the probe had detected the slow disk, but the transfer did not finish while it was slow. No
 request failed; editors' median was 1.5 to 4 s for nine seconds.
 
-**The cause is not established**, because the script logs neither a slow probe nor a failed attempt. There are two candidates:
+The audit could not establish the cause, because the script logged neither a slow probe nor a failed attempt. There were two candidates:
 
 - The transfer starts `etcdctl` and `awk` from the limited disk. That host had never restarted, so its script had not
   yet run `awk`, which may not have been in the page cache.
 - `move-leader` needs the slow leader's own Raft loop, and one attempt may wait for 10 s.
 
-Timestamps in `transfer_leadership` would distinguish them. The fault was not repeated.
+A later trace confirmed both; see [slow-etcd-disk.md](slow-etcd-disk.md).
 
 ### Smaller findings
 
