@@ -78,8 +78,24 @@ threads, and 0.15 in the coordinator. In a profile, only the kernel's thread wak
 - Scan threads at niceness 5, so that replies overtake scans. At 1,000 searches/s the mean pin fell by 13 to 31%,
   but p99 was 71 to 147 ms against 33 to 126 (six alternating runs on one and four nodes).
 
-Link-time optimization was not tried. The scan kernels are in one crate, and everything else is 5% of a
-batch's CPU time.
+## Link-time optimization and prefetch distance
+
+Measured on an idle guest of family 26, with SIFT on one node. The variants' clusters stayed loaded and took
+turns 30 times. Median (quartiles) in ms:
+
+| Variant | 500 x top 1,000 | 1 x top 50 |
+| --- | --- | --- |
+| Default profile | 134 (126 to 145) | 5.25 (4.93 to 5.60) |
+| Thin LTO and one codegen unit | 130 (124 to 136) | 5.11 (4.88 to 5.29) |
+| Second series: prefetching 2 tiles ahead, the default | 131 (124 to 140) | 4.67 (4.53 to 4.80) |
+| 4; 8; 16 tiles | 128; 126; 131 | 4.59; 4.70; 4.83 |
+
+Neither was kept. LTO leaves the node's user time at 0.84 s a batch, and the build took 8 minutes instead of 4.
+**Wrong guess:** three alternating runs of the whole `peers` suite had first favored LTO by 5 to 26% in all six
+medians. That was the host's drift, or an effect of alternating with FAISS.
+
+A single query spends 47% of its time in the half-prefix kernel, three quarters of that waiting for loads. We
+guessed that two tiles of 1.5 KiB are too short a distance. They are not, which leaves memory bandwidth as the limit.
 
 ## Uncached filters
 
