@@ -165,3 +165,27 @@ async fn s3_store_conforms_and_its_cache_is_limited_verified_and_purged() {
     assert_refused(&cluster, "belongs to cluster", |node| node.cluster_id = ClusterId::generate())
         .await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn full_s3_cache_evicts_enough_for_concurrent_downloads() {
+    let Some(minio) = Minio::start().await else { return };
+    let cluster = Cluster::start(1, |config, _| {
+        minio.configure_store(config);
+        // The reserved space leaves enough for three files.
+        config.cache_bytes = 4 * LARGE_BYTES as u64;
+    })
+    .await;
+    let (worker, files) = (&cluster.workers[0], cluster.commit_files([LARGE_BYTES; 6]).await);
+    let (old_files, new_files) = files.split_at(3);
+    for &file in old_files {
+        wait_until_cached(worker, file).await;
+    }
+    // A file can be evicted once it has been idle for 60 intervals.
+    tokio::time::sleep(worker.config.maintenance_interval * 61).await;
+
+    // Each file is requested once, so a failed download is not repeated.
+    for file in new_files {
+        worker.get_storage().open_local(file.id, file.group).await.unwrap();
+    }
+    wait_until(async || new_files.iter().all(|file| worker.find_path(file.id).is_some())).await;
+}
