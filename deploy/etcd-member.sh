@@ -102,38 +102,47 @@ promote_learner() {
     return 1
 }
 
-# Returns once this member votes. etcd refuses to promote a learner that has not caught up.
+# Returns once this member votes or must rejoin. etcd refuses to promote a learner that has not caught up.
 promote_local_member() {
     local etcd_endpoint member is_promotion_unknown=false
     while sleep "$ETCD_RETRY_SECONDS"; do
-        [[ ! -d $etcd_directory/member/wal ]] || rm -f "$bootstrap_marker"
         etcd_endpoint=$(format_etcd_url "$local_address" "$ETCD_CLIENT_PORT_OFFSET")
         # A learner refuses linearizable reads.
         run_etcdctl get health &>/dev/null && break
         etcd_endpoint=$(find_quorum_endpoint) && member=$(describe_local_member) || continue
+        if ! $is_new_learner && [[ $member != *false ]]; then
+            # The process may have a removed member's ID, in which case etcd does not always exit.
+            log_message "restarting etcd member $local_address, which the quorum does not list as voting"
+            kill -KILL "$etcd_pid"
+            return
+        fi
         [[ $member == *true ]] && promote_learner "${member% *}" && break
     done
     log_message "etcd member $local_address is a voter"
 }
 
-# Waits until the member may start, and sets `initial_cluster` and `initial_state`.
+# Waits until the member may start, and sets `initial_cluster`, `initial_state` and `is_new_learner`.
 prepare_etcd_member() {
     local etcd_endpoint address
-    initial_cluster= initial_state=new
+    initial_cluster= initial_state=new is_new_learner=false
     for address in "${addresses[@]}"; do
         has_role "$address" etcd || continue
         initial_cluster+=${initial_cluster:+,}$address=$(format_etcd_url "$address" "$ETCD_PEER_PORT_OFFSET")
     done
-    if [[ -e $bootstrap_marker && ! -d $etcd_directory/member/wal ]]; then
-        log_message "starting a member of a new etcd cluster"
-        return
+    if [[ -e $bootstrap_marker ]]; then
+        # The marker lets an empty member vote, so its removal is durable before the first vote.
+        rm "$bootstrap_marker"
+        sync "$data_directory"
+        if [[ ! -d $etcd_directory/member/wal ]]; then
+            log_message "starting a member of a new etcd cluster"
+            return
+        fi
     fi
-    rm -f "$bootstrap_marker"
     initial_state=existing
     while true; do
         if etcd_endpoint=$(find_quorum_endpoint); then
             log_message "rejoining etcd as a learner"
-            register_learner && return
+            register_learner && is_new_learner=true && return
         elif [[ -d $etcd_directory/member/wal ]] && ! $is_disk_restored; then
             log_message "the other etcd members have no quorum; starting from $etcd_directory"
             return
@@ -209,7 +218,7 @@ monitor_disk_latency() {
 # Restarts etcd whenever it exits, because a corrupted or removed member recovers by rejoining.
 supervise_etcd_member() {
     local etcd_directory=$data_directory/etcd bootstrap_marker=$data_directory/bootstrap
-    local peer_url initial_cluster initial_state etcd_pid
+    local peer_url initial_cluster initial_state is_new_learner etcd_pid
     peer_url=$(format_etcd_url "$local_address" "$ETCD_PEER_PORT_OFFSET")
     stop_jobs_on_exit
     ! $is_bootstrap || touch "$bootstrap_marker"

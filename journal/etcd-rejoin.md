@@ -1,6 +1,6 @@
-# Two faults of the etcd rejoin procedure
+# Faults of the etcd rejoin procedure
 
-A starting member removes itself and joins again as a learner (docs/deployment.md). Two states could not recover.
+A starting member removes itself and joins again as a learner (docs/deployment.md).
 
 ## A disk is lost while another member rejoins
 
@@ -27,4 +27,21 @@ Five members had never been tested. The restarted one removed itself, and etcd t
 even for a learner. The check is now off. The script removes a member only after the others have answered a
 linearizable read, and a learner does not count toward the quorum. The rejoin then took 4 s.
 
-The nine deployment tests pass with etcd 3.4.16, 3.4.23 and 3.5.16.
+The nine deployment tests of that time passed with etcd 3.4.16, 3.4.23 and 3.5.16.
+
+## A bootstrap marker that outlived the first start
+
+`etcd_recovers_from_a_lost_disk_while_another_member_rejoins` timed out once. Its log showed two defects.
+
+**An emptied member started as part of a new cluster**, without `--bootstrap`. The promotion loop deleted the marker
+once etcd's log existed, and then checked whether the member voted. If etcd created its log between those two steps, the
+loop ended and the marker stayed. A member that later lost only its `etcd` directory could then vote with an empty log.
+The marker is now deleted, durably, before etcd starts. The cost: if the first start fails before a quorum has
+formed and before etcd has written a log, the operator must pass `--bootstrap` again.
+
+**It then ran for 90 s under a removed ID**, while the script tried to promote the learner that had replaced it. We had
+assumed that a removed member always exits. Started alternately with an empty directory and with the one that this left,
+etcd 3.4.16 was still running after 3 s in 8 of 32 starts. The script now restarts etcd if it did not register the
+learner itself and a quorum does not list the host as a voter.
+
+Each defect has a test that failed before its fix.

@@ -144,6 +144,39 @@ async fn an_empty_etcd_member_does_not_vote_while_a_promotion_is_unresolved() ->
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_member_that_loses_its_log_just_after_bootstrapping_does_not_vote() -> Result<()> {
+    let Some(mut deployment) = Deployment::start(None).await? else { return Ok(()) };
+    let etcd_directory = deployment.get_data_directory(0).join("etcd");
+    deployment.kill_hosts(&[0, 1, 2]).await?;
+    fs::remove_dir_all(&etcd_directory)?;
+    deployment.start_host(0, &["--bootstrap"])?;
+    wait_until(async || etcd_directory.join("member/wal").exists()).await;
+
+    deployment.kill_hosts(&[0]).await?;
+    fs::remove_dir_all(&etcd_directory)?;
+    deployment.start_host(0, &[])?;
+    deployment.wait_for_log(0, "waiting for a quorum").await;
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_removed_etcd_member_rejoins_although_its_process_does_not_exit() -> Result<()> {
+    let Some(mut deployment) = Deployment::start(None).await? else { return Ok(()) };
+    deployment.send_signal(0, Signal::STOP)?;
+    back_up_directory(&deployment.get_data_directory(0))?;
+    deployment.send_signal(0, Signal::CONT)?;
+    replace_with_learner(&mut deployment, 0).await?;
+    restore_directory(&deployment.get_data_directory(0))?;
+
+    (1..3).try_for_each(|index| deployment.send_signal(index, Signal::STOP))?;
+    deployment.start_host(0, &[])?;
+    wait_until(async || deployment.send_etcd_signal(0, Signal::STOP).await.is_ok()).await;
+    (1..3).try_for_each(|index| deployment.send_signal(index, Signal::CONT))?;
+    deployment.wait_for_host(0).await;
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn one_of_five_etcd_members_rejoins_while_another_is_down() -> Result<()> {
     let Some(mut deployment) = Deployment::start_with_members(5, None).await? else {
         return Ok(());
