@@ -69,3 +69,24 @@ which compares every blob byte, uses more than half of the CPU time.
 
 The baseline's first run was also the machine's first, and its load took twice as long, so a cold machine
 probably explains its batch time. Its takedown of 2,038 ms matches the stall on a paused coordinator described above.
+
+## Commit `d76685c` against the baseline
+
+The same command, on a fresh guest of family 25, after one warm-up run each. Later commits change no code of the
+binaries. Five alternating runs, none with a wrong answer:
+
+| | Baseline | `d76685c` | Change of the median |
+| --- | --- | --- | --- |
+| Batch, s | 4.56, 4.64, 4.76, 5.40, 5.10 | 3.76, 3.98, 4.24, 4.35, 4.39 | -11% |
+| First row, ms | 51, 52, 63, 48, 67 | 43, 33, 28, 33, 43 | -37% |
+| Longest gap, ms | 43, 51, 50, 69, 48 | 41, 37, 42, 43, 44 | -16% |
+| Server core-seconds | 15.6, 16.3, 17.5, 19.3, 18.2 | 12.9, 13.1, 13.1, 13.6, 15.1 | -25% |
+| Client core-seconds, checks included | 17.0, 17.3, 17.9, 19.6, 18.9 | 15.3, 16.7, 17.4, 18.0, 17.8 | -3% |
+| Client peak memory, MiB | 400, 415, 345, 362, 337 | 377, 383, 376, 362, 397 | +4% |
+| Largest node's peak memory, MiB | 966, 1,023, 803, 991, 862 | 753, 910, 725, 968, 952 | -6% |
+| Takedown p50, ms | 17, 19, 19, 21, 19 | 22, 25, 25, 33, 26 | **+36%** |
+| Slowest takedown, ms | 38, 58, 81, 152, 207 | 56, 54, 147, 224, 193 | **+82%** |
+| Load of 13.2 GB, s | 5.13, 4.86, 5.13, 6.77, 6.72 | 3.42, 3.60, 3.96, 4.41, 4.08 | -23% |
+
+Every batch is faster than every baseline batch. The median takedown is slower in every run; we did not isolate the
+cause. The baseline's warm-up run again had a takedown of 2.0 s.

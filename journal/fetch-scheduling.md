@@ -50,3 +50,10 @@ That link is fair and loses no packets. Retransmission timeouts on a real one wi
 hedges, which the budget limits to 5%.
 
 [fetch-trade-offs.md](fetch-trade-offs.md) has the later changes to replica choice and request size.
+
+## Earlier hedges
+
+On a slow link, the hedge delay grew with the transfer time. A slow transfer still receives bytes, so fa29588 also
+hedges a silence above 60 ms and four times the usual one. After congestion, the adaptive delays are long and the credit
+is spent, so 95e17b3 hedges the blobs that the consumer waits for after 40 ms, with a credit of their own. The
+separate timings of these two changes were lost. With both, a paused worker left a gap of 141 ms on 58 machines.

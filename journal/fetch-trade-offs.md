@@ -50,6 +50,14 @@ columns. It includes the lease that any read from workers needs. 100,000 rows on
 | **Search nodes** | 3.2 (2.8 to 3.7) | 5.5 (5.3 to 6.3) | 328 (264 to 847) | 770 (690 to 1,380) |
 | Fetch workers | 9.0 (7.3 to 10.6) | 14.0 (12.0 to 16.1) | 434 (430 to 511) | 2,210 (2,190 to 2,360) |
 
+Commit 45504eb then added the decoding, in the Python client, and checked that both sides return equal columns.
+With records of 64 bytes on an idle machine, 5 runs:
+
+| Source | One top 50, ms | CPU ms | 500 x top 1,000, ms | CPU ms |
+| --- | --- | --- | --- | --- |
+| **Search nodes** | 2.0 (1.8 to 2.4) | 3.6 (3.4 to 4.4) | 154 (111 to 267) | 550 (400 to 750) |
+| Fetch workers | 7.5 (6.2 to 9.0) | 12.9 (10.6 to 14.4) | 384 (357 to 426) | 2,360 (2,140 to 2,470) |
+
 A record stored next to its image would cost a batch no extra read. That was only modelled: it would save
 about 1.5 of the 55 µs of CPU time that a 64 KiB row costs, and leave editors with the slower path.
 

@@ -21,6 +21,18 @@ Both versions alternated on one cluster, with the switches and under the conditi
 We expected one connection to gain most, and it gained nothing measurable. The likely limit there is
 pyarrow, which receives and copies on one thread. The change is kept for its 15% when the cores are full.
 
+## Message size
+
+Messages grew from 1 to 3 MiB because a stock client's cost for each was a sixth of a profile. Builds that differ only
+in that size then alternated three times on an idle machine (`peers --rows 20000 --queries 40`; medians of 3 runs):
+
+| Messages | 1 connection: GB/s | CPU s/GB | 6 connections: GB/s | CPU s/GB |
+| --- | --- | --- | --- | --- |
+| 1 MiB | 2.73, 2.21, 2.44 | 1.89, 2.34, 2.11 | 3.83, 3.31, 3.70 | 1.77, 2.08, 1.87 |
+| 3 MiB | 2.60, 2.65, 2.45 | 1.90, 1.85, 2.02 | 3.51, 3.66, 3.49 | 1.98, 1.89, 1.97 |
+
+**The difference is within the noise**, so the profile's gain is not confirmed.
+
 ## Stalled consumers
 
 A large Flight stream reserves about 40 MiB of the coordinator's 1.5 GiB for as long as its consumer

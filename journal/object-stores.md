@@ -1,7 +1,7 @@
 # Directory and S3 stores
 
 These choices were reasoned from `object_store`'s source and tested for correctness, against MinIO
-for S3. None was timed.
+for S3. Only the cache's downloads were timed.
 
 ## Credentials
 
@@ -27,5 +27,15 @@ records the first one. Comparing paths instead would refuse one directory at two
 
 The cache holds whole packs, so that hits are served like replicas, and it shares the replicas' disk
 code and tombstones. With plain LRU, a working set larger than the cache would download 64 MiB for
-each 64 KiB miss. So a miss is served by a ranged read, one download runs at a time, and a pack that
+each 64 KiB miss. So a miss is served by a ranged read, few downloads run at a time, and a pack that
 was used in the last minute is never evicted.
+
+One download at a time got too small a share of a store that was busy with ranged reads. Consecutive searches from an
+empty cache (`s3-cache --rows 10000 --queries 5`), in three alternating runs:
+
+| Downloads | First search, GB/s | Its first row, ms | Second search | Third search |
+| --- | --- | --- | --- | --- |
+| 1 | 0.21, 0.26, 0.24 | 234, 197, 142 | 0.37, 0.88, 0.58 | 0.70, 1.81, 1.75 |
+| **4** | 0.27, 0.31, 0.28 | 376, 501, 286 | 3.42, 3.86, 4.66 | 3.59, 2.73, 5.29 |
+
+The cache is warm after one search, whose first row takes twice as long.
