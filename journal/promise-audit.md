@@ -182,3 +182,31 @@ A later trace confirmed both; see [slow-etcd-disk.md](slow-etcd-disk.md).
   etcd leader, so the second schedule drew most faults by role. That one found the slow transfer.
 - The load's progress lines showed at most 3.7 s during the slow disk. They omit requests that end after their interval
   is printed; the records have 10.3 s.
+
+## Fourth audit
+
+Only `deploy/etcd-member.sh` changed in the product after 2c11413. A model that wrote none of it read the changes and
+their tests, without running those tests, and ran the etcd faults once on seven machines with the scripts of 6f3dcb6.
+The waits are in docs/fault-tests.md.
+
+| Promise | Result |
+| --- | --- |
+| P1 to P6, and serializable writes | No violation. At the end, the three members had the same `hashkv` |
+| The bootstrap marker works once | All three members voted about 1 s after starting, and no marker remained. An emptied member later joined as a learner |
+| A member rejoins as a learner if the others have a quorum | In 6 of 6 starts |
+| A member that started from its data rejoins unless a quorum lists it as a voter | We paused a rejoining member's script before its promotion, cut all power, and started that member first. The script restarted etcd once. It restarted none of the five voters that started from current data |
+| The leadership leaves a slow disk | In 2 of 2 trials, but requests waited up to **8.8 s**, against 5.2 s in the six earlier trials |
+
+Not run here: an empty member without a quorum, `--restored-disk`, and five members.
+
+**The slow transfer.** It ended 7 to 8 s into the fault, advanced one term, and logged no failed `move-leader`. The script
+ran without a trace, so we cannot say whether the status query or `move-leader` took the time. Both have
+[taken over 5 s](slow-etcd-disk.md) before.
+
+**A remaining gap, found by reading.** The restart compares the host's role, not the process's member ID. A process with a
+removed ID is left running if the host is listed as a voter under a newer ID. That needs an old disk without
+`--restored-disk`, which the assumptions exclude. In one trial, etcd panicked ("tocommit is out of range") as soon as the
+partition ended, and the member rejoined.
+
+**Wrong guess.** Windows that began exactly at each fault showed 4.4 s for the corrupted member. Those requests had
+started just before the next fault. The reported windows begin 3 to 4 s before each fault.
