@@ -10,6 +10,8 @@ from contextlib import contextmanager
 from pathlib import Path
 from urllib.parse import urlsplit
 
+import psutil
+
 import pinrank
 
 REPOSITORY_ROOT = Path(__file__).parents[3]
@@ -31,11 +33,21 @@ def is_listening(url):
         return connection.connect_ex((address.hostname, address.port)) == 0
 
 
+def is_stopped(process_id):
+    threads = psutil.Process(process_id).threads()
+    try:
+        return {psutil.Process(thread.id).status() for thread in threads} == {psutil.STATUS_STOPPED}
+    except psutil.NoSuchProcess:
+        return False
+
+
 @contextmanager
 def pause_processes(process_ids):
     for process_id in process_ids:
         os.kill(process_id, signal.SIGSTOP)
     try:
+        # The signal is asynchronous, and a thread that still runs can answer a call.
+        wait_until(lambda: all(map(is_stopped, process_ids)))
         yield
     finally:
         for process_id in process_ids:
