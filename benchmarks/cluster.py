@@ -21,6 +21,7 @@ class LocalCluster:
         self.urls: list[str] = [node["flight"] for node in manifest["nodes"]]
         self.node_process_ids: list[int] = [node["pid"] for node in manifest["nodes"]]
         self.client = pinrank.connect(self.urls, self.token)
+        self.environment = {"PINRANK_URL": ",".join(self.urls), "PINRANK_TOKEN": self.token}
 
     def sum_search_status(self, field: str) -> int:
         return sum(node["status"]["search"][field] for node in self.client.get_status()["nodes"])

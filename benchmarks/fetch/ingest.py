@@ -52,10 +52,10 @@ def upsert_streams(
 
 
 def import_file(path: Path, cluster: LocalCluster, table: pinrank.Table) -> None:
-    variables = {"PINRANK_URL": ",".join(cluster.urls), "PINRANK_TOKEN": cluster.token}
+    environment = os.environ | cluster.environment
     command = ["pinrank", "import", table.name, str(path)]
     command.append(f"--progress-file={cluster.directory / 'import.jsonl'}")
-    subprocess.run(command, env=os.environ | variables, check=True, stdout=subprocess.DEVNULL)
+    subprocess.run(command, env=environment, check=True, stdout=subprocess.DEVNULL)
 
 
 def write_parquet(batches: list[pa.RecordBatch], blob_bytes: int, path: Path) -> None:

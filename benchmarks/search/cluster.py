@@ -15,7 +15,6 @@ class Cluster(LocalCluster):
     def __init__(self, directory: Path) -> None:
         super().__init__(directory)
         self.name = f"pinrank --nodes {len(self.urls)}"
-        self.environment = {"PINRANK_URL": ",".join(self.urls), "PINRANK_TOKEN": self.token}
 
     def load_dataset(self, dataset: Dataset) -> None:
         self.table = self.client.create_table(

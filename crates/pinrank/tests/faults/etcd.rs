@@ -162,9 +162,7 @@ async fn a_member_that_loses_its_log_just_after_bootstrapping_does_not_vote() ->
 #[tokio::test(flavor = "multi_thread")]
 async fn a_removed_etcd_member_rejoins_although_its_process_does_not_exit() -> Result<()> {
     let Some(mut deployment) = Deployment::start(None).await? else { return Ok(()) };
-    deployment.send_signal(0, Signal::STOP)?;
-    back_up_directory(&deployment.get_data_directory(0))?;
-    deployment.send_signal(0, Signal::CONT)?;
+    back_up_host(&deployment, 0)?;
     replace_with_learner(&mut deployment, 0).await?;
     restore_directory(&deployment.get_data_directory(0))?;
 
@@ -217,6 +215,12 @@ async fn describe_member(deployment: &Deployment, field: &str) -> Option<Vec<Str
     Some(member.split(", ").map(str::to_owned).collect())
 }
 
+fn back_up_host(deployment: &Deployment, index: usize) -> Result<()> {
+    deployment.send_signal(index, Signal::STOP)?;
+    back_up_directory(&deployment.get_data_directory(index))?;
+    deployment.send_signal(index, Signal::CONT)
+}
+
 async fn restart_with_empty_disk(deployment: &mut Deployment, index: usize) -> Result<()> {
     deployment.kill_hosts(&[index]).await?;
     fs::remove_dir_all(deployment.get_data_directory(index))?;
@@ -230,9 +234,7 @@ async fn check_member_does_not_vote(
     options: &[&str],
 ) -> Result<()> {
     let Some(mut deployment) = Deployment::start(None).await? else { return Ok(()) };
-    deployment.send_signal(2, Signal::STOP)?;
-    back_up_directory(&deployment.get_data_directory(2))?;
-    deployment.send_signal(2, Signal::CONT)?;
+    back_up_host(&deployment, 2)?;
     let client = deployment.connect_client().await?;
     let recorder = start_recorder(&client).await?;
     deployment.kill_hosts(&[1]).await?;
