@@ -41,6 +41,11 @@ batch job may legitimately pause. A size threshold alone is not enough either: s
 the rest. Now any read that outlives its first block, and any reservation above 4 MiB, must leave 256 MiB
 free. `python/tests/package/test_availability.py` fills a coordinator with both kinds.
 
+That test once opened 2,000 small streams without a refusal. **Wrong guess:** that messages of 3 MiB left results
+queued on the node after their reservations had ended. It also happened with 1 MiB, and the node stayed near 1.1 GB while
+the client grew to 14 GB: gRPC had enlarged its receive window until whole results fit. With the client's probing off,
+40 of 40 runs were refused at the same stream.
+
 ## Dictionaries
 
 Results have none, because tables store the values. A write resent a whole dictionary in one message and

@@ -37,7 +37,9 @@ def test_actions_without_a_request_id_succeed_during_a_rolling_restart(private_c
 def test_stalled_streams_leave_memory_for_small_searches(private_cluster, large_photos):
     create_table(private_cluster.connect_client(), "photos", large_photos)
     url, token = private_cluster.urls[0], private_cluster.token
-    batch_client, editor_client = StockClient(url, token), StockClient(url, token)
+    # Otherwise gRPC may enlarge its receive window until whole results fit, and no stream stalls.
+    batch_client = StockClient(url, token, generic_options=[("grpc.http2.bdp_probe", 0)])
+    editor_client = StockClient(url, token)
     streams = []
 
     def open_streams(**request):

@@ -42,9 +42,17 @@ def create_descriptor(**command):
 class StockClient:
     """A client of one node. By default it refuses messages above gRPC's usual limit of 4 MiB."""
 
-    def __init__(self, url, token, max_message_bytes=MAX_MESSAGE_BYTES, timeout=120, **options):
+    def __init__(
+        self,
+        url,
+        token,
+        max_message_bytes=MAX_MESSAGE_BYTES,
+        timeout=120,
+        generic_options=(),
+        **options,
+    ):
         limit = ("grpc.max_receive_message_length", max_message_bytes)
-        self.connection = flight.connect(url, generic_options=[limit], **options)
+        self.connection = flight.connect(url, generic_options=[limit, *generic_options], **options)
         headers = [(b"authorization", f"Bearer {token}".encode())] if token else []
         self.options = flight.FlightCallOptions(headers=headers, timeout=timeout)
 
