@@ -13,7 +13,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncRead;
 
-use crate::frame::{Frame, decode_message, encode_message};
+use crate::codec::{decode_message, encode_message};
+use crate::frame::Frame;
 use crate::plan::{LeaseGrant, SignedHandle};
 use crate::{Request, Role};
 

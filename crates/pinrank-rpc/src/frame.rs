@@ -1,33 +1,17 @@
-//! The wire format of the native protocol.
+//! The framing of the native protocol.
 
 use std::io;
 
 use bytes::{Buf, BufMut, Bytes};
 use pinrank_core::{Error, Result};
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufWriter};
 use tokio::sync::mpsc;
 
-/// The first byte of a native connection. An HTTP/2 connection starts with `P`.
-pub(crate) const PREFACE: u8 = 0xf1;
-pub(crate) const PROTOCOL_VERSION: u32 = 1;
 pub(crate) const IO_BUFFER_BYTES: usize = 32 << 10;
-/// The size limit of a frame before authentication.
-pub(crate) const MAX_HELLO_BYTES: usize = 4096;
 pub(crate) const MAX_FRAME_BYTES: usize = i32::MAX as usize;
 const HEADER_BYTES: usize = 16;
 
-/// The first message of a connection. The server answers with a `Result<()>`.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Hello {
-    pub protocol_version: u32,
-    pub token: String,
-    /// The stream service that takes over the socket, or `None` for multiplexed calls.
-    pub service: Option<String>,
-}
-
-/// A request's `message` is its method and body, and a reply's is a `Result`. An empty `message`
+/// A request's `message` is its header and body, and a reply's is a `Result`. An empty `message`
 /// cancels the call.
 #[derive(Default)]
 pub(crate) struct Frame {
@@ -90,21 +74,4 @@ pub(crate) async fn write_frames(
         }
     }
     Ok(())
-}
-
-pub(crate) fn encode_message(message: &impl Serialize) -> Result<Bytes> {
-    let encoded = postcard::to_stdvec(message);
-    encoded
-        .map(Bytes::from)
-        .map_err(|error| Error::internal(format!("cannot encode a message: {error}")))
-}
-
-pub(crate) fn encode_error(error: Error) -> Bytes {
-    encode_message(&Err::<(), _>(error)).expect("an error consists of a code and a string")
-}
-
-pub(crate) fn decode_message<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
-    postcard::from_bytes(bytes).map_err(|error| {
-        Error::invalid_argument(format!("cannot decode {}: {error}", std::any::type_name::<T>()))
-    })
 }

@@ -6,14 +6,17 @@
 mod auth;
 pub mod blob;
 mod client;
+pub mod codec;
 pub mod flight;
 mod frame;
 pub mod grpc;
+mod handshake;
 mod hedge;
 pub mod plan;
 mod server;
 pub mod testing;
 mod tls;
+pub mod trace;
 mod transport;
 
 pub use auth::{Authenticator, Caller, Secret, Signature};
@@ -26,7 +29,7 @@ pub use server::{Acceptor, Router, RpcServer};
 pub use tls::{ClientTls, ServerTls};
 pub use transport::{Stream, bind_listener};
 
-/// A message that starts a call.
+/// A message that starts a call. [`codec`] lists the ways in which it and its reply may change.
 pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
     /// The name under which a [`Router`] finds the handler.
     const METHOD: &'static str;

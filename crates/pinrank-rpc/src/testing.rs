@@ -1,12 +1,20 @@
-//! Loopback servers and clients for the tests of other crates.
+//! Loopback servers, clients and protocol fixtures for the tests of other crates.
 
+use std::path::Path;
 use std::sync::LazyLock;
 
 use pinrank_core::TokenId;
+use rmpv::Value;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use tokio::net::TcpListener;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{Authenticator, Role, Router, RpcClient, RpcServer, Secret, bind_listener};
+use crate::codec::{decode_message, encode_call, encode_message};
+use crate::frame::Frame;
+use crate::handshake::{Hello, encode_hello, read_welcome};
+use crate::server::Ping;
+use crate::{Authenticator, Request, Role, Router, RpcClient, RpcServer, Secret, bind_listener};
 
 /// A running server. Dropping it closes its listener and its connections.
 pub struct TestServer {
@@ -45,4 +53,56 @@ pub fn start_server_on(listener: TcpListener, router: Router) -> TestServer {
     let authenticator = Authenticator::new(get_secret());
     let server = RpcServer { router, authenticator, tls: None, grpc_connections };
     TestServer { address, _task: AbortOnDropHandle::new(tokio::spawn(server.serve(listener))) }
+}
+
+/// Returns what a client sends to connect, make `request`, ping, and cancel that ping.
+pub async fn encode_connection(token: &str, request: &impl Request) -> Vec<u8> {
+    let mut bytes = encode_hello(&Hello::new(token, None)).await.expect("the hello is valid");
+    let [request, ping] =
+        [encode_call(request), encode_call(&Ping {})].map(|call| call.expect("the call is valid"));
+    for (call_id, message) in [(1, request), (2, ping), (2, Default::default())] {
+        let frame = Frame { call_id, message, ..Frame::default() };
+        frame.write(&mut bytes).await.expect("a vector accepts every write");
+    }
+    bytes
+}
+
+/// Returns whether the `output` of a server starts by accepting the connection.
+pub async fn is_welcome(mut output: &[u8]) -> bool {
+    matches!(read_welcome(&mut output).await, Ok(Ok(_)))
+}
+
+/// Asserts that this build can exchange `R` and its reply with the one that wrote their fixtures.
+pub fn check_call_fixtures<R: Request>(request: &R, response: &R::Response) {
+    check_fixture(&format!("{}.request", R::METHOD), request);
+    check_fixture(&format!("{}.response", R::METHOD), response);
+}
+
+/// Asserts that `T` decodes `tests/fixtures/NAME.msgpack` of the crate under test, and encodes it
+/// again with every field unchanged. With `PINRANK_WRITE_FIXTURES` set, a missing fixture is
+/// created from `sample`. The fixture of a released message never changes.
+pub fn check_fixture<T: Serialize + DeserializeOwned>(name: &str, sample: &T) {
+    let path = Path::new("tests/fixtures").join(format!("{name}.msgpack"));
+    if !path.exists() && std::env::var_os("PINRANK_WRITE_FIXTURES").is_some() {
+        std::fs::create_dir_all("tests/fixtures").expect("the crate is writable");
+        std::fs::write(&path, encode_message(sample).expect(name)).expect(name);
+    }
+    let fixture = std::fs::read(&path).expect(name);
+    let encoded = encode_message(&decode_message::<T>(&fixture).expect(name)).expect(name);
+    let [expected, actual] = [&fixture[..], &encoded[..]]
+        .map(|mut bytes| rmpv::decode::read_value(&mut bytes).expect(name));
+    assert!(contains_fields(&actual, &expected), "{name}: {actual} does not extend {expected}");
+}
+
+fn contains_fields(actual: &Value, expected: &Value) -> bool {
+    match (actual, expected) {
+        (Value::Map(actual), Value::Map(expected)) => expected.iter().all(|(key, value)| {
+            actual.iter().any(|field| field.0 == *key && contains_fields(&field.1, value))
+        }),
+        (Value::Array(actual), Value::Array(expected)) => {
+            actual.len() == expected.len()
+                && actual.iter().zip(expected).all(|(left, right)| contains_fields(left, right))
+        }
+        _ => actual == expected,
+    }
 }

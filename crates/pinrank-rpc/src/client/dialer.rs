@@ -4,11 +4,8 @@ use std::io;
 use std::time::Duration;
 
 use pinrank_core::{Error, Result};
-use tokio::io::AsyncWriteExt;
 
-use crate::frame::{
-    Frame, Hello, MAX_HELLO_BYTES, PREFACE, PROTOCOL_VERSION, decode_message, encode_message,
-};
+use crate::handshake::{Hello, send_hello};
 use crate::tls::NATIVE_PROTOCOL;
 use crate::transport::connect_socket;
 use crate::{ClientTls, Stream};
@@ -30,24 +27,14 @@ impl Dialer {
     }
 
     pub async fn open_native_stream(&self, address: &str, service: Option<&str>) -> Result<Stream> {
-        let message = encode_message(&Hello {
-            protocol_version: PROTOCOL_VERSION,
-            token: self.token.clone(),
-            service: service.map(str::to_owned),
-        })?;
         let handshake = async {
             let mut stream = self.connect(address, NATIVE_PROTOCOL).await?;
-            let mut packet = vec![PREFACE];
-            Frame { message, ..Frame::default() }.write(&mut packet).await?;
-            stream.write_all(&packet).await?;
-            stream.flush().await?;
-            io::Result::Ok((Frame::read(&mut stream, MAX_HELLO_BYTES).await?, stream))
+            let outcome = send_hello(&mut stream, &Hello::new(&self.token, service)).await?;
+            io::Result::Ok(outcome.map(|_| stream))
         };
-        let (reply, stream) = tokio::time::timeout(CONNECT_TIMEOUT, handshake)
+        tokio::time::timeout(CONNECT_TIMEOUT, handshake)
             .await
             .unwrap_or_else(|elapsed| Err(elapsed.into()))
-            .map_err(|error| Error::unavailable(format!("cannot connect: {error}")))?;
-        decode_message::<Result<()>>(&reply.message)??;
-        Ok(stream)
+            .map_err(|error| Error::unavailable(format!("cannot connect: {error}")))?
     }
 }

@@ -16,11 +16,11 @@ use tokio_util::task::AbortOnDropHandle;
 
 use self::connection::Connection;
 use self::dialer::Dialer;
-use crate::frame::{
-    Frame, MAX_FRAME_BYTES, check_frame_length, decode_message, encode_error, encode_message,
-};
+use crate::codec::{decode_message, encode_call, encode_error};
+use crate::frame::{Frame, MAX_FRAME_BYTES, check_frame_length};
 use crate::server::Ping;
 use crate::tls::HTTP2_PROTOCOL;
+use crate::trace::continue_request;
 use crate::{ClientTls, Request, Router, Stream};
 
 /// A peer that is silent for this long loses its connections. After a partition, a new connection
@@ -88,7 +88,7 @@ impl RpcClient {
         payload: Bytes,
         call_timeout: Duration,
     ) -> Result<(R::Response, Bytes)> {
-        let message = encode_message(&(R::METHOD, request))?;
+        let message = encode_call(request)?;
         check_frame_length(message.len() + payload.len(), MAX_FRAME_BYTES)?;
         let reply = timeout(call_timeout, self.send_request(address, R::IS_BULK, message, payload))
             .await
@@ -106,7 +106,7 @@ impl RpcClient {
 
     /// Succeeds if the node at `address` answers and accepts the token.
     pub async fn ping(&self, address: &str, call_timeout: Duration) -> Result<()> {
-        self.call(address, &Ping, call_timeout).await
+        self.call(address, &Ping {}, call_timeout).await.map(drop)
     }
 
     /// Opens an authenticated connection that belongs to the stream service named `service`.
@@ -147,7 +147,7 @@ impl RpcClient {
         let Some(call) = local_call else {
             return self.get_connection(address, is_bulk).call(message, payload).await;
         };
-        let (message, payload) = AbortOnDropHandle::new(tokio::spawn(call))
+        let (message, payload) = AbortOnDropHandle::new(tokio::spawn(continue_request(call)))
             .await
             .map_err(Error::internal)?
             .unwrap_or_else(|error| (encode_error(error), Bytes::new()));

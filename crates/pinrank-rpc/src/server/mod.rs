@@ -14,7 +14,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use pinrank_core::api::MAX_REQUEST_BYTES;
 use pinrank_core::{Error, Result};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncRead, BufReader};
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -24,17 +24,16 @@ use tokio_util::task::AbortOnDropHandle;
 pub use self::acceptor::Acceptor;
 pub(crate) use self::router::Ping;
 pub use self::router::Router;
-use crate::frame::{
-    Frame, Hello, IO_BUFFER_BYTES, MAX_FRAME_BYTES, MAX_HELLO_BYTES, PREFACE, PROTOCOL_VERSION,
-    check_frame_length, decode_message, encode_error, encode_message, write_frames,
-};
-use crate::tls::NATIVE_PROTOCOL;
+use crate::codec::{decode_call_header, encode_error};
+use crate::frame::{Frame, IO_BUFFER_BYTES, MAX_FRAME_BYTES, check_frame_length, write_frames};
+use crate::handshake::{Hello, answer_hello, is_native_stream};
+use crate::trace::RequestTrace;
 use crate::{Authenticator, Role, ServerTls, Stream};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const REPLY_QUEUE_LENGTH: usize = 64;
-/// A client's frame holds one request and a small envelope.
-const MAX_CLIENT_FRAME_BYTES: usize = MAX_REQUEST_BYTES + (4 << 20);
+/// A client's frame holds one request, whose vector components take five bytes instead of four.
+const MAX_CLIENT_FRAME_BYTES: usize = MAX_REQUEST_BYTES / 4 * 5 + (4 << 20);
 
 /// Serves a [`Router`] on one port.
 pub struct RpcServer {
@@ -66,20 +65,12 @@ impl RpcServer {
     }
 
     async fn serve_connection(self: Arc<Self>, mut stream: Stream) -> io::Result<()> {
-        let hello = timeout(HANDSHAKE_TIMEOUT, read_hello(&mut stream)).await??;
-        let Some(hello) = hello else {
-            return self
-                .grpc_connections
-                .send(stream)
-                .await
-                .map_err(|_| io::Error::other("gRPC is not served"));
-        };
-        let outcome = self.check_hello(&hello);
-        let message = encode_message(&outcome).map_err(io::Error::other)?;
-        Frame { message, ..Frame::default() }.write(&mut stream).await?;
-        stream.flush().await?;
-        outcome.map_err(io::Error::other)?;
-
+        if !timeout(HANDSHAKE_TIMEOUT, is_native_stream(&mut stream)).await?? {
+            let outcome = self.grpc_connections.send(stream).await;
+            return outcome.map_err(|_| io::Error::other("gRPC is not served"));
+        }
+        let handshake = answer_hello(&mut stream, |hello| self.authorize_hello(hello));
+        let hello = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
         if let Some(service) = &hello.service {
             let (_, handler) = &self.router.services[service.as_str()];
             handler(stream).await;
@@ -93,13 +84,7 @@ impl RpcServer {
         }
     }
 
-    fn check_hello(&self, hello: &Hello) -> Result<()> {
-        if hello.protocol_version != PROTOCOL_VERSION {
-            return Err(Error::invalid_argument(format!(
-                "the caller uses protocol version {}; this node uses {PROTOCOL_VERSION}",
-                hello.protocol_version
-            )));
-        }
+    fn authorize_hello(&self, hello: &Hello) -> Result<()> {
         self.authenticator.authorize(&hello.token, Role::Read)?;
         let Some(service) = hello.service.as_deref() else { return Ok(()) };
         let (role, _) =
@@ -145,35 +130,18 @@ impl RpcServer {
     }
 
     async fn run_call(&self, token: &str, request: Frame) -> Result<(Bytes, Bytes)> {
-        let (method, body) =
-            postcard::take_from_bytes::<&str>(&request.message).map_err(|error| {
-                Error::invalid_argument(format!("cannot decode the method: {error}"))
-            })?;
-        let (role, handler) =
-            self.router.methods.get(method).ok_or_else(|| create_unserved_error(method))?;
+        let (header, body) = decode_call_header(&request.message)?;
+        let (method, (role, handler)) = (self.router.methods.get_key_value(&*header.method))
+            .ok_or_else(|| create_unserved_error(&header.method))?;
         self.authenticator.authorize(token, *role)?;
-        let (message, payload) = handler(body, request.payload)?.await?;
+        let call = handler(body, request.payload)?;
+        let (message, payload) = match header.request_id {
+            Some(request_id) => RequestTrace::new(request_id).run_request(method, call).await?,
+            None => call.await?,
+        };
         check_frame_length(message.len() + payload.len(), MAX_FRAME_BYTES)?;
         Ok((message, payload))
     }
-}
-
-/// Returns `None`, and consumes no bytes, if the peer does not speak the native protocol.
-async fn read_hello(stream: &mut Stream) -> io::Result<Option<Hello>> {
-    let is_native = match stream {
-        Stream::Right(stream) => stream.get_ref().1.alpn_protocol() == Some(NATIVE_PROTOCOL),
-        Stream::Left(socket) => {
-            let mut first_byte = [0];
-            socket.peek(&mut first_byte).await?;
-            first_byte == [PREFACE]
-        }
-    };
-    if !is_native {
-        return Ok(None);
-    }
-    stream.read_u8().await?;
-    let frame = Frame::read(stream, MAX_HELLO_BYTES).await?;
-    decode_message(&frame.message).map(Some).map_err(io::Error::other)
 }
 
 fn create_unserved_error(name: &str) -> Error {

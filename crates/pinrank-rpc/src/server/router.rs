@@ -6,9 +6,10 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryFutureExt};
 use pinrank_core::Result;
+use pinrank_core::api::Empty;
 use serde::{Deserialize, Serialize};
 
-use crate::frame::{decode_message, encode_message};
+use crate::codec::{decode_call_header, decode_message, encode_message};
 use crate::{Request, Role, Stream};
 
 /// The encoded message and the payload of a successful reply.
@@ -18,12 +19,12 @@ type StreamHandler = Box<dyn Fn(Stream) -> BoxFuture<'static, ()> + Send + Sync>
 
 /// A liveness probe, which every router answers.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Ping;
+pub(crate) struct Ping {}
 
 impl Request for Ping {
     const METHOD: &'static str = "ping";
     const ROLE: Role = Role::Read;
-    type Response = ();
+    type Response = Empty;
 }
 
 /// The handlers of one node.
@@ -42,7 +43,7 @@ impl Router {
     /// Creates a router that answers only liveness probes.
     pub fn new() -> Self {
         let mut router = Self { methods: HashMap::new(), services: HashMap::new() };
-        router.add(|Ping| async { Ok(()) });
+        router.add(|Ping {}| async { Ok(Empty {}) });
         router
     }
 
@@ -77,8 +78,8 @@ impl Router {
 
     /// Runs the handler of an encoded request from this process, if there is one.
     pub(crate) fn call_handler(&self, message: &[u8], payload: &Bytes) -> Option<ReplyFuture> {
-        let (method, body) = postcard::take_from_bytes::<&str>(message).ok()?;
-        let (_, handler) = self.methods.get(method)?;
+        let (header, body) = decode_call_header(message).ok()?;
+        let (_, handler) = self.methods.get(&*header.method)?;
         handler(body, payload.clone()).ok()
     }
 

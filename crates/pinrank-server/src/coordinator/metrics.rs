@@ -1,6 +1,7 @@
 //! The coordinator's Prometheus metrics and request logs.
 
 use pinrank_core::{ErrorCode, Result};
+use pinrank_rpc::trace::{RequestId, RequestTrace, measure_phase};
 use tokio::time::Instant;
 use tracing::Instrument;
 
@@ -15,14 +16,16 @@ fn create_latency_buckets() -> Vec<f64> {
     prometheus::exponential_buckets(0.0005, 2.0, 18).expect("the bucket parameters are valid")
 }
 
-/// Runs `request` in a span with a new request ID, and records its latency and status.
+/// Runs `request` under a new request ID, and records its latency and status.
 pub(super) async fn observe_request<T>(
     operation: &str,
     request: impl Future<Output = Result<T>>,
 ) -> Result<T> {
-    let span = tracing::info_span!("request", operation, id = rand::random::<u32>());
+    let id = RequestId::generate();
+    let span = tracing::info_span!("request", operation, %id);
     let start_time = Instant::now();
-    let outcome = request.instrument(span.clone()).await;
+    let outcome =
+        RequestTrace::new(id).run_request(operation, request.instrument(span.clone())).await;
     let seconds = start_time.elapsed().as_secs_f64();
     let status = outcome.as_ref().map_or_else(|error| error.code.as_str(), |_| "OK");
     REQUEST_SECONDS.with_label_values(&[operation, status]).observe(seconds);
@@ -40,7 +43,7 @@ fn is_server_fault(code: ErrorCode) -> bool {
     matches!(code, CommitUnknown | DataCorrupted | Internal | Unavailable)
 }
 
-pub(super) async fn observe_phase<T>(phase: &str, work: impl Future<Output = T>) -> T {
+pub(super) async fn observe_phase<T>(phase: &'static str, work: impl Future<Output = T>) -> T {
     let _timer = PHASE_SECONDS.with_label_values(&[phase]).start_timer();
-    work.await
+    measure_phase(phase, work).await
 }

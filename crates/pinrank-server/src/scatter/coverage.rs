@@ -8,6 +8,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use pinrank_core::{Error, FileId, Result};
+use pinrank_rpc::trace::{get_request_id, record_note};
 use pinrank_table::Snapshot;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
@@ -93,7 +94,7 @@ impl<P: Part> Scatterer<P> {
 
         let mut progress = Progress::new(request.segments);
         let mut receivers = FuturesUnordered::new();
-        let mut group = None;
+        let (mut group, mut last_node) = (None, None);
         while progress.uncovered_count > 0 {
             if !progress.unassigned.is_empty() {
                 let routes = self.routes.get_routes(request.snapshot).await?;
@@ -107,7 +108,8 @@ impl<P: Part> Scatterer<P> {
                     let (node, part) =
                         (attempt.node.clone(), create_part(&attempt.segment_indexes));
                     let waits_for_loads = attempt.waits_for_loads;
-                    parts.push(OutgoingPart { node, part, waits_for_loads, sender });
+                    let request_id = get_request_id();
+                    parts.push(OutgoingPart { node, part, waits_for_loads, request_id, sender });
                     let attempt_index = progress.attempts.len();
                     progress.attempts.push(Some(attempt));
                     receivers.push(receiver.map(move |result| (attempt_index, result)));
@@ -118,6 +120,7 @@ impl<P: Part> Scatterer<P> {
                 biased;
                 Some((attempt_index, result)) = receivers.next() => {
                     let result = result.map_err(|_| Error::unavailable("the coordinator is stopping"))?;
+                    last_node = progress.attempts[attempt_index].as_ref().map(|attempt| attempt.node.clone());
                     progress.record_result(attempt_index, result, |node, ids| loads.track_loads(node, request.snapshot, ids))?;
                 }
                 _ = checks.tick() => progress.check_attempts(is_unresponsive, &mut policy.lock(), min_hedge_delay),
@@ -125,6 +128,10 @@ impl<P: Part> Scatterer<P> {
             }
         }
         policy.lock().record_request(progress.replies.len(), start_time.elapsed());
+        if let Some(node) = last_node {
+            let (method, count) = (P::METHOD, progress.attempts.len());
+            record_note(format_args!("{method}: {count} parts, last from {}", node.address));
+        }
         Ok(progress.replies)
     }
 }

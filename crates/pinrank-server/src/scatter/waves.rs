@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use pinrank_core::{NodeId, Result};
+use pinrank_rpc::trace::RequestId;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
@@ -35,6 +36,7 @@ pub(super) struct OutgoingPart<P: Part> {
     pub node: Arc<Member>,
     pub part: P,
     pub waits_for_loads: bool,
+    pub request_id: Option<RequestId>,
     pub sender: oneshot::Sender<Result<P::Output, Refusal>>,
 }
 
@@ -147,9 +149,10 @@ async fn send_message<P: Part, const IS_BULK: bool>(
     metrics::MESSAGES.inc();
     metrics::PARTS.inc_by(parts.len() as u64);
     let (node, waits_for_loads) = (parts[0].node.clone(), parts[0].waits_for_loads);
+    let request_ids = parts.iter().filter_map(|part| part.request_id).collect();
     let (parts, mut senders): (Vec<_>, Vec<_>) =
         parts.into_iter().map(|outgoing| (outgoing.part, outgoing.sender)).unzip();
-    let batch = PartBatch::<P, IS_BULK> { parts, waits_for_loads };
+    let batch = PartBatch::<P, IS_BULK> { parts, waits_for_loads, request_ids };
     let cancellation = async {
         for sender in &mut senders {
             sender.closed().await;

@@ -10,8 +10,11 @@ use arrow::ipc::writer::{DictionaryTracker, IpcDataGenerator, IpcWriteOptions};
 use arrow::ipc::{MetadataVersion, root_as_message};
 use bytes::Bytes;
 use futures::FutureExt;
+use itertools::Itertools;
 use pinrank_core::api::RowSelector;
 use pinrank_core::{Error, FileId, Result, SnapshotId, TableSchema};
+use pinrank_rpc::codec::{decode_message, encode_message};
+use pinrank_rpc::trace::{RequestId, RequestTrace, record_note};
 use pinrank_rpc::{Request, Router, RpcClient};
 use pinrank_table::SegmentRef;
 use roaring::RoaringBitmap;
@@ -54,6 +57,8 @@ pub(crate) struct PartBatch<P, const IS_BULK: bool = false> {
     pub parts: Vec<P>,
     /// Whether the node waits for missing segments instead of answering [`Refusal::Loading`].
     pub waits_for_loads: bool,
+    /// The requests that the parts belong to, for logs.
+    pub request_ids: Vec<RequestId>,
 }
 
 impl<P: Part, const IS_BULK: bool> Request for PartBatch<P, IS_BULK> {
@@ -87,8 +92,16 @@ pub(crate) fn add_part_route<P: Part, F: Future<Output = PartResults<P>> + Send 
     router: &mut Router,
     serve_batch: impl Fn(PartBatch<P>) -> F + Send + Sync + 'static,
 ) {
-    router.add_with_payload(move |batch, _| {
-        serve_batch(batch).map(|mut results| {
+    router.add_with_payload(move |batch: PartBatch<P>, _| {
+        let request_ids = batch.request_ids.clone();
+        let trace =
+            RequestTrace::new(request_ids.first().copied().unwrap_or_else(RequestId::generate));
+        let results = serve_batch(batch);
+        let traced_results = async move {
+            record_note(format_args!("requests {}", request_ids.iter().format(",")));
+            results.await
+        };
+        trace.run_request(P::METHOD, traced_results).map(|mut results| {
             let field =
                 find_payload::<P>(&mut results).filter(|field| field.len() > MAX_SERIALIZED_BYTES);
             let payload = field.map(std::mem::take).unwrap_or_default();
@@ -164,11 +177,11 @@ pub(crate) struct EncodedSchema(Bytes);
 
 impl EncodedSchema {
     pub fn encode(schema: &TableSchema) -> Result<Self> {
-        Ok(Self(postcard::to_stdvec(schema).map_err(Error::internal)?.into()))
+        encode_message(schema).map(Self)
     }
 
     pub fn decode(&self) -> Result<Arc<TableSchema>> {
-        postcard::from_bytes(&self.0).map_err(Error::internal)
+        decode_message(&self.0)
     }
 }
 

@@ -10,6 +10,7 @@ use pinrank_core::blocking::{run_blocking, run_computation};
 use pinrank_core::{Error, Predicate, Result, TableSchema};
 use pinrank_index::{Hit, ScanQuery, ScanTarget};
 use pinrank_rpc::Router;
+use pinrank_rpc::trace::measure_phase;
 use pinrank_table::{SegmentRef, Snapshot, Tables, gather_rows};
 use roaring::RoaringBitmap;
 use tokio::sync::oneshot;
@@ -82,15 +83,21 @@ impl SearchService {
         let service = self.clone();
         add_part_route(router, move |batch| service.clone().rank_parts(batch));
         let service = self.clone();
-        add_part_route(router, move |PartBatch { parts, waits_for_loads }: PartBatch<TakePart>| {
-            let serve_part = |part| service.clone().take_rows(part, waits_for_loads);
-            join_all(parts.into_iter().map(serve_part))
-        });
+        add_part_route(
+            router,
+            move |PartBatch { parts, waits_for_loads, .. }: PartBatch<TakePart>| {
+                let serve_part = |part| service.clone().take_rows(part, waits_for_loads);
+                join_all(parts.into_iter().map(serve_part))
+            },
+        );
         let service = self.clone();
-        add_part_route(router, move |PartBatch { parts, waits_for_loads }: PartBatch<FindPart>| {
-            let serve_part = |part| service.clone().find_rows(part, waits_for_loads);
-            join_all(parts.into_iter().map(serve_part))
-        });
+        add_part_route(
+            router,
+            move |PartBatch { parts, waits_for_loads, .. }: PartBatch<FindPart>| {
+                let serve_part = |part| service.clone().find_rows(part, waits_for_loads);
+                join_all(parts.into_iter().map(serve_part))
+            },
+        );
         let service = self.clone();
         router.add(move |request| service.clone().preload_segments(request));
     }
@@ -100,7 +107,8 @@ impl SearchService {
         batch: PartBatch<RankPart>,
     ) -> Vec<Result<RankOutput, Refusal>> {
         let prepare_part = |part| self.create_scan_queries(part, &batch);
-        let query_lists = join_all(batch.parts.iter().map(prepare_part)).await;
+        let query_lists =
+            measure_phase("prepare", join_all(batch.parts.iter().map(prepare_part))).await;
         let receiver_lists: Vec<Result<_, Refusal>> =
             self.scheduler.submit_queries(|push_queries| {
                 let parts = query_lists.into_iter().zip(&batch.parts);
@@ -125,7 +133,8 @@ impl SearchService {
     ) -> Result<RankOutput> {
         let mut hit_lists = Vec::with_capacity(receivers.len());
         for receiver in receivers {
-            hit_lists.push(receiver.await.map_err(|_| Error::internal("a scan pass panicked"))?);
+            let hits = measure_phase("scan", receiver).await;
+            hit_lists.push(hits.map_err(|_| Error::internal("a scan pass panicked"))?);
         }
         let rows = segments.encode_hit_rows(&hit_lists, &part.columns)?;
         let is_expensive = hit_lists.iter().map(Vec::len).sum::<usize>() > MAX_INLINE_HIT_COUNT;
@@ -141,7 +150,7 @@ impl SearchService {
         batch: &PartBatch<RankPart>,
     ) -> Result<(PartSegments, Vec<ScanQuery>), Refusal> {
         let waits_for_loads = batch.waits_for_loads;
-        let snapshot = self.get_snapshot(part, waits_for_loads).await?;
+        let snapshot = measure_phase("snapshot", self.get_snapshot(part, waits_for_loads)).await?;
         let entries: Vec<_> =
             part.segments.iter().map(|&id| snapshot.get_segment(id)).collect::<Result<_>>()?;
         let segments: Vec<_> = entries.iter().map(|entry| entry.segment).collect();
@@ -155,6 +164,7 @@ impl SearchService {
             let max_backlog = self.config.get_max_backlog(part.priority);
             let masks =
                 self.masks.get_filter_masks(&segments, &snapshot.schema, filter, max_backlog);
+            let masks = measure_phase("filter", masks);
             let masks = match batch.parts.len() {
                 1 => masks.await,
                 _ => timeout(SHARED_FILTER_TIMEOUT, masks).await.map_err(|_| Refusal::Slow)?,

@@ -4,19 +4,17 @@ use futures::executor::block_on;
 use pinrank_core::api::parse_json;
 use pinrank_core::{BlobHandle, Error, LeaseId, TableId, TokenId};
 use pinrank_rpc::blob::{FetchBlobs, FetchReply, encode_frame, read_frame};
+use pinrank_rpc::codec::{decode_message, encode_message};
 use pinrank_rpc::plan::{LeaseGrant, OpenRead, SignedHandle};
-use pinrank_rpc::testing::{get_secret, start_server};
-use pinrank_rpc::{Request, Role, Router};
+use pinrank_rpc::testing::{encode_connection, get_secret, is_welcome, start_server};
+use pinrank_rpc::{Role, Router};
 use serde::Serialize;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use crate::fuzzer::fuzz_decoder;
 use crate::requests::{READ_REQUESTS, plan_request};
 use crate::samples::create_runtime;
-
-const PREFACE: u8 = 0xf1;
-const PROTOCOL_VERSION: u32 = 1;
 
 fn create_frame(message: &impl Serialize) -> Vec<u8> {
     block_on(encode_frame(1, message)).unwrap().into()
@@ -31,9 +29,9 @@ fn create_reads() -> [OpenRead; 4] {
 
 #[test]
 fn fuzz_read_messages() {
-    let samples = create_reads().map(|open| postcard::to_stdvec(&open).unwrap());
+    let samples = create_reads().map(|open| encode_message(&open).unwrap());
     fuzz_decoder("read messages", &samples, |input| {
-        postcard::from_bytes(input).is_ok_and(|open: OpenRead| plan_request(open.request).is_ok())
+        decode_message(input).is_ok_and(|open: OpenRead| plan_request(open.request).is_ok())
     });
 }
 
@@ -45,20 +43,18 @@ fn fuzz_connections() {
     router.add(|_: OpenRead| async { Err(Error::not_found("there is no table")) });
     let server = runtime.block_on(async { start_server(router) });
     let token = get_secret().create_token(Role::Read, TokenId([0; 8]));
-    let hello = create_frame(&(PROTOCOL_VERSION, token, None::<String>));
-    let samples = create_reads().map(|open| {
-        let calls = [create_frame(&(OpenRead::METHOD, open)), create_frame(&"ping")].concat();
-        [&[PREFACE], &hello[..], &calls, &create_frame(&())].concat()
-    });
+    let samples = create_reads().map(|open| block_on(encode_connection(&token, &open)));
     fuzz_decoder("connections", &samples, |input| {
-        let reply = runtime.block_on(async {
+        runtime.block_on(async {
             let mut socket = TcpStream::connect(&server.address).await.unwrap();
-            socket.write_all(input).await?;
-            socket.shutdown().await?;
-            let (_, reply) = read_frame::<Result<(), Error>>(&mut socket).await?;
-            tokio::io::copy(&mut socket, &mut tokio::io::sink()).await.map(|_| reply)
-        });
-        matches!(reply, Ok(Ok(())))
+            let mut output = Vec::new();
+            let exchange = async {
+                socket.write_all(input).await?;
+                socket.shutdown().await?;
+                socket.read_to_end(&mut output).await
+            };
+            exchange.await.is_ok() && is_welcome(&output).await
+        })
     });
 }
 

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use pinrank_core::api::{ReadRequest, Update, WriteCommand, parse_json};
 use pinrank_core::ipc::{decode_batch, encode_batch, validate_array_lengths};
 use pinrank_core::{Assignments, Predicate, Result};
+use pinrank_rpc::codec::{decode_message, encode_message};
 use pinrank_rpc::plan::OpenRead;
 
 use crate::allocator::measure_peak_bytes;
@@ -134,10 +135,10 @@ fn long_lists_are_refused_before_they_fill_the_memory() {
     let format_json = |prefix: &str, element: &str, suffix: &str| {
         format!("{{{prefix}[{}{element}]{suffix}}}", format!("{element},").repeat(LENGTH)).into()
     };
-    let encode_request = |request: ReadRequest| postcard::to_stdvec(&request).unwrap();
+    let encode_request = |request: ReadRequest| encode_message(&request).unwrap().to_vec();
     let is_json_read: fn(&[u8]) -> bool = |input| parse_json::<ReadRequest>("", input).is_ok();
     let is_update: fn(&[u8]) -> bool = |input| parse_json::<Update>("", input).is_ok();
-    let is_read: fn(&[u8]) -> bool = |input| postcard::from_bytes::<ReadRequest>(input).is_ok();
+    let is_read: fn(&[u8]) -> bool = |input| decode_message::<ReadRequest>(input).is_ok();
     let (vectors, ids) = (Some(vec![Vec::new(); LENGTH]), Some(vec![0; LENGTH]));
     let cases = [
         (is_json_read, format_json(r#""vectors":"#, "[]", "")),

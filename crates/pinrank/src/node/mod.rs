@@ -12,6 +12,7 @@ use anyhow::{Context, Result};
 use clap::{Args, ValueEnum};
 use pinrank_catalog::Roles;
 use pinrank_rpc::Secret;
+use pinrank_rpc::trace::set_slow_request_threshold;
 use pinrank_server::{Node, NodeConfig};
 use pinrank_storage::StoreLocation;
 use tracing::level_filters::LevelFilter;
@@ -66,6 +67,7 @@ enum NodeRole {
 impl NodeCommand {
     pub async fn run(self) -> Result<()> {
         initialize_logging(self.options.log_format);
+        set_slow_request_threshold(Duration::from_millis(self.options.slow_request_ms));
         let mut stop_signal = pin!(listen_for_stop_signal()?);
         let config = self.into_config()?;
         let node = tokio::select! {

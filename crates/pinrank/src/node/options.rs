@@ -9,6 +9,7 @@ use bytesize::ByteSize;
 use clap::{Args, ValueEnum};
 use pinrank_catalog::{CatalogConfig, CatalogTls, Credential, Roles};
 use pinrank_core::api::Retention;
+use pinrank_rpc::trace::DEFAULT_SLOW_REQUEST_MS;
 use pinrank_server::{SearchConfig, TlsPaths};
 use pinrank_storage::{StorageConfig, StoreLocation};
 
@@ -84,6 +85,9 @@ pub struct NodeOptions {
     /// The private key of --catalog-cert
     #[arg(long, value_name = "FILE", requires = "catalog_cert")]
     catalog_key: Option<PathBuf>,
+    /// Log each request that takes this long, with the time in each of its phases
+    #[arg(long, value_name = "MILLISECONDS", default_value_t = DEFAULT_SLOW_REQUEST_MS)]
+    pub(super) slow_request_ms: u64,
     /// The format of the log on standard error; RUST_LOG sets its level
     #[arg(long, value_name = "FORMAT", default_value = "text")]
     pub(super) log_format: LogFormat,

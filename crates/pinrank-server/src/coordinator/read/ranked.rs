@@ -11,11 +11,11 @@ use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 use pinrank_core::api::ReadRequest;
 use pinrank_core::{Error, Result};
+use pinrank_rpc::trace::continue_request;
 use pinrank_table::Snapshot;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
-use tracing::Instrument;
 
 use crate::coordinator::metrics::observe_phase;
 use crate::scatter::{Priority, RankRequest, Ranking, SearchCluster};
@@ -243,7 +243,7 @@ impl Slices {
             }
             observe_phase("rank", search.rank(request)).await.map(Arc::new)
         };
-        let task = AbortOnDropHandle::new(tokio::spawn(ranking.in_current_span()));
+        let task = AbortOnDropHandle::new(tokio::spawn(continue_request(ranking)));
         let slice = Slice {
             queries,
             deferral,
