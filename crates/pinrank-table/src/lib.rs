@@ -2,6 +2,7 @@
 
 mod commit;
 mod compaction;
+mod fingerprint;
 mod gc;
 mod ingest;
 mod keys;
@@ -17,7 +18,7 @@ mod tables;
 mod tests;
 
 pub use commit::{LocalRowSource, Preloader, RowAddress, RowSource, TableWriter, WriterContext};
-use ingest::{PACK_HEADER_BYTES, TARGET_PACK_BYTES, stage_rows, write_packs};
+use ingest::{PACK_HEADER_BYTES, TARGET_PACK_BYTES, fingerprint_rows, stage_rows, write_packs};
 pub use lease::{MAX_LEASE_TTL, MIN_LEASE_TTL, Pin, SnapshotSelector};
 use log::compare_head;
 pub use log::{LogEntry, PreparedAppend};

@@ -64,7 +64,7 @@ def test_commits_leases_and_request_ids_survive_a_kill_of_the_cluster(tmp_path, 
     with Cluster(tmp_path, *store_options) as restarted_cluster:
         stock_client = StockClient(restarted_cluster.urls[1], cluster.token)
         assert stock_client.call_action("delete", **delete) == deleted
-        assert stock_client.upsert_rows("photos", PHOTOS, request_id="load") == upserted
+        assert stock_client.upsert_rows("photos", new_rows, request_id="load") == upserted
         stock_client.call_action("collect_garbage", table="photos")
         assert_rows_equal(read_photos(stock_client), new_rows)
         assert_rows_equal(read_photos(stock_client, lease=lease), PHOTOS)

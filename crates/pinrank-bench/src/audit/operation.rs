@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::model::{Mutation, Query, ResultRow};
 use crate::clock::Timestamp;
 
-const FILE_HEADER: &str = r#"{"pinrank_history_version":1}"#;
+const FILE_HEADER: &str = r#"{"pinrank_history_version":2}"#;
 
 /// All requests to one table. The times come from one monotonic clock.
 #[derive(Clone, Default)]
@@ -36,8 +36,8 @@ pub(super) enum Call {
         mutation: Mutation,
         acknowledgment: Option<Acknowledgment>,
     },
-    /// A delete of no row under the request ID of an unacknowledged write. It returns the write's
-    /// acknowledgment if that committed, and otherwise prevents it from committing later.
+    /// A delete of no row under the request ID of another write. It is refused with
+    /// `ALREADY_EXISTS` if that write committed, and otherwise prevents it from committing later.
     Probe {
         request_id: u64,
         acknowledgment: Option<Acknowledgment>,
@@ -90,6 +90,7 @@ impl Operation {
             !matches!(
                 (&self.call, error.code),
                 (Call::Read { target: Target::Version(_), .. }, ErrorCode::SnapshotExpired)
+                    | (Call::Probe { .. }, ErrorCode::AlreadyExists)
                     | (
                         Call::Read { target: Target::Lease(_), .. }
                             | Call::Renew(_)

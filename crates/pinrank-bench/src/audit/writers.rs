@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use pinrank_client::Result;
 use pinrank_client::api::{
     Acknowledgment, CollectGarbage, Compact, CreateTable, Delete, Update, WriteCommand,
 };
+use pinrank_client::{ErrorCode, Result};
 use rand::Rng;
 use rand::rngs::StdRng;
 use serde_json::Map;
@@ -38,10 +38,11 @@ pub(super) async fn create_table(context: &RecorderContext) -> Result<()> {
     record_write(context, request_id, &Mutation::Upsert(rows), request).await
 }
 
-/// Cancels some writes in flight, and repeats some request IDs, concurrently or much later.
+/// Cancels some writes in flight, repeats some, concurrently or much later, and reuses some
+/// request IDs for another write.
 pub(super) async fn run_writer(context: Arc<RecorderContext>, mut random: StdRng) {
     let context = &*context;
-    let mut unacknowledged_writes = VecDeque::<(Instant, u64)>::new();
+    let mut unacknowledged_writes = VecDeque::<(Instant, u64, Mutation)>::new();
     let mut earlier_write = None;
     while context.wait_for_next_request(&mut random, 200).await {
         let request_id = context.next_request_id.fetch_add(1, Ordering::Relaxed);
@@ -59,20 +60,22 @@ pub(super) async fn run_writer(context: Arc<RecorderContext>, mut random: StdRng
             _ => send_attempt(Duration::MAX).await,
         };
         if result.is_err() {
-            unacknowledged_writes.push_back((Instant::now(), request_id));
+            unacknowledged_writes.push_back((Instant::now(), request_id, mutation));
+        } else if random.random_ratio(1, 20) {
+            probe_outcome(context, request_id).await;
         } else if random.random_ratio(1, 20)
             && let Some((request_id, mutation)) = earlier_write.replace((request_id, mutation))
         {
             attempt_write(context, request_id, &mutation, Duration::MAX).await.ok();
         }
-        while let Some((_, request_id)) =
-            unacknowledged_writes.pop_front_if(|(time, _)| time.elapsed() > PROBE_DELAY)
+        while let Some((_, request_id, mutation)) =
+            unacknowledged_writes.pop_front_if(|(time, ..)| time.elapsed() > PROBE_DELAY)
         {
-            probe_outcome(context, request_id).await;
+            resolve_outcome(context, request_id, &mutation).await;
         }
     }
-    for (_, request_id) in unacknowledged_writes {
-        probe_outcome(context, request_id).await;
+    for (_, request_id, mutation) in unacknowledged_writes {
+        resolve_outcome(context, request_id, &mutation).await;
     }
 }
 
@@ -160,16 +163,30 @@ async fn record_write(
     Ok(())
 }
 
-async fn probe_outcome(context: &RecorderContext, request_id: u64) {
+/// Prevents an unacknowledged write from committing or, if it has committed, repeats it to obtain
+/// its acknowledgment.
+async fn resolve_outcome(context: &RecorderContext, request_id: u64, mutation: &Mutation) {
+    if probe_outcome(context, request_id).await {
+        while attempt_write(context, request_id, mutation, Duration::MAX).await.is_err() {
+            sleep(RETRY_DELAY).await;
+        }
+    }
+}
+
+/// Returns whether a write has committed under `request_id`.
+async fn probe_outcome(context: &RecorderContext, request_id: u64) -> bool {
     let empty_delete = Mutation::Delete(Selector::Ids(vec![ID_COUNT]));
     let describe_call =
         |reply: Option<&_>| Call::Probe { request_id, acknowledgment: reply.copied() };
-    while context
-        .record_call(send_mutation(context, request_id, &empty_delete), describe_call)
-        .await
-        .is_err()
-    {
-        sleep(RETRY_DELAY).await;
+    loop {
+        match context
+            .record_call(send_mutation(context, request_id, &empty_delete), describe_call)
+            .await
+        {
+            Ok(_) => return false,
+            Err(error) if error.code == ErrorCode::AlreadyExists => return true,
+            Err(_) => sleep(RETRY_DELAY).await,
+        }
     }
 }
 

@@ -13,18 +13,29 @@ const FORMAT_VERSION: u8 = 1;
 ///
 /// Panics if `T` needs a self-describing format, as `#[serde(flatten)]` does.
 pub fn encode_value<T: Serialize + ?Sized>(value: &T) -> Bytes {
-    postcard::to_extend(value, vec![FORMAT_VERSION])
+    encode_versioned_value(FORMAT_VERSION, value)
+}
+
+/// Like [`encode_value`], for a type whose layout has changed. Its reader selects the layout by the
+/// first byte.
+pub fn encode_versioned_value<T: Serialize + ?Sized>(format_version: u8, value: &T) -> Bytes {
+    postcard::to_extend(value, vec![format_version])
         .expect("catalog value types are serializable with postcard")
         .into()
 }
 
 /// Decodes the output of [`encode_value`].
 pub fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    decode_versioned_value(FORMAT_VERSION, bytes)
+}
+
+/// Decodes the output of [`encode_versioned_value`].
+pub fn decode_versioned_value<T: DeserializeOwned>(format_version: u8, bytes: &[u8]) -> Result<T> {
     match bytes {
-        [FORMAT_VERSION, body @ ..] => postcard::from_bytes(body)
+        [version, body @ ..] if *version == format_version => postcard::from_bytes(body)
             .map_err(|error| Error::data_corrupted(format!("cannot decode value: {error}"))),
         [version, ..] => Err(Error::data_corrupted(format!(
-            "value has format version {version}; this build reads version {FORMAT_VERSION}"
+            "value has format version {version}; this build reads version {format_version}"
         ))),
         [] => Err(Error::data_corrupted("value is empty")),
     }

@@ -142,7 +142,8 @@ impl CoordinatorSet {
     }
 
     /// Runs `attempt` on `first`, and on one more coordinator whenever the latest one is late.
-    /// Returns the first success or permanent error, or else the last error.
+    /// Returns the first success or permanent error, or else the last error. A write's permanent
+    /// error waits for the other attempts, any of which may still commit.
     async fn call_hedged<'a, T, F: Future<Output = Result<T>>>(
         &'a self,
         kind: CallKind<'_>,
@@ -153,6 +154,7 @@ impl CoordinatorSet {
         let mut targets = vec![first];
         let mut attempts = FuturesUnordered::new();
         attempts.push(self.watch_attempt(kind, first, attempt(first.clone())));
+        let mut refusal = None;
         loop {
             let error = tokio::select! {
                 biased;
@@ -160,17 +162,18 @@ impl CoordinatorSet {
                     Ok(value) => return Ok(value),
                     Err(error) => error,
                 },
-                target = self.wait_for_hedge_target(&targets), if kind.can_hedge() => {
+                target = self.wait_for_hedge_target(&targets), if kind.can_hedge() && refusal.is_none() => {
                     targets.push(target);
                     attempts.push(self.watch_attempt(kind, target, attempt(target.clone())));
                     continue;
                 }
             };
             *is_outcome_unknown |= error.code == ErrorCode::CommitUnknown;
-            if attempts.is_empty() || !error.is_retryable() {
-                // An abandoned attempt may still commit.
-                *is_outcome_unknown |= matches!(kind, CallKind::Write) && !attempts.is_empty();
-                return Err(error);
+            if attempts.is_empty() || !error.is_retryable() && !matches!(kind, CallKind::Write) {
+                return Err(refusal.unwrap_or(error));
+            }
+            if !error.is_retryable() {
+                refusal = Some(error);
             }
         }
     }
@@ -231,11 +234,11 @@ impl CoordinatorSet {
     }
 }
 
-/// A failed repeat says nothing about an earlier attempt, unless the request itself is at fault.
+/// A failed repeat says nothing about an earlier attempt: even an invalid request may have been
+/// valid for the schema that the earlier attempt saw.
 fn describe_unknown_outcome(last_error: Error) -> Error {
-    use ErrorCode::*;
     match last_error.code {
-        InvalidArgument | NotFound | AlreadyExists | CommitUnknown => last_error,
+        ErrorCode::CommitUnknown => last_error,
         _ => Error::commit_unknown(format!(
             "the write may have been applied; its retry failed with {last_error}"
         )),

@@ -216,6 +216,25 @@ async fn refusals_after_a_lost_reply_leave_the_outcome_unknown() {
 }
 
 #[tokio::test]
+async fn no_refusal_of_a_repeat_hides_an_unknown_outcome() {
+    let (_cluster, mock, table) = start_cluster().await;
+    for &code in ErrorCode::ALL {
+        let refusal = Error { code, message: "the table changed".into() };
+        if refusal.is_retryable() {
+            continue;
+        }
+        let failures = || [create_lost_reply(), convert_to_status(refusal.clone())].into();
+        mock.0.lock().failures = failures();
+        let delete_error = table.delete(RowSelector::Ids(vec![1])).await.unwrap_err();
+        mock.0.lock().failures = failures();
+        for error in [delete_error, table.upsert(create_batch("id", 1)).await.unwrap_err()] {
+            assert_eq!(error.code, ErrorCode::CommitUnknown);
+            assert!(error.message.contains(&refusal.to_string()), "{error}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn invalid_input_sends_no_commit_marker() {
     let (_cluster, mock, table) = start_cluster().await;
     let error = Error::invalid_argument("line 9 is not JSON");

@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use pinrank_core::api::Acknowledgment;
-use pinrank_core::{Error, Result};
+use pinrank_core::{Error, ErrorCode, Result};
 use tokio::time::timeout;
 
 use super::change::Change;
 use super::queue::{Outcome, check_table_id};
 use super::request::WriteRequest;
 use super::request_log::{RequestState, mark_outcome_unknown};
-use super::{TableWriter, metrics};
+use super::{Mutation, TableWriter, metrics};
 use crate::{SegmentRef, Snapshot, SnapshotSelector};
 
 /// The length of a write's first turn. Each timeout adds as much, so no write starves.
@@ -33,18 +33,25 @@ impl TableWriter {
     pub(super) async fn execute_request(&self, request: &WriteRequest) -> Result<Acknowledgment> {
         let (catalog, key) = (self.context.tables.catalog(), request.get_key());
         let pin = self.context.tables.pin(&request.table_name, SnapshotSelector::Latest);
-        let (recorded, pin) = tokio::join!(key.read_acknowledgment(catalog), pin);
-        if let Some(acknowledgment) = recorded? {
-            return Ok(acknowledgment);
+        let (recorded, pin) = tokio::join!(key.read_record(catalog), pin);
+        if let Some(record) = recorded? {
+            return record.acknowledge_repeat(request.fingerprint);
         }
         // The pin protects the files of this and all later versions while the write reads them.
         let pin = pin?;
         check_table_id(pin.snapshot(), &request.table_name, request.table_id)?;
-        match self.commit_request(request, pin.snapshot()).await {
-            // Another execution of the request may have caused the refusal by committing.
-            Err(error) if !error.is_retryable() => {
-                key.read_acknowledgment(catalog).await?.ok_or(error)
+        let mut may_commit_late = false;
+        match self.commit_request(request, pin.snapshot(), &mut may_commit_late).await {
+            // No transaction can restore a version that has expired.
+            Err(error) if may_commit_late && error.code != ErrorCode::SnapshotExpired => {
+                Err(mark_outcome_unknown(error))
             }
+            // Another execution of the request may have caused the refusal by committing.
+            Err(error) if !error.is_retryable() => key
+                .read_record(catalog)
+                .await?
+                .ok_or(error)?
+                .acknowledge_repeat(request.fingerprint),
             result => result,
         }
     }
@@ -53,6 +60,7 @@ impl TableWriter {
         &self,
         request: &WriteRequest,
         base: &Snapshot,
+        may_commit_late: &mut bool,
     ) -> Result<Acknowledgment> {
         let mut change = Change::new(self, request).await?;
         change.rebase(base).await?;
@@ -91,8 +99,15 @@ impl TableWriter {
                     let state = key
                         .read_state(self.context.tables.catalog(), change.list_upload_compares());
                     match state.await.map_err(mark_outcome_unknown)? {
-                        RequestState::Committed(acknowledgment) => return Ok(acknowledgment),
-                        RequestState::Pending => metrics::count_retry("compare_failed"),
+                        RequestState::Recorded(record) => {
+                            return record.acknowledge_repeat(request.fingerprint);
+                        }
+                        RequestState::Pending => {
+                            // The catalog client may have left an attempt of the transaction in
+                            // flight. Only a restore has a comparison that can hold again.
+                            *may_commit_late = matches!(request.mutation, Mutation::Restore { .. });
+                            metrics::count_retry("compare_failed");
+                        }
                         RequestState::Refused => {
                             return Err(Error::conflict(
                                 "the upload expired and nothing was committed; repeat the write",

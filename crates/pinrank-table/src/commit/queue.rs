@@ -17,8 +17,9 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::draft::Draft;
 use super::request::WriteRequest;
-use super::request_log::{RequestKey, mark_outcome_unknown};
+use super::request_log::{RequestKey, RequestRecord};
 use super::{Mutation, WriterContext, metrics};
+use crate::fingerprint::Fingerprint;
 use crate::{LogEntry, Snapshot, compare_head};
 
 /// A group stops admitting writes after this long, which bounds the wait of its first write.
@@ -69,11 +70,13 @@ impl Turn {
 
 struct TurnRequest {
     key: RequestKey,
+    fingerprint: Fingerprint,
     timeout: Duration,
     /// The version that the write pinned. A group that began earlier may have an older base.
     min_version: u64,
-    /// A restore could remove a segment of its own group, which no log entry would then name.
-    must_start_group: bool,
+    /// A restore could remove a segment of its own group, which no log entry would then name. Its
+    /// precondition can also fail and then hold again, which no other write must depend on.
+    is_exclusive: bool,
     reply: oneshot::Sender<Result<Turn>>,
 }
 
@@ -93,9 +96,15 @@ impl CommitQueues {
         timeout: Duration,
     ) -> Result<Turn> {
         let (reply, turn) = oneshot::channel();
-        let must_start_group = matches!(request.mutation, Mutation::Restore { .. });
-        let turn_request =
-            TurnRequest { key: request.get_key(), timeout, min_version, must_start_group, reply };
+        let is_exclusive = matches!(request.mutation, Mutation::Restore { .. });
+        let turn_request = TurnRequest {
+            key: request.get_key(),
+            fingerprint: request.fingerprint,
+            timeout,
+            min_version,
+            is_exclusive,
+            reply,
+        };
         {
             let mut senders = self.senders.lock();
             if senders.get(&request.table_id).is_none_or(|sender| sender.is_closed()) {
@@ -118,6 +127,8 @@ impl CommitQueues {
 
 struct Member {
     key: RequestKey,
+    fingerprint: Fingerprint,
+    is_exclusive: bool,
     row_count: u64,
     reply: OutcomeSender,
 }
@@ -134,10 +145,9 @@ impl Group {
             + self.members.len();
         operation_count + RESERVED_OPERATION_COUNT <= MAX_TRANSACTION_OPERATIONS
             && request.min_version <= self.draft.base().id.version
-            && self
-                .members
-                .iter()
-                .all(|member| member.key != request.key && !request.must_start_group)
+            && self.members.iter().all(|member| {
+                member.key != request.key && !member.is_exclusive && !request.is_exclusive
+            })
     }
 
     async fn offer_turn(&mut self, request: TurnRequest) {
@@ -163,7 +173,13 @@ impl Group {
         }
         self.transaction.compares.extend(proposal.preconditions);
         self.transaction.success.extend(proposal.operations);
-        self.members.push(Member { key: request.key, row_count: proposal.row_count, reply });
+        self.members.push(Member {
+            key: request.key,
+            fingerprint: request.fingerprint,
+            is_exclusive: request.is_exclusive,
+            row_count: proposal.row_count,
+            reply,
+        });
     }
 }
 
@@ -272,19 +288,16 @@ impl TableQueue {
         for (member, sequence) in group.members.iter().zip(first_sequence..) {
             let acknowledgment = Acknowledgment { version, sequence, row_count: member.row_count };
             transaction.compares.push(member.key.compare_absent());
-            transaction
-                .success
-                .push(member.key.put_record(acknowledgment, tables.clock().now_ms()));
+            let record = RequestRecord {
+                acknowledgment,
+                cluster_time_ms: tables.clock().now_ms(),
+                fingerprint: Some(member.fingerprint),
+            };
+            transaction.success.push(member.key.put_record(&record));
             acknowledgments.push(acknowledgment);
         }
         // The request records make the transaction idempotent.
-        if !tables
-            .catalog()
-            .transact_idempotent(transaction)
-            .await
-            .map_err(mark_outcome_unknown)?
-            .succeeded
-        {
+        if !tables.catalog().transact_idempotent(transaction).await?.succeeded {
             return Ok(None);
         }
         if let Some(append) = append {

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::request_log::{RequestId, RequestKey};
 use crate::SegmentRef;
+use crate::fingerprint::Fingerprint;
 
 /// One write. Executing it any number of times, on any nodes, applies it at most once.
 #[derive(Serialize, Deserialize)]
@@ -17,6 +18,7 @@ pub(super) struct WriteRequest {
     pub table_name: String,
     pub table_id: TableId,
     pub request_id: RequestId,
+    pub fingerprint: Fingerprint,
     pub mutation: Mutation,
 }
 
@@ -68,6 +70,25 @@ impl Mutation {
             Self::Restore { .. } => "restore",
             Self::AddColumns { .. } => "add_columns",
         }
+    }
+
+    /// Hashes the parameters that the caller supplied. The rows of an upsert are hashed separately.
+    pub(super) fn hash_parameters(&self) -> Fingerprint {
+        let mut fingerprint = Fingerprint::default();
+        match self {
+            Self::Upsert { .. } => return fingerprint,
+            Self::Update { values_json, .. } => fingerprint.add_parameter("values", values_json),
+            Self::Restore { version } => fingerprint.add_parameter("version", version),
+            Self::AddColumns { columns } => fingerprint.add_parameter("columns", columns),
+            Self::Delete { .. } | Self::Compact { .. } => {}
+        }
+        match self.get_selector() {
+            Some(RowSelector::Ids(ids)) => fingerprint.add_parameter("ids", ids),
+            Some(RowSelector::Predicate(text)) => fingerprint.add_parameter("where", text),
+            None => {}
+        }
+        fingerprint.add_parameter("operation", &self.get_name());
+        fingerprint
     }
 
     pub(super) fn get_selector(&self) -> Option<&RowSelector> {

@@ -2,12 +2,15 @@
 
 use pinrank_catalog::{
     Catalog, Compare, KeyRange, KeyValue, MAX_TRANSACTION_OPERATIONS, Operation, RangeQuery,
-    Transaction, encode_value,
+    Transaction, decode_versioned_value, encode_versioned_value,
 };
 use pinrank_core::api::Acknowledgment;
-use pinrank_core::{CommitId, Error, Result, TableId};
+use pinrank_core::{CommitId, Error, ErrorCode, Result, TableId};
 use serde::{Deserialize, Serialize};
 
+use crate::fingerprint::Fingerprint;
+
+const RECORD_FORMAT_VERSION: u8 = 2;
 const KEY_PREFIX: &str = "requests/";
 const MAX_REQUEST_ID_BYTES: usize = 1024;
 /// The promised hour, plus a margin for the time between writing a record and acknowledging it.
@@ -33,9 +36,39 @@ impl RequestId {
 }
 
 #[derive(Serialize, Deserialize)]
-struct RequestRecord {
-    acknowledgment: Acknowledgment,
-    cluster_time_ms: u64,
+pub(super) struct RequestRecord {
+    pub acknowledgment: Acknowledgment,
+    pub cluster_time_ms: u64,
+    /// Absent in format version 1, whose records accept any repeat.
+    pub fingerprint: Option<Fingerprint>,
+}
+
+impl RequestRecord {
+    fn decode(entry: &KeyValue) -> Result<Self> {
+        if entry.value.starts_with(&[1]) {
+            let ((version, sequence, row_count), cluster_time_ms) = entry.decode()?;
+            let acknowledgment = Acknowledgment { version, sequence, row_count };
+            return Ok(Self { acknowledgment, cluster_time_ms, fingerprint: None });
+        }
+        decode_versioned_value(RECORD_FORMAT_VERSION, &entry.value)
+            .map_err(|error| error.with_context(format_args!("catalog key '{}'", entry.key)))
+    }
+
+    /// Returns the acknowledgment if the write with `fingerprint` is the recorded one.
+    pub fn acknowledge_repeat(self, fingerprint: Fingerprint) -> Result<Acknowledgment> {
+        if self.fingerprint.is_some_and(|recorded| recorded != fingerprint) {
+            return Err(self.create_reuse_error());
+        }
+        Ok(self.acknowledgment)
+    }
+
+    fn create_reuse_error(&self) -> Error {
+        Error::already_exists(format!(
+            "the request_id belongs to a different write, which was acknowledged at version {}; \
+             this write was not applied and needs a new request_id",
+            self.acknowledgment.version
+        ))
+    }
 }
 
 /// The catalog key of a write's record.
@@ -44,7 +77,8 @@ pub(super) struct RequestKey(String);
 
 /// The state of a write, at one catalog revision.
 pub(super) enum RequestState {
-    Committed(Acknowledgment),
+    /// The request ID is taken, by this write or another.
+    Recorded(RequestRecord),
     /// Not committed, and its preconditions hold.
     Pending,
     /// Not committed, and a precondition is false.
@@ -62,13 +96,13 @@ impl RequestKey {
     }
 
     /// Returns the operation that records the write's acknowledgment.
-    pub fn put_record(&self, acknowledgment: Acknowledgment, cluster_time_ms: u64) -> Operation {
-        Operation::put(&self.0, encode_value(&RequestRecord { acknowledgment, cluster_time_ms }))
+    pub fn put_record(&self, record: &RequestRecord) -> Operation {
+        Operation::put(&self.0, encode_versioned_value(RECORD_FORMAT_VERSION, record))
     }
 
-    /// Returns the write's acknowledgment if it has been committed.
-    pub async fn read_acknowledgment(&self, catalog: &Catalog) -> Result<Option<Acknowledgment>> {
-        catalog.get(&self.0).await?.as_ref().map(decode_acknowledgment).transpose()
+    /// Returns the record of the write that was committed under this key, if any.
+    pub async fn read_record(&self, catalog: &Catalog) -> Result<Option<RequestRecord>> {
+        catalog.get(&self.0).await?.as_ref().map(RequestRecord::decode).transpose()
     }
 
     /// Reads the record and tests `preconditions` atomically: a commit closes the write's upload,
@@ -82,20 +116,11 @@ impl RequestKey {
         let result =
             catalog.transact(Transaction::new(preconditions, read()).with_failure(read())).await?;
         Ok(match result.get_entry(0) {
-            Some(entry) => RequestState::Committed(decode_acknowledgment(entry)?),
+            Some(entry) => RequestState::Recorded(RequestRecord::decode(entry)?),
             None if result.succeeded => RequestState::Pending,
             None => RequestState::Refused,
         })
     }
-}
-
-fn decode_acknowledgment(entry: &KeyValue) -> Result<Acknowledgment> {
-    Ok(entry.decode::<RequestRecord>()?.acknowledgment)
-}
-
-/// Reclassifies a transient failure of a write that may have been committed.
-pub(super) fn mark_outcome_unknown(error: Error) -> Error {
-    if error.is_retryable() { Error::commit_unknown(error.message) } else { error }
 }
 
 /// Deletes the expired records of all tables, dropped ones included.
@@ -109,7 +134,7 @@ pub(super) async fn delete_expired_records(catalog: &Catalog, now_ms: u64) -> Re
         range.start = KeyRange::key(&last_entry.key).end;
         let mut expired = Vec::new();
         for entry in page.entries {
-            if entry.decode::<RequestRecord>()?.cluster_time_ms + RETENTION_MS <= now_ms {
+            if RequestRecord::decode(&entry)?.cluster_time_ms + RETENTION_MS <= now_ms {
                 expired.push(entry);
             }
         }
@@ -121,5 +146,15 @@ pub(super) async fn delete_expired_records(catalog: &Catalog, now_ms: u64) -> Re
             let transaction = Transaction::new(compares, deletions);
             catalog.transact(transaction).await?;
         }
+    }
+}
+
+/// Reclassifies the failure of one attempt of a write, when another attempt may commit.
+pub(super) fn mark_outcome_unknown(error: Error) -> Error {
+    match error.code {
+        ErrorCode::CommitUnknown => error,
+        _ => Error::commit_unknown(format!(
+            "the write may be applied; one attempt failed with {error}"
+        )),
     }
 }

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::TryFutureExt;
 use pinrank_catalog::NodeInfo;
 use pinrank_core::api::{Acknowledgment, RowSelector};
-use pinrank_core::{Result, TableId};
+use pinrank_core::{Error, ErrorCode, Result, TableId};
 use pinrank_rpc::{Request, Router};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
@@ -32,7 +33,8 @@ struct ExecuteWrite<const IS_BULK: bool>(Arc<WriteRequest>);
 impl<const IS_BULK: bool> Request for ExecuteWrite<IS_BULK> {
     const METHOD: &'static str = "table.execute_write";
     const IS_BULK: bool = IS_BULK;
-    type Response = Acknowledgment;
+    /// An outer error comes from the transport, and says nothing about the write.
+    type Response = Result<Acknowledgment>;
 }
 
 impl TableWriter {
@@ -41,7 +43,9 @@ impl TableWriter {
         let writer = self.clone();
         router.add(move |ExecuteWrite::<false>(request)| {
             let writer = writer.clone();
-            async move { writer.execute_request(&request).await }
+            // The write continues if its caller disconnects, so that its work is not lost.
+            tokio::spawn(async move { writer.execute_request(&request).await })
+                .map_err(Error::internal)
         });
     }
 
@@ -72,21 +76,27 @@ impl TableWriter {
             _ => return self.execute_request(&request).await,
         };
 
+        // A refusal is returned only when no other execution can still commit.
         let mut remote = Box::pin(self.forward_request(address, request.clone()));
         let mut local = Box::pin(async {
             metrics::FORWARD_FALLBACKS.inc();
-            self.execute_request(&request).await.map_err(mark_outcome_unknown)
+            self.execute_request(&request).await
         });
+        let mut is_hedged = false;
         let hedge = async {
             self.wait_until_slow(address, &request.mutation).await;
+            is_hedged = true;
             local.as_mut().await
         };
         let remote_result = tokio::select! {
-            result = &mut remote => result,
-            result = hedge => return result,
+            result = &mut remote => result.map_err(mark_outcome_unknown).flatten(),
+            result = hedge => return result.map_err(describe_concurrent_failure),
         };
         match remote_result {
-            Err(error) if error.is_retryable() => local.await,
+            Err(error) if error.code == ErrorCode::CommitUnknown => {
+                local.await.map_err(describe_concurrent_failure)
+            }
+            Err(error) if error.is_retryable() || is_hedged => local.await,
             result => result,
         }
     }
@@ -95,7 +105,7 @@ impl TableWriter {
         &self,
         address: &str,
         request: Arc<WriteRequest>,
-    ) -> Result<Acknowledgment> {
+    ) -> Result<Result<Acknowledgment>> {
         let rpc_client = &self.context.rpc_client;
         if count_ids(&request.mutation).is_some_and(|id_count| id_count > MAX_SMALL_WRITE_IDS) {
             return rpc_client.call(address, &ExecuteWrite::<true>(request), FORWARD_TIMEOUT).await;
@@ -124,6 +134,12 @@ impl TableWriter {
             probe_interval = MAX_PROBE_INTERVAL.min(2 * probe_interval);
         }
     }
+}
+
+/// Classifies the failure of one execution while another may be running. Only a request ID that
+/// another write has taken refuses them all.
+fn describe_concurrent_failure(error: Error) -> Error {
+    if error.code == ErrorCode::AlreadyExists { error } else { mark_outcome_unknown(error) }
 }
 
 fn count_ids(mutation: &Mutation) -> Option<usize> {

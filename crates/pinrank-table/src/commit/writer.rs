@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use futures::{Stream, TryStreamExt};
+use futures::Stream;
 use pinrank_catalog::{Membership, Transaction};
 use pinrank_core::api::{
     Acknowledgment, AddColumns, Delete, RestoreVersion, Retention, RowSelector, Update,
@@ -18,9 +18,10 @@ use super::execution::MAX_CONFIRMATION_AGE;
 use super::matches::RowMatches;
 use super::queue::CommitQueues;
 use super::request::WriteRequest;
-use super::request_log::{RequestId, RequestKey, mark_outcome_unknown};
+use super::request_log::{RequestId, RequestKey, RequestRecord, mark_outcome_unknown};
 use super::{Mutation, Preloader, RowSource, metrics};
-use crate::{LogEntry, SnapshotSelector, Tables, stage_rows};
+use crate::fingerprint::Fingerprint;
+use crate::{LogEntry, SnapshotSelector, Tables, fingerprint_rows, stage_rows};
 
 /// Bounds the memory of updates and compactions: each rewrite holds its output segment.
 const MAX_LARGE_REWRITES: usize = 2;
@@ -71,14 +72,20 @@ impl TableWriter {
     ) -> Result<Acknowledgment> {
         let tables = &self.context.tables;
         let request_id = RequestId::new(request_id)?;
-        if let Some(acknowledgment) = self.find_creation(name, &request_id).await? {
-            return discard_batches(batches).await.and(Ok(acknowledgment));
+        let mut fingerprint = hash_definition(&schema);
+        if let Some(record) = self.find_creation(name, &request_id).await? {
+            fingerprint += fingerprint_rows(&schema, batches).await?;
+            return record.acknowledge_repeat(fingerprint);
         }
         let upload = tables.storage().begin_upload().await?;
-        let segments = stage_rows(&upload, &schema, batches).await?.segments;
+        let staged = stage_rows(&upload, &schema, batches).await?;
+        fingerprint += staged.fingerprint;
         let _timer = metrics::COMMIT_SECONDS.with_label_values(&["create"]).start_timer();
-        let entry =
-            LogEntry { schema: Some(schema), added_segments: segments, ..LogEntry::new("create") };
+        let entry = LogEntry {
+            schema: Some(schema),
+            added_segments: staged.segments,
+            ..LogEntry::new("create")
+        };
         let creation = tables.prepare_create(name, retention, entry).await?;
         let snapshot = creation.snapshot();
         let segments = snapshot.list_segments();
@@ -86,8 +93,12 @@ impl TableWriter {
 
         let acknowledgment =
             Acknowledgment { version: 1, sequence: 0, row_count: snapshot.summary.row_count };
-        let record = RequestKey::new(snapshot.id.table_id, &request_id)
-            .put_record(acknowledgment, tables.clock().now_ms());
+        let record = RequestRecord {
+            acknowledgment,
+            cluster_time_ms: tables.clock().now_ms(),
+            fingerprint: Some(fingerprint),
+        };
+        let record = RequestKey::new(snapshot.id.table_id, &request_id).put_record(&record);
         let ticket = upload.create_ticket();
         for ticket in creation.create_ticket().iter().chain([&ticket]) {
             tables.storage().confirm_replicas(ticket, MAX_CONFIRMATION_AGE).await?;
@@ -96,37 +107,36 @@ impl TableWriter {
             [creation.compares(), ticket.compares()].concat(),
             [creation.operations(), ticket.operations(), vec![record]].concat(),
         );
-        if tables
-            .catalog()
-            .transact_idempotent(transaction)
-            .await
-            .map_err(mark_outcome_unknown)?
-            .succeeded
-        {
+        if tables.catalog().transact_idempotent(transaction).await?.succeeded {
             upload.mark_committed();
             tables.publish(creation);
             return Ok(acknowledgment);
         }
-        self.find_creation(name, &request_id).await.map_err(mark_outcome_unknown)?.ok_or_else(|| {
-            Error::conflict(format!("table '{name}' was dropped concurrently, or the upload expired; repeat the write"))
-        })
+        // An earlier attempt of the transaction may have succeeded.
+        match self.find_creation(name, &request_id).await {
+            Ok(Some(record)) => record.acknowledge_repeat(fingerprint),
+            Err(error) if error.code == ErrorCode::AlreadyExists => Err(error),
+            Err(error) => Err(mark_outcome_unknown(error)),
+            Ok(None) => Err(Error::commit_unknown(format!(
+                "table '{name}' was dropped concurrently, or the upload expired; repeat the write"
+            ))),
+        }
     }
 
-    /// Returns the acknowledgment if `request_id` created table `name`, `None` if there is no such
+    /// Returns the record of `request_id` in table `name`, `None` if there is no such
     /// table, and otherwise `ALREADY_EXISTS`.
     async fn find_creation(
         &self,
         name: &str,
         request_id: &RequestId,
-    ) -> Result<Option<Acknowledgment>> {
+    ) -> Result<Option<RequestRecord>> {
         let tables = &self.context.tables;
         let head = match tables.read_head(name).await {
             Err(error) if error.code == ErrorCode::NotFound => return Ok(None),
             result => result?,
         };
-        let recorded = RequestKey::new(head.table_id, request_id)
-            .read_acknowledgment(tables.catalog())
-            .await?;
+        let recorded =
+            RequestKey::new(head.table_id, request_id).read_record(tables.catalog()).await?;
         recorded
             .map(Some)
             .ok_or_else(|| Error::already_exists(format!("table '{name}' already exists")))
@@ -144,10 +154,14 @@ impl TableWriter {
         let request_id = RequestId::new(request_id)?;
         let head = tables.get_head(name).await?;
         let (table_id, schema) = (head.id.table_id, head.schema.clone());
-        if let Some(acknowledgment) =
-            RequestKey::new(table_id, &request_id).read_acknowledgment(tables.catalog()).await?
+        if let Some(record) =
+            RequestKey::new(table_id, &request_id).read_record(tables.catalog()).await?
         {
-            return discard_batches(batches).await.and(Ok(acknowledgment));
+            // A restore may have removed columns since the first write.
+            let first_pin =
+                tables.pin(name, SnapshotSelector::Version(record.acknowledgment.version)).await;
+            let schema = first_pin.map_or(schema, |pin| pin.snapshot().schema.clone());
+            return record.acknowledge_repeat(fingerprint_rows(&schema, batches).await?);
         }
         // The acknowledgment may be that of a concurrent repeat with another upload. So this upload
         // is not marked as committed, and dropping it lets the catalog decide.
@@ -163,13 +177,16 @@ impl TableWriter {
             table_name: name.to_owned(),
             table_id,
             request_id,
+            fingerprint: staged.fingerprint,
             mutation,
         })
         .await
     }
 
     /// Sets columns of the selected rows. Blobs are not copied.
-    pub async fn update(&self, update: Update) -> Result<Acknowledgment> {
+    pub async fn update(&self, mut update: Update) -> Result<Acknowledgment> {
+        // A repeat may list the columns in another order.
+        update.values.sort_keys();
         let selector = RowSelector::from_fields(update.ids, update.filter)?;
         let mutation =
             Mutation::Update { selector, values_json: Value::Object(update.values).to_string() };
@@ -213,6 +230,7 @@ impl TableWriter {
             table_name: name.to_owned(),
             table_id,
             request_id,
+            fingerprint: mutation.hash_parameters(),
             mutation,
         })
         .await
@@ -233,7 +251,17 @@ impl TableWriter {
     }
 }
 
-/// Reads the input of a repeated write to its end, so that the client's send does not fail.
-async fn discard_batches(batches: impl Stream<Item = Result<RecordBatch>>) -> Result<()> {
-    batches.try_for_each(|_| std::future::ready(Ok(()))).await
+/// Hashes what `create_table` declares.
+fn hash_definition(schema: &TableSchema) -> Fingerprint {
+    let mut fingerprint = Fingerprint::default();
+    fingerprint.add_parameter("metric", &schema.metric());
+    for (index, field) in schema.arrow_schema().fields().iter().enumerate() {
+        let roles = [
+            schema.id_column() == index,
+            schema.vector_column() == index,
+            schema.blob_columns().contains(&index),
+        ];
+        fingerprint.add_parameter("column", &(field.name(), field.data_type().to_string(), roles));
+    }
+    fingerprint
 }

@@ -19,7 +19,8 @@ use pinrank_core::api::{
     Acknowledgment, AddColumns, ColumnDefinition, Delete, RestoreVersion, Retention, RowSelector,
     Update,
 };
-use pinrank_core::{BlobHandle, FileRef, Metric, NodeId, Result, TableId, TableSchema};
+use pinrank_core::{BlobHandle, Error, FileRef, Metric, NodeId, Result, TableId, TableSchema};
+use pinrank_rpc::RpcClient;
 use pinrank_storage::{LiveFiles, Storage};
 use pinrank_table::{
     LocalRowSource, Preloader, RowAddress, RowSource, Segment, SegmentRef, Snapshot, TableWriter,
@@ -75,19 +76,22 @@ impl Cluster {
         let source = Arc::new(InstrumentedSource {
             inner: LocalRowSource::new(self.storage.clone()),
             delay_ms: AtomicU64::new(0),
+            failure_interval: AtomicU64::new(0),
+            call_count: AtomicU64::new(0),
             searched_segment_count: AtomicU64::new(0),
             taken_row_count: AtomicU64::new(0),
             preload_started: Notify::new(),
             read_started: Notify::new(),
         });
+        let rpc_client = pinrank_rpc::testing::create_client();
         let writer = TableWriter::new(WriterContext {
             tables: tables.clone(),
             membership: Membership::join(self.catalog.clone(), info).await.unwrap(),
-            rpc_client: pinrank_rpc::testing::create_client(),
+            rpc_client: rpc_client.clone(),
             row_source: source.clone(),
             preloader: source.clone(),
         });
-        Node { writer, tables, source, faults }
+        Node { writer, tables, source, faults, rpc_client }
     }
 
     pub async fn get_head(&self) -> Arc<Snapshot> {
@@ -162,6 +166,7 @@ pub struct Node {
     pub tables: Tables,
     pub source: Arc<InstrumentedSource>,
     pub faults: FaultInjector,
+    pub rpc_client: RpcClient,
 }
 
 impl Node {
@@ -269,6 +274,9 @@ async fn run_until_notified<F: Future>(write: F, event: &Notify) -> Pin<Box<F>> 
 pub struct InstrumentedSource {
     inner: LocalRowSource,
     pub delay_ms: AtomicU64,
+    /// One call in this many fails with an error that is not retryable. With 0, none does.
+    pub failure_interval: AtomicU64,
+    call_count: AtomicU64,
     pub searched_segment_count: AtomicU64,
     pub taken_row_count: AtomicU64,
     preload_started: Notify,
@@ -276,13 +284,18 @@ pub struct InstrumentedSource {
 }
 
 impl InstrumentedSource {
-    async fn record_call(&self, counter: &AtomicU64, count: usize) {
+    async fn record_call(&self, counter: &AtomicU64, count: usize) -> Result<()> {
         counter.fetch_add(count as u64, Ordering::Relaxed);
         self.read_started.notify_waiters();
         let delay_ms = self.delay_ms.load(Ordering::Relaxed);
         if delay_ms > 0 {
             sleep(Duration::from_millis(delay_ms)).await;
         }
+        let call_count = self.call_count.fetch_add(1, Ordering::Relaxed) + 1;
+        if call_count.is_multiple_of(self.failure_interval.load(Ordering::Relaxed)) {
+            return Err(Error::data_corrupted("an injected read failure"));
+        }
+        Ok(())
     }
 }
 
@@ -294,7 +307,7 @@ impl RowSource for InstrumentedSource {
         segments: &[SegmentRef],
         selector: &RowSelector,
     ) -> Result<Vec<RoaringBitmap>> {
-        self.record_call(&self.searched_segment_count, segments.len()).await;
+        self.record_call(&self.searched_segment_count, segments.len()).await?;
         self.inner.find_rows(snapshot, segments, selector).await
     }
 
@@ -304,7 +317,7 @@ impl RowSource for InstrumentedSource {
         addresses: &[RowAddress],
         columns: &[usize],
     ) -> Result<RecordBatch> {
-        self.record_call(&self.taken_row_count, addresses.len()).await;
+        self.record_call(&self.taken_row_count, addresses.len()).await?;
         self.inner.take_rows(snapshot, addresses, columns).await
     }
 }

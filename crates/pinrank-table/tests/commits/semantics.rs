@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::join_all;
-use futures::stream;
+use futures::{StreamExt, stream};
 use pinrank_core::api::{Acknowledgment, Delete, Update};
 use pinrank_core::{Error, ErrorCode};
 use serde_json::{from_value, json};
@@ -62,7 +62,8 @@ async fn writes_that_change_nothing_create_no_version() {
 async fn repeated_request_ids_return_the_first_acknowledgment() {
     let cluster = Cluster::start().await;
     let (node, other_node) = (cluster.add_node(0).await, cluster.add_node(0).await);
-    let created = node.create_table(&create_rows(0..3, 0), Some("create")).await.unwrap();
+    let rows = create_rows(0..3, 0);
+    let created = node.create_table(&rows, Some("create")).await.unwrap();
     let writes = [
         Write::Delete(select_ids([5])),
         Write::Upsert(create_rows(4..8, 1)),
@@ -74,7 +75,7 @@ async fn repeated_request_ids_return_the_first_acknowledgment() {
     }
     let extended = node.add_column("note", "Utf8", Some("extend")).await.unwrap();
 
-    assert_eq!(other_node.create_table(&Rows::new(), Some("create")).await, Ok(created));
+    assert_eq!(other_node.create_table(&rows, Some("create")).await, Ok(created));
     assert_eq!(other_node.add_column("note", "Utf8", Some("extend")).await, Ok(extended));
     for (index, write) in writes.iter().enumerate() {
         assert_eq!(
@@ -83,6 +84,76 @@ async fn repeated_request_ids_return_the_first_acknowledgment() {
         );
     }
     assert_eq!(cluster.get_head().await.id.version, extended.version);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_id_is_refused_for_every_other_write() {
+    let cluster = Cluster::start().await;
+    let node = cluster.add_node(0).await;
+    let rows = create_rows(0..3, 0);
+    node.create_table(&rows, Some("create")).await.unwrap();
+    let mut relabelled_rows = rows.clone();
+    relabelled_rows.get_mut(&2).unwrap().label = 1;
+    let writes = [
+        Write::Upsert(rows.clone()),
+        Write::Upsert(relabelled_rows.clone()),
+        Write::Upsert(Rows::new()),
+        Write::SetLabel(select_ids([1]), 1),
+        Write::SetLabel(select_ids([1]), 2),
+        Write::SetLabel(select_ids([2]), 2),
+        Write::Delete(select_ids([1])),
+        Write::Delete(Selector::Label(1)),
+        Write::Delete(Selector::Label(2)),
+        Write::Restore(1),
+        Write::Restore(2),
+    ];
+    cluster.tables.set_retention(TABLE, Some(100), None).await.unwrap();
+    for (index, write) in writes.iter().enumerate() {
+        node.try_commit(write, Some(&index.to_string())).await.unwrap();
+    }
+    let version = node.add_column("note", "Utf8", Some("extend")).await.unwrap().version;
+
+    let mut results = vec![
+        node.create_table(&relabelled_rows, Some("create")).await,
+        node.create_table(&rows, Some("0")).await,
+        node.try_commit(&writes[0], Some("create")).await,
+        node.add_column("note", "Int64", Some("extend")).await,
+    ];
+    for (index, write) in writes.iter().enumerate() {
+        for other_index in (0..writes.len()).filter(|&other_index| other_index != index) {
+            results.push(node.try_commit(write, Some(&other_index.to_string())).await);
+        }
+    }
+    for result in results {
+        assert_eq!(result.unwrap_err().code, ErrorCode::AlreadyExists);
+    }
+    assert_eq!(cluster.get_head().await.id.version, version);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeat_may_order_and_batch_its_rows_and_columns_differently() {
+    let (_cluster, node) = Cluster::start_with_table(&Rows::new()).await;
+    let batch = create_batch(&create_rows(0..10, 0));
+    let upsert = |batches: Vec<_>| {
+        node.writer.upsert(TABLE, stream::iter(batches).map(Ok), Some("load".to_owned()))
+    };
+    let first = upsert(vec![batch.clone()]).await.unwrap();
+    let reordered = batch.project(&[4, 3, 2, 1, 0]).unwrap();
+    let slices = [(7, 3), (0, 0), (0, 7)].map(|(offset, length)| reordered.slice(offset, length));
+    assert_eq!(upsert(slices.into()).await, Ok(first));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_record_of_format_version_1_accepts_its_repeat() {
+    let (cluster, node) = Cluster::start_with_table(&create_rows(0..3, 0)).await;
+    let key = format!("requests/{}/old", cluster.get_head().await.id.table_id);
+    // The format version, the acknowledgment's three fields, and the cluster time.
+    cluster.catalog.put(&key, vec![1, 7, 2, 3, 100]).await.unwrap();
+    for write in [Write::Delete(select_ids([1])), Write::Upsert(create_rows([1], 1))] {
+        let repeat = node.try_commit(&write, Some("old")).await.unwrap();
+        assert_eq!((repeat.version, repeat.sequence, repeat.row_count), (7, 2, 3));
+    }
+    assert_eq!(cluster.get_head().await.id.version, 1);
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,26 +1,31 @@
-//! Random concurrent writes on several nodes, with compaction, garbage collection and catalog
-//! faults, checked against the sequential model.
+//! Random concurrent writes on several nodes, with compaction, garbage collection, catalog faults,
+//! failed reads and reused request IDs, checked against the sequential model. With odd seeds, the
+//! nodes forward their writes to one that stalls at times.
 
 use std::cell::Cell;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::join_all;
 use pinrank_catalog::FaultConfig;
 use pinrank_core::api::Acknowledgment;
-use pinrank_core::{ErrorCode, Result};
+use pinrank_core::{Error, ErrorCode, Result};
+use pinrank_rpc::Router;
 use pinrank_table::SnapshotSelector;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use tokio::time::sleep;
 
-use crate::harness::{Cluster, Node, TABLE, create_rows};
+use crate::harness::{COORDINATOR_ROLE, Cluster, Node, TABLE, create_rows};
 use crate::model::{Rows, Selector, Write, get_rows_at, replay_history};
 
 const NODE_COUNT: u64 = 3;
 const CLIENT_COUNT: u64 = 10;
 const WRITES_PER_CLIENT: usize = 20;
 const MAX_LATE_DELAY: Duration = Duration::from_secs(5);
+const COORDINATOR_ADDRESS: &str = "coordinator";
 
 fn generate_write(rng: &mut StdRng, recent_version: u64) -> Write {
     let ids = Vec::from_iter((0..rng.random_range(1..12)).map(|_| rng.random_range(0..40)));
@@ -56,6 +61,29 @@ async fn send_write(
     results.swap_remove(0)
 }
 
+/// Injected read failures are `DATA_CORRUPTED`.
+fn is_transient(error: &Error) -> bool {
+    error.is_retryable() || error.code == ErrorCode::DataCorrupted
+}
+
+/// Sends a write that no client generates, under the ID of an acknowledged one.
+async fn reuse_request_id(nodes: &[Node], rng: &mut StdRng, request_id: &str) {
+    let write = match rng.random() {
+        true => Write::Upsert(create_rows([0], 0)),
+        false => Write::Delete(Selector::Ids((0..40).collect())),
+    };
+    let error = send_write(nodes, rng, &write, request_id).await.unwrap_err();
+    assert!(error.code == ErrorCode::AlreadyExists || error.is_retryable(), "{error}");
+}
+
+/// Adds the table's coordinator. The other nodes call its routes in this process.
+async fn add_coordinator(cluster: &Cluster, seed: u64) -> (Node, Arc<Router>) {
+    let node = cluster.add_node_with_roles(seed, COORDINATOR_ROLE, COORDINATOR_ADDRESS).await;
+    let mut router = Router::new();
+    node.writer.add_routes(&mut router);
+    (node, Arc::new(router))
+}
+
 /// Repeats each write until its outcome is known. `last_version` is the newest version that any
 /// client has seen acknowledged.
 async fn run_client(
@@ -77,16 +105,19 @@ async fn run_client(
                         "{write:?} is ordered before its start"
                     );
                     last_version.update(|version| version.max(acknowledgment.version));
+                    if rng.random_ratio(1, 10) {
+                        reuse_request_id(nodes, &mut rng, &format!("{seed}/{index}")).await;
+                    }
                     break history.push((acknowledgment, write));
                 }
                 Err(error) if error.code == ErrorCode::CommitUnknown => is_outcome_unknown = true,
-                Err(error) if error.is_retryable() && is_outcome_unknown => {}
+                Err(error) if is_transient(&error) && is_outcome_unknown => {}
                 // Any other error promises that nothing was committed, so the model omits the write.
                 Err(error) => {
                     let has_expired = matches!(write, Write::Restore(_))
                         && error.code == ErrorCode::SnapshotExpired;
                     break assert!(
-                        error.is_retryable() || has_expired,
+                        is_transient(&error) || has_expired,
                         "{write:?} failed with {error}"
                     );
                 }
@@ -99,10 +130,20 @@ async fn run_client(
 
 async fn run_simulation(seed: u64, fault_probability: f64) {
     let (cluster, _) = Cluster::start_with_table(&Rows::new()).await;
+    let coordinator = match seed % 2 {
+        1 => Some(add_coordinator(&cluster, seed).await),
+        _ => None,
+    };
     let nodes =
         join_all((0..NODE_COUNT).map(|index| cluster.add_node(seed * NODE_COUNT + index))).await;
     for (index, node) in nodes.iter().enumerate() {
-        node.source.delay_ms.store(8 * index as u64, std::sync::atomic::Ordering::Relaxed);
+        node.source.delay_ms.store(8 * index as u64, Ordering::Relaxed);
+        node.source.failure_interval.store(40, Ordering::Relaxed);
+        if let Some((_, router)) = &coordinator {
+            // This node reads rows only when it also executes a forwarded write.
+            node.source.failure_interval.store(3, Ordering::Relaxed);
+            node.rpc_client.set_local_router(COORDINATOR_ADDRESS, router);
+        }
         node.faults.set_config(FaultConfig {
             max_delay: Duration::from_millis(4),
             lost_request_probability: fault_probability,
@@ -127,7 +168,18 @@ async fn run_simulation(seed: u64, fault_probability: f64) {
             let compaction = node.writer.compact(TABLE, rng.random()).await.map(drop);
             let collection = node.tables.collect_garbage(TABLE).await.map(drop);
             for error in [compaction, collection].into_iter().filter_map(Result::err) {
-                assert!(error.is_retryable(), "maintenance failed with {error}");
+                assert!(is_transient(&error), "maintenance failed with {error}");
+            }
+            sleep(Duration::from_millis(rng.random_range(50..500))).await;
+        }
+    };
+    let stall_coordinator = async {
+        let mut rng = StdRng::seed_from_u64(seed);
+        while let Some((node, _)) = &coordinator {
+            let delay_ms = if is_running.get() && rng.random() { 300 } else { 0 };
+            node.source.delay_ms.store(delay_ms, Ordering::Relaxed);
+            if !is_running.get() {
+                break;
             }
             sleep(Duration::from_millis(rng.random_range(50..500))).await;
         }
@@ -144,8 +196,12 @@ async fn run_simulation(seed: u64, fault_probability: f64) {
         }
         observations
     };
-    let (history, observations, _) =
-        tokio::join!(run_clients, observe_versions, join_all(nodes.iter().map(&maintain_table)));
+    let (history, observations, (), _) = tokio::join!(
+        run_clients,
+        observe_versions,
+        stall_coordinator,
+        join_all(nodes.iter().map(&maintain_table))
+    );
 
     assert!(
         history.len() > CLIENT_COUNT as usize * WRITES_PER_CLIENT * 3 / 4,

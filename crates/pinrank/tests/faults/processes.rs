@@ -60,7 +60,9 @@ async fn commits_leases_and_request_ids_survive_killing_every_process() -> Resul
 
     let cluster = start_cluster(directory.path(), 3).await?;
     let client = cluster.connect().await?;
-    assert_eq!(client.call_action(&create_delete("id >= 0")).await?, acknowledgment);
+    assert_eq!(client.call_action(&create_delete("id < 100")).await?, acknowledgment);
+    let reuse_error = client.call_action(&create_delete("id >= 0")).await.unwrap_err();
+    assert_eq!(reuse_error.code, ErrorCode::AlreadyExists);
     assert_eq!(read_all_rows(client.open_table(table.name()).await?.scan()).await?.num_rows(), 900);
     let leased_rows = read_all_rows(client.open_snapshot(snapshot.lease()).await?.scan()).await?;
     assert!(leased_rows.columns() == expected_rows.columns());

@@ -24,7 +24,8 @@ const LEASED_SEARCH: usize = 7;
 const SEARCH_AFTER_RELEASE: usize = 9;
 const UNKNOWN_WRITE: usize = 10;
 const PROBE: usize = 11;
-const FINAL_SCAN: usize = 12;
+const RESOLVED_WRITE: usize = 12;
+const FINAL_SCAN: usize = 13;
 
 fn create_valid_history() -> Vec<Operation> {
     let rows = (0..30).map(|id| Row { id, category: id % 3, upserted_by: 0, written_by: 0 });
@@ -77,7 +78,8 @@ fn create_valid_history() -> Vec<Operation> {
         (Call::Release(LEASE), None),
         (refused_search, Some(Error::lease_lost(""))),
         (write(3, None), Some(Error::commit_unknown(""))),
-        (Call::Probe { request_id: 3, acknowledgment: acknowledge(3) }, None),
+        (Call::Probe { request_id: 3, acknowledgment: None }, Some(Error::already_exists(""))),
+        (write(3, acknowledge(3)), None),
         (read(Target::Final, 4, &Query { search: None, ..search }), None),
     ];
     let start_times = (0..).step_by(2).map(Duration::from_secs);
@@ -236,9 +238,22 @@ fn detects_a_repeated_refused_or_unresolved_write() {
     });
     // In both cases the final scan lacks a row that no known commit deleted.
     assert_violations(&[Durability], |history| {
-        get_acknowledgment(&mut history[PROBE]).row_count = 0
+        acknowledge_probe(history);
+        history.remove(RESOLVED_WRITE);
     });
-    assert_violations(&[Durability, WriteOutcome], |history| _ = history.remove(PROBE));
+    assert_violations(&[Durability, WriteOutcome], |history| _ = history.remove(RESOLVED_WRITE));
+}
+
+#[test]
+fn detects_a_request_id_that_acknowledges_two_different_writes() {
+    assert_violations(&[WriteOutcome], |history| acknowledge_probe(history));
+}
+
+/// Gives the probe the acknowledgment of the write whose request ID it uses.
+fn acknowledge_probe(history: &mut [Operation]) {
+    let acknowledgment = Some(*get_acknowledgment(&mut history[RESOLVED_WRITE]));
+    (history[PROBE].call, history[PROBE].error) =
+        (Call::Probe { request_id: 3, acknowledgment }, None);
 }
 
 #[test]

@@ -74,23 +74,29 @@ impl<'a> Checker<'a> {
         let writes = || attempts.iter().filter(|attempt| attempt.mutation.is_some());
         let (first_attempt, mutation) =
             writes().find_map(|write| Some((write.operation, write.mutation?)))?;
-        let acknowledgments =
-            attempts.iter().filter_map(|attempt| attempt.acknowledgment).dedup().collect_vec();
-        if acknowledgments.len() != 1 {
-            let message = format!(
-                "request {request_id} must have exactly one outcome, but has {acknowledgments:?}"
-            );
+        // A probe is another write, so it and the write exclude each other.
+        let outcomes = attempts
+            .iter()
+            .filter_map(|attempt| Some((attempt.mutation.is_some(), attempt.acknowledgment?)));
+        let outcomes = outcomes.dedup().collect_vec();
+        if outcomes.len() != 1 {
+            let message =
+                format!("request {request_id} must have exactly one outcome, but has {outcomes:?}");
             self.report_violation(WriteOutcome, first_attempt, message);
         }
-        let acknowledgment = *acknowledgments.first()?;
-        if writes().all(|write| write.acknowledgment.is_none()) {
-            // Either the probe committed in place of the write, or the write matched no row.
-            if acknowledgment.row_count == 0 {
-                return None;
-            }
-            let is_unknown =
-                |code| matches!(code, Some(ErrorCode::CommitUnknown | ErrorCode::DeadlineExceeded));
-            if !writes().any(|write| is_unknown(write.operation.error_code())) {
+        let &(_, acknowledgment) = outcomes.iter().find(|(is_write, _)| *is_write)?;
+        // A refused probe proves that one of the attempts that began before its reply committed.
+        let mut refused_probes = attempts.iter().filter(|attempt| {
+            attempt.mutation.is_none()
+                && attempt.operation.error_code() == Some(ErrorCode::AlreadyExists)
+        });
+        if let Some(probe) = refused_probes.next() {
+            let may_commit = |code| {
+                matches!(code, None | Some(ErrorCode::CommitUnknown | ErrorCode::DeadlineExceeded))
+            };
+            let mut earlier_writes =
+                writes().filter(|write| write.operation.start_time < probe.operation.end_time);
+            if !earlier_writes.any(|write| may_commit(write.operation.error_code())) {
                 let message = format!(
                     "request {request_id} was refused, but committed as {acknowledgment:?}"
                 );

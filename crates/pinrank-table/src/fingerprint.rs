@@ -1,0 +1,180 @@
+//! Hashes of writes, which tell a repeat from another write with the same request ID.
+//!
+//! Request records store them, so a change of these functions refuses repeats across an upgrade.
+
+use std::ops::{AddAssign, Range};
+
+use arrow::array::{Array, ArrayRef, AsArray, OffsetSizeTrait};
+use arrow::buffer::OffsetBuffer;
+use arrow::datatypes::{DataType, ToByteSlice};
+use crc_fast::CrcAlgorithm;
+use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_64;
+
+/// From this length on, the hardware's CRC is faster than the portable XXH3.
+const MIN_CRC_BYTES: usize = 1024;
+const NULL_HASH: u64 = 0;
+
+/// The hash of a set of named values. It is a sum, so it does not depend on their order or on how
+/// they are grouped. It detects mistakes, and does not resist an attacker.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Fingerprint(u64);
+
+impl Fingerprint {
+    /// Adds the request parameter `name`.
+    pub fn add_parameter(&mut self, name: &str, value: &impl Serialize) {
+        let bytes = postcard::to_extend(&("parameter", name, value), Vec::new());
+        *self += Self(XxHash3_64::oneshot(&bytes.expect("parameters are serializable")));
+    }
+
+    /// Adds the values of column `name` in the rows `ids`. They must have the column's type.
+    pub fn add_column(&mut self, name: &str, ids: &[i64], values: &ArrayRef) {
+        let name_hash = hash_bytes(name.as_bytes());
+        for (&id, value_hash) in ids.iter().zip(hash_values(values)) {
+            *self += Self(XxHash3_64::oneshot([name_hash, id as u64, value_hash].to_byte_slice()));
+        }
+    }
+}
+
+impl AddAssign for Fingerprint {
+    fn add_assign(&mut self, other: Self) {
+        self.0 = self.0.wrapping_add(other.0);
+    }
+}
+
+fn hash_bytes(bytes: impl AsRef<[u8]>) -> u64 {
+    match bytes.as_ref() {
+        bytes if bytes.len() < MIN_CRC_BYTES => XxHash3_64::oneshot(bytes),
+        bytes => crc_fast::checksum(CrcAlgorithm::Crc64Nvme, bytes),
+    }
+}
+
+/// Hashes each value of `array`, whatever its offset and whatever its null slots contain.
+fn hash_values(array: &dyn Array) -> Vec<u64> {
+    fn hash_each<T: AsRef<[u8]>>(values: impl IntoIterator<Item = Option<T>>) -> Vec<u64> {
+        values.into_iter().map(|value| value.map_or(NULL_HASH, hash_bytes)).collect()
+    }
+    let mut hashes = match array.data_type() {
+        DataType::Boolean => hash_each(array.as_boolean().iter().map(|bit| Some([bit? as u8]))),
+        DataType::Utf8 => hash_each(array.as_string::<i32>()),
+        DataType::LargeUtf8 => hash_each(array.as_string::<i64>()),
+        DataType::Binary => hash_each(array.as_binary::<i32>()),
+        DataType::LargeBinary => hash_each(array.as_binary::<i64>()),
+        DataType::FixedSizeBinary(_) => hash_each(array.as_fixed_size_binary()),
+        DataType::List(_) => {
+            hash_offset_lists(array.as_list::<i32>().values(), array.as_list::<i32>().offsets())
+        }
+        DataType::LargeList(_) => {
+            hash_offset_lists(array.as_list::<i64>().values(), array.as_list::<i64>().offsets())
+        }
+        DataType::Map(..) => hash_offset_lists(array.as_map().entries(), array.as_map().offsets()),
+        &DataType::FixedSizeList(_, size) => {
+            let ranges = (0..array.len()).map(|row| row * size as usize..(row + 1) * size as usize);
+            hash_lists(array.as_fixed_size_list().values(), ranges)
+        }
+        DataType::Struct(_) => {
+            let fields = array.as_struct().columns().iter().map(|field| hash_values(field));
+            fields.fold(vec![NULL_HASH; array.len()], |hashes, field_hashes| {
+                let pairs = hashes.into_iter().zip(field_hashes);
+                pairs.map(|(left, right)| hash_bytes([left, right].to_byte_slice())).collect()
+            })
+        }
+        _ => hash_primitive_runs(array, (0..array.len()).map(|row| row..row + 1)),
+    };
+    for (hash, is_valid) in hashes.iter_mut().zip(array.nulls().into_iter().flatten()) {
+        if !is_valid {
+            *hash = NULL_HASH;
+        }
+    }
+    hashes
+}
+
+fn hash_offset_lists<O: OffsetSizeTrait>(items: &dyn Array, offsets: &OffsetBuffer<O>) -> Vec<u64> {
+    let (start, end) = (offsets[0].as_usize(), offsets[offsets.len() - 1].as_usize());
+    let ranges =
+        offsets.windows(2).map(|pair| pair[0].as_usize() - start..pair[1].as_usize() - start);
+    hash_lists(&items.slice(start, end - start), ranges)
+}
+
+/// A list of primitives without a null, such as a vector, is hashed in one call.
+fn hash_lists(items: &dyn Array, ranges: impl Iterator<Item = Range<usize>> + Clone) -> Vec<u64> {
+    let is_primitive = items.data_type().is_primitive();
+    let mut hashes = match is_primitive {
+        true => hash_primitive_runs(items, ranges.clone()),
+        false => ranges.clone().map(|_| NULL_HASH).collect(),
+    };
+    if !is_primitive || items.null_count() > 0 {
+        let item_hashes = hash_values(items);
+        for (hash, range) in hashes.iter_mut().zip(ranges) {
+            if !is_primitive || range.clone().any(|index| items.is_null(index)) {
+                *hash = hash_bytes(item_hashes[range].to_byte_slice());
+            }
+        }
+    }
+    hashes
+}
+
+fn hash_primitive_runs(array: &dyn Array, ranges: impl Iterator<Item = Range<usize>>) -> Vec<u64> {
+    let width =
+        array.data_type().primitive_width().expect("other stored types are matched earlier");
+    let data = array.to_data();
+    let bytes = &data.buffers()[0][data.offset() * width..];
+    ranges.map(|range| hash_bytes(&bytes[range.start * width..range.end * width])).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+    use std::sync::Arc;
+
+    use arrow::datatypes::{Field, Schema};
+    use arrow::json::ReaderBuilder;
+
+    use super::*;
+
+    fn parse_values(data_type: DataType, values: &[&str]) -> ArrayRef {
+        let schema = Arc::new(Schema::new(vec![Field::new("value", data_type, true)]));
+        let text = String::from_iter(values.iter().map(|value| format!(r#"{{"value": {value}}}"#)));
+        let mut reader = ReaderBuilder::new(schema).build(text.as_bytes()).unwrap();
+        reader.next().unwrap().unwrap().column(0).clone()
+    }
+
+    #[test]
+    fn a_value_has_one_hash_in_every_batch_and_no_other_value_has_it() {
+        let create_field = |name, data_type| Field::new(name, data_type, true);
+        let pair = vec![create_field("a", DataType::Int32), create_field("b", DataType::Int32)];
+        let (key, value) =
+            (Field::new("key", DataType::Utf8, false), create_field("value", DataType::Int8));
+        let map = Field::new_map("map", "entries", key, value, false, true);
+        let long_texts = ["a", "b"].map(|last| format!(r#""{}{last}""#, "a".repeat(MIN_CRC_BYTES)));
+        let cases: [(DataType, &[&str]); _] = [
+            (DataType::Boolean, &["null", "true", "false"]),
+            (DataType::Float64, &["0.0", "null", "-0.0", "1.5"]),
+            (DataType::Utf8, &[r#""""#, "null", &long_texts[0], &long_texts[1]]),
+            (
+                DataType::new_list(DataType::Int16, true),
+                &["[1]", "[]", "null", "[0]", "[null]", "[1, 0]"],
+            ),
+            (
+                DataType::new_large_list(DataType::Utf8, true),
+                &[r#"["a", "b"]"#, r#"["ab"]"#, "[]", "null"],
+            ),
+            (
+                DataType::new_fixed_size_list(DataType::Float32, 2, true),
+                &["[1, 0]", "null", "[0, 1]", "[1, null]"],
+            ),
+            (DataType::Struct(pair.into()), &[r#"{"a": 1}"#, r#"{"b": 1}"#, "{}", "null"]),
+            (map.data_type().clone(), &[r#"{"a": 1}"#, r#"{"a": 2}"#, r#"{"b": 1}"#, "{}", "null"]),
+        ];
+        for (data_type, values) in cases {
+            let array = parse_values(data_type.clone(), values);
+            let hashes = hash_values(&array);
+            assert_eq!(HashSet::<_>::from_iter(&hashes).len(), values.len(), "{data_type}");
+            for (index, hash) in hashes.into_iter().enumerate() {
+                assert_eq!(hash_values(&array.slice(index, 1)), [hash], "{data_type}");
+                let alone = parse_values(data_type.clone(), &values[index..=index]);
+                assert_eq!(hash_values(&alone), [hash], "{data_type}");
+            }
+        }
+    }
+}
