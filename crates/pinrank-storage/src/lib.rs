@@ -10,6 +10,7 @@ mod context;
 mod controller;
 mod disk;
 mod metrics;
+mod pending;
 mod placement;
 mod protocol;
 mod read;
@@ -23,8 +24,11 @@ mod worker;
 
 pub use config::{StorageConfig, StoreLocation};
 pub use contents::{FileContents, FileContentsBuilder};
-pub use controller::LiveFiles;
-pub use status::{DeletionReport, OfflineNode, ReplicationStatus, StorageStatus, WorkerStatus};
+pub use controller::{LiveFileListing, LiveFiles};
+pub use disk::UploadKind;
+pub use status::{
+    DeletionReport, OfflineNode, ReplicationStatus, StorageStatus, UnreadableFile, WorkerStatus,
+};
 pub use storage::Storage;
 pub use store::create_s3_client;
 pub use upload::{Upload, UploadTicket};

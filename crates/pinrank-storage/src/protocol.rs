@@ -9,11 +9,11 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::ReplicationStatus;
-use crate::disk::DiskUsage;
+use crate::disk::{DiskUsage, UploadKind};
 use crate::placement::Epoch;
+use crate::status::RoundReport;
 
-/// Files up to this size travel in one call and may use a disk's reserve. Larger files each get
+/// Files up to this size travel in one call. Larger files each get
 /// their own connection, so that small files never queue behind them.
 pub(crate) const SMALL_FILE_BYTES: u64 = 256 << 10;
 
@@ -43,7 +43,8 @@ define_requests! {
     ListBlobs: "storage.list_blobs" => Vec<BlobHandle>;
     ListOpenUploads: "storage.list_open_uploads" => Vec<UploadId>;
     ScheduleRound: "storage.schedule_round" => ();
-    AwaitRound: "storage.await_round" => Option<ReplicationStatus>;
+    AwaitRound: "storage.await_round" => Option<RoundReport>;
+    GetLastRound: "storage.get_last_round" => Option<RoundReport>;
 }
 
 /// Stores the payload durably.
@@ -54,6 +55,7 @@ pub(crate) struct WriteReplica {
     /// The epoch of the file's group in the writer's placement map.
     pub epoch: Epoch,
     pub file: FileRef,
+    pub kind: UploadKind,
 }
 
 /// Returns unverified bytes of a worker's file as the payload.
@@ -125,6 +127,10 @@ pub(crate) struct ScheduleRound;
 /// Asks the controller for a reconciliation round and for its result.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct AwaitRound;
+
+/// Asks the controller for the result of its last round.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct GetLastRound;
 
 /// Sends one length-prefixed message of [`WRITE_SERVICE`].
 pub(crate) async fn send_message(stream: &mut Stream, message: &impl Serialize) -> Result<()> {

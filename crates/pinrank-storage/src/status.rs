@@ -1,6 +1,6 @@
 //! Reports for operators.
 
-use pinrank_core::NodeId;
+use pinrank_core::{FileId, NodeId};
 use serde::{Deserialize, Serialize};
 
 /// The state of the cluster's files.
@@ -15,6 +15,27 @@ pub struct StorageStatus {
     pub is_replicated: bool,
     /// The state of the replicas. `None` with a store, or while the controller is unreachable.
     pub replication: Option<ReplicationStatus>,
+    /// The files that the controller cannot read although they reference other files.
+    pub unreadable_files: Vec<UnreadableFile>,
+}
+
+/// A pack list, checkpoint or log entry that cannot be read. The files that it references are
+/// unknown, so no orphan is deleted until it is repaired or has become garbage.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct UnreadableFile {
+    /// The name of its table.
+    pub table: String,
+    /// The file.
+    pub file_id: FileId,
+    /// Why the read failed.
+    pub error: String,
+}
+
+/// The result of a reconciliation round.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct RoundReport {
+    pub replication: ReplicationStatus,
+    pub unreadable_files: Vec<UnreadableFile>,
 }
 
 /// The result of comparing every worker's disk with the live files.
@@ -32,11 +53,13 @@ pub struct ReplicationStatus {
     pub under_replicated_file_count: u64,
     /// Files with no intact copy on an online worker.
     pub unavailable_file_count: u64,
+    /// The IDs of up to 16 of those files.
+    pub unavailable_file_ids: Vec<FileId>,
     /// The number of placement groups.
     pub group_count: usize,
     /// Groups whose members are being changed.
     pub moving_group_count: usize,
-    /// Every worker in the placement map.
+    /// Every worker in the placement map, except the drained ones that are offline and empty.
     pub workers: Vec<WorkerStatus>,
 }
 

@@ -12,6 +12,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use crate::context::Context;
+use crate::pending::{self, PendingDeletion};
 use crate::placement::Placement;
 use crate::store::Store;
 use crate::worker::Worker;
@@ -172,13 +173,26 @@ impl Storage {
         Ok(DeletionReport { offline_nodes, ..report })
     }
 
+    /// Returns the operation that records garbage whose file IDs are unknown. The controller finds
+    /// the files as orphans, and until then `cause` is a deletion blocker.
+    pub fn create_orphan_record(&self, cause: &str) -> Operation {
+        PendingDeletion::Orphans.create_record(cause)
+    }
+
+    /// Applies all tombstones, and describes what may still keep bytes that are not live: open
+    /// uploads, orphans, noncurrent object versions and offline disks.
+    pub async fn list_deletion_blockers(&self) -> Result<Vec<String>> {
+        pending::list_blockers(&self.context).await
+    }
+
     /// Has the controller compare every disk with the live files, and returns the result.
     pub async fn get_status(&self) -> Result<StorageStatus> {
         Ok(controller::get_status(&self.context).await)
     }
 
     /// Starts moving all groups off a worker; [`StorageStatus::is_replicated`] is false until they
-    /// have moved. For an offline worker, it declares that the disk will not return.
+    /// have moved. For an offline worker, it declares that the disk is destroyed. The worker stays
+    /// drained until [`Self::cancel_drain`], also if it restarts or returns.
     pub async fn drain_node(&self, node_id: NodeId) -> Result<()> {
         placement::set_draining(&self.context, node_id, true).await
     }

@@ -2,19 +2,21 @@
 //!
 //! A tombstone is removed as soon as it has been applied to the reachable disks. Each unreachable
 //! worker gets one marker instead, however many tombstones it misses. When it returns, the
-//! controller finds its dead files as orphans and then removes the marker.
+//! controller finds its dead files as orphans and then removes the marker. Otherwise the marker
+//! stays until the operator discards the worker.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::{StreamExt, future, stream};
 use pinrank_catalog::{
-    Catalog, Compare, KeyRange, KeyValue, MAX_TRANSACTION_OPERATIONS, Operation, RangeQuery,
-    Revision, Transaction, encode_value,
+    Catalog, KeyRange, KeyValue, MAX_TRANSACTION_OPERATIONS, Operation, RangeQuery, Revision,
+    Transaction, encode_value,
 };
-use pinrank_core::{FileId, FileRef, NodeId, Result};
+use pinrank_core::{Error, FileId, FileRef, NodeId, Result};
 
 use crate::context::{Context, FAN_OUT_CONCURRENCY};
+use crate::pending::{PendingDeletion, remove_key_if_unchanged};
 use crate::placement::PlacementMap;
 use crate::protocol::DeleteFiles;
 use crate::{DeletionReport, OfflineNode, controller};
@@ -77,6 +79,11 @@ async fn delete_files(context: &Context, files: &[FileRef]) -> Result<()> {
     if let Some(store) = &context.store {
         // The store is first, so that no cache can be refilled.
         store.delete_files(all_file_ids.clone()).await?;
+        if let Some(versions) = &store.versions
+            && let Err(error) = versions.delete_file_versions(&all_file_ids).await
+        {
+            record_remaining_versions(context, &error).await?;
+        }
         deletions.extend(map.workers.keys().map(|&worker| (worker, None)));
         deletions.extend(
             context.get_nodes().iter().filter(|node| node.roles.fetch).map(|node| (node.id, None)),
@@ -101,6 +108,17 @@ async fn delete_files(context: &Context, files: &[FileRef]) -> Result<()> {
     write_markers(context, &map, unconfirmed_workers).await
 }
 
+/// Records that the bucket may keep versions of deleted files. The controller retries.
+pub(crate) async fn record_remaining_versions(context: &Context, error: &Error) -> Result<()> {
+    let cause = format!(
+        "store {} may keep noncurrent versions of deleted files; their deletion needs \
+         s3:ListBucketVersions and s3:DeleteObjectVersion, and no object lock: {}",
+        context.config.store, error.message
+    );
+    tracing::warn!("{cause}");
+    PendingDeletion::Versions.write_record(&context.catalog, &cause).await
+}
+
 /// Records that a worker's disk may hold deleted files.
 pub(crate) struct Marker {
     pub node: OfflineNode,
@@ -110,12 +128,7 @@ pub(crate) struct Marker {
 impl Marker {
     /// Removes the marker, unless the worker has missed another deletion since it was read.
     pub async fn remove_if_unchanged(&self, catalog: &Catalog) -> Result<()> {
-        let key = get_marker_key(self.node.node_id);
-        let transaction = Transaction::new(
-            [Compare::mod_revision(&key, self.revision)],
-            [Operation::delete(&key)],
-        );
-        catalog.transact_idempotent(transaction).await.map(drop)
+        remove_key_if_unchanged(catalog, &get_marker_key(self.node.node_id), self.revision).await
     }
 }
 
@@ -138,35 +151,32 @@ pub(crate) async fn write_markers(
         let address = context.get_address(node_id).or(recorded_address).unwrap_or_default();
         Operation::put(get_marker_key(node_id), encode_value(&OfflineNode { node_id, address }))
     };
-    let operations: Vec<_> = workers.into_iter().map(create_marker).collect();
+    let workers = workers.into_iter().filter(|&worker| !is_discarded(context, map, worker));
+    let operations: Vec<_> = workers.map(create_marker).collect();
     run_operations(&context.catalog, &operations, MAX_TRANSACTION_OPERATIONS).await
 }
 
-/// Lists the markers, newest first.
 pub(crate) async fn list_markers(catalog: &Catalog) -> Result<Vec<Marker>> {
-    let mut entries = catalog.list(MARKERS_PREFIX).await?.entries;
-    entries.sort_by_key(|entry| -entry.mod_revision);
+    let entries = catalog.list(MARKERS_PREFIX).await?.entries;
     entries
         .iter()
         .map(|entry| Ok(Marker { node: entry.decode()?, revision: entry.mod_revision }))
         .collect()
 }
 
-/// Removes the marker of a disk that will not return. Returns whether there was one.
-pub(crate) async fn discard_marker(catalog: &Catalog, node_id: NodeId) -> Result<bool> {
-    let key = get_marker_key(node_id);
-    let exists = catalog.get(&key).await?.is_some();
-    run_operations(catalog, &[Operation::delete(key)], 1).await?;
-    Ok(exists)
+/// Returns whether the operator has declared that the disk of `worker` is destroyed. Another disk
+/// at its address is no evidence of that.
+pub(crate) fn is_discarded(context: &Context, map: &PlacementMap, worker: NodeId) -> bool {
+    map.is_discarded(worker) && context.get_address(worker).is_none()
 }
 
-/// Lists the workers that may hold deleted files, after giving those that are back online a
-/// reconciliation round.
+/// Lists the workers that may hold deleted files, after giving those that are back online or
+/// discarded a reconciliation round.
 pub(crate) async fn list_unconfirmed_nodes(context: &Context) -> Result<Vec<OfflineNode>> {
     let mut markers = list_markers(&context.catalog).await?;
+    let map = context.placement.get_map();
     let is_resolvable = |Marker { node, .. }: &Marker| {
-        context.get_address(node.node_id).is_some()
-            || context.is_superseded(node.node_id, &node.address)
+        context.get_address(node.node_id).is_some() || map.is_discarded(node.node_id)
     };
     if markers.iter().any(is_resolvable) && controller::await_round(context).await.is_some() {
         markers = list_markers(&context.catalog).await?;

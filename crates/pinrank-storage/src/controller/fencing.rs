@@ -2,7 +2,6 @@
 //! commit is refused. Time decides only when to fence, never whether a file can be deleted.
 
 use std::collections::{HashMap, HashSet};
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
@@ -72,11 +71,10 @@ async fn check_uploads(
             || observation.offline_count > MAX_OFFLINE_CHECKS
             || observation.blocking_count > MAX_BLOCKING_CHECKS;
         if is_abandoned
-            && UploadTicket::new(upload_id, Vec::new()).fence_upload(&context.catalog).await?
+            && UploadTicket::new(upload_id, Vec::new()).fence_upload(&context.catalog, true).await?
         {
             tracing::info!(%upload_id, owner = %record.owner, "fenced an abandoned upload");
             // The next round finds the upload's files as orphans.
-            context.controller.is_store_sweep_due.store(true, Ordering::Relaxed);
             context.controller.round_requested.notify_one();
         }
     }

@@ -5,11 +5,12 @@
 //! because each change is a CAS or rests on evidence that stays true.
 
 mod fencing;
+mod orphans;
 mod round;
 mod survey;
 
 use std::cmp::Reverse;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -21,10 +22,12 @@ use pinrank_rpc::Router;
 use tokio::sync::{Notify, watch};
 
 use crate::context::Context;
-use crate::protocol::{AwaitRound, ListBlobs, ListOpenUploads, ScheduleRound};
-use crate::{ReplicationStatus, StorageStatus, placement, tombstone};
+use crate::protocol::{AwaitRound, GetLastRound, ListBlobs, ListOpenUploads, ScheduleRound};
+use crate::status::RoundReport;
+use crate::{ReplicationStatus, StorageStatus, UnreadableFile, placement, tombstone};
 
 const SCHEDULE_TIMEOUT: Duration = Duration::from_secs(5);
+const LAST_ROUND_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// After this long, a status request gets the result of the previous round, marked as stale.
 const ROUND_TIMEOUT: Duration = Duration::from_secs(4);
@@ -34,13 +37,22 @@ const BLOB_LISTING_TIMEOUT: Duration = Duration::from_secs(60);
 
 const INTERVALS_BETWEEN_TOMBSTONE_CHECKS: u32 = 5;
 
+/// The result of [`LiveFiles::list_live_files`].
+#[derive(Default)]
+pub struct LiveFileListing {
+    /// Includes the unreadable files, so that they are repaired. Duplicates are allowed.
+    pub files: Vec<FileRef>,
+    /// The listing is complete only if this is empty.
+    pub unreadable_files: Vec<UnreadableFile>,
+}
+
 /// The set of committed files, which the table layer defines.
 #[async_trait]
 pub trait LiveFiles: Send + Sync + 'static {
     /// Returns every file, of every table, that was committed before the call and that a reader
-    /// may still need. Duplicates are allowed. It must fail rather than return a partial list:
-    /// the controller writes tombstones for committed files that are not listed.
-    async fn list_live_files(&self) -> Result<Vec<FileRef>>;
+    /// may still need, unless only one of the listing's `unreadable_files` references it. It must
+    /// fail rather than omit another file: the controller deletes committed files that are not listed.
+    async fn list_live_files(&self) -> Result<LiveFileListing>;
 
     /// Returns the handles by which live files reference `pack`: none if it is not a pack.
     async fn list_blobs(&self, pack: FileId) -> Result<Vec<BlobHandle>>;
@@ -52,21 +64,21 @@ pub(crate) struct ControllerSignals {
     round_requested: Notify,
     started_round_count: AtomicU64,
     /// The number and result of the last round; no result if it failed.
-    last_round: watch::Sender<(u64, Option<ReplicationStatus>)>,
-    /// Whether the store may hold files of an upload that the controller fenced.
-    is_store_sweep_due: AtomicBool,
+    last_round: watch::Sender<(u64, Option<RoundReport>)>,
     /// Weak, because the table layer owns the storage.
     live_files: OnceLock<Weak<dyn LiveFiles>>,
 }
 
 impl ControllerSignals {
-    async fn await_round(&self) -> Option<ReplicationStatus> {
+    async fn await_round(&self) -> Option<RoundReport> {
         let started_round_count = self.started_round_count.load(Ordering::SeqCst);
         self.round_requested.notify_one();
         let mut rounds = self.last_round.subscribe();
         let next_round = rounds.wait_for(|(number, _)| *number > started_round_count);
         let is_stale = tokio::time::timeout(ROUND_TIMEOUT, next_round).await.is_err();
-        self.last_round.borrow().1.clone().map(|status| ReplicationStatus { is_stale, ..status })
+        let mut report = self.last_round.borrow().1.clone()?;
+        report.replication.is_stale = is_stale;
+        Some(report)
     }
 }
 
@@ -81,6 +93,9 @@ pub(crate) fn add_routes(context: &Arc<Context>, router: &mut Router) {
     });
     context.add_route(router, |context, AwaitRound| async move {
         Ok(context.controller.await_round().await)
+    });
+    context.add_route(router, |context, GetLastRound| async move {
+        Ok(context.controller.last_round.borrow().1.clone())
     });
     context.add_route(router, |context, ScheduleRound| async move {
         context.controller.round_requested.notify_one();
@@ -113,19 +128,33 @@ pub(crate) async fn list_blobs(context: &Context, pack: FileId) -> Result<Vec<Bl
 }
 
 /// Returns the result of a new round, or `None` if the controller cannot provide one.
-pub(crate) async fn await_round(context: &Context) -> Option<ReplicationStatus> {
+pub(crate) async fn await_round(context: &Context) -> Option<RoundReport> {
     let address = &get_controller_address(context).ok()?;
     let timeout = ROUND_TIMEOUT + Duration::from_secs(1);
     context.call_node(address, &AwaitRound, timeout).await.ok()?
 }
 
+async fn get_last_round(context: &Context) -> Option<RoundReport> {
+    let address = &get_controller_address(context).ok()?;
+    context.call_node(address, &GetLastRound, LAST_ROUND_TIMEOUT).await.ok()?
+}
+
 pub(crate) async fn get_status(context: &Context) -> StorageStatus {
-    let replication = if context.store.is_none() { await_round(context).await } else { None };
+    let report = if context.store.is_none() {
+        await_round(context).await
+    } else {
+        get_last_round(context).await
+    };
+    let (replication, unreadable_files) =
+        report.map(|report| (report.replication, report.unreadable_files)).unzip();
+    let replication = replication.filter(|_| context.store.is_none());
+    let unreadable_files = unreadable_files.unwrap_or_default();
     let is_complete = |status: &ReplicationStatus| {
         let is_listed = |node: &NodeInfo| {
             status.workers.binary_search_by_key(&node.id, |worker| worker.node_id).is_ok()
         };
         !status.is_stale
+            && unreadable_files.is_empty()
             && context.get_nodes().iter().filter(|node| node.roles.fetch).all(is_listed)
             && status.under_replicated_file_count == 0
             && status.fault_tolerance + 1 == context.replica_count
@@ -136,6 +165,7 @@ pub(crate) async fn get_status(context: &Context) -> StorageStatus {
         replica_count: context.replica_count,
         is_replicated: context.store.is_some() || replication.as_ref().is_some_and(is_complete),
         replication,
+        unreadable_files,
     }
 }
 

@@ -5,29 +5,25 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use futures::{TryStreamExt, future};
 use pinrank_catalog::NodeInfo;
 use pinrank_core::blocking::run_blocking;
 use pinrank_core::{FileRef, NodeId, Result, UploadId};
 use tokio::time::{Instant, sleep};
 
 use super::LiveFiles;
+use super::orphans::{DeletionRequests, OrphanCollector};
 use super::survey::Survey;
 use crate::context::Context;
 use crate::placement::{MoveInputs, PlacementMap, plan_moves};
-use crate::tombstone::{self, Marker};
-use crate::{ReplicationStatus, metrics};
+use crate::status::RoundReport;
+use crate::{UnreadableFile, metrics, tombstone};
 
 /// The time between rounds, in maintenance intervals, with and without pending work.
 const BUSY_INTERVALS: u32 = 2;
 const IDLE_INTERVALS: u32 = 60;
-const INTERVALS_BETWEEN_STORE_SWEEPS: u32 = 3600;
-
-/// The limit on the markers of workers that are no longer in the placement map.
-const MAX_FORMER_WORKER_MARKERS: usize = 64;
 
 struct RoundOutcome {
-    status: ReplicationStatus,
+    report: RoundReport,
     has_pending_work: bool,
     listing_duration: Duration,
 }
@@ -37,7 +33,7 @@ struct Controller<'a> {
     /// When each worker in the map was first seen to be offline.
     offline_times: HashMap<NodeId, Instant>,
     previous_uploads: HashSet<UploadId>,
-    next_store_sweep: Instant,
+    orphan_collector: OrphanCollector,
 }
 
 /// Runs a round on request, on a change of membership, and periodically.
@@ -47,7 +43,7 @@ pub(super) async fn run_rounds(context: &Context, live_files: &dyn LiveFiles) {
         context,
         offline_times: HashMap::new(),
         previous_uploads: HashSet::new(),
-        next_store_sweep: Instant::now(),
+        orphan_collector: OrphanCollector::new(),
     };
     let mut node_updates = context.nodes.clone();
     let mut previous_listing_duration = Duration::ZERO;
@@ -61,7 +57,7 @@ pub(super) async fn run_rounds(context: &Context, live_files: &dyn LiveFiles) {
         let is_busy = outcome.as_ref().is_none_or(|outcome| outcome.has_pending_work);
         let listing_duration =
             outcome.as_ref().map_or(Duration::ZERO, |outcome| outcome.listing_duration);
-        signals.last_round.send_replace((round_number, outcome.map(|outcome| outcome.status)));
+        signals.last_round.send_replace((round_number, outcome.map(|outcome| outcome.report)));
 
         // The pause bounds the controller's share of a core, whatever the number of nodes and
         // files. It uses the shorter of two listings, because one may have waited for a fault.
@@ -81,12 +77,9 @@ pub(super) async fn run_rounds(context: &Context, live_files: &dyn LiveFiles) {
 impl Controller<'_> {
     async fn run_round(&mut self, live_files: &dyn LiveFiles) -> Result<RoundOutcome> {
         let context = self.context;
-        if context.controller.is_store_sweep_due.swap(false, Ordering::Relaxed) {
-            self.next_store_sweep = Instant::now();
-        }
-        // The markers are read first, so that the survey covers every deletion that they record.
-        let markers = tombstone::list_markers(&context.catalog).await?;
+        let requests = DeletionRequests::read(&context.catalog).await?;
         let survey = Arc::new(Survey::collect(context, live_files).await?);
+        self.log_unreadable_files(&survey);
         let lost_workers = self.find_lost_workers(&survey.map);
 
         // During a bulk load the committed bytes say little, and moves would wait for its uploads.
@@ -116,16 +109,30 @@ impl Controller<'_> {
             context.placement.propose_map(successor).await?;
             context.controller.round_requested.notify_one();
         }
-        self.delete_orphans(&survey).await?;
-        self.remove_markers(&survey, &markers).await?;
+        self.orphan_collector.delete_orphans(context, &survey, requests).await?;
 
         let is_silent =
             |node: &NodeInfo| node.roles.fetch && !survey.reports.contains_key(&node.id);
         let has_pending_work = status.moving_group_count > 0
+            || !survey.is_complete()
             || survey.reports.values().any(|report| !report.missing_files.is_empty())
             || context.config.store.has_worker_copies()
-                && (!self.offline_times.is_empty() || context.get_nodes().iter().any(is_silent));
-        Ok(RoundOutcome { status, has_pending_work, listing_duration: survey.listing_duration })
+                && (self.offline_times.keys().any(|&worker| !survey.map.is_draining(worker))
+                    || context.get_nodes().iter().any(is_silent));
+        let report =
+            RoundReport { replication: status, unreadable_files: survey.unreadable_files.clone() };
+        Ok(RoundOutcome { report, has_pending_work, listing_duration: survey.listing_duration })
+    }
+
+    /// Logs the unreadable files that the previous round did not report.
+    fn log_unreadable_files(&self, survey: &Survey) {
+        let last_round = self.context.controller.last_round.borrow();
+        let logged_files = last_round.1.as_ref().map_or(&[][..], |report| &report.unreadable_files);
+        for UnreadableFile { table, file_id, error } in &survey.unreadable_files {
+            if !logged_files.iter().any(|file| file.file_id == *file_id) {
+                tracing::error!(table, %file_id, error, "a metadata file is unreadable");
+            }
+        }
     }
 
     /// Returns the offline workers that are no longer waited for.
@@ -149,52 +156,6 @@ impl Controller<'_> {
         };
         self.offline_times.keys().copied().filter(is_lost).collect()
     }
-
-    async fn delete_orphans(&mut self, survey: &Survey) -> Result<()> {
-        let context = self.context;
-        let unlisted_files = survey.reports.values().flat_map(|report| &report.unlisted_files);
-        let mut orphans: BTreeSet<FileRef> =
-            unlisted_files.filter(|file| survey.is_orphan(file.id)).copied().collect();
-        let is_sweep_due = Instant::now() >= self.next_store_sweep;
-        if let Some(store) = context.store.as_ref().filter(|_| is_sweep_due) {
-            let files =
-                store.list_files().try_filter(|file| future::ready(survey.is_orphan(file.id)));
-            orphans.extend(files.try_collect::<Vec<_>>().await?);
-        }
-        if !orphans.is_empty() {
-            tracing::info!(file_count = orphans.len(), "deleting orphaned files");
-            tombstone::delete_orphans(context, &Vec::from_iter(orphans)).await?;
-        }
-        if is_sweep_due {
-            self.next_store_sweep = Instant::now()
-                + context.config.maintenance_interval * INTERVALS_BETWEEN_STORE_SWEEPS;
-        }
-        Ok(())
-    }
-
-    /// Removes the markers of workers that are clean now, and of disks that will not return.
-    async fn remove_markers(&self, survey: &Survey, markers: &[Marker]) -> Result<()> {
-        let mut former_worker_count = 0;
-        for marker in markers {
-            let node_id = marker.node.node_id;
-            let is_former_worker = !survey.map.workers.contains_key(&node_id);
-            former_worker_count += usize::from(is_former_worker);
-            // If the worker failed to delete its orphans, its marker has changed and stays.
-            if survey.reports.contains_key(&node_id)
-                || is_discarded(self.context, &survey.map, node_id, &marker.node.address)
-                || is_former_worker && former_worker_count > MAX_FORMER_WORKER_MARKERS
-            {
-                marker.remove_if_unchanged(&self.context.catalog).await?;
-            }
-        }
-        Ok(())
-    }
-}
-
-/// Returns whether a worker's disk was replaced, or was drained while offline.
-fn is_discarded(context: &Context, map: &PlacementMap, worker: NodeId, address: &str) -> bool {
-    context.is_superseded(worker, address)
-        || map.is_draining(worker) && context.get_address(worker).is_none()
 }
 
 fn plan_successor(
@@ -214,9 +175,13 @@ fn plan_successor(
         rebalance_threshold_bytes,
         ..MoveInputs::default()
     };
-    for (&worker, record) in &map.workers {
-        if record.is_draining || lost_workers.contains(&worker) {
+    for &worker in map.workers.keys() {
+        if map.is_draining(worker) || lost_workers.contains(&worker) {
             inputs.leaving_workers.insert(worker);
+            // A move that waits for a complete listing may have only its joiners' copies left.
+            if !survey.is_complete() && survey.reports.contains_key(&worker) {
+                inputs.retained_joiners.insert(worker);
+            }
         } else if let Some(report) = survey.reports.get(&worker) {
             let available_bytes =
                 report.usage.available_bytes.checked_sub(sum_bytes(&report.missing_files));
@@ -226,8 +191,11 @@ fn plan_successor(
     }
     plan_moves(&mut map, inputs);
     let groups_by_holder = map.index_groups_by_holder();
+    // A drained worker is never removed, because it would be admitted again when it returns.
     map.workers.retain(|worker, _| {
-        !lost_workers.contains(worker) || groups_by_holder.contains_key(worker)
+        !lost_workers.contains(worker)
+            || survey.map.is_draining(*worker)
+            || groups_by_holder.contains_key(worker)
     });
     map
 }
@@ -252,8 +220,5 @@ fn list_removed_holders(
             survey.map.workers.keys().filter(|worker| !successor.workers.contains_key(worker)),
         );
     }
-    workers.retain(|worker| {
-        !is_discarded(context, &survey.map, *worker, &survey.map.workers[worker].address)
-    });
     Vec::from_iter(workers)
 }

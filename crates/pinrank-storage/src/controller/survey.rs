@@ -9,14 +9,15 @@ use pinrank_core::blocking::run_blocking;
 use pinrank_core::{FileId, FileRef, GroupId, NodeId, Result};
 use tokio::time::Instant;
 
-use super::LiveFiles;
+use super::{LiveFileListing, LiveFiles};
 use crate::context::{Context, FAN_OUT_CONCURRENCY};
-use crate::placement::{Epoch, PlacementMap};
+use crate::placement::{Epoch, Group, PlacementMap};
 use crate::protocol::{Reconcile, ReconcileReport};
 use crate::upload::UploadListing;
-use crate::{ReplicationStatus, WorkerStatus};
+use crate::{ReplicationStatus, UnreadableFile, WorkerStatus};
 
 const RECONCILE_TIMEOUT: Duration = Duration::from_millis(1500);
+const MAX_UNAVAILABLE_FILE_IDS: usize = 16;
 
 pub(super) struct Survey {
     pub uploads: UploadListing,
@@ -25,7 +26,11 @@ pub(super) struct Survey {
     drained_epoch: Epoch,
     /// Sorted.
     live_file_ids: Vec<FileId>,
+    /// The files to replicate. With an incomplete listing, it includes those that may be live.
     pub live_files: HashMap<GroupId, Vec<FileRef>>,
+    pub unreadable_files: Vec<UnreadableFile>,
+    /// The workers with a file that an incomplete listing cannot prove live or dead.
+    pub undecided_workers: HashSet<NodeId>,
     pub listing_duration: Duration,
     pub map: Arc<PlacementMap>,
     /// The replies of the workers that answered.
@@ -40,25 +45,73 @@ impl Survey {
         let drained_epoch =
             uploads.records.values().map(|record| record.epoch).fold(initial_epoch, Epoch::min);
         let start_time = Instant::now();
-        let files = source.list_live_files().await?;
+        let LiveFileListing { files, unreadable_files } = source.list_live_files().await?;
         let (live_file_ids, live_files) = run_blocking(move || Ok(index_files(files))).await?;
         let listing_duration = start_time.elapsed();
         let map = context.placement.refresh_map().await?;
         let reports = reconcile_workers(context, &map, &live_files).await;
-        Ok(Self {
+        let mut survey = Self {
             uploads,
             drained_epoch,
             live_file_ids,
             live_files,
+            unreadable_files,
+            undecided_workers: HashSet::new(),
             listing_duration,
             map,
             reports,
-        })
+        };
+        if !survey.is_complete() {
+            survey.include_undecided_files(context).await;
+        }
+        Ok(survey)
+    }
+
+    /// Returns whether the listing has every live file.
+    pub fn is_complete(&self) -> bool {
+        self.unreadable_files.is_empty()
+    }
+
+    /// Treats each committed file on a disk as live, because an unreadable file may reference it.
+    /// Such files are thus repaired and moved like the listed ones.
+    async fn include_undecided_files(&mut self, context: &Context) {
+        let mut undecided_files = HashSet::new();
+        for (&worker, report) in &self.reports {
+            for file in &report.unlisted_files {
+                if self.is_unreferenced(file.id) {
+                    undecided_files.insert(*file);
+                    self.undecided_workers.insert(worker);
+                }
+            }
+        }
+        if context.store.is_some() || undecided_files.is_empty() {
+            return;
+        }
+        for file in undecided_files {
+            self.live_files.entry(file.group).or_default().push(file);
+        }
+        let mut reports = reconcile_workers(context, &self.map, &self.live_files).await;
+        // A worker that missed the first request has not contributed its files.
+        reports.retain(|worker, _| self.reports.contains_key(worker));
+        self.reports = reports;
     }
 
     /// Returns whether the file can never be referenced again: its upload was closed, and
     /// afterwards it was not live.
     pub fn is_orphan(&self, file_id: FileId) -> bool {
+        self.is_complete() && self.is_unreferenced(file_id)
+    }
+
+    /// Returns whether `live_files` has every file that the members of `group` must keep. Without
+    /// a complete listing, a member that did not answer may have the only copy of an unknown file.
+    fn knows_all_files(&self, group: &Group) -> bool {
+        let has_answered = |member: &NodeId| self.reports.contains_key(member);
+        let is_known = |member: &NodeId| has_answered(member) || self.map.is_discarded(*member);
+        self.is_complete()
+            || group.members.iter().any(has_answered) && group.members.iter().all(is_known)
+    }
+
+    fn is_unreferenced(&self, file_id: FileId) -> bool {
         self.uploads.is_closed(file_id.upload_id())
             && self.live_file_ids.binary_search(&file_id).is_err()
     }
@@ -69,7 +122,10 @@ impl Survey {
         let incomplete_replicas: HashSet<(NodeId, GroupId)> =
             self.iter_missing_files().map(|(worker, file)| (worker, file.group)).collect();
         map.groups.retain(|&group_id, group| {
-            if group.target.is_none() || group.epoch > self.drained_epoch {
+            if group.target.is_none()
+                || group.epoch > self.drained_epoch
+                || !self.knows_all_files(group)
+            {
                 return true;
             }
             let has_caught_up = |joiner| {
@@ -123,6 +179,9 @@ impl Survey {
                 status.file_bytes += file.length;
                 status.under_replicated_file_count += u64::from(copy_count < replica_count);
                 status.unavailable_file_count += u64::from(copy_count == 0);
+                if copy_count == 0 && status.unavailable_file_ids.len() < MAX_UNAVAILABLE_FILE_IDS {
+                    status.unavailable_file_ids.push(file.id);
+                }
             }
         }
         ReplicationStatus { fault_tolerance: min_copy_count.saturating_sub(1), ..status }
@@ -136,13 +195,15 @@ impl Survey {
                 node_id,
                 address: record.address.clone(),
                 is_online: usage.is_some(),
-                is_draining: record.is_draining,
+                is_draining: self.map.is_draining(node_id),
                 group_count: groups_by_holder.get(&node_id).map_or(0, Vec::len),
                 stored_bytes: usage.unwrap_or_default().stored_bytes,
                 available_bytes: usage.unwrap_or_default().available_bytes,
             }
         });
-        workers.collect()
+        workers
+            .filter(|worker| worker.is_online || !worker.is_draining || worker.group_count > 0)
+            .collect()
     }
 
     fn iter_missing_files(&self) -> impl Iterator<Item = (NodeId, &FileRef)> {

@@ -76,7 +76,7 @@ impl IncomingFile {
         }
         self.partial_file.as_file().sync_all().map_err(|error| disk.convert_error(error))?;
         let _guard = disk.lock_file(file.id);
-        if disk.recent_tombstones.contains_key(&file.id) {
+        if disk.has_tombstone(file.id) {
             return Err(Error::conflict(format!("file {} was deleted during its write", file.id)));
         }
         self.partial_file

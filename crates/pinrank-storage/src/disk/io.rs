@@ -10,8 +10,10 @@ use moka::sync::Cache;
 use pinrank_core::{Error, FileId, Result};
 use rustix::io::{pwritev, retry_on_intr};
 use rustix::process::{Resource, getrlimit};
+use serde::{Deserialize, Serialize};
 
 use crate::contents::split_chunks;
+use crate::protocol::SMALL_FILE_BYTES;
 
 /// The unit in which files are received, written and verified.
 pub(crate) const CHUNK_BYTES: usize = 1 << 20;
@@ -79,10 +81,22 @@ pub(crate) struct Space {
     pub free_bytes: u64,
 }
 
+/// What an upload stores, which decides how much of a disk's reserve it may use.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum UploadKind {
+    /// New rows. They never use the reserve.
+    Insert,
+    /// Copies of stored rows. Small files, such as those of a takedown, may use half of the reserve.
+    Rewrite,
+    /// Log entries, checkpoints and lists of garbage, which deletion and collection need in order
+    /// to free space. They may use three quarters of the reserve.
+    Metadata,
+}
+
 /// The purpose of a write, which decides how much of the reserved space it may use.
 #[derive(Clone, Copy)]
 pub(crate) enum WritePurpose {
-    Upload,
+    Upload(UploadKind),
     Repair,
     Cache,
 }
@@ -103,19 +117,21 @@ impl Space {
         reserved_bytes.min(self.total_bytes / 10)
     }
 
-    /// Fails with `OVERLOADED` unless a file of `length` bytes may be written. Small uploads, such
-    /// as takedowns, may use all of the reserve, and repair half of it.
+    /// Fails with `OVERLOADED` unless a file of `length` bytes may be written. No file may use the
+    /// last quarter of the reserve, which is left for a catalog, logs and the node's identity.
     pub fn check_write(
         self,
         length: u64,
         purpose: WritePurpose,
         reserved_bytes: u64,
     ) -> Result<()> {
-        let reserved_bytes = match purpose {
-            WritePurpose::Upload if length <= crate::protocol::SMALL_FILE_BYTES => 0,
-            WritePurpose::Repair => self.cap_reserve(reserved_bytes) / 2,
-            WritePurpose::Upload | WritePurpose::Cache => self.cap_reserve(reserved_bytes),
+        let divisor = match purpose {
+            WritePurpose::Upload(UploadKind::Metadata) => 4,
+            WritePurpose::Upload(UploadKind::Rewrite) if length <= SMALL_FILE_BYTES => 2,
+            WritePurpose::Repair => 2,
+            WritePurpose::Upload(_) | WritePurpose::Cache => 1,
         };
+        let reserved_bytes = self.cap_reserve(reserved_bytes) / divisor;
         if length.saturating_add(reserved_bytes) > self.free_bytes {
             return Err(Error::overloaded(format!(
                 "the disk is full: a file of {length} bytes does not fit in {} free bytes \

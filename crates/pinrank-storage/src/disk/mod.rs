@@ -15,6 +15,7 @@ use std::time::Duration;
 use crc_fast::{CrcAlgorithm, Digest};
 pub(crate) use incoming::IncomingFile;
 use inventory::{Inventory, format_file_name};
+pub use io::UploadKind;
 pub(crate) use io::{
     CHUNK_BYTES, OpenFiles, Space, WritePurpose, convert_io_error, create_directory,
     sync_directory, write_chunks,
@@ -101,6 +102,11 @@ impl Disk {
     /// Returns whether the file is durable and not known to be damaged.
     pub fn is_intact(&self, file_id: FileId) -> bool {
         self.inventory.lock().entries.get(&file_id).is_some_and(|entry| !entry.is_damaged)
+    }
+
+    /// Returns whether the file was recently deleted, so that a write of it would be refused.
+    pub fn has_tombstone(&self, file_id: FileId) -> bool {
+        self.recent_tombstones.contains_key(&file_id)
     }
 
     pub fn measure_usage(&self) -> Result<DiskUsage> {

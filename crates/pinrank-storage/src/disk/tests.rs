@@ -3,6 +3,8 @@ use tempfile::TempDir;
 
 use super::*;
 
+const INSERT: WritePurpose = WritePurpose::Upload(UploadKind::Insert);
+
 fn open_disk(directory: &TempDir) -> Arc<Disk> {
     Arc::new(Disk::open(directory.path(), 10_000_000, 1_000_000).unwrap())
 }
@@ -22,10 +24,9 @@ fn write_zeros(disk: &Arc<Disk>, length: usize, purpose: WritePurpose) -> Result
 fn reopening_finds_complete_files_and_removes_partial_ones() {
     let directory = TempDir::new().unwrap();
     let disk = open_disk(&directory);
-    let [intact, truncated] =
-        [100, 200].map(|length| write_zeros(&disk, length, WritePurpose::Upload).unwrap());
+    let [intact, truncated] = [100, 200].map(|length| write_zeros(&disk, length, INSERT).unwrap());
     std::fs::write(disk.get_path(&truncated), [0; 10]).unwrap();
-    std::mem::forget(IncomingFile::create(&disk, describe_file(b"partial"), WritePurpose::Upload));
+    std::mem::forget(IncomingFile::create(&disk, describe_file(b"partial"), INSERT));
 
     let disk = open_disk(&directory);
     assert_eq!(disk.get_file(intact.id), Some(intact));
@@ -34,23 +35,27 @@ fn reopening_finds_complete_files_and_removes_partial_ones() {
 }
 
 #[test]
-fn reserve_is_left_for_repair_and_small_files() {
+fn reserve_is_left_for_takedowns_repair_and_metadata() {
     let directory = TempDir::new().unwrap();
     let disk = open_disk(&directory);
-    write_zeros(&disk, 9_000_000, WritePurpose::Upload).unwrap();
-    let error = write_zeros(&disk, 400_000, WritePurpose::Upload).unwrap_err();
-    assert_eq!(error.code, ErrorCode::Overloaded);
+    let [rewrite, metadata] = [UploadKind::Rewrite, UploadKind::Metadata].map(WritePurpose::Upload);
+    write_zeros(&disk, 9_000_000, INSERT).unwrap();
+    assert_eq!(write_zeros(&disk, 1, INSERT).unwrap_err().code, ErrorCode::Overloaded);
+    write_zeros(&disk, 400_000, rewrite).unwrap_err();
     write_zeros(&disk, 400_000, WritePurpose::Repair).unwrap();
     write_zeros(&disk, 400_000, WritePurpose::Repair).unwrap_err();
-    write_zeros(&disk, 200_000, WritePurpose::Upload).unwrap();
-    assert_eq!(disk.measure_usage().unwrap().stored_bytes, 9_600_000);
+    write_zeros(&disk, 100_000, rewrite).unwrap();
+    write_zeros(&disk, 1, rewrite).unwrap_err();
+    write_zeros(&disk, 250_000, metadata).unwrap();
+    write_zeros(&disk, 1, metadata).unwrap_err();
+    assert_eq!(disk.measure_usage().unwrap().stored_bytes, 9_750_000);
 }
 
 #[test]
 fn corrupted_transfer_is_refused() {
     let directory = TempDir::new().unwrap();
     let disk = open_disk(&directory);
-    let error = disk.write_file(describe_file(b"abc"), b"abd", WritePurpose::Upload).unwrap_err();
+    let error = disk.write_file(describe_file(b"abc"), b"abd", INSERT).unwrap_err();
     assert_eq!(error.code, ErrorCode::DataCorrupted);
     assert_eq!(std::fs::read_dir(&disk.directory).unwrap().count(), 0);
 }

@@ -13,7 +13,18 @@ pub(crate) type Epoch = u64;
 pub(crate) struct WorkerRecord {
     /// The last known address.
     pub address: String,
-    pub is_draining: bool,
+    pub state: WorkerState,
+}
+
+/// The first two variants are encoded like the `is_draining` flag of release 0.1.0.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum WorkerState {
+    Active,
+    /// It must hold no group. Only the cancellation of the drain ends this state: the worker may
+    /// return after any time, and the operator may then discard it without another check.
+    Draining,
+    /// It was drained while offline, which declares that its disk is destroyed.
+    Discarded,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -80,7 +91,7 @@ pub(crate) struct PlacementMap {
     pub epoch: Epoch,
     /// The last known address of the controller.
     pub controller_address: Option<String>,
-    /// Includes every holder of every group.
+    /// Includes every holder of every group, and every drained worker.
     pub workers: BTreeMap<NodeId, WorkerRecord>,
     pub groups: BTreeMap<GroupId, Group>,
     next_group_id: u32,
@@ -99,14 +110,19 @@ impl PlacementMap {
     }
 
     pub fn is_draining(&self, node_id: NodeId) -> bool {
-        self.workers.get(&node_id).is_some_and(|worker| worker.is_draining)
+        self.workers.get(&node_id).is_some_and(|worker| worker.state != WorkerState::Active)
     }
 
-    /// Adds a worker, or updates its address.
+    pub fn is_discarded(&self, node_id: NodeId) -> bool {
+        self.workers.get(&node_id).is_some_and(|worker| worker.state == WorkerState::Discarded)
+    }
+
+    /// Adds an online worker, or updates its address. A discarded worker that returns has its disk
+    /// after all, and stays drained.
     pub fn register_worker(&mut self, node_id: NodeId, address: &str) {
-        let record =
-            WorkerRecord { address: address.to_owned(), is_draining: self.is_draining(node_id) };
-        self.workers.insert(node_id, record);
+        let state =
+            if self.is_draining(node_id) { WorkerState::Draining } else { WorkerState::Active };
+        self.workers.insert(node_id, WorkerRecord { address: address.to_owned(), state });
     }
 
     /// Adds an empty group of registered workers. Group IDs are never reused.
@@ -184,5 +200,21 @@ impl TryFrom<EncodedMap> for PlacementMap {
             groups,
             next_group_id,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pinrank_catalog::{decode_value, encode_value};
+
+    use super::*;
+
+    #[test]
+    fn reads_the_worker_records_of_release_0_1_0() {
+        for (is_draining, state) in [(false, WorkerState::Active), (true, WorkerState::Draining)] {
+            let record: WorkerRecord =
+                decode_value(&encode_value(&("host:1", is_draining))).unwrap();
+            assert_eq!(record, WorkerRecord { address: "host:1".into(), state });
+        }
     }
 }

@@ -1,5 +1,6 @@
 //! Placement groups: the map, its copy on each node, and the policies that change and use it.
 
+mod drain;
 mod growth;
 mod locate;
 mod map;
@@ -10,6 +11,7 @@ mod tests;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub(crate) use drain::set_draining;
 pub(crate) use growth::{WritableGroups, add_missing_groups};
 pub(crate) use locate::{choose_store_group, locate_group, locate_holders};
 pub(crate) use map::{Epoch, Group, PlacementMap};
@@ -17,11 +19,8 @@ pub(crate) use moves::{MoveInputs, plan_moves};
 use pinrank_catalog::{
     Catalog, Compare, Mirror, Operation, Revision, Transaction, TransactionResult, encode_value,
 };
-use pinrank_core::{Error, NodeId, Result};
+use pinrank_core::{Error, Result};
 use tokio::sync::watch;
-
-use crate::context::Context;
-use crate::tombstone;
 
 const PLACEMENT_KEY: &str = "storage/placement";
 
@@ -150,41 +149,4 @@ impl Placement {
 /// Requires that the placement map, and so every group's epoch, is unchanged since `revision`.
 pub(crate) fn compare_revision(revision: Revision) -> Compare {
     Compare::mod_revision(PLACEMENT_KEY, revision)
-}
-
-/// Starts or cancels the drain of a worker.
-pub(crate) async fn set_draining(
-    context: &Context,
-    node_id: NodeId,
-    is_draining: bool,
-) -> Result<()> {
-    let nodes = context.get_nodes();
-    let workers = || nodes.iter().filter(|node| node.roles.fetch);
-    let online_worker = workers().find(|node| node.id == node_id);
-    let had_marker = is_draining
-        && online_worker.is_none()
-        && tombstone::discard_marker(&context.catalog, node_id).await?;
-    let edit = |map: &mut PlacementMap| {
-        if let Some(node) = online_worker {
-            map.register_worker(node_id, &node.address);
-        }
-        match map.workers.get_mut(&node_id) {
-            Some(worker) => worker.is_draining = is_draining,
-            None if had_marker => {}
-            None => return Err(Error::not_found(format!("node {node_id} is not a fetch worker"))),
-        }
-        let remaining_count = workers().filter(|node| !map.is_draining(node.id)).count();
-        let removes_replicas = is_draining && online_worker.is_some() && context.store.is_none();
-        if removes_replicas && remaining_count < context.replica_count {
-            return Err(Error::invalid_argument(format!(
-                "draining node {node_id} would leave {remaining_count} online fetch workers for {} replicas",
-                context.replica_count
-            )));
-        }
-        Ok(())
-    };
-    context.placement.update_map(edit).await?;
-    // The controller's periodic round covers a failure of this call.
-    let _ = crate::controller::schedule_round(context).await;
-    Ok(())
 }

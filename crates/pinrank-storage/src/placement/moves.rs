@@ -22,6 +22,8 @@ pub(crate) struct MoveInputs {
     pub leaving_workers: HashSet<NodeId>,
     /// The workers that have no space for the groups that they are joining.
     pub full_workers: HashSet<NodeId>,
+    /// The leaving workers that still complete their moves, because the members may be lost.
+    pub retained_joiners: HashSet<NodeId>,
     /// The least difference between two workers that justifies a move. `None` disables rebalancing.
     pub rebalance_threshold_bytes: Option<u64>,
 }
@@ -57,7 +59,10 @@ impl Planner {
                 let (member, planned) = (group.members[index], group.get_planned_members()[index]);
                 let is_full_joiner =
                     planned != member && self.inputs.full_workers.contains(&planned);
-                if !is_full_joiner && !self.inputs.leaving_workers.contains(&planned) {
+                let is_retained =
+                    planned != member && self.inputs.retained_joiners.contains(&planned);
+                if is_retained || !is_full_joiner && !self.inputs.leaving_workers.contains(&planned)
+                {
                     continue;
                 }
                 let candidates = self

@@ -1,7 +1,7 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use pinrank_catalog::decode_value;
-use pinrank_core::GroupId;
+use pinrank_core::{GroupId, NodeId};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 

@@ -7,11 +7,11 @@ use std::sync::Arc;
 use pinrank_core::blocking::run_blocking;
 use pinrank_core::{FileId, Result};
 
-use crate::FileContents;
 use crate::disk::{
     OpenFiles, Space, WritePurpose, convert_io_error, create_directory, sync_directory,
     write_chunks,
 };
+use crate::{FileContents, UploadKind};
 
 pub(crate) struct StoreDirectory {
     path: PathBuf,
@@ -31,12 +31,13 @@ impl StoreDirectory {
         self: &Arc<Self>,
         file_id: FileId,
         contents: FileContents,
+        kind: UploadKind,
     ) -> Result<()> {
         let directory = self.clone();
         run_blocking(move || {
             Space::measure(&directory.path)?.check_write(
                 contents.content_length() as u64,
-                WritePurpose::Upload,
+                WritePurpose::Upload(kind),
                 directory.reserved_bytes,
             )?;
             let path = directory.get_path(file_id);

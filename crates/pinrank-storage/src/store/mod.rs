@@ -3,6 +3,7 @@
 mod directory;
 mod identity;
 mod s3;
+mod versions;
 
 use std::sync::Arc;
 
@@ -16,7 +17,8 @@ use object_store::{ObjectStore, ObjectStoreExt};
 use pinrank_core::{Error, FileId, FileRef, GroupId, Result};
 
 pub use self::s3::create_s3_client;
-use crate::{FileContents, StorageConfig, StoreLocation};
+use self::versions::ObjectVersions;
+use crate::{FileContents, StorageConfig, StoreLocation, UploadKind};
 
 const FILES_PREFIX: &str = "files";
 
@@ -25,6 +27,8 @@ pub(crate) struct Store {
     objects: Arc<dyn ObjectStore>,
     /// Direct access to the files of a directory store.
     pub directory: Option<Arc<StoreDirectory>>,
+    /// Access to the object versions of an S3 store.
+    pub versions: Option<Arc<ObjectVersions>>,
 }
 
 impl Store {
@@ -39,22 +43,30 @@ impl Store {
                 Some(Self {
                     objects: Arc::new(objects.with_fsync(true)),
                     directory: Some(Arc::new(directory)),
+                    versions: None,
                 })
             }
-            StoreLocation::S3 { bucket, prefix } => {
-                Some(Self { objects: create_s3_client(bucket, prefix, config)?, directory: None })
-            }
+            StoreLocation::S3 { bucket, prefix } => Some(Self {
+                objects: create_s3_client(bucket, prefix, config)?,
+                directory: None,
+                versions: Some(Arc::new(ObjectVersions::new(bucket, prefix, config)?)),
+            }),
         })
     }
 
     pub fn in_memory() -> Self {
-        Self { objects: Arc::new(InMemory::new()), directory: None }
+        Self { objects: Arc::new(InMemory::new()), directory: None, versions: None }
     }
 
     /// The file is durable on return.
-    pub async fn write_file(&self, file_id: FileId, contents: FileContents) -> Result<()> {
+    pub async fn write_file(
+        &self,
+        file_id: FileId,
+        contents: FileContents,
+        kind: UploadKind,
+    ) -> Result<()> {
         match &self.directory {
-            Some(directory) => directory.write_file(file_id, contents).await,
+            Some(directory) => directory.write_file(file_id, contents, kind).await,
             None => self
                 .objects
                 .put(&get_path(file_id), contents)

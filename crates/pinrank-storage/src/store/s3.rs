@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, RetryConfig};
 use pinrank_core::{Error, Result};
@@ -20,12 +20,26 @@ pub fn create_s3_client(
     prefix: &str,
     config: &StorageConfig,
 ) -> Result<Arc<dyn ObjectStore>> {
-    let mut builder = AmazonS3Builder::new();
-    for (name, value) in &config.s3_variables {
-        if let Ok(key) = name.to_ascii_lowercase().parse() {
-            builder = builder.with_config(key, value);
-        }
-    }
+    Ok(Arc::new(PrefixStore::new(create_bucket_client(bucket, prefix, config)?, prefix)))
+}
+
+/// Iterates over the recognized S3 settings of `config`.
+pub(super) fn parse_settings(
+    config: &StorageConfig,
+) -> impl Iterator<Item = (AmazonS3ConfigKey, &str)> {
+    let variables = config.s3_variables.iter();
+    variables
+        .filter_map(|(name, value)| Some((name.to_ascii_lowercase().parse().ok()?, &value[..])))
+}
+
+/// Returns a client for the whole bucket. `prefix` is for error messages.
+pub(super) fn create_bucket_client(
+    bucket: &str,
+    prefix: &str,
+    config: &StorageConfig,
+) -> Result<AmazonS3> {
+    let builder = parse_settings(config)
+        .fold(AmazonS3Builder::new(), |builder, (key, value)| builder.with_config(key, value));
     // Without static keys, `object_store` would contact the instance metadata address.
     let has_static_keys = [AmazonS3ConfigKey::AccessKeyId, AmazonS3ConfigKey::SecretAccessKey]
         .iter()
@@ -41,8 +55,7 @@ pub fn create_s3_client(
         retry_timeout: RETRY_TIMEOUT,
         ..RetryConfig::default()
     };
-    let client = builder.with_bucket_name(bucket).with_retry(retry).build();
-    Ok(Arc::new(PrefixStore::new(client.map_err(Error::invalid_argument)?, prefix)))
+    builder.with_bucket_name(bucket).with_retry(retry).build().map_err(Error::invalid_argument)
 }
 
 #[cfg(test)]

@@ -7,30 +7,32 @@ mod select;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
 
 pub(crate) use confirm::confirm_replicas;
 use parking_lot::Mutex;
 use pinrank_core::blocking::run_computation;
-use pinrank_core::{FileId, FileRef, GroupId, Result, UploadId, extend_checksum};
+use pinrank_core::{Error, ErrorCode, FileId, FileRef, GroupId, Result, UploadId, extend_checksum};
 pub(crate) use record::UploadListing;
 pub use record::UploadTicket;
 
 use self::confirm::ReplicatedFiles;
 use self::replicate::HedgeDelays;
 use crate::context::{Context, MAX_INLINE_CHECKSUM_BYTES};
-use crate::{FileContents, metrics, placement, tombstone};
+use crate::{FileContents, UploadKind, metrics, placement, tombstone};
 
 /// The files that one writer stores before a commit. Dropping it fences the upload, unless it has
 /// committed, and only after a successful fence are its files deleted.
 pub struct Upload {
     context: Arc<Context>,
     id: UploadId,
+    kind: UploadKind,
     /// Every file that may exist on some disk.
     attempted_files: Mutex<Vec<FileRef>>,
     /// The attempts that `write_file` did not return, so that no commit can reference them.
     abandoned_files: Mutex<Vec<FileRef>>,
     replicated_files: Mutex<ReplicatedFiles>,
-    is_committed: AtomicBool,
+    is_closed: AtomicBool,
     hedge_delays: HedgeDelays,
 }
 
@@ -41,12 +43,19 @@ impl Upload {
         Ok(Self {
             context,
             id,
+            kind: UploadKind::Insert,
             attempted_files: Mutex::default(),
             abandoned_files: Mutex::default(),
             replicated_files: Mutex::default(),
-            is_committed: AtomicBool::new(false),
+            is_closed: AtomicBool::new(false),
             hedge_delays: HedgeDelays::default(),
         })
+    }
+
+    /// Sets the kind of this upload's files, which is [`UploadKind::Insert`] by default.
+    pub fn with_kind(mut self, kind: UploadKind) -> Self {
+        self.kind = kind;
+        self
     }
 
     /// Returns the prefix of this upload's file IDs.
@@ -76,12 +85,13 @@ impl Upload {
         let outcome = match &self.context.store {
             Some(store) => {
                 let file = allocate_file(placement::choose_store_group());
-                store.write_file(file.id, contents).await.map(|()| file)
+                store.write_file(file.id, contents, self.kind).await.map(|()| file)
             }
             None => {
                 replicate::write_replicas(
                     &self.context,
                     contents,
+                    self.kind,
                     &allocate_file,
                     &self.hedge_delays,
                 )
@@ -93,7 +103,7 @@ impl Upload {
         metrics::ABANDONED_WRITES.inc_by(abandoned_files.len() as u64);
         replicate::delete_abandoned_replicas(&self.context, &abandoned_files);
         self.abandoned_files.lock().extend(abandoned_files);
-        let file = outcome?;
+        let file = outcome.inspect_err(log_full_disk)?;
         metrics::UPLOADED_BYTES.inc_by(length);
         if self.context.store.is_none() {
             self.replicated_files.lock().add_file(file);
@@ -110,14 +120,22 @@ impl Upload {
 
     /// Records that the ticket was committed, which saves the catalog transaction on drop.
     pub fn mark_committed(&self) {
-        self.is_committed.store(true, Ordering::Relaxed);
+        self.is_closed.store(true, Ordering::Relaxed);
+    }
+
+    /// Fences the upload unless it has committed. After `Ok`, no transaction can commit it.
+    pub async fn discard(self) -> Result<()> {
+        let files = self.attempted_files.lock().clone();
+        discard_upload(&self.context, self.id, files).await?;
+        self.is_closed.store(true, Ordering::Relaxed);
+        Ok(())
     }
 }
 
 impl Drop for Upload {
     fn drop(&mut self) {
         self.context.open_uploads.lock().remove(&self.id);
-        if *self.is_committed.get_mut() {
+        if *self.is_closed.get_mut() {
             return;
         }
         // If this fence does not run or fails, the controller fences the upload.
@@ -132,12 +150,29 @@ impl Drop for Upload {
     }
 }
 
+/// Logs a write that was refused for lack of space, at most once a minute in this process.
+fn log_full_disk(error: &Error) {
+    static LAST_LOG_TIME: Mutex<Option<Instant>> = Mutex::new(None);
+    let mut last_log_time = LAST_LOG_TIME.lock();
+    if error.code == ErrorCode::Overloaded
+        && last_log_time.is_none_or(|time| time.elapsed() >= Duration::from_secs(60))
+    {
+        *last_log_time = Some(Instant::now());
+        tracing::warn!(%error, "writes are refused; add disk space, or delete rows or tables");
+    }
+}
+
 async fn discard_upload(context: &Context, upload_id: UploadId, files: Vec<FileRef>) -> Result<()> {
-    let has_files = !files.is_empty();
+    let (has_files, is_truncated) =
+        (!files.is_empty(), files.len() > tombstone::FILES_PER_TOMBSTONE);
     let (ticket, catalog) = (UploadTicket::new(upload_id, files), &context.catalog);
     // Most of these uploads were committed, and a read costs the catalog less than a failed write.
-    if ticket.is_open(catalog).await? && ticket.fence_upload(catalog).await? && has_files {
-        tombstone::apply_tombstones(context).await?;
+    if ticket.is_open(catalog).await?
+        && ticket.fence_upload(catalog, is_truncated).await?
+        && has_files
+        && let Err(error) = tombstone::apply_tombstones(context).await
+    {
+        tracing::warn!(%upload_id, %error, "the controller will delete the upload's files");
     }
     Ok(())
 }

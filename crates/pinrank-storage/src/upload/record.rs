@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::confirm::ReplicatedFiles;
 use crate::context::Context;
+use crate::pending::PendingDeletion;
 use crate::placement::{self, Epoch};
 use crate::tombstone::{FILES_PER_TOMBSTONE, create_tombstones};
 
@@ -131,8 +132,18 @@ impl UploadTicket {
     }
 
     /// Closes the upload without a commit. Returns false if it was already closed.
-    pub(crate) async fn fence_upload(&self, catalog: &Catalog) -> Result<bool> {
-        let transaction = Transaction::new(self.compares(), self.operations());
+    /// `has_unlisted_files` is whether the upload may have files that are not in this ticket.
+    pub(crate) async fn fence_upload(
+        &self,
+        catalog: &Catalog,
+        has_unlisted_files: bool,
+    ) -> Result<bool> {
+        let mut transaction = Transaction::new(self.compares(), self.operations());
+        if has_unlisted_files {
+            let cause =
+                format!("the files of abandoned upload {} are not deleted yet", self.upload_id);
+            transaction.success.push(PendingDeletion::Orphans.create_record(&cause));
+        }
         Ok(catalog.transact_idempotent(transaction).await?.succeeded)
     }
 }

@@ -11,7 +11,6 @@ use pinrank_core::{Error, ErrorCode, FileId, FileRef, GroupId, NodeId, Result};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::select::select_group;
-use crate::FileContents;
 use crate::contents::{split_chunks, split_shared_chunks};
 use crate::context::Context;
 use crate::placement::Group;
@@ -20,6 +19,7 @@ use crate::protocol::{
     send_slices,
 };
 use crate::worker::IncomingReplica;
+use crate::{FileContents, UploadKind};
 
 /// A member without progress for this long is stalled, and the write is hedged to another group.
 /// The delay of large files is long, because their hedges add load to a busy cluster.
@@ -78,6 +78,7 @@ pub(super) fn delete_abandoned_replicas(context: &Context, files: &[FileRef]) {
 pub(super) async fn write_replicas(
     context: &Context,
     contents: FileContents,
+    kind: UploadKind,
     allocate_file: &(dyn Fn(GroupId) -> FileRef + Sync),
     hedge_delays: &HedgeDelays,
 ) -> Result<FileRef> {
@@ -85,6 +86,7 @@ pub(super) async fn write_replicas(
     let write = ReplicatedWrite {
         context,
         contents,
+        kind,
         allocate_file,
         hedge_delay,
         hedge_delays,
@@ -124,6 +126,7 @@ enum AttemptOutcome {
 struct ReplicatedWrite<'a> {
     context: &'a Context,
     contents: FileContents,
+    kind: UploadKind,
     allocate_file: &'a (dyn Fn(GroupId) -> FileRef + Sync),
     hedge_delay: Duration,
     hedge_delays: &'a HedgeDelays,
@@ -163,7 +166,8 @@ impl ReplicatedWrite<'_> {
         };
         let (file, epoch) = ((self.allocate_file)(group_id), group.epoch);
         let transfers = group.members.into_iter().map(|node_id| async move {
-            let outcome = self.send_replica(WriteReplica { node_id, epoch, file }).await;
+            let outcome =
+                self.send_replica(WriteReplica { node_id, epoch, file, kind: self.kind }).await;
             self.progress_times.lock().remove(&(file.id, node_id));
             outcome.map_err(|error| (node_id, error))
         });

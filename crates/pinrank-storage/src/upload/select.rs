@@ -57,7 +57,9 @@ pub(super) async fn select_group(
     if candidates.is_empty() {
         // The writer adds the group itself, so that writes do not depend on the controller.
         let add_group = |map: &mut PlacementMap| {
-            if sample_groups(map).is_empty() {
+            // A drain may have begun since `workers` was computed.
+            let workers = Vec::from_iter(workers.iter().filter(|node| !map.is_draining(node.id)));
+            if workers.len() >= context.replica_count && sample_groups(map).is_empty() {
                 let members: Vec<_> =
                     workers.choose_multiple(&mut rand::rng(), context.replica_count).collect();
                 members.iter().for_each(|node| map.register_worker(node.id, &node.address));

@@ -38,7 +38,8 @@ pub(super) fn reconcile_disk(
     let mut unlisted_files = worker.disk.list_files();
     unlisted_files.retain(|file| !expected_ids.contains(&file.id));
     let mut missing_files = expected_files;
-    missing_files.retain(|file| !worker.disk.is_intact(file.id));
+    missing_files
+        .retain(|file| !worker.disk.is_intact(file.id) && !worker.disk.has_tombstone(file.id));
     worker.repair_queue.replace_items(missing_files.clone());
     Ok(ReconcileReport { missing_files, unlisted_files, usage: worker.disk.measure_usage()? })
 }

@@ -29,8 +29,8 @@ impl<'a> IncomingReplica<'a> {
         admit_write(context, request).await?;
         let worker = get_worker(context)?;
         let permit = limit_wait(worker.stream_permits.acquire()).await?.map_err(Error::internal)?;
-        let (disk, file) = (worker.disk.clone(), request.file);
-        let create_file = move || IncomingFile::create(&disk, file, WritePurpose::Upload);
+        let (disk, WriteReplica { file, kind, .. }) = (worker.disk.clone(), *request);
+        let create_file = move || IncomingFile::create(&disk, file, WritePurpose::Upload(kind));
         Ok(Self { file: run_blocking(create_file).await?, permit })
     }
 
@@ -65,7 +65,11 @@ pub(super) async fn write_small_file(
     let permit = get_worker(&context)?.small_write_permits.clone().acquire_owned().await;
     run_blocking(move || {
         let _permit = permit;
-        get_worker(&context)?.disk.write_file(request.file, &bytes, WritePurpose::Upload)
+        get_worker(&context)?.disk.write_file(
+            request.file,
+            &bytes,
+            WritePurpose::Upload(request.kind),
+        )
     })
     .await?;
     Ok(((), Bytes::new()))

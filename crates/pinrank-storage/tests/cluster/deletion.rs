@@ -1,8 +1,11 @@
 //! What is deleted, what is not, and what the catalog keeps about it.
 
+use pinrank_catalog::{Operation, Transaction};
+use pinrank_core::NodeId;
 use pinrank_storage::StoreLocation;
 
 use crate::harness::{Cluster, generate_bytes, wait_until};
+use crate::minio::Minio;
 
 async fn count_catalog_keys(cluster: &Cluster) -> u64 {
     cluster.table.0.list("storage/").await.unwrap().key_count
@@ -81,4 +84,83 @@ async fn upload_of_a_restarted_node_is_removed_from_the_store() {
         config.store = StoreLocation::Directory(directory.into())
     });
     check_abandoned_upload(cluster.await, true).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn abandoned_upload_is_a_blocker_until_its_offline_copy_is_deleted() {
+    let mut cluster = Cluster::start_replicated(1, 1).await;
+    let upload = cluster.workers[0].get_storage().begin_upload().await.unwrap();
+    upload.write_file(generate_bytes(10)).await.unwrap();
+    assert!(cluster.list_blockers().await.concat().contains(&upload.id().to_string()));
+    let ticket = upload.create_ticket();
+    std::mem::forget(upload);
+    cluster.workers[0].kill_process().await;
+    wait_until(async || !ticket.is_open(&cluster.table.0).await.unwrap()).await;
+    let node_id = cluster.workers[0].info.id.to_string();
+    assert!(cluster.list_blockers().await.concat().contains(&node_id));
+
+    cluster.workers[0].start_process().await.unwrap();
+    wait_until(async || cluster.list_blockers().await.is_empty()).await;
+    assert!(cluster.workers[0].list_paths().is_empty());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn displaced_worker_is_a_blocker_until_it_is_drained() {
+    let mut cluster = Cluster::start_replicated(2, 2).await;
+    let files = cluster.commit_files([10, 20]).await;
+    let worker = &mut cluster.workers[0];
+    let displaced_id = worker.info.id;
+    worker.kill_process().await;
+    worker.info.id = NodeId::generate();
+    worker.config.data_directory = cluster.directory.path().join("other");
+    worker.start_process().await.unwrap();
+    cluster.wait_for_copies(&files, 2).await;
+    cluster.delete_file(files[0]).await;
+    cluster.wait_for_status(|status| status.workers.len() == 2).await;
+    assert!(cluster.list_blockers().await.concat().contains(&displaced_id.to_string()));
+
+    cluster.get_storage().drain_node(displaced_id).await.unwrap();
+    assert_eq!(cluster.list_blockers().await, [""; 0]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn versioned_bucket_loses_the_versions_of_dead_files_only() {
+    let Some(minio) = Minio::start().await else { return };
+    let mut cluster = Cluster::start(0, |config, _| minio.configure_store(config)).await;
+    minio.enable_versioning().await;
+    let files = cluster.commit_files([1000, 2000, 3000]).await;
+    let has_versions =
+        async |index: usize| minio.list_versions().await.contains(&files[index].id.to_string());
+    assert!(has_versions(0).await);
+    cluster.delete_file(files[0]).await;
+    assert_eq!(cluster.list_blockers().await, [""; 0]);
+    assert!(!has_versions(0).await);
+
+    // Another program deletes two files, of which one is dead.
+    cluster.coordinator.kill_process().await;
+    for file in &files[1..] {
+        minio.delete_object(&format!("archive/files/{}", file.id)).await;
+    }
+    let removal = Operation::delete(format!("live/{}", files[1].id));
+    cluster.table.0.transact(Transaction::new([], [removal])).await.unwrap();
+    cluster.coordinator.start_process().await.unwrap();
+    wait_until(async || !has_versions(1).await).await;
+    assert!(has_versions(2).await);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn version_that_cannot_be_deleted_is_a_blocker() {
+    let Some(minio) = Minio::start().await else { return };
+    minio.create_locking_bucket().await;
+    let cluster = Cluster::start(0, |config, _| minio.configure_store(config)).await;
+    let file = cluster.commit_files([1000]).await[0];
+    let key = format!("archive/files/{}", file.id);
+    let version_id = minio.get_version_id(&key).await;
+    minio.set_legal_hold(&key, &version_id, "ON").await;
+    cluster.delete_file(file).await;
+    assert!(cluster.list_blockers().await.concat().contains("noncurrent versions"));
+
+    minio.set_legal_hold(&key, &version_id, "OFF").await;
+    assert_eq!(cluster.list_blockers().await, [""; 0]);
+    assert!(!minio.list_versions().await.contains(&key));
 }

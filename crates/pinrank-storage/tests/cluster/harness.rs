@@ -1,6 +1,8 @@
 //! A cluster in one process. Each node has its own runtime, so it can be paused and killed.
 
 use std::collections::BTreeSet;
+use std::fs::File;
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
@@ -8,14 +10,15 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use pinrank_catalog::{
-    Catalog, KeyValue, Membership, NodeInfo, Operation, Roles, Transaction, encode_value,
+    Catalog, KeyValue, Membership, NodeInfo, Operation, Roles, Transaction, decode_value,
+    encode_value,
 };
 use pinrank_core::{BlobHandle, ClusterId, FileId, FileRef, NodeId, Result, compute_checksum};
 use pinrank_rpc::testing::{create_client, start_server_on};
 use pinrank_rpc::{Router, bind_listener};
 use pinrank_storage::{
-    DeletionReport, LiveFiles, ReplicationStatus, Storage, StorageConfig, StoreLocation,
-    UploadTicket,
+    DeletionReport, LiveFileListing, LiveFiles, ReplicationStatus, Storage, StorageConfig,
+    StoreLocation, UnreadableFile, UploadTicket,
 };
 use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};
@@ -27,8 +30,9 @@ use tokio::task::block_in_place;
 pub const LARGE_BYTES: usize = 2_500_000;
 pub const BLOB_BYTES: usize = 10_000;
 const LIVE_PREFIX: &str = "live/";
+const PACK_LIST_PREFIX: &str = "pack_lists/";
 
-/// A minimal table layer: one catalog key for each live file.
+/// A minimal table layer: one catalog key for each live file, unless a pack list references it.
 #[derive(Clone)]
 pub struct FileTable(pub Catalog);
 
@@ -48,17 +52,37 @@ impl FileTable {
         self.0.transact(Transaction::new([], operations)).await?;
         storage.apply_tombstones().await
     }
+
+    /// Lists the files that have a key under `prefix`.
+    async fn list_files(&self, prefix: &str) -> Result<Vec<FileRef>> {
+        self.0.list(prefix).await?.entries.iter().map(KeyValue::decode).collect()
+    }
 }
 
+/// One node's view of a [`FileTable`].
+pub struct TableReader(FileTable, Storage);
+
 #[async_trait]
-impl LiveFiles for FileTable {
-    async fn list_live_files(&self) -> Result<Vec<FileRef>> {
-        self.0.list(LIVE_PREFIX).await?.entries.iter().map(KeyValue::decode).collect()
+impl LiveFiles for TableReader {
+    async fn list_live_files(&self) -> Result<LiveFileListing> {
+        let (mut files, mut unreadable_files) = (self.0.list_files(LIVE_PREFIX).await?, Vec::new());
+        for pack_list in self.0.list_files(PACK_LIST_PREFIX).await? {
+            files.push(pack_list);
+            match self.1.read_file(&pack_list).await {
+                Ok(bytes) => files.extend(decode_value::<Vec<FileRef>>(&bytes)?),
+                Err(error) => unreadable_files.push(UnreadableFile {
+                    table: "photos".into(),
+                    file_id: pack_list.id,
+                    error: error.to_string(),
+                }),
+            }
+        }
+        Ok(LiveFileListing { files, unreadable_files })
     }
 
     /// A file consists of blobs of [`BLOB_BYTES`], and an unreferenced remainder.
     async fn list_blobs(&self, pack: FileId) -> Result<Vec<BlobHandle>> {
-        let Some(entry) = self.0.get(&format!("{LIVE_PREFIX}{pack}")).await? else {
+        let Some(entry) = self.0.0.get(&format!("{LIVE_PREFIX}{pack}")).await? else {
             return Ok(Vec::new());
         };
         let FileRef { group, length, .. } = entry.decode()?;
@@ -183,7 +207,9 @@ async fn start_node(
     let (server, controller) = (start_server_on(listener, router), storage.clone());
     tokio::spawn(async move {
         let _server = server;
-        controller.run_maintenance(Arc::new(FileTable(catalog))).await;
+        controller
+            .run_maintenance(Arc::new(TableReader(FileTable(catalog), controller.clone())))
+            .await;
     });
     Ok((storage, membership))
 }
@@ -281,6 +307,52 @@ impl Cluster {
         }
         assert!(self.table.commit_files(&upload.create_ticket(), &files).await.unwrap());
         files
+    }
+
+    /// Commits `pack_count` packs that only a pack list references. Returns the list and the packs.
+    pub async fn commit_pack_list(&self, pack_count: usize) -> (FileRef, Vec<FileRef>) {
+        let upload = self.get_storage().begin_upload().await.unwrap();
+        let mut packs = Vec::new();
+        for length in 1000..1000 + pack_count {
+            packs.push(upload.write_file(generate_bytes(length)).await.unwrap());
+        }
+        let pack_list = upload.write_file(encode_value(&packs)).await.unwrap();
+        let put =
+            Operation::put(format!("{PACK_LIST_PREFIX}{}", pack_list.id), encode_value(&pack_list));
+        let ticket = upload.create_ticket();
+        let transaction =
+            Transaction::new(ticket.compares(), [ticket.operations(), vec![put]].concat());
+        assert!(self.table.0.transact(transaction).await.unwrap().succeeded);
+        (pack_list, packs)
+    }
+
+    pub fn create_reader(&self) -> TableReader {
+        TableReader(self.table.clone(), self.get_storage().clone())
+    }
+
+    /// Overwrites every copy of `file` in place with `create_bytes(worker_index)`.
+    pub fn overwrite_copies(&self, file: &FileRef, create_bytes: impl Fn(usize) -> Vec<u8>) {
+        for (index, worker) in self.workers.iter().enumerate() {
+            // A move may delete the copy at any time, and this must not create it again.
+            let copy = worker
+                .find_path(file.id)
+                .and_then(|path| File::options().write(true).open(path).ok());
+            copy.iter().for_each(|mut copy| copy.write_all(&create_bytes(index)).unwrap());
+        }
+    }
+
+    /// Destroys every copy of `pack_list`, and returns once the status names it.
+    pub async fn destroy_pack_list(&self, pack_list: &FileRef) {
+        wait_until(async || {
+            self.overwrite_copies(pack_list, |_| vec![0; pack_list.length as usize]);
+            let status = self.get_storage().get_status().await.unwrap();
+            status.unreadable_files.iter().any(|file| file.file_id == pack_list.id)
+        })
+        .await;
+    }
+
+    pub async fn list_blockers(&self) -> Vec<String> {
+        self.get_storage().list_deletion_blockers().await.unwrap()
     }
 
     pub async fn delete_file(&self, file: FileRef) -> DeletionReport {

@@ -11,11 +11,11 @@ use tokio::process::{Child, Command};
 
 use crate::harness::wait_until;
 
-const ACCESS_KEY: &str = "pinrank-test";
-const SECRET_KEY: &str = "pinrank-test-secret";
+pub const ACCESS_KEY: &str = "pinrank-test";
+pub const SECRET_KEY: &str = "pinrank-test-secret";
 
 pub struct Minio {
-    address: String,
+    pub address: String,
     _process: Child,
     _directory: TempDir,
 }

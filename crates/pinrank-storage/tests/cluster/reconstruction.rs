@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::Path;
 
+use pinrank_catalog::encode_value;
 use pinrank_storage::LiveFiles;
 
 use crate::harness::*;
@@ -71,7 +72,28 @@ async fn adjacent_blobs_are_readable_before_the_repair() {
         worker.config.capacity_bytes = Some(0);
         worker.start_process().await.unwrap();
     }
-    let handles = cluster.table.list_blobs(pack).await.unwrap();
+    let handles = cluster.create_reader().list_blobs(pack).await.unwrap();
     let blobs = cluster.get_storage().read_blobs(&handles).await.unwrap();
     assert!(blobs.concat() == generate_bytes(LARGE_BYTES));
+}
+
+/// A worker that was offline has the only copies of packs that an unreadable pack list references.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn unreadable_pack_list_never_costs_an_offline_worker_its_packs() {
+    let mut cluster = Cluster::start(3, |config, _| {
+        config.replica_count = Some(1);
+        config.replacement_delay = std::time::Duration::ZERO;
+    })
+    .await;
+    let (pack_list, packs) = cluster.commit_pack_list(30).await;
+    cluster.destroy_pack_list(&pack_list).await;
+    cluster.workers[0].kill_process().await;
+    for _ in 0..5 {
+        cluster.wait_for_status(|status| status.moving_group_count > 0).await;
+    }
+    cluster.workers[0].start_process().await.unwrap();
+    cluster.wait_for_status(|status| status.moving_group_count <= 1).await;
+    cluster.assert_readable(&packs).await;
+    cluster.overwrite_copies(&pack_list, |_| encode_value(&packs).into());
+    cluster.wait_for_copies(&packs, 1).await;
 }

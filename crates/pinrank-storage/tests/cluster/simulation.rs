@@ -1,5 +1,5 @@
 //! Seeded races: uploads against fences and GC, membership changes against uploads, and repair
-//! against GC. A seed fixes the workload and the faults, but not the thread schedule.
+//! against GC, under the faults of [`crate::faults`]. A seed fixes the workload and the faults, but not the thread schedule.
 //! `PINRANK_SIMULATION_SEEDS` sets the number of seeds.
 
 use std::collections::BTreeSet;
@@ -15,6 +15,7 @@ use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use tokio::time::sleep;
 
+use crate::faults::FaultSource;
 use crate::harness::{Cluster, FileTable, generate_bytes, wait_until};
 
 const WORKER_COUNT: usize = 4;
@@ -30,7 +31,7 @@ const CATALOG_FAULTS: FaultConfig = FaultConfig {
 /// The files whose commit was acknowledged and whose deletion was never attempted.
 type AcknowledgedFiles = Mutex<BTreeSet<FileRef>>;
 
-async fn sleep_randomly(max_milliseconds: u64, rng: &mut StdRng) {
+pub async fn sleep_randomly(max_milliseconds: u64, rng: &mut StdRng) {
     sleep(Duration::from_millis(rng.random_range(0..max_milliseconds))).await;
 }
 
@@ -66,41 +67,14 @@ async fn run_client(storage: &Storage, table: &FileTable, files: &AcknowledgedFi
     }
 }
 
-/// Loses no disk until the status reports that the cluster tolerates it.
-async fn inject_node_fault(cluster: &mut Cluster, replica_count: usize, rng: &mut StdRng) {
-    let (storage, index) = (cluster.get_storage().clone(), rng.random_range(0..WORKER_COUNT));
-    let worker = &mut cluster.workers[index];
-    let wait_until_replicated =
-        || wait_until(async || storage.get_status().await.unwrap().is_replicated);
-    match rng.random_range(0..4) {
-        0 => {
-            let _pause = worker.pause_process();
-            sleep_randomly(300, rng).await;
-        }
-        1 => {
-            wait_until(async || storage.drain_node(worker.info.id).await.is_ok()).await;
-            sleep_randomly(500, rng).await;
-            wait_until(async || storage.cancel_drain(worker.info.id).await.is_ok()).await;
-        }
-        kind => {
-            let loses_disk = kind == 2 && replica_count > 1;
-            if loses_disk {
-                wait_until_replicated().await;
-            }
-            worker.kill_process().await;
-            sleep_randomly(400, rng).await;
-            if loses_disk {
-                worker.replace_disk();
-            }
-            wait_until(async || worker.start_process().await.is_ok()).await;
-        }
-    }
-}
-
 /// Describes what separates the cluster from its final state, in which the disks hold exactly the
 /// live files and the catalog holds only the settings and the placement map.
 async fn find_difference(cluster: &Cluster, replica_count: usize) -> Option<String> {
-    let live_files = cluster.table.list_live_files().await.unwrap();
+    let listing = cluster.create_reader().list_live_files().await.unwrap();
+    if let Some(file) = listing.unreadable_files.first() {
+        return Some(format!("unreadable file {}", file.file_id));
+    }
+    let live_files = listing.files;
     for file in &live_files {
         let copy_count = cluster.find_holders(file).len();
         if copy_count != replica_count {
@@ -132,13 +106,16 @@ async fn run_simulation(seed: u64, replica_count: usize) {
         node.kill_process().await;
         let (catalog, injector) = node.catalog.with_faults(rng.random(), FaultConfig::default());
         node.catalog = catalog;
-        // With the highest ID, the coordinator leaves the controller's role to the faulty workers.
+        // With the highest ID, the clients' coordinator is the controller only during its restarts.
         if !node.info.roles.fetch {
             node.info.id.0.fill(u8::MAX);
         }
         node.start_process().await.unwrap();
         injectors.push(injector);
     }
+    let (catalog, injector) = cluster.table.0.with_faults(rng.random(), FaultConfig::default());
+    injectors.push(injector);
+    let mut fault_source = FaultSource::start(&cluster, catalog, replica_count, rng.random()).await;
     injectors.iter().for_each(|injector| injector.set_config(CATALOG_FAULTS));
 
     let (storage, table) =
@@ -150,7 +127,7 @@ async fn run_simulation(seed: u64, replica_count: usize) {
     let faults = async {
         for fault_index in 0..FAULT_COUNT {
             wait_until(async || files.lock().len() > 2 * fault_index).await;
-            inject_node_fault(&mut cluster, replica_count, &mut rng).await;
+            fault_source.inject_fault(&mut cluster).await;
         }
     };
     tokio::select! {
@@ -161,6 +138,7 @@ async fn run_simulation(seed: u64, replica_count: usize) {
 
     let mut last_difference = None;
     wait_until(async || {
+        fault_source.discard_destroyed_disks(&cluster).await;
         let difference = find_difference(&cluster, replica_count).await;
         if difference != last_difference {
             println!("seed {seed}: waiting for {difference:?}");
@@ -172,6 +150,7 @@ async fn run_simulation(seed: u64, replica_count: usize) {
     let files = Vec::from_iter(files.into_inner());
     println!("seed {seed}: {} acknowledged files", files.len());
     cluster.assert_readable(&files).await;
+    cluster.assert_readable(&fault_source.packs).await;
 }
 
 async fn run_simulations(replica_count: usize) {

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use pinrank_catalog::Operation;
 use pinrank_core::{FileId, FileRef, Result};
-use pinrank_storage::{Storage, Upload, UploadTicket};
+use pinrank_storage::{Storage, Upload, UploadKind, UploadTicket};
 use roaring::RoaringBitmap;
 
 use super::TableWriter;
@@ -43,7 +43,15 @@ impl RowCopies {
         }
         let upload = match &self.upload {
             Some(upload) => upload,
-            None => self.upload.insert(writer.context.tables.storage().begin_upload().await?),
+            None => self.upload.insert(
+                writer
+                    .context
+                    .tables
+                    .storage()
+                    .begin_upload()
+                    .await?
+                    .with_kind(UploadKind::Rewrite),
+            ),
         };
         self.segments.extend(rewrite_rows(writer, upload, snapshot, transform, missing).await?);
         Ok(())

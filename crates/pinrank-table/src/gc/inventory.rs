@@ -1,11 +1,10 @@
 //! The files that a table's checkpoints and log records name, read incrementally.
 
-use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, HashMap};
 
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryStreamExt};
-use pinrank_core::{FileId, FileRef, Result};
+use futures::{StreamExt, TryStreamExt, future};
+use pinrank_core::{Error, FileId, FileRef, Result};
 use pinrank_storage::Storage;
 
 use super::view::TableView;
@@ -13,6 +12,7 @@ use crate::log::TableLog;
 use crate::{SegmentRef, metrics, read_pack_list};
 
 const CONCURRENT_PACK_LIST_READS: usize = 32;
+const MAX_FAILED_PACK_LIST_READS: usize = 32;
 
 /// The references of one checkpoint or log record.
 pub(super) struct References {
@@ -20,6 +20,18 @@ pub(super) struct References {
     pub payload_file: Option<FileRef>,
     /// All segments of a checkpoint, or the segments that a log entry adds.
     pub segments: Vec<SegmentRef>,
+    /// Why `payload_file` cannot be read. `segments` is then empty, and the next refresh retries.
+    pub read_error: Option<Error>,
+}
+
+impl References {
+    fn new(payload_file: Option<FileRef>, segments: Result<Vec<SegmentRef>>) -> Result<Self> {
+        match segments {
+            Ok(segments) => Ok(Self { payload_file, segments, read_error: None }),
+            Err(error) if payload_file.is_none() => Err(error),
+            Err(error) => Ok(Self { payload_file, segments: Vec::new(), read_error: Some(error) }),
+        }
+    }
 }
 
 /// Every committed file of a table that is not in a committed plan is reachable from here.
@@ -28,6 +40,7 @@ pub(super) struct Inventory {
     pub checkpoints: BTreeMap<u64, References>,
     /// The log records after the base version that reference a file.
     pub records: BTreeMap<u64, References>,
+    /// Every log record up to this version has been read without an error.
     last_read_version: u64,
 }
 
@@ -44,22 +57,32 @@ impl Inventory {
         self.records = self.records.split_off(&(base_version + 1));
         let unread_versions = self.last_read_version.max(base_version) + 1..=view.head_version;
         let mut records = log.read_records(unread_versions, Some(view.revision));
+        let mut has_failed = false;
         while let Some(record) = records.try_next().await? {
-            let payload_file = record.payload.get_file();
-            let segments = record.payload.read(&log.storage).await?.added_segments;
-            if payload_file.is_some() || !segments.is_empty() {
-                self.records.insert(record.id.version, References { payload_file, segments });
+            let version = record.id.version;
+            if needs_read(self.records.get(&version)) {
+                let segments =
+                    record.payload.read(&log.storage).await.map(|entry| entry.added_segments);
+                let references = References::new(record.payload.get_file(), segments)?;
+                has_failed |= references.read_error.is_some();
+                if references.payload_file.is_some() || !references.segments.is_empty() {
+                    self.records.insert(version, references);
+                }
             }
-            self.last_read_version = record.id.version;
+            if !has_failed {
+                self.last_read_version = version;
+            }
         }
         self.checkpoints.retain(|version, _| {
             *version <= max_checkpoint_version && view.checkpoints.contains_key(version)
         });
         for (&version, record) in view.checkpoints.range(..=max_checkpoint_version) {
-            if let Entry::Vacant(entry) = self.checkpoints.entry(version) {
-                let snapshot = record.payload.read(&log.storage).await?.validate_checkpoint()?;
-                let segments = snapshot.list_segments();
-                entry.insert(References { payload_file: record.payload.get_file(), segments });
+            if needs_read(self.checkpoints.get(&version)) {
+                let snapshot = record.payload.read(&log.storage).await;
+                let segments = snapshot
+                    .and_then(|snapshot| Ok(snapshot.validate_checkpoint()?.list_segments()));
+                self.checkpoints
+                    .insert(version, References::new(record.payload.get_file(), segments)?);
             }
         }
         Ok(())
@@ -76,15 +99,26 @@ pub(super) async fn collect_segments(references: &[&References]) -> HashMap<File
     segments
 }
 
-/// Streams the ID and the packs of each of `segments`, in any order.
+fn needs_read(references: Option<&References>) -> bool {
+    references.is_none_or(|references| references.read_error.is_some())
+}
+
+/// Streams each of `segments` with its packs, in any order. The stream ends early after
+/// [`MAX_FAILED_PACK_LIST_READS`] errors, because each may have taken a timeout.
 pub(super) fn read_pack_lists(
     storage: &Storage,
     segments: Vec<SegmentRef>,
-) -> BoxStream<'_, Result<(FileId, Vec<FileRef>)>> {
+) -> BoxStream<'_, (SegmentRef, Result<Vec<FileRef>>)> {
     let reads = stream::iter(segments).map(move |segment| async move {
         metrics::PACK_LIST_READS.inc_by((segment.blob_bytes > 0).into());
-        let usages = read_pack_list(storage, &segment).await?;
-        Ok((segment.file.id, usages.iter().map(|usage| usage.pack).collect()))
+        let usages = read_pack_list(storage, &segment).await;
+        (segment, usages.map(|usages| usages.iter().map(|usage| usage.pack).collect()))
     });
-    reads.buffer_unordered(CONCURRENT_PACK_LIST_READS).boxed()
+    let mut failure_count = 0;
+    let results =
+        reads.buffer_unordered(CONCURRENT_PACK_LIST_READS).take_while(move |(_, packs)| {
+            failure_count += usize::from(packs.is_err());
+            future::ready(failure_count <= MAX_FAILED_PACK_LIST_READS)
+        });
+    results.boxed()
 }

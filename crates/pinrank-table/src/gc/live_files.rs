@@ -4,10 +4,10 @@ use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use futures::TryStreamExt;
+use futures::StreamExt;
 use pinrank_core::blocking::run_blocking;
-use pinrank_core::{BlobHandle, ErrorCode, FileId, FileRef, Result, TableId};
-use pinrank_storage::LiveFiles;
+use pinrank_core::{BlobHandle, Error, ErrorCode, FileId, FileRef, Result, TableId};
+use pinrank_storage::{LiveFileListing, LiveFiles, UnreadableFile};
 
 use super::inventory::{Inventory, collect_segments, read_pack_lists};
 use super::view::TableView;
@@ -25,21 +25,29 @@ struct TableFiles {
     pack_lists: HashMap<FileId, (SegmentRef, Arc<[FileRef]>)>,
 }
 
+#[derive(Default)]
+struct TableListing {
+    file_lists: Vec<Arc<[FileRef]>>,
+    unreadable_files: Vec<UnreadableFile>,
+}
+
 #[async_trait]
 impl LiveFiles for Tables {
     /// Garbage is listed until a collector commits a plan for it, because planning reads it.
-    async fn list_live_files(&self) -> Result<Vec<FileRef>> {
+    async fn list_live_files(&self) -> Result<LiveFileListing> {
         let mut cache = self.inner.live_files.lock().await;
         let entries = self.catalog().list(REGISTRY_PREFIX).await?.entries;
         let table_ids = entries.iter().map(|entry| parse_key_suffix(&entry.key));
         let table_ids: Vec<TableId> = table_ids.collect::<Result<_>>()?;
         cache.0.retain(|table_id, _| table_ids.binary_search(table_id).is_ok());
-        let mut lists = Vec::new();
+        let (mut lists, mut unreadable_files) = (Vec::new(), Vec::new());
         for table_id in table_ids {
             let table = cache.0.entry(table_id).or_default();
-            lists.extend(table.list_files(&self.open_log(table_id)).await?);
+            let listing = table.list_files(&self.open_log(table_id)).await?;
+            lists.extend(listing.file_lists);
+            unreadable_files.extend(listing.unreadable_files);
         }
-        run_blocking(move || Ok(lists.concat())).await
+        run_blocking(move || Ok(LiveFileListing { files: lists.concat(), unreadable_files })).await
     }
 
     /// Searches the segments of the last listing.
@@ -56,7 +64,8 @@ impl LiveFiles for Tables {
         });
         let mut handles = BTreeSet::new();
         for (reference, _) in referencing.await? {
-            let segment = Segment::load(self.storage(), &reference).await?;
+            // The handles are only hints for a repair, which verifies its result.
+            let Ok(segment) = Segment::load(self.storage(), &reference).await else { continue };
             handles.extend(run_blocking(move || Ok(segment.list_handles(pack))).await?);
         }
         Ok(Vec::from_iter(handles))
@@ -64,18 +73,24 @@ impl LiveFiles for Tables {
 }
 
 impl TableFiles {
-    async fn list_files(&mut self, log: &TableLog) -> Result<Vec<Arc<[FileRef]>>> {
-        let mut failed_revision = None;
+    async fn list_files(&mut self, log: &TableLog) -> Result<TableListing> {
+        let mut failed_attempt = None;
         loop {
             let view = match log.read_view().await {
-                Err(error) if error.code == ErrorCode::NotFound => return Ok(Vec::new()),
+                Err(error) if error.code == ErrorCode::NotFound => {
+                    return Ok(TableListing::default());
+                }
                 view => view?,
             };
-            let result = self.list_files_in_view(log, &view).await;
-            // A step of a collector may have deleted a file that the listing was reading.
-            let revision = view.collector_revision;
-            if result.is_ok() || failed_revision.replace(revision) == Some(revision) {
+            // A step of a collector may have deleted a file that the failed attempt was reading.
+            if let Some((revision, result)) = failed_attempt
+                && revision == view.collector_revision
+            {
                 return result;
+            }
+            match self.list_files_in_view(log, &view).await {
+                Ok(listing) if listing.unreadable_files.is_empty() => return Ok(listing),
+                result => failed_attempt = Some((view.collector_revision, result)),
             }
         }
     }
@@ -84,19 +99,31 @@ impl TableFiles {
         &mut self,
         log: &TableLog,
         view: &TableView,
-    ) -> Result<Vec<Arc<[FileRef]>>> {
+    ) -> Result<TableListing> {
         // A checkpoint after the base version has no segment that the base and the log lack.
         self.inventory.refresh(log, view, view.collector.base_version).await?;
         let Inventory { checkpoints, records, .. } = &self.inventory;
         let references = Vec::from_iter(checkpoints.values().chain(records.values()));
         let segments = collect_segments(&references).await;
+        let describe_failure = |file: FileRef, error: Error| UnreadableFile {
+            table: view.state.name.clone(),
+            file_id: file.id,
+            error: error.to_string(),
+        };
+        let mut unreadable_files = Vec::from_iter(references.iter().filter_map(|source| {
+            Some(describe_failure(source.payload_file?, source.read_error.clone()?))
+        }));
 
         self.pack_lists.retain(|segment_id, _| segments.contains_key(segment_id));
         let mut unread_segments = Vec::from_iter(segments.values().copied());
         unread_segments.retain(|segment| !self.pack_lists.contains_key(&segment.file.id));
         let mut pack_lists = read_pack_lists(&log.storage, unread_segments);
-        while let Some((segment_id, packs)) = pack_lists.try_next().await? {
-            self.pack_lists.insert(segment_id, (segments[&segment_id], packs.into()));
+        while let Some((segment, packs)) = pack_lists.next().await {
+            match packs {
+                Ok(packs) => drop(self.pack_lists.insert(segment.file.id, (segment, packs.into()))),
+                Err(error) => unreadable_files
+                    .push(describe_failure(segment.pack_list.unwrap_or(segment.file), error)),
+            }
         }
 
         let other_files = (segments.values().map(|segment| segment.file))
@@ -105,6 +132,9 @@ impl TableFiles {
             .chain(view.checkpoints.values().filter_map(|record| record.payload.get_file()))
             .chain(view.collector.sweep.as_ref().and_then(|sweep| sweep.files.get_file()));
         let packs = self.pack_lists.values().map(|(_, packs)| packs.clone());
-        Ok(packs.chain([other_files.collect()]).collect())
+        Ok(TableListing {
+            file_lists: packs.chain([other_files.collect()]).collect(),
+            unreadable_files,
+        })
     }
 }

@@ -51,25 +51,24 @@ impl Tables {
     ///
     /// The report counts the files deleted since the previous one, also by background collections.
     pub async fn collect_garbage(&self, name: &str) -> Result<GarbageReport> {
-        let (log, blockers) = self.run_collection(name).await?;
+        let (log, mut blockers) = self.run_collection(name).await?;
+        blockers.extend(self.storage().list_deletion_blockers().await?);
         let DeletionTotals { file_count, byte_count } = log.take_unreported_deletions().await?;
         Ok(GarbageReport { deleted_file_count: file_count, deleted_bytes: byte_count, blockers })
     }
 
-    /// Collects table `name` without a report, and returns its log and the blockers.
+    /// Collects table `name` without a report, and returns its log and the table's blockers.
     pub(crate) async fn run_collection(&self, name: &str) -> Result<(TableLog, Vec<String>)> {
         let head = self.read_head(name).await?;
         let log = self.open_log(head.table_id);
         let floor = self.raise_floor(&log, head.version).await?;
         wait_for_range_leases(&log, floor).await?;
         let view = Box::pin(self.collect_below(&log, floor)).await?;
-        let mut blockers = list_blockers(&log, &view, floor).await?;
+        let blockers = list_blockers(&log, &view, floor).await?;
         let leases = view.holds.iter().filter_map(|hold| self.describe_lease(hold));
         let oldest_age = leases.map(|lease| lease.age_seconds).max().unwrap_or(0);
         metrics::OLDEST_LEASE_AGE.with_label_values(&[name]).set(oldest_age as i64);
-        for node in self.storage().apply_tombstones().await?.offline_nodes {
-            blockers.push(format!("offline node {node} may hold copies of deleted files"));
-        }
+        self.storage().apply_tombstones().await?;
         Ok((log, blockers))
     }
 

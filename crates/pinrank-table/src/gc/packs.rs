@@ -6,20 +6,27 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use futures::TryStreamExt;
+use futures::StreamExt;
 use pinrank_core::blocking::run_blocking;
-use pinrank_core::{FileId, FileRef, Result, compute_checksum};
+use pinrank_core::{Error, FileId, FileRef, Result, compute_checksum};
 use pinrank_storage::Storage;
 
 use super::inventory::read_pack_lists;
 use crate::SegmentRef;
+
+/// The packs that are proved dead.
+pub(super) struct DeadPacks {
+    pub packs: Vec<FileRef>,
+    /// The error of an unreadable pack list. More packs may then be dead.
+    pub read_error: Option<Error>,
+}
 
 /// The sorted pack fingerprints of live segments: 4 bytes for each pack.
 #[derive(Default)]
 pub(super) struct PackFilters(HashMap<FileId, Arc<[u32]>>);
 
 impl PackFilters {
-    /// Returns the packs of `dead_segments` that none of `live_segments` references. The search
+    /// Finds the packs of `dead_segments` that none of `live_segments` references. The search
     /// stops when no pack is left, so it starts with `likely_sharers`, a subset of `live_segments`.
     pub async fn find_dead_packs(
         &mut self,
@@ -27,19 +34,26 @@ impl PackFilters {
         dead_segments: Vec<SegmentRef>,
         likely_sharers: Vec<SegmentRef>,
         live_segments: HashMap<FileId, SegmentRef>,
-    ) -> Result<Vec<FileRef>> {
+    ) -> DeadPacks {
         self.0.retain(|segment_id, _| live_segments.contains_key(segment_id));
-        let mut candidates = HashMap::new();
+        let (mut candidates, mut read_error) = (HashMap::new(), None);
         let mut pack_lists = read_pack_lists(storage, dead_segments);
-        while let Some((_, packs)) = pack_lists.try_next().await? {
-            candidates.extend(packs.into_iter().map(|pack| (pack.id, pack)));
-        }
-        for segments in [likely_sharers, live_segments.into_values().collect()] {
-            if !candidates.is_empty() {
-                self.remove_referenced_packs(storage, &mut candidates, segments).await?;
+        while let Some((_, packs)) = pack_lists.next().await {
+            match packs {
+                Ok(packs) => candidates.extend(packs.into_iter().map(|pack| (pack.id, pack))),
+                Err(error) => read_error = Some(error),
             }
         }
-        Ok(candidates.into_values().collect())
+        for segments in [likely_sharers, live_segments.into_values().collect()] {
+            if !candidates.is_empty()
+                && let Err(error) =
+                    self.remove_referenced_packs(storage, &mut candidates, segments).await
+            {
+                // The unreadable pack list may reference any of the candidates.
+                return DeadPacks { packs: Vec::new(), read_error: Some(error) };
+            }
+        }
+        DeadPacks { packs: candidates.into_values().collect(), read_error }
     }
 
     async fn remove_referenced_packs(
@@ -59,8 +73,9 @@ impl PackFilters {
         });
         let mut pack_lists = read_pack_lists(storage, possible_sharers.await?);
         while !candidates.is_empty()
-            && let Some((segment_id, packs)) = pack_lists.try_next().await?
+            && let Some((segment, packs)) = pack_lists.next().await
         {
+            let (segment_id, packs) = (segment.file.id, packs?);
             for pack in &packs {
                 candidates.remove(&pack.id);
             }

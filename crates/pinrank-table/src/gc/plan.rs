@@ -1,9 +1,9 @@
 //! Decides, from one view of a table, which files, checkpoints and log records are garbage.
 
-use pinrank_core::{FileRef, Result};
+use pinrank_core::{Error, FileRef, Result};
 
 use super::inventory::{Inventory, collect_segments};
-use super::packs::PackFilters;
+use super::packs::{DeadPacks, PackFilters};
 use super::view::TableView;
 use crate::log::TableLog;
 
@@ -16,6 +16,8 @@ pub(super) struct GarbagePlan {
     pub base_version: u64,
     pub checkpoint_versions: Vec<u64>,
     pub files: Vec<FileRef>,
+    /// The error of an unreadable file. `files` then lacks some garbage, which becomes orphaned.
+    pub read_error: Option<Error>,
 }
 
 /// The caches that make the I/O of a plan proportional to the changes since the last one.
@@ -49,6 +51,10 @@ impl Planner {
         for (&version, references) in records {
             if version <= base_version { &mut dead } else { &mut live }.push(references);
         }
+        // An unreadable live checkpoint or log entry may reference any of the dead segments.
+        if let Some(error) = live.iter().find_map(|source| source.read_error.clone()) {
+            return Err(error);
+        }
         let live_segments = collect_segments(&live).await;
         let mut dead_segments = Vec::from_iter(collect_segments(&dead).await.into_values());
         dead_segments.retain(|segment| !live_segments.contains_key(&segment.file.id));
@@ -68,8 +74,11 @@ impl Planner {
             successors,
             live_segments,
         );
-        files.extend(packs.await?);
-        Ok(Some(GarbagePlan { base_version, checkpoint_versions, files }))
+        let DeadPacks { packs, read_error } = packs.await;
+        files.extend(packs);
+        let read_error =
+            read_error.or_else(|| dead.iter().find_map(|source| source.read_error.clone()));
+        Ok(Some(GarbagePlan { base_version, checkpoint_versions, files, read_error }))
     }
 }
 

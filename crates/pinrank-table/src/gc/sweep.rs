@@ -4,7 +4,7 @@
 //! after a crash, because the pack lists that it was computed from are among the deleted files.
 
 use pinrank_catalog::{Compare, Operation, Revision, Transaction, encode_value};
-use pinrank_core::{FileRef, Result};
+use pinrank_core::{Error, FileRef, Result};
 use serde::{Deserialize, Serialize};
 
 use super::plan::GarbagePlan;
@@ -47,11 +47,9 @@ impl TableLog {
         let record = CollectorRecord { base_version: plan.base_version, sweep: Some(sweep) };
         let keys =
             plan.checkpoint_versions.iter().map(|&version| self.keys.checkpoint_key(version));
-        let transaction = self.create_step(
-            &record,
-            view.collector_revision,
-            keys.map(Operation::delete).collect(),
-        );
+        let orphan_record = plan.read_error.map(|error| self.create_orphan_record(view, &error));
+        let operations = keys.map(Operation::delete).chain(orphan_record).collect();
+        let transaction = self.create_step(&record, view.collector_revision, operations);
         upload.commit_with(&self.catalog, transaction).await
     }
 
@@ -60,7 +58,10 @@ impl TableLog {
     pub(super) async fn run_sweep(&self, view: &TableView, mut sweep: Sweep) -> Result<()> {
         let base_version = view.collector.base_version;
         let mut revision = view.collector_revision;
-        let files = sweep.files.read(&self.storage).await?;
+        let (files, read_error) = match sweep.files.read(&self.storage).await {
+            Ok(files) => (files, None),
+            Err(error) => (Vec::new(), Some(error)),
+        };
         let mut totals = self.read_deletion_totals().await?;
         loop {
             let remaining_files = files.iter().skip(sweep.tombstone_count);
@@ -68,13 +69,15 @@ impl TableLog {
             sweep.tombstone_count += batch.len();
             sweep.trimmed_version = base_version.min(sweep.trimmed_version + TRIM_BATCH_LENGTH);
             let is_last =
-                sweep.tombstone_count == files.len() && sweep.trimmed_version == base_version;
+                sweep.tombstone_count >= files.len() && sweep.trimmed_version == base_version;
             batch.extend(sweep.files.get_file().filter(|_| is_last));
 
             let byte_count: u64 = batch.iter().map(|file| file.length).sum();
             totals.file_count += batch.len() as u64;
             totals.byte_count += byte_count;
             let mut operations = self.storage.create_tombstones(&batch);
+            operations
+                .extend(read_error.as_ref().map(|error| self.create_orphan_record(view, error)));
             operations.push(Operation::put(self.keys.deleted_totals_key(), encode_value(&totals)));
             operations.push(Operation::Delete(self.keys.log_range(0..=sweep.trimmed_version)));
             let record = CollectorRecord { base_version, sweep: (!is_last).then(|| sweep.clone()) };
@@ -103,6 +106,15 @@ impl TableLog {
             Operation::delete(self.keys.registry_key()),
         ];
         self.catalog.transact_idempotent(Transaction::new([], operations)).await.map(drop)
+    }
+
+    /// Leaves the garbage that an unreadable file hides to the storage controller. It deletes
+    /// orphans only after a complete listing of the live files.
+    fn create_orphan_record(&self, view: &TableView, error: &Error) -> Operation {
+        self.storage.create_orphan_record(&format!(
+            "garbage of table '{}' is not deleted yet, because a file was unreadable: {}",
+            view.state.name, error.message
+        ))
     }
 
     fn create_step(

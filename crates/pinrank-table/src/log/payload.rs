@@ -6,7 +6,7 @@ use bytes::Bytes;
 use pinrank_catalog::{Catalog, Transaction, decode_value, encode_value};
 use pinrank_core::blocking::run_blocking;
 use pinrank_core::{FileRef, Result};
-use pinrank_storage::{Storage, Upload, UploadTicket};
+use pinrank_storage::{Storage, Upload, UploadKind, UploadTicket};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -37,7 +37,7 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Payload<T> {
         let (location, upload) = if bytes.len() <= MAX_INLINE_BYTES {
             (Location::Inline(bytes), None)
         } else {
-            let upload = storage.begin_upload().await?;
+            let upload = storage.begin_upload().await?.with_kind(UploadKind::Metadata);
             (Location::File(upload.write_file(bytes).await?), Some(upload))
         };
         Ok((Self { location, value_type: PhantomData }, PayloadUpload(upload)))

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use pinrank_catalog::FaultConfig;
-use pinrank_core::{ErrorCode, Result};
+use pinrank_catalog::{FaultConfig, Transaction};
+use pinrank_core::{ErrorCode, FileRef, Result};
+use pinrank_storage::LiveFiles;
 use tokio::time::timeout;
 
 use super::fixture::*;
@@ -173,5 +174,58 @@ async fn drop_loses_leases_and_leaves_no_file_or_key() -> Result<()> {
     assert_eq!(cluster.assert_no_orphans().await?, 0);
     assert_eq!(cluster.measure_catalog(&keys.table_prefix()).await?, (0, 0));
     assert_eq!(cluster.measure_catalog(REGISTRY_PREFIX).await?.0, 1);
+    Ok(())
+}
+
+/// Deletes `file` from the store although it is live.
+async fn lose_file(cluster: &Cluster, file: FileRef) -> Result<()> {
+    let storage = cluster.node.storage();
+    cluster
+        .node
+        .catalog()
+        .transact(Transaction::new([], storage.create_tombstones(&[file])))
+        .await?;
+    storage.apply_tombstones().await.map(drop)
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_pack_list_is_named_and_protects_the_packs_that_it_may_share() -> Result<()> {
+    let cluster = Cluster::start(HEAD_ONLY).await?;
+    let original = cluster.append_segment(2).await?.segments[0].segment;
+    let packs = list_packs(&cluster.node, &original).await?;
+    let mut update = Draft::begin(&cluster.node).await?;
+    update.add_segment(vec![packs[0]], 0).await?;
+    update.entry.removed_segments.push(original.file.id);
+    let pack_list = update.commit().await?.segments[0].segment.pack_list.unwrap();
+    lose_file(&cluster, pack_list).await?;
+
+    let listing = cluster.start_node().list_live_files().await?;
+    let [unreadable_file] = &listing.unreadable_files[..] else { panic!("expected one file") };
+    assert_eq!((&unreadable_file.table[..], unreadable_file.file_id), (TABLE, pack_list.id));
+    assert!(listing.files.contains(&pack_list) && listing.files.contains(&packs[1]));
+    let report = cluster.node.collect_garbage(TABLE).await?;
+    assert_eq!(report.deleted_file_count, 2);
+    assert!(report.blockers.concat().contains("unreadable"), "{:?}", report.blockers);
+    assert!(cluster.list_stored_files().await?.contains(&packs[0].id));
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn table_with_lost_metadata_files_can_be_dropped() -> Result<()> {
+    let cluster = Cluster::start(HEAD_ONLY).await?;
+    cluster.append_segment(1).await?;
+    // The checkpoint and the following log entry are large enough to be files.
+    cluster.delete_rows(0, create_scattered_positions()).await?;
+    cluster.node.collect_garbage(TABLE).await?;
+    cluster.delete_rows(0, create_scattered_positions().map(|position| position + 1)).await?;
+    cluster.append_segment(1).await?;
+    for file in cluster.node.list_live_files().await?.files {
+        lose_file(&cluster, file).await?;
+    }
+    let node = cluster.start_node();
+    assert_eq!(node.list_live_files().await?.unreadable_files.len(), 3);
+    node.drop_table(TABLE).await?;
+    node.collect_dropped_tables().await?;
+    assert_eq!(cluster.measure_catalog(REGISTRY_PREFIX).await?.0, 0);
     Ok(())
 }

@@ -47,7 +47,7 @@ async fn measure_six_million_packs() -> Result<()> {
     for label in ["first list of live files", "next list of live files"] {
         merge_two_segments(&cluster, 0).await?;
         measure(label, 1, async || {
-            assert!(node.list_live_files().await?.len() > SEGMENT_COUNT * PACKS_PER_SEGMENT);
+            assert!(node.list_live_files().await?.files.len() > SEGMENT_COUNT * PACKS_PER_SEGMENT);
             Ok(())
         })
         .await?;

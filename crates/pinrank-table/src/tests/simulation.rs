@@ -223,12 +223,13 @@ impl Actor {
             assert!(encode_value(&snapshot.segments) == expected, "version {version} differs");
         }
         let live_files =
-            self.cluster.node.list_live_files().await.expect("live files are readable");
+            self.cluster.node.list_live_files().await.expect("the catalog is readable");
+        assert_eq!(live_files.unreadable_files, []);
         let mut is_listed = true;
         for entry in &snapshot.segments {
             let mut files = list_packs(&self.node, &entry.segment).await.unwrap_or_default();
             files.extend(entry.segment.pack_list.into_iter().chain([entry.segment.file]));
-            is_listed &= files.iter().all(|file| live_files.contains(file));
+            is_listed &= files.iter().all(|file| live_files.files.contains(file));
         }
         let is_stored = self.cluster.has_all_files(snapshot).await?;
         confirm.await?;

@@ -88,6 +88,7 @@ fn summarize_cluster(status: &Value) -> Value {
         "store": storage["store"],
         "replica_count": storage["replica_count"],
         "is_replicated": storage["is_replicated"],
+        "unreadable_files": storage["unreadable_files"],
         "nodes": Vec::from_iter(status["nodes"].as_array().into_iter().flatten().map(summarize_node)),
     });
     for (name, value) in storage["replication"].as_object().into_iter().flatten() {

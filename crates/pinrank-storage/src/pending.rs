@@ -1,0 +1,116 @@
+//! Deletions that no tombstone records, and the report of everything that may keep erased bytes.
+
+use std::time::Duration;
+
+use pinrank_catalog::{Catalog, Compare, Operation, Revision, Transaction, encode_value};
+use pinrank_core::Result;
+use tokio::time::{Instant, sleep};
+
+use crate::context::Context;
+use crate::upload::UploadListing;
+use crate::{controller, tombstone};
+
+/// How long a report waits for the uploads that were open when it began.
+const UPLOAD_TIMEOUT: Duration = Duration::from_secs(3);
+const UPLOAD_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Work for the controller. Each kind has one catalog key, whose value describes the last cause.
+#[derive(Clone, Copy)]
+pub(crate) enum PendingDeletion {
+    /// Files have become garbage whose IDs are unknown. The controller finds them as orphans.
+    Orphans,
+    /// A versioned bucket may keep noncurrent versions of deleted files.
+    Versions,
+}
+
+/// A recorded [`PendingDeletion`].
+pub(crate) struct PendingRecord {
+    key: &'static str,
+    cause: String,
+    revision: Revision,
+}
+
+impl PendingDeletion {
+    pub fn create_record(self, cause: &str) -> Operation {
+        Operation::put(self.get_key(), encode_value(&cause))
+    }
+
+    pub async fn write_record(self, catalog: &Catalog, cause: &str) -> Result<()> {
+        let transaction = Transaction::new([], [self.create_record(cause)]);
+        catalog.transact_idempotent(transaction).await.map(drop)
+    }
+
+    pub async fn read_record(self, catalog: &Catalog) -> Result<Option<PendingRecord>> {
+        let key = self.get_key();
+        let Some(entry) = catalog.get(key).await? else { return Ok(None) };
+        Ok(Some(PendingRecord { key, cause: entry.decode()?, revision: entry.mod_revision }))
+    }
+
+    fn get_key(self) -> &'static str {
+        match self {
+            Self::Orphans => "storage/pending/orphans",
+            Self::Versions => "storage/pending/versions",
+        }
+    }
+}
+
+impl PendingRecord {
+    /// Removes the record, unless it was written again since it was read.
+    pub async fn remove_if_unchanged(&self, catalog: &Catalog) -> Result<()> {
+        remove_key_if_unchanged(catalog, self.key, self.revision).await
+    }
+}
+
+pub(crate) async fn remove_key_if_unchanged(
+    catalog: &Catalog,
+    key: &str,
+    revision: Revision,
+) -> Result<()> {
+    let transaction =
+        Transaction::new([Compare::mod_revision(key, revision)], [Operation::delete(key)]);
+    catalog.transact_idempotent(transaction).await.map(drop)
+}
+
+/// Describes everything that may keep bytes which were uploaded before the call and are not live.
+///
+/// The order of the reads is essential. An upload turns into tombstones or a pending deletion, and
+/// those turn into markers, so reading in that order misses nothing that changes its form.
+pub(crate) async fn list_blockers(context: &Context) -> Result<Vec<String>> {
+    let mut blockers = wait_for_uploads(context).await?;
+    tombstone::apply_tombstones(context).await?;
+    let mut causes = list_pending_causes(&context.catalog).await?;
+    if !causes.is_empty() && controller::await_round(context).await.is_some() {
+        causes = list_pending_causes(&context.catalog).await?;
+    }
+    blockers.extend(causes);
+    for node in tombstone::list_unconfirmed_nodes(context).await? {
+        blockers.push(format!(
+            "offline node {node} may hold copies of deleted files; start it, or destroy its disk \
+             and then drain it"
+        ));
+    }
+    Ok(blockers)
+}
+
+async fn list_pending_causes(catalog: &Catalog) -> Result<Vec<String>> {
+    let mut causes = Vec::new();
+    for kind in [PendingDeletion::Orphans, PendingDeletion::Versions] {
+        causes.extend(kind.read_record(catalog).await?.map(|record| record.cause));
+    }
+    Ok(causes)
+}
+
+/// Describes the uploads that were open at the call and still are after [`UPLOAD_TIMEOUT`].
+async fn wait_for_uploads(context: &Context) -> Result<Vec<String>> {
+    let deadline = Instant::now() + UPLOAD_TIMEOUT;
+    let mut records = UploadListing::read(&context.catalog).await?.records;
+    while !records.is_empty() && Instant::now() < deadline {
+        sleep(UPLOAD_POLL_INTERVAL).await;
+        let listing = UploadListing::read(&context.catalog).await?;
+        records.retain(|&upload_id, _| !listing.is_closed(upload_id));
+    }
+    let blockers = records.iter().map(|(upload_id, record)| {
+        format!("open upload {upload_id} of node {} may hold copies of deleted rows", record.owner)
+    });
+    Ok(blockers.collect())
+}

@@ -1,0 +1,47 @@
+//! Starts and cancels drains. The controller then moves the groups.
+
+use pinrank_core::{Error, NodeId, Result};
+
+use super::PlacementMap;
+use super::map::{WorkerRecord, WorkerState};
+use crate::context::Context;
+use crate::{controller, tombstone};
+
+/// Records in the placement map whether worker `node_id` is drained.
+pub(crate) async fn set_draining(
+    context: &Context,
+    node_id: NodeId,
+    is_draining: bool,
+) -> Result<()> {
+    let nodes = context.get_nodes();
+    let workers = || nodes.iter().filter(|node| node.roles.fetch);
+    let online_worker = workers().find(|node| node.id == node_id);
+    let state = match (is_draining, online_worker) {
+        (false, _) => WorkerState::Active,
+        (true, Some(_)) => WorkerState::Draining,
+        (true, None) => WorkerState::Discarded,
+    };
+    // A lost worker that has left the map is still known by its marker.
+    let markers = tombstone::list_markers(&context.catalog).await?;
+    let marker = markers.iter().find(|marker| marker.node.node_id == node_id);
+    let edit = |map: &mut PlacementMap| {
+        let address = (online_worker.map(|node| &node.address))
+            .or(map.workers.get(&node_id).map(|worker| &worker.address))
+            .or(marker.map(|marker| &marker.node.address))
+            .ok_or_else(|| Error::not_found(format!("node {node_id} is not a fetch worker")))?;
+        map.workers.insert(node_id, WorkerRecord { address: address.clone(), state });
+        let remaining_count = workers().filter(|node| !map.is_draining(node.id)).count();
+        let removes_replicas = state == WorkerState::Draining && context.store.is_none();
+        if removes_replicas && remaining_count < context.replica_count {
+            return Err(Error::invalid_argument(format!(
+                "draining node {node_id} would leave {remaining_count} online fetch workers for {} replicas",
+                context.replica_count
+            )));
+        }
+        Ok(())
+    };
+    context.placement.update_map(edit).await?;
+    // The controller's periodic round covers a failure of this call.
+    let _ = controller::schedule_round(context).await;
+    Ok(())
+}
