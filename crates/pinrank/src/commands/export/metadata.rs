@@ -1,6 +1,10 @@
 //! The footer entry with which `import` recreates an exported table and detects a missing part.
 
 use anyhow::{Context, Result, ensure};
+use arrow::datatypes::{Fields, Schema};
+use arrow::ipc::convert::try_schema_from_ipc_buffer;
+use base64::prelude::{BASE64_STANDARD, Engine};
+use parquet::arrow::encode_arrow_schema;
 use parquet::file::metadata::{FileMetaData, KeyValue};
 use pinrank_core::api::TableDescription;
 use pinrank_core::{Metric, TableId};
@@ -8,6 +12,8 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 const METADATA_KEY: &str = "pinrank.export";
+/// The table's Arrow schema, which may have types that Parquet lacks.
+const SCHEMA_KEY: &str = "pinrank.schema";
 const FORMAT_VERSION: u32 = 1;
 
 /// What defines a table besides its Arrow schema.
@@ -59,10 +65,8 @@ impl ExportMetadata {
 
     /// Returns `None` if `footer` is not that of an exported file.
     pub fn decode(footer: &FileMetaData) -> Result<Option<Self>> {
-        let mut entries = footer.key_value_metadata().into_iter().flatten();
-        let Some(entry) = entries.find(|entry| entry.key == METADATA_KEY) else { return Ok(None) };
-        let value: Value =
-            entry.value.as_deref().unwrap_or_default().parse().context(METADATA_KEY)?;
+        let Some(text) = find_entry(footer, METADATA_KEY) else { return Ok(None) };
+        let value: Value = text.parse().context(METADATA_KEY)?;
         let version = &value["format_version"];
         ensure!(
             version == FORMAT_VERSION,
@@ -70,4 +74,24 @@ impl ExportMetadata {
         );
         serde_json::from_value(value).context(METADATA_KEY)
     }
+}
+
+pub(super) fn encode_table_schema(schema: &Schema) -> KeyValue {
+    KeyValue::new(SCHEMA_KEY.to_owned(), encode_arrow_schema(schema))
+}
+
+/// Returns the columns of the exported table, unless another program has rewritten the file.
+pub fn decode_table_fields(footer: &FileMetaData) -> Result<Option<Fields>> {
+    let text = find_entry(footer, SCHEMA_KEY).filter(|_| is_written_by_export(footer));
+    let Some(text) = text else { return Ok(None) };
+    Ok(Some(try_schema_from_ipc_buffer(&BASE64_STANDARD.decode(text)?)?.fields))
+}
+
+fn find_entry<'a>(footer: &'a FileMetaData, key: &str) -> Option<&'a str> {
+    footer.key_value_metadata()?.iter().find(|entry| entry.key == key)?.value.as_deref()
+}
+
+/// Release 0.1.0 did not name itself as the writer.
+pub(super) fn is_written_by_export(footer: &FileMetaData) -> bool {
+    footer.created_by().is_some_and(|name| name.starts_with("pinrank "))
 }

@@ -2,6 +2,7 @@
 //!
 //! The files are written and synced in a hidden directory, and get the destination's name last.
 
+mod checksum;
 mod metadata;
 mod parts;
 
@@ -14,7 +15,8 @@ use pinrank_client::{Client, PinOptions, Snapshot, StreamOptions, Table};
 use pinrank_core::api::DescribeTable;
 use serde_json::{Value, json};
 
-pub use self::metadata::{ExportMetadata, TableDefinition};
+pub use self::checksum::read_verified_footer;
+pub use self::metadata::{ExportMetadata, TableDefinition, decode_table_fields};
 use self::parts::PartWriter;
 use super::connection::CommonOptions;
 use super::output::print_result;

@@ -6,7 +6,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use arrow::datatypes::{Schema, SchemaRef};
+use arrow::array::RecordBatch;
+use arrow::compute::{CastOptions, cast_with_options};
+use arrow::datatypes::{DataType, Schema, SchemaRef, TimeUnit};
 use futures::TryStreamExt;
 use futures::future::try_join_all;
 use indicatif::ProgressBar;
@@ -19,6 +21,9 @@ use pinrank_core::api::TableDescription;
 use tokio::task::spawn_blocking;
 
 use super::ExportMetadata;
+use super::checksum::{CREATED_BY, HashingFile};
+use super::metadata::encode_table_schema;
+use crate::commands::input::map_leaf_types;
 use crate::commands::output::create_progress_bar;
 
 /// Each job buffers one row group.
@@ -64,13 +69,15 @@ impl<'a> PartWriter<'a> {
             .iter()
             .map(|column| result_schema.index_of(&column.name))
             .try_collect()?;
-        let schema = Arc::new(Schema::new(result_schema.project(&projection)?.fields));
+        let table_schema = Schema::new(result_schema.project(&projection)?.fields);
+        let schema =
+            Arc::new(Schema::new(map_leaf_types(table_schema.fields(), &mut get_parquet_type)));
 
         let mut paths = Vec::new();
         let mut start_part = |first_row: u64| {
             let path = self.directory.join(format!("part-{first_row:012}.parquet"));
             paths.push(path.clone());
-            self.create_writer(&path, &schema)
+            self.create_writer(&path, &schema, &table_schema)
                 .with_context(|| format!("cannot write {}", path.display()))
         };
         let (mut writer, mut next_row) = (start_part(rows.start)?, rows.start);
@@ -80,7 +87,12 @@ impl<'a> PartWriter<'a> {
                 writer = start_part(next_row)?;
             }
             let (batch, row_count) = (batch.project(&projection)?, batch.num_rows() as u64);
-            writer = spawn_blocking(move || writer.write(&batch).map(|()| writer)).await??;
+            let schema = schema.clone();
+            let write_batch = move || {
+                writer.write(&cast_batch(&batch, schema)?)?;
+                anyhow::Ok(writer)
+            };
+            writer = spawn_blocking(write_batch).await??;
             next_row += row_count;
             self.progress_bar.inc(row_count);
         }
@@ -89,9 +101,17 @@ impl<'a> PartWriter<'a> {
         Ok(paths)
     }
 
-    fn create_writer(&self, path: &Path, schema: &SchemaRef) -> Result<ArrowWriter<File>> {
+    fn create_writer(
+        &self,
+        path: &Path,
+        schema: &SchemaRef,
+        table_schema: &Schema,
+    ) -> Result<ArrowWriter<HashingFile>> {
+        let entries =
+            vec![ExportMetadata::new(self.description).encode(), encode_table_schema(table_schema)];
         let mut properties = WriterProperties::builder()
-            .set_key_value_metadata(Some(vec![ExportMetadata::new(self.description).encode()]))
+            .set_created_by(CREATED_BY.to_owned())
+            .set_key_value_metadata(Some(entries))
             .set_max_row_group_bytes(Some(MAX_ROW_GROUP_BYTES))
             .set_compression(Compression::SNAPPY);
         // Vectors and blobs neither repeat nor compress, and no reader filters on them.
@@ -106,10 +126,35 @@ impl<'a> PartWriter<'a> {
                     .set_column_compression(column.path().clone(), Compression::UNCOMPRESSED);
             }
         }
-        Ok(ArrowWriter::try_new(File::create_new(path)?, schema.clone(), Some(properties.build()))?)
+        let file = HashingFile::new(File::create_new(path)?);
+        let mut writer = ArrowWriter::try_new(file, schema.clone(), Some(properties.build()))?;
+        HashingFile::reserve_checksum(&mut writer)?;
+        Ok(writer)
     }
 }
 
-async fn finish_part(writer: ArrowWriter<File>) -> Result<()> {
-    spawn_blocking(|| Ok(writer.into_inner()?.sync_all()?)).await?
+/// Replaces the types that Parquet lacks, which other readers would see as integers.
+fn get_parquet_type(data_type: &DataType) -> DataType {
+    match data_type {
+        DataType::Timestamp(TimeUnit::Second, zone) => {
+            DataType::Timestamp(TimeUnit::Millisecond, zone.clone())
+        }
+        DataType::Time32(_) => DataType::Time32(TimeUnit::Millisecond),
+        // Parquet's dates are whole days, but a `Date64` can hold a time of day.
+        DataType::Date64 => DataType::Timestamp(TimeUnit::Millisecond, None),
+        other => other.clone(),
+    }
+}
+
+fn cast_batch(batch: &RecordBatch, schema: SchemaRef) -> Result<RecordBatch> {
+    let options = CastOptions { safe: false, ..CastOptions::default() };
+    let columns = batch.columns().iter().zip(schema.fields()).map(|(column, field)| {
+        cast_with_options(column, field.data_type(), &options)
+            .with_context(|| format!("column '{}'", field.name()))
+    });
+    Ok(RecordBatch::try_new(schema.clone(), columns.try_collect()?)?)
+}
+
+async fn finish_part(writer: ArrowWriter<HashingFile>) -> Result<()> {
+    spawn_blocking(|| Ok(writer.into_inner()?.finish()?)).await?
 }

@@ -53,6 +53,7 @@ fn parse_reference(text: &str) -> Result<BlobReference> {
 enum BlobRoot {
     Directory(Arc<Dir>),
     S3(Arc<dyn ObjectStore>),
+    DryRun,
 }
 
 pub(super) struct BlobLoader {
@@ -66,6 +67,11 @@ impl BlobLoader {
         let Some(location) = &options.blob_root else { return Ok(None) };
         let root = BlobRoot::open(location).with_context(|| format!("--blob-root {location}"))?;
         Ok(Some(Self { root, references: options.references.clone() }))
+    }
+
+    /// Returns a loader that gives each path an empty blob, without reading its file.
+    pub fn create_dry_run(&self) -> Self {
+        Self { root: BlobRoot::DryRun, references: self.references.clone() }
     }
 
     pub fn is_path_column(&self, name: &str) -> bool {
@@ -144,6 +150,7 @@ impl BlobRoot {
                 let directory = directory.clone();
                 spawn_blocking(move || read_local_file(&directory, &path)).await?
             }
+            Self::DryRun => Ok(Bytes::new()),
             Self::S3(store) => {
                 let object = store.get(&object_store::path::Path::parse(path)?).await?;
                 check_length(object.meta.size)?;

@@ -7,11 +7,10 @@ use anyhow::{Context, Result};
 use arrow::array::RecordBatch;
 use arrow::datatypes::Schema;
 use itertools::Itertools;
-use pinrank_client::{find_batch_end, measure_rows};
+use pinrank_client::measure_rows;
 use pinrank_core::TableSchema;
-use tokio::runtime::Handle;
 
-use super::blobs::BlobLoader;
+use super::columns::RowAssembler;
 use super::progress::{ChunkRecord, ProgressFile};
 use super::survey::CountedSplit;
 use crate::commands::input::{Batches, ColumnHints, InputFile};
@@ -31,37 +30,28 @@ pub(super) struct Chunk {
 
 pub(super) struct RowConverter {
     pub schema: TableSchema,
-    pub hints: ColumnHints,
-    pub blob_loader: Option<BlobLoader>,
+    pub assembler: RowAssembler,
     pub chunk_bytes: usize,
 }
 
 impl RowConverter {
     /// Converts the first rows of `batch`: at least one, and about `max_bytes` at most. The server
     /// validates them again, but only here can an error name the row within the file.
-    fn convert_prefix(
+    pub fn convert_prefix(
         &self,
+        source: &CountedSplit,
         batch: &RecordBatch,
         first_row: u64,
         max_bytes: usize,
     ) -> Result<RecordBatch> {
-        let row_count =
-            find_batch_end(0..batch.num_rows(), max_bytes, |rows| measure_rows(batch, rows));
-        let mut batch = batch.slice(0, row_count);
-        if let Some(loader) = &self.blob_loader {
-            batch =
-                Handle::current().block_on(loader.append_blobs(&batch, first_row, max_bytes))?;
-            // A path column is stored only if the table has it.
-            let is_stored =
-                |name| !loader.is_path_column(name) || self.schema.find_column(name).is_ok();
-            let indexes = batch
-                .schema_ref()
-                .fields()
-                .iter()
-                .positions(|field| is_stored(field.name()))
-                .collect_vec();
-            batch = batch.project(&indexes)?;
-        }
+        let batch = self.assembler.complete_prefix(source, batch, first_row, max_bytes)?;
+        let is_stored = |name| {
+            self.schema.find_column(name).is_ok()
+                || !self.assembler.is_optional(&source.split.file, name)
+        };
+        let fields = batch.schema_ref().fields().iter();
+        let batch =
+            batch.project(&fields.positions(|field| is_stored(field.name())).collect_vec())?;
         Ok(self.schema.normalize_batch(&batch, first_row as usize)?)
     }
 }
@@ -148,11 +138,8 @@ impl ChunkReader {
         let (mut batches, mut free_bytes) = (Vec::new(), max_bytes.max(1));
         while self.remainder.rows.start < end && free_bytes > 0 {
             let start = self.remainder.rows.start;
-            let batch = converter.convert_prefix(
-                &self.read_rows(start..end, &converter.hints)?,
-                start,
-                free_bytes,
-            )?;
+            let batch = self.read_rows(start..end, &converter.assembler.hints)?;
+            let batch = converter.convert_prefix(&self.remainder, &batch, start, free_bytes)?;
             free_bytes = free_bytes.saturating_sub(measure_rows(&batch, 0..batch.num_rows()));
             self.remainder.rows.start += batch.num_rows() as u64;
             batches.push(batch);

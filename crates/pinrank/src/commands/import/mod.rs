@@ -1,12 +1,15 @@
 //! `pinrank import`: loads files into a table, in parallel and resumably.
 //!
-//! A first pass counts the rows, refuses repeated IDs and infers the types of JSON. The second
+//! A first pass counts the rows, refuses repeated IDs and infers the types of text. Then each
+//! file is checked against the table's schema. The second pass
 //! cuts each split into chunks, and commits each chunk as one upsert that a progress file records.
 
 mod blobs;
 mod chunks;
+mod columns;
 mod duplicates;
 mod progress;
+mod schema;
 mod survey;
 mod target;
 mod upload;
@@ -20,15 +23,17 @@ use clap::{Args, value_parser};
 use parking_lot::Mutex;
 use pinrank_client::Table;
 use serde_json::json;
+use tokio::task::block_in_place;
 
 use self::blobs::{BlobLoader, BlobOptions};
 use self::chunks::RowConverter;
 use self::progress::ProgressFile;
+use self::schema::{check_files, list_file_schemas};
 use self::survey::Survey;
 use self::target::{TableOptions, Target};
 use self::upload::Uploader;
 use super::connection::CommonOptions;
-use super::input::{Format, Split, list_input_files, open_splits};
+use super::input::open_splits;
 use super::output::{create_progress_bar, print_result};
 use crate::process::create_state_directory;
 
@@ -68,19 +73,27 @@ pub struct ImportCommand {
 
 impl ImportCommand {
     pub async fn run(self, options: &CommonOptions) -> Result<()> {
-        let splits = self.list_splits()?;
+        let first_id = self.first_id.unwrap_or(0);
+        let splits = block_in_place(|| open_splits(&self.paths, first_id))?;
         let blob_loader = BlobLoader::open(&self.blob_options)?;
         let client = options.connect().await?;
         let target =
             Target::find(&client, &self.table, &self.table_options, &self.blob_options, &splits)
                 .await?;
-        let survey = Survey::run(splits, target.get_id_column(), self.jobs.into()).await?;
+        let inspection = target.create_inspection(&splits);
+        let survey =
+            Survey::run(splits, inspection, target.get_matrix_column(), self.jobs.into()).await?;
         if !self.allow_partial {
             survey.check_exports()?;
         }
-        let hints = target.create_hints(&survey)?;
-        let (description, schema) =
-            target.open_table(&survey, &hints, blob_loader.as_ref()).await?;
+        let assembler = target.create_assembler(&survey, blob_loader, first_id)?;
+        let file_schemas = block_in_place(|| list_file_schemas(&survey, &assembler))?;
+        let schema = target.choose_schema(&file_schemas, &survey, &assembler)?;
+        let chunk_bytes = self.chunk_size.as_u64() as usize;
+        let mut converter = RowConverter { schema, assembler, chunk_bytes };
+        block_in_place(|| check_files(&file_schemas, &converter, !target.has_table()))?;
+        let (description, schema) = target.open_table(&converter.schema).await?;
+        converter.schema = schema;
 
         let progress_path = match &self.progress_file {
             Some(path) => path.clone(),
@@ -88,12 +101,15 @@ impl ImportCommand {
                 create_state_directory("imports")?.join(format!("{}.jsonl", description.table_id))
             }
         };
-        let progress = ProgressFile::open(&progress_path, description.table_id)
-            .with_context(|| format!("progress file {}", progress_path.display()))?;
+        let progress = ProgressFile::open(
+            &progress_path,
+            description.table_id,
+            survey.compute_join_fingerprint(),
+        )
+        .with_context(|| format!("progress file {}", progress_path.display()))?;
         let files = survey.list_files();
         let is_resumed = files.iter().any(|file| progress.has_chunks(file));
-        let has_default_ids = self.first_id.is_none()
-            && files.iter().any(|file| matches!(file.format, Format::Npy { .. }));
+        let has_default_ids = self.first_id.is_none() && survey.has_generated_ids;
         ensure!(
             !has_default_ids || is_resumed || description.row_count == 0,
             "a .npy file has no IDs, and table '{}' has rows that it could replace; pass --first-id",
@@ -108,12 +124,7 @@ impl ImportCommand {
         let uploader = Arc::new(Uploader {
             client: client.clone(),
             table: self.table.clone(),
-            converter: RowConverter {
-                schema,
-                hints,
-                blob_loader,
-                chunk_bytes: self.chunk_size.as_u64() as usize,
-            },
+            converter,
             progress,
             progress_bar: create_progress_bar("Importing rows", row_count),
             repeat_unconfirmed: self.repeat_unconfirmed,
@@ -134,15 +145,5 @@ impl ImportCommand {
             "skipped_row_count": skipped_row_count,
         });
         print_result(&summary, options.is_json)
-    }
-
-    fn list_splits(&self) -> Result<Vec<Split>> {
-        let (mut splits, mut next_id) = (Vec::new(), self.first_id.unwrap_or(0));
-        for path in list_input_files(&self.paths)? {
-            splits.extend(
-                open_splits(&path, &mut next_id).with_context(|| path.display().to_string())?,
-            );
-        }
-        Ok(splits)
     }
 }

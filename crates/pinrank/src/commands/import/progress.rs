@@ -55,6 +55,8 @@ enum Event {
 pub(super) struct ProgressFile {
     path: PathBuf,
     _locked_file: File,
+    /// Appended to each file's fingerprint. It covers the other files on which its rows depend.
+    shared_fingerprint: String,
     /// By input path and first row.
     chunks: Mutex<HashMap<String, BTreeMap<u64, ChunkRecord>>>,
     /// After a failed write, the file may end with a partial line that nothing may follow.
@@ -62,7 +64,7 @@ pub(super) struct ProgressFile {
 }
 
 impl ProgressFile {
-    pub fn open(path: &Path, table_id: TableId) -> Result<Self> {
+    pub fn open(path: &Path, table_id: TableId, shared_fingerprint: String) -> Result<Self> {
         let path = std::path::absolute(path)?;
         let mut file = File::options().read(true).append(true).create(true).open(&path)?;
         match file.try_lock() {
@@ -91,8 +93,13 @@ impl ProgressFile {
         let partial_line = lines.next_back().unwrap_or_default();
         let events = lines.map(serde_json::from_slice).collect::<Result<Vec<_>, _>>()?;
         file.set_len((bytes.len() - partial_line.len()) as u64)?;
-        let progress =
-            Self { path, _locked_file: file, chunks: Mutex::default(), has_failed: false.into() };
+        let progress = Self {
+            path,
+            _locked_file: file,
+            shared_fingerprint,
+            chunks: Mutex::default(),
+            has_failed: false.into(),
+        };
         events.into_iter().for_each(|event| progress.apply_event(event));
         Ok(progress)
     }
@@ -112,8 +119,8 @@ impl ProgressFile {
         for file in files {
             for chunk in chunks.get(&get_key(file)).into_iter().flat_map(BTreeMap::values) {
                 ensure!(
-                    chunk.fingerprint == file.fingerprint,
-                    "{} or its first ID changed since an unfinished import; --restart writes all rows again",
+                    chunk.fingerprint == self.get_fingerprint(file),
+                    "{}, its vectors or its first ID changed since an unfinished import; --restart writes all rows again",
                     file.path.display()
                 );
                 row_count += if chunk.is_committed { chunk.rows.end - chunk.rows.start } else { 0 };
@@ -126,7 +133,7 @@ impl ProgressFile {
     pub fn start_chunk(&self, file: &InputFile, rows: Range<u64>) -> Result<String> {
         let request_id = format!("import-{}", CommitId::generate());
         let chunk = ChunkRecord {
-            fingerprint: file.fingerprint.clone(),
+            fingerprint: self.get_fingerprint(file),
             rows,
             request_id: request_id.clone(),
             start_seconds: get_unix_seconds(),
@@ -143,6 +150,10 @@ impl ProgressFile {
     /// Removes the chunks of `files`, so that their next import starts from the first row.
     pub fn remove_files(&self, files: &[Arc<InputFile>]) -> Result<()> {
         self.append_event(Event::Remove { paths: files.iter().map(|file| get_key(file)).collect() })
+    }
+
+    fn get_fingerprint(&self, file: &InputFile) -> String {
+        format!("{}{}", file.fingerprint, self.shared_fingerprint)
     }
 
     /// Concurrent calls overlap their fsyncs, each of which may wait behind the cluster's writes.

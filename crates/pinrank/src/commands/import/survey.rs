@@ -4,60 +4,152 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use arrow::datatypes::Fields;
 use futures::{StreamExt, stream};
 use itertools::Itertools;
 use tokio::task::{block_in_place, spawn_blocking};
 
 use super::duplicates::{Duplicate, DuplicateFinder};
-use crate::commands::input::{InputFile, Split, merge_fields};
+use crate::commands::input::{Format, InputFile, Inspection, Split, ValueStatistics};
 use crate::commands::output::create_progress_bar;
 
+#[derive(Clone)]
 pub(super) struct CountedSplit {
     pub split: Split,
     /// The split's rows within its file.
     pub rows: Range<u64>,
+    /// The number of rows in earlier files. Matrices are counted separately from other files.
+    pub preceding_row_count: u64,
 }
 
 #[derive(Default)]
 pub(super) struct Survey {
     pub splits: Vec<CountedSplit>,
-    /// The inferred columns of all JSON Lines files together.
-    pub json_fields: Fields,
+    /// The columns of all JSON files, CSV files and partitions together.
+    pub text_columns: ValueStatistics,
+    /// The columns of all JSON files together.
+    pub json_columns: Vec<String>,
+    /// The splits of the .npy files that hold the vectors of `splits`, if those have none.
+    pub matrix_splits: Vec<CountedSplit>,
+    /// Whether rows get consecutive IDs, because the input has none for them.
+    pub has_generated_ids: bool,
 }
 
 impl Survey {
     /// Refuses a repeated ID, because the order of commits would decide which row is kept.
-    pub async fn run(splits: Vec<Split>, id_column: &str, job_count: usize) -> Result<Self> {
+    /// `matrix_column` is the name of the column that .npy files hold.
+    pub async fn run(
+        splits: Vec<Split>,
+        inspection: Inspection,
+        matrix_column: &str,
+        job_count: usize,
+    ) -> Result<Self> {
         let progress_bar = create_progress_bar("Checking input", splits.len() as u64);
-        let finder = Arc::new(DuplicateFinder::new());
+        let (finder, inspection) = (Arc::new(DuplicateFinder::new()), Arc::new(inspection));
         let tasks = (0..).zip(splits.clone()).map(|(index, split)| {
-            let (finder, id_column) = (finder.clone(), id_column.to_owned());
+            let (finder, inspection) = (finder.clone(), inspection.clone());
             let add_ids =
                 move |ids: Vec<i64>| finder.add_ids(&ids, index).context("cannot write to TMPDIR");
-            async move { spawn_blocking(move || split.inspect_rows(&id_column, add_ids)).await? }
+            async move { spawn_blocking(move || split.inspect_rows(&inspection, add_ids)).await? }
         });
         let mut summaries = stream::iter(tasks).buffered(job_count).zip(stream::iter(splits));
-        let mut survey = Self::default();
+        let (mut survey, mut row_counts) = (Self::default(), [0, 0]);
         while let Some((summary, split)) = summaries.next().await {
             let locate_error = |error| split.file.locate_error(error);
             let summary = summary.map_err(locate_error)?;
-            survey.json_fields =
-                merge_fields(&survey.json_fields, &summary.json_fields).map_err(locate_error)?;
+            survey.add_columns(&split.file, &summary.columns, &inspection).map_err(locate_error)?;
             let previous = survey
                 .splits
                 .last()
                 .filter(|previous| Arc::ptr_eq(&previous.split.file, &split.file));
             let start = previous.map_or(0, |previous| previous.rows.end);
-            survey.splits.push(CountedSplit { split, rows: start..start + summary.row_count });
+            let row_count = &mut row_counts[usize::from(split.file.is_matrix())];
+            let (rows, preceding_row_count) =
+                (start..start + summary.row_count, *row_count - start);
+            *row_count += summary.row_count;
+            survey.splits.push(CountedSplit { split, rows, preceding_row_count });
             progress_bar.inc(1);
         }
-        if let Some(Duplicate { id, split_indexes }) = block_in_place(|| finder.find_duplicate())? {
-            let paths = split_indexes.map(|index| &survey.splits[index as usize].split.file.path);
+        let has_matrices = survey.splits.iter().any(|counted| counted.split.file.is_matrix());
+        let is_joined = has_matrices && row_counts[0] > 0 && !survey.has_column(matrix_column);
+        survey.has_generated_ids =
+            has_matrices && !(is_joined && survey.has_column(&inspection.id_column));
+        block_in_place(|| survey.check_ids(&finder, !is_joined))?;
+        if is_joined {
+            survey.matrix_splits =
+                survey.splits.extract_if(.., |counted| counted.split.file.is_matrix()).collect();
+            survey.check_join(matrix_column)?;
+        }
+        Ok(survey)
+    }
+
+    fn add_columns(
+        &mut self,
+        file: &InputFile,
+        columns: &ValueStatistics,
+        inspection: &Inspection,
+    ) -> Result<()> {
+        self.text_columns.merge(columns)?;
+        for (name, _) in columns.list_members().filter(|_| file.format != Format::Csv) {
+            if !self.json_columns.iter().any(|existing| existing == name) {
+                self.json_columns.push(name.to_owned());
+            }
+        }
+        for (key, value) in &file.partition {
+            let column = self.text_columns.add_member(key)?;
+            if let Some(value) = value.as_ref().filter(|_| !inspection.typed_columns.contains(key))
+            {
+                column.add_untyped(value);
+            }
+        }
+        Ok(())
+    }
+
+    fn has_column(&self, name: &str) -> bool {
+        self.json_columns.iter().any(|column| column == name)
+            || self.splits.iter().any(|counted| counted.split.file.fields.find(name).is_some())
+    }
+
+    fn check_ids(&self, finder: &DuplicateFinder, has_matrix_ids: bool) -> Result<()> {
+        for (index, CountedSplit { split, rows, .. }) in (0..).zip(&self.splits) {
+            if has_matrix_ids && let Format::Npy { first_id, .. } = split.file.format {
+                let ids = rows.clone().map(|row| first_id + row as i64).collect_vec();
+                finder.add_ids(&ids, index).context("cannot write to TMPDIR")?;
+            }
+        }
+        if let Some(Duplicate { id, split_indexes }) = finder.find_duplicate()? {
+            let paths = split_indexes.map(|index| &self.splits[index as usize].split.file.path);
             let paths = paths.iter().dedup().map(|path| path.display()).join(" and ");
             bail!("ID {id} is repeated in {paths}; no row was written");
         }
-        Ok(survey)
+        Ok(())
+    }
+
+    /// Vectors are matched to rows by index alone, so any difference in length misaligns them.
+    fn check_join(&self, matrix_column: &str) -> Result<()> {
+        let [matrices, files] = [&self.matrix_splits, &self.splits].map(|splits| {
+            let last_splits =
+                splits.iter().rev().unique_by(|counted| &counted.split.file.path).collect_vec();
+            last_splits
+                .iter()
+                .rev()
+                .map(|last| (last.split.file.path.display(), last.rows.end))
+                .collect_vec()
+        });
+        if matrices.len() == files.len() {
+            for ((matrix, vector_count), (file, row_count)) in matrices.iter().zip(&files) {
+                ensure!(
+                    vector_count == row_count,
+                    "{file} has {row_count} rows without a column '{matrix_column}', but {matrix} has {vector_count} vectors for them"
+                );
+            }
+        }
+        let vector_count: u64 = matrices.iter().map(|(_, count)| count).sum();
+        ensure!(
+            vector_count == self.count_rows(),
+            "the input has {} rows without a column '{matrix_column}', but the .npy files have {vector_count} vectors for them",
+            self.count_rows()
+        );
+        Ok(())
     }
 
     pub fn count_rows(&self) -> u64 {
@@ -68,9 +160,25 @@ impl Survey {
         self.splits.iter().map(|counted| counted.split.file.clone()).dedup_by(Arc::ptr_eq).collect()
     }
 
+    /// Returns the splits of each file.
+    pub fn group_splits(&self) -> impl Iterator<Item = &[CountedSplit]> {
+        self.splits.chunk_by(|first, second| Arc::ptr_eq(&first.split.file, &second.split.file))
+    }
+
+    /// Returns a fingerprint of all files if a row's vector depends on them, or else an empty string.
+    pub fn compute_join_fingerprint(&self) -> String {
+        if self.matrix_splits.is_empty() {
+            return String::new();
+        }
+        let files =
+            self.splits.iter().chain(&self.matrix_splits).map(|counted| &counted.split.file);
+        let text = files.map(|file| format!("{:?} {}", file.path, file.fingerprint)).join("\n");
+        format!("/{}", blake3::hash(text.as_bytes()))
+    }
+
     /// Fails unless the input has all rows of each export that it has a file of.
     pub fn check_exports(&self) -> Result<()> {
-        let row_counts = self.splits.iter().filter_map(|CountedSplit { split, rows }| {
+        let row_counts = self.splits.iter().filter_map(|CountedSplit { split, rows, .. }| {
             Some((split.file.export.as_ref()?, rows.end - rows.start))
         });
         for (export, row_count) in row_counts.into_grouping_map().sum() {

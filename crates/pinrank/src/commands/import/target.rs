@@ -4,17 +4,20 @@ use std::fmt::Display;
 
 use anyhow::{Context, Result, bail, ensure};
 use arrow::array::RecordBatch;
-use arrow::datatypes::{DataType, Field, Fields};
+use arrow::datatypes::{DataType, Field, FieldRef, Fields, Schema};
 use clap::Args;
-use itertools::Itertools;
 use pinrank_client::{Client, Table};
 use pinrank_core::api::{CreateTable, TableDescription};
 use pinrank_core::{ErrorCode, Metric, TableSchema};
+use tokio::task::block_in_place;
 
 use super::blobs::{BlobLoader, BlobOptions};
+use super::columns::RowAssembler;
+use super::schema::{FileSchema, find_vector_column, merge_file_schemas};
 use super::survey::Survey;
 use crate::commands::export::TableDefinition;
-use crate::commands::input::{ColumnHints, Split, replace_null_types};
+use crate::commands::input::{ColumnHints, Inspection, Split};
+use crate::commands::parse_pair;
 use crate::commands::table::{DEFAULT_ID_COLUMN, DEFAULT_VECTOR_COLUMN};
 
 #[derive(Args, Clone)]
@@ -32,6 +35,14 @@ pub(super) struct TableOptions {
     /// A binary column to store on disk instead of in memory; may be repeated
     #[arg(long = "blob-column", value_name = "NAME")]
     blob_columns: Vec<String>,
+    /// The Arrow type of a column, such as code=Utf8, instead of the inferred one; may be repeated
+    #[arg(long = "column", value_name = "NAME=TYPE", value_parser = parse_field)]
+    columns: Vec<Field>,
+}
+
+fn parse_field(text: &str) -> Result<Field> {
+    let (name, data_type) = parse_pair(text)?;
+    Ok(Field::new(name, data_type.parse()?, true))
 }
 
 impl TableOptions {
@@ -90,7 +101,17 @@ impl Target {
             Err(error) if error.code == ErrorCode::NotFound => None,
             outcome => Some(outcome?),
         };
-        if let Some((description, _)) = &existing {
+        if let Some((description, schema)) = &existing {
+            for field in &options.columns {
+                let actual =
+                    schema.arrow_schema().field(schema.find_column(field.name())?).data_type();
+                ensure!(
+                    actual == field.data_type(),
+                    "--column {} is {}, but the existing table has {actual}",
+                    field.name(),
+                    field.data_type()
+                );
+            }
             options.check_table(&description.into())?;
             options.apply_defaults(description.into());
         } else if let Some(export) = splits.iter().find_map(|split| split.file.export.as_ref()) {
@@ -99,104 +120,167 @@ impl Target {
         Ok(Self { client: client.clone(), table, options, existing })
     }
 
-    pub fn get_id_column(&self) -> &str {
+    /// Returns the name of the column that .npy files hold.
+    pub fn get_matrix_column(&self) -> &str {
+        self.options.vector_column.as_deref().unwrap_or(DEFAULT_VECTOR_COLUMN)
+    }
+
+    fn get_id_column(&self) -> &str {
         self.options.id_column.as_deref().unwrap_or(DEFAULT_ID_COLUMN)
     }
 
-    /// JSON is decoded with the table's types, because a write never casts text to another type.
-    pub fn create_hints(&self, survey: &Survey) -> Result<ColumnHints> {
-        let id_column = self.get_id_column().to_owned();
-        let vector_column = match &self.options.vector_column {
-            Some(name) => name.clone(),
-            None if survey.json_fields.is_empty() => DEFAULT_VECTOR_COLUMN.to_owned(),
-            None => find_vector_column(&survey.json_fields)?,
-        };
-        let find_table_type = |name| {
-            Some(
-                self.existing
-                    .as_ref()?
-                    .1
-                    .arrow_schema()
-                    .field_with_name(name)
-                    .ok()?
-                    .data_type()
-                    .clone(),
-            )
-        };
-        let json_fields = survey.json_fields.iter().map(|field| {
-            let data_type = match field.name() {
-                name if *name == id_column => Some(DataType::Int64),
-                name if *name == vector_column => Some(DataType::new_list(DataType::Float64, true)),
-                name if self.options.blob_columns.contains(name) => Some(DataType::LargeBinary),
-                name => find_table_type(name),
-            };
-            data_type.map_or_else(
-                || replace_null_types(field),
-                |data_type| Field::new(field.name(), data_type, true),
-            )
-        });
-        Ok(ColumnHints { json_fields: json_fields.collect(), id_column, vector_column })
+    /// Returns the types with which text is decoded; the first field of a name applies. They are the
+    /// table's, because a write never casts text to another type.
+    fn list_declared_fields(&self) -> Vec<Field> {
+        let TableOptions { vector_column, blob_columns, columns, .. } = &self.options;
+        let mut fields = vec![Field::new(self.get_id_column(), DataType::Int64, true)];
+        fields.extend(vector_column.as_deref().map(create_text_vector_field));
+        fields
+            .extend(blob_columns.iter().map(|name| Field::new(name, DataType::LargeBinary, true)));
+        let table_fields =
+            self.existing.iter().flat_map(|(_, schema)| schema.arrow_schema().fields());
+        fields.extend(
+            table_fields.map(|field| Field::new(field.name(), field.data_type().clone(), true)),
+        );
+        fields.extend(columns.iter().cloned());
+        fields
     }
 
-    /// Creates the table from the first rows of the input, unless it exists.
-    pub async fn open_table(
-        self,
+    pub fn create_inspection(&self, splits: &[Split]) -> Inspection {
+        Inspection {
+            id_column: self.get_id_column().to_owned(),
+            is_id_required: !splits.iter().any(|split| split.file.is_matrix()),
+            typed_columns: self
+                .list_declared_fields()
+                .iter()
+                .map(|field| field.name().clone())
+                .collect(),
+        }
+    }
+
+    pub fn create_assembler(
+        &self,
         survey: &Survey,
-        hints: &ColumnHints,
-        blob_loader: Option<&BlobLoader>,
-    ) -> Result<(TableDescription, TableSchema)> {
+        blob_loader: Option<BlobLoader>,
+        first_id: i64,
+    ) -> Result<RowAssembler> {
+        let declared_fields = self.list_declared_fields();
+        let text_fields = survey.text_columns.list_members().map(|(name, values)| {
+            if let Some(field) = declared_fields.iter().find(|field| field.name() == name) {
+                return Ok(field.clone());
+            }
+            let data_type = values.infer_type().with_context(|| {
+                format!("cannot infer the type of column '{name}' (declare it with --column '{name}=TYPE'; Utf8 keeps text)")
+            })?;
+            Ok(Field::new(name, data_type, true))
+        });
+        let text_fields: Fields = text_fields.collect::<Result<_>>()?;
+        let vector_column = self.choose_vector_column(survey, &text_fields)?;
+        let type_vector = |field: &FieldRef| match field.name() {
+            name if *name == vector_column => create_text_vector_field(name).into(),
+            _ => field.clone(),
+        };
+        let text_fields: Fields = text_fields.iter().map(type_vector).collect();
+        let json_fields = survey
+            .json_columns
+            .iter()
+            .filter_map(|name| Some(text_fields.find(name)?.1.clone()))
+            .collect();
+        Ok(RowAssembler {
+            hints: ColumnHints {
+                id_column: self.get_id_column().to_owned(),
+                vector_column,
+                json_fields,
+                text_fields,
+            },
+            blob_columns: self.options.blob_columns.clone(),
+            blob_loader,
+            matrix_splits: survey.matrix_splits.clone(),
+            first_id: survey.has_generated_ids.then_some(first_id),
+        })
+    }
+
+    fn choose_vector_column(&self, survey: &Survey, text_fields: &Fields) -> Result<String> {
+        let files = survey.list_files();
+        if self.options.vector_column.is_some() || files.iter().any(|file| file.is_matrix()) {
+            return Ok(self.get_matrix_column().to_owned());
+        }
+        let fields =
+            files.iter().flat_map(|file| &file.fields).chain(text_fields).map(AsRef::as_ref);
+        match (find_vector_column(fields)?, survey.matrix_splits.is_empty()) {
+            (Some(name), true) => Ok(name),
+            (None, false) => Ok(DEFAULT_VECTOR_COLUMN.to_owned()),
+            (Some(name), false) => bail!(
+                "column '{name}' or the .npy files could be the vectors; pass --vector-column {name}, or a new name for the .npy files"
+            ),
+            (None, true) => {
+                let path = files.first().context("there is no input")?.path.display();
+                ensure!(
+                    survey.count_rows() > 0,
+                    "{path}: the file has no rows from which to create the table"
+                );
+                bail!(
+                    "{path}: there is no vector column: no column is a list of numbers, and no .npy file is given"
+                )
+            }
+        }
+    }
+
+    /// Returns the existing table's schema, or else one that holds the rows of all `files`.
+    pub fn choose_schema(
+        &self,
+        files: &[FileSchema],
+        survey: &Survey,
+        assembler: &RowAssembler,
+    ) -> Result<TableSchema> {
+        if let Some((_, schema)) = &self.existing {
+            return Ok(schema.clone());
+        }
+        let ColumnHints { id_column, vector_column, .. } = &assembler.hints;
+        let fields =
+            block_in_place(|| merge_file_schemas(files, survey, &self.options.columns, assembler))?;
+        let first_file = files.first().context("there is no input")?;
+        let create_schema = || {
+            let (_, batch) = first_file.read_first_batch(assembler)?;
+            let dimension = TableSchema::infer_dimension(&batch, vector_column);
+            let (metric, blob_columns) =
+                (self.options.metric.unwrap_or_default(), &self.options.blob_columns);
+            anyhow::Ok(TableSchema::new(
+                &Schema::new(fields),
+                id_column,
+                vector_column,
+                dimension,
+                metric,
+                blob_columns,
+            )?)
+        };
+        create_schema().map_err(|error| first_file.splits[0].split.file.locate_error(error))
+    }
+
+    pub fn has_table(&self) -> bool {
+        self.existing.is_some()
+    }
+
+    /// Creates the table with `schema`, unless it exists.
+    pub async fn open_table(self, schema: &TableSchema) -> Result<(TableDescription, TableSchema)> {
         if let Some(existing) = self.existing {
             return Ok(existing);
         }
-        let split = &survey
-            .splits
-            .iter()
-            .find_or_first(|split| !split.rows.is_empty())
-            .context("there is no input")?
-            .split;
-        self.create_table(split, hints, blob_loader)
-            .await
-            .map_err(|error| split.file.locate_error(error))?;
+        self.create_table(schema).await?;
         let (description, schema) = load_table(&self.table).await?;
         self.options.check_table(&(&description).into())?;
         Ok((description, schema))
     }
 
-    async fn create_table(
-        &self,
-        split: &Split,
-        hints: &ColumnHints,
-        blob_loader: Option<&BlobLoader>,
-    ) -> Result<()> {
-        let mut batch = split.read_batches(hints)?.next().context("the file has no schema")??;
-        ensure!(batch.num_columns() > 0, "the file has no rows from which to create the table");
-        if let Some(loader) = blob_loader {
-            batch = loader.append_blobs(&batch, 0, 0).await?;
-        }
-        let TableOptions { vector_column, metric, blob_columns, .. } = self.options.clone();
-        let vector_column =
-            vector_column.map_or_else(|| find_vector_column(batch.schema_ref().fields()), Ok)?;
-        let (dimension, metric) =
-            (TableSchema::infer_dimension(&batch, &vector_column), metric.unwrap_or_default());
-        // Invalid first rows usually mean wrong options, which must not leave a table behind.
-        let schema = TableSchema::new(
-            batch.schema_ref(),
-            &hints.id_column,
-            &vector_column,
-            dimension,
-            metric,
-            &blob_columns,
-        )?;
-        schema.normalize_batch(&batch, 0)?;
-
-        let (table, id_column) = (self.table.name().to_owned(), Some(hints.id_column.clone()));
+    async fn create_table(&self, schema: &TableSchema) -> Result<()> {
+        let get_name = |index| schema.arrow_schema().field(index).name().clone();
         let definition = CreateTable {
-            table,
-            id_column,
-            vector_column,
-            dimension,
-            metric,
-            blob_columns,
+            table: self.table.name().to_owned(),
+            id_column: Some(get_name(schema.id_column())),
+            vector_column: get_name(schema.vector_column()),
+            dimension: Some(schema.dimension()),
+            metric: schema.metric(),
+            blob_columns: schema.blob_columns().iter().copied().map(get_name).collect(),
             request_id: None,
         };
         match self
@@ -211,30 +295,13 @@ impl Target {
     }
 }
 
+fn create_text_vector_field(name: &str) -> Field {
+    Field::new(name, DataType::new_list(DataType::Float64, true), true)
+}
+
 async fn load_table(table: &Table) -> pinrank_core::Result<(TableDescription, TableSchema)> {
     let (description, schema) = tokio::try_join!(table.describe(), table.get_schema())?;
     let TableDescription { id_column, vector_column, metric, blob_columns, .. } = &description;
     let schema = TableSchema::new(&schema, id_column, vector_column, None, *metric, blob_columns)?;
     Ok((description, schema))
-}
-
-/// Returns the only list of floats or, if there is none, the only list of integers.
-fn find_vector_column(fields: &Fields) -> Result<String> {
-    for is_component in [DataType::is_floating, DataType::is_integer] {
-        let candidates = fields.iter().filter(|field| match field.data_type() {
-            DataType::List(item) | DataType::LargeList(item) | DataType::FixedSizeList(item, _) => {
-                is_component(item.data_type())
-            }
-            _ => false,
-        });
-        match candidates.map(|field| field.name()).at_most_one() {
-            Ok(Some(name)) => return Ok(name.clone()),
-            Ok(None) => {}
-            Err(mut names) => bail!(
-                "several columns could be the vector ({}); pass --vector-column",
-                names.join(", ")
-            ),
-        }
-    }
-    bail!("there is no vector column: no column is a list of numbers")
 }

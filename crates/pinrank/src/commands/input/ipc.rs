@@ -4,37 +4,46 @@ use std::fs::File;
 use std::ops::Range;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use arrow::array::RecordBatch;
 use arrow::buffer::Buffer;
 use arrow::ipc::convert::try_fb_to_schema;
 use arrow::ipc::reader::{FileDecoder, StreamDecoder, read_footer_length};
 use arrow::ipc::{Block, Footer, root_as_footer};
-use bytes::Bytes;
-use memmap2::Mmap;
 
-use super::{Batches, find_id_column, group_by_size};
+use super::{Batches, check_not_concatenated, group_by_size, map_file};
 
 const TRUNCATION_MESSAGE: &str = "the Arrow IPC data is truncated or corrupt";
+const END_OF_STREAM: &[u8] = &[0xff, 0xff, 0xff, 0xff, 0, 0, 0, 0];
 
 pub(super) fn list_splits(file: &File) -> Result<Vec<Range<u64>>> {
     let bytes = map_file(file)?;
-    let blocks = read_footer(&bytes)?.recordBatches().into_iter().flatten();
-    Ok(group_by_size(blocks.map(Block::bodyLength)))
+    let footer = read_footer(&bytes)?;
+    let list_blocks = || footer.recordBatches().into_iter().flatten();
+    let block_ends =
+        list_blocks().chain(footer.dictionaries().into_iter().flatten()).map(|block| {
+            block
+                .offset()
+                .saturating_add(block.metaDataLength().into())
+                .saturating_add(block.bodyLength())
+        });
+    check_not_concatenated(&bytes, block_ends, b"ARROW1ARROW1")?;
+    Ok(group_by_size(list_blocks().map(Block::bodyLength)))
 }
 
-/// Reads the batches at `indexes`. With `id_column`, the other columns may be omitted.
+/// Reads the batches at `indexes`. With `column_index`, the other columns are omitted.
 pub(super) fn read_file_batches(
     file: &File,
     indexes: Range<u64>,
-    id_column: Option<&str>,
+    column_index: Option<usize>,
 ) -> Result<Batches> {
     let bytes = map_file(file)?;
     let footer = read_footer(&bytes)?;
-    let schema = Arc::new(try_fb_to_schema(footer.schema().context(TRUNCATION_MESSAGE)?)?);
+    let mut schema = Arc::new(try_fb_to_schema(footer.schema().context(TRUNCATION_MESSAGE)?)?);
     let mut decoder = FileDecoder::new(schema.clone(), footer.version());
-    if let Some(name) = id_column {
-        decoder = decoder.with_projection(vec![find_id_column(&schema, name)?]);
+    if let Some(index) = column_index {
+        decoder = decoder.with_projection(vec![index]);
+        schema = schema.project(&[index])?.into();
     }
     for block in footer.dictionaries().into_iter().flatten() {
         decoder.read_dictionary(block, &slice_block(&bytes, block)?)?;
@@ -51,6 +60,8 @@ pub(super) fn read_file_batches(
 
 pub(super) fn read_stream_batches(file: &File) -> Result<Batches> {
     let (mut bytes, mut decoder, mut is_finished) = (map_file(file)?, StreamDecoder::new(), false);
+    // Without the marker, a stream that was cut off between two batches would look complete.
+    ensure!(bytes.ends_with(END_OF_STREAM), "{TRUNCATION_MESSAGE}: it has no end-of-stream marker");
     let mut read_batch = move || {
         if is_finished {
             return Ok(None);
@@ -63,12 +74,6 @@ pub(super) fn read_stream_batches(file: &File) -> Result<Batches> {
         Ok(Some(RecordBatch::new_empty(decoder.schema().context(TRUNCATION_MESSAGE)?)))
     };
     Ok(Box::new(std::iter::from_fn(move || read_batch().transpose())))
-}
-
-fn map_file(file: &File) -> Result<Buffer> {
-    // SAFETY: the mapping is read-only, and input files must not be modified during an import.
-    let mapping = unsafe { Mmap::map(file)? };
-    Ok(Bytes::from_owner(mapping).into())
 }
 
 fn read_footer(bytes: &[u8]) -> Result<Footer<'_>> {

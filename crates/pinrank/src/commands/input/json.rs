@@ -1,151 +1,166 @@
-//! JSON Lines input. A line belongs to the split that contains its first byte.
+//! JSON input: JSON Lines, or a document that is an array or a sequence of objects.
 
 use std::fs::File;
-use std::io::{BufRead, BufReader, Read, Seek, SeekFrom};
+use std::io::BufRead;
 use std::ops::Range;
-use std::sync::Arc;
 
-use anyhow::{Context, Error, Result, anyhow, bail};
-use arrow::array::RecordBatch;
-use arrow::datatypes::{Fields, Schema, SchemaRef};
-use arrow::json::ReaderBuilder;
+use anyhow::{Context, Error, Result, anyhow, ensure};
+use arrow::buffer::Buffer;
+use arrow::datatypes::Fields;
+use itertools::Itertools;
 use pinrank_core::MAX_BLOB_BYTES;
-use serde_json::{Map, Value};
+use serde::de::IgnoredAny;
+use serde_json::Deserializer;
 
-use super::json_types::{ExactDecoderFactory, convert_id, infer_fields, merge_fields};
-use super::{BATCH_BYTES, Batches, SplitSummary};
+use super::inference::Members;
+use super::json_types::parse_id;
+use super::text::{BYTE_ORDER_MARK, decode_rows, locate_error};
+use super::{Batches, Inspection, SPLIT_BYTES, SplitSummary, map_file};
 
 /// Fits the largest blob in base64.
-const MAX_LINE_BYTES: u64 = 2 * MAX_BLOB_BYTES as u64;
-const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+const MAX_OBJECT_BYTES: usize = 2 * MAX_BLOB_BYTES;
 
-struct Line {
-    offset: u64,
-    bytes: Vec<u8>,
+/// Yields the byte ranges of the objects that start within a split.
+struct ObjectReader {
+    bytes: Buffer,
+    range: Range<usize>,
+    is_document: bool,
 }
 
-struct LineReader {
-    reader: BufReader<File>,
-    /// From the next line's offset to the end of the split.
-    range: Range<u64>,
-}
-
-impl LineReader {
-    fn open(file: File, mut range: Range<u64>) -> Result<Self> {
-        let mut reader = BufReader::with_capacity(256 << 10, file);
-        if let Some(previous_offset) = range.start.checked_sub(1) {
-            reader.seek(SeekFrom::Start(previous_offset))?;
-            range.start = previous_offset + reader.skip_until(b'\n')? as u64;
+impl ObjectReader {
+    fn open(file: &File, range: Range<u64>, is_document: bool) -> Result<Self> {
+        let (bytes, mut range) = (map_file(file)?, range.start as usize..range.end as usize);
+        // A document's splits start between objects, but those of JSON Lines start anywhere.
+        if !is_document && let Some(previous_offset) = range.start.checked_sub(1) {
+            range.start = previous_offset + (&bytes[previous_offset..]).skip_until(b'\n')?;
         }
-        Ok(Self { reader, range })
+        Ok(Self { bytes, range, is_document })
     }
 
-    /// Returns the next line that is not blank.
-    fn read_line(&mut self) -> Result<Option<Line>> {
+    fn read_object(&mut self) -> Result<Option<Range<usize>>> {
         while !self.range.is_empty() {
-            let (offset, mut bytes) = (self.range.start, Vec::new());
-            match self.reader.by_ref().take(MAX_LINE_BYTES).read_until(b'\n', &mut bytes)? as u64 {
-                0 => bail!("the file was truncated during the import"),
-                MAX_LINE_BYTES => {
-                    return Err(self
-                        .locate_error(offset, anyhow!("the line exceeds {MAX_LINE_BYTES} bytes")));
-                }
-                length => self.range.start += length,
+            let (start, mut rest) = (self.range.start, &self.bytes[self.range.start..]);
+            self.range.start += if !self.is_document {
+                rest.skip_until(b'\n')?
+            } else if rest[0].is_ascii_whitespace() || rest[0] == b',' {
+                self.range.start += 1;
+                continue;
+            } else {
+                let mut values = Deserializer::from_slice(rest).into_iter::<IgnoredAny>();
+                values.next().transpose()?;
+                values.byte_offset()
+            };
+            let text = &self.bytes[start..self.range.start];
+            let text = text.strip_prefix(BYTE_ORDER_MARK).unwrap_or(text).trim_ascii_start();
+            if text.len() > MAX_OBJECT_BYTES {
+                return Err(locate_error(
+                    &self.bytes,
+                    start,
+                    anyhow!("the row exceeds {MAX_OBJECT_BYTES} bytes"),
+                ));
             }
-            if bytes.starts_with(BYTE_ORDER_MARK) {
-                bytes.drain(..BYTE_ORDER_MARK.len());
-            }
-            if !bytes.trim_ascii().is_empty() {
-                return Ok(Some(Line { offset, bytes }));
+            if !text.is_empty() {
+                return Ok(Some(self.range.start - text.len()..self.range.start));
             }
         }
         Ok(None)
     }
-
-    /// Prefixes `error` with the number of the line at `offset`, and ends the split.
-    fn locate_error(&mut self, offset: u64, error: Error) -> Error {
-        self.range.start = self.range.end;
-        if self.reader.rewind().is_err() {
-            return error;
-        }
-        let preceding_lines = self.reader.by_ref().take(offset).split(b'\n').map_while(Result::ok);
-        error.context(format!("line {}", preceding_lines.count() + 1))
-    }
-
-    fn read_batch(&mut self, schema: &SchemaRef) -> Result<Option<RecordBatch>> {
-        let (mut lines, end_offset) = (Vec::new(), self.range.start + BATCH_BYTES);
-        while (lines.is_empty() || self.range.start < end_offset)
-            && let Some(line) = self.read_line()?
-        {
-            lines.push(line);
-        }
-        decode_lines(&lines, schema).map_err(|error| {
-            // Arrow's errors name no row, so the lines are decoded again separately.
-            let find_error =
-                |line: &[Line]| Some((line[0].offset, decode_lines(line, schema).err()?));
-            lines
-                .chunks(1)
-                .find_map(find_error)
-                .map_or(error, |(offset, error)| self.locate_error(offset, error))
-        })
-    }
 }
 
-pub(super) fn read_batches(file: File, range: Range<u64>, fields: &Fields) -> Result<Batches> {
-    let (mut reader, schema) =
-        (LineReader::open(file, range)?, Arc::new(Schema::new(fields.clone())));
-    let empty_batch = RecordBatch::new_empty(schema.clone());
-    Ok(Box::new(
-        std::iter::from_fn(move || reader.read_batch(&schema).transpose()).chain([Ok(empty_batch)]),
-    ))
+/// Returns whether the first line of `file` starts an array, or an object that it does not end.
+pub(super) fn is_document(file: &File) -> Result<bool> {
+    let bytes = map_file(file)?;
+    let text = bytes.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&bytes).trim_ascii_start();
+    let line = text.split(|&byte| byte == b'\n').next().unwrap_or_default();
+    let is_incomplete =
+        serde_json::from_slice::<IgnoredAny>(line).is_err_and(|error| error.is_eof());
+    Ok(line.starts_with(b"[") || line.starts_with(b"{") && is_incomplete)
 }
 
-fn decode_lines(lines: &[Line], schema: &SchemaRef) -> Result<Option<RecordBatch>> {
-    let mut decoder = ReaderBuilder::new(schema.clone())
-        .with_batch_size(lines.len() + 1)
-        .with_strict_mode(true)
-        .with_decoder_factory(Arc::new(ExactDecoderFactory))
-        .build_decoder()?;
-    for line in lines {
-        decoder.decode(&line.bytes)?;
+/// Checks the syntax of a document, and divides it between objects.
+pub(super) fn list_document_splits(file: &File) -> Result<Vec<Range<u64>>> {
+    let bytes = map_file(file)?;
+    let text = bytes.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&bytes);
+    let values = Deserializer::from_slice(text).into_iter::<IgnoredAny>();
+    let value_count =
+        values.process_results(|values| values.count()).context("expected JSON objects")?;
+    let mut range =
+        (bytes.len() - text.trim_ascii_start().len()) as u64..bytes.trim_ascii_end().len() as u64;
+    if text.trim_ascii_start().starts_with(b"[") {
+        ensure!(
+            value_count == 1,
+            "expected JSON objects, or one array of them, but the file has several arrays"
+        );
+        range = range.start + 1..range.end - 1;
     }
-    Ok(decoder.flush()?)
+    let (mut reader, mut ranges) = (ObjectReader::open(file, range.clone(), true)?, Vec::new());
+    while let Some(object) = reader.read_object()? {
+        if object.start as u64 - range.start > SPLIT_BYTES {
+            ranges.push(range.start..object.start as u64);
+            range.start = object.start as u64;
+        }
+    }
+    ranges.push(range);
+    Ok(ranges)
+}
+
+pub(super) fn read_batches(
+    file: &File,
+    range: Range<u64>,
+    is_document: bool,
+    fields: &Fields,
+) -> Result<Batches> {
+    let mut reader = ObjectReader::open(file, range, is_document)?;
+    Ok(decode_rows(reader.bytes.clone(), fields.clone(), move || {
+        Ok(reader.read_object()?.map(|object| (object.start, reader.bytes[object].to_vec())))
+    }))
 }
 
 pub(super) fn inspect_rows(
-    file: File,
+    file: &File,
     range: Range<u64>,
-    id_column: &str,
-    visit_ids: impl Fn(Vec<i64>) -> Result<()>,
+    is_document: bool,
+    inspection: &Inspection,
 ) -> Result<SplitSummary> {
-    let mut reader = LineReader::open(file, range)?;
-    let (mut ids, mut json_fields) = (Vec::new(), Fields::empty());
-    while let Some(line) = reader.read_line()? {
-        let id = inspect_line(&line.bytes, id_column, &mut json_fields);
-        ids.push(id.map_err(|error| reader.locate_error(line.offset, error))?);
+    let (mut reader, mut summary) =
+        (ObjectReader::open(file, range, is_document)?, SplitSummary::default());
+    while let Some(object) = reader.read_object()? {
+        inspect_object(&reader.bytes[object.clone()], inspection, &mut summary)
+            .map_err(|error| locate_error(&reader.bytes, object.start, error))?;
     }
-    let row_count = ids.len() as u64;
-    visit_ids(ids)?;
-    Ok(SplitSummary { row_count, json_fields })
+    Ok(summary)
 }
 
-/// Widens `fields` to hold the line's values, and returns its ID.
-fn inspect_line(line: &[u8], id_column: &str, fields: &mut Fields) -> Result<i64> {
-    let row: Map<String, Value> =
-        serde_json::from_slice(line.trim_ascii_end()).map_err(|error| {
-            let reason = error.to_string().replace(" at line 1 column ", " at byte ");
-            anyhow!("expected one JSON object on each line, in UTF-8: {reason:.200}")
-        })?;
-    let id = row
-        .get(id_column)
-        .with_context(|| format!("ID column '{id_column}' is missing; see --id-column"))?;
-    let id = convert_id(id).with_context(|| format!("column '{id_column}'"))?;
-    // IDs may be numbers in some lines and strings in others.
-    let members = row
-        .iter()
-        .map(|(name, value)| (name, if name == id_column { &Value::Null } else { value }));
-    *fields = merge_fields(fields, &infer_fields(members)?)?;
-    Ok(id)
+fn inspect_object(
+    object: &[u8],
+    inspection: &Inspection,
+    summary: &mut SplitSummary,
+) -> Result<()> {
+    let Members(members) =
+        serde_json::from_slice(object.trim_ascii_end()).map_err(describe_syntax_error)?;
+    let id_column = &inspection.id_column;
+    match members.iter().find(|(name, _)| name == id_column) {
+        Some((_, id)) => {
+            summary.ids.push(parse_id(id.get()).with_context(|| format!("column '{id_column}'"))?)
+        }
+        None => ensure!(
+            !inspection.is_id_required,
+            "ID column '{id_column}' is missing; see --id-column"
+        ),
+    }
+    for (name, value) in members {
+        let column = summary.columns.add_member(&name)?;
+        if !inspection.typed_columns.contains(&name) {
+            column.add_json(value.get(), 0).with_context(|| format!("'{name}'"))?;
+        }
+    }
+    summary.row_count += 1;
+    Ok(())
+}
+
+fn describe_syntax_error(error: serde_json::Error) -> Error {
+    let reason = error.to_string().replace(" at line 1 column ", " at byte ");
+    anyhow!("expected one JSON object for each row, in UTF-8: {reason:.200}")
 }
 
 #[cfg(test)]
@@ -154,15 +169,15 @@ mod tests {
 
     #[test]
     fn every_line_belongs_to_exactly_one_split() -> Result<()> {
-        let text = "\u{feff}a\r\n\nbb\n \nccc";
+        let text = "\u{feff}a\r\n\nbb\n \n  ccc";
         let file = tempfile::NamedTempFile::new()?;
         std::fs::write(&file, text)?;
         for split_bytes in 1..=text.len() as u64 {
             let mut lines = Vec::new();
             for range in super::super::divide_range(text.len() as u64, split_bytes) {
-                let mut reader = LineReader::open(file.reopen()?, range)?;
-                while let Some(line) = reader.read_line()? {
-                    lines.push(String::from_utf8(line.bytes)?);
+                let mut reader = ObjectReader::open(file.as_file(), range, false)?;
+                while let Some(line) = reader.read_object()? {
+                    lines.push(&text[line]);
                 }
             }
             assert_eq!(lines, ["a\r\n", "bb\n", "ccc"], "split_bytes = {split_bytes}");

@@ -1,112 +1,81 @@
-//! The types of JSON values. Arrow's own inference turns mixed types into text, and its decoders
-//! truncate 1.5 to 1; here both are errors.
+//! Decodes JSON values. Arrow's decoders truncate 1.5 to 1, round 2^53 + 1 to a float and turn
+//! 1e999 into infinity; here all are errors.
 
-use anyhow::{Context, Result, bail, ensure};
-use arrow::array::{ArrayRef, AsArray};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail};
+use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use arrow::compute::concat;
-use arrow::datatypes::{DataType, Field, FieldRef, Fields, Int64Type};
+use arrow::datatypes::{DataType, FieldRef, Float16Type, Int64Type, SchemaRef};
 use arrow::error::ArrowError;
+use arrow::json::ReaderBuilder;
 use arrow::json::reader::{ArrayDecoder, DecoderContext, DecoderFactory, Tape, TapeElement};
 use itertools::Itertools;
 use pinrank_core::convert_value;
 use serde_json::Value;
 
-/// Stops the inference early for objects whose keys are data.
-const MAX_FIELD_COUNT: usize = 1024;
+use super::inference::add_seconds;
 
-pub(super) fn convert_id(value: &Value) -> Result<i64> {
-    match value.as_i64() {
-        Some(id) => Ok(id),
-        None if value.is_null() => bail!("the ID must not be null"),
-        None => Ok(convert_value(value, &DataType::Int64)?.as_primitive::<Int64Type>().value(0)),
+/// Parses the text of an ID, or of a JSON number or string that holds one.
+pub(super) fn parse_id(text: &str) -> Result<i64> {
+    let text = text.trim().trim_matches('"');
+    if let Ok(id) = text.parse() {
+        return Ok(id);
     }
-}
-
-pub(super) fn infer_fields<'a>(
-    members: impl Iterator<Item = (&'a String, &'a Value)>,
-) -> Result<Fields> {
-    members
-        .map(|(name, value)| {
-            Ok(Field::new(name, infer_type(value).with_context(|| format!("'{name}'"))?, true))
-        })
-        .collect()
-}
-
-fn infer_type(value: &Value) -> Result<DataType> {
-    Ok(match value {
-        Value::Null => DataType::Null,
-        Value::Bool(_) => DataType::Boolean,
-        Value::Number(number) if number.is_i64() => DataType::Int64,
-        Value::Number(number) if number.is_u64() => DataType::UInt64,
-        Value::Number(_) => DataType::Float64,
-        Value::String(_) => DataType::Utf8,
-        Value::Array(items) => {
-            let mut item_type = DataType::Null;
-            for item in items {
-                if !(item.is_number() && matches!(item_type, DataType::Float64)) {
-                    item_type = merge_types(&item_type, &infer_type(item)?)?;
-                }
-            }
-            DataType::new_list(item_type, true)
-        }
-        Value::Object(members) => DataType::Struct(infer_fields(members.iter())?),
-    })
-}
-
-/// Returns the fields that hold the values of both arguments, in order of first appearance.
-pub fn merge_fields(earlier: &Fields, later: &Fields) -> Result<Fields> {
-    if earlier == later {
-        return Ok(earlier.clone());
+    if matches!(text, "" | "null") {
+        bail!("the ID must not be null");
     }
-    let mut merged = earlier.to_vec();
-    for field in later {
-        match earlier.find(field.name()) {
-            Some((index, existing)) => {
-                let data_type = merge_types(existing.data_type(), field.data_type())
-                    .with_context(|| format!("'{}'", field.name()))?;
-                merged[index] = Field::new(field.name(), data_type, true).into();
-            }
-            None => merged.push(field.clone()),
-        }
-        ensure!(
-            merged.len() <= MAX_FIELD_COUNT,
-            "the objects have more than {MAX_FIELD_COUNT} distinct keys"
-        );
+    let id = convert_value(&text.into(), &DataType::Int64)?.as_primitive::<Int64Type>().value(0);
+    // A spreadsheet saves a long ID as 1.23457E+15.
+    let is_exact = !text.contains(['e', 'E']) && id.unsigned_abs() < 1 << f64::MANTISSA_DIGITS;
+    is_exact
+        .then_some(id)
+        .with_context(|| format!("{text:.64} is a float, which may be a rounded ID"))
+}
+
+/// Decodes one JSON object for each row.
+pub(super) fn decode_objects<'a>(
+    objects: impl ExactSizeIterator<Item = &'a [u8]>,
+    schema: &SchemaRef,
+) -> Result<RecordBatch> {
+    let mut decoder = ReaderBuilder::new(schema.clone())
+        .with_batch_size(objects.len() + 1)
+        .with_strict_mode(true)
+        .with_decoder_factory(Arc::new(ExactDecoderFactory))
+        .build_decoder()?;
+    for object in objects {
+        decoder.decode(object)?;
     }
-    Ok(merged.into())
+    Ok(decoder.flush()?.unwrap_or_else(|| RecordBatch::new_empty(schema.clone())))
 }
 
-fn merge_types(earlier: &DataType, later: &DataType) -> Result<DataType> {
-    use DataType::*;
-    Ok(match (earlier, later) {
-        _ if earlier == later => earlier.clone(),
-        (Null, other) | (other, Null) => other.clone(),
-        (Int64, UInt64) | (UInt64, Int64) => UInt64,
-        _ if earlier.is_numeric() && later.is_numeric() => Float64,
-        (List(earlier), List(later)) => {
-            DataType::new_list(merge_types(earlier.data_type(), later.data_type())?, true)
-        }
-        (Struct(earlier), Struct(later)) => Struct(merge_fields(earlier, later)?),
-        _ => bail!("a value of type {later} follows values of type {earlier}"),
-    })
-}
-
-/// Types values that were always null as text.
-pub fn replace_null_types(field: &Field) -> Field {
-    let data_type = match field.data_type() {
-        DataType::Null => DataType::Utf8,
-        DataType::List(item) => DataType::List(replace_null_types(item).into()),
-        DataType::Struct(fields) => {
-            DataType::Struct(fields.iter().map(|field| replace_null_types(field)).collect())
-        }
-        other => other.clone(),
+/// Returns whether the float type `data_type` holds the number `text`: exactly if it is an integer,
+/// and otherwise as the nearest finite value.
+pub(super) fn is_float_representable(text: &str, data_type: &DataType) -> bool {
+    type Half = <Float16Type as arrow::datatypes::ArrowPrimitiveType>::Native;
+    // Most vector components take this path.
+    if text.bytes().take(4).any(|byte| byte == b'.')
+        && !text.bytes().any(|byte| byte | 0x20 == b'e')
+    {
+        return true;
+    }
+    let Ok(value) = text.parse::<f64>() else { return false };
+    let rounded = match data_type {
+        DataType::Float16 => Half::from_f64(value).into(),
+        DataType::Float32 => (value as f32).into(),
+        _ => value,
     };
-    Field::new(field.name(), data_type, true)
+    let digits = text.trim_start_matches(['-', '+']);
+    if digits.bytes().all(|byte| byte.is_ascii_digit()) {
+        return value.abs() <= 2048.0
+            || format!("{:.0}", rounded.abs()) == digits.trim_start_matches('0');
+    }
+    rounded.is_finite() || !digits.bytes().any(|byte| byte.is_ascii_digit())
 }
 
-/// Decodes integer, decimal, temporal and binary values by the rules of an update's `values`.
+/// Decodes numeric, temporal and binary values by the rules of an update's `values`.
 #[derive(Debug)]
-pub(super) struct ExactDecoderFactory;
+struct ExactDecoderFactory;
 
 impl DecoderFactory for ExactDecoderFactory {
     fn make_default_decoder(
@@ -117,7 +86,6 @@ impl DecoderFactory for ExactDecoderFactory {
     ) -> Result<Option<Box<dyn ArrayDecoder>>, ArrowError> {
         let data_type = field.data_type().clone();
         if data_type.is_nested()
-            || data_type.is_floating()
             || matches!(data_type, DataType::Boolean | DataType::Utf8 | DataType::LargeUtf8)
         {
             return Ok(None);
@@ -129,7 +97,7 @@ impl DecoderFactory for ExactDecoderFactory {
 
 struct ExactDecoder {
     data_type: DataType,
-    /// Faster, and exact for plain integers.
+    /// Faster, and exact for most numbers.
     builtin_decoder: Box<dyn ArrayDecoder>,
 }
 
@@ -137,7 +105,11 @@ impl ArrayDecoder for ExactDecoder {
     fn decode(&mut self, tape: &Tape<'_>, positions: &[u32]) -> Result<ArrayRef, ArrowError> {
         let is_builtin_exact = |&position: &u32| match tape.get(position) {
             TapeElement::Number(index) | TapeElement::String(index) => {
-                self.data_type.is_integer() && tape.get_string(index).parse::<i64>().is_ok()
+                let text = tape.get_string(index);
+                if self.data_type.is_floating() {
+                    return is_float_representable(text, &self.data_type);
+                }
+                self.data_type.is_integer() && text.parse::<i64>().is_ok()
             }
             element => element == TapeElement::Null,
         };
@@ -153,7 +125,16 @@ impl ArrayDecoder for ExactDecoder {
 impl ExactDecoder {
     fn decode_value(&self, tape: &Tape<'_>, position: u32) -> Result<ArrayRef, ArrowError> {
         let value = match tape.get(position) {
+            TapeElement::Number(index) | TapeElement::String(index)
+                if self.data_type.is_floating()
+                    && !is_float_representable(tape.get_string(index), &self.data_type) =>
+            {
+                None
+            }
             TapeElement::Null => Some(Value::Null),
+            TapeElement::String(index) if matches!(self.data_type, DataType::Timestamp(..)) => {
+                Some(add_seconds(tape.get_string(index)).into())
+            }
             TapeElement::String(index) => Some(tape.get_string(index).into()),
             // As a JSON number, a decimal would be rounded to `f64`.
             TapeElement::Number(index) if self.data_type.is_numeric() => {

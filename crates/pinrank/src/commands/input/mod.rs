@@ -1,12 +1,19 @@
 //! Input files, divided into splits that can be read independently of each other.
 
+mod csv;
+mod inference;
 mod ipc;
 mod json;
 mod json_types;
 mod listing;
 mod npy;
 mod parquet;
+mod parquet_pages;
+mod table_formats;
+mod text;
+mod types;
 
+use std::collections::HashSet;
 use std::fs::File;
 use std::io::{BufReader, Read};
 use std::ops::Range;
@@ -15,20 +22,27 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use arrow::array::{AsArray, RecordBatch};
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
+use arrow::buffer::Buffer;
 use arrow::compute::cast;
-use arrow::datatypes::{DataType, Fields, Int64Type, Schema};
+use arrow::datatypes::{DataType, Field, Fields, Int64Type};
+use bytes::Bytes;
 use itertools::Itertools;
+use memmap2::Mmap;
+use rayon::prelude::*;
 
-pub use self::json_types::{merge_fields, replace_null_types};
-pub use self::listing::list_input_files;
+pub use self::inference::ValueStatistics;
+use self::listing::{ListedFile, Partition, list_input_files};
+use self::table_formats::check_no_descriptors;
+pub use self::text::parse_cell;
+pub use self::types::{get_list_item, map_leaf_types, merge_fields};
 use super::export::ExportMetadata;
 
 /// The approximate size of a split. Changing it changes the format of import progress files,
 /// because a recorded chunk must lie in one split.
 const SPLIT_BYTES: u64 = 48 << 20;
 /// The approximate size of a decoded batch.
-const BATCH_BYTES: u64 = 4 << 20;
+pub const BATCH_BYTES: u64 = 4 << 20;
 
 pub type Batches = Box<dyn Iterator<Item = Result<RecordBatch>> + Send>;
 
@@ -37,10 +51,16 @@ pub enum Format {
     Parquet,
     IpcFile,
     IpcStream,
-    JsonLines,
+    /// JSON Lines, unless `is_document`.
+    Json {
+        is_document: bool,
+    },
+    Csv,
     /// A matrix whose rows get consecutive IDs.
     Npy {
         first_id: i64,
+        row_count: u64,
+        dimension: usize,
     },
 }
 
@@ -49,7 +69,20 @@ pub struct InputFile {
     pub format: Format,
     /// Changes when the file's rows may have changed.
     pub fingerprint: String,
+    /// The declared columns, without dictionary types. Those of CSV have the type `Null`, and JSON
+    /// and .npy declare none.
+    pub fields: Fields,
+    /// The partition keys that are not among `fields`.
+    pub partition: Partition,
     pub export: Option<ExportMetadata>,
+}
+
+/// What a file's header or footer declares.
+#[derive(Default)]
+struct Layout {
+    ranges: Vec<Range<u64>>,
+    fields: Fields,
+    export: Option<ExportMetadata>,
 }
 
 #[derive(Clone)]
@@ -60,39 +93,77 @@ pub struct Split {
 }
 
 /// The names and types of the columns of formats that declare none.
+#[derive(Clone)]
 pub struct ColumnHints {
     pub id_column: String,
     pub vector_column: String,
+    /// The columns of all JSON files together.
     pub json_fields: Fields,
+    /// The columns of all JSON files, CSV files and partitions together.
+    pub text_fields: Fields,
+}
+
+/// The parameters of the first pass over the rows.
+pub struct Inspection {
+    pub id_column: String,
+    pub is_id_required: bool,
+    /// The columns whose types need no inference.
+    pub typed_columns: HashSet<String>,
 }
 
 #[derive(Default)]
 pub struct SplitSummary {
     pub row_count: u64,
-    /// The inferred columns of JSON Lines.
-    pub json_fields: Fields,
+    /// The IDs that were not yet passed to the caller.
+    ids: Vec<i64>,
+    /// The columns of JSON and CSV.
+    pub columns: ValueStatistics,
 }
 
-/// Returns the splits of a file, at least one. A .npy file takes its IDs from `next_id`.
-pub fn open_splits(path: &Path, next_id: &mut i64) -> Result<Vec<Split>> {
-    let format = detect_format(path, *next_id)?;
-    let file = File::open(path)?;
-    let (length, fingerprint) = (file.metadata()?.len(), compute_fingerprint(&file, format)?);
-    let (ranges, export) = match format {
-        Format::Parquet => parquet::list_splits(&file)?,
-        Format::IpcFile => (ipc::list_splits(&file)?, None),
-        Format::IpcStream => (divide_range(length, length), None),
-        Format::JsonLines => (divide_range(length, SPLIT_BYTES), None),
-        Format::Npy { first_id } => {
-            let matrix = npy::Matrix::open(file)?;
-            *next_id = first_id
-                .checked_add_unsigned(matrix.row_count)
+/// Returns the splits of all files, at least one for each. The IDs of .npy rows start at `first_id`.
+pub fn open_splits(paths: &[PathBuf], first_id: i64) -> Result<Vec<Split>> {
+    let files = list_input_files(paths)?;
+    let layouts: Vec<_> = files.par_iter().map(|file| read_layout(&file.path)).collect();
+    let (mut splits, mut next_id) = (Vec::new(), first_id);
+    for (ListedFile { path, mut partition }, layout) in files.into_iter().zip(layouts) {
+        let (mut format, metadata, Layout { ranges, fields, export }) =
+            layout.with_context(|| path.display().to_string())?;
+        if let Format::Npy { first_id, row_count, .. } = &mut format {
+            *first_id = next_id;
+            next_id = next_id
+                .checked_add_unsigned(*row_count)
                 .context("the IDs from --first-id exceed int64")?;
-            (divide_range(matrix.row_count, SPLIT_BYTES / matrix.row_bytes), None)
+        }
+        check_no_descriptors(&fields).with_context(|| path.display().to_string())?;
+        // An export is restored as it was, whatever its directory is called.
+        partition.retain(|(key, _)| export.is_none() && fields.find(key).is_none());
+        let fingerprint = compute_fingerprint(&metadata, format);
+        let file = Arc::new(InputFile { path, format, fingerprint, fields, partition, export });
+        splits.extend(ranges.into_iter().map(|range| Split { file: file.clone(), range }));
+    }
+    Ok(splits)
+}
+
+fn read_layout(path: &Path) -> Result<(Format, std::fs::Metadata, Layout)> {
+    let file = File::open(path)?;
+    let (metadata, format) = (file.metadata()?, detect_format(path)?);
+    let (ranges, batches) = match format {
+        Format::Parquet => return Ok((format, metadata, parquet::read_layout(file)?)),
+        Format::Csv => return Ok((format, metadata, csv::read_layout(&file)?)),
+        Format::IpcFile => {
+            (ipc::list_splits(&file)?, Some(ipc::read_file_batches(&file, 0..0, None)?))
+        }
+        Format::IpcStream => (divide_range(0, 1), Some(ipc::read_stream_batches(&file)?)),
+        Format::Json { is_document: true } => (json::list_document_splits(&file)?, None),
+        Format::Json { is_document: false } => (divide_range(metadata.len(), SPLIT_BYTES), None),
+        Format::Npy { row_count, .. } => {
+            (divide_range(row_count, SPLIT_BYTES / npy::Matrix::open(file)?.row_bytes), None)
         }
     };
-    let file = Arc::new(InputFile { path: path.to_owned(), format, fingerprint, export });
-    Ok(ranges.into_iter().map(|range| Split { file: file.clone(), range }).collect())
+    let batch = batches.and_then(|mut batches| batches.next()).transpose()?;
+    let fields =
+        batch.map(|batch| map_leaf_types(batch.schema_ref().fields(), &mut DataType::clone));
+    Ok((format, metadata, Layout { ranges, fields: fields.unwrap_or_default(), export: None }))
 }
 
 impl InputFile {
@@ -101,10 +172,43 @@ impl InputFile {
         error.context(self.path.display().to_string())
     }
 
+    /// Returns the columns of the file's rows.
+    pub fn get_fields(&self, hints: &ColumnHints) -> Fields {
+        match self.format {
+            Format::Json { .. } => hints.json_fields.clone(),
+            Format::Csv => {
+                let find_type = |field| {
+                    hints.text_fields.find(Field::name(field)).map_or(field, |(_, typed)| &**typed)
+                };
+                self.fields.iter().map(|field| find_type(field).clone()).collect()
+            }
+            Format::Npy { dimension, .. } => Fields::from(vec![
+                Field::new(&hints.id_column, DataType::Int64, false),
+                Field::new(
+                    &hints.vector_column,
+                    DataType::new_fixed_size_list(DataType::Float32, dimension as i32, true),
+                    false,
+                ),
+            ]),
+            _ => self.fields.clone(),
+        }
+    }
+
+    pub fn is_matrix(&self) -> bool {
+        matches!(self.format, Format::Npy { .. })
+    }
+
+    /// Reads `rows` of a .npy file.
+    pub fn read_vectors(&self, rows: Range<u64>) -> Result<ArrayRef> {
+        let vectors =
+            self.open().and_then(npy::Matrix::open).and_then(|matrix| matrix.read_vectors(rows));
+        vectors.map_err(|error| self.locate_error(error))
+    }
+
     fn open(&self) -> Result<File> {
         let file = File::open(&self.path)?;
         ensure!(
-            compute_fingerprint(&file, self.format)? == self.fingerprint,
+            compute_fingerprint(&file.metadata()?, self.format) == self.fingerprint,
             "the file changed during the import"
         );
         Ok(file)
@@ -116,46 +220,87 @@ impl Split {
     pub fn read_batches(&self, hints: &ColumnHints) -> Result<Batches> {
         let (file, range) = (self.file.open()?, self.range.clone());
         match self.file.format {
-            Format::Parquet => parquet::read_batches(file, range, None),
+            Format::Parquet => parquet::read_batches(file, range, &self.file.fields, None),
             Format::IpcFile => ipc::read_file_batches(&file, range, None),
             Format::IpcStream => ipc::read_stream_batches(&file),
-            Format::JsonLines => json::read_batches(file, range, &hints.json_fields),
-            Format::Npy { first_id } => {
+            Format::Json { is_document } => {
+                json::read_batches(&file, range, is_document, &hints.json_fields)
+            }
+            Format::Csv => csv::read_batches(&file, range, self.file.get_fields(hints)),
+            Format::Npy { first_id, .. } => {
                 Ok(npy::Matrix::open(file)?.read_batches(range, first_id, hints))
             }
         }
     }
 
+    /// Reads one column of Parquet or Arrow IPC.
+    fn read_column(&self, index: usize) -> Result<impl Iterator<Item = Result<ArrayRef>>> {
+        let (file, range) = (self.file.open()?, self.range.clone());
+        let (batches, index) = match self.file.format {
+            Format::Parquet => {
+                (parquet::read_batches(file, range, &self.file.fields, Some(index))?, 0)
+            }
+            Format::IpcFile => (ipc::read_file_batches(&file, range, Some(index))?, 0),
+            _ => (ipc::read_stream_batches(&file)?, index),
+        };
+        Ok(batches.map(move |batch| {
+            Ok(batch?.columns().get(index).context("the file has no columns")?.clone())
+        }))
+    }
+
+    /// Returns whether the declared column `name` has a value that is not null.
+    pub fn has_values(&self, name: &str) -> Result<bool> {
+        let field = self.file.fields.find(name).filter(|(_, field)| !field.data_type().is_null());
+        let Some((index, _)) = field else { return Ok(false) };
+        self.read_column(index)?.process_results(|mut arrays| {
+            arrays.any(|array| array.logical_null_count() < array.len())
+        })
+    }
+
     /// Counts the rows and passes their IDs to `visit_ids`, decoding as little as possible.
     pub fn inspect_rows(
         &self,
-        id_column: &str,
+        inspection: &Inspection,
         visit_ids: impl Fn(Vec<i64>) -> Result<()>,
     ) -> Result<SplitSummary> {
         let (file, range) = (self.file.open()?, self.range.clone());
         let mut summary = SplitSummary::default();
-        let batches = match self.file.format {
-            Format::Parquet => parquet::read_batches(file, range, Some(id_column))?,
-            Format::IpcFile => ipc::read_file_batches(&file, range, Some(id_column))?,
-            Format::IpcStream => ipc::read_stream_batches(&file)?,
-            Format::JsonLines => return json::inspect_rows(file, range, id_column, visit_ids),
-            Format::Npy { first_id } => {
-                summary.row_count = range.end - range.start;
-                return visit_ids(range.map(|row| first_id + row as i64).collect())
-                    .and(Ok(summary));
+        match self.file.format {
+            Format::Json { is_document } => {
+                summary = json::inspect_rows(&file, range, is_document, inspection)?
             }
-        };
-        for batch in batches {
-            let batch = batch?;
-            // Invalid IDs become null here, and are reported with their row when it is converted.
-            let ids = cast(
-                batch.column(find_id_column(batch.schema_ref(), id_column)?),
-                &DataType::Int64,
-            )?;
-            visit_ids(ids.as_primitive::<Int64Type>().iter().flatten().collect())?;
-            summary.row_count += batch.num_rows() as u64;
+            Format::Csv => {
+                summary = csv::inspect_rows(&file, range, &self.file.fields, inspection)?
+            }
+            // Whether these rows get consecutive IDs depends on the other files.
+            Format::Npy { .. } => summary.row_count = range.end - range.start,
+            Format::Parquet | Format::IpcFile | Format::IpcStream => {
+                let id_index = inspection.find_id_column(&self.file.fields)?;
+                for array in self.read_column(id_index.unwrap_or(0))? {
+                    let array = array?;
+                    summary.row_count += array.len() as u64;
+                    if id_index.is_some() {
+                        // Invalid IDs become null here, and are reported when their row is converted.
+                        let ids = cast(&array, &DataType::Int64)?;
+                        visit_ids(ids.as_primitive::<Int64Type>().iter().flatten().collect())?;
+                    }
+                }
+            }
         }
-        Ok(summary)
+        visit_ids(std::mem::take(&mut summary.ids)).and(Ok(summary))
+    }
+}
+
+impl Inspection {
+    fn find_id_column(&self, fields: &Fields) -> Result<Option<usize>> {
+        let index = fields.find(&self.id_column).map(|(index, _)| index);
+        ensure!(
+            index.is_some() || !self.is_id_required,
+            "ID column '{}' is not among the columns ({:.500}); see --id-column",
+            self.id_column,
+            fields.iter().map(|field| field.name()).join(", ")
+        );
+        Ok(index)
     }
 }
 
@@ -172,36 +317,55 @@ pub fn read_query_vectors(path: &Path) -> Result<Vec<Vec<f32>>> {
         .collect()
 }
 
-fn detect_format(path: &Path, first_id: i64) -> Result<Format> {
+fn detect_format(path: &Path) -> Result<Format> {
     let mut magic = Vec::new();
     File::open(path)?.take(6).read_to_end(&mut magic)?;
     Ok(match &magic[..] {
         [b'P', b'A', b'R', b'1', ..] => Format::Parquet,
         b"ARROW1" => Format::IpcFile,
         [0xff, 0xff, 0xff, 0xff, ..] => Format::IpcStream,
-        b"\x93NUMPY" => Format::Npy { first_id },
-        [0xff, 0xfe, ..] | [0xfe, 0xff, ..] => {
-            bail!("the file is UTF-16, but JSON Lines must be UTF-8")
+        b"\x93NUMPY" => {
+            let npy::Matrix { row_count, dimension, .. } = npy::Matrix::open(File::open(path)?)?;
+            Format::Npy { first_id: 0, row_count, dimension }
         }
-        [0x1f, 0x8b, ..] | [b'P', b'K', ..] => bail!("the file is compressed; decompress it first"),
+        [0xff, 0xfe, ..] | [0xfe, 0xff, ..] => {
+            bail!("the file is UTF-16, but JSON and CSV must be UTF-8")
+        }
+        [0x1f, 0x8b, ..] | [b'P', b'K', 3, 4, ..] => {
+            bail!("the file is compressed; decompress it first")
+        }
         _ if listing::has_extension(path, listing::BINARY_EXTENSIONS) => {
             bail!("the file does not start with the magic number of Parquet, Arrow IPC or .npy")
         }
-        _ => Format::JsonLines,
+        _ if listing::has_extension(path, listing::CSV_EXTENSIONS) => Format::Csv,
+        _ => Format::Json { is_document: json::is_document(&File::open(path)?)? },
     })
 }
 
-fn compute_fingerprint(file: &File, format: Format) -> Result<String> {
-    let metadata = file.metadata()?;
-    let first_id = if let Format::Npy { first_id } = format { first_id } else { 0 };
-    Ok(format!("{}/{}.{:09}/{first_id}", metadata.len(), metadata.mtime(), metadata.mtime_nsec()))
+fn compute_fingerprint(metadata: &std::fs::Metadata, format: Format) -> String {
+    let first_id = if let Format::Npy { first_id, .. } = format { first_id } else { 0 };
+    format!("{}/{}.{:09}/{first_id}", metadata.len(), metadata.mtime(), metadata.mtime_nsec())
 }
 
-fn find_id_column(schema: &Schema, name: &str) -> Result<usize> {
-    schema.index_of(name).ok().with_context(|| {
-        let names = schema.fields().iter().map(|field| field.name()).join(", ");
-        format!("ID column '{name}' is not among the columns ({names:.500}); see --id-column")
-    })
+fn map_file(file: &File) -> Result<Buffer> {
+    // SAFETY: the mapping is read-only, and input files must not be modified during an import.
+    let mapping = unsafe { Mmap::map(file)? };
+    Ok(Bytes::from_owner(mapping).into())
+}
+
+/// Fails if `boundary`, the end of one file and the start of another, follows the data that the
+/// footer describes. That footer is the last file's, so the other files' rows would be lost.
+fn check_not_concatenated(
+    bytes: &[u8],
+    data_ends: impl Iterator<Item = i64>,
+    boundary: &[u8],
+) -> Result<()> {
+    let rest = bytes.get(data_ends.max().unwrap_or(0) as usize..).unwrap_or_default();
+    ensure!(
+        !rest.windows(boundary.len()).any(|window| window == boundary),
+        "the file consists of several concatenated files; import them separately"
+    );
+    Ok(())
 }
 
 /// Divides `0..length` into at least one range of at most `step`.

@@ -22,8 +22,10 @@ use super::{BATCH_BYTES, Batches, ColumnHints, divide_range};
 pub(super) struct Matrix {
     file: File,
     data_offset: u64,
+    is_big_endian: bool,
+    is_column_major: bool,
     component_type: DataType,
-    dimension: usize,
+    pub dimension: usize,
     pub row_bytes: u64,
     pub row_count: u64,
 }
@@ -41,19 +43,20 @@ impl Matrix {
             "the shape is {:?}; expected rows of 1 to {MAX_DIMENSION} components",
             header.shape()
         );
-        ensure!(
-            header.order() == Order::C,
-            "the array is in Fortran order; save numpy.ascontiguousarray(array)"
-        );
-        let (component_type, component_bytes) = match header.dtype().descr().trim_matches('\'') {
-            "<f2" => (DataType::Float16, 2),
-            "<f4" => (DataType::Float32, 4),
-            "<f8" => (DataType::Float64, 8),
-            "|i1" => (DataType::Int8, 1),
-            "|u1" => (DataType::UInt8, 1),
-            other => bail!(
-                "the dtype is {other:.100}; expected little-endian float16, float32, float64, int8 or uint8"
-            ),
+        let dtype = header.dtype().descr();
+        let (component_type, component_bytes) = match dtype.trim_matches(['\'', '<', '>', '|']) {
+            "f2" => (DataType::Float16, 2),
+            "f4" => (DataType::Float32, 4),
+            "f8" => (DataType::Float64, 8),
+            "i1" => (DataType::Int8, 1),
+            "i2" => (DataType::Int16, 2),
+            "i4" => (DataType::Int32, 4),
+            "i8" => (DataType::Int64, 8),
+            "u1" => (DataType::UInt8, 1),
+            "u2" => (DataType::UInt16, 2),
+            "u4" => (DataType::UInt32, 4),
+            "u8" => (DataType::UInt64, 8),
+            _ => bail!("the dtype is {dtype:.100}; expected floats or integers of at most 64 bits"),
         };
         let (data_offset, row_bytes) =
             (file.stream_position()?, dimension as u64 * component_bytes);
@@ -62,7 +65,16 @@ impl Matrix {
             row_count.checked_mul(row_bytes) == Some(data_bytes),
             "the header declares {row_count} rows of {row_bytes} bytes, but {data_bytes} bytes follow it"
         );
-        Ok(Self { file, data_offset, component_type, dimension, row_bytes, row_count })
+        Ok(Self {
+            file,
+            data_offset,
+            is_big_endian: dtype.contains('>'),
+            is_column_major: header.order() == Order::Fortran,
+            component_type,
+            dimension,
+            row_bytes,
+            row_count,
+        })
     }
 
     /// Row 0 of the matrix has the ID `first_id`.
@@ -72,16 +84,15 @@ impl Matrix {
         Box::new(offsets.into_iter().map(move |offsets| {
             let rows = rows.start + offsets.start..rows.start + offsets.end;
             let ids = Int64Array::from_iter_values(rows.clone().map(|row| first_id + row as i64));
-            let item = Field::new_list_field(DataType::Float32, true).into();
-            let vectors = FixedSizeListArray::try_new(
-                item,
-                self.dimension as i32,
-                self.read_components(rows)?,
-                None,
-            )?;
-            let columns: [ArrayRef; 2] = [Arc::new(ids), Arc::new(vectors)];
+            let columns: [ArrayRef; 2] = [Arc::new(ids), self.read_vectors(rows)?];
             Ok(RecordBatch::try_from_iter(names.iter().zip(columns))?)
         }))
+    }
+
+    pub fn read_vectors(&self, rows: Range<u64>) -> Result<ArrayRef> {
+        let item = Field::new_list_field(DataType::Float32, true).into();
+        let components = self.read_components(rows)?;
+        Ok(Arc::new(FixedSizeListArray::try_new(item, self.dimension as i32, components, None)?))
     }
 
     pub fn read_query_vectors(&self) -> Result<Vec<Vec<f32>>> {
@@ -102,7 +113,24 @@ impl Matrix {
     fn read_components(&self, rows: Range<u64>) -> Result<ArrayRef> {
         let row_count = (rows.end - rows.start) as usize;
         let mut buffer = MutableBuffer::from_len_zeroed(row_count * self.row_bytes as usize);
-        self.file.read_exact_at(&mut buffer, self.data_offset + rows.start * self.row_bytes)?;
+        let component_bytes = self.row_bytes as usize / self.dimension;
+        if self.is_column_major {
+            let mut column = vec![0; row_count * component_bytes];
+            for index in 0..self.dimension {
+                let offset = (index as u64 * self.row_count + rows.start) * component_bytes as u64;
+                self.file.read_exact_at(&mut column, self.data_offset + offset)?;
+                let targets =
+                    buffer.chunks_mut(component_bytes).skip(index).step_by(self.dimension);
+                for (target, component) in targets.zip(column.chunks(component_bytes)) {
+                    target.copy_from_slice(component);
+                }
+            }
+        } else {
+            self.file.read_exact_at(&mut buffer, self.data_offset + rows.start * self.row_bytes)?;
+        }
+        if self.is_big_endian {
+            buffer.chunks_mut(component_bytes).for_each(<[u8]>::reverse);
+        }
         let data = ArrayData::builder(self.component_type.clone())
             .len(row_count * self.dimension)
             .add_buffer(buffer.into());

@@ -2,47 +2,159 @@
 
 use std::fs::File;
 use std::ops::Range;
+use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use arrow::array::{RecordBatch, RecordBatchReader};
-use parquet::arrow::ProjectionMask;
-use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
+use arrow::datatypes::{DataType, Fields, TimeUnit};
+use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, RowGroups};
+use parquet::arrow::{ProjectionMask, parquet_to_arrow_field_levels, parquet_to_arrow_schema};
+use parquet::basic::Type;
+use parquet::column::reader::ColumnReaderImpl;
+use parquet::data_type::Int96Type;
+use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader};
 
-use super::{BATCH_BYTES, Batches, find_id_column, group_by_size};
-use crate::commands::export::ExportMetadata;
+use super::parquet_pages::CheckedRowGroups;
+use super::{
+    BATCH_BYTES, Batches, Layout, check_not_concatenated, group_by_size, map_file, map_leaf_types,
+};
+use crate::commands::export::{ExportMetadata, decode_table_fields, read_verified_footer};
 
-/// Limits a batch whose rows are larger than the mean, or were dictionary-encoded.
+/// Limits a batch whose rows are larger than the mean.
 const MAX_BATCH_ROWS: u64 = 1024;
-const ID_BATCH_ROWS: usize = 1 << 16;
+const COLUMN_BATCH_ROWS: usize = 1 << 16;
 
-pub(super) fn list_splits(file: &File) -> Result<(Vec<Range<u64>>, Option<ExportMetadata>)> {
-    let builder = ParquetRecordBatchReaderBuilder::try_new(file.try_clone()?)?;
-    let metadata = builder.metadata();
-    let ranges = group_by_size(metadata.row_groups().iter().map(|group| group.total_byte_size()));
-    Ok((ranges, ExportMetadata::decode(metadata.file_metadata())?))
+pub(super) fn read_layout(file: File) -> Result<Layout> {
+    let metadata = Arc::new(read_verified_footer(&file)?);
+    check_footer(&file, &metadata)?;
+    let (footer, groups) = (metadata.file_metadata(), metadata.row_groups());
+    let row_groups = CheckedRowGroups {
+        file: file.into(),
+        metadata: metadata.clone(),
+        indexes: 0..groups.len(),
+    };
+    Ok(Layout {
+        ranges: group_by_size(groups.iter().map(|group| group.total_byte_size())),
+        fields: decode_table_fields(footer)?.map_or_else(|| read_fields(&row_groups), Ok)?,
+        export: ExportMetadata::decode(footer)?,
+    })
 }
 
-/// Reads all columns, or only `id_column`.
+/// Refuses a footer that does not describe all rows of the file.
+fn check_footer(file: &File, metadata: &ParquetMetaData) -> Result<()> {
+    let row_count: i128 =
+        metadata.row_groups().iter().map(|group| i128::from(group.num_rows())).sum();
+    let declared_count = metadata.file_metadata().num_rows();
+    // Some writers leave the total at 0.
+    ensure!(
+        declared_count == 0 || row_count == declared_count.into(),
+        "the footer is corrupt: it declares {declared_count} rows, but its row groups have {row_count}"
+    );
+    let mut data_ends = Vec::new();
+    for chunk in metadata.row_groups().iter().flat_map(|group| group.columns()) {
+        let start = chunk.dictionary_page_offset().unwrap_or(chunk.data_page_offset());
+        ensure!(
+            start >= 0 && chunk.compressed_size() >= 0,
+            "the footer is corrupt: a column chunk has a negative offset or size"
+        );
+        data_ends.push(start.saturating_add(chunk.compressed_size()));
+    }
+    check_not_concatenated(&map_file(file)?, data_ends.into_iter(), b"PAR1PAR1")
+}
+
+fn read_fields(row_groups: &CheckedRowGroups) -> Result<Fields> {
+    let footer = row_groups.metadata.file_metadata();
+    let schema = parquet_to_arrow_schema(footer.schema_descr(), footer.key_value_metadata())?;
+    let units = footer.schema_descr().columns().iter().enumerate().map(|(index, column)| {
+        let unit =
+            (column.physical_type() == Type::INT96).then(|| choose_int96_unit(row_groups, index));
+        unit.transpose().with_context(|| format!("column '{}'", column.path().string()))
+    });
+    let mut units = units.collect::<Result<Vec<_>>>()?.into_iter();
+    Ok(map_leaf_types(schema.fields(), &mut |leaf| match (leaf, units.next().flatten()) {
+        (DataType::Timestamp(_, zone), Some(unit)) => DataType::Timestamp(unit, zone.clone()),
+        _ => leaf.clone(),
+    }))
+}
+
+/// Returns a unit that holds all values of an INT96 column. The decoder would truncate or wrap them.
+fn choose_int96_unit(row_groups: &CheckedRowGroups, column_index: usize) -> Result<TimeUnit> {
+    const EPOCH_JULIAN_DAY: i128 = 2_440_588;
+    const DAY_NANOSECONDS: i128 = 86_400_000_000_000;
+    let column = row_groups.metadata.file_metadata().schema_descr().column(column_index);
+    let (mut fits_microseconds, mut fits_nanoseconds) = (true, true);
+    for pages in row_groups.column_chunks(column_index)? {
+        let mut reader = ColumnReaderImpl::<Int96Type>::new(column.clone(), pages?);
+        loop {
+            let (mut definitions, mut repetitions, mut values) =
+                (Vec::new(), Vec::new(), Vec::new());
+            let (_, _, level_count) = reader.read_records(
+                COLUMN_BATCH_ROWS,
+                Some(&mut definitions),
+                Some(&mut repetitions),
+                &mut values,
+            )?;
+            if level_count == 0 {
+                break;
+            }
+            for value in &values {
+                let [low, high, day] = [0, 1, 2].map(|index| value.data()[index]);
+                let nanoseconds = (i128::from(day as i32) - EPOCH_JULIAN_DAY) * DAY_NANOSECONDS
+                    + i128::from(i64::from(high) << 32 | i64::from(low));
+                fits_microseconds &= nanoseconds == i128::from(value.to_micros()) * 1000;
+                fits_nanoseconds &= nanoseconds == i128::from(value.to_nanos());
+            }
+        }
+    }
+    ensure!(
+        fits_microseconds || fits_nanoseconds,
+        "no timestamp type holds its INT96 values: they have nanoseconds, and years outside 1677 to 2262"
+    );
+    Ok(if fits_microseconds { TimeUnit::Microsecond } else { TimeUnit::Nanosecond })
+}
+
+/// Reads all columns, or only the one at `column_index`. `fields` are those of the layout.
 pub(super) fn read_batches(
     file: File,
-    row_groups: Range<u64>,
-    id_column: Option<&str>,
+    indexes: Range<u64>,
+    fields: &Fields,
+    column_index: Option<usize>,
 ) -> Result<Batches> {
-    let row_groups = row_groups.start as usize..row_groups.end as usize;
-    let builder = ParquetRecordBatchReaderBuilder::try_new(file)?;
-    let builder = if let Some(name) = id_column {
-        let mask = ProjectionMask::roots(
-            builder.parquet_schema(),
-            [find_id_column(builder.schema(), name)?],
-        );
-        builder.with_projection(mask).with_batch_size(ID_BATCH_ROWS)
-    } else {
-        let groups = builder.metadata().row_groups()[row_groups.clone()].iter();
-        let row_bytes =
-            groups.map(|group| group.total_byte_size() / group.num_rows().max(1)).fold(1, i64::max);
-        builder.with_batch_size((BATCH_BYTES / row_bytes as u64).clamp(1, MAX_BATCH_ROWS) as usize)
+    let metadata = Arc::new(ParquetMetaDataReader::new().parse_and_finish(&file)?);
+    let schema = metadata.file_metadata().schema_descr_ptr();
+    let row_groups = CheckedRowGroups {
+        file: file.into(),
+        metadata,
+        indexes: indexes.start as usize..indexes.end as usize,
     };
-    let reader = builder.with_row_groups(row_groups.collect()).build()?;
+    let (mask, batch_rows) = if let Some(index) = column_index {
+        (ProjectionMask::roots(&schema, [index]), COLUMN_BATCH_ROWS)
+    } else {
+        let row_bytes =
+            row_groups.row_groups().map(|group| group.total_byte_size() / group.num_rows().max(1));
+        (
+            ProjectionMask::all(),
+            (BATCH_BYTES / row_bytes.fold(1, i64::max) as u64).clamp(1, MAX_BATCH_ROWS) as usize,
+        )
+    };
+    // Views refer to a dictionary's values, which other types would copy into each row.
+    let view_fields = map_leaf_types(fields, &mut |leaf| match leaf {
+        DataType::Utf8 | DataType::LargeUtf8 => DataType::Utf8View,
+        DataType::Binary | DataType::LargeBinary => DataType::BinaryView,
+        other => other.clone(),
+    });
+    let levels = parquet_to_arrow_field_levels(&schema, mask, Some(&view_fields))?;
+    let reader =
+        ParquetRecordBatchReader::try_new_with_row_groups(&levels, &row_groups, batch_rows, None)?;
     let empty_batch = RecordBatch::new_empty(reader.schema());
-    Ok(Box::new(reader.map(|batch| Ok(batch?)).chain([Ok(empty_batch)])))
+    let (expected_count, mut row_count) = (row_groups.num_rows(), 0);
+    Ok(Box::new(reader.chain([Ok(empty_batch)]).map(move |batch| {
+        let batch = batch?;
+        row_count += batch.num_rows();
+        ensure!(
+            batch.num_rows() > 0 || row_count == expected_count,
+            "the file is corrupt: row groups that declare {expected_count} rows have {row_count}"
+        );
+        Ok(batch)
+    })))
 }

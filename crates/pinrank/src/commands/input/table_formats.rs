@@ -1,0 +1,50 @@
+//! Recognizes table formats, whose data files do not hold the table's rows by themselves.
+
+use std::path::Path;
+
+use anyhow::{Result, bail, ensure};
+use arrow::datatypes::{DataType, Fields};
+
+/// A format's name, a subdirectory of its tables, and part of a file name in that subdirectory.
+const MARKERS: &[(&str, &str, &str)] = &[
+    ("Delta Lake", "_delta_log", ""),
+    ("Iceberg", "metadata", ".metadata.json"),
+    ("Hudi", ".hoodie", ""),
+    ("Lance", "_versions", ".manifest"),
+    ("Paimon", "snapshot", "snapshot-"),
+    ("Spark streaming", "_spark_metadata", ""),
+];
+
+/// Fails if `directory` is such a table. Its files also hold deleted, replaced and uncommitted rows.
+pub(super) fn check_not_table(directory: &Path) -> Result<()> {
+    for (format, subdirectory, name_part) in MARKERS {
+        let mut entries = directory.join(subdirectory).read_dir().into_iter().flatten().flatten();
+        // `snapshot` alone is too common a name.
+        let is_possible = *format != "Paimon" || directory.join("manifest").is_dir();
+        if is_possible
+            && entries.any(|entry| entry.file_name().to_string_lossy().contains(name_part))
+        {
+            bail!(
+                "{} is a table in {format} format, whose files also hold deleted and replaced rows; \
+                 read it with that format's library, and pass the rows to upsert() in Python or save them as plain Parquet",
+                directory.display()
+            );
+        }
+    }
+    Ok(())
+}
+
+/// Fails if a column was copied from a Lance blob column without its bytes.
+pub(super) fn check_no_descriptors(fields: &Fields) -> Result<()> {
+    for field in fields {
+        if let DataType::Struct(children) = field.data_type() {
+            ensure!(
+                !field.metadata().contains_key("lance-encoding:blob"),
+                "column '{}' holds the positions of Lance blobs, not their bytes; scan the dataset with blob_handling='all_binary'",
+                field.name()
+            );
+            check_no_descriptors(children)?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,129 @@
+"""Import infers types that hold every value of JSON and CSV files, or refuses the files."""
+
+import datetime
+import json
+from decimal import Decimal
+
+import pyarrow as pa
+import pytest
+
+from support.commands import Importer, create_rows
+
+UTC = datetime.timezone.utc
+
+
+@pytest.fixture
+def importer(cluster, client, table_name, tmp_path):
+    return Importer(cluster, client, table_name, tmp_path)
+
+
+def write_values(importer, extension, values):
+    """Write each of `values`, which are JSON text, to its own file as column `value`."""
+    for index, value in enumerate(values):
+        text = f'{{"id": {index}, "embedding": [1, 2], "value": {value}}}'
+        if extension == "csv":
+            text = f'id,embedding,value\n{index},"[1, 2]",{"" if value == "null" else value}\n'
+        importer.write_text(f"{index}.{extension}", text)
+
+
+@pytest.mark.parametrize("extension", ["jsonl", "csv"])
+@pytest.mark.parametrize(
+    ("values", "expected"),
+    [
+        (["9007199254740993", "null"], [2**53 + 1, None]),
+        (["18446744073709551615", "1"], [2**64 - 1, 1]),
+        (["18446744073709551615", "-1"], [Decimal(2**64 - 1), Decimal(-1)]),
+        (["100000000000000000001"], [Decimal(10**20 + 1)]),
+        (["1", "0.1", "1e300"], [1.0, 0.1, 1e300]),
+        (["true", "false"], [True, False]),
+        (['"007"', '"12"'], ["007", "12"]),
+        (['"2024-02-29"'], [datetime.date(2024, 2, 29)]),
+        (['"9999-12-31 23:59:59.5"'], [datetime.datetime(9999, 12, 31, 23, 59, 59, 500000)]),
+        (['"2027-01-08T23:00-08:00"'], [datetime.datetime(2027, 1, 9, 7, tzinfo=UTC)]),
+        (['"2024-02-29"', '"pier"', '"harbor"'], ["2024-02-29", "pier", "harbor"]),
+    ],
+)
+def test_inferred_type_holds_every_value(importer, extension, values, expected):
+    write_values(importer, extension, values)
+    assert importer.import_rows()["value"].to_pylist() == expected
+
+
+@pytest.mark.parametrize("extension", ["jsonl", "csv"])
+@pytest.mark.parametrize(
+    ("values", "expected_message"),
+    [
+        (["9007199254740993", "0.5"], "cannot hold 9007199254740993"),
+        (["1e999"], "cannot hold 1e999"),
+        (["1" * 39], "cannot hold 111"),
+        (['"2027-01-08T23:00:00-08:00"', '"2027-01-09 18:00:00"'], "has a time zone"),
+        (['"2024-01-02"', '"2024-01-03"', '"never"'], "'never' is not in ISO 8601"),
+        (['"01/02/2024"'], "'01/02/2024' is not in ISO 8601"),
+    ],
+)
+def test_column_without_an_exact_type_is_refused(importer, extension, values, expected_message):
+    write_values(importer, extension, values)
+    importer.assert_refused(expected_message)
+    if extension == "csv" or values[0].startswith('"'):
+        actual = importer.import_rows(".", "--column", "value=Utf8")["value"].to_pylist()
+        assert actual == [value.strip('"') for value in values]
+
+
+@pytest.mark.parametrize("extension", ["jsonl", "csv"])
+@pytest.mark.parametrize("value", ["1e39", "16777217"])
+def test_number_that_the_declared_float_type_lacks_is_refused(importer, extension, value):
+    write_values(importer, extension, [value])
+    importer.assert_refused(value, ".", "--column", "value=Float32")
+
+
+def test_nanoseconds_are_preserved(importer):
+    write_values(importer, "jsonl", ['"1970-01-01T00:00:00.000000001Z"'])
+    assert importer.import_rows()["value"].cast(pa.int64()).to_pylist() == [1]
+
+
+def test_json_documents_and_names_with_an_underscore(importer):
+    rows = create_rows([1, 2, 3], tags=[[{"name": "pier"}], [], None]).to_pylist()
+    importer.write_text("_DSC0002.json", json.dumps(rows[0], indent=2))
+    importer.write_text("array.json", json.dumps(rows[1:], indent=2))
+    importer.write_text(".hidden.json", json.dumps(rows[0]))
+    assert ".hidden.json" in importer.run_command("import", importer.table_name, ".")
+    assert importer.import_rows().to_pylist() == rows
+
+
+@pytest.mark.parametrize("delimiter", [",", ";", "\t"])
+def test_csv_is_decoded_with_the_types_of_the_table(importer, delimiter):
+    rows = create_rows(
+        [1, 2], code=["12", 'a "b",\r\nc'], fee=[Decimal("1.50"), None], is_public=[True, False]
+    )
+    importer.client.create_table(importer.table_name, rows.slice(1), vector_column="embedding")
+    lines = ["\ufeff|id|embedding| code |fee|is_public|", '0|1|"[1,1]"|12| 1.5|TRUE|', "||||||", ""]
+    lines += ['1|2|"[1,2]"|"a ""b"",\r\nc"||0|']
+    importer.write_text("rows.csv", "\r\n".join(lines).replace("|", delimiter))
+    assert importer.import_rows().to_pylist() == rows.to_pylist()
+
+
+@pytest.mark.parametrize(
+    ("name", "text", "expected_message"),
+    [
+        (
+            "rows.csv",
+            'id,embedding,caption\n1,[1],"pier\n2,[2],harbor\n',
+            "line 2: cell 3 starts with a quote",
+        ),
+        (
+            "rows.csv",
+            "id,embedding,caption\n1,[1],a\n2,[2],pier, harbor\n",
+            "line 3: the row has 4 cells",
+        ),
+        ("rows.csv", "id,embedding,caption\n1,[1]\n", "line 2: the row has 2 cells"),
+        ("rows.csv", "id,embedding\n1.23457E+15,[1]\n", "rounded ID"),
+        ("rows.csv", "id,embedding,id\n1,[1],2\n", "'id' is repeated"),
+        (
+            "rows.jsonl",
+            '{"id": 1, "embedding": [1], "rights": "cleared", "rights": "revoked"}',
+            "'rights' is repeated",
+        ),
+    ],
+)
+def test_ambiguous_rows_are_refused(importer, name, text, expected_message):
+    importer.write_text(name, text)
+    importer.assert_refused(expected_message)
