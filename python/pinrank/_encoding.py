@@ -5,6 +5,7 @@ import datetime
 import decimal
 import json
 import math
+import uuid
 from collections.abc import Iterable, Mapping
 from typing import Any, SupportsIndex, TypeAlias
 
@@ -12,39 +13,121 @@ import numpy as np
 import numpy.typing as npt
 import pyarrow as pa
 
+from ._inference import get_missing_classes
 from .errors import InvalidArgumentError
 
 RowIds: TypeAlias = Iterable[SupportsIndex]
 Vectors: TypeAlias = npt.ArrayLike
 
+_UNIT_NANOSECONDS = {"day": 86_400 * 10**9, "s": 10**9, "ms": 10**6, "us": 10**3, "ns": 1}
 
-def convert_value(value: Any) -> Any:
-    """Return the JSON form of a Python, NumPy or Arrow value."""
+
+def convert_argument(value: Any) -> Any:
+    """Return the JSON form of an argument that `json` does not know, such as an array of IDs."""
     match value:
-        case None | int() | str():
-            return value
-        case float():
-            return value if math.isfinite(value) else str(value).replace("nan", "NaN")
-        case bytes() | bytearray() | memoryview():
-            return base64.b64encode(value).decode()
-        case datetime.date() | datetime.time():
-            return value.isoformat()
-        case decimal.Decimal() | np.datetime64():
-            return str(value)
-        case datetime.timedelta() | np.timedelta64():
-            raise InvalidArgumentError(f"pass {value!r} as a number in the column's unit")
-        case np.generic() | np.ndarray():
-            return value.tolist() if value.dtype.kind in "iu" else convert_value(value.tolist())
+        case np.generic() | np.ndarray() if value.dtype.kind in "biuUO":
+            return value.tolist()
+        case np.floating():
+            return float(value)
         case pa.Scalar():
-            return convert_value(value.as_py())
+            return value.as_py()
         case Mapping():
-            return {key: convert_value(item) for key, item in value.items()}
-        case Iterable():
-            return [convert_value(item) for item in value]
-    raise InvalidArgumentError(f"a value of type {type(value).__name__} cannot be sent")
+            return dict(value)
+        case decimal.Decimal():
+            return str(value)
+    return _convert_to_list(value)
 
 
-encode_json = json.JSONEncoder(default=convert_value, separators=(",", ":")).encode
+def _convert_to_list(value: Any) -> list[Any]:
+    class_name = type(value).__name__
+    # Iterating over a pandas frame yields its column labels.
+    if hasattr(type(value), "columns"):
+        raise InvalidArgumentError(f"a {class_name} is not a list of values: pass one column of it")
+    if not isinstance(value, Iterable) or isinstance(value, bytes | bytearray | memoryview):
+        raise InvalidArgumentError(f"a value of type {class_name} cannot be sent")
+    return list(value)
+
+
+encode_json = json.JSONEncoder(default=convert_argument, separators=(",", ":")).encode
+
+
+def convert_update_values(values: Mapping[str, object]) -> dict[str, Any]:
+    """Return the JSON form of the `values` of an update."""
+    if not isinstance(values, Mapping):
+        raise InvalidArgumentError(f"values is a {type(values).__name__}; expected a mapping")
+    return {name: _convert_column_value(value) for name, value in values.items()}
+
+
+def _convert_column_value(value: Any) -> Any:
+    """Tag all text with its kind, so that the server never stores an encoding as a string."""
+    match value:
+        case np.datetime64() | np.timedelta64() if np.isnat(value):
+            return None
+        case np.timedelta64():
+            return _convert_column_value(pa.scalar(value))
+        case int():
+            return value if -(2**63) <= value < 2**64 else {"$number": str(value)}
+        case float():
+            return value if math.isfinite(value) else {"$number": str(value)}
+        case str() | uuid.UUID():
+            return {"$string": value if isinstance(value, str) else str(value)}
+        case _ if type(value) in get_missing_classes():
+            return None
+        case bytes() | bytearray() | memoryview():
+            return {"$binary": base64.b64encode(value).decode()}
+        case decimal.Decimal():
+            # The server takes a large number with an exponent for a rounded float.
+            return {"$number": format(value, "f" if abs(value.adjusted()) < 100 else "e")}
+        case datetime.datetime() if (offset := value.utcoffset()) and offset.total_seconds() % 60:
+            # Historical offsets have seconds, which ISO 8601 lacks.
+            return _convert_column_value(value.astimezone(datetime.timezone.utc))
+        case datetime.date() | datetime.time():
+            return {"$temporal": value.isoformat()}
+        case np.datetime64():
+            return {"$temporal": str(value)}
+        case datetime.timedelta():
+            microseconds = (value.days * 86_400 + value.seconds) * 10**6 + value.microseconds
+            return {"$nanoseconds": str(microseconds * 1000 + getattr(value, "nanoseconds", 0))}
+        case np.generic() if value.dtype == np.longdouble and value.itemsize > 8:
+            return {"$number": str(value)}
+        case np.generic():
+            return _convert_column_value(value.item())
+        case np.ndarray() if value.ndim == 0:
+            return _convert_column_value(value[()])
+        case pa.Scalar():
+            return _convert_arrow_scalar(value)
+        case Mapping() if all(isinstance(key, str) for key in value):
+            return {key: _convert_column_value(item) for key, item in value.items()}
+        case Mapping():
+            return _convert_column_value(value.items())
+    return [_convert_column_value(item) for item in _convert_to_list(value)]
+
+
+def _convert_arrow_scalar(scalar: pa.Scalar) -> Any:
+    """Avoid `as_py` where it drops nanoseconds or overflows."""
+    data_type = scalar.type
+    if not scalar.is_valid:
+        return None
+    if pa.types.is_duration(data_type):
+        return {"$nanoseconds": str(scalar.value * _UNIT_NANOSECONDS[data_type.unit])}
+    if pa.types.is_timestamp(data_type) or pa.types.is_date(data_type):
+        unit = getattr(data_type, "unit", "day" if pa.types.is_date32(data_type) else "ms")
+        return {"$temporal": _format_instant(scalar.value * _UNIT_NANOSECONDS[unit])}
+    if pa.types.is_time(data_type):
+        return {"$temporal": scalar.cast(pa.string()).as_py()}
+    if pa.types.is_map(data_type):
+        return _convert_column_value(zip(*scalar.values.flatten(), strict=True))
+    if pa.types.is_struct(data_type):
+        return _convert_column_value(dict(scalar.items()))
+    return _convert_column_value(scalar.values if pa.types.is_nested(data_type) else scalar.as_py())
+
+
+def _format_instant(nanoseconds: int) -> str:
+    """Format an instant in any year. The calendar repeats every 400 years, or 146,097 days."""
+    cycle_count, nanoseconds = divmod(nanoseconds, 146_097 * _UNIT_NANOSECONDS["day"])
+    seconds, fraction = divmod(nanoseconds, 10**9)
+    time = datetime.datetime(1970, 1, 1) + datetime.timedelta(seconds=seconds)
+    return f"{time.year + 400 * cycle_count:+05}-{time:%m-%dT%H:%M:%S}.{fraction:09}"
 
 
 def encode_request(
@@ -60,13 +143,15 @@ def encode_request(
 
 def convert_vectors(vectors: Vectors) -> npt.NDArray[np.float32]:
     """Round one vector, or a sequence of vectors, to float32."""
+    if np.ma.is_masked(vectors):
+        raise InvalidArgumentError("vectors has a masked component")
     try:
         matrix = np.asarray(vectors)
         if matrix.dtype == object:
             # Arrow and pandas columns convert to arrays of arrays.
             matrix = np.array(matrix.tolist(), dtype=np.float64)
         matrix = matrix.astype(np.float32, casting="same_kind", copy=False)
-    except (TypeError, ValueError) as error:
+    except (TypeError, ValueError, OverflowError) as error:
         raise InvalidArgumentError(f"vectors is not a matrix of numbers: {error}") from error
     if matrix.ndim not in (1, 2) or matrix.size == 0:
         raise InvalidArgumentError(

@@ -1,17 +1,19 @@
 """Adapts the data that a write accepts to one stream of record batches."""
 
+import inspect
 import itertools
 import sys
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Set
 from typing import Any, TypeAlias
 
 import numpy as np
 import pyarrow as pa
 
+from ._inference import convert_objects, transpose_rows
 from .errors import InvalidArgumentError
 
 ArrowData: TypeAlias = Any
-"""An Arrow stream, a scanner, a dataset, a mapping of columns, or an iterable of any of these."""
+"""An Arrow stream, a scanner, a dataset, a mapping of columns, or an iterable of these or rows."""
 
 
 def open_reader(data: ArrowData) -> pa.RecordBatchReader:
@@ -24,7 +26,11 @@ def open_reader(data: ArrowData) -> pa.RecordBatchReader:
     if isinstance(data, Mapping):
         return pa.table({name: convert_column(name, data[name]) for name in data}).to_reader()
     if "pandas" in sys.modules and isinstance(data, sys.modules["pandas"].DataFrame):
-        return pa.Table.from_pandas(data, preserve_index=any(data.index.names)).to_reader()
+        return convert_frame(data).to_reader()
+    if "lance" in sys.modules and isinstance(data, sys.modules["lance"].LanceDataset):
+        # By default, Lance returns the position and size of a blob instead of its bytes.
+        has_option = "blob_handling" in inspect.signature(data.scanner).parameters
+        return open_reader(data.scanner(**{"blob_handling": "all_binary"} if has_option else {}))
     if hasattr(data, "__arrow_c_stream__"):
         return pa.RecordBatchReader.from_stream(data)
     # These belong to Lance and pyarrow scanners, their datasets, and a Polars LazyFrame.
@@ -32,24 +38,66 @@ def open_reader(data: ArrowData) -> pa.RecordBatchReader:
         if hasattr(data, method_name):
             return open_reader(getattr(data, method_name)())
     if isinstance(data, Iterable) and not isinstance(data, str | bytes):
-        return concatenate_readers(open_reader(item) for item in data)
+        return open_iterable(iter(data))
     raise InvalidArgumentError(f"data of type {type(data).__name__} is not Arrow data")
 
 
-def concatenate_readers(readers: Iterator[pa.RecordBatchReader]) -> pa.RecordBatchReader:
-    first_reader = next(readers, None)
-    if first_reader is None:
+def open_iterable(items: Iterator[Any]) -> pa.RecordBatchReader:
+    first_items = list(itertools.islice(items, 1))
+    if not first_items:
         raise InvalidArgumentError("data is an empty iterable, so it has no schema")
-    batches = itertools.chain(first_reader, itertools.chain.from_iterable(readers))
+    # Unlike a mapping of columns, a row has a single value as its ID.
+    if isinstance(first_items[0], Mapping) and any(map(np.isscalar, first_items[0].values())):
+        rows = [*first_items, *items]
+        if not all(isinstance(row, Mapping) for row in rows):
+            raise InvalidArgumentError("data mixes rows with items that are not mappings")
+        return open_reader(transpose_rows(rows))
+    first_reader = open_reader(first_items[0])
+    later_batches = itertools.chain.from_iterable(map(open_reader, items))
+    batches = itertools.chain(first_reader, later_batches)
     return pa.RecordBatchReader.from_batches(first_reader.schema, batches)
 
 
+def convert_frame(frame: Any) -> pa.Table:
+    """Convert a pandas frame. Each named level of its index becomes a column."""
+    index_names = [name for name in frame.index.names if name is not None]
+    levels = [(name, frame.index.get_level_values(name)) for name in index_names]
+    columns = [*frame.items(), *(level for level in levels if level[0] not in frame.columns)]
+    arrays = [convert_column(name, column) for name, column in columns]
+    return pa.table(arrays, names=[str(name) for name, _ in columns])
+
+
 def convert_column(name: str, column: Any) -> Any:
-    """Convert a NumPy matrix to a fixed-size list array, and leave the rest to pyarrow."""
+    """Convert a column to Arrow without changing a value."""
     if column is None or np.isscalar(column):
+        raise InvalidArgumentError(f"column {name!r} is a single value; pass a row as [row]")
+    # pyarrow would store the keys or labels of these, or their values in an arbitrary order.
+    if isinstance(column, Mapping | Set) or hasattr(type(column), "columns"):
         raise InvalidArgumentError(
-            f"column {name!r} is a single value; convert rows with pyarrow.Table.from_pylist"
+            f"column {name!r} is a {type(column).__name__}; expected a sequence of values"
         )
-    if isinstance(column, np.ndarray) and column.ndim == 2:
-        return pa.FixedSizeListArray.from_arrays(column.reshape(-1), column.shape[1])
-    return column
+    try:
+        return convert_sequence(column)
+    except (ValueError, TypeError, OverflowError, pa.ArrowNotImplementedError) as error:
+        raise InvalidArgumentError(f"column {name!r}: {error}") from error
+
+
+def convert_sequence(column: Any) -> Any:
+    if isinstance(column, pa.Array | pa.ChunkedArray):
+        return column
+    if isinstance(column, np.ndarray):
+        if column.ndim == 2:
+            items = convert_sequence(column.reshape(-1))
+            return pa.FixedSizeListArray.from_arrays(items, column.shape[1])
+        # pyarrow would end a fixed-width string at its first zero byte.
+        return convert_objects(column.tolist()) if column.dtype.kind in "OSU" else pa.array(column)
+    if (pandas := sys.modules.get("pandas")) and isinstance(column, pandas.Series | pandas.Index):
+        if column.dtype != object:
+            return pa.array(column)
+        pairs = zip(column, column.isna(), strict=True)
+        return convert_objects([None if is_missing else value for value, is_missing in pairs])
+    if hasattr(column, "__arrow_c_stream__"):
+        return pa.chunked_array(column)
+    if hasattr(column, "__arrow_c_array__") or hasattr(column, "__arrow_array__"):
+        return pa.array(column)
+    return convert_objects(list(column))

@@ -3,12 +3,18 @@
 from __future__ import annotations
 
 import json
+import threading
+from collections.abc import Iterator
 from functools import cached_property
 from typing import Any
 
 import pyarrow as pa
 
 from . import _native
+from ._pandas import convert_to_pandas
+from .errors import InvalidArgumentError
+
+_ITERATION = object()
 
 
 class Result:
@@ -20,6 +26,10 @@ class Result:
 
     def __init__(self, stream: _native.ResultStream) -> None:
         self._stream = stream
+        self._lock = threading.Lock()
+        # The consumer that has read the first batch. Any other would miss rows.
+        self._consumer: object = None
+        self._is_exhausted = False
 
     @cached_property
     def schema(self) -> pa.Schema:
@@ -41,27 +51,43 @@ class Result:
         """The row count of each query in the whole result, whatever `offset` and `limit` are."""
         return list(json.loads(self.schema.metadata[b"pinrank.row_counts"]))
 
-    def __iter__(self) -> Result:
-        return self
+    def __iter__(self) -> Iterator[pa.RecordBatch]:
+        """Start the iteration, or continue it after `next`, `break` or an interrupt."""
+        return self._iterate_batches(_ITERATION)
 
     def __next__(self) -> pa.RecordBatch:
-        batch = self._stream.read_batch()
-        if batch is None:
-            raise StopIteration
-        return pa.record_batch(batch)
+        return self._read_batch(_ITERATION)
 
     def to_arrow(self) -> pa.Table:
-        """Read the remaining rows into a `pyarrow.Table`."""
-        batches = list(self)
+        """Read all rows into a `pyarrow.Table`."""
+        batches = list(self._iterate_batches(object()))
         return pa.Table.from_batches(batches, None if batches else self.schema)
 
     def to_pandas(self) -> Any:
-        """Read the remaining rows into a `pandas.DataFrame`."""
-        return self.to_arrow().to_pandas()
+        """Read all rows into a `pandas.DataFrame`, with dtypes that hold every value exactly."""
+        return convert_to_pandas(self.to_arrow())
 
     def to_reader(self) -> pa.RecordBatchReader:
-        """Return a `pyarrow.RecordBatchReader` of the remaining rows."""
-        return pa.RecordBatchReader.from_batches(self.schema, self)
+        """Return a `pyarrow.RecordBatchReader` of all rows."""
+        return pa.RecordBatchReader.from_batches(self.schema, self._iterate_batches(object()))
+
+    def _iterate_batches(self, consumer: object) -> Iterator[pa.RecordBatch]:
+        # A consumer takes the result only with its first batch, because some libraries open a
+        # stream just for its schema.
+        if self._is_exhausted or self._consumer not in (None, consumer):
+            raise _create_consumed_error()
+        return _BatchIterator(self, consumer)
+
+    def _read_batch(self, consumer: object) -> pa.RecordBatch:
+        with self._lock:
+            self._consumer = self._consumer or consumer
+        if self._consumer is not consumer:
+            raise _create_consumed_error()
+        batch = self._stream.read_batch()
+        if batch is None:
+            self._is_exhausted = True
+            raise StopIteration
+        return pa.record_batch(batch)
 
     def __arrow_c_stream__(self, requested_schema: object = None) -> object:
         return self.to_reader().__arrow_c_stream__(requested_schema)
@@ -78,3 +104,23 @@ class Result:
 
     def __repr__(self) -> str:
         return f"Result(version={self.version}, columns={self.schema.names})"
+
+
+class _BatchIterator:
+    """One consumer's batches. A generator would appear complete after an exception."""
+
+    def __init__(self, result: Result, consumer: object) -> None:
+        self._result = result
+        self._consumer = consumer
+
+    def __iter__(self) -> _BatchIterator:
+        return self
+
+    def __next__(self) -> pa.RecordBatch:
+        return self._result._read_batch(self._consumer)
+
+
+def _create_consumed_error() -> InvalidArgumentError:
+    return InvalidArgumentError(
+        "the result is already consumed, wholly or in part: keep the rows or repeat the read"
+    )

@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Any, cast
 import pyarrow as pa
 
 from . import _native
-from ._encoding import RowIds, convert_value, encode_json
+from ._encoding import RowIds, convert_update_values, encode_json
 from ._sources import ArrowData
 from .reader import Reader
 from .records import (
@@ -42,8 +42,8 @@ class Table(Reader):
         """Insert whole rows, replacing those with equal IDs.
 
         `data` is an Arrow stream (pyarrow, Polars, pandas), a Lance or pyarrow scanner or dataset,
-        a mapping of columns, or an iterable of these. It is streamed, and if reading it raises an
-        exception, that exception propagates and nothing is committed.
+        a mapping of columns, an iterable of these, or a list of rows as dictionaries. If reading it
+        raises an exception, that exception propagates and nothing is committed.
         """
         return self._client._write_rows(data, mode="upsert", table=self.name, request_id=request_id)
 
@@ -60,7 +60,7 @@ class Table(Reader):
 
         With `dry_run`, count those rows and change nothing.
         """
-        values = convert_value(values)
+        values = convert_update_values(values)
         return self._commit_action(
             "update", request_id, values=values, ids=ids, where=where, dry_run=dry_run
         )

@@ -8,13 +8,14 @@ mod file;
 mod huge_pages;
 mod id;
 pub mod ipc;
+mod json;
 mod metrics;
 mod predicate;
 mod scalar;
 mod schema;
 mod score;
 
-pub use assignments::{Assignments, convert_value};
+pub use assignments::Assignments;
 pub use error::{Error, ErrorCode, Result};
 pub use file::{
     BlobHandle, FileId, FileRef, GroupId, MAX_BLOB_BYTES, compute_checksum, extend_checksum,
@@ -23,6 +24,7 @@ pub use huge_pages::advise_huge_pages;
 pub use id::{
     ClusterId, CommitId, CursorId, LeaseId, NodeId, SnapshotId, TableId, TokenId, UploadId,
 };
+pub use json::{JsonRowWriter, convert_value, format_values, parse_exact_json};
 pub use predicate::Predicate;
 pub use schema::{MAX_DIMENSION, TableSchema};
 pub use score::{Metric, compare_ranks, compute_score};

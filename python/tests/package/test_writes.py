@@ -30,6 +30,7 @@ SOURCES = {
     "reader": lambda rows, _: rows.to_reader(max_chunksize=7),
     "generator": lambda rows, _: (batch for batch in rows.to_batches(max_chunksize=7)),
     "mapping": lambda rows, _: rows.to_pydict(),
+    "rows": lambda rows, _: rows.to_pylist(),
     "dataset": lambda rows, _: pyarrow.dataset.dataset(rows),
     "pandas": lambda rows, _: rows.to_pandas().sample(frac=1, random_state=0),
     "pandas_with_index": lambda rows, _: rows.to_pandas().set_index("id"),
@@ -98,10 +99,10 @@ def test_refused_write_stops_reading_its_source(table):
 
 
 @pytest.mark.parametrize(
-    "data", [7, "photos.parquet", [], [{"id": 1}], [PHOTOS[:1], PHOTOS[1:].select([0, 1])]]
+    "data", [7, "photos.parquet", [], {"id": 1}, [PHOTOS[:1], PHOTOS[1:].select([0, 1])]]
 )
 def test_bad_source_is_refused(table, data):
-    with pytest.raises(ValueError, match=r"Arrow data|schema|from_pylist"):
+    with pytest.raises(ValueError, match=r"Arrow data|schema|single value"):
         table.upsert(data)
     assert table.describe()["version"] == 1
 

@@ -13,7 +13,7 @@ use serde_json::{Map, Value};
 
 use super::{MAX_K, MAX_QUERY_COUNT, MAX_REQUEST_BYTES};
 use crate::schema::MAX_COLUMN_COUNT;
-use crate::{Error, Result};
+use crate::{Error, Result, parse_exact_json};
 
 /// The size limit of JSON that is parsed into a tree, which takes up to 36 times as much memory.
 pub const MAX_JSON_TREE_BYTES: usize = 4 << 20;
@@ -44,8 +44,11 @@ pub(super) fn deserialize_update_values<'de, D: Deserializer<'de>>(
     deserializer: D,
 ) -> Result<Map<String, Value>, D::Error> {
     let json = Box::<RawValue>::deserialize(deserializer)?;
-    parse_json_with_limit("values", json.get().as_bytes(), MAX_JSON_TREE_BYTES)
-        .map_err(|error| de::Error::custom(error.message))
+    match parse_exact_json("values", json.get()) {
+        Ok(Value::Object(values)) => Ok(values),
+        Ok(_) => Err(de::Error::custom("values must be a map from column names to values")),
+        Err(error) => Err(de::Error::custom(error.message)),
+    }
 }
 
 pub(super) fn deserialize_columns<'de, D: Deserializer<'de>>(

@@ -1,6 +1,5 @@
 //! The new column values of an update.
 
-mod json;
 #[cfg(test)]
 mod tests;
 
@@ -8,9 +7,8 @@ use arrow::array::{ArrayRef, RecordBatch, UInt32Array, new_null_array};
 use arrow::compute::take;
 use serde_json::{Map, Value};
 
-pub use self::json::convert_value;
 use crate::schema::add_column_context;
-use crate::{Error, Result, TableSchema};
+use crate::{Error, Result, TableSchema, convert_value};
 
 /// The validated `values` of an update.
 #[derive(Clone, Debug)]

@@ -39,6 +39,27 @@ fn values_are_assigned_to_every_row() {
 }
 
 #[test]
+fn numbers_keep_all_their_digits() {
+    let convert = |text, data_type: &str| {
+        convert_value(&crate::parse_exact_json("value", text)?, &data_type.parse().unwrap())
+    };
+    for (text, data_type, expected) in [
+        ("0.1234567890123456789", "Decimal128(38, 19)", json!("0.1234567890123456789")),
+        ("[100000000000000000001]", "List(Decimal128(38, 0))", json!(["100000000000000000001"])),
+        (r#"{"a": 9007199254740993.0}"#, r#"Struct("a": Int64)"#, json!({"a": (1_i64 << 53) + 1})),
+    ] {
+        assert_eq!(&convert(text, data_type).unwrap(), &create_array(data_type, json!([expected])));
+    }
+    for (text, data_type) in [
+        ("1.00000000000000000001", "Int8"),
+        ("1e-400", "Int8"),
+        ("100000000000000000000001", "Binary"),
+    ] {
+        assert_refused(convert(text, data_type), &format!("{text} is not a value of type"));
+    }
+}
+
+#[test]
 fn binary_values_are_base64_and_blobs_can_be_cleared() {
     for (name, value, stored_type, expected) in [
         ("hash", json!("AP8="), "Binary", json!(["00ff"])),

@@ -10,8 +10,8 @@ use super::column::Column;
 use super::comparison::{ColumnComparison, Operator, is_byte_string};
 use super::expression::Expression;
 use super::matcher::Matcher;
-use crate::scalar::{KeyPosition, Literal, locate_literal};
-use crate::schema::{add_column_context, get_list_item};
+use crate::scalar::{KeyPosition, Literal, locate_literal, parse_uuid};
+use crate::schema::{add_column_context, get_list_item, is_binary};
 use crate::{Error, Result};
 
 /// A longer pattern could exceed the size limit of the regular expression that Arrow compiles.
@@ -153,42 +153,69 @@ fn bind_matcher(
 
 fn create_matcher(data_type: &DataType, operator: Operator, literal: &Literal) -> Result<Matcher> {
     if is_byte_string(data_type) {
-        return Ok(Matcher::Bytes(operator, get_bytes(literal, data_type)?.into()));
+        return Ok(Matcher::Bytes(operator, convert_to_bytes(literal, operator, data_type)?));
     }
-    let KeyPosition { floor, is_exact } = locate_literal(literal, data_type)?;
+    let KeyPosition { floor, is_exact } = locate_operand(literal, operator, data_type)?;
     let ceiling = floor.saturating_add((!is_exact).into());
     Ok(Matcher::KeyRange(match operator {
         Operator::Less => i128::MIN..=ceiling.saturating_sub(1),
-        // The range is empty if the literal is not a key.
-        Operator::Equal => ceiling..=floor,
+        Operator::Equal => floor..=floor,
         Operator::Greater => floor.saturating_add(1)..=i128::MAX,
     }))
 }
 
 fn create_set_matcher(data_type: &DataType, literals: &[&Literal]) -> Result<Matcher> {
+    let literals = literals.iter();
     if is_byte_string(data_type) {
-        let values = literals.iter().map(|literal| get_bytes(literal, data_type).map(Vec::from));
+        let values = literals.map(|literal| convert_to_bytes(literal, Operator::Equal, data_type));
         return values.collect::<Result<_>>().map(Matcher::BytesSet);
     }
-    let positions = literals
-        .iter()
-        .map(|literal| locate_literal(literal, data_type))
-        .collect::<Result<Vec<_>>>()?;
-    Ok(Matcher::KeySet(
-        positions
-            .iter()
-            .filter(|position| position.is_exact)
-            .map(|position| position.floor)
-            .collect(),
-    ))
+    let keys =
+        literals.map(|literal| Ok(locate_operand(literal, Operator::Equal, data_type)?.floor));
+    keys.collect::<Result<_>>().map(Matcher::KeySet)
 }
 
-fn get_bytes<'a>(literal: &'a Literal, data_type: &DataType) -> Result<&'a [u8]> {
-    match literal {
-        Literal::Text(text) => Ok(text.as_bytes()),
-        Literal::Bytes(bytes) => Ok(bytes),
-        _ => Err(literal.create_type_error(data_type)),
+/// A bound may lie between or beyond the values of `data_type`. A test for equality with such a
+/// literal has the same result for every row, so it is a mistake and is refused.
+fn locate_operand(
+    literal: &Literal,
+    operator: Operator,
+    data_type: &DataType,
+) -> Result<KeyPosition> {
+    let position = locate_literal(literal, data_type)?;
+    if operator == Operator::Equal && !position.is_value_of(data_type) {
+        return Err(literal.create_type_error(data_type));
     }
+    Ok(position)
+}
+
+/// Like [`locate_operand`], for a string or binary type.
+fn convert_to_bytes(
+    literal: &Literal,
+    operator: Operator,
+    data_type: &DataType,
+) -> Result<Vec<u8>> {
+    let bytes = match literal {
+        Literal::Text(text) if !is_binary(data_type) => return Ok(text.clone().into_bytes()),
+        // Other text could mean its own bytes, hexadecimal or base64.
+        Literal::Text(text) => parse_uuid(text)
+            .filter(|_| data_type == &DataType::FixedSizeBinary(16))
+            .ok_or_else(|| {
+                Error::invalid_argument(format!(
+                    "{literal} is not a value of type {data_type}: write bytes as X'00ff'"
+                ))
+            })?,
+        Literal::Bytes(bytes) => bytes.clone(),
+        _ => return Err(literal.create_type_error(data_type)),
+    };
+    let is_value = match data_type {
+        &DataType::FixedSizeBinary(size) => bytes.len() == size as usize,
+        _ => is_binary(data_type) || str::from_utf8(&bytes).is_ok(),
+    };
+    if operator == Operator::Equal && !is_value {
+        return Err(literal.create_type_error(data_type));
+    }
+    Ok(bytes)
 }
 
 /// Supports the constant conditions that query builders generate, such as `1 = 1`.

@@ -4,18 +4,22 @@
 //! A literal is located among the keys once, so comparing a row needs no cast and no rounding.
 
 mod number;
+mod temporal;
 
 use std::cmp::Ordering;
 use std::fmt;
 
-use arrow::compute::kernels::cast_utils::{string_to_datetime, string_to_time_nanoseconds};
 use arrow::datatypes::{DataType, TimeUnit};
 
-pub(crate) use self::number::{compute_float_key, locate_float, round_to_float};
-use self::number::{locate_among_floats, locate_decimal};
+pub(crate) use self::number::{compute_float_key, locate_float, parse_decimal, round_to_float};
+use self::number::{is_float_key, locate_among_floats, locate_decimal};
+pub(crate) use self::temporal::{format_instant, format_time_of_day};
+use self::temporal::{locate_instant, locate_time_of_day};
 use crate::{Error, Result};
 
 const SECOND_NANOSECONDS: i128 = 1_000_000_000;
+const DAY_NANOSECONDS: i128 = 86_400 * SECOND_NANOSECONDS;
+pub(crate) const DAY_MILLISECONDS: i64 = 86_400_000;
 
 /// A constant in a predicate or an update.
 #[derive(Clone, Debug)]
@@ -63,6 +67,22 @@ impl KeyPosition {
         Self { floor: key, is_exact: true }
     }
 
+    /// Returns whether the literal is a value of `data_type`, among whose keys it was located.
+    pub fn is_value_of(self, data_type: &DataType) -> bool {
+        use DataType::*;
+        let bit_count = 8 * data_type.primitive_width().unwrap_or(1);
+        self.is_exact
+            && match data_type {
+                Decimal32(precision, _) | Decimal64(precision, _) | Decimal128(precision, _) => {
+                    self.floor.unsigned_abs() < 10_u128.pow((*precision).into())
+                }
+                Float16 | Float32 | Float64 => is_float_key(self.floor, data_type),
+                Date64 if self.floor % i128::from(DAY_MILLISECONDS) != 0 => false,
+                _ if data_type.is_unsigned_integer() => self.floor >> bit_count == 0,
+                _ => matches!(self.floor >> (bit_count - 1), -1 | 0),
+            }
+    }
+
     /// Returns the order of `key` relative to the literal.
     pub fn compare_key(self, key: i128) -> Ordering {
         key.cmp(&self.floor).then(if self.is_exact { Ordering::Equal } else { Ordering::Less })
@@ -102,7 +122,7 @@ impl KeyDomain {
                 Self::Decimal { scale: u32::try_from(*scale).ok()? }
             }
             Float16 | Float32 | Float64 => Self::Float,
-            Date32 => Self::Instant { unit_nanoseconds: 86_400 * SECOND_NANOSECONDS },
+            Date32 => Self::Instant { unit_nanoseconds: DAY_NANOSECONDS },
             Date64 => Self::Instant { unit_nanoseconds: 1_000_000 },
             Timestamp(unit, _) => Self::Instant { unit_nanoseconds: count_nanoseconds(unit) },
             Time32(unit) | Time64(unit) => {
@@ -115,28 +135,40 @@ impl KeyDomain {
     }
 }
 
+/// Returns the scale of a decimal type.
+pub(crate) fn get_decimal_scale(data_type: &DataType) -> Option<i8> {
+    use DataType::*;
+    match data_type {
+        Decimal32(_, scale) | Decimal64(_, scale) | Decimal128(_, scale) | Decimal256(_, scale) => {
+            Some(*scale)
+        }
+        _ => None,
+    }
+}
+
+/// Returns the 16 bytes of a UUID in its hyphenated form.
+pub(crate) fn parse_uuid(text: &str) -> Option<Vec<u8>> {
+    let has_uuid_groups = text.split('-').map(str::len).eq([8, 4, 4, 4, 12]);
+    has_uuid_groups.then(|| hex::decode(text.replace('-', "")).ok())?
+}
+
 /// Locates `literal` among the keys of `data_type`. Text is parsed as a value of that type.
 pub(crate) fn locate_literal(literal: &Literal, data_type: &DataType) -> Result<KeyPosition> {
     use Literal::{Number, Temporal, Text};
-    let divide = |nanoseconds: i128, unit| KeyPosition {
-        floor: nanoseconds.div_euclid(unit),
-        is_exact: nanoseconds % unit == 0,
+    let divide = |nanoseconds: KeyPosition, unit| KeyPosition {
+        floor: nanoseconds.floor.div_euclid(unit),
+        is_exact: nanoseconds.is_exact && nanoseconds.floor % unit == 0,
     };
     let position = KeyDomain::from_type(data_type).and_then(|domain| match (domain, literal) {
         (KeyDomain::Boolean, &Literal::Boolean(value)) => Some(KeyPosition::from_key(value.into())),
         (KeyDomain::Decimal { scale }, Number(text) | Text(text)) => locate_decimal(text, scale),
         (KeyDomain::Duration { .. }, Number(text) | Text(text)) => locate_decimal(text, 0),
         (KeyDomain::Float, Number(text) | Text(text)) => locate_among_floats(text, data_type),
-        (KeyDomain::Instant { unit_nanoseconds }, Temporal(text) | Text(text))
-            if text.is_ascii() =>
-        {
-            let time = string_to_datetime(&chrono::Utc, text).ok()?;
-            let nanoseconds = i128::from(time.timestamp()) * SECOND_NANOSECONDS
-                + i128::from(time.timestamp_subsec_nanos());
-            Some(divide(nanoseconds, unit_nanoseconds))
+        (KeyDomain::Instant { unit_nanoseconds }, Temporal(text) | Text(text)) => {
+            Some(divide(locate_instant(text)?, unit_nanoseconds))
         }
         (KeyDomain::TimeOfDay { unit_nanoseconds }, Temporal(text) | Text(text)) => {
-            Some(divide(string_to_time_nanoseconds(text).ok()?.into(), unit_nanoseconds))
+            Some(divide(locate_time_of_day(text)?, unit_nanoseconds))
         }
         _ => None,
     });

@@ -1,5 +1,7 @@
 //! Exact conversions between decimal text, scaled integers and floats.
 
+use std::iter::repeat_n;
+
 use arrow::datatypes::{ArrowPrimitiveType, DataType, Float16Type, i256};
 
 use super::KeyPosition;
@@ -13,8 +15,30 @@ pub(crate) fn compute_float_key(value: f64) -> i64 {
     if value < 0.0 { -magnitude } else { magnitude }
 }
 
+/// Returns whether the float type `data_type` has a value with this `key`.
+pub(super) fn is_float_key(key: i128, data_type: &DataType) -> bool {
+    let magnitude = f64::from_bits(key.unsigned_abs() as u64);
+    magnitude.is_nan() || narrow_float(magnitude, data_type) == magnitude
+}
+
 /// Locates the number `text` times 10^`scale` among the integers.
 pub(super) fn locate_decimal(text: &str, scale: u32) -> Option<KeyPosition> {
+    let (magnitude, is_exact) = truncate_magnitude(text, scale.into())?;
+    let magnitude = magnitude.and_then(i256::to_i128).unwrap_or(i128::MAX);
+    let floor = if text.starts_with('-') { -magnitude - i128::from(!is_exact) } else { magnitude };
+    Some(KeyPosition { floor, is_exact })
+}
+
+/// Returns the number `text` times 10^`scale`, if that is an integer.
+pub(crate) fn parse_decimal(text: &str, scale: i8) -> Option<i256> {
+    let (magnitude, is_exact) = truncate_magnitude(text, scale.into())?;
+    let magnitude = magnitude.filter(|_| is_exact)?;
+    Some(if text.starts_with('-') { -magnitude } else { magnitude })
+}
+
+/// Returns the integer part of |`text`| times 10^`scale` unless it overflows, and whether the
+/// fraction is zero.
+fn truncate_magnitude(text: &str, scale: i64) -> Option<(Option<i256>, bool)> {
     let unsigned = text.strip_prefix(['-', '+']).unwrap_or(text);
     let (mantissa, exponent) = unsigned.split_once(['e', 'E']).unwrap_or((unsigned, "0"));
     let (integer, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
@@ -23,17 +47,14 @@ pub(super) fn locate_decimal(text: &str, scale: u32) -> Option<KeyPosition> {
         return None;
     }
 
-    let point_index =
-        integer.len() as i64 + i64::from(exponent.parse::<i32>().ok()?) + i64::from(scale);
+    let point_index = integer.len() as i64 + i64::from(exponent.parse::<i32>().ok()?) + scale;
     let (integer, fraction) = digits.split_at(point_index.clamp(0, digits.len() as i64) as usize);
-    let appended_zero_count = (point_index - digits.len() as i64).max(0) as u32;
-    let magnitude = integer
-        .iter()
-        .fold(0_i128, |value, digit| value.saturating_mul(10).saturating_add((digit - b'0').into()))
-        .saturating_mul(10_i128.saturating_pow(appended_zero_count));
-    let is_exact = fraction.iter().all(|&digit| digit == b'0');
-    let floor = if text.starts_with('-') { -magnitude - i128::from(!is_exact) } else { magnitude };
-    Some(KeyPosition { floor, is_exact })
+    // 77 zeros make any other number than zero overflow.
+    let appended_zeros = repeat_n(&b'0', (point_index - digits.len() as i64).clamp(0, 77) as usize);
+    let magnitude = integer.iter().chain(appended_zeros).try_fold(i256::ZERO, |value, digit| {
+        value.checked_mul(i256::from_i128(10))?.checked_add(i256::from_i128((digit - b'0').into()))
+    });
+    Some((magnitude, fraction.iter().all(|&digit| digit == b'0')))
 }
 
 /// Locates `value` times 10^`scale` among the integers.
@@ -56,15 +77,17 @@ pub(crate) fn locate_float(value: f64, scale: u32) -> KeyPosition {
     KeyPosition { floor: floor.to_i128().unwrap_or(saturated), is_exact: floor << shift == product }
 }
 
-/// Returns the value of the float type `data_type` that is nearest to the number `text`.
+/// Rounds the number `text` to a `float64` and then to `data_type`, as a client's own cast does.
 pub(crate) fn round_to_float(text: &str, data_type: &DataType) -> Option<f64> {
-    Some(match data_type {
-        DataType::Float16 => {
-            <Float16Type as ArrowPrimitiveType>::Native::from_f64(text.parse().ok()?).into()
-        }
-        DataType::Float32 => text.parse::<f32>().ok()?.into(),
-        _ => text.parse().ok()?,
-    })
+    Some(narrow_float(text.parse().ok()?, data_type))
+}
+
+fn narrow_float(value: f64, data_type: &DataType) -> f64 {
+    match data_type {
+        DataType::Float16 => <Float16Type as ArrowPrimitiveType>::Native::from_f64(value).into(),
+        DataType::Float32 => (value as f32).into(),
+        _ => value,
+    }
 }
 
 /// An integer is located exactly. Any other number stands for the nearest value of `data_type`,

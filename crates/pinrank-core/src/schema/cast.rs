@@ -8,10 +8,11 @@ use arrow::array::{
 use arrow::compute::{CastOptions, cast, cast_with_options, take};
 use arrow::datatypes::{ArrowNativeType, DataType, FieldRef, Fields};
 use arrow::error::ArrowError;
-use arrow::util::display::array_value_to_string;
 
-use super::types::{create_type_error, get_list_item, is_binary};
+use super::scalar_cast::{cast_scalars, is_same_family};
+use super::types::{create_type_error, get_list_item};
 use crate::Error;
+use crate::scalar::get_decimal_scale;
 
 /// Why an array is refused.
 #[derive(Debug)]
@@ -47,8 +48,9 @@ impl From<Error> for ValueError {
 
 /// Converts `array` to the stored type `target`, provided that every value is preserved.
 pub(crate) fn cast_losslessly(array: &ArrayRef, target: &DataType) -> Result<ArrayRef, ValueError> {
+    let array = &decode_array(array)?;
     let source = array.data_type();
-    if source == target {
+    if source == target && !contains_decimal(source) {
         return Ok(array.clone());
     }
     // pandas and Polars choose an arbitrary type for a column without values.
@@ -59,17 +61,32 @@ pub(crate) fn cast_losslessly(array: &ArrayRef, target: &DataType) -> Result<Arr
         return cast_list(array, target, target_item);
     }
     match (source, target) {
-        (DataType::Dictionary(..), _) => {
-            let dictionary = array.as_any_dictionary();
-            cast_losslessly(&take(dictionary.values(), dictionary.keys(), None)?, target)
-        }
-        (DataType::RunEndEncoded(_, values), _) => {
-            cast_losslessly(&cast(array, values.data_type())?, target)
-        }
         (DataType::Struct(_), DataType::Struct(fields)) => cast_struct(array.as_struct(), fields),
         (DataType::Map(..), DataType::Map(entries, _)) => cast_map(array, entries),
         _ if is_same_family(source, target) => cast_scalars(array, target),
         _ => Err(create_type_error(target, source).into()),
+    }
+}
+
+/// Replaces a dictionary or a run-end encoding by its values.
+pub(super) fn decode_array(array: &ArrayRef) -> Result<ArrayRef, ArrowError> {
+    match array.data_type() {
+        DataType::Dictionary(..) => {
+            let dictionary = array.as_any_dictionary();
+            decode_array(&take(dictionary.values(), dictionary.keys(), None)?)
+        }
+        DataType::RunEndEncoded(_, values) => decode_array(&cast(array, values.data_type())?),
+        _ => Ok(array.clone()),
+    }
+}
+
+/// A decimal can exceed the precision of its own type, so it is validated even without a cast.
+fn contains_decimal(data_type: &DataType) -> bool {
+    match data_type {
+        DataType::Struct(fields) => fields.iter().any(|field| contains_decimal(field.data_type())),
+        DataType::Map(entries, _) => contains_decimal(entries.data_type()),
+        _ if let Some(item) = get_list_item(data_type) => contains_decimal(item.data_type()),
+        _ => get_decimal_scale(data_type).is_some(),
     }
 }
 
@@ -109,58 +126,6 @@ pub(super) fn cast_to_field(array: &ArrayRef, field: &FieldRef) -> Result<ArrayR
         return Err(ValueError::at_row(row, "the value must not be null"));
     }
     cast_losslessly(array, field.data_type())
-}
-
-/// Numbers are never parsed from text or printed as text: that is usually a misplaced column.
-fn is_same_family(source: &DataType, target: &DataType) -> bool {
-    use DataType::*;
-    let families: [fn(&DataType) -> bool; 5] = [
-        DataType::is_numeric,
-        |data_type| matches!(data_type, Utf8 | LargeUtf8 | Utf8View) || is_binary(data_type),
-        |data_type| matches!(data_type, Timestamp(..) | Date32 | Date64),
-        |data_type| matches!(data_type, Time32(_) | Time64(_)),
-        |data_type| matches!(data_type, Duration(_)),
-    ];
-    families.iter().any(|is_member| is_member(source) && is_member(target))
-}
-
-/// A cast is lossless if the opposite cast restores every value.
-fn cast_scalars(array: &ArrayRef, target: &DataType) -> Result<ArrayRef, ValueError> {
-    let converted = convert_scalars(array, target)?;
-    // Blobs are too large to compare, and `LargeBinary` holds any bytes.
-    if *target == DataType::LargeBinary {
-        return Ok(converted);
-    }
-    let restored = convert_scalars(&converted, array.data_type())?;
-    if &restored == array {
-        return Ok(converted);
-    }
-    let row =
-        (0..array.len()).find(|&row| *restored.slice(row, 1) != *array.slice(row, 1)).unwrap_or(0);
-    let value = array_value_to_string(array, row).unwrap_or_default();
-    Err(ValueError::at_row(
-        row,
-        format!(
-            "{} value {value:.64} cannot be stored as {target} without loss",
-            array.data_type()
-        ),
-    ))
-}
-
-/// Casts `array`. A value that does not fit is rounded or becomes null.
-fn convert_scalars(array: &ArrayRef, target: &DataType) -> Result<ArrayRef, ArrowError> {
-    let intermediate = match (array.data_type(), target) {
-        // Arrow would read a value without a time zone as local time in the target's zone.
-        (_, DataType::Timestamp(unit, Some(_))) => {
-            DataType::Timestamp(*unit, Some("+00:00".into()))
-        }
-        (DataType::Timestamp(unit, Some(_)), _) => DataType::Timestamp(*unit, None),
-        (DataType::FixedSizeBinary(_), _) | (_, DataType::FixedSizeBinary(_)) => {
-            DataType::LargeBinary
-        }
-        _ => return cast(array, target),
-    };
-    cast(&cast(array, &intermediate)?, target)
 }
 
 /// Copies `array` without the child values that only sliced-off or null rows reference.

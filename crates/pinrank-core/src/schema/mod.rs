@@ -3,6 +3,7 @@
 mod cast;
 mod encoding;
 mod normalize;
+mod scalar_cast;
 #[cfg(test)]
 pub(crate) mod tests;
 mod types;
@@ -16,8 +17,9 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::cast::{cast_losslessly, convert_to_large_list};
 use self::encoding::EncodedSchema;
-pub(crate) use self::types::get_list_item;
+pub(crate) use self::scalar_cast::convert_temporal_keys;
 use self::types::{create_blob_field, create_id_field, create_narrow_field, create_vector_field};
+pub(crate) use self::types::{get_list_item, is_binary};
 use crate::{BlobHandle, Error, Metric, Result};
 
 /// The largest number of components in a vector.

@@ -4,7 +4,7 @@ use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use arrow::datatypes::{Int64Type, Schema};
 
 use super::cast::{ValueError, cast_to_field};
-use super::types::create_type_error;
+use super::types::{create_type_error, get_decoded_type};
 use super::validate_names;
 use crate::{Error, MAX_BLOB_BYTES, Result, TableSchema};
 
@@ -76,7 +76,7 @@ impl TableSchema {
         }
         let converted = cast_to_field(array, &self.arrow_schema.fields()[index])?;
         // A floating-point ID may already have been rounded to another row's ID.
-        if index == self.id_column && array.data_type().is_floating() {
+        if index == self.id_column && get_decoded_type(array.data_type()).is_floating() {
             return Err(create_type_error("integer IDs", array.data_type()).into());
         }
         if self.blob_columns.contains(&index) {

@@ -1,4 +1,6 @@
-use arrow::array::{ArrayRef, Float64Array, LargeBinaryArray, ListArray, NullArray, RecordBatch};
+use arrow::array::{
+    ArrayRef, Decimal128Array, Float64Array, LargeBinaryArray, ListArray, NullArray, RecordBatch,
+};
 use arrow::buffer::OffsetBuffer;
 use arrow::compute::cast;
 use arrow::datatypes::Float64Type;
@@ -65,7 +67,7 @@ fn invalid_schemas_are_refused() {
         ("_score", "Int64", "column '_score': the name is reserved"),
         ("", "Int64", "1 to 255 bytes"),
         ("id", "Utf8", "expected integer IDs"),
-        ("vector", "List(Int32)", "expected a list of float16"),
+        ("vector", "List(Utf8)", "expected a list of floats or integers"),
         ("vector", "FixedSizeList(3 x Float32)", "expected dimension 2"),
         ("image", "Utf8", "expected binary blobs"),
         ("tags", "List(Null)", "declare the column's type"),
@@ -122,7 +124,7 @@ fn batch_must_have_exactly_the_columns_of_the_table() {
 fn all_vector_layouts_give_identical_results() {
     let expected = create_array("FixedSizeList(2 x Float32)", json!([[1, 2], [3, 4]]));
     for layout in ["List(", "LargeList(", "ListView(", "FixedSizeList(2 x "] {
-        for item in ["Float16", "Float32", "Float64"] {
+        for item in ["Float16", "Float32", "Float64", "UInt8", "Int64"] {
             let vectors =
                 create_array(&format!("{layout}{item})"), json!([[0, null], [1, 2], [3, 4], null]));
             assert_eq!(
@@ -176,6 +178,8 @@ fn lossless_casts_preserve_values() {
         ("Float64", "Int32", json!([1, -7])),
         ("Int64", "Decimal128(5, 2)", json!([1, 999])),
         ("Decimal128(20, 4)", "Decimal128(5, 2)", json!([1, "1.25"])),
+        ("Float64", "Decimal128(38, 30)", json!([0, "0.3", "-19.99"])),
+        ("Decimal128(38, 30)", "Float64", json!([0, "0.3", "-19.99"])),
         ("Utf8View", "Utf8", json!(["", "a caption of more than 12 bytes", null])),
         ("LargeUtf8", "Utf8", json!(["a", "é"])),
         ("BinaryView", "FixedSizeBinary(2)", json!(["0000", "00ff", null])),
@@ -219,6 +223,9 @@ fn lossy_casts_are_refused_with_their_row() {
         ("Timestamp(ns)", "Timestamp(ms)", json!([1, 0, 1])),
         ("Timestamp(s)", "Timestamp(ns)", json!([0, 0, "9999-01-01T00:00:00"])),
         ("Date32", "Timestamp(ns)", json!([0, 0, "9999-01-01"])),
+        ("Date64", "Timestamp(ns)", json!([0, 0, 86_400_000_i64 << 30])),
+        ("Timestamp(s)", "Date64", json!([1, 0, 1])),
+        ("Float64", "Int64", json!([0, 1, 1_i64 << 53])),
         ("Binary", "Utf8", json!(["ff", "61", "ff"])),
         ("List(Int64)", "List(Int8)", json!([[999], [1, 2, 3], [4, 999]])),
         ("List(Int8)", "FixedSizeList(1 x Int8)", json!([[], [1], [1, 2]])),
@@ -228,6 +235,23 @@ fn lossy_casts_are_refused_with_their_row() {
     }
     let result = normalize_column("value", "Int64", create_array("Utf8", json!(["1"])));
     assert_refused(result, "expected Int64, but the type is Utf8");
+}
+
+#[test]
+fn decimal_that_exceeds_its_own_precision_is_refused() {
+    let decimals = Decimal128Array::from(vec![99, 1 << 40]).with_precision_and_scale(2, 0).unwrap();
+    let result = normalize_column("value", "Decimal128(2, 0)", Arc::new(decimals));
+    assert_refused(
+        result,
+        "row 101, column 'value': Decimal128(2, 0) value 1099511627776 has more",
+    );
+}
+
+#[test]
+fn integer_component_is_never_rounded() {
+    let vectors = create_array("List(Int32)", json!([[1, 2], [3, (1 << 24) + 1]]));
+    let result = normalize_column("vector", "List(Float32)", vectors);
+    assert_refused(result, "row 101, column 'vector': Int32 value 16777217 cannot be stored");
 }
 
 #[test]

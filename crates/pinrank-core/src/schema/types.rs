@@ -26,9 +26,18 @@ pub(crate) fn get_list_item(data_type: &DataType) -> Option<&FieldRef> {
     }
 }
 
-pub(super) fn is_binary(data_type: &DataType) -> bool {
+pub(crate) fn is_binary(data_type: &DataType) -> bool {
     use DataType::*;
     matches!(data_type, Binary | LargeBinary | BinaryView | FixedSizeBinary(_))
+}
+
+/// Returns the value type of a dictionary or a run-end encoding, and any other type unchanged.
+pub(super) fn get_decoded_type(data_type: &DataType) -> &DataType {
+    match data_type {
+        DataType::Dictionary(_, values) => get_decoded_type(values),
+        DataType::RunEndEncoded(_, values) => get_decoded_type(values.data_type()),
+        _ => data_type,
+    }
 }
 
 pub(super) fn create_type_error(expected: impl std::fmt::Display, actual: &DataType) -> Error {
@@ -39,24 +48,24 @@ pub(super) fn create_type_error(expected: impl std::fmt::Display, actual: &DataT
 }
 
 pub(super) fn validate_vector_type(data_type: &DataType) -> Result<()> {
-    if !get_list_item(data_type).is_some_and(|item| item.data_type().is_floating()) {
-        return Err(create_type_error("a list of float16, float32 or float64", data_type));
+    let item_type = get_list_item(data_type).map(|item| get_decoded_type(item.data_type()));
+    if !item_type.is_some_and(|item_type| item_type.is_floating() || item_type.is_integer()) {
+        return Err(create_type_error("a list of floats or integers", data_type));
     }
     Ok(())
 }
 
 pub(super) fn create_id_field(field: &Field) -> Result<Field> {
-    if !resolve_type(field.data_type(), Nesting::TOP_LEVEL)
-        .is_ok_and(|resolved| resolved.is_integer())
-    {
+    if !get_decoded_type(field.data_type()).is_integer() {
         return Err(create_type_error("integer IDs", field.data_type()));
     }
     Ok(Field::new(field.name(), DataType::Int64, false))
 }
 
 pub(super) fn create_vector_field(field: &Field, dimension: Option<usize>) -> Result<Field> {
-    validate_vector_type(field.data_type())?;
-    let dimension = match (field.data_type(), dimension) {
+    let data_type = get_decoded_type(field.data_type());
+    validate_vector_type(data_type)?;
+    let dimension = match (data_type, dimension) {
         (&DataType::FixedSizeList(_, size), Some(dimension)) if size as usize != dimension => {
             return Err(create_type_error(format!("dimension {dimension}"), field.data_type()));
         }
@@ -81,13 +90,19 @@ pub(super) fn create_vector_field(field: &Field, dimension: Option<usize>) -> Re
 }
 
 pub(super) fn create_blob_field(field: &Field) -> Result<Field> {
-    if !is_binary(field.data_type()) && !field.data_type().is_null() {
+    let data_type = get_decoded_type(field.data_type());
+    if !is_binary(data_type) && !data_type.is_null() {
         return Err(create_type_error("binary blobs", field.data_type()));
     }
     Ok(Field::new(field.name(), DataType::LargeBinary, field.is_nullable()))
 }
 
 pub(super) fn create_narrow_field(field: &Field) -> Result<Field> {
+    if field.data_type().is_nested() && field.metadata().contains_key("lance-encoding:blob") {
+        return Err(Error::invalid_argument(
+            "it holds Lance's blob descriptors, not the bytes: scan with blob_handling='all_binary'",
+        ));
+    }
     let data_type = resolve_type(field.data_type(), Nesting::TOP_LEVEL)?;
     // Metadata, such as an extension type's name, describes only the declared type.
     if &data_type == field.data_type() {

@@ -6,14 +6,17 @@ use arrow::array::{Array, ArrayRef, AsArray, FixedSizeListArray, Float32Array, R
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, Float32Type};
 
-use super::cast::{ValueError, convert_to_large_list, find_null, validate_lengths};
+use super::cast::{
+    ValueError, cast_losslessly, convert_to_large_list, decode_array, find_null, validate_lengths,
+};
 use super::types::validate_vector_type;
 use crate::{Error, Metric, Result, TableSchema};
 
 impl TableSchema {
     /// Returns the length of the first vector in `batch`, if it has one.
     pub fn infer_dimension(batch: &RecordBatch, vector_column: &str) -> Option<usize> {
-        let vectors = convert_to_large_list(batch.column_by_name(vector_column)?).ok()?;
+        let vectors = decode_array(batch.column_by_name(vector_column)?).ok()?;
+        let vectors = convert_to_large_list(&vectors).ok()?;
         vectors.iter().flatten().next().map(|vector| vector.len())
     }
 
@@ -42,9 +45,9 @@ impl TableSchema {
         Ok(())
     }
 
-    /// Validates `array` and rounds it to `float32`. Components of that type are not copied.
+    /// Validates `array` and rounds floats to `float32`. Components of that type are not copied.
     pub(super) fn normalize_vectors(&self, array: &ArrayRef) -> Result<ArrayRef, ValueError> {
-        let dimension = self.dimension;
+        let (array, dimension) = (&decode_array(array)?, self.dimension);
         if let Some(row) = find_null(array) {
             return Err(ValueError::at_row(row, "the vector is null"));
         }
@@ -59,8 +62,16 @@ impl TableSchema {
         }
         validate_vector_type(array.data_type())?;
 
-        let components =
-            cast(&components, &DataType::Float32)?.as_primitive::<Float32Type>().values().clone();
+        let components = decode_array(&components)?;
+        let components = if components.data_type().is_integer() {
+            cast_losslessly(&components, &DataType::Float32).map_err(|error| ValueError {
+                row: error.row.map(|index| index / dimension),
+                ..error
+            })?
+        } else {
+            cast(&components, &DataType::Float32)?
+        };
+        let components = components.as_primitive::<Float32Type>().values().clone();
         for (row, vector) in components.chunks_exact(dimension).enumerate() {
             self.validate_query(vector).map_err(|error| ValueError::at_row(row, error.message))?;
         }

@@ -3,11 +3,8 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, RecordBatch, StringArray};
-use arrow::compute::cast;
-use arrow::datatypes::DataType;
-use arrow::json::WriterBuilder;
 use arrow::json::writer::JsonArray;
-use pinrank_core::{Error, Result};
+use pinrank_core::{Error, JsonRowWriter, Result};
 use pinrank_rpc::plan::SignedHandle;
 use serde_json::value::RawValue;
 
@@ -19,26 +16,18 @@ pub(super) fn encode_rows(
     blob_columns: &[usize],
     linker: Option<&BlobLinker>,
 ) -> Result<Box<RawValue>> {
-    let mut writer =
-        WriterBuilder::new().with_explicit_nulls(true).build::<_, JsonArray>(Vec::new());
+    let mut writer = JsonRowWriter::<JsonArray>::default();
     for batch in batches {
         let mut columns = batch.columns().to_vec();
-        // The ID is the first int64 column. JavaScript would round it as a number.
-        if let Some(ids) = columns.iter_mut().find(|column| column.data_type() == &DataType::Int64)
-        {
-            *ids = cast(ids, &DataType::Utf8)?;
-        }
         if let Some(linker) = linker {
             for &index in blob_columns {
                 columns[index] = create_urls(&columns[index], linker);
             }
         }
         let names = batch.schema_ref().fields().iter().map(|field| field.name());
-        writer.write(&RecordBatch::try_from_iter(names.zip(columns))?)?;
+        writer.write_batch(&RecordBatch::try_from_iter(names.zip(columns))?)?;
     }
-    writer.finish()?;
-    RawValue::from_string(String::from_utf8(writer.into_inner()).map_err(Error::internal)?)
-        .map_err(Error::internal)
+    RawValue::from_string(writer.into_text()?).map_err(Error::internal)
 }
 
 fn create_urls(handles: &ArrayRef, linker: &BlobLinker) -> ArrayRef {

@@ -7,6 +7,7 @@ use arrow::datatypes::DataType;
 use clap::{ArgGroup, Args};
 use pinrank_client::Table;
 use pinrank_core::api::{Acknowledgment, Delete, Update};
+use pinrank_core::parse_exact_json;
 use serde_json::{Map, Value, json};
 
 use super::connection::CommonOptions;
@@ -23,7 +24,7 @@ pub struct DeleteCommand {
 #[derive(Args)]
 #[command(group = ArgGroup::new("values").required(true).multiple(true))]
 pub struct UpdateCommand {
-    /// A new value: plain text, JSON for a list or struct, base64 for binary; may be repeated
+    /// A new value: plain text, JSON for a list, struct or map, base64 for binary; may be repeated
     #[arg(long, group = "values", value_name = "COLUMN=VALUE", value_parser = parse_pair)]
     set: Vec<(String, String)>,
     /// A column to set to null; may be repeated
@@ -82,7 +83,7 @@ impl UpdateCommand {
             // The server parses every other type from text, without rounding.
             let value = match schema.field_with_name(&name).map(|field| field.data_type()) {
                 Ok(data_type) if data_type.is_nested() || data_type == &DataType::Boolean => {
-                    serde_json::from_str(&text).with_context(|| {
+                    parse_exact_json("--set", &text).with_context(|| {
                         format!("column '{name}' needs a JSON value of type {data_type}")
                     })?
                 }

@@ -35,6 +35,13 @@ fn create_photos() -> RecordBatch {
             create_array(r#"Struct("iso": Int16)"#, json!([{"iso": 100}, {"iso": 800}, null])),
         ),
         ("hash", create_array("FixedSizeBinary(1)", json!(["00", "ff", null]))),
+        (
+            "key",
+            create_array(
+                "FixedSizeBinary(16)",
+                json!(["00112233445566778899aabbccddeeff", null, null]),
+            ),
+        ),
         ("image", create_array("Binary", json!(["", "00", null]))),
     ])
 }
@@ -75,7 +82,10 @@ fn predicates_select_the_expected_rows() {
         ("array_has(tags, 'pet')", &[0]),
         ("NOT ARRAY_HAS(tags, '')", &[0, 1]),
         ("exif.iso <= 100", &[0]),
-        ("hash = X'ff' AND hash IN (X'ff', X'0000')", &[1]),
+        ("hash = X'ff' AND hash IN (X'ff', X'01') AND hash > X'0000'", &[1]),
+        ("key = '00112233-4455-6677-8899-AABBCCDDEEFF'", &[0]),
+        ("time >= '2024-05-01T00:00:00.0000000001Z'", &[]),
+        ("time > '1969-12-31T23:59:60Z' AND time < '+300000-01-01'", &[0]),
         ("image IS NULL", &[2]),
     ];
     for (text, expected) in cases {
@@ -94,6 +104,16 @@ fn invalid_predicates_are_refused() {
         (r#""Caption" = 'a'"#, "column 'Caption' does not exist"),
         ("caption = 1", "1 is not a value of type Utf8"),
         ("id = 'one'", "'one' is not a value of type Int64"),
+        ("id <> 1.5", "1.5 is not a value of type Int64"),
+        ("views IN (1, -1)", "-1 is not a value of type UInt64"),
+        ("exif.iso = 32768", "32768 is not a value of type Int16"),
+        ("rating = 16777217", "16777217 is not a value of type Float32"),
+        ("price = 19.999", "19.999 is not"),
+        ("date = '2024-05-01T12:00:00'", "is not a value of type Date32"),
+        ("time = DATE '9999-12-31'", "is not a value of type Timestamp"),
+        ("hash = 'ff'", "write bytes as X'00ff'"),
+        ("hash NOT IN (X'0000')", "X'0000' is not a value of type FixedSizeBinary(1)"),
+        ("array_has(tags, X'ff')", "X'ff' is not a value of type Utf8"),
         ("id = caption", "cannot compare column 'id'"),
         ("date > DATE '2024-13-01'", "is not a value of type Date32"),
         ("id", "must be Boolean"),

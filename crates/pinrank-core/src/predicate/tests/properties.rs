@@ -79,6 +79,29 @@ impl Condition {
         }
     }
 
+    /// Returns whether a column is tested for equality with a literal that its type lacks.
+    fn is_invalid(&self) -> bool {
+        let is_mismatch = |left: &Term, right: &Term| match (left, right) {
+            (&Term::Column(index), &Term::Literal(Some(value)))
+            | (&Term::Literal(Some(value)), &Term::Column(index)) => match COLUMNS[index].1 {
+                "Int8" => f64::from(value as i8) != value,
+                "Int64" => value.fract() != 0.0,
+                "Decimal128(9, 2)" => (value * 100.0).fract() != 0.0,
+                _ => false,
+            },
+            _ => false,
+        };
+        match self {
+            Self::Compare(left, "=" | "<>", right) => is_mismatch(left, right),
+            Self::NotIn(term, items) => items.iter().any(|item| is_mismatch(term, item)),
+            Self::Not(condition) => condition.is_invalid(),
+            Self::And(left, right) | Self::Or(left, right) => {
+                left.is_invalid() || right.is_invalid()
+            }
+            _ => false,
+        }
+    }
+
     fn evaluate(&self, row: &[Option<f64>]) -> Truth {
         let compare = |left: &Term, operator: &str, right: &Term| {
             let Some((left, right)) = left.evaluate(row).zip(right.evaluate(row)) else {
@@ -152,7 +175,7 @@ fn generate_row() -> impl Strategy<Value = [Option<f64>; COLUMNS.len()]> {
 
 proptest! {
     #![proptest_config(ProptestConfig {
-        cases: 1000,
+        cases: 1500,
         rng_seed: RngSeed::Fixed(1),
         failure_persistence: None,
         ..ProptestConfig::default()
@@ -169,7 +192,10 @@ proptest! {
         let batch = create_batch(&Vec::from_iter(columns)).slice(1, rows.len() - 1);
         let is_match = |row: &usize| condition.evaluate(&rows[row + 1]) == Truth::True;
         let expected = Vec::from_iter((0..batch.num_rows()).filter(is_match));
-        prop_assert_eq!(find_matches(&batch, &condition.to_sql()), Ok(expected));
+        let expected =
+            if condition.is_invalid() { Err(crate::ErrorCode::InvalidArgument) } else { Ok(expected) };
+        let actual = find_matches(&batch, &condition.to_sql()).map_err(|error| error.code);
+        prop_assert_eq!(actual, expected);
     }
 
     #[test]

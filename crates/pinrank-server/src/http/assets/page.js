@@ -39,7 +39,7 @@ function createHandler(action) {
 
 /** Chooses the columns that a card shows. Each may be undefined. */
 function chooseColumns({ columns, blob_columns: blobColumns }) {
-  const names = columns.filter(({ type }) => type.includes("Utf8")).map(({ name }) => name);
+  const names = columns.filter(({ type }) => /^(Large)?Utf8$/.test(type)).map(({ name }) => name);
   const rights = names.find((name) => /rights|licen[cs]e/i.test(name));
   const caption =
     names.find((name) => /caption|title/i.test(name)) ?? names.find((name) => name !== rights);

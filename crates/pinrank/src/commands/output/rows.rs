@@ -5,17 +5,12 @@ use std::sync::Arc;
 use anyhow::Result;
 use arrow::array::{Array, ArrayRef, AsArray, LargeStringArray, RecordBatch};
 use arrow::compute::cast;
-use arrow::datatypes::{DataType, FieldRef};
-use arrow::error::ArrowError;
-use arrow::json::WriterBuilder;
-use arrow::json::writer::{
-    Encoder, EncoderFactory, EncoderOptions, LineDelimited, NullableEncoder,
-};
-use arrow::util::display::{ArrayFormatter, FormatOptions};
-use base64::prelude::{BASE64_STANDARD, Engine};
+use arrow::datatypes::DataType;
+use arrow::json::writer::LineDelimited;
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
 use pinrank_client::ResultStream;
+use pinrank_core::{JsonRowWriter, format_values};
 use tokio::task::spawn_blocking;
 
 use super::text::{TextTable, escape_json};
@@ -41,17 +36,21 @@ async fn print_table(mut stream: ResultStream) -> Result<()> {
     let mut table = TextTable::default();
     let mut rows =
         vec![stream.schema().fields().iter().map(|field| field.name().clone()).collect()];
-    let options = FormatOptions::new().with_null("NULL");
     while let Some(batch) = stream.try_next().await? {
-        let columns: Vec<_> = batch.columns().iter().map(summarize_binary).try_collect()?;
-        let formatters: Vec<_> =
-            columns.iter().map(|column| ArrayFormatter::try_new(column, &options)).try_collect()?;
-        rows.extend((0..batch.num_rows()).map(|row| {
-            formatters.iter().map(|column| truncate_cell(column.value(row).to_string())).collect()
-        }));
+        let mut columns: Vec<_> = batch.columns().iter().map(format_cells).try_collect()?;
+        rows.extend(
+            (0..batch.num_rows()).map(|row| {
+                columns.iter_mut().map(|cells| std::mem::take(&mut cells[row])).collect()
+            }),
+        );
         write_output(&table.format_rows(std::mem::take(&mut rows)))?;
     }
     write_output(&table.format_rows(rows))
+}
+
+fn format_cells(column: &ArrayRef) -> Result<Vec<String>> {
+    let texts = format_values(&summarize_binary(column)?)?.into_iter();
+    Ok(texts.map(|text| text.map_or_else(|| "NULL".into(), truncate_cell)).collect())
 }
 
 fn is_binary(data_type: &DataType) -> bool {
@@ -88,45 +87,7 @@ async fn print_json_lines(stream: ResultStream) -> Result<()> {
 }
 
 fn encode_json_lines(batch: RecordBatch) -> Result<String> {
-    let (schema, mut columns, _) = batch.into_parts();
-    // The ID is a result's first int64 column. Many JSON readers would round it as a number.
-    if let Some(ids) = columns.iter_mut().find(|column| column.data_type() == &DataType::Int64) {
-        *ids = cast(ids, &DataType::Utf8)?;
-    }
-    let mut writer = WriterBuilder::new()
-        .with_explicit_nulls(true)
-        .with_encoder_factory(Arc::new(Base64EncoderFactory))
-        .build::<_, LineDelimited>(Vec::new());
-    let names = schema.fields().iter().map(|field| field.name());
-    writer.write(&RecordBatch::try_from_iter(names.zip(columns))?)?;
-    Ok(String::from_utf8(writer.into_inner())?)
-}
-
-/// Writes binary values as base64, which `import` and `update` read. Arrow's default is hexadecimal.
-#[derive(Debug)]
-struct Base64EncoderFactory;
-
-impl EncoderFactory for Base64EncoderFactory {
-    fn make_default_encoder<'a>(
-        &self,
-        _: &'a FieldRef,
-        array: &'a dyn Array,
-        _: &'a EncoderOptions,
-    ) -> Result<Option<NullableEncoder<'a>>, ArrowError> {
-        if !is_binary(array.data_type()) {
-            return Ok(None);
-        }
-        let encoder = Base64Encoder(cast(array, &DataType::LargeBinary)?);
-        Ok(Some(NullableEncoder::new(Box::new(encoder), array.nulls().cloned())))
-    }
-}
-
-struct Base64Encoder(ArrayRef);
-
-impl Encoder for Base64Encoder {
-    fn encode(&mut self, index: usize, output: &mut Vec<u8>) {
-        output.push(b'"');
-        output.extend(BASE64_STANDARD.encode(self.0.as_binary::<i64>().value(index)).into_bytes());
-        output.push(b'"');
-    }
+    let mut writer = JsonRowWriter::<LineDelimited>::default();
+    writer.write_batch(&batch)?;
+    Ok(writer.into_text()?)
 }

@@ -1,0 +1,10 @@
+//! The JSON form of column values. What [`JsonRowWriter`] writes, [`convert_value`] reads back
+//! unchanged, also after a parser that stores every number as a `float64`.
+
+mod input;
+mod output;
+mod tag;
+
+pub use self::input::convert_value;
+pub use self::output::{JsonRowWriter, format_values};
+pub use self::tag::parse_exact_json;

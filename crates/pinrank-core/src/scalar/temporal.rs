@@ -1,0 +1,83 @@
+//! Dates and times as ISO 8601 text, over the whole range of every column type.
+//!
+//! `chrono` covers about 262,000 years, and a timestamp in seconds a million times as many. The
+//! calendar repeats every 400 years, so a distant date is shifted by whole cycles.
+
+use arrow::array::timezone::Tz;
+use arrow::compute::kernels::cast_utils::{string_to_datetime, string_to_time_nanoseconds};
+use chrono::{DateTime, Datelike, Offset, SecondsFormat, Timelike, Utc};
+
+use super::{DAY_NANOSECONDS, KeyPosition, SECOND_NANOSECONDS};
+
+const CYCLE_YEARS: i128 = 400;
+const CYCLE_NANOSECONDS: i128 = 146_097 * DAY_NANOSECONDS;
+
+/// Locates a date or a timestamp among the nanoseconds since the Unix epoch.
+pub(super) fn locate_instant(text: &str) -> Option<KeyPosition> {
+    if !text.is_ascii() {
+        return None;
+    }
+    let (mut cycle_count, mut shifted_text) = (0, text.to_owned());
+    if text.starts_with(['+', '-']) {
+        let (year, rest) = text.split_at(1 + text[1..].find('-').filter(|&length| length >= 4)?);
+        let year =
+            i128::from(year.parse::<i64>().ok().filter(|year| year.unsigned_abs() < 1 << 48)?);
+        cycle_count = year.div_euclid(CYCLE_YEARS);
+        shifted_text = format!("{:04}{rest}", year.rem_euclid(CYCLE_YEARS));
+    }
+    let time = string_to_datetime(&Utc, &shifted_text).ok()?;
+    let start = i128::from(time.timestamp()) * SECOND_NANOSECONDS + cycle_count * CYCLE_NANOSECONDS;
+    Some(add_fraction(start, time.nanosecond().into(), text))
+}
+
+/// Locates a time of day among the nanoseconds since midnight.
+pub(super) fn locate_time_of_day(text: &str) -> Option<KeyPosition> {
+    let nanoseconds = i128::from(string_to_time_nanoseconds(text).ok()?);
+    let is_leap_second = text.split(':').nth(2).is_some_and(|seconds| seconds.starts_with("60"));
+    let start =
+        (nanoseconds / SECOND_NANOSECONDS - i128::from(is_leap_second)) * SECOND_NANOSECONDS;
+    Some(add_fraction(start, nanoseconds - start, text))
+}
+
+/// No key is in a leap second, or has the digits after the ninth, which Arrow's parsers drop.
+fn add_fraction(second_start: i128, nanoseconds: i128, text: &str) -> KeyPosition {
+    let digits = text.split_once('.').unwrap_or_default().1.bytes().take_while(u8::is_ascii_digit);
+    KeyPosition {
+        floor: second_start + nanoseconds.min(SECOND_NANOSECONDS - 1),
+        is_exact: nanoseconds < SECOND_NANOSECONDS && digits.skip(9).all(|digit| digit == b'0'),
+    }
+}
+
+/// Formats the instant `nanoseconds` after the Unix epoch. It is in UTC if `zone` has no offset in
+/// whole minutes for it, because ISO 8601 has no others.
+pub(crate) fn format_instant(nanoseconds: i128, has_time: bool, zone: Option<Tz>) -> String {
+    let create_time = |nanoseconds: i128| {
+        let seconds = nanoseconds.div_euclid(SECOND_NANOSECONDS).try_into().ok()?;
+        DateTime::from_timestamp(seconds, nanoseconds.rem_euclid(SECOND_NANOSECONDS) as u32)
+    };
+    if let Some((time, zone)) = create_time(nanoseconds).zip(zone)
+        && (1..9999).contains(&time.year())
+        && let local_time = time.with_timezone(&zone)
+        && local_time.offset().fix().local_minus_utc() % 60 == 0
+    {
+        return local_time.to_rfc3339_opts(SecondsFormat::AutoSi, true);
+    }
+    let time = create_time(nanoseconds.rem_euclid(CYCLE_NANOSECONDS))
+        .expect("chrono covers the 400 years after the epoch");
+    let year = i128::from(time.year()) + nanoseconds.div_euclid(CYCLE_NANOSECONDS) * CYCLE_YEARS;
+    let year =
+        if (0..=9999).contains(&year) { format!("{year:04}") } else { format!("{year:+05}") };
+    let date = format!("{year}-{:02}-{:02}", time.month(), time.day());
+    if !has_time {
+        return date;
+    }
+    format!("{date}T{}{}", time.time(), if zone.is_some() { "Z" } else { "" })
+}
+
+/// Formats the time `nanoseconds` after midnight. A time outside the day keeps its sign and hours.
+pub(crate) fn format_time_of_day(nanoseconds: i128) -> String {
+    const HOUR_NANOSECONDS: i128 = 3600 * SECOND_NANOSECONDS;
+    let sign = if nanoseconds < 0 { "-" } else { "" };
+    let time = DateTime::from_timestamp_nanos((nanoseconds.abs() % HOUR_NANOSECONDS) as i64).time();
+    format!("{sign}{:02}{}", nanoseconds.abs() / HOUR_NANOSECONDS, &time.to_string()[2..])
+}

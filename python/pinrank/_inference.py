@@ -1,0 +1,94 @@
+"""Converts columns of Python objects to Arrow arrays.
+
+pyarrow's own inference truncates nanoseconds, cuts a datetime that follows a date, and overflows
+on unsigned 64-bit integers. Here a value is kept or refused.
+"""
+
+import datetime
+import itertools
+import sys
+import uuid
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+
+_LIST_CLASSES = (list, tuple, np.ndarray)
+
+
+def get_missing_classes() -> set[type]:
+    """Return the classes whose only instance stands for a missing value."""
+    pandas = sys.modules.get("pandas")
+    markers = [None, np.ma.masked, *([pandas.NA, pandas.NaT] if pandas else [])]
+    return set(map(type, markers))
+
+
+def convert_objects(values: Sequence[Any]) -> pa.Array:
+    """Return an array of `values`, or raise `ValueError`, `TypeError` or `OverflowError`."""
+    classes, missing_classes = set(map(type, values)), get_missing_classes()
+    if classes & (missing_classes - {type(None)}):
+        values = [None if type(value) in missing_classes else value for value in values]
+    classes -= missing_classes
+    if not classes:
+        return pa.nulls(len(values))
+    if all(issubclass(value_class, _LIST_CLASSES) for value_class in classes):
+        return _convert_lists(values, classes)
+    if all(issubclass(value_class, Mapping) for value_class in classes):
+        fields = transpose_rows(values)
+        children = [convert_objects(field) for field in fields.values()]
+        if not children:
+            return pa.array(values)
+        return pa.StructArray.from_arrays(children, list(fields), mask=_create_null_mask(values))
+    return _convert_scalars(values, classes)
+
+
+def transpose_rows(rows: Sequence[Mapping[str, Any] | None]) -> dict[str, list[Any]]:
+    """Return the columns of `rows`. A key that only some rows have is null in the others."""
+    names = dict.fromkeys(itertools.chain.from_iterable(filter(None, rows)))
+    return {name: [row.get(name) if row else None for row in rows] for name in names}
+
+
+def _create_null_mask(values: Sequence[Any]) -> pa.Array:
+    return pa.array([value is None for value in values])
+
+
+def _convert_lists(values: Sequence[Any], classes: set[type]) -> pa.Array:
+    lists = [value for value in values if value is not None]
+    if classes == {np.ndarray}:
+        (dtype, dimension_count), *other_forms = {(array.dtype, array.ndim) for array in lists}
+        if not other_forms and dimension_count == 1 and dtype.kind in "biuf":
+            return pa.array(values)
+    items = convert_objects(list(itertools.chain.from_iterable(lists)))
+    offsets = [0, *itertools.accumulate(0 if value is None else len(value) for value in values)]
+    return pa.ListArray.from_arrays(offsets, items, mask=_create_null_mask(values))
+
+
+def _convert_scalars(values: Sequence[Any], classes: set[type]) -> pa.Array:
+    if classes == {uuid.UUID}:
+        return pa.array([value and value.bytes for value in values], pa.binary(16))
+    if classes == {datetime.time} and any(value and value.tzinfo for value in values):
+        raise ValueError("a time of day must not have a time zone")
+    try:
+        array = pa.array(values)
+    except OverflowError:
+        array = pa.array(values, pa.uint64())
+    # Only the `Timestamp` and `Timedelta` of pandas have these attributes.
+    if pa.types.is_timestamp(array.type):
+        if any(getattr(value, "nanosecond", 0) for value in values):
+            array = pa.array(values, pa.timestamp("ns", array.type.tz))
+    elif pa.types.is_duration(array.type) and any(
+        getattr(value, "nanoseconds", 0) for value in values
+    ):
+        array = pa.array(values, pa.duration("ns"))
+    # pyarrow itself refuses an `int` that no float equals.
+    if len(classes) > 1 and classes != {int, float}:
+        for row, (value, converted) in enumerate(zip(values, array.to_pylist(), strict=True)):
+            # NumPy would round an integer to compare it with a float.
+            exact_value = value.item() if isinstance(value, np.number) else value
+            if converted != exact_value and exact_value == exact_value:
+                raise ValueError(
+                    f"the values have mixed types, and value {row}, {value!r:.64}, "
+                    f"cannot be stored as {array.type} without loss"
+                )
+    return array
