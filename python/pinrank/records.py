@@ -33,6 +33,13 @@ class ColumnDefinition(TypedDict):
     type: str
 
 
+class RestoreInfo(TypedDict):
+    """A `restore_version`, which replaced `from_version` with the rows of `to_version`."""
+
+    from_version: int
+    to_version: int
+
+
 class TableDescription(TypedDict):
     """One version of a table."""
 
@@ -49,6 +56,7 @@ class TableDescription(TypedDict):
     blob_columns: list[str]
     columns: list[ColumnDefinition]
     retention: Retention
+    restores: list[RestoreInfo]
 
 
 class VersionInfo(TypedDict):

@@ -83,6 +83,14 @@ impl TableKeys {
         format!("{}{version:020}", self.checkpoint_prefix())
     }
 
+    pub fn restore_prefix(self) -> String {
+        self.table_prefix() + "restores/"
+    }
+
+    pub fn restore_key(self, from_version: u64) -> String {
+        format!("{}{from_version:020}", self.restore_prefix())
+    }
+
     pub fn collector_key(self) -> String {
         self.table_prefix() + "collector"
     }

@@ -1,10 +1,11 @@
 //! The retention rule, which decides the versions that are readable without a lease or a tag.
 
 use futures::TryStreamExt;
-use pinrank_core::api::{Retention, VersionInfo};
+use pinrank_core::api::{RestoreInfo, Retention, VersionInfo};
 use pinrank_core::{Error, Result, TableId};
 
 use crate::Tables;
+use crate::keys::{TableKeys, parse_key_suffix};
 use crate::log::{LogRecord, TableLog, TableState, VersionRecord};
 
 pub(crate) fn validate_retention(retention: Retention) -> Result<()> {
@@ -61,6 +62,19 @@ impl Tables {
         }
         versions.retain(|info| is_readable(info.version));
         Ok(versions)
+    }
+
+    /// Lists the restores of a table that precede `version`, oldest first.
+    pub async fn list_restores(&self, table_id: TableId, version: u64) -> Result<Vec<RestoreInfo>> {
+        let mut restores = Vec::new();
+        for entry in self.catalog().list(&TableKeys(table_id).restore_prefix()).await?.entries {
+            restores.push(RestoreInfo {
+                from_version: parse_key_suffix(&entry.key)?,
+                to_version: entry.decode()?,
+            });
+        }
+        restores.retain(|restore| restore.from_version < version);
+        Ok(restores)
     }
 
     /// Returns whether the rule retains `version`, which must not be newer than `head_version`.

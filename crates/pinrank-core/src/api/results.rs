@@ -125,6 +125,32 @@ pub struct TableDescription {
     pub columns: Vec<ColumnDefinition>,
     /// The table's present retention rule.
     pub retention: Retention,
+    /// Every `restore_version` before this version, oldest first.
+    #[serde(default)]
+    pub restores: Vec<RestoreInfo>,
+}
+
+impl TableDescription {
+    /// Returns whether a restore has undone the writes of `version`.
+    pub fn is_rolled_back(&self, version: u64) -> bool {
+        let mut ancestor_version = self.version;
+        for restore in self.restores.iter().rev() {
+            // A later restore may have returned to a version that precedes this one.
+            if version <= restore.from_version && restore.from_version < ancestor_version {
+                ancestor_version = restore.to_version;
+            }
+        }
+        version > ancestor_version
+    }
+}
+
+/// A `restore_version`. It is known even after its versions have expired.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestoreInfo {
+    /// The version that was the newest.
+    pub from_version: u64,
+    /// The version whose rows were restored.
+    pub to_version: u64,
 }
 
 /// The outcome of a compaction.

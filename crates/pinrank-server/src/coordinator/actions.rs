@@ -109,11 +109,16 @@ impl Coordinator {
         let pin = tables.pin(&action.table, selector).await?;
         let (snapshot, schema) = (pin.snapshot(), &pin.snapshot().schema);
         let get_name = |index: &usize| schema.arrow_schema().field(*index).name().clone();
+        let (retention, restores) = tokio::try_join!(
+            tables.get_retention(snapshot.id.table_id),
+            tables.list_restores(snapshot.id.table_id, snapshot.id.version)
+        )?;
         Ok(TableDescription {
             table: action.table,
             table_id: snapshot.id.table_id,
             version: snapshot.id.version,
-            retention: tables.get_retention(snapshot.id.table_id).await?,
+            retention,
+            restores,
             row_count: snapshot.summary.row_count,
             deleted_row_count: snapshot.segments.iter().map(|entry| entry.deleted.len()).sum(),
             segment_count: snapshot.segments.len(),

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::datatypes::{DataType, Field};
-use pinrank_catalog::Compare;
+use pinrank_catalog::{Compare, Operation, encode_value};
 use pinrank_core::api::{ColumnDefinition, RowSelector, parse_json};
 use pinrank_core::{Assignments, Error, FileId, Predicate, Result, TableSchema};
 use pinrank_storage::UploadTicket;
@@ -17,6 +17,7 @@ use super::queue::{Proposal, check_table_id};
 use super::request::WriteRequest;
 use super::rewrite::Transform;
 use super::{Mutation, TableWriter};
+use crate::keys::TableKeys;
 use crate::{LogEntry, Pin, SegmentRef, Snapshot, SnapshotSelector};
 
 /// Bounds the recursion of Arrow's type parser.
@@ -127,11 +128,14 @@ impl<'a> Change<'a> {
         if let Mutation::Upsert { segments, .. } = self.mutation {
             row_count = segments.iter().map(|segment| u64::from(segment.row_count)).sum();
         }
+        let mut operations = self.copies.create_tombstones(self.writer.context.tables.storage());
         if let Some(pin) = &self.restored {
+            // A restore starts its group, so `snapshot` is a committed version.
+            let key = TableKeys(snapshot.id.table_id).restore_key(snapshot.id.version);
+            operations.push(Operation::put(key, encode_value(&pin.snapshot().id.version)));
             entry = LogEntry::restore(snapshot, pin.snapshot());
             row_count = pin.snapshot().summary.row_count;
         }
-        let mut operations = self.copies.create_tombstones(self.writer.context.tables.storage());
         operations.extend(self.get_ticket().iter().flat_map(UploadTicket::operations));
         let mut preconditions = self.list_upload_compares();
         preconditions.extend(self.restored_guard.clone());

@@ -61,6 +61,40 @@ async fn unconfirmed_chunks_are_not_applied_twice() {
 }
 
 #[tokio::test]
+async fn chunks_that_a_restore_undid_are_written_again() {
+    for is_acknowledged in [true, false] {
+        let shell = start_interrupted_import().await;
+        shell.run_command("table restore photos 2");
+        shell.run_command("table set-retention photos --versions 1 --seconds 0");
+        let retained_count = shell.read_ids("scan photos").len();
+        if !is_acknowledged {
+            remove_acknowledgments(&shell, 0);
+        }
+        let skipped_count = if is_acknowledged { retained_count } else { 0 };
+        assert_eq!(shell.read_result(IMPORT)["skipped_row_count"], skipped_count);
+        assert_eq!(shell.read_ids("scan photos").len(), 10);
+    }
+}
+
+#[tokio::test]
+async fn chunks_that_a_second_restore_brought_back_are_skipped() {
+    let shell = start_interrupted_import().await;
+    let version = &shell.read_result("table describe photos")["version"];
+    shell.run_command("table restore photos 1");
+    shell.run_command(&format!("table restore photos {version}"));
+    assert_eq!(shell.read_result(IMPORT)["skipped_row_count"], 6);
+    assert_takedowns_remain(&shell);
+}
+
+#[tokio::test]
+async fn unconfirmed_chunk_with_changed_contents_needs_a_restart() {
+    let shell = start_interrupted_import().await;
+    remove_acknowledgments(&shell, 0);
+    shell.write_file("images/0.jpg", "changed");
+    shell.assert_failure(IMPORT, "other contents");
+}
+
+#[tokio::test]
 async fn expired_unconfirmed_chunks_need_an_option() {
     let shell = start_interrupted_import().await;
     remove_acknowledgments(&shell, 3600);

@@ -34,7 +34,7 @@ use self::target::{TableOptions, Target};
 use self::upload::Uploader;
 use super::connection::CommonOptions;
 use super::input::open_splits;
-use super::output::{create_progress_bar, print_result};
+use super::output::{create_progress_bar, print_message, print_result};
 use crate::process::create_state_directory;
 
 #[derive(Args)]
@@ -118,12 +118,18 @@ impl ImportCommand {
         if self.restart {
             progress.remove_files(&files)?;
         }
+        let rolled_back_count = progress.remove_rolled_back(&files, &description)?;
+        if rolled_back_count > 0 {
+            print_message(format_args!(
+                "A restore undid {rolled_back_count} imported rows, which are written again."
+            ));
+        }
         let skipped_row_count = progress.count_committed_rows(&files)?;
         let row_count = survey.count_rows() - skipped_row_count;
 
         let uploader = Arc::new(Uploader {
             client: client.clone(),
-            table: self.table.clone(),
+            description: description.clone(),
             converter,
             progress,
             progress_bar: create_progress_bar("Importing rows", row_count),
@@ -136,6 +142,11 @@ impl ImportCommand {
             latest.table_id == description.table_id,
             "table '{}' was dropped during the import",
             self.table
+        );
+        let rolled_back_count = uploader.progress.remove_rolled_back(&files, &latest)?;
+        ensure!(
+            rolled_back_count == 0,
+            "a restore during the import undid {rolled_back_count} rows; repeat the command to write them again"
         );
         uploader.progress.remove_files(&files)?;
         let summary = json!({

@@ -15,6 +15,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
+use pinrank_core::api::TableDescription;
 use pinrank_core::{CommitId, TableId};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -34,6 +35,9 @@ pub(super) struct ChunkRecord {
     start_seconds: u64,
     #[serde(skip)]
     pub is_committed: bool,
+    /// The version that committed the chunk. Release 0.1.0 did not record it.
+    #[serde(skip)]
+    version: Option<u64>,
 }
 
 impl ChunkRecord {
@@ -47,7 +51,7 @@ impl ChunkRecord {
 #[serde(tag = "event", rename_all = "snake_case")]
 enum Event {
     Start { path: String, chunk: ChunkRecord },
-    Finish { path: String, first_row: u64, is_committed: bool },
+    Finish { path: String, first_row: u64, is_committed: bool, version: Option<u64> },
     Remove { paths: Vec<String> },
 }
 
@@ -138,13 +142,46 @@ impl ProgressFile {
             request_id: request_id.clone(),
             start_seconds: get_unix_seconds(),
             is_committed: false,
+            version: None,
         };
         self.append_event(Event::Start { path: get_key(file), chunk }).and(Ok(request_id))
     }
 
-    /// Records that a chunk was committed, or that it certainly was not.
-    pub fn finish_chunk(&self, file: &InputFile, first_row: u64, is_committed: bool) -> Result<()> {
-        self.append_event(Event::Finish { path: get_key(file), first_row, is_committed })
+    /// Records that a chunk was committed as `version`, or else that it certainly was not.
+    pub fn finish_chunk(
+        &self,
+        file: &InputFile,
+        first_row: u64,
+        version: Option<u64>,
+    ) -> Result<()> {
+        self.append_event(Event::Finish {
+            path: get_key(file),
+            first_row,
+            is_committed: version.is_some(),
+            version,
+        })
+    }
+
+    /// Removes the chunks of `files` that a restore of `table` has undone, and counts their rows.
+    pub fn remove_rolled_back(
+        &self,
+        files: &[Arc<InputFile>],
+        table: &TableDescription,
+    ) -> Result<u64> {
+        let mut row_count = 0;
+        for file in files.iter().filter(|_| !table.restores.is_empty()) {
+            let chunks = self.chunks.lock().get(&get_key(file)).cloned().unwrap_or_default();
+            for chunk in chunks.values().filter(|chunk| chunk.is_committed) {
+                let version = chunk.version.context(
+                    "the table was restored, and the unfinished import is too old to tell which rows that undid; --restart writes all rows again",
+                )?;
+                if table.is_rolled_back(version) {
+                    self.finish_chunk(file, chunk.rows.start, None)?;
+                    row_count += chunk.rows.end - chunk.rows.start;
+                }
+            }
+        }
+        Ok(row_count)
     }
 
     /// Removes the chunks of `files`, so that their next import starts from the first row.
@@ -180,10 +217,10 @@ impl ProgressFile {
             Event::Start { path, chunk } => {
                 drop(chunks.entry(path).or_default().insert(chunk.rows.start, chunk))
             }
-            Event::Finish { path, first_row, is_committed } => {
+            Event::Finish { path, first_row, is_committed, version } => {
                 let chunks = chunks.entry(path).or_default();
                 if let Some(chunk) = chunks.remove(&first_row).filter(|_| is_committed) {
-                    chunks.insert(first_row, ChunkRecord { is_committed, ..chunk });
+                    chunks.insert(first_row, ChunkRecord { is_committed, version, ..chunk });
                 }
             }
             Event::Remove { paths } => paths.iter().for_each(|path| drop(chunks.remove(path))),

@@ -9,7 +9,7 @@ use indicatif::ProgressBar;
 use parking_lot::Mutex;
 use pinrank_client::{Client, WriteData};
 use pinrank_core::ErrorCode;
-use pinrank_core::api::WriteCommand;
+use pinrank_core::api::{TableDescription, WriteCommand};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::task::{block_in_place, spawn_blocking};
 use tokio::time::sleep;
@@ -26,7 +26,8 @@ const INTERRUPTED_EXIT_CODE: i32 = 130;
 
 pub(super) struct Uploader {
     pub client: Client,
-    pub table: String,
+    /// The table at the start of this run.
+    pub description: TableDescription,
     pub converter: RowConverter,
     pub progress: ProgressFile,
     pub progress_bar: ProgressBar,
@@ -98,8 +99,20 @@ impl Uploader {
         })
     }
 
-    async fn commit_chunk(&self, chunk: Chunk) -> Result<()> {
-        let Chunk { file, rows, unconfirmed, .. } = &chunk;
+    async fn commit_chunk(&self, mut chunk: Chunk) -> Result<()> {
+        let version = self.write_chunk(&chunk).await?;
+        // A repeat is acknowledged with the earlier run's commit, even if a restore has undone it.
+        if version <= self.description.version && self.description.is_rolled_back(version) {
+            chunk.unconfirmed = None;
+            self.write_chunk(&chunk).await?;
+        }
+        self.progress_bar.inc(chunk.rows.end - chunk.rows.start);
+        Ok(())
+    }
+
+    /// Returns the version that committed the chunk.
+    async fn write_chunk(&self, chunk: &Chunk) -> Result<u64> {
+        let Chunk { file, rows, unconfirmed, .. } = chunk;
         let location = format!("{}: rows {} to {}", file.path.display(), rows.start, rows.end - 1);
         let request_id = match unconfirmed {
             Some(record) if record.is_expired() && !self.repeat_unconfirmed => bail!(
@@ -109,23 +122,28 @@ impl Uploader {
             Some(record) => record.request_id.clone(),
             None => block_in_place(|| self.progress.start_chunk(file, rows.clone()))?,
         };
-        let outcome = self.send_chunk(&chunk, request_id).await;
+        let outcome = self.send_chunk(chunk, request_id).await;
         // A refusal says nothing about the attempt of an earlier run.
         if outcome
             .as_ref()
             .err()
             .is_none_or(|error| is_refusal(error.code) && unconfirmed.is_none())
         {
-            block_in_place(|| self.progress.finish_chunk(file, rows.start, outcome.is_ok()))?;
+            block_in_place(|| {
+                self.progress.finish_chunk(file, rows.start, outcome.as_ref().ok().copied())
+            })?;
         }
-        outcome.context(location)?;
-        self.progress_bar.inc(rows.end - rows.start);
-        Ok(())
+        outcome.map_err(|error| match error.code {
+            ErrorCode::AlreadyExists => anyhow!("an earlier run committed them with other contents, such as a referenced file that has changed; --restart writes all rows again"),
+            _ => error.into(),
+        }).context(location)
     }
 
-    async fn send_chunk(&self, chunk: &Chunk, request_id: String) -> pinrank_core::Result<()> {
-        let command =
-            WriteCommand::Upsert { table: self.table.clone(), request_id: Some(request_id) };
+    async fn send_chunk(&self, chunk: &Chunk, request_id: String) -> pinrank_core::Result<u64> {
+        let command = WriteCommand::Upsert {
+            table: self.description.table.clone(),
+            request_id: Some(request_id),
+        };
         let mut delays = RETRY_DELAYS_MS.into_iter().map(Duration::from_millis);
         loop {
             let data = WriteData::from_batches(
@@ -138,7 +156,7 @@ impl Uploader {
                 {
                     sleep(delay).await
                 }
-                (outcome, _) => return outcome.map(drop),
+                (outcome, _) => return outcome.map(|acknowledgment| acknowledgment.version),
             }
         }
     }
