@@ -33,6 +33,28 @@ rows once a second.
 Measured outputs for a 10 s run with 11 versions a second: 7.8 KB for editors at 330 searches a second
 (mostly one latency histogram for each second), 1.6 KB for two batch jobs, 2.6 KB for the writers.
 
+## Overlapping writes
+
+The intervals above need sequential writers, and that hid a fault: when takedowns slowed, the generator
+slowed with them, so it never built the queue that made them slower still. It also timed them from sending.
+Its IDs were sequential and its rows in shoot order, which one prefilter was built for.
+
+| Option | Why not |
+| --- | --- |
+| 64 sequential lanes, with an interval for each | Every version's record grows 32-fold, overlap has a limit, and each unknown outcome still doubles the oracle's work |
+| Bounds on the version of each *step* | Chosen |
+
+A returned row now says "step S was committed after version V", or "at or before V". Bounds of one step
+intersect, and must contain the version that the writer was told. Any returned row can name a step of the
+far future, so the schedule is limited to 32,768 takedowns, which also lets it be an explicit table that
+favors popular and recent rows. The arithmetic inverse is gone.
+
+A takedown of a newly ingested row depends on that ingest. Such takedowns are a third sequence, whose next
+step is sent only once its ingest is acknowledged; otherwise the arrival goes to an ordinary takedown.
+
+A slow machine is simulated by stopping its node for a part of every 10 ms. Real-time threads that spin
+would also slow the kernel, as a host's steal does, but need root and would harm a shared machine.
+
 ## Cost
 
 Eight pinned cores of a shared AMD EPYC, release build without `target-cpu`.

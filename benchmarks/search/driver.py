@@ -11,7 +11,13 @@ import pinrank
 from .cluster import Cluster
 
 TABLE_NAME = "photos"
-TABLE_OPTIONS = [f"--table={TABLE_NAME}", "--vectors=random", "--metric=dot", "--blob-bytes=0"]
+TABLE_OPTIONS = [
+    f"--table={TABLE_NAME}",
+    "--profile=baseline",
+    "--vectors=random",
+    "--metric=dot",
+    "--blob-bytes=0",
+]
 
 
 class Driver:

@@ -3,15 +3,23 @@
 use std::sync::LazyLock;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
+use parking_lot::RwLock;
+
 /// The time since the Unix epoch.
 pub type Timestamp = Duration;
 
-static ORIGIN: LazyLock<(Instant, Timestamp)> =
-    LazyLock::new(|| (Instant::now(), UNIX_EPOCH.elapsed().unwrap_or_default()));
+static ORIGIN: LazyLock<RwLock<(Instant, Timestamp)>> =
+    LazyLock::new(|| RwLock::new((Instant::now(), UNIX_EPOCH.elapsed().unwrap_or_default())));
 
 /// Returns the wall-clock time of the first call plus the monotonic time since then.
 pub fn get_time() -> Timestamp {
-    ORIGIN.1 + ORIGIN.0.elapsed()
+    let (instant, time) = *ORIGIN.read();
+    time + instant.elapsed()
+}
+
+/// Makes this process's clock continue from `time`. Call it before recording any timestamp.
+pub fn set_time(time: Timestamp) {
+    *ORIGIN.write() = (Instant::now(), time);
 }
 
 pub async fn sleep_until(time: Timestamp) {

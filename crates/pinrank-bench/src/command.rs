@@ -10,6 +10,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::audit::{CheckHistoryOptions, RecordHistoryOptions};
 use crate::endurance::EnduranceCommand;
+use crate::machine::MachineOptions;
 use crate::main_job::MainJobOptions;
 use crate::options::{ConnectionOptions, Shard};
 use crate::record::Output;
@@ -40,6 +41,8 @@ enum Command {
     Tcp(TcpCommand),
     /// Start a local cluster, load it, and verify a batch under writes and faults.
     MainJob(MainJobOptions),
+    /// Run one machine's part of a whole measurement: start the cluster, load, run, report.
+    Machine(Box<MachineOptions>),
     /// Start a local cluster, and run a long scenario on it.
     #[command(subcommand)]
     Endurance(EnduranceCommand),
@@ -91,6 +94,9 @@ struct ReportOptions {
     /// Write the figures of each second to this file
     #[arg(long, value_name = "FILE")]
     csv: Option<PathBuf>,
+    /// Write each machine's load and counters in each window to this file
+    #[arg(long, value_name = "FILE")]
+    machine_csv: Option<PathBuf>,
     /// Print the figures as JSON
     #[arg(long)]
     json: bool,
@@ -112,6 +118,7 @@ impl CommandLine {
             Command::RecordHistory(options) => options.run(listen_for_stop_signal()?).await,
             Command::CheckHistory(options) => options.run(),
             Command::Endurance(command) => command.run(listen_for_stop_signal()?).await,
+            Command::Machine(options) => options.run(listen_for_stop_signal()?).await,
             Command::MainJob(options) => options.run(listen_for_stop_signal()?).await,
         }
     }
@@ -147,10 +154,12 @@ fn verify_outputs(options: &VerifyOptions) -> Result<()> {
 
 fn print_report(options: &ReportOptions) -> Result<()> {
     let measurement = Measurement::read_files(&options.paths)?;
-    if let Some(path) = &options.csv {
-        std::fs::write(path, measurement.format_csv())
-            .with_context(|| format!("cannot write --csv {}", path.display()))?;
-    }
+    let write_file = |path: &PathBuf, text: String| {
+        std::fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))
+    };
+    options.csv.iter().try_for_each(|path| write_file(path, measurement.format_csv()))?;
+    (options.machine_csv.iter())
+        .try_for_each(|path| write_file(path, measurement.format_machine_csv()))?;
     let report = measurement.create_report(Duration::from_millis(options.clock_tolerance_ms));
     if options.json {
         println!("{:#}", report.to_json());

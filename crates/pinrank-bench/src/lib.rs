@@ -27,6 +27,7 @@
 //! ```
 
 mod audit;
+mod barrier;
 mod check;
 mod clock;
 mod command;
@@ -34,6 +35,7 @@ mod dataset;
 mod endurance;
 mod harness;
 mod load;
+mod machine;
 mod main_job;
 mod options;
 mod random;
@@ -42,6 +44,7 @@ mod report;
 mod run;
 mod scenario;
 mod tcp;
+mod timeline;
 mod workload;
 
 pub use audit::{Guarantee, History, Recorder, Violation};

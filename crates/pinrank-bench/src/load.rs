@@ -16,22 +16,23 @@ use crate::dataset::{BLOB_COLUMN, Dataset, DatasetOptions, Row, VECTOR_COLUMN};
 use crate::options::Shard;
 
 const MEAN_RETRY_DELAY: Duration = Duration::from_secs(2);
+const DEFAULT_COMMIT_ROWS: u64 = 40_000;
 
 /// Which rows to load, and in how many commits.
 #[derive(Clone, Debug, Parser)]
 pub struct LoadOptions {
     /// The part of the rows that this process loads
     #[arg(long, value_name = "INDEX/COUNT", default_value = "0/1")]
-    shard: Shard,
-    /// The number of commits into which the shard is divided
-    #[arg(long, value_name = "N", default_value = "1")]
-    commits: NonZeroU64,
+    pub(crate) shard: Shard,
+    /// The number of commits into which the shard is divided [default: one for each 40,000 rows]
+    #[arg(long, value_name = "N")]
+    pub(crate) commits: Option<NonZeroU64>,
     /// The number of commits in flight
     #[arg(long, value_name = "N", default_value = "4")]
-    concurrency: NonZeroUsize,
+    pub(crate) concurrency: NonZeroUsize,
     /// How long after its first failure a commit is still retried
     #[arg(long, value_name = "SECONDS", default_value = "300", value_parser = parse_seconds)]
-    retry_timeout: Duration,
+    pub(crate) retry_timeout: Duration,
 }
 
 /// The size and the duration of a load.
@@ -66,17 +67,20 @@ pub async fn load_table(
         .await
         .context("cannot create the table")?;
 
-    let shard_ids = options.shard.select_range(dataset.options.row_count);
-    let (row_count, count) = (shard_ids.end - shard_ids.start, options.commits.get());
+    let Range { start, end } = options.shard.select_range(dataset.options.row_count);
+    let row_count = end - start;
+    let count = options.commits.map_or(row_count.div_ceil(DEFAULT_COMMIT_ROWS), NonZeroU64::get);
     let load_range = |offsets: Range<u64>| async move {
-        let ids = shard_ids.start + offsets.start..shard_ids.start + offsets.end;
+        let positions = start + offsets.start..start + offsets.end;
         let write = || {
-            upsert_rows(client, dataset, ids.clone().map(Row::new), format!("bench-load-{ids:?}"))
+            let source = dataset.clone();
+            let rows = positions.clone().map(move |position| source.get_loaded_row(position));
+            upsert_rows(client, dataset, rows, format!("bench-load-{positions:?}"))
         };
         retry_write(options.retry_timeout, write)
             .await
             .map(drop)
-            .with_context(|| format!("cannot load rows {ids:?}"))
+            .with_context(|| format!("cannot load rows {positions:?}"))
     };
     let ranges = (0..count).map(|index| Shard { index, count }.select_range(row_count));
     stream::iter(ranges)

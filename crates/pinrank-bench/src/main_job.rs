@@ -16,7 +16,9 @@ const PAUSED_NODE_INDEX: usize = 1;
 const KILLED_NODE_INDEX: usize = 2;
 const CLIENT_MEMORY_LIMIT_MIB: f64 = 512.0;
 
+// The figures are compared with those of earlier releases, so the traffic is that of their runs.
 #[derive(Args)]
+#[command(mut_arg("profile", |argument| argument.default_value("baseline")))]
 pub struct MainJobOptions {
     /// The query vectors in a batch
     #[arg(long, value_name = "N", default_value_t = 500)]

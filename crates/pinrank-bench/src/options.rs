@@ -43,6 +43,19 @@ impl ConnectionOptions {
     }
 }
 
+#[derive(Args)]
+pub struct BinaryOption {
+    /// The pinrank executable [default: the one beside this executable]
+    #[arg(long, value_name = "FILE")]
+    binary: Option<PathBuf>,
+}
+
+impl BinaryOption {
+    pub fn get_path(&self) -> Result<PathBuf> {
+        Ok(self.binary.clone().unwrap_or(std::env::current_exe()?.with_file_name("pinrank")))
+    }
+}
+
 /// One of `count` equal parts of some work, written `INDEX/COUNT`.
 #[derive(Clone, Copy, Debug)]
 pub struct Shard {
@@ -70,4 +83,10 @@ impl FromStr for Shard {
         ensure!(index < count, "index {index} must be less than count {count}");
         Ok(Self { index, count })
     }
+}
+
+pub fn parse_fraction(text: &str) -> Result<f64> {
+    let fraction = text.parse()?;
+    ensure!((0.0..=1.0).contains(&fraction), "the fraction must be from 0 to 1");
+    Ok(fraction)
 }

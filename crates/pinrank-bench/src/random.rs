@@ -28,6 +28,11 @@ impl RandomKey {
         (self.get_word(index) >> 11) as f64 / (1u64 << 53) as f64
     }
 
+    /// Returns an exponentially distributed value with mean 1: the interval between Poisson arrivals.
+    pub fn get_exponential(self, index: u64) -> f64 {
+        (1.0 - self.get_fraction(index)).ln().abs()
+    }
+
     /// Returns a value below `limit` whose probability falls as `1 / (value + 1)` (Zipf's law).
     pub fn get_skewed(self, index: u64, limit: u64) -> u64 {
         (((limit + 1) as f64).powf(self.get_fraction(index)) as u64).clamp(1, limit) - 1
@@ -45,5 +50,59 @@ impl RandomKey {
         let (groups, remainder) = vector.as_chunks_mut::<4>();
         groups.iter_mut().enumerate().for_each(|(index, group)| add_word(group, index));
         add_word(remainder, groups.len());
+    }
+}
+
+/// A seeded bijection on `0..limit`: a Feistel network that repeats until its result is in range.
+#[derive(Clone, Copy, Debug)]
+pub struct Permutation {
+    round_keys: [RandomKey; 4],
+    limit: u64,
+    half_bits: u32,
+}
+
+impl Permutation {
+    pub fn new(key: RandomKey, limit: u64) -> Self {
+        let half_bits = limit.next_power_of_two().ilog2().div_ceil(2);
+        Self { round_keys: [0, 1, 2, 3].map(|round| key.derive_key(round)), limit, half_bits }
+    }
+
+    /// `value` must be below the limit.
+    pub fn map_value(&self, mut value: u64) -> u64 {
+        let mask = (1 << self.half_bits) - 1;
+        loop {
+            let (mut high, mut low) = (value >> self.half_bits, value & mask);
+            for key in self.round_keys {
+                (high, low) = (low, high ^ (key.get_word(low) & mask));
+            }
+            value = low << self.half_bits | high;
+            if value < self.limit {
+                return value;
+            }
+        }
+    }
+
+    /// The network is inverted by reversing the order of its rounds.
+    pub fn invert(mut self) -> Self {
+        self.round_keys.reverse();
+        self
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use itertools::Itertools;
+
+    use super::*;
+
+    #[test]
+    fn permutation_is_a_bijection_with_an_inverse() {
+        for limit in [1, 2, 3, 64, 1000] {
+            let permutation = Permutation::new(RandomKey(limit), limit);
+            let values = (0..limit).map(|value| permutation.map_value(value)).collect_vec();
+            assert!(values.iter().copied().sorted().eq(0..limit));
+            assert!(values.iter().map(|&value| permutation.invert().map_value(value)).eq(0..limit));
+            assert!(limit < 64 || !values.is_sorted());
+        }
     }
 }

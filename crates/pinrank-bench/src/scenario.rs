@@ -7,14 +7,14 @@ use anyhow::{Result, anyhow};
 use clap::{Args, Parser, value_parser};
 use pinrank_client::Client;
 
+use crate::options::BinaryOption;
 use crate::{ClusterHarness, DatasetOptions, LoadDriver, LoadOptions, RunOptions, load_table};
 
 /// A temporary local cluster and its table.
 #[derive(Args)]
 pub struct ScenarioOptions {
-    /// The pinrank executable [default: the one beside this executable]
-    #[arg(long, value_name = "FILE")]
-    binary: Option<PathBuf>,
+    #[command(flatten)]
+    binary: BinaryOption,
     /// Where to create the cluster's temporary directory; the default table needs 14 GB
     #[arg(long, value_name = "DIR", default_value_os_t = std::env::temp_dir())]
     temp_dir: PathBuf,
@@ -36,8 +36,7 @@ impl ScenarioOptions {
         stop_signal: impl Future<Output = ()>,
         scenario: impl AsyncFnOnce(&mut ClusterHarness, &Client) -> Result<T>,
     ) -> Result<T> {
-        let binary =
-            self.binary.clone().unwrap_or(std::env::current_exe()?.with_file_name("pinrank"));
+        let binary = self.binary.get_path()?;
         let directory = tempfile::TempDir::with_prefix_in("pinrank-bench-", &self.temp_dir)?;
         let mut cluster = ClusterHarness::start(
             &binary,

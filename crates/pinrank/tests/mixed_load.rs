@@ -63,11 +63,10 @@ async fn rows_that_are_missing_from_the_table_are_reported() -> Result<()> {
     let directory = tempfile::tempdir()?;
     let (cluster, dataset) = start_loaded_cluster(directory.path()).await?;
     let client = cluster.connect().await?;
-    client
-        .open_table(&dataset.table)
-        .await?
-        .delete(RowSelector::Predicate("id >= 3000".to_owned()))
-        .await?;
+    // No takedown names these shoots, so their absence cannot be explained by an earlier run.
+    let shoot_ids: Vec<_> = (15..500).step_by(16).map(|id| id.to_string()).collect();
+    let predicate = format!("shoot_id IN ({})", shoot_ids.join(", "));
+    client.open_table(&dataset.table).await?.delete(RowSelector::Predicate(predicate)).await?;
     let options = RunOptions::parse_from(
         "run --batch-jobs=1 --batch-count=1 --batch-queries=4 --query-seed=1".split(' '),
     );

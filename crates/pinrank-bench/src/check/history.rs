@@ -1,69 +1,86 @@
 //! Compares the versions that readers saw with the writers' acknowledgments.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use itertools::Itertools;
 
-use super::ProgressBounds;
+use super::CommitBounds;
 use crate::clock::Timestamp;
-use crate::record::{RunOutput, WriteRecord};
-use crate::workload::{Progress, Writer};
+use crate::record::RunOutput;
+use crate::workload::{Step, StepSet};
 
 /// The writes of all machines in one run.
 pub struct History<'a> {
     outputs: &'a [RunOutput],
-    initial_progress: Progress,
-    /// Each writer's records in step order.
-    writes: [Vec<&'a WriteRecord>; 2],
+    /// The earliest snapshot that a process found when it connected.
+    initial_version: u64,
+    initial_steps: StepSet,
+    /// What the writers know of each step that they sent.
+    commits: BTreeMap<Step, CommitBounds>,
+    write_violations: Vec<String>,
 }
 
 impl<'a> History<'a> {
     pub fn new(outputs: &'a [RunOutput]) -> Self {
-        let find_initial =
-            |writer| outputs.iter().map(|output| output.initial_progress[writer as usize]).min();
-        let list_writes = |writer| {
-            let writes = outputs
-                .iter()
-                .flat_map(|output| &output.writes)
-                .filter(|write| write.step.writer == writer);
-            // A step that one process left unacknowledged may have been repeated by its successor.
-            let sorted =
-                writes.sorted_by_key(|write| (write.step.index, write.acknowledgment.is_none()));
-            sorted.dedup_by(|left, right| left.step == right.step).collect()
-        };
-        let initial_progress = Writer::ALL.map(|writer| find_initial(writer).unwrap_or(0));
-        Self { outputs, initial_progress, writes: Writer::ALL.map(list_writes) }
+        let first_output = outputs.iter().min_by_key(|output| output.initial_version);
+        let (initial_version, initial_steps) = first_output
+            .map(|output| (output.initial_version, output.initial_steps.clone()))
+            .unwrap_or_default();
+        let (mut commits, mut write_violations) = (BTreeMap::new(), Vec::new());
+        for output in outputs {
+            let own_versions = list_visible_versions(std::slice::from_ref(output));
+            for write in &output.writes {
+                let (step, previous) =
+                    (write.step, find_visible_version(&own_versions, write.send_time));
+                if let Some((_, version)) = write.acknowledgment {
+                    commits.insert(step, CommitBounds { minimum: version, maximum: Some(version) });
+                    if version <= previous {
+                        write_violations.push(format!(
+                            "{step:?} has version {version}, but was sent after version {previous} was visible"
+                        ));
+                    }
+                } else {
+                    // A later process may have repeated the step, and received its acknowledgment.
+                    commits.entry(step).or_insert(CommitBounds::from_observation(previous, false));
+                }
+            }
+        }
+        Self { outputs, initial_version, initial_steps, commits, write_violations }
     }
 
-    /// Returns the steps that `version` includes. Only an unacknowledged write leaves a choice.
-    pub fn get_bounds(&self, version: u64) -> ProgressBounds {
-        let mut bounds = ProgressBounds::from(self.initial_progress);
-        for (writer, writes) in self.writes.iter().enumerate() {
-            let count = writes.partition_point(|write| {
-                write.acknowledgment.is_some_and(|(_, first)| first <= version)
-            });
-            let is_next_unknown =
-                writes.get(count).is_some_and(|write| write.acknowledgment.is_none());
-            bounds.minimum[writer] += count as u64;
-            bounds.maximum[writer] += count as u64 + u64::from(is_next_unknown);
+    /// Returns the steps that `version` includes, and the unacknowledged ones that it may include.
+    pub fn list_steps(&self, version: u64) -> (StepSet, Vec<Step>) {
+        let (mut applied_steps, mut uncertain_steps) = (self.initial_steps.clone(), Vec::new());
+        for (&step, bounds) in &self.commits {
+            match bounds
+                .is_applied(version)
+                .or_else(|| self.merge_evidence(step).is_applied(version))
+            {
+                Some(true) => applied_steps.insert(step),
+                Some(false) => {}
+                None => uncertain_steps.push(step),
+            }
         }
-        bounds
+        (applied_steps, uncertain_steps)
     }
 
     /// Lists the violations. Clocks of different machines may differ by `clock_tolerance`.
     pub fn find_violations(&self, clock_tolerance: Duration) -> Vec<String> {
-        let mut violations = self.find_write_violations();
+        let mut violations = self.write_violations.clone();
+        for &step in self.outputs.iter().flat_map(|output| output.steps.keys()).unique() {
+            let (actual, expected) = (self.merge_evidence(step), self.get_commit_bounds(step));
+            if actual.intersect(expected).is_empty() {
+                violations.push(format!(
+                    "wrong snapshot: the rows need {step:?} to be committed in {actual}, but it was in {expected}"
+                ));
+            }
+        }
         let all_versions = list_visible_versions(self.outputs);
         for output in self.outputs {
             let (name, own_versions) =
                 (&output.name, list_visible_versions(std::slice::from_ref(output)));
             for (&version, observation) in &output.versions {
-                let (actual, expected) = (observation.bounds, self.get_bounds(version));
-                if actual.intersect(expected).is_empty() {
-                    violations.push(format!(
-                        "{name}: wrong snapshot: the rows of version {version} need {actual}, but it has {expected}"
-                    ));
-                }
                 let send_time = observation.last_send_time;
                 let required_version = find_visible_version(&own_versions, send_time).max(
                     find_visible_version(&all_versions, send_time.saturating_sub(clock_tolerance)),
@@ -78,25 +95,16 @@ impl<'a> History<'a> {
         violations
     }
 
-    fn find_write_violations(&self) -> Vec<String> {
-        let mut violations = Vec::new();
-        for (writes, first_index) in self.writes.iter().zip(self.initial_progress) {
-            if let Some((write, index)) =
-                writes.iter().zip(first_index..).find(|(write, index)| write.step.index != *index)
-            {
-                violations.push(format!("the outputs have {:?} but lack step {index}", write.step));
-            }
-            let versions =
-                writes.iter().filter_map(|write| Some((write.step, write.acknowledgment?.1)));
-            for ((_, previous), (step, version)) in versions.tuple_windows() {
-                if version <= previous {
-                    violations.push(format!(
-                        "{step:?} has version {version}, but its predecessor has version {previous}"
-                    ));
-                }
-            }
+    fn get_commit_bounds(&self, step: Step) -> CommitBounds {
+        if self.initial_steps.contains(step) {
+            return CommitBounds::from_observation(self.initial_version, true);
         }
-        violations
+        self.commits.get(&step).copied().unwrap_or(CommitBounds::NEVER)
+    }
+
+    fn merge_evidence(&self, step: Step) -> CommitBounds {
+        let evidence = self.outputs.iter().filter_map(|output| output.steps.get(&step).copied());
+        evidence.fold(CommitBounds::ANY, CommitBounds::intersect)
     }
 }
 

@@ -3,7 +3,7 @@
 //! [`OrderChecker`] and [`check_rows`] see every row as it arrives. [`History`] later compares what
 //! all machines saw with the writers' acknowledgments, and [`verify_samples`] looks for missing rows.
 
-mod bounds;
+mod evidence;
 mod history;
 mod oracle;
 mod order;
@@ -12,7 +12,7 @@ mod score;
 #[cfg(test)]
 mod tests;
 
-pub use self::bounds::ProgressBounds;
+pub use self::evidence::CommitBounds;
 pub use self::history::History;
 pub use self::oracle::verify_samples;
 pub use self::order::{OrderChecker, RankingDigest};

@@ -1,11 +1,14 @@
 //! Checks the count, the order and the uniqueness of an answer's rows.
 
-use anyhow::{Result, ensure};
+use std::ops::Range;
+
+use anyhow::{Result, bail, ensure};
 use arrow::array::{Float64Array, Int64Array, RecordBatch, UInt32Array};
 use itertools::{Itertools, izip};
 use serde::{Deserialize, Serialize};
 
 use crate::dataset::get_column;
+use crate::options::Shard;
 use crate::random::RandomKey;
 use crate::workload::Search;
 
@@ -29,7 +32,8 @@ impl RankingDigest {
 /// of two generations, which [`check_rows`](super::check_rows) reports as a mix of snapshots.
 pub struct OrderChecker {
     rows_per_query: u64,
-    row_count: u64,
+    /// The positions in the whole result of the rows that have yet to arrive.
+    remaining_rows: Range<u64>,
     digests: Vec<RankingDigest>,
 }
 
@@ -43,30 +47,30 @@ impl OrderChecker {
         );
         Ok(Self {
             rows_per_query: row_counts[0],
-            row_count: 0,
+            remaining_rows: 0..row_counts[0] * query_count as u64,
             digests: vec![RankingDigest::default(); query_count],
         })
     }
 
-    pub fn count_expected_rows(&self) -> u64 {
-        self.rows_per_query * self.digests.len() as u64
+    /// Expects only the queries of `partition`.
+    pub fn select_partition(&mut self, partition: Shard) {
+        let Range { start, end } = partition.select_range(self.digests.len() as u64);
+        self.remaining_rows = start * self.rows_per_query..end * self.rows_per_query;
     }
 
     pub fn check_batch(&mut self, batch: &RecordBatch) -> Result<()> {
-        let expected_count = self.count_expected_rows();
+        let expected_count = self.remaining_rows.end;
         for (&query_index, &rank, &score, &id) in izip!(
             get_column::<UInt32Array>(batch, "_query_index")?.values(),
             get_column::<UInt32Array>(batch, "_rank")?.values(),
             get_column::<Float64Array>(batch, "_score")?.values(),
             get_column::<Int64Array>(batch, "id")?.values(),
         ) {
-            ensure!(
-                self.row_count < expected_count,
-                "the answer has more than {expected_count} rows"
-            );
+            let Some(position) = self.remaining_rows.next() else {
+                bail!("the answer has more than {expected_count} rows");
+            };
             let actual = (u64::from(query_index), u64::from(rank));
-            let expected =
-                (self.row_count / self.rows_per_query, self.row_count % self.rows_per_query);
+            let expected = (position / self.rows_per_query, position % self.rows_per_query);
             ensure!(
                 actual == expected,
                 "row {id} has query index and rank {actual:?}; expected {expected:?}"
@@ -78,21 +82,20 @@ impl OrderChecker {
                 "row {id} with score {score} is out of order after row {last_id} with score {last_score}"
             );
             *digest = digest.add_row(score, id);
-            self.row_count += 1;
         }
         Ok(())
     }
 
     /// Checks a stream that ended without an error.
     pub fn check_end(&self) -> Result<()> {
-        let (actual, expected) = (self.row_count, self.count_expected_rows());
+        let Range { start: actual, end: expected } = self.remaining_rows;
         ensure!(actual == expected, "the answer ended after {actual} of {expected} rows");
         Ok(())
     }
 
-    /// Returns the digests of the queries whose rows have all arrived.
-    pub fn get_complete_digests(&self) -> &[RankingDigest] {
-        &self.digests
-            [..self.digests.partition_point(|digest| digest.row_count == self.rows_per_query)]
+    /// Lists the index and the digest of each query whose rows have all arrived.
+    pub fn list_complete_digests(&self) -> impl Iterator<Item = (usize, RankingDigest)> {
+        let digests = self.digests.iter().copied().enumerate();
+        digests.filter(|(_, digest)| digest.row_count == self.rows_per_query)
     }
 }

@@ -6,19 +6,19 @@ use arrow::array::{
     UInt32Array,
 };
 use arrow::datatypes::Float32Type;
+use foldhash::HashSet;
 
-use super::ProgressBounds;
 use super::score::{Scorer, compute_norm};
 use crate::dataset::{
     BLOB_COLUMN, Dataset, Row, RowState, VECTOR_COLUMN, get_column, read_row_states,
 };
-use crate::workload::{Columns, Filter, Search, Workload};
+use crate::workload::{Columns, Filter, Search, Step, Workload};
 
 /// What some rows of one answer have shown.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Debug, Default)]
 pub struct RowSummary {
-    /// The snapshots in which all the rows are live with their returned values.
-    pub bounds: ProgressBounds,
+    /// The steps that the snapshot must include (`true`) or lack (`false`) to have these rows.
+    pub required_steps: HashSet<(Step, bool)>,
     pub row_count: u64,
     /// The number of blobs of which every byte was compared.
     pub full_blob_count: u64,
@@ -26,7 +26,7 @@ pub struct RowSummary {
 
 impl RowSummary {
     pub fn merge(&mut self, other: Self) {
-        self.bounds = self.bounds.intersect(other.bounds);
+        self.required_steps.extend(other.required_steps);
         self.row_count += other.row_count;
         self.full_blob_count += other.full_blob_count;
     }
@@ -48,7 +48,7 @@ pub fn check_rows(
 
     let vector = vec![0.0; dataset.dimension];
     let mut checker =
-        RowChecker { workload, filter: search.filter, vector, bounds: ProgressBounds::default() };
+        RowChecker { workload, filter: search.filter, vector, required_steps: HashSet::default() };
     let mut rows = Vec::with_capacity(ids.len());
     for group in query_indexes.chunk_by(|left, right| left == right) {
         let scorer = Scorer::new(dataset.options.metric, &search.vectors[group[0] as usize..][..1]);
@@ -59,8 +59,11 @@ pub fn check_rows(
         }
     }
 
-    let mut summary =
-        RowSummary { bounds: checker.bounds, row_count: rows.len() as u64, full_blob_count: 0 };
+    let mut summary = RowSummary {
+        required_steps: checker.required_steps,
+        row_count: rows.len() as u64,
+        full_blob_count: 0,
+    };
     if search.columns != Columns::Ids {
         check_narrow_columns(dataset, &rows, batch)?;
     }
@@ -77,11 +80,11 @@ struct RowChecker<'a> {
     workload: &'a Workload,
     filter: Filter,
     vector: Vec<f32>,
-    bounds: ProgressBounds,
+    required_steps: HashSet<(Step, bool)>,
 }
 
 impl RowChecker<'_> {
-    /// Finds the states of the row's history that explain the returned row, and narrows the bounds
+    /// Finds the states of the row's history that explain the returned row, and requires its step
     /// if only one does. Without `claimed_state`, a revoked row may equal the original.
     fn check_row(
         &mut self,
@@ -90,15 +93,17 @@ impl RowChecker<'_> {
         score: f64,
         claimed_state: Option<RowState>,
     ) -> Result<Row> {
-        let id = u64::try_from(id).context("the ID was never written")?;
-        let (dataset, history) = (&self.workload.dataset, self.workload.schedule.get_history(id));
+        let dataset = &self.workload.dataset;
+        let index = dataset.find_row_index(id).context("the ID was never written")?;
+        let history = self.workload.schedule.get_history(index);
+        self.required_steps.extend(history.insertion.map(|step| (step, true)));
         let (mut matching_row, mut cause) =
             (None, "the row never had this generation and rights_status");
         for state in history
             .list_states()
             .filter(|&state| claimed_state.is_none_or(|claimed| claimed == state))
         {
-            let row = Row { id, state };
+            let row = Row { index, state };
             if !self.filter.matches_row(dataset.get_attributes(row)) {
                 cause = "the row does not match the filter";
                 continue;
@@ -115,7 +120,7 @@ impl RowChecker<'_> {
             bail!("{cause}: score {score}, state {claimed_state:?}, {history:?}");
         };
         if let Some((step, after)) = history.change {
-            self.bounds.require_step(step, after == Some(row.state));
+            self.required_steps.insert((step, after == Some(row.state)));
         }
         Ok(row)
     }

@@ -14,14 +14,21 @@ use super::*;
 use crate::dataset::Row;
 use crate::options::Shard;
 use crate::record::{QuerySample, RunOutput, VersionObservation, WriteRecord};
-use crate::workload::{Columns, Filter, Progress, QuerySeed, Search, Step, Workload, Writer};
+use crate::workload::{Columns, Filter, QuerySeed, Search, Step, StepSet, Workload, Writer};
 
 const K: usize = 20;
 const INGEST: Step = Step { writer: Writer::Ingest, index: 0 };
 const DELETE: Step = Step { writer: Writer::Takedown, index: 0 };
 const REVOKE: Step = Step { writer: Writer::Takedown, index: 1 };
 /// A row that `INGEST` replaces.
-const REPLACED_ID: u64 = 121;
+const REPLACED_INDEX: u64 = 121;
+
+/// The number of applied ingest commits and takedowns.
+type Progress = [u64; 2];
+
+fn create_steps([ingest_count, takedown_count]: Progress) -> StepSet {
+    [ingest_count, takedown_count, 0].into()
+}
 
 /// One search, and an answer to it that a test may change.
 struct Answer {
@@ -37,9 +44,15 @@ impl Answer {
     /// Returns the right answer at `progress` to a query near the row that `step` changes.
     fn new(step: Step, filter: Filter, columns: Columns, progress: Progress) -> Self {
         let workload = Workload::from_arguments("--rows=2000 --dimension=19 --blob-bytes=100");
-        let seed = QuerySeed { row_id: workload.schedule.get_first_id(step), noise_seed: 1 };
+        let row_index = workload.schedule.get_first_row(step);
+        let seed = QuerySeed { row_index, noise_seed: 1, is_text: false };
         let search = workload.create_search(vec![seed], K, filter, columns);
-        let query = OracleQuery { vector: search.vectors[0].clone(), k: K, filter, progress };
+        let query = OracleQuery {
+            vector: search.vectors[0].clone(),
+            k: K,
+            filter,
+            steps: create_steps(progress),
+        };
         let rows = rank_rows(&workload, &[query]).remove(0);
         Self { announced_count: rows.len() as u64, workload, search, rows, wrong_column: "" }
     }
@@ -69,8 +82,8 @@ impl Answer {
         let mut order = OrderChecker::new(search, &[self.announced_count])?;
         order.check_batch(&batch)?;
         order.check_end()?;
-        let bounds = check_rows(&self.workload, search, &batch, 0.0)?.bounds;
-        let digest = order.get_complete_digests()[0];
+        let required_steps = check_rows(&self.workload, search, &batch, 0.0)?.required_steps;
+        let digest = order.list_complete_digests().next().unwrap().1;
         let samples = vec![QuerySample {
             seed: search.seeds[0],
             k: K,
@@ -79,9 +92,10 @@ impl Answer {
             digest,
         }];
         let [last_send_time, first_reply_time] = [send_ms, send_ms + 1].map(Duration::from_millis);
-        let versions =
-            [(version, VersionObservation { bounds, last_send_time, first_reply_time })].into();
-        Ok(RunOutput { samples, versions, ..RunOutput::default() })
+        let observation = VersionObservation { last_send_time, first_reply_time };
+        let mut output = RunOutput { samples, ..RunOutput::default() };
+        output.observe_version(version, observation, required_steps);
+        Ok(output)
     }
 
     /// Runs all checks against [`create_writer_output`], and returns the violations.
@@ -99,6 +113,7 @@ impl Answer {
 fn create_writer_output() -> RunOutput {
     let create_record = |(step, version)| WriteRecord {
         step,
+        send_time: Duration::from_secs(version) - Duration::from_millis(10),
         acknowledgment: Some((Duration::from_secs(version), version)),
     };
     RunOutput {
@@ -203,13 +218,16 @@ fn rows_of_another_version_are_caught_without_the_oracle() {
 fn two_generations_of_one_row_fit_no_snapshot() -> Result<()> {
     let mut answer = Answer::new(DELETE, Filter::None, Columns::Ids, [0, 0]);
     let vector = &answer.search.vectors[0];
-    let create_query =
-        |progress| OracleQuery { vector: vector.clone(), k: 5000, filter: Filter::None, progress };
+    let create_query = |progress| OracleQuery {
+        vector: vector.clone(),
+        k: 5000,
+        filter: Filter::None,
+        steps: create_steps(progress),
+    };
     answer.rows = rank_rows(&answer.workload, &[[0, 0], [1, 0]].map(create_query)).concat();
-    answer.rows.retain(|(_, row)| row.id == REPLACED_ID);
-    assert!(
-        check_rows(&answer.workload, &answer.search, &answer.build_batch(), 0.0)?.bounds.is_empty()
-    );
+    answer.rows.retain(|(_, row)| row.index == REPLACED_INDEX);
+    let summary = check_rows(&answer.workload, &answer.search, &answer.build_batch(), 0.0)?;
+    assert_eq!(summary.required_steps, [(INGEST, false), (INGEST, true)].into_iter().collect());
     Ok(())
 }
 
@@ -248,10 +266,27 @@ fn unacknowledged_write_may_or_may_not_be_visible() -> Result<()> {
 }
 
 #[test]
-fn inconsistent_acknowledgments_are_caught() {
+fn overlapping_writes_may_commit_in_either_order() -> Result<()> {
+    let mut writer = create_writer_output();
+    (writer.writes[0].step, writer.writes[1].step) = (REVOKE, DELETE);
+    let [right, wrong] =
+        [[0, 0], [0, 1]].map(|progress| Answer::new(DELETE, Filter::None, Columns::Ids, progress));
+    for (answer, version, expected_count) in [(&right, 2, 0), (&wrong, 2, 1), (&wrong, 3, 0)] {
+        let outputs = [answer.check_as_reader(version, 0)?, writer.clone()];
+        let oracle = verify_samples(&answer.workload, &outputs, Shard::WHOLE);
+        assert_eq!(oracle.violations.len(), expected_count);
+    }
+    assert_contains(check_history(&[right.check_as_reader(3, 0)?, writer]), "wrong snapshot");
+    Ok(())
+}
+
+#[test]
+fn inconsistent_acknowledgments_are_caught() -> Result<()> {
     let mut writer = create_writer_output();
     writer.writes[1].acknowledgment = writer.writes[0].acknowledgment;
-    assert_contains(check_history(&[writer.clone()]), "its predecessor has version 2");
-    writer.writes.remove(0);
-    assert_contains(check_history(&[writer]), "lack step 0");
+    assert_contains(check_history(&[writer.clone()]), "was sent after version 2");
+    writer.writes.remove(2);
+    let answer = Answer::new(INGEST, Filter::None, Columns::Ids, [1, 2]);
+    assert_contains(check_history(&[answer.check_as_reader(4, 0)?, writer]), "in no version");
+    Ok(())
 }

@@ -1,9 +1,9 @@
 //! The narrow columns of a row. Each is computed only when it is read.
 
-use super::Row;
+use super::{Profile, Row};
 use crate::random::RandomKey;
 
-/// The number of consecutive IDs that form one shoot: photos of one subject.
+/// The number of consecutive rows that form one shoot: photos of one subject.
 pub const SHOOT_ROWS: u64 = 8;
 /// License fees are uniform below this value, so a comparison can have any selectivity.
 pub const FEE_LIMIT: u16 = 10_000;
@@ -49,7 +49,9 @@ pub const KEYWORDS: [&str; 40] = [
     "village",
     "wildlife",
 ];
-const AGENCY_COUNT: u64 = 200;
+pub const AGENCY_COUNT: u64 = 200;
+/// The limit on the words that follow the first sentence of a caption, which has about 55 bytes.
+const MAX_CAPTION_WORDS: f64 = 60.0;
 /// Dates are uniform over the 20,000 days from 1970-01-01.
 const DAY_COUNT: u64 = 20_000;
 
@@ -57,11 +59,12 @@ const DAY_COUNT: u64 = 20_000;
 pub struct Attributes {
     pub(super) row: Row,
     pub(super) key: RandomKey,
+    pub(super) profile: Profile,
 }
 
 impl Attributes {
     pub fn get_shoot_id(self) -> i64 {
-        (self.row.id / SHOOT_ROWS) as i64
+        (self.row.index / SHOOT_ROWS) as i64
     }
 
     pub fn get_rights_status(self) -> &'static str {
@@ -89,12 +92,22 @@ impl Attributes {
     }
 
     pub fn get_keywords(self) -> [&'static str; 2] {
-        [5, 6].map(|index| KEYWORDS[(self.key.get_word(index) % KEYWORDS.len() as u64) as usize])
+        [5, 6].map(|index| self.get_keyword(index))
     }
 
     pub fn format_caption(self) -> String {
         let [subject, location] = self.get_keywords();
-        let (frame, shoot) = (self.row.id % SHOOT_ROWS, self.get_shoot_id());
-        format!("The {subject} near the {location}, frame {frame} of shoot {shoot}")
+        let (frame, shoot) = (self.row.index % SHOOT_ROWS, self.get_shoot_id());
+        let mut caption =
+            format!("The {subject} near the {location}, frame {frame} of shoot {shoot}");
+        if self.profile == Profile::Realistic {
+            let word_count = (self.key.get_fraction(7).powi(2) * MAX_CAPTION_WORDS) as u64;
+            caption.extend((8..8 + word_count).flat_map(|index| [" ", self.get_keyword(index)]));
+        }
+        caption
+    }
+
+    fn get_keyword(self, word_index: u64) -> &'static str {
+        KEYWORDS[(self.key.get_word(word_index) % KEYWORDS.len() as u64) as usize]
     }
 }

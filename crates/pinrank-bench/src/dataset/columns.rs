@@ -43,7 +43,7 @@ impl Dataset {
     /// Builds all columns of `rows`.
     pub fn build_batch(&self, rows: &[Row]) -> RecordBatch {
         let ids: ArrayRef =
-            Arc::new(Int64Array::from_iter_values(rows.iter().map(|row| row.id as i64)));
+            Arc::new(Int64Array::from_iter_values(rows.iter().map(|row| self.get_id(row.index))));
         let mut columns = vec![("id", ids), (VECTOR_COLUMN, self.build_vectors(rows))];
         columns.extend(self.build_narrow_columns(rows));
         if self.options.blob_bytes > 0 {

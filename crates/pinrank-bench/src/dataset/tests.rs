@@ -14,13 +14,28 @@ fn rows_depend_only_on_seed_id_and_generation() -> Result<()> {
     let rows = (0..20).map(Row::new).collect_vec();
     let expected = open_dataset(&[])?.build_batch(&rows).slice(7, 1);
     assert_eq!(open_dataset(&[])?.build_batch(&[Row::new(7)]), expected);
-    let replaced_row = Row { id: 7, state: RowState { generation: 1, is_revoked: false } };
+    let replaced_row = Row { index: 7, state: RowState::REPLACED };
     for other in [
         open_dataset(&["--seed=2"])?.build_batch(&[Row::new(7)]),
         open_dataset(&[])?.build_batch(&[replaced_row]),
     ] {
         assert!(other[VECTOR_COLUMN].as_ref() != expected[VECTOR_COLUMN].as_ref());
         assert!(other[BLOB_COLUMN].as_ref() != expected[BLOB_COLUMN].as_ref());
+    }
+    Ok(())
+}
+
+#[test]
+fn realistic_rows_have_scattered_ids_and_long_captions() -> Result<()> {
+    for (argument, is_adjacent) in [("--row-order=shoots", true), ("--seed=2", false)] {
+        let dataset = open_dataset(&[argument, "--rows=5000"])?;
+        let rows = (0..5000).map(|position| dataset.get_loaded_row(position)).collect_vec();
+        assert_eq!(rows.is_sorted_by_key(|row| row.index), is_adjacent);
+        let ids = rows.iter().map(|row| dataset.get_id(row.index)).collect_vec();
+        assert!((2300..2700).contains(&ids.windows(2).filter(|pair| pair[0] < pair[1]).count()));
+        assert!(ids.iter().filter_map(|&id| dataset.find_row_index(id)).sorted().eq(0..5000));
+        let lengths = rows.iter().map(|&row| dataset.get_attributes(row).format_caption().len());
+        assert!((400..700).contains(&lengths.max().unwrap()));
     }
     Ok(())
 }

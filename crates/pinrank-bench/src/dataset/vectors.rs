@@ -53,7 +53,7 @@ impl VectorSource {
     pub fn fill_vector(&self, row: Row, vector: &mut [f32]) {
         match self {
             Self::Archive { shoot_key, frame_key, centers, scales } => {
-                let shoot_key = shoot_key.derive_key(row.id / SHOOT_ROWS);
+                let shoot_key = shoot_key.derive_key(row.index / SHOOT_ROWS);
                 let fraction = shoot_key.get_fraction(0);
                 let cluster_index = (fraction * fraction * CLUSTER_COUNT as f64) as usize;
                 vector.copy_from_slice(&centers[cluster_index * scales.len()..][..scales.len()]);
@@ -61,7 +61,8 @@ impl VectorSource {
 
                 let is_burst = shoot_key.get_fraction(1) < BURST_FRACTION;
                 let is_duplicate = row.derive_key(*frame_key).get_fraction(0) < DUPLICATE_FRACTION;
-                let frame = if is_duplicate { Row::new(row.id - row.id % SHOOT_ROWS) } else { row };
+                let frame =
+                    if is_duplicate { Row::new(row.index - row.index % SHOOT_ROWS) } else { row };
                 let amplitude = if is_burst { BURST_AMPLITUDE } else { FRAME_AMPLITUDE };
                 frame.derive_key(*frame_key).derive_key(0).add_noise(vector, amplitude);
                 vector.iter_mut().zip(scales).for_each(|(component, scale)| *component *= scale);
@@ -70,7 +71,7 @@ impl VectorSource {
                 vector.fill(0.0);
                 row.derive_key(*key).add_noise(vector, 1.0);
             }
-            Self::File(file) if row.state.generation == 0 => file.fill_vector(row.id, vector),
+            Self::File(file) if row.state.generation == 0 => file.fill_vector(row.index, vector),
             Self::File(file) => file.fill_vector(row.derive_key(RandomKey(0)).0, vector),
         }
     }

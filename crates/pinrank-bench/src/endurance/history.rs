@@ -97,14 +97,14 @@ impl HistoryOptions {
         let table = Table::new(client.clone(), &dataset.options.table);
         let (mut latencies, mut rows) = (Histogram::default(), Vec::new());
         for index in commit_indexes.clone() {
-            let (id, start_time) = (index % dataset.options.row_count, Instant::now());
-            rows.push(Row::new(id));
+            let (row_index, start_time) = (index % dataset.options.row_count, Instant::now());
+            rows.push(Row::new(row_index));
             if rows.len() > usize::from(self.deletes_per_upsert) || index + 1 == commit_indexes.end
             {
                 let rows = std::mem::take(&mut rows).into_iter();
                 table.upsert(dataset.stream_rows(rows)).await?;
             } else {
-                table.delete(RowSelector::Ids(vec![id as i64])).await?;
+                table.delete(RowSelector::Ids(vec![dataset.get_id(row_index)])).await?;
             }
             latencies.add_latency(start_time.elapsed());
         }

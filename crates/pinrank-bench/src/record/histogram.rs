@@ -23,6 +23,12 @@ impl Histogram {
         *self.0.entry(FAILURE_BUCKET).or_default() += 1;
     }
 
+    pub fn merge(&mut self, other: &Self) {
+        for (&bucket, count) in &other.0 {
+            *self.0.entry(bucket).or_default() += count;
+        }
+    }
+
     pub fn count_successes(&self) -> u64 {
         self.0.range(..FAILURE_BUCKET).map(|(_, count)| count).sum()
     }
@@ -51,9 +57,7 @@ impl Histogram {
 impl<'a> std::iter::Sum<&'a Self> for Histogram {
     fn sum<I: Iterator<Item = &'a Self>>(histograms: I) -> Self {
         let mut total = Self::default();
-        for (&bucket, count) in histograms.flat_map(|histogram| &histogram.0) {
-            *total.0.entry(bucket).or_default() += count;
-        }
+        histograms.for_each(|histogram| total.merge(histogram));
         total
     }
 }

@@ -1,7 +1,9 @@
 //! What a process writes to its output file. The size grows with the run's duration and with the
-//! number of versions, but not with the number of requests.
+//! number of writes, but not with the number of searches.
 
+mod distinct;
 mod histogram;
+mod machine;
 mod sampler;
 mod series;
 
@@ -12,16 +14,18 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
+pub use self::distinct::DistinctCounter;
 pub use self::histogram::Histogram;
+pub use self::machine::{MachineLoad, MachineOutput};
 pub use self::sampler::{QuerySample, Sampler};
 pub use self::series::{Second, Series};
-use crate::check::ProgressBounds;
+use crate::check::CommitBounds;
 use crate::clock::Timestamp;
 use crate::dataset::DatasetOptions;
-use crate::workload::{Progress, Step};
+use crate::workload::{Step, StepSet};
 
 /// Starts every output file, and names the version of its format.
-const FILE_HEADER: &[u8] = b"pinrank-bench 1\n";
+const FILE_HEADER: &[u8] = b"pinrank-bench 2\n";
 const FILE_EXTENSION: &str = "bench";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -46,13 +50,21 @@ pub struct RunOutput {
     pub name: String,
     pub start_time: Timestamp,
     pub end_time: Timestamp,
-    /// The writes that the table had when the process connected.
-    pub initial_progress: Progress,
+    /// The version and the writes that the table had when the process connected.
+    pub initial_version: u64,
+    pub initial_steps: StepSet,
     pub series: BTreeMap<RequestKind, Series>,
     pub jobs: Vec<JobRecord>,
     pub writes: Vec<WriteRecord>,
     pub versions: BTreeMap<u64, VersionObservation>,
+    /// The strongest evidence among all rows that one step writes.
+    pub steps: BTreeMap<Step, CommitBounds>,
     pub samples: Vec<QuerySample>,
+    pub batch_rows: DistinctCounter,
+    /// The sum of the distinct rows within each batch.
+    pub distinct_row_sum: f64,
+    /// The load of the process's machine in each second of Unix time.
+    pub machine_loads: BTreeMap<u64, MachineLoad>,
     pub checked_row_count: u64,
     pub full_blob_count: u64,
     /// The first violations that the process found by itself.
@@ -63,9 +75,18 @@ pub struct RunOutput {
 }
 
 impl RunOutput {
-    pub fn observe_version(&mut self, version: u64, observation: VersionObservation) {
+    /// Records an answer whose rows need `version` to include or lack each of `required_steps`.
+    pub fn observe_version(
+        &mut self,
+        version: u64,
+        observation: VersionObservation,
+        required_steps: impl IntoIterator<Item = (Step, bool)>,
+    ) {
+        for (step, is_applied) in required_steps {
+            let merged = self.steps.entry(step).or_insert(CommitBounds::ANY);
+            *merged = merged.intersect(CommitBounds::from_observation(version, is_applied));
+        }
         let merged = self.versions.entry(version).or_insert(observation);
-        merged.bounds = merged.bounds.intersect(observation.bounds);
         merged.last_send_time = merged.last_send_time.max(observation.last_send_time);
         merged.first_reply_time = merged.first_reply_time.min(observation.first_reply_time);
     }
@@ -74,7 +95,6 @@ impl RunOutput {
 /// The strongest evidence among all answers that named one version.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct VersionObservation {
-    pub bounds: ProgressBounds,
     pub last_send_time: Timestamp,
     pub first_reply_time: Timestamp,
 }
@@ -82,6 +102,8 @@ pub struct VersionObservation {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct WriteRecord {
     pub step: Step,
+    /// The time of the first attempt.
+    pub send_time: Timestamp,
     /// The time and the version of the acknowledgment, or `None` if the outcome is unknown.
     pub acknowledgment: Option<(Timestamp, u64)>,
 }
@@ -90,9 +112,13 @@ pub struct WriteRecord {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct JobRecord {
     pub duration: Duration,
-    /// The complete batches, plus the received share of one that the end of the run interrupted.
+    /// The received share of each batch that completed or that the end of the run interrupted.
     pub batch_count: f64,
     pub byte_count: u64,
+    /// Whether the consumer limited its own rate.
+    pub is_paced: bool,
+    /// Whether other machines read the rest of each batch.
+    pub is_partition: bool,
     pub first_row_latencies: Histogram,
     pub longest_gap: Duration,
     pub hedged_blob_count: u64,
@@ -127,6 +153,7 @@ pub enum Output {
     Run(Box<(WorkloadIdentity, RunOutput)>),
     Oracle(OracleOutput),
     Tcp { bytes_per_second: f64 },
+    Machine(MachineOutput),
 }
 
 impl Output {
@@ -151,6 +178,7 @@ pub struct Measurement {
     pub(crate) identity: Option<WorkloadIdentity>,
     pub(crate) runs: Vec<RunOutput>,
     pub(crate) oracles: Vec<OracleOutput>,
+    pub(crate) machines: Vec<MachineOutput>,
     pub(crate) tcp_bytes_per_second: f64,
 }
 
@@ -187,6 +215,7 @@ impl Measurement {
                 self.runs.push(RunOutput { name: name.to_owned(), ..run });
             }
             Output::Oracle(oracle) => self.oracles.push(oracle),
+            Output::Machine(machine) => self.machines.push(machine),
             Output::Tcp { bytes_per_second } => self.tcp_bytes_per_second += bytes_per_second,
         }
         Ok(())

@@ -18,8 +18,14 @@ const SLOTS_PER_SECOND: u64 = 1000 / SLOT_MS;
 pub struct Second {
     /// The requests that were scheduled in this second.
     pub latencies: Histogram,
+    /// The time until each failure among them.
+    pub failure_latencies: Histogram,
+    /// How long after its scheduled time the generator sent each of them.
+    pub lateness: Histogram,
     /// The bytes that arrived in this second.
     pub byte_count: u64,
+    /// The queries whose rows arrived in this second, in proportion to those rows.
+    pub query_count: f64,
     /// One bit for each slot in which a client waited for a reply.
     waiting_slots: u64,
     /// One bit for each slot in which a successful reply or a part of one arrived.
@@ -34,6 +40,18 @@ pub struct Series {
     pub errors: BTreeMap<ErrorCode, (u64, String)>,
 }
 
+impl Second {
+    fn merge(&mut self, other: &Self) {
+        self.latencies.merge(&other.latencies);
+        self.failure_latencies.merge(&other.failure_latencies);
+        self.lateness.merge(&other.lateness);
+        self.byte_count += other.byte_count;
+        self.query_count += other.query_count;
+        self.waiting_slots |= other.waiting_slots;
+        self.success_slots |= other.success_slots;
+    }
+}
+
 impl Series {
     pub fn record_request(
         &mut self,
@@ -41,18 +59,25 @@ impl Series {
         end_time: Timestamp,
         error: Option<&Error>,
     ) {
-        let latencies = &mut self.seconds.entry(start_time.as_secs()).or_default().latencies;
+        let second = self.seconds.entry(start_time.as_secs()).or_default();
+        let latency = end_time.saturating_sub(start_time);
         match error {
-            None => latencies.add_latency(end_time.saturating_sub(start_time)),
+            None => second.latencies.add_latency(latency),
             Some(error) => {
-                latencies.add_failure();
+                second.latencies.add_failure();
+                second.failure_latencies.add_latency(latency);
                 self.errors.entry(error.code).or_insert_with(|| (0, error.message.clone())).0 += 1;
             }
         }
         self.record_wait(start_time, end_time);
         if error.is_none() {
-            self.record_delivery(end_time, 0);
+            self.record_delivery(end_time, 0, 0.0);
         }
+    }
+
+    pub fn record_sending(&mut self, scheduled_time: Timestamp, send_time: Timestamp) {
+        let second = self.seconds.entry(scheduled_time.as_secs()).or_default();
+        second.lateness.add_latency(send_time.saturating_sub(scheduled_time));
     }
 
     pub fn record_wait(&mut self, start_time: Timestamp, end_time: Timestamp) {
@@ -62,37 +87,32 @@ impl Series {
         }
     }
 
-    pub fn record_delivery(&mut self, time: Timestamp, byte_count: u64) {
+    pub fn record_delivery(&mut self, time: Timestamp, byte_count: u64, query_count: f64) {
         let second = self.seconds.entry(time.as_secs()).or_default();
         second.byte_count += byte_count;
+        second.query_count += query_count;
         second.success_slots |= 1 << (get_slot(time) % SLOTS_PER_SECOND);
     }
 
     pub fn merge(&mut self, other: &Self) {
         for (&time, other) in &other.seconds {
-            let second = self.seconds.entry(time).or_default();
-            second.latencies = [&second.latencies, &other.latencies].into_iter().sum();
-            second.byte_count += other.byte_count;
-            second.waiting_slots |= other.waiting_slots;
-            second.success_slots |= other.success_slots;
+            self.seconds.entry(time).or_default().merge(other);
         }
         for (&code, (count, message)) in &other.errors {
             self.errors.entry(code).or_insert_with(|| (0, message.clone())).0 += count;
         }
     }
 
-    pub fn sum_latencies(&self, seconds: impl RangeBounds<u64>) -> Histogram {
-        self.seconds.range(seconds).map(|(_, second)| &second.latencies).sum()
-    }
-
-    pub fn sum_bytes(&self, seconds: impl RangeBounds<u64>) -> u64 {
-        self.seconds.range(seconds).map(|(_, second)| second.byte_count).sum()
+    pub fn sum_seconds(&self, seconds: impl RangeBounds<u64>) -> Second {
+        let mut total = Second::default();
+        self.seconds.range(seconds).for_each(|(_, second)| total.merge(second));
+        total
     }
 
     /// Returns the longest period in which clients waited or failed, and none got a successful reply.
-    pub fn find_longest_outage(&self) -> Duration {
+    pub fn find_longest_outage(&self, seconds: impl RangeBounds<u64>) -> Duration {
         let (mut first_slot, mut longest_slot_count) = (None, 0);
-        for (time, second) in &self.seconds {
+        for (time, second) in self.seconds.range(seconds) {
             for offset in 0..SLOTS_PER_SECOND {
                 let slot = time * SLOTS_PER_SECOND + offset;
                 if second.success_slots >> offset & 1 == 1 {
@@ -136,9 +156,9 @@ mod tests {
             (9500, 9510, false),
             (10_000, 11_000, true),
         ]);
-        assert_eq!(series.find_longest_outage(), Duration::from_secs(2));
+        assert_eq!(series.find_longest_outage(..), Duration::from_secs(2));
         series.merge(&create_series(&[(10_400, 10_500, true)]));
-        assert_eq!(series.find_longest_outage(), Duration::from_millis(1500));
+        assert_eq!(series.find_longest_outage(..), Duration::from_millis(1500));
         assert_eq!(series.errors[&ErrorCode::Unavailable].0, 2);
     }
 }

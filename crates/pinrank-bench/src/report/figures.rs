@@ -3,15 +3,17 @@
 use itertools::Itertools;
 
 use super::Report;
+use super::targets::find_worst_p99;
+use super::windows::Traffic;
 use crate::record::{
-    Histogram, JobRecord, Measurement, RequestKind, ResourceUsage, RunOutput, Series,
+    DistinctCounter, Histogram, JobRecord, Measurement, RequestKind, ResourceUsage, RunOutput,
+    Second, Series,
 };
 
-const WINDOW_SECONDS: u64 = 60;
 const MEBIBYTE: f64 = (1 << 20) as f64;
 
 impl Report {
-    pub(super) fn add_figures(&mut self, measurement: &Measurement) {
+    pub(super) fn add_figures(&mut self, measurement: &Measurement, traffic: &Traffic) {
         let (runs, (start_time, end_time)) = (&measurement.runs, measurement.get_time_range());
         let tcp_rate = measurement.tcp_bytes_per_second / 1e9;
         if tcp_rate > 0.0 {
@@ -22,12 +24,10 @@ impl Report {
         }
         let seconds = (end_time - start_time).as_secs_f64();
         self.add_figure("duration", seconds, "s");
-        for (kind, series) in measurement.merge_series().iter().rev() {
+        for (kind, series) in traffic.series.iter().rev() {
             self.add_request_figures(*kind, series, seconds);
-            if *kind == RequestKind::Editor {
-                self.add_window_figures(series, start_time.as_secs(), seconds.round() as u64);
-            }
         }
+        self.add_load_figures(measurement, traffic);
         let jobs = runs.iter().flat_map(|run| &run.jobs).collect_vec();
         if !jobs.is_empty() {
             self.add_job_figures(&jobs, tcp_rate);
@@ -50,7 +50,7 @@ impl Report {
     }
 
     fn add_request_figures(&mut self, kind: RequestKind, series: &Series, seconds: f64) {
-        let latencies = series.sum_latencies(..);
+        let Second { latencies, lateness, .. } = series.sum_seconds(..);
         self.add_figure(format!("{kind} successes"), latencies.count_successes() as f64, "");
         self.add_figure(format!("{kind} errors"), latencies.count_failures() as f64, "");
         for (code, (count, message)) in &series.errors {
@@ -63,6 +63,11 @@ impl Report {
                 latencies.count_successes() as f64 / seconds,
                 "/s",
             );
+            self.add_figure(
+                format!("{kind} sender lateness p99"),
+                lateness.get_quantile_ms(0.99),
+                "ms",
+            );
         }
         let tail = if kind == RequestKind::Batch { ("p95", 0.95) } else { ("p99", 0.99) };
         for (name, quantile) in [("p50", 0.5), tail, ("max", 1.0)] {
@@ -70,37 +75,42 @@ impl Report {
         }
         self.add_figure(
             format!("{kind} longest outage"),
-            series.find_longest_outage().as_millis() as f64,
+            series.find_longest_outage(..).as_millis() as f64,
             "ms",
         );
     }
 
-    fn add_window_figures(&mut self, series: &Series, first_second: u64, second_count: u64) {
-        let mut worst_p99 = f64::NAN;
-        for offset in (0..second_count).step_by(WINDOW_SECONDS as usize) {
-            // The last window includes the fraction of a second at the end of the run.
-            let is_last = offset + WINDOW_SECONDS >= second_count;
-            let end_second =
-                if is_last { u64::MAX } else { first_second + offset + WINDOW_SECONDS };
-            let latencies = series.sum_latencies(first_second + offset..end_second);
-            self.add_figure(
-                format!("editor p50 from {offset} s"),
-                latencies.get_quantile_ms(0.5),
+    /// Adds the figures that show whether the load was as intended.
+    fn add_load_figures(&mut self, measurement: &Measurement, traffic: &Traffic) {
+        let (runs, mut batch_rows) = (&measurement.runs, DistinctCounter::default());
+        runs.iter().for_each(|run| batch_rows.merge(&run.batch_rows));
+        let to_percent = |count: f64| 100.0 * count / batch_rows.row_count as f64;
+        let distinct_row_sum = runs.iter().map(|run| run.distinct_row_sum).sum();
+        let worst_steal = (traffic.windows.iter())
+            .map(|window| measurement.find_worst_steal(window.seconds.clone()))
+            .fold(f64::NAN, f64::max);
+        let slow_count =
+            measurement.machines.iter().map(|machine| f64::from(machine.slowdown > 0.0)).sum1();
+        for (name, value, unit) in [
+            (
+                "editor p99 of worst 10 s",
+                find_worst_p99(traffic, RequestKind::Editor, &traffic.windows),
                 "ms",
-            );
-            self.add_figure(
-                format!("editor p99 from {offset} s"),
-                latencies.get_quantile_ms(0.99),
-                "ms",
-            );
+            ),
+            ("distinct rows in a stream", to_percent(distinct_row_sum), "%"),
+            ("distinct rows in all batches", to_percent(batch_rows.estimate_count()), "%"),
+            (
+                "work done / work asked for",
+                measurement.compute_work_ratio(traffic, 0..u64::MAX),
+                "",
+            ),
+            ("CPU steal of worst 10 s", worst_steal, "%"),
+            ("slowed machines", slow_count.unwrap_or(f64::NAN), ""),
+        ] {
+            if !value.is_nan() {
+                self.add_figure(name, value, unit);
+            }
         }
-        for second in
-            first_second..=first_second + (second_count + 1).saturating_sub(WINDOW_SECONDS)
-        {
-            worst_p99 = worst_p99
-                .max(series.sum_latencies(second..second + WINDOW_SECONDS).get_quantile_ms(0.99));
-        }
-        self.add_figure("editor p99 of worst 60 s", worst_p99, "ms");
     }
 
     fn add_job_figures(&mut self, jobs: &[&JobRecord], tcp_rate: f64) {

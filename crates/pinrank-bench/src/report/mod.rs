@@ -2,17 +2,19 @@
 
 mod csv;
 mod figures;
+mod targets;
+mod windows;
 
-use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 
+use self::targets::Target;
 use crate::check::{History, verify_samples};
 use crate::clock::Timestamp;
 use crate::options::Shard;
-use crate::record::{Measurement, OracleOutput, RequestKind, Series};
+use crate::record::{Measurement, OracleOutput};
 use crate::workload::Workload;
 
 const MAX_PRINTED_VIOLATIONS: usize = 20;
@@ -21,6 +23,9 @@ const MAX_PRINTED_VIOLATIONS: usize = 20;
 #[derive(Debug, Default)]
 pub struct Report {
     figures: Vec<Figure>,
+    /// The lines of the table of windows.
+    windows: Vec<String>,
+    targets: Vec<Target>,
     /// The first message of each kind of error.
     error_messages: Vec<String>,
     violations: Vec<String>,
@@ -76,9 +81,10 @@ impl fmt::Display for Report {
                 ..10.0 => 3,
                 _ => 1,
             };
-            writeln!(formatter, "{}", format!("{name:<26} {value:.precision$} {unit}").trim_end())?;
+            writeln!(formatter, "{}", format!("{name:<28} {value:.precision$} {unit}").trim_end())?;
         }
-        Ok(())
+        self.windows.iter().try_for_each(|line| writeln!(formatter, "{line}"))?;
+        self.targets.iter().try_for_each(|target| writeln!(formatter, "{target}"))
     }
 }
 
@@ -114,16 +120,13 @@ impl Measurement {
         violations.extend(History::new(&self.runs).find_violations(clock_tolerance));
         violations.extend(self.oracles.iter().flat_map(|oracle| oracle.violations.clone()));
         let mut report = Report { violations, ..Report::default() };
-        report.add_figures(self);
-        report
-    }
-
-    fn merge_series(&self) -> BTreeMap<RequestKind, Series> {
-        let mut merged = BTreeMap::<_, Series>::new();
-        for (&kind, series) in self.runs.iter().flat_map(|run| &run.series) {
-            merged.entry(kind).or_default().merge(series);
+        let traffic = self.merge_traffic();
+        report.add_figures(self, &traffic);
+        if !self.runs.is_empty() {
+            report.windows = self.format_windows(&traffic);
+            report.targets = report.list_targets(self, &traffic);
         }
-        merged
+        report
     }
 
     /// Returns the first start time and the last end time.

@@ -3,16 +3,18 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
-use arrow::array::RecordBatch;
+use anyhow::{Context, Result, bail, ensure};
+use arrow::array::{Int64Array, RecordBatch};
 use pinrank_client::ResultStream;
 use tokio::sync::oneshot;
 
 use super::LoadDriver;
+use super::readers::Request;
 use crate::check::{OrderChecker, RowSummary, check_rows};
 use crate::clock::{Timestamp, get_time};
-use crate::record::{QuerySample, RequestKind, VersionObservation};
-use crate::workload::Search;
+use crate::dataset::get_column;
+use crate::record::{DistinctCounter, QuerySample, RequestKind, VersionObservation};
+use crate::workload::{Search, Step};
 
 /// Smaller batches are checked on the calling task.
 const INLINE_BYTES: usize = 16 << 10;
@@ -27,6 +29,8 @@ pub struct AnswerChecker {
     reply_time: Timestamp,
     order: OrderChecker,
     summary: RowSummary,
+    /// Only batches count their distinct rows.
+    distinct_rows: Option<DistinctCounter>,
     /// The size and the outcome of each batch in the thread pool.
     pending_checks: VecDeque<(usize, oneshot::Receiver<Result<RowSummary>>)>,
     pending_bytes: usize,
@@ -37,16 +41,20 @@ impl AnswerChecker {
         driver: Arc<LoadDriver>,
         search: Search,
         stream: &ResultStream,
+        request: &Request<'_>,
         send_time: Timestamp,
     ) -> Result<Self> {
         let (actual, expected) = (stream.snapshot().table_id, driver.initial_snapshot.table_id);
         ensure!(actual == expected, "the table ID is {actual}; expected {expected}");
+        let mut order = OrderChecker::new(&search, stream.row_counts())?;
+        order.select_partition(request.partition);
         Ok(Self {
-            order: OrderChecker::new(&search, stream.row_counts())?,
+            order,
+            distinct_rows: (request.kind == RequestKind::Batch).then(DistinctCounter::default),
             driver,
             search: Arc::new(search),
             version: stream.snapshot().version,
-            send_time,
+            send_time: request.pin_time.unwrap_or(send_time),
             reply_time: get_time(),
             summary: RowSummary::default(),
             pending_checks: VecDeque::new(),
@@ -56,6 +64,9 @@ impl AnswerChecker {
 
     pub async fn check_batch(&mut self, batch: RecordBatch, byte_count: usize) -> Result<()> {
         self.order.check_batch(&batch)?;
+        if let Some(counter) = &mut self.distinct_rows {
+            counter.add_ids(get_column::<Int64Array>(&batch, "id")?.values());
+        }
         let (driver, search) = (self.driver.clone(), self.search.clone());
         let check =
             move || check_rows(&driver.workload, &search, &batch, driver.options.blob_sample);
@@ -80,21 +91,29 @@ impl AnswerChecker {
             driver,
             search,
             version,
-            summary: RowSummary { bounds, row_count, full_blob_count },
+            summary: RowSummary { required_steps, row_count, full_blob_count },
             ..
         } = self;
-        ensure!(!bounds.is_empty(), "the rows mix snapshots: they need {bounds}");
-        for (&seed, &digest) in search.seeds.iter().zip(self.order.get_complete_digests()) {
+        let is_contradicted =
+            |&&(step, is_applied): &&(Step, bool)| required_steps.contains(&(step, !is_applied));
+        if let Some((step, _)) = required_steps.iter().find(is_contradicted) {
+            bail!("the rows mix snapshots from before and after {step:?}");
+        }
+        for (index, digest) in self.order.list_complete_digests() {
+            let seed = search.seeds[index];
             let sample = QuerySample { seed, k: search.k, filter: search.filter, version, digest };
             driver.sampler.lock().add_sample(kind, sample)?;
         }
         let mut output = driver.output.lock();
         let observation = VersionObservation {
-            bounds,
             last_send_time: self.send_time,
             first_reply_time: self.reply_time,
         };
-        output.observe_version(version, observation);
+        output.observe_version(version, observation, required_steps);
+        if let Some(counter) = self.distinct_rows {
+            output.distinct_row_sum += counter.estimate_count();
+            output.batch_rows.merge(&counter);
+        }
         output.checked_row_count += row_count;
         output.full_blob_count += full_blob_count;
         Ok(())

@@ -1,6 +1,7 @@
 //! Drives one process's part of the mixed load, and records what happens.
 
 mod answer;
+mod batches;
 mod monitor;
 mod options;
 mod probe;
@@ -17,16 +18,17 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
+pub(crate) use self::monitor::record_machine_loads;
 use self::monitor::{NodeMonitor, get_process_usage};
 pub use self::options::RunOptions;
-use self::probe::{INITIAL_PROBE_STEPS, probe_progress};
-use crate::clock::{get_time, sleep_until, wait_for_start};
-use crate::dataset::DatasetOptions;
+use self::probe::find_applied_steps;
+use crate::clock::{Timestamp, get_time, sleep_until, wait_for_start};
+use crate::dataset::{DatasetOptions, Profile};
 use crate::random::RandomKey;
 use crate::record::{
     Measurement, Output, RequestKind, RunOutput, Sampler, Series, WorkloadIdentity,
 };
-use crate::workload::{Progress, Workload, Writer};
+use crate::workload::{Progress, StepSet, Workload, Writer};
 
 const MAX_VIOLATION_COUNT: usize = 20;
 
@@ -36,8 +38,8 @@ pub struct LoadDriver {
     options: RunOptions,
     workload: Workload,
     initial_snapshot: SnapshotId,
-    /// The latest known progress of the writers, at which some queries are aimed.
-    progress: Mutex<Progress>,
+    /// The steps that this process knows to be committed. Some queries are aimed at the next ones.
+    applied_steps: Mutex<StepSet>,
     output: Mutex<RunOutput>,
     sampler: Mutex<Sampler>,
     batch_row_count: watch::Sender<u64>,
@@ -56,14 +58,18 @@ impl LoadDriver {
             std::fs::write(path, [])
                 .with_context(|| format!("cannot write --output {}", path.display()))?;
         }
-        let (initial_snapshot, initial_progress) =
-            probe_progress(&client, &workload, [0; 2], INITIAL_PROBE_STEPS).await?;
+        let (initial_snapshot, initial_steps) = find_applied_steps(&client, &workload).await?;
+        let initial_version = initial_snapshot.version;
         Ok(Arc::new(Self {
             client,
             workload,
             initial_snapshot,
-            progress: Mutex::new(initial_progress),
-            output: Mutex::new(RunOutput { initial_progress, ..RunOutput::default() }),
+            applied_steps: Mutex::new(initial_steps.clone()),
+            output: Mutex::new(RunOutput {
+                initial_version,
+                initial_steps,
+                ..RunOutput::default()
+            }),
             sampler: Mutex::new(Sampler::new(options.oracle_samples)),
             batch_row_count: watch::Sender::new(0),
             stop: CancellationToken::new(),
@@ -87,9 +93,20 @@ impl LoadDriver {
 
     /// Runs the load to its end, and writes the output file if the options name one.
     pub async fn run(self: &Arc<Self>) -> Result<Measurement> {
+        let start_time = self.stop.run_until_cancelled(wait_for_start(self.options.start_at)).await;
+        let output =
+            self.record_run(start_time.context("the run was stopped before --start-at")?).await?;
+        if let Some(path) = &self.options.output {
+            output.write_file(path)?;
+        }
+        let mut measurement = Measurement::default();
+        measurement.add_output(output, "this process")?;
+        Ok(measurement)
+    }
+
+    /// Runs the load from `start_time`, which has just passed.
+    pub(crate) async fn record_run(self: &Arc<Self>, start_time: Timestamp) -> Result<Output> {
         let options = &self.options;
-        let start_time = self.stop.run_until_cancelled(wait_for_start(options.start_at)).await;
-        let start_time = start_time.context("the run was stopped before --start-at")?;
         let initial_cpu_seconds = get_process_usage()?.cpu_seconds;
         let key = RandomKey(0).derive_key(options.query_seed.unwrap_or_else(rand::random));
 
@@ -102,15 +119,22 @@ impl LoadDriver {
         if let Some(interval) = options.editor_interval {
             tasks.spawn(self.clone().run_editors(key.derive_key(0), start_time, interval));
         }
-        for (writer, interval) in
-            Writer::ALL.into_iter().zip([options.ingest_interval, options.takedown_interval])
-        {
+        for (writer, interval) in [
+            (Writer::Ingest, options.ingest_interval),
+            (Writer::Takedown, options.takedown_interval),
+        ] {
             if let Some(interval) = interval {
-                tasks.spawn(self.clone().run_writer(writer, start_time, interval));
+                tasks.spawn(self.clone().run_writer(
+                    writer,
+                    key.derive_key(u64::MAX),
+                    start_time,
+                    interval,
+                ));
             }
         }
+        let job_key = options.job_seed.map_or(key, RandomKey);
         let spawn_job =
-            |index: u16| tokio::spawn(self.clone().run_batch_job(key.derive_key(index.into())));
+            |index: u16| tokio::spawn(self.clone().run_batch_job(job_key.derive_key(index.into())));
         let run_jobs = async {
             let jobs = try_join_all((1..=options.batch_jobs).map(spawn_job)).await;
             if options.batch_count.is_some() {
@@ -128,7 +152,8 @@ impl LoadDriver {
             self.stop();
             get_time()
         };
-        let (jobs, end_time) = tokio::join!(run_jobs, wait_for_end);
+        let (jobs, end_time, machine_loads) =
+            tokio::join!(run_jobs, wait_for_end, record_machine_loads(self.stop.cancelled()));
         tasks.join_all().await;
         self.check_final_progress().await;
 
@@ -136,29 +161,33 @@ impl LoadDriver {
         client_usage.cpu_seconds -= initial_cpu_seconds;
         let (samples, recorded) =
             (self.sampler.lock().list_samples(), std::mem::take(&mut *self.output.lock()));
-        self.save_output(RunOutput {
+        let run = RunOutput {
+            machine_loads,
             start_time,
             end_time,
             jobs: jobs?,
             samples,
             client_usage,
             ..recorded
-        })
-    }
-
-    fn save_output(&self, run: RunOutput) -> Result<Measurement> {
+        };
         let identity = WorkloadIdentity {
             dataset: self.workload.dataset.options.clone(),
             query_file: self.options.query_file.clone(),
             table_id: self.initial_snapshot.table_id.to_string(),
         };
-        let output = Output::Run(Box::new((identity, run)));
-        if let Some(path) = &self.options.output {
-            output.write_file(path)?;
-        }
-        let mut measurement = Measurement::default();
-        measurement.add_output(output, "this process")?;
-        Ok(measurement)
+        Ok(Output::Run(Box::new((identity, run))))
+    }
+
+    fn get_table_name(&self) -> &str {
+        &self.workload.dataset.options.table
+    }
+
+    fn is_realistic(&self) -> bool {
+        self.workload.dataset.options.profile == Profile::Realistic
+    }
+
+    fn get_progress(&self) -> Progress {
+        self.applied_steps.lock().progress
     }
 
     fn lock_series(&self, kind: RequestKind) -> MappedMutexGuard<'_, Series> {

@@ -14,8 +14,8 @@ use serde::Deserialize;
 use tokio::time::sleep;
 
 use super::LoadDriver;
-use crate::clock::{Timestamp, get_time};
-use crate::record::{RequestKind, ResourceUsage};
+use crate::clock::{Timestamp, get_time, sleep_until};
+use crate::record::{MachineLoad, RequestKind, ResourceUsage};
 
 /// A node that is killed loses at most this much of its CPU time from the record.
 const STATUS_INTERVAL: Duration = Duration::from_secs(2);
@@ -30,6 +30,26 @@ pub fn get_process_usage() -> Result<ResourceUsage> {
         cpu_seconds,
         peak_resident_bytes: usage.max_rss() as u64 * MAX_RSS_UNIT_BYTES,
     })
+}
+
+/// Returns this machine's load in each second of Unix time until `end` completes.
+pub async fn record_machine_loads(end: impl Future<Output = ()>) -> BTreeMap<u64, MachineLoad> {
+    let mut loads = BTreeMap::new();
+    let record_loads = async {
+        let mut previous = MachineLoad::read_totals()?;
+        for second in get_time().as_secs()..u64::MAX {
+            sleep_until(Duration::from_secs(second + 1)).await;
+            let totals = MachineLoad::read_totals()?;
+            loads.insert(second, totals.combine(previous, u64::saturating_sub));
+            previous = totals;
+        }
+        Some(())
+    };
+    tokio::select! {
+        () = end => {}
+        Some(()) = record_loads => {}
+    }
+    loads
 }
 
 #[derive(Deserialize)]
@@ -110,14 +130,15 @@ impl LoadDriver {
             let mut parts = output.series.iter().map(|(&kind, series)| {
                 let error_count: u64 = series.errors.values().map(|(count, _)| count).sum();
                 let figures = if kind == RequestKind::Batch {
-                    let rate = series.sum_bytes(window.clone()) as f64 / interval as f64;
+                    let rate =
+                        series.sum_seconds(window.clone()).byte_count as f64 / interval as f64;
                     format!(
                         "{} done, {:.3} GB/s",
-                        series.sum_latencies(..).count_successes(),
+                        series.sum_seconds(..).latencies.count_successes(),
                         rate / 1e9
                     )
                 } else {
-                    let latencies = series.sum_latencies(window.clone());
+                    let latencies = series.sum_seconds(window.clone()).latencies;
                     let rate = latencies.count_successes() as f64 / interval as f64;
                     format!("{rate:.1}/s, p99 {:.1} ms", latencies.get_quantile_ms(0.99))
                 };

@@ -6,7 +6,10 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use clap::{Parser, value_parser};
 
+use crate::barrier::Barrier;
 use crate::clock::parse_seconds;
+use crate::options::parse_fraction;
+use crate::timeline::Event;
 use crate::workload::{Columns, FilterChoice};
 
 /// The parts of the mixed load that one process runs. Each part is off by default.
@@ -56,7 +59,7 @@ pub struct RunOptions {
     /// The columns of a batch
     #[arg(long, value_name = "COLUMNS", default_value = "all")]
     pub(crate) batch_columns: Columns,
-    /// mixed, none, cleared, or the percentage of rows that match
+    /// realistic, mixed, none, cleared, or the percentage of rows that match
     #[arg(long, value_name = "FILTER", default_value = "none")]
     pub(crate) batch_filter: FilterChoice,
     /// The rows per second that each batch job consumes [default: unlimited]
@@ -72,9 +75,12 @@ pub struct RunOptions {
     /// The columns of an editor's search
     #[arg(long, value_name = "COLUMNS", default_value = "narrow")]
     pub(crate) editor_columns: Columns,
-    /// mixed, none, cleared, or the percentage of rows that match
-    #[arg(long, value_name = "FILTER", default_value = "mixed")]
-    pub(crate) editor_filter: FilterChoice,
+    /// As --batch-filter [default: realistic; mixed with --profile baseline]
+    #[arg(long, value_name = "FILTER")]
+    pub(crate) editor_filter: Option<FilterChoice>,
+    /// The share of editors' queries that are text [default: 0.9; 0 with --profile baseline]
+    #[arg(long, value_name = "FRACTION", value_parser = parse_fraction)]
+    pub(crate) text_share: Option<f64>,
     /// The time after which an editor's search counts as failed
     #[arg(long, value_name = "SECONDS", default_value = "10", value_parser = parse_seconds)]
     pub(crate) editor_timeout: Duration,
@@ -82,9 +88,19 @@ pub struct RunOptions {
     /// The time between ingest commits; one process of a measurement does this
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
     pub(crate) ingest_interval: Option<Duration>,
-    /// The takedowns per second, sent one at a time; one process of a measurement does this
+    /// The takedowns per second; one process of a measurement does this
     #[arg(long = "takedown-rate", value_name = "RATE", value_parser = parse_rate)]
     pub(crate) takedown_interval: Option<Duration>,
+
+    /// The events of a `machine` run, with their starts in seconds from that of the run.
+    #[arg(skip)]
+    pub(crate) events: Vec<(u64, Event)>,
+    /// Replaces `query_seed` for batches. The machines that share jobs have the same value.
+    #[arg(skip)]
+    pub(crate) job_seed: Option<u64>,
+    /// The machines among which each batch is divided.
+    #[arg(skip)]
+    pub(crate) job_barrier: Option<Barrier>,
 }
 
 /// Converts a rate per second to the mean interval.
@@ -92,10 +108,4 @@ fn parse_rate(text: &str) -> Result<Duration> {
     let rate: f64 = text.parse()?;
     ensure!((1e-6..=1e6).contains(&rate), "the rate must be from 0.000001 to 1000000");
     Ok(Duration::from_secs_f64(rate.recip()))
-}
-
-fn parse_fraction(text: &str) -> Result<f64> {
-    let fraction = text.parse()?;
-    ensure!((0.0..=1.0).contains(&fraction), "the fraction must be from 0 to 1");
-    Ok(fraction)
 }

@@ -1,4 +1,4 @@
-//! Closed-loop batch jobs and open-loop editors.
+//! Open-loop editors, and the reading of any answer.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -13,50 +13,41 @@ use tokio_util::task::TaskTracker;
 use super::LoadDriver;
 use super::answer::AnswerChecker;
 use crate::clock::{Timestamp, get_time, sleep_until};
+use crate::options::Shard;
 use crate::random::RandomKey;
 use crate::record::{JobRecord, RequestKind};
-use crate::workload::Search;
+use crate::timeline::{Event, WINDOW_SECONDS};
+use crate::workload::{FilterChoice, Progress, Search};
 
-/// The delay of a job's next batch after a failure.
-const FAILURE_DELAY: Duration = Duration::from_millis(200);
+const DEFAULT_TEXT_SHARE: f64 = 0.9;
 
 /// One search in flight.
-struct Request<'a> {
-    kind: RequestKind,
+pub struct Request<'a> {
+    pub kind: RequestKind,
     /// The time from which latency is measured.
-    scheduled_time: Timestamp,
+    pub scheduled_time: Timestamp,
+    /// When the snapshot was pinned, if that was before the search was sent.
+    pub pin_time: Option<Timestamp>,
+    /// The part of the queries that this process reads.
+    pub partition: Shard,
     job: &'a mut JobRecord,
 }
 
-enum Outcome {
-    Complete,
+impl<'a> Request<'a> {
+    pub fn new(kind: RequestKind, scheduled_time: Timestamp, job: &'a mut JobRecord) -> Self {
+        Self { kind, scheduled_time, pin_time: None, partition: Shard::WHOLE, job }
+    }
+}
+
+pub enum Outcome {
+    /// Has the time of the last row, so that latency does not include the checks.
+    Complete(Timestamp),
     Failed(Error),
     /// The run ended first.
     Interrupted,
 }
 
 impl LoadDriver {
-    pub(super) async fn run_batch_job(self: Arc<Self>, key: RandomKey) -> JobRecord {
-        let (start_time, mut job) = (get_time(), JobRecord::default());
-        for index in (0..self.options.batch_count.unwrap_or(u64::MAX))
-            .take_while(|_| !self.stop.is_cancelled())
-        {
-            let search = self.choose_search(RequestKind::Batch, key.derive_key(index));
-            let request =
-                Request { kind: RequestKind::Batch, scheduled_time: get_time(), job: &mut job };
-            let interruption = async {
-                self.stop.cancelled().await;
-                Outcome::Interrupted
-            };
-            if let Outcome::Failed(error) = self.execute_search(search, request, interruption).await
-            {
-                eprintln!("a batch failed: {error}");
-                tokio::time::sleep(FAILURE_DELAY).await;
-            }
-        }
-        JobRecord { duration: get_time() - start_time, ..job }
-    }
-
     pub(super) async fn run_editors(
         self: Arc<Self>,
         key: RandomKey,
@@ -65,7 +56,8 @@ impl LoadDriver {
     ) {
         let (searches, mut scheduled_time) = (TaskTracker::new(), start_time);
         for index in 0.. {
-            scheduled_time += mean_interval.mul_f64((1.0 - key.get_fraction(index)).ln().abs());
+            let factor = self.find_burst_factor((scheduled_time - start_time).as_secs());
+            scheduled_time += mean_interval.mul_f64(key.get_exponential(index) / factor);
             if self.stop.run_until_cancelled(sleep_until(scheduled_time)).await.is_none() {
                 break;
             }
@@ -76,62 +68,89 @@ impl LoadDriver {
         searches.wait().await;
     }
 
+    fn find_burst_factor(&self, second: u64) -> f64 {
+        let is_active = |(start, _): &&(u64, _)| (*start..start + WINDOW_SECONDS).contains(&second);
+        match self.options.events.iter().find(is_active) {
+            Some(&(_, Event::Burst(factor))) => factor,
+            _ => 1.0,
+        }
+    }
+
     async fn run_editor_search(self: Arc<Self>, key: RandomKey, scheduled_time: Timestamp) {
-        let timeout = self.options.editor_timeout;
+        let (kind, timeout) = (RequestKind::Editor, self.options.editor_timeout);
         let interruption = async {
             sleep_until(scheduled_time + timeout).await;
             Outcome::Failed(Error::deadline_exceeded(format!(
                 "no answer within --editor-timeout = {timeout:?}"
             )))
         };
-        let request =
-            Request { kind: RequestKind::Editor, scheduled_time, job: &mut JobRecord::default() };
-        self.execute_search(self.choose_search(RequestKind::Editor, key), request, interruption)
-            .await;
+        let (search, mut job) =
+            (self.choose_search(kind, key, self.get_progress()), JobRecord::default());
+        let stream = self.client.read_rows(search.create_request(self.get_table_name()));
+        let mut request = Request::new(kind, scheduled_time, &mut job);
+        self.lock_series(kind).record_sending(scheduled_time, get_time());
+        let outcome = self.execute_search(search, stream, &mut request, interruption).await;
+        self.record_outcome(&request, &outcome);
     }
 
-    fn choose_search(&self, kind: RequestKind, key: RandomKey) -> Search {
-        let (options, progress) = (&self.options, *self.progress.lock());
-        let (query_count, k, filter, columns) = match kind {
+    pub(super) fn choose_search(
+        &self,
+        kind: RequestKind,
+        key: RandomKey,
+        progress: Progress,
+    ) -> Search {
+        let options = &self.options;
+        let (default_filter, default_text_share) = if self.is_realistic() {
+            (FilterChoice::Realistic, DEFAULT_TEXT_SHARE)
+        } else {
+            (FilterChoice::Mixed, 0.0)
+        };
+        let (query_count, k, filter, columns, text_share) = match kind {
             RequestKind::Batch => (
                 options.batch_queries,
                 options.batch_k,
                 options.batch_filter,
                 options.batch_columns,
+                0.0,
             ),
-            _ => (1, options.editor_k, options.editor_filter, options.editor_columns),
+            _ => (
+                1,
+                options.editor_k,
+                options.editor_filter.unwrap_or(default_filter),
+                options.editor_columns,
+                options.text_share.unwrap_or(default_text_share),
+            ),
         };
-        let seeds = (0..query_count)
-            .map(|index| self.workload.choose_query(key.derive_key(index.into()), progress));
+        let seeds = (0..query_count).map(|index| {
+            self.workload.choose_query(key.derive_key(index.into()), progress, text_share)
+        });
         self.workload.create_search(seeds.collect(), k, filter.choose_filter(key), columns)
     }
 
-    /// Sends `search`, and checks and records its answer until it ends or `interruption` completes.
-    async fn execute_search(
+    /// Awaits `stream`, which sends `search`, and checks the answer until it ends or `interruption`
+    /// completes.
+    pub(super) async fn execute_search(
         self: &Arc<Self>,
         search: Search,
-        mut request: Request<'_>,
+        stream: impl Future<Output = pinrank_client::Result<ResultStream>>,
+        request: &mut Request<'_>,
         interruption: impl Future<Output = Outcome>,
     ) -> Outcome {
         let (mut interruption, send_time) = (pin!(interruption), get_time());
-        let opened = tokio::select! {
-            stream = self.client.read_rows(search.create_request(&self.workload.dataset.options.table)) => stream.map_err(Outcome::Failed),
-            outcome = &mut interruption => Err(outcome),
-        };
-        let mut stream = match opened {
-            Ok(stream) => stream,
-            Err(outcome) => {
-                self.record_outcome(&request, &outcome);
-                return outcome;
-            }
+        let mut stream = tokio::select! {
+            stream = stream => match stream {
+                Ok(stream) => stream,
+                Err(error) => return Outcome::Failed(error),
+            },
+            outcome = &mut interruption => return outcome,
         };
         let (kind, filter, version) = (request.kind, search.filter, stream.snapshot().version);
         let check_answer = async {
-            let mut checker = AnswerChecker::new(self.clone(), search, &stream, send_time)?;
+            let mut checker =
+                AnswerChecker::new(self.clone(), search, &stream, request, send_time)?;
             let outcome =
-                self.consume_stream(&mut stream, &mut checker, &mut request, interruption).await?;
-            self.record_outcome(&request, &outcome);
-            checker.finish(kind, matches!(outcome, Outcome::Complete)).await?;
+                self.consume_stream(&mut stream, &mut checker, request, interruption).await?;
+            checker.finish(kind, matches!(outcome, Outcome::Complete(_))).await?;
             anyhow::Ok(outcome)
         };
         check_answer.await.unwrap_or_else(|violation| {
@@ -154,7 +173,7 @@ impl LoadDriver {
         let outcome = loop {
             let wait_start_time = get_time();
             let next = tokio::select! {
-                batch = stream.try_next() => batch.map_err(Outcome::Failed).and_then(|batch| batch.ok_or(Outcome::Complete)),
+                batch = stream.try_next() => batch.map_err(Outcome::Failed).and_then(|batch| batch.ok_or_else(|| Outcome::Complete(get_time()))),
                 outcome = &mut interruption => Err(outcome),
             };
             let time = get_time();
@@ -171,7 +190,8 @@ impl LoadDriver {
             let byte_count = measure_batch(&batch)?;
             row_count += batch.num_rows() as u64;
             job.byte_count += byte_count as u64;
-            self.lock_series(request.kind).record_delivery(time, byte_count as u64);
+            let query_count = batch.num_rows() as f64 / stream.row_counts()[0].max(1) as f64;
+            self.lock_series(request.kind).record_delivery(time, byte_count as u64, query_count);
             if request.kind == RequestKind::Batch {
                 self.batch_row_count.send_modify(|count| *count += batch.num_rows() as u64);
             }
@@ -179,14 +199,17 @@ impl LoadDriver {
             if request.kind == RequestKind::Batch
                 && let Some(interval) = self.options.batch_row_interval
             {
-                let resume_time = request.scheduled_time + interval.mul_f64(row_count as f64);
+                let job_row_count = row_count * request.partition.count;
+                let resume_time = request.scheduled_time + interval.mul_f64(job_row_count as f64);
                 self.stop.run_until_cancelled(sleep_until(resume_time)).await;
             }
         };
         job.batch_count += match outcome {
-            Outcome::Complete => 1.0,
+            Outcome::Complete(_) => 1.0 / request.partition.count as f64,
             Outcome::Failed(_) => 0.0,
-            Outcome::Interrupted => row_count as f64 / stream.row_range().end.max(1) as f64,
+            Outcome::Interrupted => {
+                row_count as f64 / stream.row_counts().iter().sum::<u64>().max(1) as f64
+            }
         };
         let statistics = stream.get_statistics();
         job.hedged_blob_count += statistics.hedged_blob_count;
@@ -195,11 +218,11 @@ impl LoadDriver {
         Ok(outcome)
     }
 
-    fn record_outcome(&self, request: &Request<'_>, outcome: &Outcome) {
+    pub(super) fn record_outcome(&self, request: &Request<'_>, outcome: &Outcome) {
         let (start_time, end_time) = (request.scheduled_time, get_time());
         let mut series = self.lock_series(request.kind);
         match outcome {
-            Outcome::Complete => series.record_request(start_time, end_time, None),
+            Outcome::Complete(time) => series.record_request(start_time, *time, None),
             Outcome::Failed(error) => series.record_request(start_time, end_time, Some(error)),
             Outcome::Interrupted => series.record_wait(start_time, end_time),
         }

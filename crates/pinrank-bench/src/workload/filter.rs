@@ -5,7 +5,7 @@ use std::str::FromStr;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
-use crate::dataset::{Attributes, FEE_LIMIT, KEYWORDS};
+use crate::dataset::{AGENCY_COUNT, Attributes, FEE_LIMIT, KEYWORDS};
 use crate::random::RandomKey;
 
 /// 1997-05-19, the median date.
@@ -25,6 +25,12 @@ pub enum Filter {
     Keyword(u8),
     /// The rows with a lower license fee: 0.01% for each unit.
     FeeBelow(u16),
+    /// 74 to 85%: the cleared rows, except those of this agency.
+    ExceptAgency(u8),
+    /// 0.1 to 12%: the rows of this agency.
+    Agency(u8),
+    /// The cleared rows with a license fee in this half-open range.
+    FeeBetween(u16, u16),
 }
 
 impl Filter {
@@ -41,6 +47,13 @@ impl Filter {
                 format!("array_has(keywords, '{}')", KEYWORDS[usize::from(index)])
             }
             Self::FeeBelow(limit) => format!("license_fee < {limit}"),
+            Self::ExceptAgency(id) => {
+                format!("rights_status = 'cleared' AND (agency_id IS NULL OR agency_id <> {id})")
+            }
+            Self::Agency(id) => format!("agency_id = {id}"),
+            Self::FeeBetween(start, end) => format!(
+                "rights_status = 'cleared' AND license_fee >= {start} AND license_fee < {end}"
+            ),
         })
     }
 
@@ -55,6 +68,14 @@ impl Filter {
             }
             Self::Keyword(index) => row.get_keywords().contains(&KEYWORDS[usize::from(index)]),
             Self::FeeBelow(limit) => row.get_license_fee() < limit.into(),
+            Self::ExceptAgency(id) => {
+                Self::Cleared.matches_row(row) && row.get_agency_id() != Some(id.into())
+            }
+            Self::Agency(id) => row.get_agency_id() == Some(id.into()),
+            Self::FeeBetween(start, end) => {
+                Self::Cleared.matches_row(row)
+                    && (start.into()..end.into()).contains(&row.get_license_fee())
+            }
         }
     }
 }
@@ -62,6 +83,8 @@ impl Filter {
 /// The filters that a kind of client uses.
 #[derive(Clone, Copy, Debug)]
 pub enum FilterChoice {
+    /// Hundreds of filters. 80% of the requests match over half the rows, and 5% have a new filter.
+    Realistic,
     /// Six kinds with equal probability, from 1% to 100% selectivity.
     Mixed,
     Fixed(Filter),
@@ -71,6 +94,7 @@ impl FilterChoice {
     pub fn choose_filter(self, key: RandomKey) -> Filter {
         match (self, key.get_word(0) % 6) {
             (Self::Fixed(filter), _) => filter,
+            (Self::Realistic, _) => choose_realistic_filter(key),
             (_, 0) => Filter::None,
             (_, 1) => Filter::Cleared,
             (_, 2) => Filter::Recent,
@@ -81,19 +105,34 @@ impl FilterChoice {
     }
 }
 
+fn choose_realistic_filter(key: RandomKey) -> Filter {
+    let choose_margin = |index| (key.get_word(index) % u64::from(FEE_LIMIT / 5)) as u16;
+    match key.get_word(0) % 100 {
+        0..60 => Filter::ExceptAgency(key.get_skewed(1, AGENCY_COUNT) as u8),
+        60..70 => Filter::Cleared,
+        70..75 => Filter::Recent,
+        75..80 => Filter::FeeBetween(choose_margin(1), FEE_LIMIT - choose_margin(2)),
+        80..90 => Filter::Agency(key.get_skewed(1, AGENCY_COUNT) as u8),
+        90..95 => Filter::Keyword(key.get_skewed(1, KEYWORDS.len() as u64) as u8),
+        _ => Filter::Agencies,
+    }
+}
+
 impl FromStr for FilterChoice {
     type Err = anyhow::Error;
 
     fn from_str(text: &str) -> Result<Self> {
         Ok(match text {
+            "realistic" => Self::Realistic,
             "mixed" => Self::Mixed,
             "none" => Self::Fixed(Filter::None),
             "cleared" => Self::Fixed(Filter::Cleared),
             _ => {
                 let percentage =
                     text.parse::<f64>().ok().filter(|value| (0.0..=100.0).contains(value));
-                let percentage = percentage
-                    .context("expected mixed, none, cleared, or a percentage from 0 to 100")?;
+                let percentage = percentage.context(
+                    "expected realistic, mixed, none, cleared, or a percentage from 0 to 100",
+                )?;
                 Self::Fixed(Filter::FeeBelow(
                     (percentage / 100.0 * f64::from(FEE_LIMIT)).round() as u16
                 ))

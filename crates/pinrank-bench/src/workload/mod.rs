@@ -3,6 +3,8 @@
 mod filter;
 mod schedule;
 mod search;
+mod steps;
+mod takedowns;
 #[cfg(test)]
 mod tests;
 
@@ -12,8 +14,9 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 
 pub use self::filter::{Filter, FilterChoice};
-pub use self::schedule::{Progress, Schedule, Step, Write, Writer};
+pub use self::schedule::{Schedule, Write};
 pub use self::search::{Columns, QuerySeed, Search};
+pub use self::steps::{Progress, Step, StepSet, Writer};
 use crate::dataset::{Dataset, DatasetOptions, VectorFile};
 
 /// Everything that is needed to generate a request or to check its answer.
@@ -34,6 +37,6 @@ impl Workload {
                 "--query-file has dimension {dimension}; expected {expected}"
             );
         }
-        Ok(Self { dataset, schedule: Schedule::new(options), query_file })
+        Ok(Self { schedule: Schedule::new(dataset.clone()), dataset, query_file })
     }
 }

@@ -1,40 +1,24 @@
 //! The writes to a table, as a pure function of the dataset's options.
 //!
-//! Two writers each apply their steps in order, and no row is changed by more than one step. So the
-//! number of steps that each has applied determines the table, and any machine can compute a row's
-//! whole history from its ID. See journal/load-testing.md.
+//! After its insertion, no row is changed by more than one step. So the steps commute, the set of
+//! applied steps determines the table, and any machine can compute a row's whole history from its
+//! index. See journal/load-testing.md.
 
-use std::ops::Range;
+use std::sync::Arc;
 
+use foldhash::HashMap;
 use pinrank_client::api::RowSelector;
-use serde::{Deserialize, Serialize};
 
-use crate::dataset::{DatasetOptions, Row, RowState, SHOOT_ROWS};
+use super::takedowns::{Takedown, list_takedowns};
+use super::{Step, StepSet, Writer};
+use crate::dataset::{Dataset, Profile, Row, RowState, SHOOT_ROWS};
 
 /// In each group of shoots, ingest replaces the last one and takedowns change the others.
-const GROUP_SHOOTS: u64 = 16;
-const GROUP_ROWS: u64 = GROUP_SHOOTS * SHOOT_ROWS;
-const ROWS_PER_ID_TAKEDOWN: u64 = 2;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Writer {
-    Ingest,
-    Takedown,
-}
-
-impl Writer {
-    pub const ALL: [Self; 2] = [Self::Ingest, Self::Takedown];
-}
-
-/// The number of steps that each [`Writer`] has applied.
-pub type Progress = [u64; 2];
-
-/// One commit of the schedule.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Step {
-    pub writer: Writer,
-    pub index: u64,
-}
+pub(super) const GROUP_SHOOTS: u64 = 16;
+pub(super) const GROUP_ROWS: u64 = GROUP_SHOOTS * SHOOT_ROWS;
+pub(super) const MAX_TAKEDOWN_ROWS: u64 = 8;
+/// With 50 takedowns for each ingest commit, 30% of them name rows of the latest one.
+const MAX_TAKEDOWNS_PER_INGEST: u64 = 15;
 
 pub enum Write {
     Upsert(Vec<Row>),
@@ -43,149 +27,168 @@ pub enum Write {
     Revoke(RowSelector),
 }
 
-/// The states of a row before and after the step that changes it. `None` means absent.
+/// The steps that write one row.
 #[derive(Clone, Copy, Debug)]
 pub struct RowHistory {
-    pub before: Option<RowState>,
+    /// `None` for a row of the load.
+    pub insertion: Option<Step>,
+    /// The step that changes the row, and the state after it, which is `None` after a delete.
     pub change: Option<(Step, Option<RowState>)>,
 }
 
 impl RowHistory {
-    pub fn get_state(self, progress: Progress) -> Option<RowState> {
+    /// Returns `None` if the row is absent.
+    pub fn get_state(self, steps: &StepSet) -> Option<RowState> {
         match self.change {
-            Some((step, after)) if progress[step.writer as usize] > step.index => after,
-            _ => self.before,
+            Some((step, after)) if steps.contains(step) => after,
+            _ => self.insertion.is_none_or(|step| steps.contains(step)).then(RowState::default),
         }
     }
 
     /// Lists the states in which the row exists at some time.
     pub fn list_states(self) -> impl Iterator<Item = RowState> {
-        self.before.into_iter().chain(self.change.and_then(|(_, after)| after))
+        std::iter::once(RowState::default()).chain(self.change.and_then(|(_, after)| after))
     }
 }
 
 pub struct Schedule {
-    base_row_count: u64,
+    dataset: Arc<Dataset>,
     inserts_per_step: u64,
     replacements_per_step: u64,
-    /// Takedowns visit a square matrix of shoots by column, so that they spread over all segments.
-    matrix_side: u64,
+    takedowns_per_ingest: u64,
+    takedowns: Vec<Takedown>,
+    /// The index in `takedowns` for each of their rows.
+    takedown_indexes: HashMap<u64, u64>,
 }
 
 impl Schedule {
-    pub fn new(options: &DatasetOptions) -> Self {
-        let replacements_per_step = options.ingest_row_count / 10;
+    pub fn new(dataset: Arc<Dataset>) -> Self {
+        let replacements_per_step = dataset.options.ingest_row_count / 10;
+        let inserts_per_step = dataset.options.ingest_row_count - replacements_per_step;
+        let takedowns_per_ingest = match dataset.options.profile {
+            Profile::Realistic => (inserts_per_step - 1) / MAX_TAKEDOWN_ROWS,
+            Profile::Baseline => 0,
+        };
+        let takedowns = list_takedowns(&dataset);
+        let takedown_indexes = (takedowns.iter().zip(0..))
+            .flat_map(|(takedown, index)| takedown.row_indexes.iter().map(move |&row| (row, index)))
+            .collect();
         Self {
-            base_row_count: options.row_count,
-            inserts_per_step: options.ingest_row_count - replacements_per_step,
+            dataset,
+            inserts_per_step,
             replacements_per_step,
-            matrix_side: (options.row_count / GROUP_ROWS * (GROUP_SHOOTS - 1)).isqrt(),
+            takedowns_per_ingest: takedowns_per_ingest.min(MAX_TAKEDOWNS_PER_INGEST),
+            takedowns,
+            takedown_indexes,
         }
     }
 
-    /// Lists the steps of `writer` from `first_index`. Takedowns end when no shoot is left.
+    /// Lists the steps of `writer` from `first_index`.
     pub fn list_steps(
         &self,
         writer: Writer,
         first_index: u64,
     ) -> impl Iterator<Item = Step> + use<> {
         let step_count = match writer {
-            Writer::Ingest => u64::MAX,
-            Writer::Takedown => self.matrix_side.pow(2),
+            Writer::Takedown => self.takedowns.len() as u64,
+            Writer::RecentTakedown if self.takedowns_per_ingest == 0 => 0,
+            Writer::Ingest | Writer::RecentTakedown => u64::MAX,
         };
         (first_index..step_count).map(move |index| Step { writer, index })
     }
 
-    /// Returns the write of `step` and the number of rows that it affects.
-    pub fn get_write(&self, step: Step) -> (Write, u64) {
-        if step.writer == Writer::Ingest {
-            let rows = self.list_ingest_rows(step);
-            let row_count = rows.len() as u64;
-            return (Write::Upsert(rows), row_count);
-        }
-        let ids = self.get_takedown_ids(step.index);
-        let selector = if is_by_predicate(step.index) {
-            RowSelector::Predicate(format!("shoot_id = {}", ids.start / SHOOT_ROWS))
-        } else {
-            RowSelector::Ids(ids.clone().map(|id| id as i64).collect())
-        };
-        let write =
-            if is_delete(step.index) { Write::Delete(selector) } else { Write::Revoke(selector) };
-        (write, ids.end - ids.start)
+    /// Returns the step that must be acknowledged before `step` is sent.
+    pub fn get_prerequisite(&self, step: Step) -> Option<Step> {
+        (step.writer == Writer::RecentTakedown)
+            .then(|| Step { writer: Writer::Ingest, index: step.index / self.takedowns_per_ingest })
     }
 
-    /// Returns the ID of a row that `step` changes.
-    pub fn get_first_id(&self, step: Step) -> u64 {
-        match step.writer {
-            Writer::Ingest => self.base_row_count + step.index * self.inserts_per_step,
-            Writer::Takedown => self.get_takedown_ids(step.index).start,
+    /// Returns the write of `step` and the number of rows that it affects.
+    pub fn get_write(&self, step: Step) -> (Write, u64) {
+        let first_index = self.get_first_row(step);
+        let (row_indexes, is_by_predicate) = match step.writer {
+            Writer::Ingest => {
+                let rows = self.list_ingest_rows(step);
+                let row_count = rows.len() as u64;
+                return (Write::Upsert(rows), row_count);
+            }
+            Writer::Takedown => {
+                let takedown = &self.takedowns[step.index as usize];
+                (takedown.row_indexes.clone(), takedown.is_by_predicate)
+            }
+            Writer::RecentTakedown => {
+                ((first_index..first_index + count_takedown_rows(step.index)).collect(), false)
+            }
+        };
+        let selector = if is_by_predicate {
+            RowSelector::Predicate(format!("shoot_id = {}", first_index / SHOOT_ROWS))
+        } else {
+            RowSelector::Ids(row_indexes.iter().map(|&index| self.dataset.get_id(index)).collect())
+        };
+        let write = if is_delete(step) { Write::Delete(selector) } else { Write::Revoke(selector) };
+        (write, row_indexes.len() as u64)
+    }
+
+    /// Returns the index of a row that `step` writes, and that no later step changes.
+    pub fn get_first_row(&self, step: Step) -> u64 {
+        if let Some(ingest) = self.get_prerequisite(step) {
+            let offset = step.index % self.takedowns_per_ingest * MAX_TAKEDOWN_ROWS;
+            self.get_first_row(ingest) + 1 + offset
+        } else if step.writer == Writer::Ingest {
+            self.dataset.options.row_count + step.index * self.inserts_per_step
+        } else {
+            self.takedowns[step.index as usize].row_indexes[0]
         }
     }
 
     /// The inverse of [`Self::get_write`].
-    pub fn get_history(&self, id: u64) -> RowHistory {
-        let original = RowState::default();
-        if let Some(offset) = id.checked_sub(self.base_row_count) {
-            let step = Step { writer: Writer::Ingest, index: offset / self.inserts_per_step };
-            return RowHistory { before: None, change: Some((step, Some(original))) };
-        }
-        let (group_index, shoot_offset) = (id / GROUP_ROWS, id / SHOOT_ROWS % GROUP_SHOOTS);
-        let change = if shoot_offset == GROUP_SHOOTS - 1 {
-            let index = (group_index * SHOOT_ROWS + id % SHOOT_ROWS)
-                .checked_div(self.replacements_per_step);
-            index.map(|index| {
-                (
-                    Step { writer: Writer::Ingest, index },
-                    Some(RowState { generation: 1, ..original }),
-                )
-            })
-        } else {
-            let cell_index = group_index * (GROUP_SHOOTS - 1) + shoot_offset;
-            let index =
-                (cell_index < self.matrix_side.pow(2)).then(|| self.transpose_index(cell_index));
-            index.filter(|&index| id % SHOOT_ROWS < count_takedown_rows(index)).map(|index| {
-                let after =
-                    (!is_delete(index)).then_some(RowState { is_revoked: true, ..original });
-                (Step { writer: Writer::Takedown, index }, after)
-            })
+    pub fn get_history(&self, row_index: u64) -> RowHistory {
+        let describe_takedown = |writer, index| {
+            let step = Step { writer, index };
+            (step, (!is_delete(step)).then_some(RowState { generation: 0, is_revoked: true }))
         };
-        RowHistory { before: Some(original), change }
+        if let Some(offset) = row_index.checked_sub(self.dataset.options.row_count) {
+            let ingest = Step { writer: Writer::Ingest, index: offset / self.inserts_per_step };
+            let change = (offset % self.inserts_per_step).checked_sub(1).and_then(|offset| {
+                let slot = offset / MAX_TAKEDOWN_ROWS;
+                let index = ingest.index * self.takedowns_per_ingest + slot;
+                let is_named = offset % MAX_TAKEDOWN_ROWS < count_takedown_rows(index);
+                (slot < self.takedowns_per_ingest && is_named)
+                    .then(|| describe_takedown(Writer::RecentTakedown, index))
+            });
+            return RowHistory { insertion: Some(ingest), change };
+        }
+        let change = if row_index % GROUP_ROWS >= GROUP_ROWS - SHOOT_ROWS {
+            (row_index / GROUP_ROWS * SHOOT_ROWS + row_index % SHOOT_ROWS)
+                .checked_div(self.replacements_per_step)
+                .map(|index| (Step { writer: Writer::Ingest, index }, Some(RowState::REPLACED)))
+        } else {
+            let index = self.takedown_indexes.get(&row_index);
+            index.map(|&index| describe_takedown(Writer::Takedown, index))
+        };
+        RowHistory { insertion: None, change }
     }
 
     fn list_ingest_rows(&self, step: Step) -> Vec<Row> {
         let inserted_rows =
-            (self.get_first_id(step)..).take(self.inserts_per_step as usize).map(Row::new);
+            (self.get_first_row(step)..).take(self.inserts_per_step as usize).map(Row::new);
         (step.index * self.replacements_per_step..)
             .take(self.replacements_per_step as usize)
             .map(|index| {
                 index / SHOOT_ROWS * GROUP_ROWS + (GROUP_ROWS - SHOOT_ROWS) + index % SHOOT_ROWS
             })
-            .filter(|&id| id < self.base_row_count)
-            .map(|id| Row { id, state: RowState { generation: 1, is_revoked: false } })
+            .filter(|&index| index < self.dataset.options.row_count)
+            .map(|index| Row { index, state: RowState::REPLACED })
             .chain(inserted_rows)
             .collect()
     }
-
-    fn get_takedown_ids(&self, step_index: u64) -> Range<u64> {
-        let cell_index = self.transpose_index(step_index);
-        let first_id = (cell_index + cell_index / (GROUP_SHOOTS - 1)) * SHOOT_ROWS;
-        first_id..first_id + count_takedown_rows(step_index)
-    }
-
-    /// Maps a step index to a cell index, and back.
-    fn transpose_index(&self, index: u64) -> u64 {
-        index % self.matrix_side * self.matrix_side + index / self.matrix_side
-    }
 }
 
-fn is_delete(step_index: u64) -> bool {
-    step_index & 1 == 0
+fn is_delete(step: Step) -> bool {
+    step.index & 1 == 0
 }
 
-fn is_by_predicate(step_index: u64) -> bool {
-    step_index & 2 != 0
-}
-
-fn count_takedown_rows(step_index: u64) -> u64 {
-    if is_by_predicate(step_index) { SHOOT_ROWS } else { ROWS_PER_ID_TAKEDOWN }
+/// Returns 2 to [`MAX_TAKEDOWN_ROWS`].
+pub(super) fn count_takedown_rows(step_index: u64) -> u64 {
+    2 + step_index % (MAX_TAKEDOWN_ROWS - 1)
 }

@@ -65,6 +65,7 @@ pub async fn wait_until_replicated(client: &Client) {
 pub async fn load_photos(client: &Client) -> Result<Table> {
     let dataset = DatasetOptions::parse_from([
         "dataset",
+        "--profile=baseline",
         "--rows=1000",
         "--dimension=8",
         "--blob-bytes=4096",

@@ -1,0 +1,273 @@
+//! An unattended run on many machines, each of which is given the same command.
+//!
+//! Every machine derives its part from its own options. They exchange only barrier state and results.
+
+mod hosts;
+mod options;
+mod servers;
+mod service;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use clap::Parser;
+use futures::future::{OptionFuture, join_all};
+use itertools::Itertools;
+use pinrank_client::api::GetClusterStatus;
+use pinrank_client::{Client, ClientOptions};
+use tokio::net::TcpListener;
+use tokio::process::Command;
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+use self::hosts::{Hosts, Port};
+pub use self::options::MachineOptions;
+use self::servers::Servers;
+use crate::barrier::{Barrier, sample_clock, serve_barriers};
+use crate::clock::{Timestamp, get_time, set_time, sleep_until};
+use crate::options::Shard;
+use crate::record::{MachineOutput, Output};
+use crate::run::record_machine_loads;
+use crate::tcp::{SinkOptions, SourceOptions};
+use crate::timeline::{Role, format_name};
+use crate::{LoadDriver, LoadOptions, Measurement, load_table};
+
+const CLOCK_SAMPLE_COUNT: usize = 20;
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
+const RETRY_DELAY: Duration = Duration::from_millis(250);
+/// The least time from the last arrival at a barrier to the start that follows it.
+const START_DELAY: Duration = Duration::from_secs(1);
+/// How long the barrier server outlives a failure, so that the waiting machines learn its cause.
+const ABORT_DELAY: Duration = Duration::from_secs(1);
+/// Covers the drift of the clocks during a run.
+const CLOCK_DRIFT: Duration = Duration::from_millis(20);
+
+struct Machine<'a> {
+    options: &'a MachineOptions,
+    hosts: &'a Hosts,
+    barrier: Barrier,
+}
+
+impl MachineOptions {
+    /// Runs this machine's part, and removes its servers and their data afterwards.
+    pub async fn run(&self, stop_signal: impl Future<Output = ()>) -> Result<()> {
+        let hosts = &Hosts::read_file(&self.hosts, &self.host)?;
+        self.check_hosts(hosts)?;
+        std::fs::create_dir_all(&self.output_dir)
+            .with_context(|| format!("cannot create --output-dir {}", self.output_dir.display()))?;
+        let address = hosts.get_local_host().get_listen_address(Port::Barrier);
+        let listener = TcpListener::bind(&address)
+            .await
+            .with_context(|| format!("cannot listen on {address}"))?;
+        let _server = AbortOnDropHandle::new(tokio::spawn(serve_barriers(listener)));
+        let participant =
+            Shard { index: hosts.local_index as u64, count: hosts.hosts.len() as u64 };
+        let barrier = Barrier { address: hosts.hosts[0].get_address(Port::Barrier), participant };
+        let machine = Machine { options: self, hosts, barrier };
+        let outcome = tokio::select! {
+            outcome = machine.run_phases() => outcome,
+            () = stop_signal => Err(anyhow!("interrupted by a signal")),
+        };
+        if let Err(error) = &outcome {
+            let abort = machine.barrier.abort(format!("{}: {error:#}", self.host));
+            let _ = timeout(ATTEMPT_TIMEOUT, abort).await;
+            sleep(ABORT_DELAY).await;
+        }
+        match outcome? {
+            outputs if hosts.local_index == 0 => self.report_outputs(outputs).await,
+            _ => Ok(()),
+        }
+    }
+
+    async fn report_outputs(&self, outputs: Vec<Vec<Output>>) -> Result<()> {
+        let mut measurement = Measurement::default();
+        for (host_index, outputs) in outputs.into_iter().enumerate() {
+            for (index, output) in outputs.into_iter().enumerate() {
+                let name = format!("machine-{host_index}-{index}.bench");
+                output.write_file(&self.output_dir.join(&name))?;
+                measurement.add_output(output, &name)?;
+            }
+        }
+        if !self.no_oracle {
+            let oracle = tokio::task::block_in_place(|| measurement.run_oracle(Shard::WHOLE))?;
+            Output::Oracle(oracle.clone()).write_file(&self.output_dir.join("oracle.bench"))?;
+            measurement.oracles.push(oracle);
+        }
+        let clock_error = measurement.machines.iter().map(|machine| machine.clock_error).max();
+        let report = measurement.create_report(2 * clock_error.unwrap_or_default() + CLOCK_DRIFT);
+        print!("{report}");
+        report.check_answers()
+    }
+}
+
+impl Machine<'_> {
+    /// Returns the outputs of all machines on the first one.
+    async fn run_phases(&self) -> Result<Vec<Vec<Output>>> {
+        self.check_routes().await?;
+        let clock_error = self.synchronize_clock().await?;
+        let servers = Servers::start(self.options, self.hosts)?;
+        let driver = self.load_shard().await?;
+        let start_time = self.agree_on_start("run").await?;
+
+        let seconds = start_time.as_secs()..start_time.as_secs() + self.options.count_seconds();
+        let events = self
+            .options
+            .list_events()
+            .map(|(offset, event)| (seconds.start + offset, event))
+            .collect();
+        let slowdown = servers.slow_some_nodes(self.options.slow_share);
+        let run_clients =
+            OptionFuture::from(driver.as_ref().map(|driver| driver.record_run(start_time)));
+        let (run, events, counters, loads) = tokio::try_join!(
+            async { run_clients.await.transpose() },
+            servers.inject_faults(&events),
+            async { Ok(servers.record_counters(seconds.clone()).await) },
+            async { Ok(record_machine_loads(sleep_until(Duration::from_secs(seconds.end))).await) },
+        )?;
+        let host = self.hosts.get_local_host();
+        let name = format!(
+            "{} {}",
+            host.get_address(Port::Node),
+            host.roles.iter().map(format_name).join("+")
+        );
+        let machine =
+            Output::Machine(MachineOutput { name, clock_error, slowdown, events, loads, counters });
+        let outputs =
+            run.into_iter().chain([machine]).chain(self.measure_raw_tcp().await?).collect();
+        let all_outputs = self.barrier.gather_values("results", &outputs).await?;
+        // The first machine stays until every other has had its reply.
+        let outcome = self.barrier.exchange_values("end", &()).await;
+        if self.hosts.local_index == 0 {
+            outcome?;
+        }
+        Ok(all_outputs)
+    }
+
+    /// Waits until every machine has had a reply from every other.
+    async fn check_routes(&self) -> Result<()> {
+        let check_route = async |address: String| {
+            let outcome = self.retry_until_timeout(|| sample_clock(&address)).await;
+            outcome.err().map(|error| format!("{address} ({error:#})"))
+        };
+        let addresses = self.hosts.hosts.iter().map(|host| host.get_address(Port::Barrier));
+        let failures =
+            join_all(addresses.map(check_route)).await.into_iter().flatten().collect_vec();
+        ensure!(failures.is_empty(), "no route within --start-timeout to {}", failures.join(", "));
+        self.barrier.exchange_values("routes", &()).await.map(drop)
+    }
+
+    /// Adopts the first machine's clock, and returns the largest possible error.
+    async fn synchronize_clock(&self) -> Result<Duration> {
+        if self.hosts.local_index == 0 {
+            return Ok(Duration::ZERO);
+        }
+        let mut best = sample_clock(&self.barrier.address).await?;
+        for _ in 1..CLOCK_SAMPLE_COUNT {
+            let sample = sample_clock(&self.barrier.address).await?;
+            best = std::cmp::min_by_key(best, sample, |sample| sample.round_trip);
+        }
+        set_time(best.remote_time + (get_time() - best.local_time));
+        Ok(best.round_trip / 2)
+    }
+
+    /// Waits for the cluster and for the whole load. Client machines return their driver.
+    async fn load_shard(&self) -> Result<Option<Arc<LoadDriver>>> {
+        let (options, mut client) = (self.options, None);
+        if let Some(shard) = self.hosts.find_local_shard(&Role::CLIENT_ROLES) {
+            let client_options = ClientOptions::new(self.create_token().await?);
+            let connection =
+                self.retry_until_timeout(|| self.connect_when_ready(client_options.clone())).await;
+            let client = client
+                .insert(connection.context("the cluster is not ready within --start-timeout")?);
+            let load_options = LoadOptions { shard, ..options.load.clone() };
+            println!("{}", load_table(client, &options.dataset, &load_options).await?);
+        }
+        self.barrier.exchange_values("load", &()).await?;
+        let run_options = options.select_run_options(self.hosts);
+        let driver =
+            client.map(|client| LoadDriver::prepare(client, &options.dataset, run_options));
+        OptionFuture::from(driver).await.transpose()
+    }
+
+    async fn create_token(&self) -> Result<String> {
+        let mut command = Command::new(self.options.binary.get_path()?);
+        command.args(["token", "create", "--role=admin", "--secret-file"]);
+        let output = command
+            .arg(self.options.credentials.join("secret"))
+            .output()
+            .await
+            .context("cannot run pinrank")?;
+        ensure!(
+            output.status.success(),
+            "cannot create a token: {}",
+            String::from_utf8_lossy(&output.stderr)
+        );
+        Ok(String::from_utf8(output.stdout)?.trim().to_owned())
+    }
+
+    async fn connect_when_ready(&self, client_options: ClientOptions) -> Result<Client> {
+        let coordinators = self.hosts.list_hosts(&[Role::Coordinator]).into_iter();
+        let urls = coordinators
+            .map(|host| format!("grpc://{}", host.get_address(Port::Node)))
+            .collect_vec();
+        let client = Client::connect(&urls, client_options).await?;
+        let status = client.call_action(&GetClusterStatus {}).await?;
+        let nodes = status["nodes"].as_array().into_iter().flatten();
+        let ready_count = nodes.filter(|node| node["status"]["is_ready"] == true).count();
+        let node_count = self.hosts.list_hosts(&Role::NODE_ROLES).len();
+        ensure!(ready_count == node_count, "{ready_count} of {node_count} nodes are ready");
+        Ok(client)
+    }
+
+    /// Waits for all machines, and then until the whole second on which they agree.
+    async fn agree_on_start(&self, name: &str) -> Result<Timestamp> {
+        let times = self.barrier.exchange_values(name, &get_time()).await?;
+        let earliest_time = times.into_iter().max().unwrap_or_default() + START_DELAY;
+        let start_time = Duration::from_secs(earliest_time.as_secs() + 1);
+        sleep_until(start_time).await;
+        Ok(start_time)
+    }
+
+    async fn measure_raw_tcp(&self) -> Result<Option<Output>> {
+        let (host, duration) = (self.hosts.get_local_host(), self.options.tcp_duration);
+        if duration == 0 {
+            return Ok(None);
+        }
+        let _source = host.has_any_role(&[Role::Fetch]).then(|| {
+            let address = host.get_listen_address(Port::RawTcp);
+            AbortOnDropHandle::new(tokio::spawn(SourceOptions::serve_address(address)))
+        });
+        self.agree_on_start("tcp").await?;
+        let mut output = None;
+        if host.has_any_role(&[Role::Batch]) {
+            let workers = self.hosts.list_hosts(&[Role::Fetch]);
+            let sources = workers.iter().map(|host| host.get_address(Port::RawTcp)).join(",");
+            let arguments = [
+                "sink".to_owned(),
+                format!("--sources={sources}"),
+                format!("--duration={duration}"),
+            ];
+            let bytes_per_second =
+                SinkOptions::try_parse_from(arguments)?.measure_throughput().await?;
+            output = Some(Output::Tcp { bytes_per_second });
+        }
+        self.barrier.exchange_values("tcp end", &()).await?;
+        Ok(output)
+    }
+
+    async fn retry_until_timeout<T, F: Future<Output = Result<T>>>(
+        &self,
+        attempt: impl Fn() -> F,
+    ) -> Result<T> {
+        let deadline = Instant::now() + self.options.start_timeout;
+        loop {
+            let outcome =
+                timeout(ATTEMPT_TIMEOUT, attempt()).await.unwrap_or_else(|error| Err(error.into()));
+            if outcome.is_ok() || Instant::now() >= deadline {
+                return outcome;
+            }
+            sleep(RETRY_DELAY).await;
+        }
+    }
+}

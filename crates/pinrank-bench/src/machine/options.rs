@@ -1,0 +1,153 @@
+//! The options of `machine`, and one machine's share of the load that they describe.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use clap::{Args, value_parser};
+
+use super::hosts::{Hosts, Port};
+use crate::barrier::Barrier;
+use crate::clock::parse_seconds;
+use crate::options::{BinaryOption, Shard, parse_fraction};
+use crate::random::RandomKey;
+use crate::timeline::{EVENT_INTERVAL_SECONDS, Event, Fault, Role, WINDOW_SECONDS};
+use crate::{DatasetOptions, LoadOptions, RunOptions};
+
+#[derive(Args)]
+#[command(
+    mut_arg("duration", |argument| argument.default_value("60").help("How long to run before the first event")),
+    mut_arg("batch_jobs", |argument| argument.default_value("60")),
+    mut_arg("editor_interval", |argument| argument.default_value("2640")),
+    mut_arg("ingest_interval", |argument| argument.default_value("10")),
+    mut_arg("takedown_interval", |argument| argument.default_value("5")),
+    mut_args(|argument| {
+        let derived_names = ["start_at", "output", "monitor", "batch_count", "shard"];
+        let is_derived = derived_names.contains(&argument.get_id().as_str());
+        argument.hide(is_derived)
+    })
+)]
+pub struct MachineOptions {
+    /// Lines of HOST[:PORT] ROLE[,ROLE...] [NODE_OPTION...]. The roles are those of pinrank-host,
+    /// and editor, batch and writer. The first machine collects the results
+    #[arg(long, value_name = "FILE")]
+    pub(super) hosts: PathBuf,
+    /// This machine's line in that file
+    #[arg(long, value_name = "HOST[:PORT]")]
+    pub(super) host: String,
+    /// A directory with the file `secret`, which all machines share
+    #[arg(long, value_name = "DIR")]
+    pub(super) credentials: PathBuf,
+    /// Where to write this machine's logs and, on the first machine, the results
+    #[arg(long, value_name = "DIR")]
+    pub(super) output_dir: PathBuf,
+    /// Where to create the temporary data directory
+    #[arg(long, value_name = "DIR", default_value_os_t = std::env::temp_dir())]
+    pub(super) temp_dir: PathBuf,
+    #[command(flatten)]
+    pub(super) binary: BinaryOption,
+    /// The script that starts the servers; it needs etcd, etcdctl and curl on PATH
+    #[arg(long, value_name = "FILE", default_value = "deploy/pinrank-host")]
+    pub(super) host_script: PathBuf,
+    /// How long to wait for a route to every machine, and then for the cluster to start
+    #[arg(long, value_name = "SECONDS", default_value = "180", value_parser = parse_seconds)]
+    pub(super) start_timeout: Duration,
+    /// The events after --duration, 20 s each: pause, kill, cut-off or slow, then `:`, then search,
+    /// fetch, coordinator or etcd; or burst:FACTOR, which multiplies --editor-rate
+    #[arg(long, value_name = "EVENT,...", value_delimiter = ',')]
+    events: Vec<Event>,
+    /// The share of each role's nodes that lose 15 to 50% of their time throughout
+    #[arg(long, value_name = "FRACTION", default_value_t = 0.1, value_parser = parse_fraction)]
+    pub(super) slow_share: f64,
+    /// The batch machines that read the partitions of one job
+    #[arg(long, value_name = "N", default_value_t = 2, value_parser = value_parser!(u64).range(1..))]
+    machines_per_job: u64,
+    /// How long to measure raw TCP from the workers to the batch machines after the run
+    #[arg(long, value_name = "SECONDS", default_value_t = 0)]
+    pub(super) tcp_duration: u16,
+    /// Leave the oracle to `verify`, so that the machines can be released sooner
+    #[arg(long)]
+    pub(super) no_oracle: bool,
+    /// Options for `pinrank node`
+    #[arg(last = true)]
+    pub(super) node_options: Vec<String>,
+    #[command(flatten, next_help_heading = "Load, for each client machine")]
+    pub(super) load: LoadOptions,
+    #[command(flatten, next_help_heading = "Traffic, for all machines together")]
+    run: RunOptions,
+    #[command(flatten)]
+    pub(super) dataset: DatasetOptions,
+}
+
+impl MachineOptions {
+    pub(super) fn check_hosts(&self, hosts: &Hosts) -> Result<()> {
+        let (machine_count, per_job) =
+            (hosts.list_hosts(&[Role::Batch]).len() as u64, self.machines_per_job);
+        ensure!(
+            machine_count.is_multiple_of(per_job),
+            "the {machine_count} batch machines are not a multiple of --machines-per-job {per_job}"
+        );
+        let query_count = self.run.batch_queries;
+        ensure!(
+            per_job <= query_count.into(),
+            "--machines-per-job {per_job} exceeds --batch-queries {query_count}"
+        );
+        let has_cut_off =
+            self.events.iter().any(|event| matches!(event, Event::Fault(Fault::CutOff, _)));
+        ensure!(
+            !(has_cut_off && hosts.get_local_host().is_loopback()),
+            "the event cut-off needs separate machines, but --host {} is a loopback address",
+            self.host
+        );
+        Ok(())
+    }
+
+    /// Lists each event with its start, in seconds from the start of the run.
+    pub(super) fn list_events(&self) -> impl Iterator<Item = (u64, Event)> {
+        let offsets = (self.count_steady_seconds()..).step_by(EVENT_INTERVAL_SECONDS as usize);
+        offsets.zip(self.events.iter().copied())
+    }
+
+    pub(super) fn count_seconds(&self) -> u64 {
+        self.count_steady_seconds() + self.events.len() as u64 * EVENT_INTERVAL_SECONDS
+    }
+
+    /// Events are aligned with the report's windows.
+    fn count_steady_seconds(&self) -> u64 {
+        let seconds = self.run.duration.unwrap_or_default().as_secs();
+        if self.events.is_empty() { seconds } else { seconds.next_multiple_of(WINDOW_SECONDS) }
+    }
+
+    /// Returns this machine's part of the traffic.
+    pub(super) fn select_run_options(&self, hosts: &Hosts) -> RunOptions {
+        let is_writer = hosts.find_local_shard(&[Role::Writer]).is_some();
+        let key = RandomKey(self.run.query_seed.unwrap_or(self.dataset.seed));
+        let editors = hosts.find_local_shard(&[Role::Editor]);
+        let mut options = RunOptions {
+            duration: Some(Duration::from_secs(self.count_seconds())),
+            monitor: is_writer,
+            query_seed: Some(key.derive_key(hosts.local_index as u64).0),
+            editor_interval: editors
+                .zip(self.run.editor_interval)
+                .map(|(shard, interval)| interval * shard.count as u32),
+            ingest_interval: self.run.ingest_interval.filter(|_| is_writer),
+            takedown_interval: self.run.takedown_interval.filter(|_| is_writer),
+            events: self.list_events().collect(),
+            batch_jobs: 0,
+            batch_count: None,
+            output: None,
+            ..self.run.clone()
+        };
+        if let Some(Shard { index, count }) = hosts.find_local_shard(&[Role::Batch]) {
+            let per_job = self.machines_per_job;
+            let group = Shard { index: index / per_job, count: count / per_job };
+            options.batch_jobs = group.select_range(self.run.batch_jobs.into()).count() as u16;
+            options.job_seed = Some(key.derive_key(!group.index).0);
+            options.job_barrier = (per_job > 1).then(|| Barrier {
+                address: hosts.hosts[0].get_address(Port::Barrier),
+                participant: Shard { index: index % per_job, count: per_job },
+            });
+        }
+        options
+    }
+}
