@@ -7,7 +7,7 @@ use pinrank_core::Result;
 use tokio::time::{Instant, sleep};
 
 use crate::context::Context;
-use crate::upload::UploadListing;
+use crate::upload::{FencedUpload, UploadListing};
 use crate::{controller, tombstone};
 
 /// How long a report waits for the uploads that were open when it began.
@@ -77,6 +77,13 @@ pub(crate) async fn remove_key_if_unchanged(
 /// those turn into markers, so reading in that order misses nothing that changes its form.
 pub(crate) async fn list_blockers(context: &Context) -> Result<Vec<String>> {
     let mut blockers = wait_for_uploads(context).await?;
+    for FencedUpload { upload_id, owner } in FencedUpload::list_records(&context.catalog).await? {
+        // The files that an offline owner wrote before the fence are a pending deletion.
+        if context.get_address(owner).is_some() {
+            blockers
+                .push(format!("node {owner} may still write files of fenced upload {upload_id}"));
+        }
+    }
     tombstone::apply_tombstones(context).await?;
     let mut causes = list_pending_causes(&context.catalog).await?;
     if !causes.is_empty() && controller::await_round(context).await.is_some() {

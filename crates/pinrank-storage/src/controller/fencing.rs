@@ -10,7 +10,7 @@ use pinrank_core::{NodeId, Result, UploadId};
 use crate::UploadTicket;
 use crate::context::{Context, FAN_OUT_CONCURRENCY};
 use crate::protocol::ListOpenUploads;
-use crate::upload::UploadListing;
+use crate::upload::{FencedUpload, UploadListing};
 
 const INTERVALS_BETWEEN_CHECKS: u32 = 10;
 const OWNER_TIMEOUT: Duration = Duration::from_secs(5);
@@ -22,6 +22,9 @@ const MAX_OFFLINE_CHECKS: u32 = 2;
 /// An upload may delay a group's move for this many consecutive checks: an hour by default.
 const MAX_BLOCKING_CHECKS: u32 = 360;
 
+/// The record of a fenced upload survives this many checks that find its owner offline.
+const MAX_FENCED_OFFLINE_CHECKS: u32 = 360;
+
 /// What consecutive checks have observed of one upload.
 #[derive(Default)]
 struct Observation {
@@ -30,10 +33,13 @@ struct Observation {
 }
 
 pub(super) async fn fence_abandoned_uploads(context: &Context) {
-    let mut observations = HashMap::new();
+    let (mut observations, mut offline_counts) = (HashMap::new(), HashMap::new());
     loop {
         if let Err(error) = check_uploads(context, &mut observations).await {
             tracing::warn!(%error, "cannot check for abandoned uploads");
+        }
+        if let Err(error) = check_fenced_uploads(context, &mut offline_counts).await {
+            tracing::warn!(%error, "cannot check the fenced uploads");
         }
         context.sleep_intervals(INTERVALS_BETWEEN_CHECKS).await;
     }
@@ -70,11 +76,38 @@ async fn check_uploads(
         let is_abandoned = is_dropped
             || observation.offline_count > MAX_OFFLINE_CHECKS
             || observation.blocking_count > MAX_BLOCKING_CHECKS;
-        if is_abandoned
-            && UploadTicket::new(upload_id, Vec::new()).fence_upload(&context.catalog, true).await?
-        {
+        if !is_abandoned {
+            continue;
+        }
+        if !is_dropped {
+            FencedUpload { upload_id, owner: record.owner }.write_record(&context.catalog).await?;
+        }
+        if UploadTicket::new(upload_id, Vec::new()).fence_upload(&context.catalog, true).await? {
             tracing::info!(%upload_id, owner = %record.owner, "fenced an abandoned upload");
             // The next round finds the upload's files as orphans.
+            context.controller.round_requested.notify_one();
+        }
+    }
+    Ok(())
+}
+
+/// Removes the records of the fenced uploads that can gain no more files.
+async fn check_fenced_uploads(
+    context: &Context,
+    offline_counts: &mut HashMap<UploadId, u32>,
+) -> Result<()> {
+    let previous_counts = std::mem::take(offline_counts);
+    for upload in FencedUpload::list_records(&context.catalog).await? {
+        let is_finished = if context.get_address(upload.owner).is_none() {
+            let count = previous_counts.get(&upload.upload_id).unwrap_or(&0) + 1;
+            offline_counts.insert(upload.upload_id, count);
+            count > MAX_FENCED_OFFLINE_CHECKS
+        } else {
+            let upload_ids = list_open_uploads(context, upload.owner).await;
+            upload_ids.is_some_and(|upload_ids| !upload_ids.contains(&upload.upload_id))
+        };
+        if is_finished {
+            upload.remove_record(&context.catalog).await?;
             context.controller.round_requested.notify_one();
         }
     }

@@ -13,8 +13,8 @@ pub(crate) use confirm::confirm_replicas;
 use parking_lot::Mutex;
 use pinrank_core::blocking::run_computation;
 use pinrank_core::{Error, ErrorCode, FileId, FileRef, GroupId, Result, UploadId, extend_checksum};
-pub(crate) use record::UploadListing;
 pub use record::UploadTicket;
+pub(crate) use record::{FencedUpload, UploadListing};
 
 use self::confirm::ReplicatedFiles;
 use self::replicate::HedgeDelays;

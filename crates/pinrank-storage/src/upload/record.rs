@@ -5,7 +5,7 @@
 
 use std::collections::HashMap;
 
-use pinrank_catalog::{Catalog, Compare, Operation, Revision, Transaction, encode_value};
+use pinrank_catalog::{Catalog, Compare, KeyValue, Operation, Revision, Transaction, encode_value};
 use pinrank_core::{FileRef, NodeId, Result, UploadId};
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +16,7 @@ use crate::placement::{self, Epoch};
 use crate::tombstone::{FILES_PER_TOMBSTONE, create_tombstones};
 
 const UPLOADS_PREFIX: &str = "storage/uploads/";
+const FENCED_PREFIX: &str = "storage/fenced/";
 
 /// The width of the nonce and of the revision.
 const FIELD_BITS: u32 = 48;
@@ -87,6 +88,40 @@ impl UploadListing {
     }
 }
 
+/// An upload that the controller fenced without its owner's knowledge. The owner may write more
+/// files until it drops the upload, so this record lasts until then.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FencedUpload {
+    pub upload_id: UploadId,
+    pub owner: NodeId,
+}
+
+impl FencedUpload {
+    pub async fn list_records(catalog: &Catalog) -> Result<Vec<Self>> {
+        catalog.list(FENCED_PREFIX).await?.entries.iter().map(KeyValue::decode).collect()
+    }
+
+    pub async fn write_record(&self, catalog: &Catalog) -> Result<()> {
+        let put = Operation::put(self.get_key(), encode_value(self));
+        catalog.transact_idempotent(Transaction::new([], [put])).await.map(drop)
+    }
+
+    /// Replaces the record with a request to delete the files that followed the fence.
+    pub async fn remove_record(&self, catalog: &Catalog) -> Result<()> {
+        let operations = [Operation::delete(self.get_key()), create_orphan_record(self.upload_id)];
+        catalog.transact_idempotent(Transaction::new([], operations)).await.map(drop)
+    }
+
+    fn get_key(&self) -> String {
+        format!("{FENCED_PREFIX}{}", self.upload_id)
+    }
+}
+
+fn create_orphan_record(upload_id: UploadId) -> Operation {
+    let cause = format!("the files of abandoned upload {upload_id} are not deleted yet");
+    PendingDeletion::Orphans.create_record(&cause)
+}
+
 /// The part of a commit's transaction that closes an upload. A commit and a fence both use it,
 /// so at most one of them succeeds.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -139,11 +174,9 @@ impl UploadTicket {
         has_unlisted_files: bool,
     ) -> Result<bool> {
         let mut transaction = Transaction::new(self.compares(), self.operations());
-        if has_unlisted_files {
-            let cause =
-                format!("the files of abandoned upload {} are not deleted yet", self.upload_id);
-            transaction.success.push(PendingDeletion::Orphans.create_record(&cause));
-        }
+        transaction
+            .success
+            .extend(has_unlisted_files.then(|| create_orphan_record(self.upload_id)));
         Ok(catalog.transact_idempotent(transaction).await?.succeeded)
     }
 }

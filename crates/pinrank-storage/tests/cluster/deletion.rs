@@ -1,7 +1,7 @@
 //! What is deleted, what is not, and what the catalog keeps about it.
 
 use pinrank_catalog::{Operation, Transaction};
-use pinrank_core::NodeId;
+use pinrank_core::{GroupId, NodeId};
 use pinrank_storage::StoreLocation;
 
 use crate::harness::{Cluster, generate_bytes, wait_until};
@@ -163,4 +163,41 @@ async fn version_that_cannot_be_deleted_is_a_blocker() {
     minio.set_legal_hold(&key, &version_id, "OFF").await;
     assert_eq!(cluster.list_blockers().await, [""; 0]);
     assert!(!minio.list_versions().await.contains(&key));
+}
+
+async fn start_directory_cluster() -> Cluster {
+    Cluster::start(1, |config, directory| config.store = StoreLocation::Directory(directory.into()))
+        .await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn file_that_is_written_after_the_fence_is_a_blocker_until_it_is_deleted() {
+    let mut cluster = start_directory_cluster().await;
+    let upload = cluster.workers[0].get_storage().begin_upload().await.unwrap();
+    // The upload outlives its process, as it outlives a pause of the process.
+    cluster.workers[0].kill_process().await;
+    wait_until(async || !upload.create_ticket().is_open(&cluster.table.0).await.unwrap()).await;
+    wait_until(async || cluster.list_blockers().await.is_empty()).await;
+    upload.write_file(generate_bytes(10)).await.unwrap();
+    drop(upload);
+
+    cluster.workers[0].start_process().await.unwrap();
+    let storage = cluster.get_storage();
+    // The coordinator must have seen the owner's return.
+    wait_until(async || !storage.locate_group(GroupId(0)).is_empty()).await;
+    wait_until(async || cluster.list_blockers().await.is_empty()).await;
+    assert_eq!(storage.list_stored_files().await.unwrap(), []);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn store_keeps_the_packs_of_an_unreadable_pack_list() {
+    let cluster = start_directory_cluster().await;
+    let (pack_list, packs) = cluster.commit_pack_list(3).await;
+    std::fs::remove_file(cluster.directory.path().join(format!("files/{}", pack_list.id))).unwrap();
+    let record = cluster.get_storage().create_orphan_record("a sweep is due");
+    cluster.table.0.transact(Transaction::new([], [record])).await.unwrap();
+    assert_eq!(cluster.list_blockers().await, ["a sweep is due"]);
+    let status = cluster.get_storage().get_status().await.unwrap();
+    assert_eq!(status.unreadable_files[0].file_id, pack_list.id);
+    cluster.assert_readable(&packs).await;
 }

@@ -1,0 +1,15 @@
+# The disk reserve depends on a file's purpose
+
+## Problem
+
+Any file of up to 256 KiB could use the whole reserve, on the assumption that small files are takedowns. Upserts of one 200 kB image
+are small too. They filled a 200 MiB file system, and then the embedded catalog on it could not record a delete or a drop, and the
+node could not restart. Nothing was logged.
+
+## Decision
+
+A lower size limit would only take more upserts to reach the same state. So an upload states its kind: inserts never use the
+reserve, small rewrites half, and metadata three quarters. Metadata has no size limit, because a collection needs a checkpoint before
+it can free anything; a large one used to be refused. No file uses the last quarter.
+
+On the same file system, upsert 897 is now refused with 21.1 MB free. Then 877 deletes, a search, `drop_table` and a restart succeed.

@@ -1,0 +1,41 @@
+# What `gc` must report before an erasure is complete
+
+## Problem
+
+`gc` without blockers is the operator's evidence that erased bytes are gone. It looked only at versions and at marked workers.
+A coordinator that died during an upsert left its copy of a blob on 3 disks while `gc` reported nothing. Reading the code gave the
+other cases.
+
+| Where the bytes were | Now |
+| --- | --- |
+| An open upload | Reported if it was open at the call and still is 3 s later |
+| A fenced upload, before the next round or on an offline disk | The fence writes a pending deletion in its transaction. The round turns it into markers for the silent workers |
+| Files that a paused owner writes after the fence | A record of the fence lasts until the owner drops the upload, or has been offline for an hour, and then becomes a pending deletion |
+| A worker whose address has another disk | Its marker stays until it is drained. The old disk may only be unmounted, or the address reassigned |
+| A former worker beyond the newest 64 | The limit is gone |
+| Noncurrent S3 versions | Deleted, or reported |
+
+Bytes move from an upload to a tombstone or a pending deletion, and from there to a marker. The report reads them in that order.
+
+## Which uploads
+
+Reporting every open upload would never give a clean report under steady writes. Reporting those from before the purge would miss
+a row that was never committed. An upload does not name its table. So a bulk load of another table is a blocker while it runs:
+a false alarm that names its cause, instead of a false assurance.
+
+## S3 versions
+
+`object_store` cannot list or delete versions, but it signs URLs with extra query parameters, so three plain requests suffice.
+
+| Detection of versioning | Result |
+| --- | --- |
+| `GetBucketVersioning` | Rejected: it needs a permission that existing keys lack, so their unversioned buckets would get a blocker |
+| The version ID of the store's identity object | Rejected: it misses versioning that was enabled later |
+| Write and delete an empty object, then look for its delete marker | Chosen. 3 small requests for each batch of tombstones |
+
+My first design deleted every version behind a delete marker during `gc`. If someone has deleted a live file by mistake, that
+destroys its only copy. Versions are therefore deleted only for tombstones and for proved orphans. The controller's store sweep does
+the latter, which also removes the versions that release 0.1.0 left.
+
+The tests run on MinIO, with versioning and with a legal hold. They do not cover a missing permission, suspended versioning, a
+listing of several pages, or Amazon S3 itself. Restoring the removal of a displaced worker's marker fails its test.
