@@ -43,6 +43,18 @@ def convert_objects(values: Sequence[Any]) -> pa.Array:
     return _convert_scalars(values, classes)
 
 
+def convert_ndarray(values: Any) -> pa.Array:
+    """Like `convert_objects`, for a NumPy array of one dimension."""
+    # pyarrow would end a fixed-width string at its first zero byte.
+    if values.dtype.kind in "OSU":
+        return convert_objects(values.tolist())
+    array = pa.array(values)
+    # pyarrow wraps distant days around, and ignores the multiple in a unit such as `10s`.
+    if values.dtype.kind in "mM" and not np.array_equal(array, values, equal_nan=True):
+        raise ValueError(f"{values.dtype} values cannot be stored as {array.type} without loss")
+    return array
+
+
 def transpose_rows(rows: Sequence[Mapping[str, Any] | None]) -> dict[str, list[Any]]:
     """Return the columns of `rows`. A key that only some rows have is null in the others."""
     names = dict.fromkeys(itertools.chain.from_iterable(filter(None, rows)))
@@ -65,6 +77,12 @@ def _convert_lists(values: Sequence[Any], classes: set[type]) -> pa.Array:
 
 
 def _convert_scalars(values: Sequence[Any], classes: set[type]) -> pa.Array:
+    if classes in ({np.datetime64}, {np.timedelta64}):
+        (value_class,) = classes
+        missing = value_class("NaT")
+        if len({value.dtype for value in values if value is not None} - {missing.dtype}) > 1:
+            raise ValueError(f"the {value_class.__name__} values have mixed units")
+        return convert_ndarray(np.array([missing if value is None else value for value in values]))
     if classes == {uuid.UUID}:
         return pa.array([value and value.bytes for value in values], pa.binary(16))
     if classes == {datetime.time} and any(value and value.tzinfo for value in values):

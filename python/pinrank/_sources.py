@@ -9,7 +9,7 @@ from typing import Any, TypeAlias
 import numpy as np
 import pyarrow as pa
 
-from ._inference import convert_objects, transpose_rows
+from ._inference import convert_ndarray, convert_objects, transpose_rows
 from .errors import InvalidArgumentError
 
 ArrowData: TypeAlias = Any
@@ -89,8 +89,7 @@ def convert_sequence(column: Any) -> Any:
         if column.ndim == 2:
             items = convert_sequence(column.reshape(-1))
             return pa.FixedSizeListArray.from_arrays(items, column.shape[1])
-        # pyarrow would end a fixed-width string at its first zero byte.
-        return convert_objects(column.tolist()) if column.dtype.kind in "OSU" else pa.array(column)
+        return convert_ndarray(column)
     if (pandas := sys.modules.get("pandas")) and isinstance(column, pandas.Series | pandas.Index):
         if column.dtype != object:
             return pa.array(column)
