@@ -1,6 +1,69 @@
-# Faults of the etcd rejoin procedure
+# When a restarted etcd member may vote
 
-A starting member removes itself and joins again as a learner (docs/deployment.md).
+## Problem
+
+Release 0.1.0 used shell scripts. A starting member rejoined as a learner if the others had a quorum, and otherwise
+started from its disk, unless the operator passed `--restored-disk`. An audit reverted one member's disk during a
+shifting partition: it saw no quorum, resumed, and elected a lagging member. Three acknowledged deletes were lost
+with one bad disk. From the inside, that start looks exactly like the one after a power loss.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Recognize an old disk locally: boot ID, inode times, a counter | A reverted virtual machine restores all of them |
+| Resume after a timeout | A guess; a partition can last longer |
+| Resume once all hosts answer, and let Raft elect | The lagging and the old member can still outvote the current one |
+| `--force-new-cluster` on the newest log | Until the learners are promoted, every new commit is on one disk |
+| Compare logs while some members keep running | A running candidate may hold a vote that the restarted member has forgotten. Excluding that needs a bound on message delays |
+| **Stop all members, then start exactly a quorum that includes the newest log** | Chosen |
+
+A commit is on a majority of the disks, and only a minority is bad, so one intact disk has it. The newest log of all,
+in Raft's order, then has it too. If exactly a quorum runs, each election needs that log's vote. The other members of
+that quorum may be old or even empty, which replaces the special case of two voters below.
+
+**The cost:** without a quorum, recovery needs an answer from every member's host, where plain Raft needs a majority. That
+is inherent: two answers of three cannot distinguish "the third is dead" from "the third has the only intact copy". The
+operator can supply the missing fact, by starting the host with an empty disk or with `--lost-host`.
+
+Details that the design needed:
+
+- **Two plans must not run at once.** Surveys are not atomic, and disks change between them. Each report has a nonce, a
+  plan names all nonces, every host accepts it, and a host that has decided to start accepts no other.
+- **The reports use etcd's peer port**, which the supervisor holds while etcd is stopped. A fifth port would have failed
+  behind existing firewalls only at the next power loss. Holding the port also proves that etcd is not running.
+- **The supervisor parses the write-ahead log.** etcd's status has no last term, its client port serves nothing before a
+  quorum exists, and a started member may already vote. The membership comes from the snapshot's JSON and the entries
+  after it. This ties `pinrank host` to etcd 3.4 to 3.6, and it refuses other versions.
+- **A failing etcd is not a lost disk.** A full disk fails as a damaged database does. Such a member is only avoided; if
+  it alone has the newest log, the recovery keeps trying it.
+- **One rejoin at a time.** Two overlapping rejoins among five left three voters, and so commits on two disks. Adding the
+  learner first would exclude that, but etcd refuses a second member with the same peer URL. A compare-and-swap on a key
+  now reserves the removal, and the disk is discarded only after the learner has been accepted.
+
+One state still waits for an operator: a learner whose promotion is in the log has entries that no voter has. They may
+have been committed with a lost disk, and a member that believes it is a learner never campaigns.
+
+## Simulation
+
+`host::etcd::tests::simulation` drives the real decision functions on a model of Raft with three and five members. It
+draws partitions, kills, power losses, stale surveys, and old or empty disks for a minority. It requires that no
+acknowledged entry is replaced, that a quorum is always a majority of the hosts, and that all members vote in the end.
+It catches both rules of the scripts within its 200 default seeds; `PINRANK_SEED_COUNT` runs more.
+
+**Wrong first version:** a recovery ignored a silent host that every answering log listed as a learner, by the argument
+that an intact voter would have recorded its promotion. Seed 2065 of 3,000 lost 86 entries. The intact voter had since
+discarded its disk in an ordinary rejoin, so the only log left was an old one. Now every host must answer.
+
+## Other faults of the scripts
+
+| Fault | Now |
+| --- | --- |
+| A peer certificate did not match the source address, and nothing was logged | That check is off, because every certificate of the authority has full control. A TLS handshake in memory checks the host's own certificate at the start. The tests' hosts are 127.0.0.2, whose connections come from 127.0.0.1 |
+| An `ETCD_*` variable stopped etcd after the wipe | Checked first. etcd has no dry run, but it validates its settings before it fails on `--data-dir=/dev/null` |
+| A user without the role root could not compact | The node asks to compact a future revision at its start, which tests the permission and changes nothing |
+
+# Faults of the shell scripts' rejoin procedure
 
 ## A disk is lost while another member rejoins
 

@@ -4,6 +4,7 @@ mod allocator;
 mod cluster;
 mod commands;
 mod demo;
+mod host;
 mod node;
 mod process;
 
@@ -31,6 +32,9 @@ enum Command {
     /// Run a cluster on this machine.
     #[command(subcommand)]
     Cluster(cluster::ClusterCommand),
+    /// Run one machine of a cluster that spans several.
+    #[command(subcommand)]
+    Host(host::HostCommand),
     /// Run one node of a cluster.
     Node(Box<node::NodeCommand>),
     #[command(flatten)]
@@ -46,11 +50,18 @@ fn main() -> ExitCode {
     runtime.expect("the runtime must start").block_on(run_command())
 }
 
+/// Checks the arguments with which `command` would run this program.
+fn check_arguments(command: &std::process::Command) -> Result<(), clap::Error> {
+    let arguments = std::iter::once(command.get_program()).chain(command.get_args());
+    Arguments::try_parse_from(arguments).map(drop)
+}
+
 async fn run_command() -> ExitCode {
     process::raise_file_limit();
     let outcome = match Arguments::parse().command {
         Command::Demo(command) => command.run().await,
         Command::Cluster(command) => command.run().await,
+        Command::Host(command) => command.run().await,
         Command::Node(command) => command.run().await,
         Command::Client(command) => command.run().await,
     };

@@ -2,15 +2,29 @@
 
 use std::time::Duration;
 
-use pinrank_core::Result;
+use pinrank_core::{Error, ErrorCode, Result};
 use tokio::time::sleep;
 
-use crate::Catalog;
+use crate::{Catalog, Revision};
 
 /// A revision stays readable for at least this long after it was current.
 const HISTORY_RETENTION: Duration = Duration::from_secs(60);
 
 impl Catalog {
+    /// Fails if this user may not compact the history, which would then fill the database.
+    pub async fn check_compaction_permission(&self) -> Result<()> {
+        // etcd checks the permission before the revision, so this changes nothing.
+        match self.compact_history(Revision::MAX).await {
+            Err(error) if error.code == ErrorCode::PermissionDenied => {
+                Err(Error::permission_denied(
+                    "the catalog user may not compact etcd's history; grant it the role root",
+                ))
+            }
+            Err(error) if error.code != ErrorCode::InvalidArgument => Err(error),
+            _ => Ok(()),
+        }
+    }
+
     /// Keeps one to two minutes of history. Any number of nodes may call this: one is elected.
     /// Never returns.
     pub async fn run_maintenance(&self) {

@@ -74,7 +74,8 @@ impl fmt::Debug for Credential {
 }
 
 impl CatalogTls {
-    pub(super) fn load_files(&self) -> Result<ClientTlsConfig> {
+    /// Reads the files into the settings of a gRPC channel.
+    pub fn load_files(&self) -> Result<ClientTlsConfig> {
         let authority = Certificate::from_pem(read_pem(&self.ca_path)?);
         let config = ClientTlsConfig::new().ca_certificate(authority);
         match (&self.certificate_path, &self.key_path) {

@@ -58,6 +58,28 @@ async fn authenticates_and_replaces_an_invalid_token() {
 }
 
 #[tokio::test]
+async fn only_a_user_that_may_compact_is_accepted() {
+    let Some(mut cluster) = EtcdCluster::start(1, "http", &[]) else { return };
+    cluster.connect_client().await.check_compaction_permission().await.unwrap();
+    let password = create_credential().password;
+    for command in [
+        &format!("user add root:{password}"),
+        &format!("user add writer:{password}"),
+        "role add writers",
+        "role grant-permission writers readwrite ! ~",
+        "user grant-role writer writers",
+        "auth enable",
+    ] {
+        cluster.run_etcdctl(&Vec::from_iter(command.split(' '))).await;
+    }
+    cluster.config.credential = Some(create_credential());
+    cluster.connect_client().await.check_compaction_permission().await.unwrap();
+    cluster.config.credential = Some(Credential { user: "writer".into(), password });
+    let outcome = cluster.connect_client().await.check_compaction_permission().await;
+    assert_error(outcome, ErrorCode::PermissionDenied, "grant it the role root");
+}
+
+#[tokio::test]
 async fn verifies_certificates_in_both_directions() {
     let directory = tempfile::tempdir().unwrap();
     let write_file = |name, contents: String| {

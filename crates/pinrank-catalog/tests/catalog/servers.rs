@@ -74,7 +74,7 @@ impl EtcdCluster {
         if !is_installed("etcd") || !is_installed("etcdctl") {
             let test = std::thread::current().name().unwrap_or_default().to_owned();
             // Unlike `eprintln!`, this is not captured by the test harness.
-            let _ = writeln!(std::io::stderr(), "skipped {test}: etcd or etcdctl is not on PATH");
+            let _ = writeln!(std::io::stderr(), "SKIPPED: {test}; etcd or etcdctl is not on PATH");
             return None;
         }
         let directory = tempfile::tempdir().unwrap();

@@ -18,8 +18,7 @@ use pinrank_storage::StoreLocation;
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::EnvFilter;
 
-use self::options::LogFormat;
-pub use self::options::NodeOptions;
+pub use self::options::{LogFormat, NodeOptions};
 use crate::process::listen_for_stop_signal;
 
 const START_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -129,7 +128,7 @@ async fn start_node(config: &NodeConfig) -> pinrank_core::Result<Node> {
     }
 }
 
-fn initialize_logging(format: LogFormat) {
+pub fn initialize_logging(format: LogFormat) {
     let filter =
         EnvFilter::builder().with_default_directive(LevelFilter::INFO.into()).from_env_lossy();
     // Reporting a failed log write would panic when the log's disk is full.

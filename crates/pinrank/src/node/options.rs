@@ -94,7 +94,7 @@ pub struct NodeOptions {
 }
 
 #[derive(Clone, Copy, ValueEnum)]
-pub(super) enum LogFormat {
+pub enum LogFormat {
     Text,
     Json,
 }

@@ -1,13 +1,14 @@
-//! A cluster started by the scripts in deploy/, with TLS, real etcd and real MinIO.
+//! A cluster started by `pinrank host`, with TLS, real etcd and real MinIO.
 
 use std::fs::{self, File};
 use std::io::Write;
 use std::net::TcpListener;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU16, Ordering};
 
 use anyhow::{Context, Result, ensure};
+use pinrank_catalog::{Catalog, CatalogConfig, CatalogTls};
 use pinrank_client::{Client, ClientOptions, ClientTls};
 use pinrank_core::TokenId;
 use pinrank_rpc::{Role, Secret};
@@ -19,7 +20,8 @@ use tokio::process::{Child, Command};
 use crate::harness::*;
 use crate::minio::Minio;
 
-const SCRIPT_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy");
+/// Connections to it come from 127.0.0.1, which the hosts' certificates do not name.
+pub const HOST: &str = "127.0.0.2";
 pub const HOST_COUNT: usize = 4;
 const MEMBER_COUNT: usize = 3;
 const PORTS_PER_HOST: u16 = 4;
@@ -44,7 +46,16 @@ impl Deployment {
         member_count: usize,
         minio: Option<&Minio>,
     ) -> Result<Option<Self>> {
-        for program in ["etcd", "etcdctl", "curl", "openssl", "pgrep"] {
+        let Some(mut deployment) = Self::create(member_count, minio).await? else {
+            return Ok(None);
+        };
+        deployment.start_all_hosts(&["--bootstrap"]).await?;
+        Ok(Some(deployment))
+    }
+
+    /// Writes the hosts file and the credentials, and starts nothing.
+    pub async fn create(member_count: usize, minio: Option<&Minio>) -> Result<Option<Self>> {
+        for program in ["etcd", "etcdctl", "pgrep"] {
             if Command::new(program).arg("--help").output().await.is_err() {
                 return report_skipped_test(&format!("{program} is not on PATH")).map(|()| None);
             }
@@ -53,7 +64,7 @@ impl Deployment {
         let ports = Vec::from_iter((0..host_count).map(|_| find_free_ports()));
         let format_host = |(index, port)| {
             format!(
-                "127.0.0.1:{port} coordinator,search,fetch{}\n",
+                "{HOST}:{port} coordinator,search,fetch{}\n",
                 if index < member_count { ",etcd" } else { "" }
             )
         };
@@ -64,52 +75,59 @@ impl Deployment {
         let mut storage = StorageConfig::new(PathBuf::new(), "none".parse()?);
         minio.inspect(|minio| minio.configure_store(&mut storage));
         let hosts = (0..host_count).map(|_| None).collect();
-        let mut deployment = Self { directory, member_count, ports, hosts, storage };
+        let deployment = Self { directory, member_count, ports, hosts, storage };
         run_command(deployment.create_command("create-credentials").args(["hosts", "credentials"]))
             .await?;
-        for index in 0..host_count {
-            deployment.start_host(index, &["--bootstrap"])?;
-        }
-        for index in 0..host_count {
-            deployment.wait_for_host(index).await;
-        }
         Ok(Some(deployment))
     }
 
-    fn create_command(&self, script: &str) -> Command {
-        let binary_directory = Path::new(env!("CARGO_BIN_EXE_pinrank")).parent().unwrap();
-        let path = format!("{}:{}", binary_directory.display(), std::env::var("PATH").unwrap());
-        let mut command = Command::new(Path::new(SCRIPT_DIRECTORY).join(script));
+    pub async fn start_all_hosts(&mut self, options: &[&str]) -> Result<()> {
+        (0..self.hosts.len()).try_for_each(|index| self.start_host(index, options))?;
+        for index in 0..self.hosts.len() {
+            self.wait_for_host(index).await;
+        }
+        Ok(())
+    }
+
+    pub fn create_command(&self, subcommand: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_pinrank"));
         command
+            .args(["host", subcommand])
             .current_dir(&self.directory)
-            .env("PATH", path)
             .envs(self.storage.s3_variables.clone());
         command
     }
 
     fn create_host_command(&self, subcommand: &str) -> Command {
-        let mut command = self.create_command("pinrank-host");
-        command.args([subcommand, "--hosts=hosts", "--credentials=credentials/hosts/127.0.0.1"]);
+        let mut command = self.create_command(subcommand);
+        command.arg("--hosts=hosts");
+        command.arg(format!("--credentials=credentials/hosts/{HOST}"));
         command
+    }
+
+    pub fn get_address(&self, index: usize) -> String {
+        format!("{HOST}:{}", self.ports[index])
     }
 
     pub fn get_data_directory(&self, index: usize) -> PathBuf {
         self.directory.path().join(format!("host-{index}"))
     }
 
-    pub fn start_host(&mut self, index: usize, options: &[&str]) -> Result<()> {
-        let data_directory = self.get_data_directory(index);
-        let log = File::create(data_directory.with_extension("log"))?;
+    pub fn create_start_command(&self, index: usize, options: &[&str]) -> Command {
         let mut command = self.create_host_command("start");
         command
-            .args([
-                format!("--host=127.0.0.1:{}", self.ports[index]),
-                format!("--store={}", self.storage.store),
-            ])
+            .arg(format!("--host={}", self.get_address(index)))
+            .arg(format!("--store={}", self.storage.store))
             .arg("--data-dir")
-            .arg(data_directory)
+            .arg(self.get_data_directory(index))
             .args(options)
             .args(["--", "--search-threads=1"]);
+        command
+    }
+
+    pub fn start_host(&mut self, index: usize, options: &[&str]) -> Result<()> {
+        let log = File::create(self.get_data_directory(index).with_extension("log"))?;
+        let mut command = self.create_start_command(index, options);
         self.hosts[index] =
             Some(command.stdout(log.try_clone()?).stderr(log).process_group(0).spawn()?);
         Ok(())
@@ -164,8 +182,26 @@ impl Deployment {
         let statuses = self.run_etcdctl(&["endpoint", "status"]).await?;
         statuses
             .lines()
-            .position(|line| line.split(", ").nth(4) == Some("true"))
+            .position(|line| line.contains(", true, false, "))
             .context("etcd has no leader")
+    }
+
+    pub fn get_credentials_directory(&self) -> PathBuf {
+        self.directory.path().join("credentials/hosts").join(HOST)
+    }
+
+    pub async fn connect_catalog(&self) -> Result<Catalog> {
+        let endpoints =
+            self.ports[..self.member_count].iter().map(|port| format!("{HOST}:{}", port + 2));
+        let mut config =
+            CatalogConfig::parse_url(&format!("etcd://{}", Vec::from_iter(endpoints).join(",")))?;
+        let directory = self.get_credentials_directory();
+        config.tls = Some(CatalogTls {
+            ca_path: directory.join("ca.pem"),
+            certificate_path: Some(directory.join("host.pem")),
+            key_path: Some(directory.join("host.key")),
+        });
+        Ok(Catalog::connect(config).await?)
     }
 
     pub async fn connect_client(&self) -> Result<Client> {
@@ -197,15 +233,14 @@ pub fn report_skipped_test(cause: &str) -> Result<()> {
     Ok(writeln!(std::io::stderr(), "SKIPPED: a deployment test; {cause}")?)
 }
 
-async fn run_command(command: &mut Command) -> Result<String> {
+pub async fn run_command(command: &mut Command) -> Result<String> {
     let output = command.output().await?;
     ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     Ok(String::from_utf8(output.stdout)?)
 }
 
 fn are_ports_free(first_port: u16) -> bool {
-    (first_port..first_port + PORTS_PER_HOST)
-        .all(|port| TcpListener::bind(("127.0.0.1", port)).is_ok())
+    (first_port..first_port + PORTS_PER_HOST).all(|port| TcpListener::bind((HOST, port)).is_ok())
 }
 
 /// Stays above the ports of `cluster up --port 0` and below the ephemeral range, so that nothing

@@ -1,10 +1,12 @@
 //! Faults of etcd's members and of whole hosts.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Result;
+use futures::StreamExt;
 use pinrank_client::api::PinSnapshot;
 use rustix::process::Signal;
 use tokio::process::Command;
@@ -61,7 +63,7 @@ async fn an_etcd_leader_with_a_slow_disk_transfers_its_leadership() -> Result<()
     let Some(deployment) = Deployment::start(None).await? else { return Ok(()) };
     let recorder = start_recorder(&deployment.connect_client().await?).await?;
     let leader = deployment.find_leader().await?;
-    let process_ids = deployment.list_process_ids(leader, "etcd|bash").await?;
+    let process_ids = deployment.list_process_ids(leader, "etcd|pinrank").await?;
     let transfer =
         wait_until(async || deployment.find_leader().await.is_ok_and(|index| index != leader));
     delay_syncs_during(&process_ids, Duration::from_millis(400), transfer).await?;
@@ -115,32 +117,109 @@ async fn an_etcd_member_with_an_empty_disk_does_not_vote() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_etcd_member_with_an_old_disk_does_not_vote() -> Result<()> {
+    check_member_does_not_vote(restore_directory, &[]).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_etcd_member_with_a_restored_disk_does_not_vote() -> Result<()> {
     check_member_does_not_vote(restore_directory, &["--restored-disk"]).await
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn etcd_recovers_from_a_lost_disk_while_another_member_rejoins() -> Result<()> {
+    check_recovery_during_rejoin(|directory| Ok(fs::remove_dir_all(directory)?)).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn etcd_recovers_from_a_corrupted_log_while_another_member_rejoins() -> Result<()> {
+    check_recovery_during_rejoin(|directory| {
+        let mut paths = list_files(&directory.join("etcd/member/wal"));
+        paths.try_for_each(|path| overwrite_bytes(&path, 200, 16))
+    })
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn etcd_recovers_from_a_corrupted_database_while_another_member_rejoins() -> Result<()> {
+    check_recovery_during_rejoin(|directory| {
+        overwrite_bytes(&directory.join("etcd/member/snap/db"), 0, 16 << 10)
+    })
+    .await
+}
+
+fn overwrite_bytes(path: &Path, offset: u64, length: usize) -> Result<()> {
+    Ok(fs::File::options().write(true).open(path)?.write_all_at(&vec![0xff; length], offset)?)
+}
+
+async fn check_recovery_during_rejoin(damage_disk: fn(&Path) -> Result<()>) -> Result<()> {
     let Some(mut deployment) = Deployment::start(None).await? else { return Ok(()) };
     let recorder = start_recorder(&deployment.connect_client().await?).await?;
     replace_with_learner(&mut deployment, 0).await?;
-    restart_with_empty_disk(&mut deployment, 1).await?;
-    deployment.start_host(0, &[])?;
+    deployment.kill_hosts(&[1]).await?;
+    damage_disk(&deployment.get_data_directory(1))?;
+    for index in [1, 0] {
+        deployment.start_host(index, &[])?;
+    }
     for index in [0, 1] {
         deployment.wait_for_host(index).await;
     }
     check_recorded_history(recorder).await
 }
 
+/// The membership then comes from a snapshot, which etcd takes every 10,000 entries.
 #[tokio::test(flavor = "multi_thread")]
-async fn an_empty_etcd_member_does_not_vote_while_a_promotion_is_unresolved() -> Result<()> {
+async fn etcd_recovers_from_a_power_loss_after_a_snapshot() -> Result<()> {
     let Some(mut deployment) = Deployment::start(None).await? else { return Ok(()) };
-    let learner_id = replace_with_learner(&mut deployment, 0).await?;
-    deployment.run_etcdctl(&["put", "deploy/promoted-member", &learner_id]).await?;
-    restart_with_empty_disk(&mut deployment, 1).await?;
-    deployment.wait_for_log(1, "waiting for a quorum").await;
-    assert!(deployment.run_etcdctl(&["get", "key", "--command-timeout=3s"]).await.is_err());
+    back_up_host(&deployment, 2)?;
+    let catalog = deployment.connect_catalog().await?;
+    let keys = futures::stream::iter(0..11_000).map(|index| format!("test/{index}"));
+    let writes = keys.for_each_concurrent(256, |key| {
+        let catalog = &catalog;
+        async move { wait_until(async || catalog.put(&key, "").await.is_ok()).await }
+    });
+    writes.await;
+    restart_with_empty_disk(&mut deployment, 0).await?;
+    deployment.wait_for_host(0).await;
+    let snapshots = list_files(&deployment.get_data_directory(0).join("etcd/member/snap"));
+    assert!(snapshots.into_iter().any(|path| path.extension().is_some_and(|name| name == "snap")));
+
+    deployment.kill_hosts(&[0, 1, 2, 3]).await?;
+    restore_directory(&deployment.get_data_directory(2))?;
+    deployment.start_all_hosts(&[]).await?;
+    assert_eq!(catalog.list("test/").await?.key_count, 11_000);
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn etcd_recovers_without_a_host_that_the_operator_declares_lost() -> Result<()> {
+    let Some(mut deployment) = Deployment::start(None).await? else { return Ok(()) };
+    let recorder = start_recorder(&deployment.connect_client().await?).await?;
+    deployment.kill_hosts(&[0, 1, 2]).await?;
+    let option = format!("--lost-host={}", deployment.get_address(2));
+    (0..2).try_for_each(|index| deployment.start_host(index, &[&option]))?;
+    check_recorded_history(recorder).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn overlapping_restarts_among_five_etcd_members_leave_four_voters() -> Result<()> {
+    let Some(mut deployment) = Deployment::start_with_members(5, None).await? else {
+        return Ok(());
+    };
+    let recorder = start_recorder(&deployment.connect_client().await?).await?;
+    replace_with_learner(&mut deployment, 0).await?;
+    deployment.kill_hosts(&[1]).await?;
+    deployment.start_host(1, &[])?;
+    deployment.wait_for_log(1, "has rejoined etcd").await;
+    let members = deployment.run_etcdctl(&["member", "list"]).await?;
+    assert_eq!(members.matches(", false").count(), 4);
+    assert!(deployment.get_data_directory(1).join("etcd/member/wal").exists());
+
+    deployment.start_host(0, &[])?;
+    for index in [0, 1] {
+        deployment.wait_for_host(index).await;
+    }
+    check_recorded_history(recorder).await
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -161,16 +240,17 @@ async fn a_member_that_loses_its_log_just_after_bootstrapping_does_not_vote() ->
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_removed_etcd_member_rejoins_although_its_process_does_not_exit() -> Result<()> {
-    let Some(mut deployment) = Deployment::start(None).await? else { return Ok(()) };
-    back_up_host(&deployment, 0)?;
-    replace_with_learner(&mut deployment, 0).await?;
-    restore_directory(&deployment.get_data_directory(0))?;
-
-    (1..3).try_for_each(|index| deployment.send_signal(index, Signal::STOP))?;
-    deployment.start_host(0, &[])?;
-    wait_until(async || deployment.send_etcd_signal(0, Signal::STOP).await.is_ok()).await;
-    (1..3).try_for_each(|index| deployment.send_signal(index, Signal::CONT))?;
-    deployment.wait_for_host(0).await;
+    let Some(deployment) = Deployment::start(None).await? else { return Ok(()) };
+    let statuses = deployment.run_etcdctl(&["endpoint", "status"]).await?;
+    let member_id = statuses.split(", ").nth(1).unwrap();
+    deployment.send_etcd_signal(0, Signal::STOP).await?;
+    wait_until(async || {
+        deployment.run_etcdctl(&["member", "remove", member_id]).await.ok();
+        describe_member(&deployment, member_id).await.is_none()
+    })
+    .await;
+    deployment.wait_for_log(0, "rejoining etcd as a learner").await;
+    wait_until(async || deployment.run_etcdctl(&["endpoint", "health"]).await.is_ok()).await;
     Ok(())
 }
 
@@ -188,8 +268,8 @@ async fn one_of_five_etcd_members_rejoins_while_another_is_down() -> Result<()> 
     check_recorded_history(recorder).await
 }
 
-/// Leaves a host as if it had been killed while it rejoined, and returns the learner's ID.
-async fn replace_with_learner(deployment: &mut Deployment, index: usize) -> Result<String> {
+/// Leaves a host as if it had been killed while it rejoined.
+async fn replace_with_learner(deployment: &mut Deployment, index: usize) -> Result<()> {
     let statuses = deployment.run_etcdctl(&["endpoint", "status"]).await?;
     let old_id = statuses.lines().nth(index).unwrap().split(", ").nth(1).unwrap();
     let old_member = describe_member(deployment, old_id).await.unwrap();
@@ -204,8 +284,7 @@ async fn replace_with_learner(deployment: &mut Deployment, index: usize) -> Resu
     })
     .await;
     // Both voters have learned of the change once they have committed a later entry.
-    deployment.run_etcdctl(&["del", "key"]).await?;
-    Ok(describe_member(deployment, "true").await.unwrap().remove(0))
+    deployment.run_etcdctl(&["del", "key"]).await.map(drop)
 }
 
 /// Returns the ID, state, name, peer URL, client URL and learner flag of the member with `field`.

@@ -1,0 +1,167 @@
+//! The settings of an etcd member: its command line, its environment and its directory.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use itertools::Itertools;
+use tokio::process::Command;
+
+use super::decision::PeerUrl;
+use crate::host::credentials::{Credentials, format_flag};
+use crate::host::hosts::Address;
+
+const QUOTA_BYTES: u64 = 8 << 30;
+/// The releases whose log format [`super::wal`] reads.
+const SUPPORTED_VERSIONS: [&str; 3] = ["3.4.", "3.5.", "3.6."];
+/// These would move the log, replace the flags, or bypass the start decision.
+const REFUSED_VARIABLES: [&str; 8] = [
+    "ETCD_WAL_DIR",
+    "ETCD_CONFIG_FILE",
+    "ETCD_FORCE_NEW_CLUSTER",
+    "ETCD_UNSAFE_NO_FSYNC",
+    "ETCD_DISCOVERY",
+    "ETCD_DISCOVERY_SRV",
+    "ETCD_MAX_LEARNERS",
+    "ETCD_EXPERIMENTAL_MAX_LEARNERS",
+];
+
+pub struct MemberConfig {
+    pub address: Address,
+    pub listen_address: Address,
+    /// All etcd members in the hosts file.
+    pub members: Vec<Address>,
+    pub lost_members: Vec<Address>,
+    pub credentials: Option<Credentials>,
+    pub directory: PathBuf,
+    pub bootstrap_marker: PathBuf,
+    pub is_bootstrap: bool,
+    pub is_disk_restored: bool,
+}
+
+/// What etcd does if it finds no log.
+pub enum InitialCluster {
+    New,
+    /// It takes its ID from a running member, whose membership must have these URLs.
+    Existing(Vec<PeerUrl>),
+}
+
+impl MemberConfig {
+    pub fn format_peer_url(&self, address: &Address) -> PeerUrl {
+        address.format_peer_url(self.credentials.is_some())
+    }
+
+    /// Returns the directory that etcd creates, and that holds all of its data.
+    pub fn get_member_directory(&self) -> PathBuf {
+        self.directory.join("member")
+    }
+
+    pub fn create_command(&self, initial_cluster: &InitialCluster) -> Command {
+        let peer_url = self.format_peer_url(&self.address);
+        let (state, urls) = match initial_cluster {
+            InitialCluster::Existing(urls) => ("existing", urls.clone()),
+            InitialCluster::New => {
+                ("new", self.members.iter().map(|member| self.format_peer_url(member)).collect())
+            }
+        };
+        let mut named_urls = urls.iter().enumerate().map(|(index, url)| {
+            let address = self.members.iter().find(|member| self.format_peer_url(member) == *url);
+            format!("{}={url}", address.map_or(index.to_string(), Address::to_string))
+        });
+        let has_tls = self.credentials.is_some();
+        let mut command = Command::new("etcd");
+        command.arg(format_flag("--data-dir", &self.directory)).args([
+            format!("--name={}", self.address),
+            format!("--initial-cluster={}", named_urls.join(",")),
+            format!("--initial-cluster-state={state}"),
+            format!("--listen-client-urls={}", self.listen_address.format_client_url(has_tls)),
+            format!("--advertise-client-urls={}", self.address.format_client_url(has_tls)),
+            format!("--listen-peer-urls={}", self.format_peer_url(&self.listen_address)),
+            format!("--initial-advertise-peer-urls={peer_url}"),
+            format!("--quota-backend-bytes={QUOTA_BYTES}"),
+        ]);
+        command.args(["--snapshot-count=10000", "--pre-vote", "--enable-grpc-gateway=false"]);
+        // The check refuses a new learner while any voter is down, although a learner has no vote.
+        command.args(["--logger=zap", "--strict-reconfig-check=false"]);
+        if let Some(credentials) = &self.credentials {
+            for prefix in ["--", "--peer-"] {
+                let names = ["trusted-ca-file", "cert-file", "key-file"];
+                command.arg(format!("{prefix}client-cert-auth"));
+                command.args(credentials.format_flags(prefix, names));
+            }
+            // The source address of a connection differs from the host's name behind NAT or with
+            // several interfaces. Every certificate of the authority has full control anyway.
+            command.arg("--experimental-peer-skip-client-san-verification");
+        }
+        // At level warn, etcd logs a line for every hedged read that a node cancels.
+        if std::env::var_os("ETCD_LOG_LEVEL").is_none() {
+            command.env("ETCD_LOG_LEVEL", "error");
+        }
+        command
+    }
+
+    /// Refuses settings with which etcd would fail only after its data has been discarded.
+    pub async fn validate(&self) -> Result<()> {
+        let output = Command::new("etcd").arg("--version").output().await;
+        let output = output.context("cannot run etcd, which must be on PATH")?.stdout;
+        let output = String::from_utf8_lossy(&output);
+        let version = output.split_whitespace().nth(2).unwrap_or_default();
+        ensure!(
+            SUPPORTED_VERSIONS.iter().any(|prefix| version.starts_with(prefix)),
+            "etcd version '{version}' is not supported; install 3.5 or 3.6"
+        );
+        self.validate_environment().await?;
+
+        let directory = self.directory.display();
+        let is_usable = self.directory.is_dir() || self.directory.symlink_metadata().is_err();
+        ensure!(is_usable, "the etcd directory {directory} is a file or a dangling symbolic link");
+        for path in ["member", "member/wal", "member/snap"].map(|name| self.directory.join(name)) {
+            let is_link = path.is_symlink();
+            ensure!(!is_link, "{} is a symbolic link; use --etcd-dir instead", path.display());
+        }
+        Ok(())
+    }
+
+    async fn validate_environment(&self) -> Result<()> {
+        let mut command = self.create_command(&InitialCluster::New);
+        let flag_variables = command.as_std().get_args().map(|argument| {
+            let argument = argument.to_string_lossy();
+            let flag = argument.split('=').next().unwrap_or_default().trim_start_matches('-');
+            format!("ETCD_{}", flag.to_uppercase().replace('-', "_"))
+        });
+        for name in flag_variables.chain(REFUSED_VARIABLES.map(str::to_owned)) {
+            if std::env::var_os(&name).is_some_and(|value| !value.is_empty()) {
+                let hint = if name.ends_with("_DIR") { ", and use --etcd-dir" } else { "" };
+                bail!("{name} conflicts with the etcd settings of `pinrank host`; unset it{hint}");
+            }
+        }
+        // etcd has no dry run. It checks its settings first, and then stops at this directory.
+        let output = command.arg("--data-dir=/dev/null").output().await?.stderr;
+        let output = String::from_utf8_lossy(&output);
+        match output.lines().find(|line| line.contains("failed to verify flags")) {
+            Some(line) => bail!("etcd refuses its flags or an ETCD_* variable: {line}"),
+            None => Ok(()),
+        }
+    }
+
+    /// Deletes the member's data, atomically. `directory` may be a symbolic link or a mount point.
+    pub fn discard_data(&self) -> io::Result<()> {
+        let discarded_directory = self.directory.join("discarded");
+        ignore_missing_file(fs::remove_dir_all(&discarded_directory))?;
+        ignore_missing_file(fs::rename(self.get_member_directory(), &discarded_directory))?;
+        File::open(&self.directory)?.sync_all()?;
+        ignore_missing_file(fs::remove_dir_all(&discarded_directory))
+    }
+
+    /// The marker lets an empty member vote, so its removal is durable before the first vote.
+    pub fn consume_bootstrap_marker(&self) -> io::Result<()> {
+        ignore_missing_file(fs::remove_file(&self.bootstrap_marker).and_then(|()| {
+            File::open(self.bootstrap_marker.parent().unwrap_or(Path::new(".")))?.sync_all()
+        }))
+    }
+}
+
+fn ignore_missing_file(result: io::Result<()>) -> io::Result<()> {
+    result.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}

@@ -1,0 +1,129 @@
+//! Watches a running member: promotes it, stops it for a recovery, and times its disk.
+
+use std::convert::Infallible;
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use anyhow::Result;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use pinrank_catalog::{Compare, Operation, Transaction};
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
+
+use super::decision::is_recovery_needed;
+use super::{LocalMember, POLL_INTERVAL, RESERVATION_KEY, parse_member_id};
+
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// A disk is slow if two synchronous writes take longer than this.
+const DISK_PROBE_TIMEOUT: Duration = Duration::from_millis(400);
+/// Limits the transfers when every member's disk is slow.
+const LEADERSHIP_TRANSFER_INTERVAL: Duration = Duration::from_secs(30);
+
+impl LocalMember {
+    /// Returns the cause once the member must stop.
+    pub(super) async fn monitor_membership(&self, member_id: Option<u64>) -> &'static str {
+        loop {
+            let has_voted = self.has_voted.load(Ordering::Relaxed);
+            sleep(if has_voted { CHECK_INTERVAL } else { POLL_INTERVAL }).await;
+            if self.local_client.check_quorum().await.is_ok() {
+                if !has_voted && self.release_reservation(member_id).await.is_ok() {
+                    self.has_voted.store(true, Ordering::Relaxed);
+                    tracing::info!("etcd member {} is a voter", self.config.address);
+                }
+            } else if let Some(cause) = self.check_membership(member_id).await {
+                return cause;
+            }
+        }
+    }
+
+    /// Handles a member that answers no linearizable read, and returns a cause to stop it.
+    async fn check_membership(&self, member_id: Option<u64>) -> Option<&'static str> {
+        let Some(client) = self.find_quorum().await else {
+            let (members, survey) = tokio::join!(
+                self.peer_port.list_members(&self.peer_url),
+                self.peer_port.collect_reports(self.list_other_urls())
+            );
+            if !survey.failures.is_empty() {
+                self.log_progress(format!("etcd has no quorum: {}", survey.failures.join("; ")));
+            }
+            return is_recovery_needed(&members.ok()?, &survey.reports)
+                .then_some("too few voters are running for a quorum");
+        };
+        let members = client.list_members().await.ok()?;
+        let local_member = members.iter().find(|member| {
+            member.peer_url == self.peer_url && member_id.is_none_or(|id| id == member.id)
+        });
+        // etcd does not always exit when it has been removed.
+        let Some(member) = local_member else { return Some("the quorum does not list it") };
+        if member.is_learner
+            && let Err(error) = client.promote_learner(member.id).await
+        {
+            self.log_progress(format!("cannot promote the etcd learner yet: {error:#}"));
+        }
+        None
+    }
+
+    /// A recovery can resume a member that had reserved its removal, which blocks other rejoins.
+    async fn release_reservation(&self, member_id: Option<u64>) -> Result<()> {
+        let catalog = self.local_client.connect_catalog().await?;
+        let reservation = catalog.get(RESERVATION_KEY).await?;
+        if let Some(entry) = reservation.filter(|entry| parse_member_id(&entry.value) == member_id)
+        {
+            let compare = Compare::mod_revision(RESERVATION_KEY, entry.mod_revision);
+            catalog
+                .transact(Transaction::new([compare], [Operation::delete(RESERVATION_KEY)]))
+                .await?;
+        }
+        Ok(())
+    }
+
+    /// Every request waits for the leader's disk, and etcd keeps a leader that sends heartbeats.
+    pub(super) async fn monitor_disk_latency(&self) -> Infallible {
+        loop {
+            sleep(CHECK_INTERVAL).await;
+            let path = self.config.directory.join("disk-probe");
+            let mut probe = spawn_blocking(move || probe_disk(&path));
+            if timeout(DISK_PROBE_TIMEOUT, &mut probe).await.is_ok() {
+                continue;
+            }
+            if let Some(successor_id) = self.find_successor().await {
+                match self.local_client.transfer_leadership(successor_id).await {
+                    Ok(()) => {
+                        let directory = self.config.directory.display();
+                        tracing::warn!(
+                            "transferred the etcd leadership, because {directory} is slow"
+                        );
+                        sleep(LEADERSHIP_TRANSFER_INTERVAL).await;
+                    }
+                    Err(error) => tracing::warn!("cannot transfer the etcd leadership: {error:#}"),
+                }
+            }
+            let _ = probe.await;
+        }
+    }
+
+    /// Returns the most current other voter, if this member is the leader. It asks only the
+    /// others, because the local member's reply may wait for the slow disk.
+    async fn find_successor(&self) -> Option<u64> {
+        let requests = FuturesUnordered::from_iter(
+            self.other_clients.iter().map(|client| client.get_status()),
+        );
+        let statuses = requests.filter_map(async |status| status.ok());
+        let statuses: Vec<_> = statuses.take_until(sleep(DISK_PROBE_TIMEOUT)).collect().await;
+        let voters = statuses.iter().filter(|status| !status.is_learner);
+        let successor = voters.max_by_key(|status| status.commit_index)?;
+        let is_other_leader =
+            statuses.iter().any(|status| status.header.member_id == successor.leader_id);
+        (!is_other_leader).then_some(successor.header.member_id)
+    }
+}
+
+fn probe_disk(path: &Path) -> io::Result<()> {
+    let file = File::options().write(true).create(true).truncate(false).open(path)?;
+    (0..2).try_for_each(|_| file.write_all_at(&[0; 512], 0).and_then(|()| file.sync_data()))
+}

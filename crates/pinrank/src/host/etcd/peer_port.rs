@@ -1,0 +1,132 @@
+//! HTTP on the peer port, where a host serves its [`Report`] while its etcd member is stopped.
+//!
+//! Holding that port also proves that the member is not running.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::io;
+use std::time::Duration;
+
+use anyhow::Result;
+use futures::future::join_all;
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper::{Request, Response, StatusCode};
+use hyper_util::rt::TokioIo;
+use serde::de::DeserializeOwned;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpListener;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+
+use super::decision::{Member, PeerUrl, Report};
+use super::wal::MemberJson;
+use crate::host::hosts::Address;
+use crate::host::tls::MutualTls;
+
+const REPORT_PATH: &str = "/pinrank/v1/report";
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+pub struct PeerPort {
+    client: reqwest::Client,
+    acceptor: Option<TlsAcceptor>,
+}
+
+/// The answers of the other hosts.
+#[derive(Default)]
+pub struct Survey {
+    pub reports: BTreeMap<PeerUrl, Report>,
+    /// Says for each other host why it has no report.
+    pub failures: Vec<String>,
+}
+
+impl PeerPort {
+    pub fn new(tls: Option<MutualTls>) -> Result<Self> {
+        let builder = reqwest::Client::builder()
+            .no_proxy()
+            .http1_only()
+            .pool_max_idle_per_host(0)
+            .timeout(REQUEST_TIMEOUT);
+        let (builder, acceptor) = match tls {
+            Some(tls) => (builder.use_preconfigured_tls(tls.client), Some(tls.acceptor)),
+            None => (builder.tls_certs_only([]), None),
+        };
+        Ok(Self { client: builder.build()?, acceptor })
+    }
+
+    pub async fn bind(listen_address: &Address) -> io::Result<TcpListener> {
+        TcpListener::bind(format!("{}:{}", listen_address.host, listen_address.get_peer_port()))
+            .await
+    }
+
+    /// Serves the current value of `report` until the future is dropped.
+    pub async fn serve_report(
+        &self,
+        listener: &TcpListener,
+        report: watch::Receiver<Report>,
+    ) -> Infallible {
+        let mut connections = JoinSet::new();
+        loop {
+            while connections.try_join_next().is_some() {}
+            let Ok((stream, _)) = listener.accept().await else {
+                sleep(ACCEPT_RETRY_DELAY).await;
+                continue;
+            };
+            let (acceptor, report) = (self.acceptor.clone(), report.clone());
+            connections.spawn(timeout(REQUEST_TIMEOUT, async move {
+                match acceptor {
+                    Some(acceptor) => answer_request(acceptor.accept(stream).await?, report).await,
+                    None => answer_request(stream, report).await,
+                }
+            }));
+        }
+    }
+
+    pub async fn collect_reports(&self, urls: impl Iterator<Item = &PeerUrl>) -> Survey {
+        let requests = urls.map(async |url| (url, self.get_json(url, REPORT_PATH).await));
+        let mut survey = Survey::default();
+        for (url, result) in join_all(requests).await {
+            match result {
+                Ok(report) => drop(survey.reports.insert(url.clone(), report)),
+                Err(error) if error.downcast_ref().is_some_and(reqwest::Error::is_status) => {
+                    survey.failures.push(format!("{url}: etcd is running"));
+                }
+                Err(error) => survey.failures.push(format!("{url}: {}", error.root_cause())),
+            }
+        }
+        survey
+    }
+
+    /// Returns the membership that the running member at `url` has applied. It needs no quorum.
+    pub async fn list_members(&self, url: &str) -> Result<Vec<Member>> {
+        let members: Vec<MemberJson> = self.get_json(url, "/members").await?;
+        Ok(members.iter().map(|member| member.to_member(member.id)).collect())
+    }
+
+    async fn get_json<T: DeserializeOwned>(&self, url: &str, path: &str) -> Result<T> {
+        let response = self.client.get(format!("{url}{path}")).send().await?.error_for_status()?;
+        Ok(serde_json::from_slice(&response.bytes().await?)?)
+    }
+}
+
+async fn answer_request(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    report: watch::Receiver<Report>,
+) -> Result<()> {
+    let service = service_fn(|request: Request<_>| {
+        // Other members keep sending Raft messages to this port. They retry after this status.
+        let mut response = Response::new(String::new());
+        *response.status_mut() = StatusCode::SERVICE_UNAVAILABLE;
+        std::future::ready(match request.uri().path() {
+            REPORT_PATH => serde_json::to_string(&*report.borrow()).map(Response::new),
+            _ => Ok(response),
+        })
+    });
+    Ok(http1::Builder::new()
+        .keep_alive(false)
+        .serve_connection(TokioIo::new(stream), service)
+        .await?)
+}

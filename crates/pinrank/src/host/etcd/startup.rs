@@ -1,0 +1,217 @@
+//! Carries out the start decision while the member is stopped.
+
+use std::io::ErrorKind;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use itertools::Itertools;
+use pinrank_catalog::{Compare, Operation, Transaction};
+use tokio::sync::watch;
+use tokio::task::block_in_place;
+use tokio::time::{sleep, timeout};
+
+use super::client::EtcdClient;
+use super::config::InitialCluster;
+use super::decision::{
+    LogSummary, Member, Observation, RecoveryPlan, RejoinStep, Report, StartDecision,
+    decide_rejoin, decide_start,
+};
+use super::peer_port::PeerPort;
+use super::{LocalMember, POLL_INTERVAL, RESERVATION_KEY, parse_member_id, wal};
+
+/// How long a host keeps serving its report for the other members of an accepted plan.
+const PLAN_ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long an emptied member waits until the resumed members have opened their databases.
+const RESUME_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// How to start etcd.
+pub(super) struct Launch {
+    pub initial_cluster: InitialCluster,
+    /// `None` in a new cluster, where etcd chooses the ID.
+    pub member_id: Option<u64>,
+}
+
+/// The start that the other members have allowed.
+enum Permission {
+    Bootstrap,
+    /// This membership includes the new learner.
+    Learner(Vec<Member>),
+    Recovery(RecoveryPlan),
+}
+
+impl LocalMember {
+    /// Waits until the member may start, and prepares its directory.
+    pub(super) async fn wait_for_start(
+        &self,
+        is_bootstrap: bool,
+        is_suspect: bool,
+    ) -> Result<Launch> {
+        let listener = PeerPort::bind(&self.config.listen_address).await;
+        let listener = listener.with_context(|| format!("cannot listen for {}", self.peer_url))?;
+        let log = self.read_log()?;
+        let member_id = log.as_ref().map(|log| log.member_id);
+        // Hosts of a new cluster are about to start, so no running member should stop for them.
+        let is_starting = is_bootstrap && log.is_none();
+        let report =
+            Report { nonce: rand::random(), log, is_suspect, is_starting, accepted_plan: None };
+        let report = watch::Sender::new(report);
+        let permission = tokio::select! {
+            permission = self.wait_for_permission(&report, is_bootstrap) => permission,
+            never = self.peer_port.serve_report(&listener, report.subscribe()) => match never {},
+        };
+        drop(listener);
+
+        let members = match permission {
+            Permission::Bootstrap => {
+                tracing::info!("starting a member of a new etcd cluster");
+                return Ok(Launch { initial_cluster: InitialCluster::New, member_id: None });
+            }
+            Permission::Learner(members) => members,
+            Permission::Recovery(plan) if plan.resumed_members.contains(&self.peer_url) => {
+                tracing::info!(
+                    "recovering etcd from the log in {}",
+                    self.config.directory.display()
+                );
+                let initial_cluster = InitialCluster::Existing(self.host_urls.clone());
+                return Ok(Launch { initial_cluster, member_id });
+            }
+            Permission::Recovery(plan) => {
+                tracing::info!("recovering etcd with an empty log");
+                let members = timeout(RESUME_TIMEOUT, self.wait_for_resumed_members(&plan)).await;
+                members.context("the other members of the recovery did not start")??
+            }
+        };
+        block_in_place(|| self.config.discard_data()).context("cannot discard the etcd data")?;
+        let local_member = members.iter().find(|member| member.peer_url == self.peer_url);
+        let member_id = local_member.map(|member| member.id);
+        let urls = members.into_iter().map(|member| member.peer_url).collect();
+        Ok(Launch { initial_cluster: InitialCluster::Existing(urls), member_id })
+    }
+
+    /// Returns `None` for an empty or damaged disk. A disk that cannot be read may be intact.
+    fn read_log(&self) -> Result<Option<LogSummary>> {
+        let directory = self.config.get_member_directory();
+        match block_in_place(|| wal::read_log(&directory)) {
+            Err(error) if error.kind() == ErrorKind::InvalidData => {
+                tracing::warn!("ignoring the etcd log: {error}");
+                Ok(None)
+            }
+            log => log.with_context(|| format!("cannot read {}", directory.display())),
+        }
+    }
+
+    async fn wait_for_permission(
+        &self,
+        report: &watch::Sender<Report>,
+        is_bootstrap: bool,
+    ) -> Permission {
+        loop {
+            let (quorum_client, mut survey) = tokio::join!(
+                self.find_quorum(),
+                self.peer_port.collect_reports(self.list_other_urls())
+            );
+            survey.reports.insert(self.peer_url.clone(), report.borrow().clone());
+            let decision = decide_start(Observation {
+                local_url: &self.peer_url,
+                host_urls: &self.host_urls,
+                lost_urls: &self.lost_urls,
+                is_bootstrap,
+                has_quorum: quorum_client.is_some(),
+                reports: &survey.reports,
+            });
+            if decision != StartDecision::Bootstrap {
+                report.send_modify(|report| report.is_starting = false);
+            }
+            match decision {
+                StartDecision::Bootstrap => return Permission::Bootstrap,
+                StartDecision::Rejoin => {
+                    match self.register_learner(quorum_client.expect("a rejoin has a quorum")).await
+                    {
+                        Ok(Some(members)) => return Permission::Learner(members),
+                        Ok(None) => {}
+                        Err(error) => {
+                            self.log_progress(format!("cannot rejoin etcd yet: {error:#}"))
+                        }
+                    }
+                }
+                StartDecision::Accept(plan) => {
+                    let urls = plan.list_members().join(" and ");
+                    self.log_progress(format!("waiting for a quorum, which {urls} will restore"));
+                    report.send_modify(|report| report.accepted_plan = Some(plan));
+                }
+                StartDecision::Recover(plan) => {
+                    report.send_modify(|report| report.is_starting = true);
+                    let _ = timeout(PLAN_ANNOUNCEMENT_TIMEOUT, self.announce_plan(&plan)).await;
+                    return Permission::Recovery(plan);
+                }
+                StartDecision::Wait(blocker) => {
+                    let causes =
+                        std::iter::once(blocker.to_string()).chain(survey.failures).join("; ");
+                    self.log_progress(format!("waiting for a quorum of etcd: {causes}"));
+                }
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Replaces this host's member with a learner, and returns the new membership. Returns `None`
+    /// if it is another host's turn.
+    async fn register_learner(&self, client: &EtcdClient) -> Result<Option<Vec<Member>>> {
+        let catalog = client.connect_catalog().await?;
+        loop {
+            let reservation = catalog.get(RESERVATION_KEY).await?;
+            let reserved_id = reservation.as_ref().and_then(|entry| parse_member_id(&entry.value));
+            let members = client.list_members().await?;
+            match decide_rejoin(&self.peer_url, &self.host_urls, &members, reserved_id) {
+                RejoinStep::Reserve(id) => {
+                    let revision = reservation.map_or(0, |entry| entry.mod_revision);
+                    let compare = Compare::mod_revision(RESERVATION_KEY, revision);
+                    let put = Operation::put(RESERVATION_KEY, format!("{id:x}"));
+                    catalog.transact(Transaction::new([compare], [put])).await?;
+                }
+                RejoinStep::Remove(id) => client.remove_member(id).await?,
+                RejoinStep::AddLearner => {
+                    self.log_progress("rejoining etcd as a learner".to_owned());
+                    return client.add_learner(&self.peer_url).await.map(Some);
+                }
+                RejoinStep::WaitFor(url) => {
+                    self.log_progress(format!("waiting until {url} has rejoined etcd"));
+                    return Ok(None);
+                }
+            }
+        }
+    }
+
+    /// Waits until the plan's other members have seen this host's report, which etcd will replace.
+    async fn announce_plan(&self, plan: &RecoveryPlan) {
+        loop {
+            let urls =
+                self.list_other_urls().filter(|url| plan.list_members().contains(&url.as_str()));
+            let reports = self.peer_port.collect_reports(urls).await.reports;
+            let is_undecided = |report: &Report| {
+                !report.is_starting && report.accepted_plan.as_ref() == Some(plan)
+            };
+            if !reports.values().any(is_undecided) {
+                return;
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Returns the membership that etcd will compare with its flags: that of the first URL.
+    async fn wait_for_resumed_members(&self, plan: &RecoveryPlan) -> Result<Vec<Member>> {
+        let url = plan.resumed_members.iter().min().expect("a plan resumes a member");
+        loop {
+            if let Ok(members) = self.peer_port.list_members(url).await {
+                let expected_id = plan.emptied_members[&self.peer_url];
+                if members.iter().any(|member| member.id == expected_id) {
+                    return Ok(members);
+                }
+            }
+            let reports = self.peer_port.collect_reports(std::iter::once(url)).await.reports;
+            let has_restarted = reports.values().any(|report| report.nonce != plan.nonces[url]);
+            anyhow::ensure!(!has_restarted, "{url} stopped during the recovery");
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+}

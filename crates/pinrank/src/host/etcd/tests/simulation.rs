@@ -1,0 +1,310 @@
+//! Drives the start decision on a model of Raft, under seeded partitions, restarts and bad disks.
+
+use std::collections::BTreeMap;
+
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use super::raft::{Disk, Raft};
+use crate::host::etcd::decision::*;
+
+const SEED_COUNT: u64 = 200;
+/// These found faults in earlier designs.
+const REGRESSION_SEEDS: [u64; 1] = [2065];
+const FAULT_STEP_COUNT: usize = 3000;
+const RECOVERY_STEP_COUNT: usize = 20_000;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Rule {
+    Current,
+    /// Release 0.1.0: a member that sees no quorum starts from its disk.
+    ResumeWithoutQuorum,
+    /// Release 0.1.0: a member that sees a quorum removes itself at once.
+    RemoveWithoutReservation,
+}
+
+#[derive(Debug, PartialEq)]
+enum Failure {
+    LostEntry,
+    TooFewVoters,
+    NoRecovery,
+}
+
+#[derive(Default)]
+struct Host {
+    /// Set while the supervisor runs and its member does not.
+    report: Option<Report>,
+    /// The reports that it has collected, each at another time.
+    survey: BTreeMap<PeerUrl, Report>,
+    backups: Vec<Disk>,
+    /// Set from a disk fault until the member holds every acknowledged entry again.
+    has_bad_disk: bool,
+}
+
+struct Simulation {
+    rule: Rule,
+    raft: Raft,
+    hosts: Vec<Host>,
+    urls: Vec<PeerUrl>,
+    random: StdRng,
+    is_operator_needed: bool,
+}
+
+impl Simulation {
+    fn run(rule: Rule, host_count: usize, seed: u64) -> Result<(), Failure> {
+        let mut simulation = Self {
+            rule,
+            raft: Raft::bootstrap(host_count),
+            hosts: (0..host_count).map(|_| Host::default()).collect(),
+            urls: (0..host_count).map(|index| index.to_string()).collect(),
+            random: StdRng::seed_from_u64(seed),
+            is_operator_needed: false,
+        };
+        let fault_probability = [0.01, 0.03, 0.1][seed as usize % 3];
+        for _ in 0..FAULT_STEP_COUNT {
+            if simulation.random.random_bool(fault_probability) {
+                simulation.inject_fault();
+            }
+            simulation.run_step()?;
+        }
+        simulation.raft.sides.fill(0);
+        simulation.is_operator_needed = false;
+        for _ in 0..RECOVERY_STEP_COUNT {
+            simulation.run_step()?;
+            if simulation.is_healthy() {
+                return Ok(());
+            }
+        }
+        if simulation.is_operator_needed { Ok(()) } else { Err(Failure::NoRecovery) }
+    }
+
+    fn is_healthy(&self) -> bool {
+        self.raft.replicas.iter().all(|replica| replica.is_running)
+            && self.find_leader(0).is_some_and(|leader| {
+                let disk = self.raft.get_disk(leader);
+                (0..self.hosts.len())
+                    .all(|index| disk.is_voter(self.raft.get_disk(index).member_id))
+            })
+    }
+
+    fn draw_host(&mut self) -> usize {
+        self.random.random_range(0..self.hosts.len())
+    }
+
+    fn kill_host(&mut self, index: usize) {
+        self.raft.stop_replica(index);
+        self.hosts[index].report = None;
+    }
+
+    fn inject_fault(&mut self) {
+        let (index, host_count) = (self.draw_host(), self.hosts.len());
+        let bad_disk_count = self.hosts.iter().filter(|host| host.has_bad_disk).count();
+        match self.random.random_range(0..12) {
+            0..3 => self.raft.sides.fill_with(|| self.random.random_bool(0.35).into()),
+            3..5 => self.raft.sides.fill(0),
+            5 => self.kill_host(index),
+            6 => (0..host_count).for_each(|index| self.kill_host(index)),
+            7 | 8 => self.hosts[index].backups.extend(self.raft.replicas[index].disk.clone()),
+            kind if bad_disk_count < host_count / 2 => {
+                self.kill_host(index);
+                // An empty disk and a corrupted one both have no log.
+                let backup = self.hosts[index].backups.choose(&mut self.random);
+                self.raft.replicas[index].disk = backup.filter(|_| kind != 9).cloned();
+                self.hosts[index].has_bad_disk = true;
+            }
+            _ => {}
+        }
+    }
+
+    fn run_step(&mut self) -> Result<(), Failure> {
+        let (index, peer) = (self.draw_host(), self.draw_host());
+        let is_leader = self.raft.replicas[index].match_counts.is_some();
+        match (self.raft.replicas[index].is_running, self.random.random_range(0..10)) {
+            (false, _) => self.run_stopped_host(index),
+            (true, 0) => self.raft.run_election(index),
+            (true, 1 | 2) => self.monitor_member(index),
+            (true, 3) if is_leader => self.raft.append_entry(index, |_| {}),
+            (true, _) => self.raft.replicate_log(index, peer),
+        }
+        let last_entry = self.raft.committed_entries.last().unwrap();
+        let entry_count = self.raft.committed_entries.len();
+        if self.raft.replicas[index].is_running && self.find_leader(index).is_some() {
+            let disk = self.raft.get_disk(index);
+            let is_current = disk.entries.get(entry_count - 1) == Some(last_entry)
+                && list_voters(&last_entry.members).any(|voter| voter.id == disk.member_id);
+            self.hosts[index].has_bad_disk &= !is_current;
+        }
+        if self.raft.has_lost_entry {
+            return Err(Failure::LostEntry);
+        }
+        if get_quorum_size(&last_entry.members) <= self.hosts.len() / 2 {
+            return Err(Failure::TooFewVoters);
+        }
+        Ok(())
+    }
+
+    fn find_leader(&self, index: usize) -> Option<usize> {
+        let sides = &self.raft.sides;
+        (0..sides.len()).find(|&peer| sides[peer] == sides[index] && self.raft.has_quorum(peer))
+    }
+
+    fn fetch_report(&self, index: usize, peer: usize) -> Option<(PeerUrl, Report)> {
+        let report = self.hosts[peer].report.clone();
+        let report = report.filter(|_| self.raft.sides[peer] == self.raft.sides[index])?;
+        Some((self.urls[peer].clone(), report))
+    }
+
+    fn monitor_member(&mut self, index: usize) {
+        let disk = self.raft.get_disk(index);
+        let id = disk.member_id;
+        let Some(leader) = self.find_leader(index) else {
+            let reports = (0..self.hosts.len()).filter_map(|peer| self.fetch_report(index, peer));
+            if self.rule != Rule::ResumeWithoutQuorum
+                && is_recovery_needed(disk.get_members(), &reports.collect())
+            {
+                self.raft.stop_replica(index);
+            }
+            return;
+        };
+        let has_entries = !disk.entries.is_empty();
+        match self.raft.get_disk(leader).get_members().iter().find(|member| member.id == id) {
+            None => self.raft.stop_replica(index),
+            Some(member) if member.is_learner && has_entries => {
+                self.raft.append_entry(leader, |entry| {
+                    entry
+                        .members
+                        .iter_mut()
+                        .for_each(|member| member.is_learner &= member.id != id);
+                })
+            }
+            Some(_) => self.raft.append_entry(leader, |entry| {
+                entry.reserved_id.take_if(|reserved_id| *reserved_id == id);
+            }),
+        }
+    }
+
+    fn run_stopped_host(&mut self, index: usize) {
+        let Some(report) = self.hosts[index].report.clone() else {
+            if self.random.random_bool(0.3) {
+                let log = self.raft.replicas[index].disk.as_ref().map(Disk::summarize);
+                let report = Report { nonce: self.random.random(), log, ..Report::default() };
+                self.hosts[index].report = Some(report);
+                self.hosts[index].survey.clear();
+            }
+            return;
+        };
+        if let Some(plan) = report.accepted_plan.as_ref().filter(|_| report.is_starting) {
+            return self.follow_plan(index, plan);
+        }
+        // A survey is not atomic: some of its answers are older than others.
+        for peer in 0..self.hosts.len() {
+            if peer == index || self.random.random_bool(0.7) {
+                let report = self.fetch_report(index, peer);
+                self.hosts[index].survey.remove(&self.urls[peer]);
+                self.hosts[index].survey.extend(report);
+            }
+        }
+        let leader = self.find_leader(index);
+        if self.rule == Rule::ResumeWithoutQuorum && leader.is_none() && report.log.is_some() {
+            return self.start_member(index, None);
+        }
+        let decision = decide_start(Observation {
+            local_url: &self.urls[index],
+            host_urls: &self.urls,
+            lost_urls: &[],
+            is_bootstrap: false,
+            has_quorum: leader.is_some(),
+            reports: &self.hosts[index].survey,
+        });
+        let report = self.hosts[index].report.as_mut().unwrap();
+        match decision {
+            StartDecision::Bootstrap => unreachable!("no host has the flag"),
+            StartDecision::Rejoin => self.rejoin_cluster(index, leader.unwrap()),
+            StartDecision::Accept(plan) => report.accepted_plan = Some(plan),
+            StartDecision::Recover(_) => report.is_starting = true,
+            StartDecision::Wait(blocker) => {
+                self.is_operator_needed = matches!(blocker, Blocker::UnresolvedPromotion(_));
+            }
+        }
+    }
+
+    fn follow_plan(&mut self, index: usize, plan: &RecoveryPlan) {
+        let peers = plan.list_members().map(|url| url.parse().unwrap());
+        let is_announcing = peers
+            .filter_map(|peer| self.fetch_report(index, peer))
+            .any(|(_, report)| !report.is_starting && report.accepted_plan.as_ref() == Some(plan));
+        // The announcement can time out.
+        if !is_announcing || self.random.random_bool(0.05) {
+            self.start_member(index, plan.emptied_members.get(&self.urls[index]).copied());
+        }
+    }
+
+    /// Starts from the disk, or with an empty log as the member `empty_id`.
+    fn start_member(&mut self, index: usize, empty_id: Option<u64>) {
+        if let Some(member_id) = empty_id {
+            self.raft.replicas[index].disk = Some(Disk { member_id, ..Disk::default() });
+        }
+        self.raft.replicas[index].is_running = true;
+        self.hosts[index].report = None;
+    }
+
+    fn rejoin_cluster(&mut self, index: usize, leader: usize) {
+        let (url, disk) = (self.urls[index].clone(), self.raft.get_disk(leader));
+        let state = disk.entries[disk.commit_count - 1].clone();
+        let local_member = state.members.iter().find(|member| member.peer_url == url);
+        // A learner's ID is the nonce of the report under which the host asked for it.
+        let learner_id = self.hosts[index].report.as_ref().unwrap().nonce;
+        let step = match local_member {
+            Some(member) if member.id == learner_id => {
+                return self.start_member(index, Some(learner_id));
+            }
+            Some(member) if self.rule == Rule::RemoveWithoutReservation => {
+                RejoinStep::Remove(member.id)
+            }
+            _ => decide_rejoin(&url, &self.urls, &state.members, state.reserved_id),
+        };
+        self.raft.append_entry(leader, |entry| match step {
+            RejoinStep::Reserve(id) if entry.reserved_id == state.reserved_id => {
+                entry.reserved_id = Some(id);
+            }
+            RejoinStep::Remove(id) => entry.members.retain(|member| member.id != id),
+            RejoinStep::AddLearner if entry.members.iter().all(|member| !member.is_learner) => {
+                entry.members.push(Member { id: learner_id, peer_url: url, is_learner: true });
+            }
+            _ => {}
+        });
+    }
+}
+
+fn list_failures(rule: Rule, host_count: usize) -> impl Iterator<Item = (u64, Failure)> {
+    let seed_count =
+        std::env::var("PINRANK_SEED_COUNT").map_or(SEED_COUNT, |text| text.parse().unwrap());
+    (0..seed_count)
+        .chain(REGRESSION_SEEDS)
+        .filter_map(move |seed| Some((seed, Simulation::run(rule, host_count, seed).err()?)))
+}
+
+#[test]
+fn three_members_lose_no_entry_and_recover() {
+    assert_eq!(Vec::from_iter(list_failures(Rule::Current, 3)), []);
+}
+
+#[test]
+fn five_members_lose_no_entry_and_recover() {
+    assert_eq!(Vec::from_iter(list_failures(Rule::Current, 5)), []);
+}
+
+#[test]
+fn the_simulation_catches_the_rules_of_the_first_release() {
+    for (rule, host_count, expected) in [
+        (Rule::ResumeWithoutQuorum, 3, Failure::LostEntry),
+        (Rule::ResumeWithoutQuorum, 5, Failure::LostEntry),
+        (Rule::RemoveWithoutReservation, 5, Failure::TooFewVoters),
+    ] {
+        assert!(
+            list_failures(rule, host_count).any(|(_, failure)| failure == expected),
+            "{expected:?}"
+        );
+    }
+}
