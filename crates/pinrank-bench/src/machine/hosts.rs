@@ -1,4 +1,4 @@
-//! The machines of a run: a hosts file of `pinrank-host` that also has client roles.
+//! The machines of a run: a hosts file of `pinrank host` that also has client roles.
 
 use std::path::Path;
 
@@ -119,7 +119,7 @@ impl Hosts {
         self.get_local_host().has_any_role(roles).then_some(Shard { index, count })
     }
 
-    /// Returns the file for `pinrank-host`, which has only the servers.
+    /// Returns the file for `pinrank host`, which has only the servers.
     pub fn format_server_file(&self) -> String {
         let format_line = |host: &Host| {
             let server_roles = host.roles.iter().filter(|role| !Role::CLIENT_ROLES.contains(role));

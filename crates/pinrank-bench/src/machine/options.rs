@@ -28,7 +28,7 @@ use crate::{DatasetOptions, LoadOptions, RunOptions};
     })
 )]
 pub struct MachineOptions {
-    /// Lines of HOST[:PORT] ROLE[,ROLE...] [NODE_OPTION...]. The roles are those of pinrank-host,
+    /// Lines of HOST[:PORT] ROLE[,ROLE...] [NODE_OPTION...]. The roles are those of pinrank host,
     /// and editor, batch and writer. The first machine collects the results
     #[arg(long, value_name = "FILE")]
     pub(super) hosts: PathBuf,
@@ -46,9 +46,6 @@ pub struct MachineOptions {
     pub(super) temp_dir: PathBuf,
     #[command(flatten)]
     pub(super) binary: BinaryOption,
-    /// The script that starts the servers; it needs etcd, etcdctl and curl on PATH
-    #[arg(long, value_name = "FILE", default_value = "deploy/pinrank-host")]
-    pub(super) host_script: PathBuf,
     /// How long to wait for a route to every machine, and then for the cluster to start
     #[arg(long, value_name = "SECONDS", default_value = "180", value_parser = parse_seconds)]
     pub(super) start_timeout: Duration,

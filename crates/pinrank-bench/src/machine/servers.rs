@@ -38,21 +38,12 @@ impl<'a> Servers<'a> {
             .with_context(|| format!("cannot use --temp-dir {}", options.temp_dir.display()))?;
         let (host, hosts_path) = (hosts.get_local_host(), directory.path().join("hosts"));
         std::fs::write(&hosts_path, hosts.format_server_file())?;
-        // The script finds pinrank on PATH.
-        std::os::unix::fs::symlink(
-            std::path::absolute(options.binary.get_path()?)?,
-            directory.path().join("pinrank"),
-        )?;
-        let inherited_path = std::env::var_os("PATH").unwrap_or_default();
-        let search_path = std::env::join_paths(
-            [directory.path().to_owned()].into_iter().chain(std::env::split_paths(&inherited_path)),
-        )?;
         let start_service = |name: &str, roles: &[Role]| -> Result<_> {
             if !host.has_any_role(roles) {
                 return Ok(None);
             }
             let mut command: Vec<OsString> = vec![
-                options.host_script.clone().into(),
+                options.binary.get_path()?.into(),
                 "--insecure".into(),
                 format!("--only={name}").into(),
                 format!("--host={}", host.get_address(Port::Node)).into(),
@@ -67,11 +58,7 @@ impl<'a> Servers<'a> {
             command.extend(
                 ["--".into()].into_iter().chain(options.node_options.iter().map(Into::into)),
             );
-            let service = Service::new(
-                command,
-                search_path.clone(),
-                options.output_dir.join(format!("{name}.log")),
-            );
+            let service = Service::new(command, options.output_dir.join(format!("{name}.log")));
             service.start(&["--bootstrap"]).map(|()| Some(service))
         };
         Ok(Self {

@@ -18,10 +18,8 @@ const THROTTLE_PERIOD: Duration = Duration::from_millis(10);
 
 /// A process group, which is killed when this is dropped.
 pub struct Service {
-    /// The script and the options of its `start` command.
+    /// The pinrank binary and the options of `host start`.
     command: Vec<OsString>,
-    /// The value of PATH.
-    search_path: OsString,
     log_path: PathBuf,
     state: Arc<Mutex<State>>,
 }
@@ -43,20 +41,19 @@ impl State {
 }
 
 impl Service {
-    pub fn new(command: Vec<OsString>, search_path: OsString, log_path: PathBuf) -> Self {
+    pub fn new(command: Vec<OsString>, log_path: PathBuf) -> Self {
         let state = Arc::default();
         let weak_state = Arc::downgrade(&state);
         std::thread::spawn(move || throttle_processes(&weak_state));
-        Self { command, search_path, log_path, state }
+        Self { command, log_path, state }
     }
 
     pub fn start(&self, extra_arguments: &[&str]) -> Result<()> {
         let log = File::options().create(true).append(true).open(&self.log_path)?;
         let child = Command::new(&self.command[0])
-            .arg("start")
+            .args(["host", "start"])
             .args(extra_arguments)
             .args(&self.command[1..])
-            .env("PATH", &self.search_path)
             .stdin(Stdio::null())
             .stdout(log.try_clone()?)
             .stderr(log)
