@@ -2,11 +2,13 @@
 
 import datetime
 import json
+import subprocess
 from decimal import Decimal
 
 import pyarrow as pa
 import pytest
 
+from support.cluster import BINARY_PATH
 from support.commands import Importer, create_rows
 
 UTC = datetime.timezone.utc
@@ -53,6 +55,8 @@ def test_inferred_type_holds_every_value(importer, extension, values, expected):
     ("values", "expected_message"),
     [
         (["9007199254740993", "0.5"], "cannot hold 9007199254740993"),
+        (["9007199254740993.0"], "cannot hold 9007199254740993.0"),
+        (['"31 Jan 2024"'], "'31 Jan 2024' is not in ISO 8601"),
         (["1e999"], "cannot hold 1e999"),
         (["1" * 39], "cannot hold 111"),
         (['"2027-01-08T23:00:00-08:00"', '"2027-01-09 18:00:00"'], "has a time zone"),
@@ -127,3 +131,26 @@ def test_csv_is_decoded_with_the_types_of_the_table(importer, delimiter):
 def test_ambiguous_rows_are_refused(importer, name, text, expected_message):
     importer.write_text(name, text)
     importer.assert_refused(expected_message)
+
+
+def test_json_output_is_imported_unchanged(importer):
+    rows = create_rows(
+        [1, 2],
+        ratio=pa.array([float("-inf"), 0.1], pa.float32()),
+        count=pa.array([2**64 - 1, None], pa.uint64()),
+        fee=pa.array([Decimal("1" * 50 + ".5"), None], pa.decimal256(60, 1)),
+        duration=pa.array([2**62 + 1, -1], pa.duration("ns")),
+        instant=pa.array([2**40, -(2**40)], pa.timestamp("s", "Europe/Paris")),
+        time=pa.array([1, None], pa.time64("ns")),
+        digests=[[b"\xff", None], []],
+        by_name=pa.array([[("a", 2**60 + 1)], None], pa.map_(pa.string(), pa.int64())),
+        by_number=pa.array([[(1, "a")], []], pa.map_(pa.int32(), pa.string())),
+    )
+    table = importer.client.create_table(importer.table_name, rows, vector_column="embedding")
+    expected = table.scan(columns=["*"]).to_arrow().sort_by("id")
+    command = [BINARY_PATH, "scan", importer.table_name, "--columns=*", "--json"]
+    importer.write_text(
+        "rows.jsonl", subprocess.check_output(command, env=importer.environment, text=True)
+    )
+    table.delete([1, 2])
+    assert importer.import_rows().equals(expected)

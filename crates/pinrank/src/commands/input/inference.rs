@@ -102,15 +102,23 @@ impl ValueStatistics {
     }
 
     pub(super) fn add_json(&mut self, text: &str, depth: usize) -> Result<()> {
+        self.add_unchecked_json(text, depth)?;
+        self.find_json_type().map(drop)
+    }
+
+    /// Does not check that the value has the same JSON type as earlier ones.
+    fn add_unchecked_json(&mut self, text: &str, depth: usize) -> Result<()> {
         ensure!(depth < MAX_DEPTH, "the value is nested more than {MAX_DEPTH} levels deep");
         match text.as_bytes()[0] {
             b'n' => {}
             b't' | b'f' => self.add_kind(Kind::Boolean, text),
             b'"' => self.add_string(&serde_json::from_str::<String>(text)?),
             b'[' => {
+                let items = self.items.get_or_insert_default();
                 for item in serde_json::from_str::<Vec<&RawValue>>(text)? {
-                    self.items.get_or_insert_default().add_json(item.get(), depth + 1)?;
+                    items.add_unchecked_json(item.get(), depth + 1)?;
                 }
+                items.find_json_type()?;
                 self.add_kind(Kind::List, text);
             }
             b'{' => {
@@ -123,7 +131,7 @@ impl ValueStatistics {
             }
             _ => self.add_number(text),
         }
-        self.find_json_type().map(drop)
+        Ok(())
     }
 
     /// Adds a CSV cell or a partition value. A number with leading zeros, such as 007, is a string.
@@ -303,7 +311,7 @@ fn classify_time(text: &str) -> Kind {
         || !(time.is_empty()
             || time.starts_with(|first: char| first.is_ascii_digit()) && time.contains(':'))
     {
-        return Kind::NotTemporal;
+        return if is_date_with_month_name(text) { Kind::OtherDate } else { Kind::NotTemporal };
     }
     if !text.is_ascii() || string_to_datetime(&chrono::Utc, &add_seconds(text)).is_err() {
         return Kind::OtherDate;
@@ -313,6 +321,19 @@ fn classify_time(text: &str) -> Kind {
         _ if time.bytes().all(|byte| matches!(byte, b'0'..=b'9' | b':' | b'.')) => Kind::LocalTime,
         _ => Kind::ZonedTime,
     }
+}
+
+/// Recognizes dates such as 31 Jan 2024 and January 31, 2024 12:00.
+fn is_date_with_month_name(text: &str) -> bool {
+    let words =
+        text.split([' ', ',', '-', '.', '/']).filter(|word| !word.is_empty()).take(4).collect_vec();
+    let [first, second, year, rest @ ..] = &words[..] else { return false };
+    let is_day_and_month = |day: &str, month: &str| {
+        day.parse::<u8>().is_ok() && month.parse::<chrono::Month>().is_ok()
+    };
+    year.parse::<u16>().is_ok()
+        && rest.iter().all(|time| time.contains(':'))
+        && (is_day_and_month(first, second) || is_day_and_month(second, first))
 }
 
 /// Completes a timestamp such as 2024-01-31T12:00Z, which Arrow does not parse.

@@ -4,14 +4,14 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
-use arrow::array::{ArrayRef, AsArray, RecordBatch};
+use arrow::array::{ArrayRef, AsArray, RecordBatch, new_empty_array};
 use arrow::compute::concat;
 use arrow::datatypes::{DataType, FieldRef, Float16Type, Int64Type, SchemaRef};
 use arrow::error::ArrowError;
 use arrow::json::ReaderBuilder;
 use arrow::json::reader::{ArrayDecoder, DecoderContext, DecoderFactory, Tape, TapeElement};
 use itertools::Itertools;
-use pinrank_core::convert_value;
+use pinrank_core::{convert_value, parse_exact_json};
 use serde_json::Value;
 
 use super::inference::add_seconds;
@@ -54,8 +54,8 @@ pub(super) fn decode_objects<'a>(
 pub(super) fn is_float_representable(text: &str, data_type: &DataType) -> bool {
     type Half = <Float16Type as arrow::datatypes::ArrowPrimitiveType>::Native;
     // Most vector components take this path.
-    if text.bytes().take(4).any(|byte| byte == b'.')
-        && !text.bytes().any(|byte| byte | 0x20 == b'e')
+    if let [_, b'.', fraction @ ..] | [_, _, b'.', fraction @ ..] = text.as_bytes()
+        && fraction.iter().all(u8::is_ascii_digit)
     {
         return true;
     }
@@ -66,6 +66,7 @@ pub(super) fn is_float_representable(text: &str, data_type: &DataType) -> bool {
         _ => value,
     };
     let digits = text.trim_start_matches(['-', '+']);
+    let digits = digits.trim_end_matches('0').strip_suffix('.').unwrap_or(digits);
     if digits.bytes().all(|byte| byte.is_ascii_digit()) {
         return value.abs() <= 2048.0
             || format!("{:.0}", rounded.abs()) == digits.trim_start_matches('0');
@@ -85,6 +86,9 @@ impl DecoderFactory for ExactDecoderFactory {
         is_nullable: bool,
     ) -> Result<Option<Box<dyn ArrayDecoder>>, ArrowError> {
         let data_type = field.data_type().clone();
+        if let DataType::Map(..) = data_type {
+            return Ok(Some(Box::new(MapDecoder { data_type })));
+        }
         if data_type.is_nested()
             || matches!(data_type, DataType::Boolean | DataType::Utf8 | DataType::LargeUtf8)
         {
@@ -116,9 +120,10 @@ impl ArrayDecoder for ExactDecoder {
         if positions.iter().all(is_builtin_exact) {
             return self.builtin_decoder.decode(tape, positions);
         }
-        let arrays: Vec<_> =
-            positions.iter().map(|&position| self.decode_value(tape, position)).try_collect()?;
-        concat(&arrays.iter().map(AsRef::as_ref).collect_vec())
+        concat_values(
+            positions.iter().map(|&position| self.decode_value(tape, position)),
+            &self.data_type,
+        )
     }
 }
 
@@ -146,4 +151,56 @@ impl ExactDecoder {
         let value = value.ok_or_else(|| tape.error(position, &self.data_type.to_string()))?;
         convert_value(&value, &self.data_type).map_err(|error| ArrowError::JsonError(error.message))
     }
+}
+
+/// Also decodes lists of `[key, value]` pairs, the JSON form of maps whose keys are not strings.
+struct MapDecoder {
+    data_type: DataType,
+}
+
+impl ArrayDecoder for MapDecoder {
+    fn decode(&mut self, tape: &Tape<'_>, positions: &[u32]) -> Result<ArrayRef, ArrowError> {
+        let decode_map = |&position: &u32| {
+            let value = parse_exact_json("a map", &format_json(tape, position)?);
+            value
+                .and_then(|value| convert_value(&value, &self.data_type))
+                .map_err(|error| ArrowError::JsonError(error.message))
+        };
+        concat_values(positions.iter().map(decode_map), &self.data_type)
+    }
+}
+
+/// Returns the JSON text of the value at `position`, with the original digits of its numbers.
+fn format_json(tape: &Tape<'_>, position: u32) -> Result<String, ArrowError> {
+    let format_children = |end| {
+        let (mut children, mut child) = (Vec::new(), position + 1);
+        while child < end {
+            children.push(format_json(tape, child)?);
+            child = tape.next(child, "a value")?;
+        }
+        Ok::<_, ArrowError>(children)
+    };
+    Ok(match tape.get(position) {
+        TapeElement::StartList(end) => format!("[{}]", format_children(end)?.join(",")),
+        TapeElement::StartObject(end) => {
+            format!(
+                "{{{}}}",
+                format_children(end)?.chunks(2).map(|member| member.join(":")).join(",")
+            )
+        }
+        TapeElement::String(index) => Value::from(tape.get_string(index)).to_string(),
+        TapeElement::Number(index) => tape.get_string(index).to_owned(),
+        TapeElement::True => "true".to_owned(),
+        TapeElement::False => "false".to_owned(),
+        TapeElement::Null => "null".to_owned(),
+        _ => return Err(tape.error(position, "a value")),
+    })
+}
+
+fn concat_values(
+    values: impl Iterator<Item = Result<ArrayRef, ArrowError>>,
+    data_type: &DataType,
+) -> Result<ArrayRef, ArrowError> {
+    let arrays: Vec<_> = values.chain([Ok(new_empty_array(data_type))]).try_collect()?;
+    concat(&arrays.iter().map(AsRef::as_ref).collect_vec())
 }
