@@ -59,13 +59,24 @@ impl RowMask {
 
     /// Returns this mask without `positions`.
     pub(crate) fn clear_positions(&self, positions: impl IntoIterator<Item = u32>) -> Self {
+        self.assign_positions(positions.into_iter().map(|position| (position, false)))
+    }
+
+    /// Returns whether the row at `position`, which must be in the segment, is selected.
+    pub fn contains(&self, position: u32) -> bool {
+        is_bit_set(&self.words, position as usize)
+    }
+
+    /// Returns this mask with each position of `bits` selected or not. Only a position in the
+    /// segment may be selected.
+    pub fn assign_positions(&self, bits: impl IntoIterator<Item = (u32, bool)>) -> Self {
         let (mut words, mut row_count) = (self.words.clone(), self.row_count);
         let copied_words = Arc::make_mut(&mut words);
-        for position in positions {
+        for (position, is_selected) in bits {
             if let Some(word) = copied_words.get_mut(position as usize / TILE_ROWS) {
                 let bit = 1 << (position as usize % TILE_ROWS);
-                row_count -= usize::from(*word & bit != 0);
-                *word &= !bit;
+                row_count = row_count + usize::from(is_selected) - usize::from(*word & bit != 0);
+                *word = if is_selected { *word | bit } else { *word & !bit };
             }
         }
         Self { words, row_count, reordered: Mutex::default() }

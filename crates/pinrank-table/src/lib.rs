@@ -1,5 +1,6 @@
 //! Versioned tables: formats, snapshots, commits, leases, compaction and garbage collection.
 
+mod bars;
 mod commit;
 mod compaction;
 mod fingerprint;
@@ -9,6 +10,7 @@ mod keys;
 mod lease;
 mod log;
 mod metrics;
+mod patch;
 mod retention;
 mod segment;
 mod shared_read;
@@ -17,11 +19,13 @@ mod tables;
 #[cfg(test)]
 mod tests;
 
+pub use bars::{Bar, BarChange, BarEdit, Bars, LoadedBars};
 pub use commit::{LocalRowSource, Preloader, RowAddress, RowSource, TableWriter, WriterContext};
 use ingest::{PACK_HEADER_BYTES, TARGET_PACK_BYTES, fingerprint_rows, stage_rows, write_packs};
 pub use lease::{MAX_LEASE_TTL, MIN_LEASE_TTL, Pin, SnapshotSelector};
 use log::compare_head;
-pub use log::{LogEntry, PreparedAppend};
+pub use log::{LogEntry, PatchEdit, PayloadFormat, PreparedAppend};
+pub use patch::{Patch, PatchFiles, PatchList, PatchValues, WeakPatchList, gather_patched_rows};
 use segment::{MAX_SEGMENT_BYTES, MAX_SEGMENT_ROWS, decode_handles, encode_handles};
 pub use segment::{PackUsage, Segment, SegmentRef, gather_rows, read_pack_list, write_segment};
 pub use snapshot::{HeadSnapshots, SegmentEntry, Snapshot, VersionSummary};

@@ -9,13 +9,14 @@ use pinrank_storage::Storage;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
-use crate::Snapshot;
+use crate::bars::BarFileCache;
 use crate::gc::{Collectors, LiveFileCache};
 use crate::keys::{HEAD_PREFIX, TableKeys, format_head_key, parse_key_suffix};
 use crate::lease::{LeaseCache, RangeLeases};
 use crate::log::{TableLog, TableState};
 use crate::shared_read::SharedReader;
 use crate::snapshot::OpenTables;
+use crate::{PatchFiles, Snapshot};
 
 /// How long a node keeps the watch and the range lease of a table that it does not use.
 pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -35,6 +36,8 @@ pub(crate) struct TablesInner {
     storage: Storage,
     clock: ClusterClock,
     shutdown: CancellationToken,
+    patch_files: PatchFiles,
+    pub bar_files: BarFileCache,
     pub reader: SharedReader,
     pub open_tables: OpenTables,
     pub range_leases: RangeLeases,
@@ -54,6 +57,8 @@ impl Tables {
     pub fn new(catalog: Catalog, storage: Storage, clock: ClusterClock) -> Self {
         let inner = TablesInner {
             reader: SharedReader::new(catalog.clone()),
+            patch_files: PatchFiles::new(storage.clone()),
+            bar_files: BarFileCache::new(),
             catalog,
             storage,
             clock,
@@ -75,6 +80,11 @@ impl Tables {
     /// Returns the file storage.
     pub fn storage(&self) -> &Storage {
         &self.inner.storage
+    }
+
+    /// Returns the reader of patch values.
+    pub fn patch_files(&self) -> &PatchFiles {
+        &self.inner.patch_files
     }
 
     /// Returns the cluster clock.

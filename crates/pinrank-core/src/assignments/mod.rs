@@ -33,6 +33,11 @@ impl Assignments {
         Ok(Self { values })
     }
 
+    /// Returns the index of each assigned column, and its value as one row in stored form.
+    pub fn values(&self) -> &[(usize, ArrayRef)] {
+        &self.values
+    }
+
     /// Returns `batch` (all columns, stored form) with the assigned columns replaced.
     pub fn apply(&self, batch: &RecordBatch) -> Result<RecordBatch> {
         let indices = UInt32Array::from_value(0, batch.num_rows());

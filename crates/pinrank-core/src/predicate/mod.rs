@@ -21,15 +21,21 @@ use crate::{Result, TableSchema};
 #[derive(Clone, Debug)]
 pub struct Predicate {
     expression: Arc<Expression>,
+    columns: Arc<[usize]>,
 }
 
 impl Predicate {
     /// Parses `text` and checks it against `schema`. Every error in `text` is reported here, as
     /// `INVALID_ARGUMENT`, and none depends on the rows.
     pub fn parse(text: &str, schema: &TableSchema) -> Result<Self> {
-        let expression =
+        let (expression, columns) =
             parser::parse_predicate(text, schema).map_err(|error| error.with_context("where"))?;
-        Ok(Self { expression: Arc::new(expression) })
+        Ok(Self { expression: Arc::new(expression), columns: columns.into_iter().collect() })
+    }
+
+    /// Returns the indexes of the columns that the predicate reads, ascending.
+    pub fn columns(&self) -> &[usize] {
+        &self.columns
     }
 
     /// Returns the rows of `batch` (stored form) for which the predicate is true. `batch` has the

@@ -3,6 +3,8 @@
 //! `AND` and `OR` chains are flat lists, so only parentheses and `NOT` use the stack, and their
 //! depth is limited (journal/predicates.md).
 
+use std::collections::BTreeSet;
+
 use sqlparser::dialect::GenericDialect;
 use sqlparser::keywords::Keyword;
 use sqlparser::parser::Parser;
@@ -23,7 +25,11 @@ const MAX_NESTING_DEPTH: usize = 64;
 /// Each condition costs one pass over a column.
 const MAX_CONDITION_COUNT: usize = 10_000;
 
-pub(super) fn parse_predicate(text: &str, schema: &TableSchema) -> Result<Expression> {
+/// Returns the expression, and the indexes of the columns that it names.
+pub(super) fn parse_predicate(
+    text: &str,
+    schema: &TableSchema,
+) -> Result<(Expression, BTreeSet<usize>)> {
     if text.len() > MAX_PREDICATE_BYTES {
         return Err(Error::invalid_argument(format!(
             "{} bytes exceed the limit of {MAX_PREDICATE_BYTES}",
@@ -32,10 +38,11 @@ pub(super) fn parse_predicate(text: &str, schema: &TableSchema) -> Result<Expres
     }
     let tokens =
         Parser::new(&GenericDialect).try_with_sql(text).map_err(Error::invalid_argument)?;
-    let mut parser = PredicateParser { tokens, schema, depth: 0, condition_count: 0 };
+    let mut parser =
+        PredicateParser { tokens, schema, depth: 0, condition_count: 0, columns: BTreeSet::new() };
     let operand = parser.parse_disjunction()?;
     parser.expect_token(&Token::EOF, "AND, OR or the end of the predicate")?;
-    operand.into_condition()
+    Ok((operand.into_condition()?, parser.columns))
 }
 
 struct PredicateParser<'a> {
@@ -43,6 +50,7 @@ struct PredicateParser<'a> {
     schema: &'a TableSchema,
     depth: usize,
     condition_count: usize,
+    columns: BTreeSet<usize>,
 }
 
 impl PredicateParser<'_> {
@@ -210,6 +218,7 @@ impl PredicateParser<'_> {
 
     fn parse_column(&mut self, name: &Word) -> Result<Column> {
         let mut column = Column::resolve_name(self.schema, name)?;
+        self.columns.insert(column.path[0]);
         while self.tokens.consume_token(&Token::Period) {
             let token = self.tokens.next_token();
             let Token::Word(name) = &token.token else {

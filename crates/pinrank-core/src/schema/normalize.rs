@@ -1,5 +1,8 @@
 //! The validation of written rows.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
 use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use arrow::datatypes::{Int64Type, Schema};
 
@@ -16,20 +19,39 @@ impl TableSchema {
         batch: &RecordBatch,
         first_row_index: usize,
     ) -> Result<RecordBatch> {
-        let source_indexes = self.match_columns(batch.schema_ref())?;
-        if batch.num_rows() == 0 {
-            return Ok(RecordBatch::new_empty(self.arrow_schema.clone()));
+        let rows = self.normalize_columns(batch, first_row_index)?;
+        if let Some(field) = self
+            .arrow_schema
+            .fields()
+            .iter()
+            .find(|field| rows.column_by_name(field.name()).is_none())
+        {
+            return Err(Error::invalid_argument(format!("column '{}' is missing", field.name())));
         }
-        let columns = source_indexes.into_iter().enumerate().map(|(index, source_index)| {
+        Ok(rows)
+    }
+
+    /// Like [`Self::normalize_batch`], for a batch with the ID column and any others. The result has
+    /// those columns, in the table's order.
+    pub fn normalize_columns(
+        &self,
+        batch: &RecordBatch,
+        first_row_index: usize,
+    ) -> Result<RecordBatch> {
+        let source_indexes = self.match_columns(batch.schema_ref())?;
+        let schema =
+            Arc::new(self.arrow_schema.project(&Vec::from_iter(source_indexes.keys().copied()))?);
+        if batch.num_rows() == 0 {
+            return Ok(RecordBatch::new_empty(schema));
+        }
+        let columns = source_indexes.into_iter().map(|(index, source_index)| {
             self.normalize_column(index, batch.column(source_index))
                 .map_err(|error| self.locate_error(error, index, first_row_index))
         });
-        let columns = columns.collect::<Result<Vec<_>>>()?;
-        self.sort_unique_ids(
-            columns[self.id_column].as_primitive::<Int64Type>().values(),
-            first_row_index,
-        )?;
-        Ok(RecordBatch::try_new(self.arrow_schema.clone(), columns)?)
+        let rows = RecordBatch::try_new(schema, columns.collect::<Result<_>>()?)?;
+        let ids = &rows[self.arrow_schema.field(self.id_column).name()];
+        self.sort_unique_ids(ids.as_primitive::<Int64Type>().values(), first_row_index)?;
+        Ok(rows)
     }
 
     /// Sorts the `ids` of consecutive rows from `first_row_index`, and refuses a repeated one.
@@ -45,24 +67,20 @@ impl TableSchema {
         Err(self.locate_error(ValueError::at_row(rows[1], reason), self.id_column, first_row_index))
     }
 
-    /// Returns the index in `source` of each column of the table.
-    fn match_columns(&self, source: &Schema) -> Result<Vec<usize>> {
+    /// Maps the index in the table of each column of `source` to its index in `source`.
+    fn match_columns(&self, source: &Schema) -> Result<BTreeMap<usize, usize>> {
         validate_names(source.fields())?;
-        let mut source_indexes = vec![None; self.arrow_schema.fields().len()];
-        for (source_index, field) in source.fields().iter().enumerate() {
-            source_indexes[self.find_column(field.name())?] = Some(source_index);
+        let indexes = source
+            .fields()
+            .iter()
+            .zip(0..)
+            .map(|(field, source_index)| Ok((self.find_column(field.name())?, source_index)));
+        let indexes = indexes.collect::<Result<BTreeMap<_, _>>>()?;
+        if !indexes.contains_key(&self.id_column) {
+            let name = self.arrow_schema.field(self.id_column).name();
+            return Err(Error::invalid_argument(format!("column '{name}' is missing")));
         }
-        let columns = source_indexes.into_iter().zip(self.arrow_schema.fields());
-        columns
-            .map(|(source_index, field)| {
-                source_index.ok_or_else(|| {
-                    Error::invalid_argument(format!(
-                        "column '{}' is missing: a write replaces whole rows",
-                        field.name()
-                    ))
-                })
-            })
-            .collect()
+        Ok(indexes)
     }
 
     /// Converts `array` to the user-facing type of column `index`.

@@ -77,7 +77,7 @@ impl LoadTracker {
     pub async fn preload_on_node(
         &self,
         node: &Arc<Member>,
-        request: &PreloadRequest,
+        request: &impl pinrank_rpc::Request<Response = ()>,
     ) -> Result<()> {
         let health = &self.health;
         let suspicion = async {

@@ -1,16 +1,16 @@
 //! Has search nodes load the segments of a version before it is published.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use futures::future::join_all;
-use pinrank_core::{Result, TableId, TableSchema};
-use pinrank_table::{Preloader, SegmentRef};
+use pinrank_core::{FileId, FileRef, Result, TableId, TableSchema};
+use pinrank_table::{Preloader, SegmentRef, Snapshot};
 
 use super::SearchCluster;
 use crate::search::placement::Placement;
-use crate::search::protocol::{EncodedSchema, PreloadRequest};
+use crate::search::protocol::{EncodedSchema, PreloadPatchFiles, PreloadRequest};
 
 #[async_trait]
 impl Preloader for SearchCluster {
@@ -24,6 +24,24 @@ impl Preloader for SearchCluster {
         if let Err(error) = self.notify_new_owners(table_id, schema, retained, added).await {
             tracing::debug!(%table_id, %error, "preloading failed; queries will load on demand");
         }
+    }
+
+    async fn preload_patch_files(&self, snapshot: &Snapshot, files: &[(FileId, FileRef)]) {
+        let Some(placement) = self.state.routes.get_newest_placement(snapshot.id.table_id) else {
+            return;
+        };
+        let mut files_by_node: HashMap<_, HashSet<_>> = HashMap::new();
+        for &(segment_id, file) in files {
+            for owner in placement.get_owners(segment_id).iter() {
+                files_by_node.entry(owner.clone()).or_default().insert(file);
+            }
+        }
+        let calls = files_by_node.into_iter().map(async |(node, files)| {
+            let request = PreloadPatchFiles { files: files.into_iter().collect() };
+            self.state.routes.loads.preload_on_node(&node, &request).await
+        });
+        // Queries read the files on demand if this fails.
+        join_all(calls).await;
     }
 }
 

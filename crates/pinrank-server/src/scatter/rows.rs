@@ -17,7 +17,7 @@ use roaring::RoaringBitmap;
 
 use super::SearchCluster;
 use super::coverage::ScatterRequest;
-use crate::search::protocol::{EncodedSchema, FindPart, TakePart};
+use crate::search::protocol::{FindPart, TakePart};
 
 /// A larger take gets messages of its own, each of which asks for about this much.
 const REPLY_BYTES: usize = 256 << 10;
@@ -45,13 +45,12 @@ impl RowSource for SearchCluster {
                 (true, segments.iter().map(|segment| segment.memory_bytes).sum())
             }
         };
-        let schema = EncodedSchema::encode(&snapshot.schema)?;
         let create_part = |indexes: &[usize]| {
             let segments = select_items(&candidates, indexes);
             FindPart {
-                schema: schema.clone(),
+                snapshot: snapshot.id,
                 selector: restrict_selector(selector, &segments),
-                segments,
+                segments: segments.iter().map(|segment| segment.file.id).collect(),
             }
         };
         let segment_ids = candidates.iter().map(|segment| segment.file.id).collect_vec();
@@ -117,14 +116,9 @@ impl SearchCluster {
         }
         let (segment_ids, (positions, output_indexes)): (Vec<_>, (Vec<_>, Vec<_>)) =
             rows_by_segment.into_iter().unzip();
-        let segments: Vec<_> = segment_ids
-            .iter()
-            .map(|&id| Ok(snapshot.get_segment(id)?.segment))
-            .collect::<Result<_>>()?;
-        let schema = EncodedSchema::encode(&snapshot.schema)?;
         let create_part = |indexes: &[usize]| TakePart {
-            schema: schema.clone(),
-            segments: select_items(&segments, indexes),
+            snapshot: snapshot.id,
+            segments: select_items(&segment_ids, indexes),
             positions: select_items(&positions, indexes),
             columns: columns.to_vec(),
             row_bytes,

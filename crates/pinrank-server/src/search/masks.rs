@@ -10,12 +10,14 @@ use futures::future::try_join_all;
 use moka::future::Cache;
 use moka::policy::EvictionPolicy;
 use pinrank_core::blocking::run_computation;
-use pinrank_core::{Error, FileId, Predicate, Result, TableSchema};
+use pinrank_core::{Error, FileId, Result, TableSchema};
 use pinrank_index::RowMask;
+use pinrank_table::PatchList;
 use roaring::RoaringBitmap;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
+use super::filter_masks::FilterMasks;
 use super::filter_queue::FilterQueue;
 use super::loaded_segment::{LiveMask, LoadedSegment};
 use super::metrics;
@@ -45,7 +47,7 @@ struct FilterKey {
 type LiveKey = (FileId, usize);
 
 pub(super) struct MaskCache {
-    filter_masks: Cache<FilterKey, Arc<RowMask>>,
+    filter_masks: Cache<FilterKey, Arc<FilterMasks>>,
     live_masks: Cache<LiveKey, LiveMask>,
     /// Filters with the hash of their schema. The cache admits by frequency of use.
     frequent_filters: Cache<(Arc<str>, u64), ()>,
@@ -57,14 +59,16 @@ impl MaskCache {
         let live_capacity_bytes = (capacity_bytes / 4).min(64 << 20);
         let filter_masks = Cache::builder()
             .max_capacity((capacity_bytes - live_capacity_bytes) as u64)
-            .weigher(|key: &FilterKey, mask: &Arc<RowMask>| compute_weight(mask, key.filter.len()))
+            .weigher(|key: &FilterKey, masks: &Arc<FilterMasks>| {
+                compute_weight(masks.memory_bytes(), key.filter.len())
+            })
             .eviction_policy(EvictionPolicy::lru())
             .build();
         let live_masks = Cache::builder()
             .max_capacity(live_capacity_bytes as u64)
             .time_to_idle(LIVE_MASK_RETENTION)
             .weigher(|_, live: &LiveMask| {
-                compute_weight(&live.mask, live.deleted.serialized_size())
+                compute_weight(live.mask.memory_bytes(), live.deleted.serialized_size())
             })
             .eviction_policy(EvictionPolicy::lru())
             .build();
@@ -80,11 +84,13 @@ impl MaskCache {
         }
     }
 
-    /// Returns the rows of each segment that satisfy `filter`. Fails with `OVERLOADED` if a mask is
-    /// not cached and earlier evaluations would delay it by more than `max_backlog`.
+    /// Returns the rows of each segment that satisfy `filter` under its loaded patches. Fails with
+    /// `OVERLOADED` if a mask is not cached
+    /// and earlier evaluations would delay it by more than `max_backlog`.
     pub async fn get_filter_masks(
         &self,
         segments: &[Arc<LoadedSegment>],
+        patch_lists: &[PatchList],
         schema: &Arc<TableSchema>,
         filter: &Arc<str>,
         max_backlog: Duration,
@@ -109,7 +115,15 @@ impl MaskCache {
             masks.push(mask);
         }
         let mut evaluated = try_join_all(misses).await?.into_iter();
-        Ok(masks.into_iter().filter_map(|mask| mask.or_else(|| evaluated.next())).collect())
+        let masks = Vec::from_iter(
+            masks.into_iter().filter_map(|masks| masks.or_else(|| evaluated.next())),
+        );
+        let mut patched_masks = Vec::with_capacity(masks.len());
+        for (index, masks) in masks.into_iter().enumerate() {
+            patched_masks
+                .push(masks.get_mask(&segments[index], schema, &patch_lists[index]).await?);
+        }
+        Ok(patched_masks)
     }
 
     /// Caches the masks of the frequent filters for `segment`. It evaluates one at a time, so that
@@ -138,14 +152,12 @@ impl MaskCache {
         key: FilterKey,
         segment: &Arc<LoadedSegment>,
         schema: &Arc<TableSchema>,
-    ) -> Result<Arc<RowMask>> {
+    ) -> Result<Arc<FilterMasks>> {
         let is_queued = is_expensive(segment, &key.filter);
         let (segment, schema, filter) = (segment.clone(), schema.clone(), key.filter.clone());
         let evaluate = move || {
             metrics::FILTER_EVALUATIONS.inc();
-            let rows = segment.rows.get_rows(&schema);
-            let selection = Predicate::parse(&filter, &schema)?.evaluate(&rows)?;
-            Ok(Arc::new(segment.get_index().create_mask(&selection)))
+            FilterMasks::evaluate(&segment, &schema, &filter).map(Arc::new)
         };
         let (masks, queue) = (self.filter_masks.clone(), self.evaluations.clone());
         let evaluation = async move {
@@ -216,8 +228,8 @@ fn is_expensive(segment: &LoadedSegment, filter: &str) -> bool {
     segment.rows.row_count() + filter.len() > MAX_INLINE_ROW_COUNT
 }
 
-fn compute_weight(mask: &RowMask, other_bytes: usize) -> u32 {
-    u32::try_from(mask.memory_bytes() + other_bytes + ENTRY_OVERHEAD_BYTES).unwrap_or(u32::MAX)
+fn compute_weight(mask_bytes: usize, other_bytes: usize) -> u32 {
+    u32::try_from(mask_bytes + other_bytes + ENTRY_OVERHEAD_BYTES).unwrap_or(u32::MAX)
 }
 
 #[cfg(test)]

@@ -1,6 +1,7 @@
 //! The search role: holds segments in memory, ranks their rows and serves their narrow columns.
 
 mod config;
+mod filter_masks;
 mod filter_queue;
 mod hit_lists;
 mod loaded_segment;

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use itertools::Itertools;
 use pinrank_core::api::RowSelector;
-use pinrank_core::{Error, FileId, Result, SnapshotId, TableSchema};
+use pinrank_core::{Error, FileId, FileRef, Result, SnapshotId, TableSchema};
 use pinrank_rpc::codec::{decode_message, encode_message};
 use pinrank_rpc::trace::{RequestId, RequestTrace, record_note};
 use pinrank_rpc::{Request, Router, RpcClient};
@@ -188,8 +188,8 @@ impl EncodedSchema {
 /// Requests `columns` of the rows at `positions[i]` of `segments[i]`, for each `i`.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct TakePart {
-    pub schema: EncodedSchema,
-    pub segments: Vec<SegmentRef>,
+    pub snapshot: SnapshotId,
+    pub segments: Vec<FileId>,
     pub positions: Vec<Vec<u32>>,
     pub columns: Vec<usize>,
     /// The estimated size of a row of the reply.
@@ -245,8 +245,8 @@ impl EncodedRows {
 /// Requests the positions that match `selector` in each segment, deleted rows included.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct FindPart {
-    pub schema: EncodedSchema,
-    pub segments: Vec<SegmentRef>,
+    pub snapshot: SnapshotId,
+    pub segments: Vec<FileId>,
     pub selector: RowSelector,
 }
 
@@ -264,5 +264,16 @@ pub(crate) struct PreloadRequest {
 
 impl Request for PreloadRequest {
     const METHOD: &'static str = "search.preload";
+    type Response = ();
+}
+
+/// Asks a node to read patch files before a version names them, and returns when it has.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PreloadPatchFiles {
+    pub files: Vec<FileRef>,
+}
+
+impl Request for PreloadPatchFiles {
+    const METHOD: &'static str = "search.preload_patch_files";
     type Response = ();
 }

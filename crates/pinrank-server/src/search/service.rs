@@ -7,11 +7,11 @@ use futures::future::{join_all, try_join_all};
 use moka::sync::Cache;
 use pinrank_core::api::RowSelector;
 use pinrank_core::blocking::{run_blocking, run_computation};
-use pinrank_core::{Error, Predicate, Result, TableSchema};
+use pinrank_core::{Error, FileId, Predicate, Result, SnapshotId, TableSchema};
 use pinrank_index::{Hit, ScanQuery, ScanTarget};
 use pinrank_rpc::Router;
 use pinrank_rpc::trace::measure_phase;
-use pinrank_table::{SegmentRef, Snapshot, Tables, gather_rows};
+use pinrank_table::{PatchList, PatchValues, SegmentRef, Snapshot, Tables, gather_patched_rows};
 use roaring::RoaringBitmap;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
@@ -21,8 +21,8 @@ use super::hit_lists::HitLists;
 use super::loaded_segment::{LoadedSegment, is_quick_to_load};
 use super::masks::MaskCache;
 use super::protocol::{
-    EncodedRows, EncodedSchema, FindPart, PartBatch, PreloadRequest, RankOutput, RankPart, Refusal,
-    TakePart, add_part_route,
+    EncodedRows, EncodedSchema, FindPart, PartBatch, PreloadPatchFiles, PreloadRequest, RankOutput,
+    RankPart, Refusal, TakePart, add_part_route,
 };
 use super::scheduler::Scheduler;
 use super::segment_cache::SegmentCache;
@@ -41,16 +41,18 @@ const MAX_INLINE_HIT_COUNT: usize = 1 << 17;
 /// Most hits of a node are not in the result, so the coordinator takes larger rows separately.
 const MAX_HIT_ROWS_BYTES: usize = 256 << 10;
 
-/// The segments of a part, with their schema.
+/// The segments of a part, with their snapshot and their loaded patches.
 struct PartSegments {
-    schema: Arc<TableSchema>,
+    snapshot: Arc<Snapshot>,
     segments: Vec<Arc<LoadedSegment>>,
+    patch_lists: Vec<PatchList>,
 }
 
 impl PartSegments {
     fn encode_rows(&self, rows: &[(usize, usize)], columns: &[usize]) -> Result<EncodedRows> {
         let segments: Vec<_> = self.segments.iter().map(|segment| &segment.rows).collect();
-        EncodedRows::encode(&gather_rows(&segments, &self.schema, rows, columns)?)
+        let (patch_lists, schema) = (Vec::from_iter(&self.patch_lists), &self.snapshot.schema);
+        EncodedRows::encode(&gather_patched_rows(&segments, &patch_lists, schema, rows, columns)?)
     }
 
     /// Returns the value of [`RankOutput::rows`].
@@ -100,6 +102,14 @@ impl SearchService {
         );
         let service = self.clone();
         router.add(move |request| service.clone().preload_segments(request));
+        let patch_files = self.tables.patch_files().clone();
+        router.add(move |PreloadPatchFiles { files }| {
+            let patch_files = patch_files.clone();
+            async move {
+                let read = async |file| patch_files.read_values(&PatchValues::File(file)).await;
+                try_join_all(files.into_iter().map(read)).await.map(drop)
+            }
+        });
     }
 
     async fn rank_parts(
@@ -149,21 +159,23 @@ impl SearchService {
         part: &RankPart,
         batch: &PartBatch<RankPart>,
     ) -> Result<(PartSegments, Vec<ScanQuery>), Refusal> {
-        let waits_for_loads = batch.waits_for_loads;
-        let snapshot = measure_phase("snapshot", self.get_snapshot(part, waits_for_loads)).await?;
-        let entries: Vec<_> =
-            part.segments.iter().map(|&id| snapshot.get_segment(id)).collect::<Result<_>>()?;
-        let segments: Vec<_> = entries.iter().map(|entry| entry.segment).collect();
-        let segments = self.get_segments(&snapshot.schema, &segments, waits_for_loads).await?;
+        let loaded = self.load_part(part.snapshot, &part.segments, batch.waits_for_loads).await?;
+        let PartSegments { snapshot, segments, patch_lists } = &loaded;
         let mut targets = Vec::with_capacity(segments.len());
-        for (segment, entry) in segments.iter().zip(entries) {
+        for segment in segments {
+            let entry = snapshot.get_segment(segment.id)?;
             let live = self.masks.get_live_mask(segment, &entry.deleted).await?;
             targets.push(ScanTarget { index: segment.get_index(), filter: None, live });
         }
         if let Some(filter) = &part.filter {
             let max_backlog = self.config.get_max_backlog(part.priority);
-            let masks =
-                self.masks.get_filter_masks(&segments, &snapshot.schema, filter, max_backlog);
+            let masks = self.masks.get_filter_masks(
+                segments,
+                patch_lists,
+                &snapshot.schema,
+                filter,
+                max_backlog,
+            );
             let masks = measure_phase("filter", masks);
             let masks = match batch.parts.len() {
                 1 => masks.await,
@@ -178,7 +190,7 @@ impl SearchService {
             min_score: query.min_score,
             targets: targets.clone(),
         });
-        Ok((PartSegments { schema: snapshot.schema.clone(), segments }, queries.collect()))
+        Ok((loaded, queries.collect()))
     }
 
     async fn take_rows(
@@ -186,8 +198,7 @@ impl SearchService {
         part: TakePart,
         waits_for_loads: bool,
     ) -> Result<EncodedRows, Refusal> {
-        let schema = self.get_schema(&part.schema)?;
-        let segments = self.get_segments(&schema, &part.segments, waits_for_loads).await?;
+        let loaded = self.load_part(part.snapshot, &part.segments, waits_for_loads).await?;
         let row_count: usize = part.positions.iter().map(Vec::len).sum();
         let encode_rows = move || {
             let rows: Vec<_> = (part.positions.iter().enumerate())
@@ -195,7 +206,7 @@ impl SearchService {
                     positions.iter().map(move |&row| (index, row as usize))
                 })
                 .collect();
-            PartSegments { schema, segments }.encode_rows(&rows, &part.columns)
+            loaded.encode_rows(&rows, &part.columns)
         };
         Ok(run_computation(row_count > MAX_INLINE_TAKE_ROW_COUNT, encode_rows).await?)
     }
@@ -205,19 +216,19 @@ impl SearchService {
         part: FindPart,
         waits_for_loads: bool,
     ) -> Result<Vec<RoaringBitmap>, Refusal> {
-        let schema = self.get_schema(&part.schema)?;
-        let segments = self.get_segments(&schema, &part.segments, waits_for_loads).await?;
+        let PartSegments { snapshot, segments, patch_lists } =
+            self.load_part(part.snapshot, &part.segments, waits_for_loads).await?;
         let match_rows = move || match &part.selector {
             RowSelector::Ids(ids) => {
                 Ok(segments.iter().map(|segment| segment.rows.find_ids(ids)).collect())
             }
             RowSelector::Predicate(text) => {
-                let predicate = Predicate::parse(text, &schema)?;
-                let match_segment = |segment: &Arc<LoadedSegment>| {
-                    let selection = predicate.evaluate(&segment.rows.get_rows(&schema))?;
-                    Ok(selection.set_indices_u32().collect())
-                };
-                segments.iter().map(match_segment).collect()
+                let predicate = Predicate::parse(text, &snapshot.schema)?;
+                (segments.iter().zip(&patch_lists))
+                    .map(|(segment, patches)| {
+                        segment.rows.find_matches(&snapshot.schema, patches, &predicate)
+                    })
+                    .collect()
             }
         };
         Ok(run_blocking(match_rows).await?)
@@ -238,12 +249,34 @@ impl SearchService {
         self.schemas.try_get_with_by_ref(encoded, || encoded.decode()).map_err(Arc::unwrap_or_clone)
     }
 
+    async fn load_part(
+        &self,
+        snapshot_id: SnapshotId,
+        segment_ids: &[FileId],
+        waits_for_loads: bool,
+    ) -> Result<PartSegments, Refusal> {
+        let snapshot = self.get_snapshot(snapshot_id, segment_ids, waits_for_loads).await?;
+        let entries = segment_ids.iter().map(|&id| {
+            snapshot.get_segment(id).map(|entry| (entry.segment, entry.patches.clone()))
+        });
+        let (references, patch_lists): (Vec<_>, Vec<_>) = entries.collect::<Result<_>>()?;
+        let segments = self.get_segments(&snapshot.schema, &references, waits_for_loads).await?;
+        let unloaded =
+            segments.iter().zip(&patch_lists).filter(|(_, patches)| !patches.is_loaded());
+        let loads = Vec::from_iter(unloaded.map(|(segment, patches)| {
+            patches.load_values(self.tables.patch_files(), &snapshot.schema, &segment.rows)
+        }));
+        try_join_all(loads).await?;
+        Ok(PartSegments { snapshot, segments, patch_lists })
+    }
+
     async fn get_snapshot(
         &self,
-        part: &RankPart,
+        snapshot_id: SnapshotId,
+        segment_ids: &[FileId],
         waits_for_loads: bool,
     ) -> Result<Arc<Snapshot>, Refusal> {
-        let (tables, snapshot_id) = (self.tables.clone(), part.snapshot);
+        let tables = self.tables.clone();
         let mut load = Box::pin(async move { tables.get_snapshot(snapshot_id).await });
         if waits_for_loads {
             return Ok(load.await?);
@@ -253,7 +286,7 @@ impl SearchService {
         }
         // The load continues, so that later requests find the snapshot cached.
         tokio::spawn(load);
-        Err(Refusal::Loading(part.segments.clone()))
+        Err(Refusal::Loading(segment_ids.to_vec()))
     }
 
     async fn get_segments(

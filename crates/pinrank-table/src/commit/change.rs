@@ -92,6 +92,11 @@ impl<'a> Change<'a> {
         Ok(())
     }
 
+    /// Returns whether a rebase onto `snapshot` would search a segment.
+    pub fn needs_rows(&self, snapshot: &Snapshot) -> bool {
+        self.matches.has_unsearched_segment(self.mutation, snapshot)
+    }
+
     fn set_schema(&mut self, schema: &Arc<TableSchema>) -> Result<()> {
         if self.schema.as_ref() == Some(schema) {
             return Ok(());

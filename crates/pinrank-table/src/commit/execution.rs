@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use pinrank_core::api::Acknowledgment;
 use pinrank_core::{Error, ErrorCode, Result};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::change::Change;
 use super::queue::{Outcome, check_table_id};
@@ -75,6 +75,12 @@ impl TableWriter {
                 .request_turn(&self.context, request, base.id.version, turn_timeout)
                 .await?;
             let snapshot = turn.snapshot.clone();
+            // Search nodes cannot read a draft, so a rebase that needs them waits for the commit.
+            if turn.is_speculative && change.needs_rows(&snapshot) {
+                drop(turn);
+                sleep(TURN_TIMEOUT_STEP / 5).await;
+                continue;
+            }
             if let Err(error) = change.rebase(&snapshot).await {
                 speculative_failure_count += 1;
                 if !turn.is_speculative || speculative_failure_count > MAX_SPECULATIVE_FAILURES {

@@ -62,6 +62,13 @@ impl RowMatches {
         Ok(())
     }
 
+    pub fn has_unsearched_segment(&self, mutation: &Mutation, snapshot: &Snapshot) -> bool {
+        snapshot.segments.iter().any(|entry| {
+            may_match(mutation, &entry.segment)
+                && !self.segments.contains_key(&entry.segment.file.id)
+        })
+    }
+
     /// Returns the matches in a segment, or `None` if the snapshot lacks the segment or the write
     /// cannot match in it.
     pub fn get_positions(&self, segment_id: FileId) -> Option<&RoaringBitmap> {

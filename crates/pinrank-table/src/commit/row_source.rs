@@ -2,18 +2,19 @@
 
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
+use arrow::array::{AsArray, RecordBatch};
 use arrow::compute::concat_batches;
+use arrow::datatypes::Int64Type;
 use async_trait::async_trait;
 use moka::future::Cache;
 use moka::policy::EvictionPolicy;
 use pinrank_core::api::RowSelector;
-use pinrank_core::{Error, FileId, Predicate, Result, TableId, TableSchema};
+use pinrank_core::{Error, FileId, FileRef, Predicate, Result, TableId, TableSchema};
 use pinrank_storage::Storage;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
-use crate::{Segment, SegmentRef, Snapshot};
+use crate::{PatchFiles, Segment, SegmentEntry, SegmentRef, Snapshot, gather_patched_rows};
 
 const SEGMENT_CACHE_BYTES: u32 = 256 << 20;
 
@@ -26,7 +27,7 @@ pub struct RowAddress {
     pub position: u32,
 }
 
-/// Reads rows for a commit. The snapshot may be one that is not committed yet.
+/// Reads rows of a committed snapshot, with its patches applied.
 #[async_trait]
 pub trait RowSource: Send + Sync + 'static {
     /// Returns, for each of `segments`, the positions of the live rows that `selector` matches.
@@ -37,6 +38,34 @@ pub trait RowSource: Send + Sync + 'static {
         segments: &[SegmentRef],
         selector: &RowSelector,
     ) -> Result<Vec<RoaringBitmap>>;
+
+    /// Returns the live rows that have one of the sorted and unique `ids`, in any order. The
+    /// `excluded` segments, which are few and may still be loading, are not searched.
+    async fn find_ids(
+        &self,
+        snapshot: &Snapshot,
+        excluded: &[FileId],
+        ids: &[i64],
+    ) -> Result<Vec<(i64, RowAddress)>> {
+        let mut segments = snapshot.list_segments();
+        segments.retain(|segment| !excluded.contains(&segment.file.id));
+        let found = self.find_rows(snapshot, &segments, &RowSelector::Ids(ids.to_vec())).await?;
+        let mut addresses = Vec::new();
+        for (segment, positions) in segments.iter().zip(found) {
+            addresses.extend(
+                positions.iter().map(|position| RowAddress { segment: segment.file.id, position }),
+            );
+        }
+        let batch = self.take_rows(snapshot, &addresses, &[snapshot.schema.id_column()]).await?;
+        Ok(batch
+            .column(0)
+            .as_primitive::<Int64Type>()
+            .values()
+            .iter()
+            .copied()
+            .zip(addresses)
+            .collect())
+    }
 
     /// Returns `columns` of the rows at `addresses`, in that order and in stored form.
     async fn take_rows(
@@ -59,11 +88,16 @@ pub trait Preloader: Send + Sync + 'static {
         retained: &[SegmentRef],
         added: &[SegmentRef],
     );
+
+    /// Returns when the nodes that serve each segment of `snapshot` have read the patch file that
+    /// is listed with it, or have failed to. The caller bounds its own wait.
+    async fn preload_patch_files(&self, _snapshot: &Snapshot, _files: &[(FileId, FileRef)]) {}
 }
 
 /// A [`RowSource`] that loads segments into this process, through a bounded cache.
 pub struct LocalRowSource {
     storage: Storage,
+    patch_files: PatchFiles,
     segments: Cache<FileId, (Arc<Segment>, u32)>,
 }
 
@@ -75,7 +109,18 @@ impl LocalRowSource {
             .max_capacity(SEGMENT_CACHE_BYTES.into())
             .weigher(|_, &(_, weight)| weight)
             .build();
-        Self { storage, segments }
+        Self { patch_files: PatchFiles::new(storage.clone()), storage, segments }
+    }
+
+    async fn load_patched_segment<'a>(
+        &self,
+        snapshot: &'a Snapshot,
+        segment_id: FileId,
+    ) -> Result<(Arc<Segment>, &'a SegmentEntry)> {
+        let entry = snapshot.get_segment(segment_id)?;
+        let segment = self.load_segment(&entry.segment).await?;
+        entry.patches.load_values(&self.patch_files, &snapshot.schema, &segment).await?;
+        Ok((segment, entry))
     }
 
     async fn load_segment(&self, segment: &SegmentRef) -> Result<Arc<Segment>> {
@@ -99,18 +144,15 @@ impl RowSource for LocalRowSource {
     ) -> Result<Vec<RoaringBitmap>> {
         let mut matches = Vec::with_capacity(segments.len());
         for reference in segments {
-            let segment = self.load_segment(reference).await?;
+            let (segment, entry) = self.load_patched_segment(snapshot, reference.file.id).await?;
             let positions = match selector {
                 RowSelector::Ids(ids) => segment.find_ids(ids),
                 RowSelector::Predicate(text) => {
                     let predicate = Predicate::parse(text, &snapshot.schema)?;
-                    predicate
-                        .evaluate(&segment.get_rows(&snapshot.schema))?
-                        .set_indices_u32()
-                        .collect()
+                    segment.find_matches(&snapshot.schema, &entry.patches, &predicate)?
                 }
             };
-            matches.push(positions - &*snapshot.get_segment(reference.file.id)?.deleted);
+            matches.push(positions - &*entry.deleted);
         }
         Ok(matches)
     }
@@ -123,9 +165,15 @@ impl RowSource for LocalRowSource {
     ) -> Result<RecordBatch> {
         let mut batches = Vec::new();
         for run in addresses.chunk_by(|left, right| left.segment == right.segment) {
-            let segment = self.load_segment(&snapshot.get_segment(run[0].segment)?.segment).await?;
-            let positions: Vec<u32> = run.iter().map(|address| address.position).collect();
-            batches.push(segment.take_rows(&snapshot.schema, &positions, columns)?);
+            let (segment, entry) = self.load_patched_segment(snapshot, run[0].segment).await?;
+            let rows = Vec::from_iter(run.iter().map(|address| (0, address.position as usize)));
+            batches.push(gather_patched_rows(
+                &[&segment],
+                &[&entry.patches],
+                &snapshot.schema,
+                &rows,
+                columns,
+            )?);
         }
         Ok(concat_batches(&Arc::new(snapshot.schema.stored_schema().project(columns)?), &batches)?)
     }

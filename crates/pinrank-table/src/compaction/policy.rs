@@ -146,7 +146,7 @@ pub(crate) mod tests {
             blob_bytes: 0,
             memory_bytes,
         };
-        Arc::new(SegmentEntry { segment, deleted: Arc::default() })
+        Arc::new(SegmentEntry::new(segment))
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! The files that a table's checkpoints and log records name, read incrementally.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt, future};
@@ -20,17 +20,23 @@ pub(super) struct References {
     pub payload_file: Option<FileRef>,
     /// All segments of a checkpoint, or the segments that a log entry adds.
     pub segments: Vec<SegmentRef>,
-    /// Why `payload_file` cannot be read. `segments` is then empty, and the next refresh retries.
+    /// The patch files and bar files that it names. They reference no other file.
+    pub auxiliary_files: HashSet<FileRef>,
+    /// Why `payload_file` cannot be read. The lists are then empty, and the next refresh retries.
     pub read_error: Option<Error>,
 }
 
 impl References {
-    fn new(payload_file: Option<FileRef>, segments: Result<Vec<SegmentRef>>) -> Result<Self> {
-        match segments {
-            Ok(segments) => Ok(Self { payload_file, segments, read_error: None }),
-            Err(error) if payload_file.is_none() => Err(error),
-            Err(error) => Ok(Self { payload_file, segments: Vec::new(), read_error: Some(error) }),
-        }
+    fn new(
+        payload_file: Option<FileRef>,
+        lists: Result<(Vec<SegmentRef>, HashSet<FileRef>)>,
+    ) -> Result<Self> {
+        let ((segments, auxiliary_files), read_error) = match lists {
+            Ok(lists) => (lists, None),
+            Err(error) if payload_file.is_none() => return Err(error),
+            Err(error) => (Default::default(), Some(error)),
+        };
+        Ok(Self { payload_file, segments, auxiliary_files, read_error })
     }
 }
 
@@ -61,11 +67,16 @@ impl Inventory {
         while let Some(record) = records.try_next().await? {
             let version = record.id.version;
             if needs_read(self.records.get(&version)) {
-                let segments =
-                    record.payload.read(&log.storage).await.map(|entry| entry.added_segments);
-                let references = References::new(record.payload.get_file(), segments)?;
+                let entry = record.payload.read(&log.storage).await;
+                let lists = entry.map(|entry| {
+                    (entry.added_segments.clone(), entry.list_auxiliary_files().collect())
+                });
+                let references = References::new(record.payload.get_file(), lists)?;
                 has_failed |= references.read_error.is_some();
-                if references.payload_file.is_some() || !references.segments.is_empty() {
+                if references.payload_file.is_some()
+                    || !references.segments.is_empty()
+                    || !references.auxiliary_files.is_empty()
+                {
                     self.records.insert(version, references);
                 }
             }
@@ -79,10 +90,11 @@ impl Inventory {
         for (&version, record) in view.checkpoints.range(..=max_checkpoint_version) {
             if needs_read(self.checkpoints.get(&version)) {
                 let snapshot = record.payload.read(&log.storage).await;
-                let segments = snapshot
-                    .and_then(|snapshot| Ok(snapshot.validate_checkpoint()?.list_segments()));
+                let lists = snapshot.map(|snapshot| {
+                    (snapshot.list_segments(), snapshot.list_auxiliary_files().collect())
+                });
                 self.checkpoints
-                    .insert(version, References::new(record.payload.get_file(), segments)?);
+                    .insert(version, References::new(record.payload.get_file(), lists)?);
             }
         }
         Ok(())
@@ -97,6 +109,11 @@ pub(super) async fn collect_segments(references: &[&References]) -> HashMap<File
         tokio::task::yield_now().await;
     }
     segments
+}
+
+/// Returns the distinct patch files and bar files of `references`.
+pub(super) fn collect_auxiliary_files(references: &[&References]) -> HashSet<FileRef> {
+    references.iter().flat_map(|source| &source.auxiliary_files).copied().collect()
 }
 
 fn needs_read(references: Option<&References>) -> bool {

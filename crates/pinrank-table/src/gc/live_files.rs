@@ -9,7 +9,7 @@ use pinrank_core::blocking::run_blocking;
 use pinrank_core::{BlobHandle, Error, ErrorCode, FileId, FileRef, Result, TableId};
 use pinrank_storage::{LiveFileListing, LiveFiles, UnreadableFile};
 
-use super::inventory::{Inventory, collect_segments, read_pack_lists};
+use super::inventory::{Inventory, collect_auxiliary_files, collect_segments, read_pack_lists};
 use super::view::TableView;
 use crate::keys::{REGISTRY_PREFIX, parse_key_suffix};
 use crate::log::TableLog;
@@ -128,6 +128,7 @@ impl TableFiles {
 
         let other_files = (segments.values().map(|segment| segment.file))
             .chain(segments.values().filter_map(|segment| segment.pack_list))
+            .chain(collect_auxiliary_files(&references))
             .chain(records.values().filter_map(|record| record.payload_file))
             .chain(view.checkpoints.values().filter_map(|record| record.payload.get_file()))
             .chain(view.collector.sweep.as_ref().and_then(|sweep| sweep.files.get_file()));

@@ -2,7 +2,7 @@
 
 use pinrank_core::{Error, FileRef, Result};
 
-use super::inventory::{Inventory, collect_segments};
+use super::inventory::{Inventory, collect_auxiliary_files, collect_segments};
 use super::packs::{DeadPacks, PackFilters};
 use super::view::TableView;
 use crate::log::TableLog;
@@ -62,6 +62,7 @@ impl Planner {
         let mut files = Vec::from_iter(dead.iter().filter_map(|source| source.payload_file));
         files.extend(dead_segments.iter().map(|segment| segment.file));
         files.extend(dead_segments.iter().filter_map(|segment| segment.pack_list));
+        files.extend(&collect_auxiliary_files(&dead) - &collect_auxiliary_files(&live));
 
         // A commit that removes a segment usually adds the one that takes over its packs.
         let added = records.range(..=base_version).flat_map(|(_, source)| &source.segments);

@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
-use pinrank_core::{CommitId, FileId, TableSchema};
+use pinrank_core::{CommitId, FileId, FileRef, TableSchema};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
-use crate::{SegmentRef, Snapshot};
+use crate::{BarEdit, Patch, SegmentEntry, SegmentRef, Snapshot};
 
 /// The changes of one commit. [`Snapshot::apply`] applies them in the order of the fields.
+/// Store it with [`PayloadFormat`](crate::PayloadFormat): serde omits the last two.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LogEntry {
     /// The commit's random ID.
@@ -25,6 +26,23 @@ pub struct LogEntry {
     pub added_segments: Vec<SegmentRef>,
     /// For each segment, positions to add to its deletion bitmap.
     pub deleted_rows: Vec<(FileId, RoaringBitmap)>,
+    /// The changes of segments' patch lists.
+    #[serde(skip)]
+    pub patch_edits: Vec<PatchEdit>,
+    /// The changes of the barred IDs.
+    #[serde(skip)]
+    pub bar_edits: Vec<BarEdit>,
+}
+
+/// Truncates the patch list of a segment, and appends to it.
+#[derive(Clone, Debug, PartialEq)]
+pub struct PatchEdit {
+    /// The segment.
+    pub segment_id: FileId,
+    /// The number of patches to keep.
+    pub kept_count: usize,
+    /// The patches to append.
+    pub added: Vec<Arc<Patch>>,
 }
 
 impl LogEntry {
@@ -38,28 +56,77 @@ impl LogEntry {
             removed_segments: Vec::new(),
             added_segments: Vec::new(),
             deleted_rows: Vec::new(),
+            patch_edits: Vec::new(),
+            bar_edits: Vec::new(),
         }
     }
 
-    /// Returns the entry that gives the version after `head` the rows and schema of `source`.
+    /// Returns the entry that gives the version after `head` the rows and schema of `source`. It
+    /// leaves the bars as they are.
     pub fn restore(head: &Snapshot, source: &Snapshot) -> Self {
         let mut entry = Self::new("restore");
         entry.schema = (head.schema != source.schema).then(|| source.schema.clone());
-        let head_ids = head.segments.iter().map(|current| current.segment.file.id);
-        entry.removed_segments = head_ids.filter(|&id| source.find_segment(id).is_none()).collect();
-        for restored in &source.segments {
-            let segment_id = restored.segment.file.id;
-            match head.find_segment(segment_id) {
-                Some(current) if current.deleted == restored.deleted => continue,
-                // Removing a segment and adding it again resets its deletion bitmap.
-                Some(_) => entry.removed_segments.push(segment_id),
-                None => {}
-            }
-            entry.added_segments.push(restored.segment);
-            if !restored.deleted.is_empty() {
-                entry.deleted_rows.push((segment_id, RoaringBitmap::clone(&restored.deleted)));
-            }
+        for (old, new) in head.diff_segments(source) {
+            entry.change_segment(old.map(|old| &**old), new.map(|new| &**new));
         }
         entry
+    }
+
+    /// Adds the changes that turn the segment `old` into `new`. `None` is an absent segment.
+    pub(crate) fn change_segment(
+        &mut self,
+        old: Option<&SegmentEntry>,
+        new: Option<&SegmentEntry>,
+    ) {
+        // Only removing a segment and adding it again shrinks its deletion bitmap.
+        let kept = old.filter(|old| new.is_some_and(|new| old.is_deleted_subset(new)));
+        self.removed_segments.extend(old.filter(|_| kept.is_none()).map(|old| old.segment.file.id));
+        let Some(new) = new else { return };
+        let segment_id = new.segment.file.id;
+        let (deleted, kept_count) = match kept {
+            Some(old) if Arc::ptr_eq(&old.deleted, &new.deleted) => {
+                (RoaringBitmap::new(), old.patches.count_common_patches(&new.patches))
+            }
+            Some(old) => {
+                (&*new.deleted - &*old.deleted, old.patches.count_common_patches(&new.patches))
+            }
+            None => {
+                self.added_segments.push(new.segment);
+                (RoaringBitmap::clone(&new.deleted), 0)
+            }
+        };
+        if !deleted.is_empty() {
+            self.deleted_rows.push((segment_id, deleted));
+        }
+        if kept_count < new.patches.len().max(kept.map_or(0, |old| old.patches.len())) {
+            self.patch_edits.push(PatchEdit {
+                segment_id,
+                kept_count,
+                added: new.patches[kept_count..].to_vec(),
+            });
+        }
+    }
+
+    /// Returns whether the entry changes nothing.
+    pub fn is_empty(&self) -> bool {
+        self.schema.is_none() && self.count_changes() == 0
+    }
+
+    pub(crate) fn count_changes(&self) -> usize {
+        self.removed_segments.len()
+            + self.added_segments.len()
+            + self.deleted_rows.len()
+            + self.patch_edits.len()
+            + self.bar_edits.len()
+    }
+
+    /// Iterates over the patch files and bar files that the entry names, with repetitions.
+    pub(crate) fn list_auxiliary_files(&self) -> impl Iterator<Item = FileRef> {
+        let patches = self.patch_edits.iter().flat_map(|edit| &edit.added);
+        let bar_files = self.bar_edits.iter().filter_map(|edit| match edit {
+            BarEdit::Compact { file, .. } => Some(*file),
+            BarEdit::Append(_) => None,
+        });
+        patches.filter_map(|patch| patch.values.get_file()).chain(bar_files)
     }
 }

@@ -3,6 +3,7 @@
 mod append;
 mod checkpoint;
 mod entry;
+mod format;
 mod payload;
 mod state;
 
@@ -16,7 +17,8 @@ use pinrank_storage::Storage;
 use serde::{Deserialize, Serialize};
 
 pub use self::append::{PreparedAppend, compare_head};
-pub use self::entry::LogEntry;
+pub use self::entry::{LogEntry, PatchEdit};
+pub use self::format::PayloadFormat;
 pub(crate) use self::payload::Payload;
 pub(crate) use self::state::TableState;
 use crate::keys::TableKeys;

@@ -3,12 +3,13 @@
 use std::marker::PhantomData;
 
 use bytes::Bytes;
-use pinrank_catalog::{Catalog, Transaction, decode_value, encode_value};
+use pinrank_catalog::{Catalog, Transaction};
 use pinrank_core::blocking::run_blocking;
 use pinrank_core::{FileRef, Result};
 use pinrank_storage::{Storage, Upload, UploadKind, UploadTicket};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+
+use super::PayloadFormat;
 
 /// The size limit of a value that is stored in the catalog itself.
 const MAX_INLINE_BYTES: usize = 16 << 10;
@@ -30,10 +31,10 @@ enum Location {
 /// The upload of a payload's file, if it has one. Dropping it deletes an uncommitted file.
 pub(crate) struct PayloadUpload(Option<Upload>);
 
-impl<T: Serialize + DeserializeOwned + Send + 'static> Payload<T> {
+impl<T: PayloadFormat> Payload<T> {
     /// Encodes `value`, and uploads it if it is large.
     pub async fn write(storage: &Storage, value: T) -> Result<(Self, PayloadUpload)> {
-        let bytes = run_blocking(move || Ok(encode_value(&value))).await?;
+        let bytes = run_blocking(move || Ok(value.encode())).await?;
         let (location, upload) = if bytes.len() <= MAX_INLINE_BYTES {
             (Location::Inline(bytes), None)
         } else {
@@ -45,10 +46,10 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Payload<T> {
 
     pub async fn read(&self, storage: &Storage) -> Result<T> {
         match &self.location {
-            Location::Inline(bytes) => decode_value(bytes),
+            Location::Inline(bytes) => T::decode(bytes),
             Location::File(file) => {
                 let bytes = storage.read_file(file).await?;
-                run_blocking(move || decode_value(&bytes)).await
+                run_blocking(move || T::decode(&bytes)).await
             }
         }
     }

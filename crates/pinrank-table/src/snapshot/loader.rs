@@ -56,7 +56,7 @@ impl TableLog {
     ) -> Result<Snapshot> {
         let mut snapshot = match checkpoint {
             Some(record) if base.is_none_or(|base| base.id.version < record.id.version) => {
-                Some(record.payload.read(&self.storage).await?.validate_checkpoint()?)
+                Some(record.payload.read(&self.storage).await?)
             }
             _ => base.cloned(),
         };
@@ -101,6 +101,7 @@ impl Snapshot {
             if let Some(candidate) = other.find_segment(entry.segment.file.id)
                 && !Arc::ptr_eq(candidate, entry)
                 && candidate.deleted == entry.deleted
+                && candidate.patches == entry.patches
             {
                 *entry = candidate.clone();
             }

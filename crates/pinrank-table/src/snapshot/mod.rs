@@ -5,22 +5,24 @@ mod follower;
 mod heads;
 mod loader;
 
+use std::cmp::Ordering;
 use std::sync::Arc;
 
 use pinrank_core::blocking::run_computation;
-use pinrank_core::{Error, FileId, Result, SnapshotId, TableId, TableSchema};
+use pinrank_core::{Error, FileId, FileRef, Result, SnapshotId, TableId, TableSchema};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::cache::SnapshotCache;
 pub(crate) use self::follower::OpenTables;
 pub use self::heads::HeadSnapshots;
-use crate::{LogEntry, SegmentRef};
+use crate::{Bars, LogEntry, PatchEdit, PatchList, SegmentRef};
 
 /// An entry that changes more segments than this is applied on a blocking thread.
 const MAX_INLINE_CHANGE_COUNT: usize = 64;
 
-/// One version of a table.
+/// One version of a table. Store it with [`PayloadFormat`](crate::PayloadFormat): serde omits the
+/// patches and the bars.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Snapshot {
     /// Names this state.
@@ -31,6 +33,9 @@ pub struct Snapshot {
     pub segments: Vec<Arc<SegmentEntry>>,
     /// The totals of this version and the commit that created it.
     pub summary: VersionSummary,
+    /// The IDs that are taken down.
+    #[serde(skip)]
+    pub bars: Arc<Bars>,
 }
 
 /// What is known about a version without loading its segment list.
@@ -48,11 +53,11 @@ pub struct VersionSummary {
     pub cluster_time_ms: u64,
     /// The committer's wall clock, for display only.
     pub unix_time_ms: i64,
-    /// The last version that removed a segment, or 0. Only older versions can hold garbage.
+    /// The last version that removed a segment or a patch, or 0. Only older versions can hold garbage.
     pub last_removal_version: u64,
 }
 
-/// A segment and the rows of it that a snapshot excludes.
+/// A segment, and what a snapshot changes about its rows.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SegmentEntry {
     /// The segment.
@@ -60,9 +65,25 @@ pub struct SegmentEntry {
     /// The positions of the deleted rows. Versions derived from one another share the allocation
     /// until the positions change.
     pub deleted: Arc<RoaringBitmap>,
+    /// The values that updates have changed. Every read of a narrow column must apply them.
+    #[serde(skip)]
+    pub patches: PatchList,
 }
 
+/// One segment in two snapshots, at least one of which has it.
+pub(crate) type SegmentDiff<'a> = (Option<&'a Arc<SegmentEntry>>, Option<&'a Arc<SegmentEntry>>);
+
 impl SegmentEntry {
+    /// Returns the entry of a segment as it was written.
+    pub fn new(segment: SegmentRef) -> Self {
+        Self { segment, deleted: Arc::default(), patches: PatchList::default() }
+    }
+
+    /// Returns whether `other`, an entry of the same segment, deletes every row that this one does.
+    pub(crate) fn is_deleted_subset(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.deleted, &other.deleted) || self.deleted.is_subset(&other.deleted)
+    }
+
     /// Returns the number of rows that are not deleted.
     pub fn count_live_rows(&self) -> u64 {
         u64::from(self.segment.row_count) - self.deleted.len()
@@ -83,8 +104,14 @@ impl Snapshot {
             return Err(Error::internal("the first log entry of a table has no schema"));
         };
         let id = SnapshotId { table_id, version: 0, commit_id: entry.commit_id };
-        Self { id, schema, segments: Vec::new(), summary: VersionSummary::default() }
-            .into_next(entry)
+        Self {
+            id,
+            schema,
+            segments: Vec::new(),
+            summary: VersionSummary::default(),
+            bars: Arc::default(),
+        }
+        .into_next(entry)
     }
 
     /// Returns the next version. An `entry` that does not fit this version is `INTERNAL`.
@@ -93,7 +120,7 @@ impl Snapshot {
     }
 
     /// Refuses a decoded checkpoint that no sequence of log entries could have produced.
-    pub fn validate_checkpoint(self) -> Result<Self> {
+    pub(crate) fn validate_checkpoint(self) -> Result<Self> {
         let entries = || self.segments.iter();
         let is_consistent = self.id.version < u64::MAX
             && entries().is_sorted_by(|left, right| left.segment.file.id < right.segment.file.id)
@@ -126,6 +153,33 @@ impl Snapshot {
         self.segments.iter().map(|entry| entry.segment).collect()
     }
 
+    /// Iterates over the segments whose entry here is not shared with `other`. A shared entry costs
+    /// one pointer comparison.
+    pub(crate) fn diff_segments<'a>(
+        &'a self,
+        other: &'a Self,
+    ) -> impl Iterator<Item = SegmentDiff<'a>> {
+        let (mut left, mut right) = (&self.segments[..], &other.segments[..]);
+        std::iter::from_fn(move || {
+            let shared_count =
+                left.iter().zip(right).take_while(|(left, right)| Arc::ptr_eq(left, right)).count();
+            (left, right) = (&left[shared_count..], &right[shared_count..]);
+            let order = match (left.first(), right.first()) {
+                (None, None) => return None,
+                (Some(left), Some(right)) => left.segment.file.id.cmp(&right.segment.file.id),
+                (Some(_), None) => Ordering::Less,
+                (None, Some(_)) => Ordering::Greater,
+            };
+            let old = if order.is_le() { left.split_off_first() } else { None };
+            Some((old, if order.is_ge() { right.split_off_first() } else { None }))
+        })
+    }
+
+    /// Iterates over the patch files and the bar file, with repetitions.
+    pub fn list_auxiliary_files(&self) -> impl Iterator<Item = FileRef> {
+        self.segments.iter().flat_map(|entry| entry.patches.list_files()).chain(self.bars.file)
+    }
+
     /// Fails with `SNAPSHOT_EXPIRED` if `expected` names this version in another history.
     pub(crate) fn check_id(&self, expected: SnapshotId) -> Result<()> {
         if self.id == expected {
@@ -139,8 +193,7 @@ impl Snapshot {
 
     /// Like [`Self::apply`], but safe to call on a runtime worker. Returns `entry` too.
     pub(crate) async fn apply_without_blocking(&self, entry: LogEntry) -> Result<(Self, LogEntry)> {
-        let change_count =
-            entry.removed_segments.len() + entry.added_segments.len() + entry.deleted_rows.len();
+        let change_count = entry.count_changes();
         let base = self.clone();
         let apply_entry = move || Ok((base.into_next(&entry)?, entry));
         run_computation(change_count > MAX_INLINE_CHANGE_COUNT, apply_entry).await
@@ -162,12 +215,20 @@ impl Snapshot {
             let Err(index) = self.search_segment(segment.file.id) else {
                 return Err(self.create_entry_error(segment.file.id, "is already present"));
             };
-            self.segments
-                .insert(index, Arc::new(SegmentEntry { segment, deleted: Arc::default() }));
+            self.segments.insert(index, Arc::new(SegmentEntry::new(segment)));
             self.summary.row_count += u64::from(segment.row_count);
         }
         for (segment_id, positions) in &entry.deleted_rows {
             self.delete_rows(*segment_id, positions)?;
+        }
+        for edit in &entry.patch_edits {
+            self.edit_patches(edit)?;
+        }
+        for edit in &entry.bar_edits {
+            let bars = self.bars.apply_edit(edit).ok_or_else(|| {
+                Error::internal(format!("log entry {} compacts absent bars", self.id.version))
+            })?;
+            self.bars = Arc::new(bars);
         }
         self.summary.operation.clone_from(&entry.operation);
         self.summary.write_count = entry.write_count;
@@ -186,6 +247,28 @@ impl Snapshot {
             self.summary.row_count -= new_deletion_count;
             *Arc::make_mut(&mut Arc::make_mut(entry).deleted) |= positions;
         }
+        Ok(())
+    }
+
+    pub(crate) fn edit_patches(&mut self, edit: &PatchEdit) -> Result<()> {
+        let index = self.get_segment_index(edit.segment_id)?;
+        let (entry, schema) = (&self.segments[index], &self.schema);
+        let is_valid = edit.kept_count <= entry.patches.len()
+            && edit.added.iter().all(|patch| {
+                patch.positions.max() < Some(entry.segment.row_count)
+                    && patch
+                        .columns
+                        .iter()
+                        .all(|&column| crate::patch::is_patchable(schema, column))
+            });
+        if !is_valid {
+            return Err(self.create_entry_error(edit.segment_id, "does not fit its patches"));
+        }
+        if edit.kept_count < entry.patches.len() {
+            self.summary.last_removal_version = self.id.version;
+        }
+        let patches = entry.patches[..edit.kept_count].iter().chain(&edit.added).cloned().collect();
+        Arc::make_mut(&mut self.segments[index]).patches = patches;
         Ok(())
     }
 

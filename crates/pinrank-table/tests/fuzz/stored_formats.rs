@@ -1,10 +1,11 @@
 //! Files and catalog values. Each mutated file gets a valid checksum, so that it is decoded.
 
-use pinrank_catalog::{Catalog, decode_value, encode_value};
+use pinrank_catalog::{Catalog, encode_value};
 use pinrank_core::{CommitId, FileId, FileRef, GroupId, Result, TableId};
 use pinrank_storage::Storage;
 use pinrank_table::{
-    LogEntry, PackUsage, Segment, SegmentRef, Snapshot, read_pack_list, write_segment,
+    Bar, BarChange, BarEdit, LogEntry, PackUsage, Patch, PatchEdit, PatchValues, PayloadFormat,
+    Segment, SegmentRef, Snapshot, read_pack_list, write_segment,
 };
 
 use crate::fuzzer::fuzz_decoder;
@@ -59,11 +60,21 @@ fn fuzz_pack_lists() {
 /// Returns version 1 of a table, and the entries of two alternatives for version 2.
 fn create_history() -> (Snapshot, [LogEntry; 2]) {
     let [first, second, third] = [1, 2, 3].map(create_reference);
+    let schema = create_table().0;
+    let narrow_column = schema.select_columns(None).unwrap()[1];
+    let patch = Patch::new([2, 9].into(), vec![narrow_column], PatchValues::File(third.file));
+    let bar = Some(Bar { version: 1, reason: "court order".into() });
     let creation = LogEntry {
         commit_id: CommitId([0; 16]),
-        schema: Some(create_table().0),
+        schema: Some(schema),
         added_segments: vec![first, second],
         deleted_rows: vec![(first.file.id, [1, 5, 70_000].into())],
+        patch_edits: vec![PatchEdit {
+            segment_id: first.file.id,
+            kept_count: 0,
+            added: vec![patch],
+        }],
+        bar_edits: vec![BarEdit::Append(BarChange { ids: vec![3, 9], bar }.into())],
         ..LogEntry::new("create")
     };
     let update = LogEntry {
@@ -88,17 +99,18 @@ fn check_snapshot(snapshot: Snapshot) {
 #[test]
 fn fuzz_log_entries() {
     let (snapshot, entries) = create_history();
-    fuzz_decoder("log entries", &entries.map(|entry| encode_value(&entry)), |input| {
-        decode_value(input).and_then(|entry| snapshot.apply(&entry)).map(check_snapshot).is_ok()
+    // Serde alone produces format version 1.
+    let samples = entries.map(|entry| [encode_value(&entry), entry.encode()]).concat();
+    fuzz_decoder("log entries", &samples, |input| {
+        LogEntry::decode(input).and_then(|entry| snapshot.apply(&entry)).map(check_snapshot).is_ok()
     });
 }
 
 #[test]
 fn fuzz_checkpoints() {
     let (snapshot, [entry, _]) = create_history();
-    fuzz_decoder("checkpoints", &[encode_value(&snapshot)], |input| {
-        decode_value(input)
-            .and_then(Snapshot::validate_checkpoint)
+    fuzz_decoder("checkpoints", &[encode_value(&snapshot), snapshot.encode()], |input| {
+        Snapshot::decode(input)
             .and_then(|snapshot| snapshot.apply(&entry))
             .map(check_snapshot)
             .is_ok()

@@ -64,9 +64,7 @@ async fn dead_silent_stalled_and_loading_groups_are_avoided() {
         add_refusing_route(&mut router, |part: &RankPart| {
             Refusal::Loading(part.segments[..1].to_vec())
         });
-        add_refusing_route(&mut router, |part: &TakePart| {
-            Refusal::Loading(vec![part.segments[0].file.id])
-        });
+        add_refusing_route(&mut router, |part: &TakePart| Refusal::Loading(vec![part.segments[0]]));
         cluster.add_mock_node(4, router).await;
     }
     for _ in 0..5 {

@@ -1,0 +1,114 @@
+//! The file that holds the older bars of a table.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use moka::future::Cache;
+use moka::policy::EvictionPolicy;
+use pinrank_core::blocking::run_blocking;
+use pinrank_core::{Error, FileId, FileRef, Result};
+use pinrank_storage::Storage;
+use serde::{Deserialize, Serialize};
+
+use super::Bar;
+
+/// A magic number, then format version 1 as a little-endian `u32`. Postcard follows.
+const HEADER: &[u8] = b"PRBR\x01\0\0\0";
+const CACHE_BYTES: u32 = 256 << 20;
+const CACHE_IDLE_TIMEOUT: Duration = Duration::from_secs(600);
+/// The filter answers 94% or more of the lookups of IDs that are not barred, in one memory access.
+const FILTER_BITS_PER_ID: usize = 16;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct BarFile {
+    /// The distinct bars.
+    bars: Vec<Bar>,
+    /// Ascending and unique.
+    ids: Vec<i64>,
+    /// For each ID, an index into `bars`.
+    bar_indexes: Vec<u32>,
+    /// A Bloom filter of `ids` with one hash function.
+    #[serde(skip)]
+    filter: Vec<u64>,
+}
+
+impl BarFile {
+    /// Encodes `bars`, which are sorted by ID.
+    pub fn encode(bars: &[(i64, &Bar)]) -> Result<Bytes> {
+        let (mut file, mut indexes) = (Self::default(), HashMap::new());
+        for &(id, bar) in bars {
+            let index = *indexes.entry(std::ptr::from_ref(bar)).or_insert_with(|| {
+                file.bars.push(bar.clone());
+                file.bars.len() as u32 - 1
+            });
+            file.ids.push(id);
+            file.bar_indexes.push(index);
+        }
+        postcard::to_extend(&file, HEADER.to_vec()).map(Bytes::from).map_err(Error::internal)
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Self> {
+        let Some(body) = bytes.strip_prefix(HEADER) else {
+            return Err(Error::data_corrupted("the header is not that of format version 1"));
+        };
+        let mut file: Self = postcard::from_bytes(body).map_err(Error::data_corrupted)?;
+        let is_consistent = file.ids.is_sorted()
+            && file.ids.len() == file.bar_indexes.len()
+            && file.bar_indexes.iter().all(|&index| (index as usize) < file.bars.len());
+        if !is_consistent {
+            return Err(Error::data_corrupted("the IDs do not match their bars"));
+        }
+        file.filter = vec![0; (file.ids.len() * FILTER_BITS_PER_ID).div_ceil(64)];
+        for &id in &file.ids {
+            let (word_index, bit) = file.locate_filter_bit(id);
+            file.filter[word_index] |= bit;
+        }
+        Ok(file)
+    }
+
+    pub fn find_bar(&self, id: i64) -> Option<&Bar> {
+        let (word_index, bit) = self.locate_filter_bit(id);
+        self.filter.get(word_index).filter(|&word| word & bit != 0)?;
+        Some(&self.bars[self.bar_indexes[self.ids.binary_search(&id).ok()?] as usize])
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (i64, &Bar)> {
+        let bars = self.bar_indexes.iter().map(|&index| &self.bars[index as usize]);
+        self.ids.iter().copied().zip(bars)
+    }
+
+    /// Fibonacci hashing, scaled to the filter's length.
+    fn locate_filter_bit(&self, id: i64) -> (usize, u64) {
+        let hash = (id as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        let index = ((u128::from(hash) * (64 * self.filter.len() as u128)) >> 64) as usize;
+        (index / 64, 1 << (index % 64))
+    }
+}
+
+/// The bar files that this node has used recently.
+pub(crate) struct BarFileCache(Cache<FileId, Arc<BarFile>>);
+
+impl BarFileCache {
+    pub fn new() -> Self {
+        let compute_weight = |_: &_, file: &Arc<BarFile>| {
+            let reason_bytes: usize =
+                file.bars.iter().map(|bar| size_of::<Bar>() + bar.reason.len()).sum();
+            (file.ids.len() * 14 + reason_bytes).min(CACHE_BYTES as usize) as u32
+        };
+        let builder = Cache::builder()
+            .eviction_policy(EvictionPolicy::lru())
+            .time_to_idle(CACHE_IDLE_TIMEOUT);
+        Self(builder.max_capacity(CACHE_BYTES.into()).weigher(compute_weight).build())
+    }
+
+    pub async fn read_file(&self, storage: &Storage, file: FileRef) -> Result<Arc<BarFile>> {
+        let read = async {
+            let bytes = storage.read_file(&file).await?;
+            run_blocking(move || BarFile::decode(&bytes).map(Arc::new)).await
+        };
+        let result = self.0.try_get_with(file.id, read).await.map_err(Arc::unwrap_or_clone);
+        result.map_err(|error| error.with_context(format_args!("bar file {}", file.id)))
+    }
+}

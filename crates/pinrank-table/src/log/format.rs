@@ -1,0 +1,131 @@
+//! The encodings of payloads. docs/catalog-format.md describes them.
+//!
+//! The derived serialization of [`LogEntry`] and [`Snapshot`] is format version 1, which has neither
+//! patches nor bars. Version 2 appends those.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use pinrank_catalog::{decode_value, decode_versioned_value, encode_value, encode_versioned_value};
+use pinrank_core::{Error, FileId, FileRef, Result};
+use roaring::RoaringBitmap;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::{LogEntry, Patch, PatchEdit, PatchValues, Snapshot};
+
+const FORMAT_VERSION: u8 = 2;
+
+/// A value that is stored as a payload.
+pub trait PayloadFormat: Sized + Send + 'static {
+    /// Encodes the value in its newest format version.
+    fn encode(&self) -> Bytes;
+
+    /// Decodes any format version.
+    fn decode(bytes: &[u8]) -> Result<Self>;
+}
+
+impl PayloadFormat for Vec<FileRef> {
+    fn encode(&self) -> Bytes {
+        encode_value(self)
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Self> {
+        decode_value(bytes)
+    }
+}
+
+impl PayloadFormat for LogEntry {
+    fn encode(&self) -> Bytes {
+        let patches = StoredEdits::new(
+            self.patch_edits.iter().map(|edit| (edit.segment_id, edit.kept_count, &edit.added[..])),
+        );
+        encode_versioned_value(FORMAT_VERSION, &(self, (patches, &self.bar_edits)))
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Self> {
+        let (entry, (patches, bar_edits)): (Self, (StoredEdits, _)) = decode_with_extension(bytes)?;
+        Ok(Self { patch_edits: patches.into_edits()?, bar_edits, ..entry })
+    }
+}
+
+impl PayloadFormat for Snapshot {
+    fn encode(&self) -> Bytes {
+        let patched = self.segments.iter().filter(|entry| !entry.patches.is_empty());
+        let patches =
+            StoredEdits::new(patched.map(|entry| (entry.segment.file.id, 0, &entry.patches[..])));
+        encode_versioned_value(FORMAT_VERSION, &(self, (patches, &self.bars)))
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Self> {
+        let (snapshot, (patches, bars)): (Self, (StoredEdits, _)) = decode_with_extension(bytes)?;
+        let mut snapshot = Self { bars, ..snapshot }.validate_checkpoint()?;
+        for edit in patches.into_edits()? {
+            snapshot.edit_patches(&edit).map_err(|error| Error::data_corrupted(error.message))?;
+        }
+        Ok(snapshot)
+    }
+}
+
+fn decode_with_extension<T: DeserializeOwned, E: DeserializeOwned + Default>(
+    bytes: &[u8],
+) -> Result<(T, E)> {
+    match bytes {
+        [1, ..] => Ok((decode_value(bytes)?, E::default())),
+        _ => decode_versioned_value(FORMAT_VERSION, bytes),
+    }
+}
+
+/// Patch edits. One update can patch thousands of segments, so equal values are stored once.
+#[derive(Default, Serialize, Deserialize)]
+struct StoredEdits {
+    values: Vec<PatchValues>,
+    /// A segment, the number of its patches to keep, and the patches to append.
+    edits: Vec<(FileId, usize, Vec<StoredPatch>)>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredPatch {
+    positions: RoaringBitmap,
+    columns: Vec<usize>,
+    values_index: usize,
+}
+
+impl StoredEdits {
+    fn new<'a>(edits: impl Iterator<Item = (FileId, usize, &'a [Arc<Patch>])>) -> Self {
+        let (mut values, mut indexes) = (Vec::new(), HashMap::new());
+        let mut store_patch = |patch: &'a Arc<Patch>| {
+            let values_index = *indexes.entry(&patch.values).or_insert_with(|| {
+                values.push(patch.values.clone());
+                values.len() - 1
+            });
+            StoredPatch {
+                positions: patch.positions.clone(),
+                columns: patch.columns.clone(),
+                values_index,
+            }
+        };
+        let edits = edits.map(|(segment_id, kept_count, added)| {
+            (segment_id, kept_count, added.iter().map(&mut store_patch).collect())
+        });
+        Self { edits: edits.collect(), values }
+    }
+
+    fn into_edits(self) -> Result<Vec<PatchEdit>> {
+        let load_patch = |StoredPatch { positions, columns, values_index }| {
+            let values = self.values.get(values_index).ok_or_else(|| {
+                Error::data_corrupted(format!("a patch names the absent values {values_index}"))
+            })?;
+            Ok(Patch::new(positions, columns, values.clone()))
+        };
+        let edits = self.edits.into_iter().map(|(segment_id, kept_count, added)| {
+            Ok(PatchEdit {
+                segment_id,
+                kept_count,
+                added: added.into_iter().map(load_patch).collect::<Result<_>>()?,
+            })
+        });
+        edits.collect()
+    }
+}

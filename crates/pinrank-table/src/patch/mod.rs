@@ -1,0 +1,166 @@
+//! Patches: new values for some columns of some rows of a segment. See journal/column-patches.md.
+//!
+//! An update leaves the segment's file, vectors and scan codes in place, and appends a patch to the
+//! segment's entry in the snapshot. A reader takes each value from the last patch that has it.
+
+mod apply;
+mod values;
+
+use std::sync::{Arc, OnceLock, Weak};
+
+use arrow::array::ArrayRef;
+use futures::future::try_join_all;
+use pinrank_core::{FileRef, Result, TableSchema};
+use roaring::RoaringBitmap;
+
+pub use self::apply::gather_patched_rows;
+pub use self::values::{PatchFiles, PatchValues};
+use crate::Segment;
+
+/// Sets narrow columns of some rows of one segment.
+#[derive(Debug)]
+pub struct Patch {
+    /// The rows. Some may be deleted.
+    pub positions: RoaringBitmap,
+    /// The indexes of the columns. `values` may hold more.
+    pub columns: Vec<usize>,
+    /// Where the values are.
+    pub values: PatchValues,
+    /// One array for each column, with one value for each position or one for all.
+    arrays: OnceLock<Vec<ArrayRef>>,
+}
+
+impl Patch {
+    /// Creates a patch, without I/O.
+    pub fn new(positions: RoaringBitmap, columns: Vec<usize>, values: PatchValues) -> Arc<Self> {
+        Arc::new(Self { positions, columns, values, arrays: OnceLock::new() })
+    }
+
+    fn sets_any_column(&self, columns: &[usize]) -> bool {
+        self.columns.iter().any(|column| columns.contains(column))
+    }
+}
+
+impl PartialEq for Patch {
+    fn eq(&self, other: &Self) -> bool {
+        (&self.values, &self.columns, &self.positions)
+            == (&other.values, &other.columns, &other.positions)
+    }
+}
+
+impl Eq for Patch {}
+
+/// The patches of one segment in one version, oldest first. Versions share it until it changes.
+#[derive(Clone, Debug, Default)]
+pub struct PatchList(Option<Arc<SharedPatches>>);
+
+#[derive(Debug)]
+struct SharedPatches {
+    patches: Vec<Arc<Patch>>,
+    /// The union of the patches' positions. It is set once all their values are loaded.
+    loaded_positions: OnceLock<RoaringBitmap>,
+}
+
+/// A [`PatchList`] that keeps no patch in memory.
+pub struct WeakPatchList(Weak<SharedPatches>);
+
+impl WeakPatchList {
+    /// Returns the list if it is not empty and a snapshot still has it.
+    pub fn upgrade(&self) -> Option<PatchList> {
+        Some(PatchList(Some(self.0.upgrade()?)))
+    }
+
+    /// Returns whether this was made from `list`.
+    pub fn refers_to(&self, list: &PatchList) -> bool {
+        list.0.as_ref().is_some_and(|shared| Arc::as_ptr(shared) == self.0.as_ptr())
+    }
+}
+
+impl PatchList {
+    /// Returns a reference for a cache.
+    pub fn downgrade(&self) -> WeakPatchList {
+        WeakPatchList(self.0.as_ref().map(Arc::downgrade).unwrap_or_default())
+    }
+
+    /// Returns the number of leading patches that both lists have.
+    pub(crate) fn count_common_patches(&self, other: &Self) -> usize {
+        if std::ptr::eq::<[_]>(&**self, &**other) {
+            return self.len();
+        }
+        self.iter().zip(other.iter()).take_while(|(left, right)| left == right).count()
+    }
+
+    /// Returns the rows in which the two lists may give different values to any of `columns`.
+    pub fn list_differing_rows(&self, other: &Self, columns: &[usize]) -> RoaringBitmap {
+        let common_count = self.count_common_patches(other);
+        let differing = self[common_count..].iter().chain(&other[common_count..]);
+        differing
+            .filter(|patch| patch.sets_any_column(columns))
+            .fold(RoaringBitmap::new(), |positions, patch| positions | &patch.positions)
+    }
+
+    /// Iterates over the files that hold the values. A file may appear more than once.
+    pub fn list_files(&self) -> impl Iterator<Item = FileRef> {
+        self.iter().filter_map(|patch| patch.values.get_file())
+    }
+
+    /// Returns whether rows can be read without calling [`Self::load_values`].
+    pub fn is_loaded(&self) -> bool {
+        self.0.as_ref().is_none_or(|shared| shared.loaded_positions.get().is_some())
+    }
+
+    /// Loads the values for `segment`, to which the list belongs. They stay in memory as long as
+    /// their patch does. Only a patch with a file that is not cached costs I/O.
+    pub async fn load_values(
+        &self,
+        files: &PatchFiles,
+        schema: &Arc<TableSchema>,
+        segment: &Segment,
+    ) -> Result<()> {
+        let Some(shared) = self.0.as_ref().filter(|_| !self.is_loaded()) else { return Ok(()) };
+        let missing = self.iter().filter(|patch| patch.arrays.get().is_none());
+        try_join_all(missing.map(async |patch| {
+            let arrays = files.read_arrays(schema, patch, segment.ids()).await?;
+            patch.arrays.get_or_init(|| arrays);
+            Ok::<_, pinrank_core::Error>(())
+        }))
+        .await?;
+        shared.loaded_positions.get_or_init(|| {
+            self.iter().fold(RoaringBitmap::new(), |positions, patch| positions | &patch.positions)
+        });
+        Ok(())
+    }
+}
+
+impl std::ops::Deref for PatchList {
+    type Target = [Arc<Patch>];
+
+    fn deref(&self) -> &Self::Target {
+        self.0.as_ref().map_or(&[], |shared| &shared.patches)
+    }
+}
+
+impl FromIterator<Arc<Patch>> for PatchList {
+    fn from_iter<I: IntoIterator<Item = Arc<Patch>>>(patches: I) -> Self {
+        let patches = Some(Vec::from_iter(patches)).filter(|patches| !patches.is_empty());
+        Self(
+            patches.map(|patches| {
+                Arc::new(SharedPatches { patches, loaded_positions: OnceLock::new() })
+            }),
+        )
+    }
+}
+
+impl PartialEq for PatchList {
+    fn eq(&self, other: &Self) -> bool {
+        self.len() == other.len() && self.count_common_patches(other) == self.len()
+    }
+}
+
+/// Returns whether `column` is a narrow column. Scan codes depend on the ID and the vector, and a
+/// segment's pack list on its blob handles, so changing those takes a copy of the row.
+pub(crate) fn is_patchable(schema: &TableSchema, column: usize) -> bool {
+    column < schema.stored_schema().fields().len()
+        && ![schema.id_column(), schema.vector_column()].contains(&column)
+        && !schema.blob_columns().contains(&column)
+}

@@ -1,0 +1,158 @@
+//! The stored values of patches.
+//!
+//! They are a record batch whose columns are named as in the table. With the ID column, ascending,
+//! it has a row for each ID. Without, its one row applies to every ID. So values do not depend on
+//! where their rows are, and a write stores them once, whatever moves before it commits.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::array::{ArrayRef, AsArray, RecordBatch, UInt32Array};
+use arrow::buffer::ScalarBuffer;
+use arrow::compute::take;
+use arrow::datatypes::Int64Type;
+use bytes::Bytes;
+use moka::future::Cache;
+use moka::policy::EvictionPolicy;
+use pinrank_core::ipc::{decode_batch, encode_batch};
+use pinrank_core::{Error, FileId, FileRef, Result, TableSchema};
+use pinrank_storage::{Storage, Upload};
+use serde::{Deserialize, Serialize};
+
+use super::Patch;
+use crate::segment::{count_array_bytes, run_cpu_task};
+
+/// A magic number, then format version 1 as a little-endian `u32`. An Arrow IPC stream follows.
+const HEADER: &[u8] = b"PRPV\x01\0\0\0";
+/// Enough for a few short values. A takedown then writes no file, and no search waits for one.
+const MAX_INLINE_BYTES: usize = 2048;
+/// Each segment copies its own rows, so a file is cached only for the other segments that share it.
+const FILE_CACHE_BYTES: u32 = 256 << 20;
+const FILE_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Where the values of a patch are stored.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum PatchValues {
+    /// In the log entry and in checkpoints.
+    Inline(Bytes),
+    /// In a file, which patches of several segments may share.
+    File(FileRef),
+}
+
+impl PatchValues {
+    /// Encodes `batch`. Only if it is too large to be inline, `get_upload` is awaited.
+    pub async fn write(
+        batch: RecordBatch,
+        get_upload: impl Future<Output = Result<&Upload>>,
+    ) -> Result<Self> {
+        let byte_count = count_array_bytes(batch.columns())?;
+        let encode = move || Ok(Bytes::from([HEADER, &encode_batch(&batch)?].concat()));
+        let bytes = run_cpu_task(byte_count, encode).await?;
+        if bytes.len() <= MAX_INLINE_BYTES {
+            return Ok(Self::Inline(bytes));
+        }
+        Ok(Self::File(get_upload.await?.write_file(bytes).await?))
+    }
+
+    /// Returns the file, unless the values are inline.
+    pub fn get_file(&self) -> Option<FileRef> {
+        match self {
+            Self::Inline(_) => None,
+            Self::File(file) => Some(*file),
+        }
+    }
+}
+
+/// Reads the values of patches, through a cache of their files.
+#[derive(Clone)]
+pub struct PatchFiles {
+    storage: Storage,
+    batches: Cache<FileId, (RecordBatch, u32)>,
+}
+
+impl PatchFiles {
+    pub(crate) fn new(storage: Storage) -> Self {
+        let batches = Cache::builder()
+            .eviction_policy(EvictionPolicy::lru())
+            .max_capacity(FILE_CACHE_BYTES.into())
+            .weigher(|_, &(_, weight)| weight)
+            .time_to_idle(FILE_IDLE_TIMEOUT)
+            .build();
+        Self { storage, batches }
+    }
+
+    /// Returns the decoded `values`, and caches them. A read continues if its caller is cancelled.
+    pub async fn read_values(&self, values: &PatchValues) -> Result<RecordBatch> {
+        let file = match values {
+            PatchValues::Inline(bytes) => return decode_values(bytes.clone()),
+            &PatchValues::File(file) => file,
+        };
+        let Self { storage, batches } = self.clone();
+        let read = async move {
+            let bytes = storage.read_file(&file).await?;
+            let batch = run_cpu_task(file.length, move || decode_values(bytes)).await?;
+            Ok::<_, Error>((batch, file.length.min(FILE_CACHE_BYTES.into()) as u32))
+        };
+        let cached = tokio::spawn(async move { batches.try_get_with(file.id, read).await });
+        let result = cached.await.map_err(Error::internal)?.map_err(Arc::unwrap_or_clone);
+        Ok(result.map_err(|error| error.with_context(format_args!("patch file {}", file.id)))?.0)
+    }
+
+    /// Frees the files that have been idle. The cache does so only when it is used.
+    pub async fn evict_idle_files(&self) {
+        self.batches.run_pending_tasks().await;
+    }
+
+    /// Returns the value of [`Patch::arrays`] for a segment with the row IDs `ids`.
+    pub(super) async fn read_arrays(
+        &self,
+        schema: &Arc<TableSchema>,
+        patch: &Arc<Patch>,
+        ids: &ScalarBuffer<i64>,
+    ) -> Result<Vec<ArrayRef>> {
+        let batch = self.read_values(&patch.values).await?;
+        let (schema, patch, ids) = (schema.clone(), patch.clone(), ids.clone());
+        run_cpu_task(count_array_bytes(batch.columns())?, move || {
+            let ids = patch.positions.iter().map(|position| ids[position as usize]);
+            select_values(&schema, &batch, &patch.columns, ids)
+        })
+        .await
+    }
+}
+
+fn decode_values(bytes: Bytes) -> Result<RecordBatch> {
+    if !bytes.starts_with(HEADER) {
+        return Err(Error::data_corrupted("the header is not that of a patch of format version 1"));
+    }
+    decode_batch(bytes.slice(HEADER.len()..)).map_err(|error| Error::data_corrupted(error.message))
+}
+
+/// Returns `columns` of `values`: one value for each of `ids`, or one for all of them.
+pub(crate) fn select_values(
+    schema: &TableSchema,
+    values: &RecordBatch,
+    columns: &[usize],
+    ids: impl Iterator<Item = i64>,
+) -> Result<Vec<ArrayRef>> {
+    let find_array = |column: usize| {
+        let field = schema.stored_schema().fields().get(column)?;
+        values.column_by_name(field.name()).filter(|array| array.data_type() == field.data_type())
+    };
+    let indices = match find_array(schema.id_column()) {
+        Some(keys) => {
+            let keys = keys.as_primitive::<Int64Type>().values();
+            let find_index = |id| match keys.binary_search(&id) {
+                Ok(index) => Ok(index as u32),
+                Err(_) => Err(Error::data_corrupted(format!("a patch has no values for ID {id}"))),
+            };
+            UInt32Array::from(ids.map(find_index).collect::<Result<Vec<_>>>()?)
+        }
+        None if values.num_rows() == 1 => UInt32Array::from(vec![0]),
+        None => return Err(Error::data_corrupted("a patch has neither IDs nor a single row")),
+    };
+    let take_column = |&column: &usize| match find_array(column) {
+        Some(array) => Ok(take(array, &indices, None)?),
+        None => Err(Error::data_corrupted(format!("a patch has no values for column {column}"))),
+    };
+    columns.iter().map(take_column).collect()
+}
