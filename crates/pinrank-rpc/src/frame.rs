@@ -9,6 +9,8 @@ use tokio::sync::mpsc;
 
 pub(crate) const IO_BUFFER_BYTES: usize = 32 << 10;
 pub(crate) const MAX_FRAME_BYTES: usize = i32::MAX as usize;
+/// Set in the `call_id` of a reply that another reply to the same call follows.
+pub(crate) const PARTIAL_REPLY_FLAG: u64 = 1 << 63;
 const HEADER_BYTES: usize = 16;
 
 /// A request's `message` is its header and body, and a reply's is a `Result`. An empty `message`

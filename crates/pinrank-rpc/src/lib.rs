@@ -1,6 +1,6 @@
 //! Messages, connections, authentication and hedging.
 //!
-//! The native protocol multiplexes unary calls over framed TCP. It shares a port with Flight.
+//! The native protocol multiplexes calls over framed TCP. It shares a port with Flight.
 //! Each crate defines its own messages by implementing [`Request`].
 
 mod auth;
@@ -13,6 +13,7 @@ pub mod grpc;
 mod handshake;
 mod hedge;
 pub mod plan;
+pub mod policy;
 mod server;
 pub mod testing;
 mod tls;
@@ -25,7 +26,7 @@ pub use hedge::hedge;
 pub use pinrank_core::api::Role;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-pub use server::{Acceptor, Router, RpcServer};
+pub use server::{Acceptor, ReplySender, Router, RpcServer};
 pub use tls::{ClientTls, ServerTls};
 pub use transport::{Stream, bind_listener};
 
@@ -40,4 +41,9 @@ pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
     const IS_BULK: bool = false;
     /// The reply.
     type Response: Serialize + DeserializeOwned + Send + 'static;
+
+    /// Returns [`Self::IS_BULK`], unless that depends on the message.
+    fn is_bulk(&self) -> bool {
+        Self::IS_BULK
+    }
 }

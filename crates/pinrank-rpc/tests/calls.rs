@@ -1,10 +1,12 @@
 //! Calls over real loopback sockets.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use pinrank_core::{Error, ErrorCode, TokenId};
+use pinrank_rpc::policy::{HedgeBudget, PeerState};
 use pinrank_rpc::testing::{
     bind_loopback, create_client, get_secret, start_server, start_server_on,
 };
@@ -121,6 +123,62 @@ async fn silent_peer_is_suspect_until_it_answers() {
         }
     };
     tokio::time::timeout(TIMEOUT, recovery).await.unwrap();
+}
+
+#[tokio::test]
+async fn streamed_replies_arrive_in_order_remotely_and_locally() {
+    let create_router = || {
+        let mut router = Router::new();
+        router.add_streaming(|Double(count), _, sender| async move {
+            for value in 0..count {
+                sender.send_reply(value, Bytes::from(vec![0; value as usize])).await?;
+            }
+            Ok((count, Bytes::new()))
+        });
+        router
+    };
+    let (server, client) = (start_server(create_router()), create_client());
+    let local_router = Arc::new(create_router());
+    client.set_local_router("local", &local_router);
+    for address in [&server.address, "local"] {
+        let mut replies = Vec::new();
+        let receive_reply = |value, payload: Bytes| replies.push((value, payload.len()));
+        client.call_streaming(address, &Double(3), TIMEOUT, receive_reply).await.unwrap();
+        assert_eq!(replies, [(0, 0), (1, 1), (2, 2), (3, 0)]);
+    }
+}
+
+#[tokio::test]
+async fn peer_is_degraded_while_its_health_check_fails() {
+    static IS_HEALTHY: AtomicBool = AtomicBool::new(false);
+    let mut router = Router::new();
+    router.set_health_check(|| async {
+        IS_HEALTHY.load(Ordering::Relaxed).then_some(()).ok_or(Error::unavailable("no catalog"))
+    });
+    let (server, client) = (start_server(router), create_client());
+    let wait_for_state = async |state| {
+        while client.get_peer_state(&server.address) != state {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    };
+    let scenario = async {
+        client.wait_for_peer_state(&server.address, PeerState::Degraded).await;
+        wait_for_state(PeerState::Degraded).await;
+        IS_HEALTHY.store(true, Ordering::Relaxed);
+        wait_for_state(PeerState::Responsive).await;
+    };
+    tokio::time::timeout(TIMEOUT, scenario).await.unwrap();
+}
+
+#[tokio::test]
+async fn only_an_unreachable_peer_is_left_without_hedge_credit() {
+    let (budget, client) = (HedgeBudget::new(0.0, 0), create_client());
+    let (responsive, (_listener, silent_address)) = (start_server(Router::new()), bind_loopback());
+    tokio::select! {
+        biased;
+        () = client.acquire_hedge(&responsive.address, &budget) => panic!("the budget is empty"),
+        () = client.acquire_hedge(&silent_address, &budget) => {}
+    }
 }
 
 #[tokio::test]

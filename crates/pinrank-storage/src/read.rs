@@ -1,6 +1,6 @@
 //! Verified reads from the local disk, the store or other workers.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
@@ -10,7 +10,9 @@ use pinrank_core::{
     BlobHandle, Error, ErrorCode, FileId, FileRef, GroupId, Result, compute_checksum,
 };
 use pinrank_rpc::hedge;
+use pinrank_rpc::policy::HedgeBudget;
 use rand::seq::SliceRandom;
+use tokio::time::sleep;
 
 use crate::LocalFile;
 use crate::context::{Context, MAX_INLINE_CHECKSUM_BYTES};
@@ -25,6 +27,10 @@ const CHUNK_TIMEOUT: Duration = Duration::from_secs(10);
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 const CONCURRENT_CHUNK_COUNT: usize = 4;
 const CONCURRENT_EXTENT_COUNT: usize = 16;
+
+/// On a saturated link every transfer is slow. The reads of a process share its link, and so this.
+static HEDGE_BUDGET: LazyLock<HedgeBudget> =
+    LazyLock::new(|| HedgeBudget::new(HedgeBudget::DEFAULT_RATIO, 64));
 
 /// A contiguous range of one file that consists of checksummed parts.
 struct Extent {
@@ -168,7 +174,12 @@ async fn hedge_replicas<'a, T, F: Future<Output = Result<T>>>(
         let outcome = read(&addresses[index]);
         async move { Ok((index, outcome.await?)) }
     };
-    let (index, value) = hedge(0..addresses.len(), delay, attempt).await?;
+    let wait_until_late = |index: usize| async move {
+        sleep(delay).await;
+        context.rpc_client.acquire_hedge(&addresses[index], &HEDGE_BUDGET).await;
+    };
+    HEDGE_BUDGET.record_request();
+    let (index, value) = hedge(0..addresses.len(), wait_until_late, attempt).await?;
     addresses[..index].iter().for_each(|address| context.rpc_client.mark_suspect(address));
     Ok((index, value))
 }

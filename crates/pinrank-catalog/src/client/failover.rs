@@ -9,6 +9,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use pinrank_core::{Error, Result};
+use pinrank_rpc::policy::LatencyEstimate;
 use rand::Rng;
 use rand::rngs::StdRng;
 use tokio::time::{Instant, sleep_until, timeout};
@@ -22,8 +23,6 @@ pub(crate) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_PERIOD: Duration = Duration::from_secs(5);
 const MIN_BACKOFF: Duration = Duration::from_millis(10);
 const MAX_BACKOFF: Duration = Duration::from_millis(200);
-/// Bounds the weight of one slow read, such as one that waited for an election.
-const MAX_LATENCY_SAMPLE: Duration = Duration::from_millis(250);
 /// A call is hedged no earlier than this multiple of the mean read latency. Where every read is
 /// slow, hedges only add load. See journal/scaling-faults.md.
 const HEDGE_LATENCY_FACTOR: u32 = 3;
@@ -84,8 +83,8 @@ pub(super) struct EndpointPool {
     pub(super) endpoints: Vec<Endpoint>,
     /// The endpoint that calls try first. It starts at random, which spreads the clients.
     preferred_index: AtomicUsize,
-    /// The moving average of the successful attempts of reads.
-    read_latency: Mutex<Duration>,
+    /// The duration of the successful attempts of reads.
+    read_latency: Mutex<LatencyEstimate>,
     /// Whether the last read was answered through the log.
     pub(super) are_reads_blocked: AtomicBool,
     random: Mutex<StdRng>,
@@ -97,7 +96,7 @@ impl EndpointPool {
         Self {
             endpoints,
             preferred_index,
-            read_latency: Mutex::default(),
+            read_latency: Mutex::new(LatencyEstimate::with_mean(Duration::ZERO)),
             are_reads_blocked: AtomicBool::new(false),
             random: Mutex::new(random),
         }
@@ -121,12 +120,12 @@ impl EndpointPool {
             let start_time = Instant::now();
             let result = self.endpoints[index].call(request, policy.attempt_timeout).await;
             if result.is_ok() && request.is_read() {
-                let mean = &mut *self.read_latency.lock();
-                *mean = (*mean * 3 + start_time.elapsed().min(MAX_LATENCY_SAMPLE)) / 4;
+                self.read_latency.lock().record_sample(start_time.elapsed());
             }
             (index, result)
         };
-        let min_delay = *self.read_latency.lock() * HEDGE_LATENCY_FACTOR;
+        let min_delay =
+            self.read_latency.lock().get_mean().unwrap_or_default() * HEDGE_LATENCY_FACTOR;
         let schedule_hedge =
             || policy.hedge_delay.map(|delay| Instant::now() + delay.max(min_delay));
 

@@ -1,18 +1,18 @@
 //! The connections to one coordinator, and its health.
 
 use std::io;
+use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
 use hyper_util::rt::TokioIo;
 use pinrank_core::{Error, Result};
 use pinrank_rpc::RpcClient;
+use pinrank_rpc::policy::{HedgeBudget, PeerState};
 use tokio::time::Instant;
 use tonic::transport::{Channel, Endpoint, Uri};
 
-use super::pinger::Pinger;
-
 /// New calls avoid a coordinator for this long after it failed one. It may answer pings, but be
-/// draining or cut off from the catalog.
+/// cut off from the search nodes or the workers.
 const AVOIDANCE_DURATION: Duration = Duration::from_secs(10);
 
 /// In order of preference.
@@ -20,13 +20,17 @@ const AVOIDANCE_DURATION: Duration = Duration::from_secs(10);
 pub(super) enum Health {
     Healthy,
     RecentlyFailed,
-    Silent,
+    /// Its ping is late or reports a fault.
+    Unresponsive,
 }
 
 pub(super) struct Coordinator {
     pub address: String,
     pub rpc_client: RpcClient,
-    pub pinger: Pinger,
+    /// The number of attempts that wait for it.
+    pub pending_count: AtomicUsize,
+    /// Has its own connections, so that a ping never queues behind a large request.
+    ping_client: RpcClient,
     avoided_until: parking_lot::Mutex<Instant>,
     endpoint: Endpoint,
     channel: parking_lot::Mutex<Option<Channel>>,
@@ -38,7 +42,8 @@ impl Coordinator {
         let endpoint =
             Endpoint::from_shared(format!("http://{address}")).map_err(Error::invalid_argument)?;
         Ok(Self {
-            pinger: Pinger::new(&address, ping_client),
+            ping_client,
+            pending_count: AtomicUsize::new(0),
             address,
             rpc_client,
             avoided_until: Instant::now().into(),
@@ -48,8 +53,8 @@ impl Coordinator {
     }
 
     pub fn get_health(&self) -> Health {
-        if self.rpc_client.is_suspect(&self.address) {
-            Health::Silent
+        if self.rpc_client.get_peer_state(&self.address) != PeerState::Responsive {
+            Health::Unresponsive
         } else if Instant::now() < *self.avoided_until.lock() {
             Health::RecentlyFailed
         } else {
@@ -81,16 +86,25 @@ impl Coordinator {
         }))
     }
 
-    /// Returns when a ping is late. New calls then avoid the coordinator until it answers.
+    pub async fn send_ping(&self, ping_timeout: Duration) -> Result<()> {
+        self.ping_client.ping(&self.address, ping_timeout).await
+    }
+
+    /// Returns when a ping is late or reports a fault. New calls then avoid the coordinator until it
+    /// is responsive.
     pub async fn wait_until_late(&self) {
-        self.pinger.wait_for_late_ping().await;
+        self.ping_client.wait_for_peer_state(&self.address, PeerState::Degraded).await;
         self.rpc_client.mark_suspect(&self.address);
+    }
+
+    pub async fn acquire_hedge(&self, budget: &HedgeBudget) {
+        self.ping_client.acquire_hedge(&self.address, budget).await;
     }
 
     /// Returns when the coordinator misses a ping. This bounds a call without limiting how long a
     /// responsive coordinator may work on it.
     pub async fn wait_for_silence(&self) -> Error {
-        let error = self.pinger.wait_for_failed_ping().await;
+        let error = self.ping_client.wait_for_failed_ping(&self.address).await;
         // After a partition, a new connection recovers sooner than TCP's retransmissions.
         self.channel.lock().take();
         error

@@ -8,6 +8,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use pinrank_core::{Error, ErrorCode, Result};
+use pinrank_rpc::policy::HedgeBudget;
 use tokio::time::Instant;
 
 use super::coordinator::{Coordinator, Health};
@@ -16,6 +17,8 @@ use crate::backoff::wait_before_retry;
 /// After every coordinator has refused a call, one refusal ends a read for this long. Otherwise
 /// each excess search would cost a message to every coordinator. See journal/search-overload.md.
 const CLUSTER_OVERLOAD_PERIOD: Duration = Duration::from_millis(100);
+/// Covers the calls that a busy client has pending on a coordinator when it pauses.
+const MAX_HEDGE_BURST: u32 = 256;
 
 /// Whether a call may be sent again.
 #[derive(Clone, Copy)]
@@ -58,6 +61,7 @@ pub(super) struct CoordinatorSet {
     coordinators: Vec<Arc<Coordinator>>,
     next_index: AtomicUsize,
     retry_timeout: Duration,
+    hedge_budget: HedgeBudget,
     /// When all healthy coordinators last refused one call.
     cluster_overload_time: Mutex<Option<Instant>>,
 }
@@ -65,10 +69,18 @@ pub(super) struct CoordinatorSet {
 impl CoordinatorSet {
     pub fn new(coordinators: Vec<Arc<Coordinator>>, retry_timeout: Duration) -> Self {
         let next_index = rand::random_range(0..coordinators.len()).into();
-        Self { coordinators, next_index, retry_timeout, cluster_overload_time: Mutex::default() }
+        let hedge_budget = HedgeBudget::new(HedgeBudget::DEFAULT_RATIO, MAX_HEDGE_BURST);
+        Self {
+            coordinators,
+            next_index,
+            retry_timeout,
+            hedge_budget,
+            cluster_overload_time: Mutex::default(),
+        }
     }
 
-    /// Orders the coordinators by health. The healthiest rotate, or start with `preferred`.
+    /// Orders the coordinators by health. The healthiest start with `preferred`, or else with the
+    /// less busy of the next two in rotation, so that a slow one gets fewer calls.
     fn order_coordinators(
         &self,
         preferred: Option<&Arc<Coordinator>>,
@@ -85,7 +97,12 @@ impl CoordinatorSet {
             .and_then(|preferred| {
                 healthiest.iter().position(|(_, other)| Arc::ptr_eq(other, preferred))
             })
-            .unwrap_or_else(|| self.next_index.fetch_add(1, Ordering::Relaxed) % healthiest_count);
+            .unwrap_or_else(|| {
+                let next_index = self.next_index.fetch_add(1, Ordering::Relaxed) % healthiest_count;
+                let count_pending =
+                    |&index: &usize| healthiest[index].1.pending_count.load(Ordering::Relaxed);
+                std::cmp::min_by_key(next_index, (next_index + 1) % healthiest_count, count_pending)
+            });
         healthiest.rotate_left(first_index);
         order
     }
@@ -99,6 +116,7 @@ impl CoordinatorSet {
         attempt: impl Fn(Arc<Coordinator>) -> F,
     ) -> Result<T> {
         let (mut first_failure_time, mut is_outcome_unknown, mut round_index) = (None, false, 0);
+        self.hedge_budget.record_request();
         let error = 'rounds: loop {
             let mut overload_error = None;
             let mut coordinators = self.order_coordinators(preferred).into_iter().peekable();
@@ -189,7 +207,8 @@ impl CoordinatorSet {
             latest.wait_until_late().await;
             for (health, candidate) in self.order_coordinators(None) {
                 let is_target = targets.iter().any(|target| Arc::ptr_eq(target, candidate));
-                if health != Health::Silent && !is_target {
+                if health != Health::Unresponsive && !is_target {
+                    latest.acquire_hedge(&self.hedge_budget).await;
                     return candidate;
                 }
             }
@@ -203,6 +222,7 @@ impl CoordinatorSet {
         coordinator: &Coordinator,
         attempt: impl Future<Output = Result<T>>,
     ) -> Result<T> {
+        let _pending = PendingAttempt::new(&coordinator.pending_count);
         let outcome = tokio::select! {
             biased;
             outcome = attempt => outcome,
@@ -224,13 +244,29 @@ impl CoordinatorSet {
                 return error;
             }
             let start_time = Instant::now();
-            while coordinator.pinger.send_ping(self.retry_timeout).await.is_err() {
+            while coordinator.send_ping(self.retry_timeout).await.is_err() {
                 if start_time.elapsed() >= self.retry_timeout {
                     return error;
                 }
                 wait_before_retry(u32::MAX).await;
             }
         }
+    }
+}
+
+/// Counts an attempt until it ends or is cancelled.
+struct PendingAttempt<'a>(&'a AtomicUsize);
+
+impl<'a> PendingAttempt<'a> {
+    fn new(pending_count: &'a AtomicUsize) -> Self {
+        pending_count.fetch_add(1, Ordering::Relaxed);
+        Self(pending_count)
+    }
+}
+
+impl Drop for PendingAttempt<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Ordering::Relaxed);
     }
 }
 

@@ -6,8 +6,7 @@ use arrow::datatypes::{Schema, SchemaRef};
 use arrow_flight::flight_service_client::FlightServiceClient;
 use arrow_flight::{Empty, FlightDescriptor};
 use pinrank_core::api::{
-    Action, CollectGarbage, Compact, CreateTag, CreateToken, DeleteTag, DropTable, PinSnapshot,
-    PinnedSnapshot, ReadRequest, ReleaseLease, SetRetention,
+    Action, PinSnapshot, PinnedSnapshot, ReadRequest, ReleaseLease, RetrySafety, get_retry_safety,
 };
 use pinrank_core::{Error, ErrorCode, Result};
 use pinrank_rpc::grpc::convert_from_status;
@@ -21,11 +20,6 @@ use super::abandonment::{Call, await_with_cleanup};
 use super::coordinator::Coordinator;
 use super::failover::CallKind;
 
-/// The actions that have no request ID and whose repeat would fail or have a second effect.
-const AT_MOST_ONCE_ACTIONS: [&str; 5] =
-    [DropTable::NAME, CreateTag::NAME, DeleteTag::NAME, CreateToken::NAME, SetRetention::NAME];
-const MAINTENANCE_ACTIONS: [&str; 2] = [Compact::NAME, CollectGarbage::NAME];
-
 impl Client {
     /// Performs an action on any coordinator. If the action takes a `request_id` and has none, it
     /// gets a random one, so that a retry cannot apply it twice.
@@ -34,24 +28,21 @@ impl Client {
         self.call_action_by_name(A::NAME, body).await
     }
 
-    /// Performs the action `name` with a JSON `body`. A write is retried safely only if `body` has
-    /// the field `request_id`; a null there gets a random value.
+    /// Like [`Self::call_action`], for the action `name` with a JSON `body`.
     pub async fn call_action_by_name<T: DeserializeOwned>(
         &self,
         name: &str,
         mut body: serde_json::Value,
     ) -> Result<T> {
-        let kind = match body.get_mut("request_id") {
-            Some(request_id) => {
-                if request_id.is_null() {
-                    *request_id = generate_request_id().into();
-                }
-                CallKind::Write
-            }
-            None if AT_MOST_ONCE_ACTIONS.contains(&name) => CallKind::AtMostOnce,
-            None if MAINTENANCE_ACTIONS.contains(&name) => CallKind::Maintenance,
-            None => CallKind::Idempotent,
+        let kind = match get_retry_safety(name) {
+            RetrySafety::Idempotent => CallKind::Idempotent,
+            RetrySafety::Expensive => CallKind::Maintenance,
+            RetrySafety::Deduplicated => CallKind::Write,
+            RetrySafety::AtMostOnce => CallKind::AtMostOnce,
         };
+        if matches!(kind, CallKind::Write) && body.is_object() && body["request_id"].is_null() {
+            body["request_id"] = generate_request_id().into();
+        }
         let action = &arrow_flight::Action::new(name, encode_json(&body)?);
         let attempt = |channel| async move {
             let (mut flight, request) =

@@ -4,7 +4,6 @@ mod abandonment;
 mod coordinator;
 mod failover;
 mod flight;
-mod pinger;
 mod remote_plan;
 mod write;
 
@@ -117,7 +116,7 @@ async fn ping_any(coordinators: &[Arc<Coordinator>]) -> Result<()> {
     let mut pings = Vec::new();
     for coordinator in coordinators {
         pings.push(Box::pin(async {
-            match coordinator.pinger.send_ping(CONNECT_TIMEOUT).await {
+            match coordinator.send_ping(CONNECT_TIMEOUT).await {
                 Err(error) if error.is_retryable() => Err(error),
                 answer => Ok(answer),
             }

@@ -38,18 +38,33 @@ impl std::str::FromStr for Role {
     }
 }
 
+/// Whether a client may send an action again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RetrySafety {
+    /// A repeat is harmless.
+    Idempotent,
+    /// A repeat is harmless, but too expensive to run beside the first attempt.
+    Expensive,
+    /// A repeat with the same `request_id` returns the first acknowledgment.
+    Deduplicated,
+    /// A repeat could fail or have a second effect.
+    AtMostOnce,
+}
+
 /// A call with a JSON body and one JSON result.
 pub trait Action: Serialize + DeserializeOwned + Send + Sync + 'static {
     /// The Flight action type.
     const NAME: &'static str;
     /// The least role that may call it.
     const ROLE: Role;
+    /// Whether it may be sent again.
+    const RETRY_SAFETY: RetrySafety;
     /// Its result.
     type Output: Serialize + DeserializeOwned + Send;
 }
 
 macro_rules! define_actions {
-    ($(#[doc = $doc:literal] $name:literal, $role:ident: $body:ident { $($fields:tt)* } -> $output:ty;)*) => {
+    ($(#[doc = $doc:literal] $name:literal, $role:ident, $safety:ident: $body:ident { $($fields:tt)* } -> $output:ty;)*) => {
         $(
             #[doc = $doc]
             #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -59,18 +74,27 @@ macro_rules! define_actions {
             impl Action for $body {
                 const NAME: &'static str = $name;
                 const ROLE: Role = Role::$role;
+                const RETRY_SAFETY: RetrySafety = RetrySafety::$safety;
                 type Output = $output;
             }
         )*
 
         /// The name and description of every action.
         pub const ACTIONS: &[(&str, &str)] = &[$(($name, $doc.trim_ascii()),)*];
+
+        /// Returns [`Action::RETRY_SAFETY`] by name. An unknown action is never repeated.
+        pub fn get_retry_safety(name: &str) -> RetrySafety {
+            match name {
+                $($name => $body::RETRY_SAFETY,)*
+                _ => RetrySafety::AtMostOnce,
+            }
+        }
     };
 }
 
 define_actions! {
     /// Deletes rows.
-    "delete", Write: Delete {
+    "delete", Write, Deduplicated: Delete {
         /// The table's name.
         pub table: String,
         /// Selects rows by ID.
@@ -87,7 +111,7 @@ define_actions! {
     } -> Acknowledgment;
 
     /// Sets columns of rows to constant values.
-    "update", Write: Update {
+    "update", Write, Deduplicated: Update {
         /// The table's name.
         pub table: String,
         /// Selects rows by ID.
@@ -107,7 +131,7 @@ define_actions! {
     } -> Acknowledgment;
 
     /// Leases a version.
-    "pin", Read: PinSnapshot {
+    "pin", Read, Idempotent: PinSnapshot {
         /// The table's name.
         pub table: String,
         /// The version. The default is the latest.
@@ -119,31 +143,31 @@ define_actions! {
     } -> PinnedSnapshot;
 
     /// Restarts a lease's TTL.
-    "renew_lease", Read: RenewLease {
+    "renew_lease", Read, Idempotent: RenewLease {
         /// The lease.
         pub lease: LeaseId,
     } -> Empty;
 
     /// Ends a lease.
-    "release_lease", Read: ReleaseLease {
+    "release_lease", Read, Idempotent: ReleaseLease {
         /// The lease.
         pub lease: LeaseId,
     } -> Empty;
 
     /// Returns the snapshot that a lease holds.
-    "describe_lease", Read: DescribeLease {
+    "describe_lease", Read, Idempotent: DescribeLease {
         /// The lease.
         pub lease: LeaseId,
     } -> PinnedSnapshot;
 
     /// Lists a table's leases.
-    "list_leases", Read: ListLeases {
+    "list_leases", Read, Idempotent: ListLeases {
         /// The table's name.
         pub table: String,
     } -> LeaseList;
 
     /// Describes a version of a table.
-    "describe_table", Read: DescribeTable {
+    "describe_table", Read, Idempotent: DescribeTable {
         /// The table's name.
         pub table: String,
         /// The version. The default is the latest.
@@ -151,22 +175,22 @@ define_actions! {
     } -> TableDescription;
 
     /// Lists the tables.
-    "list_tables", Read: ListTables {} -> TableList;
+    "list_tables", Read, Idempotent: ListTables {} -> TableList;
 
     /// Lists a table's retained versions.
-    "list_versions", Read: ListVersions {
+    "list_versions", Read, Idempotent: ListVersions {
         /// The table's name.
         pub table: String,
     } -> VersionList;
 
     /// Drops a table with all its versions.
-    "drop_table", Admin: DropTable {
+    "drop_table", Admin, AtMostOnce: DropTable {
         /// The table's name.
         pub table: String,
     } -> Empty;
 
     /// Names a version and retains it until the tag is deleted.
-    "create_tag", Write: CreateTag {
+    "create_tag", Write, AtMostOnce: CreateTag {
         /// The table's name.
         pub table: String,
         /// The tag's name.
@@ -176,13 +200,13 @@ define_actions! {
     } -> TagInfo;
 
     /// Lists a table's tags.
-    "list_tags", Read: ListTags {
+    "list_tags", Read, Idempotent: ListTags {
         /// The table's name.
         pub table: String,
     } -> TagList;
 
     /// Deletes a tag.
-    "delete_tag", Admin: DeleteTag {
+    "delete_tag", Admin, AtMostOnce: DeleteTag {
         /// The table's name.
         pub table: String,
         /// The tag's name.
@@ -190,7 +214,7 @@ define_actions! {
     } -> Empty;
 
     /// Changes which versions are retained.
-    "set_retention", Admin: SetRetention {
+    "set_retention", Admin, AtMostOnce: SetRetention {
         /// The table's name.
         pub table: String,
         /// The number of newest versions to retain. Unchanged if absent.
@@ -200,7 +224,7 @@ define_actions! {
     } -> Retention;
 
     /// Commits a new version with the rows of an earlier one.
-    "restore_version", Admin: RestoreVersion {
+    "restore_version", Admin, Deduplicated: RestoreVersion {
         /// The table's name.
         pub table: String,
         /// The version to restore.
@@ -210,7 +234,7 @@ define_actions! {
     } -> Acknowledgment;
 
     /// Appends nullable columns without rewriting any file.
-    "add_columns", Write: AddColumns {
+    "add_columns", Write, Deduplicated: AddColumns {
         /// The table's name.
         pub table: String,
         /// The columns to append.
@@ -220,7 +244,7 @@ define_actions! {
     } -> Acknowledgment;
 
     /// Merges small segments and drops deleted rows.
-    "compact", Admin: Compact {
+    "compact", Admin, Expensive: Compact {
         /// The table's name.
         pub table: String,
         /// Rewrites every file that holds a deleted row.
@@ -229,28 +253,28 @@ define_actions! {
     } -> Compacted;
 
     /// Deletes the files that no retained version needs.
-    "collect_garbage", Admin: CollectGarbage {
+    "collect_garbage", Admin, Expensive: CollectGarbage {
         /// The table's name.
         pub table: String,
     } -> GarbageReport;
 
     /// Reports the nodes and the health of the replicas.
-    "get_cluster_status", Read: GetClusterStatus {} -> Value;
+    "get_cluster_status", Read, Idempotent: GetClusterStatus {} -> Value;
 
     /// Moves a fetch worker's files to the other workers.
-    "drain_node", Admin: DrainNode {
+    "drain_node", Admin, Idempotent: DrainNode {
         /// The node.
         pub node_id: NodeId,
     } -> Empty;
 
     /// Lets a draining or drained fetch worker hold files again.
-    "cancel_drain", Admin: CancelDrain {
+    "cancel_drain", Admin, Idempotent: CancelDrain {
         /// The node.
         pub node_id: NodeId,
     } -> Empty;
 
     /// Creates an access token.
-    "create_token", Admin: CreateToken {
+    "create_token", Admin, AtMostOnce: CreateToken {
         /// What the token may do.
         pub role: Role,
         /// A description, shown when tokens are listed.
@@ -259,10 +283,10 @@ define_actions! {
     } -> CreatedToken;
 
     /// Lists the access tokens, without their secrets.
-    "list_tokens", Admin: ListTokens {} -> TokenList;
+    "list_tokens", Admin, Idempotent: ListTokens {} -> TokenList;
 
     /// Revokes an access token.
-    "revoke_token", Admin: RevokeToken {
+    "revoke_token", Admin, Idempotent: RevokeToken {
         /// The token's ID.
         pub token_id: TokenId,
     } -> Empty;

@@ -6,13 +6,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::StreamExt;
+use futures::channel::mpsc::{UnboundedSender, unbounded};
 use parking_lot::Mutex;
 use pinrank_core::{Error, Result};
 use tokio::io::{AsyncRead, BufReader};
-use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::sync::{Notify, mpsc};
 
 use super::dialer::Dialer;
-use crate::frame::{Frame, IO_BUFFER_BYTES, MAX_FRAME_BYTES, write_frames};
+use crate::frame::{Frame, IO_BUFFER_BYTES, MAX_FRAME_BYTES, PARTIAL_REPLY_FLAG, write_frames};
 
 const SEND_QUEUE_LENGTH: usize = 64;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -28,7 +30,7 @@ pub(super) struct Connection {
 #[derive(Default)]
 struct Calls {
     last_call_id: u64,
-    pending: HashMap<u64, oneshot::Sender<Result<Frame>>>,
+    pending: HashMap<u64, UnboundedSender<Result<Frame>>>,
     /// Why the connection closed. No call is added to `pending` once it is set.
     failure: Option<Error>,
 }
@@ -36,7 +38,7 @@ struct Calls {
 impl Calls {
     fn fail_all(&mut self, error: Error) {
         for (_, reply_sender) in self.pending.drain() {
-            let _ = reply_sender.send(Err(error.clone()));
+            let _ = reply_sender.unbounded_send(Err(error.clone()));
         }
         self.failure = Some(error);
     }
@@ -66,17 +68,28 @@ impl Connection {
         self.close_signal.notify_one();
     }
 
-    pub async fn call(&self, message: Bytes, payload: Bytes) -> Result<Frame> {
-        let (reply_sender, reply) = oneshot::channel();
+    /// Returns the last reply, and passes earlier ones to `receive_partial`.
+    pub async fn call(
+        &self,
+        message: Bytes,
+        payload: Bytes,
+        mut receive_partial: impl FnMut(Frame),
+    ) -> Result<Frame> {
+        let (reply_sender, mut replies) = unbounded();
         let call = self.register_call(reply_sender)?;
-        // If the task has ended, it reports the cause through `reply`.
+        // If the task has ended, it reports the cause through `replies`.
         let _ = self.frames.send(Frame { call_id: call.call_id, message, payload }).await;
-        reply.await.unwrap_or_else(|_| Err(create_closed_error()))
+        loop {
+            match replies.next().await.ok_or_else(create_closed_error)?? {
+                frame if frame.call_id == call.call_id => return Ok(frame),
+                frame => receive_partial(frame),
+            }
+        }
     }
 
     fn register_call(
         &self,
-        reply_sender: oneshot::Sender<Result<Frame>>,
+        reply_sender: UnboundedSender<Result<Frame>>,
     ) -> Result<PendingCall<'_>> {
         let mut calls = self.calls.lock();
         if let Some(error) = &calls.failure {
@@ -130,8 +143,12 @@ async fn deliver_replies(reader: impl AsyncRead + Unpin, calls: &Mutex<Calls>) -
     let mut reader = BufReader::with_capacity(IO_BUFFER_BYTES, reader);
     loop {
         let frame = Frame::read(&mut reader, MAX_FRAME_BYTES).await?;
-        if let Some(reply_sender) = calls.lock().pending.remove(&frame.call_id) {
-            let _ = reply_sender.send(Ok(frame));
+        let reply_sender = match frame.call_id & PARTIAL_REPLY_FLAG {
+            0 => calls.lock().pending.remove(&frame.call_id),
+            flag => calls.lock().pending.get(&(frame.call_id ^ flag)).cloned(),
+        };
+        if let Some(reply_sender) = reply_sender {
+            let _ = reply_sender.unbounded_send(Ok(frame));
         }
     }
 }

@@ -1,34 +1,30 @@
-//! The calling side: a pool of connections, and the set of peers that stopped answering.
+//! The calling side: a pool of connections, and the health of each peer.
 
 mod connection;
 mod dialer;
+mod health;
 
 use std::collections::HashMap;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use pinrank_core::{Error, ErrorCode, Result};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use self::connection::Connection;
 use self::dialer::Dialer;
 use crate::codec::{decode_message, encode_call, encode_error};
 use crate::frame::{Frame, MAX_FRAME_BYTES, check_frame_length};
-use crate::server::Ping;
+use crate::policy::PeerHealth;
+use crate::server::ReplyChannel;
 use crate::tls::HTTP2_PROTOCOL;
 use crate::trace::continue_request;
 use crate::{ClientTls, Request, Router, Stream};
-
-/// A peer that is silent for this long loses its connections. After a partition, a new connection
-/// recovers sooner than TCP's retransmission backoff.
-const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
-const PROBE_INTERVAL: Duration = Duration::from_millis(200);
-/// A peer that never answers is forgotten, so departed nodes are not probed forever.
-const MAX_PROBE_DURATION: Duration = Duration::from_secs(300);
 
 /// Makes calls to any node. Clones share connections.
 #[derive(Clone)]
@@ -39,34 +35,29 @@ pub struct RpcClient {
 struct Pool {
     dialer: Arc<Dialer>,
     peers: RwLock<HashMap<String, Arc<Peer>>>,
-    /// The address of this process, and its handlers that are called without a connection.
-    local_routes: OnceLock<(String, Weak<Router>)>,
 }
 
 #[derive(Default)]
 struct Peer {
-    /// Indexed by [`Request::IS_BULK`].
-    connections: parking_lot::Mutex<[Option<Connection>; 2]>,
-    is_suspect: AtomicBool,
+    /// Indexed by whether the calls are bulk.
+    connections: Mutex<[Option<Connection>; 2]>,
+    /// The handlers that are called without a connection, if the peer is in this process.
+    local_router: OnceLock<Weak<Router>>,
+    health: Mutex<PeerHealth>,
+    is_probing: AtomicBool,
 }
 
 impl RpcClient {
     /// Creates a client that presents `token`, and uses TLS if `tls` is given.
     pub fn new(token: String, tls: Option<ClientTls>) -> Self {
         let dialer = Arc::new(Dialer { token, tls });
-        Self {
-            pool: Arc::new(Pool {
-                dialer,
-                peers: RwLock::default(),
-                local_routes: OnceLock::new(),
-            }),
-        }
+        Self { pool: Arc::new(Pool { dialer, peers: RwLock::default() }) }
     }
 
     /// Serves this client's calls to `address` directly, if `router` still exists and has their
-    /// method. That saves copies and thread switches. Only the first call has an effect.
+    /// method. That saves copies and thread switches. Only the first router of an address counts.
     pub fn set_local_router(&self, address: &str, router: &Arc<Router>) {
-        self.pool.local_routes.get_or_init(|| (address.to_owned(), Arc::downgrade(router)));
+        self.get_peer(address).local_router.get_or_init(|| Arc::downgrade(router));
     }
 
     /// Calls the node at `address` (`host:port`). A timeout or a broken connection gives
@@ -88,25 +79,29 @@ impl RpcClient {
         payload: Bytes,
         call_timeout: Duration,
     ) -> Result<(R::Response, Bytes)> {
-        let message = encode_call(request)?;
-        check_frame_length(message.len() + payload.len(), MAX_FRAME_BYTES)?;
-        let reply = timeout(call_timeout, self.send_request(address, R::IS_BULK, message, payload))
-            .await
-            .unwrap_or_else(|_| {
-                Err(Error::unavailable(format!("no reply within {call_timeout:?}")))
-            })
-            .map_err(|error| {
-                if error.code == ErrorCode::Unavailable {
-                    self.mark_suspect(address);
-                }
-                error.with_context(format_args!("{} on {address}", R::METHOD))
-            })?;
-        Ok((decode_message::<Result<R::Response>>(&reply.message)??, reply.payload))
+        let reply = self.send_request(address, request, payload, call_timeout, drop).await?;
+        decode_reply::<R>(reply)
     }
 
-    /// Succeeds if the node at `address` answers and accepts the token.
-    pub async fn ping(&self, address: &str, call_timeout: Duration) -> Result<()> {
-        self.call(address, &Ping {}, call_timeout).await.map(drop)
+    /// Like [`Self::call`], for a handler that may reply several times. `receive_reply` gets each
+    /// reply with its payload.
+    pub async fn call_streaming<R: Request>(
+        &self,
+        address: &str,
+        request: &R,
+        call_timeout: Duration,
+        mut receive_reply: impl FnMut(R::Response, Bytes),
+    ) -> Result<()> {
+        let mut outcome = Ok(());
+        let mut receive_frame = |frame| match decode_reply::<R>(frame) {
+            Ok((response, payload)) => receive_reply(response, payload),
+            Err(error) => outcome = Err(error),
+        };
+        let call =
+            self.send_request(address, request, Bytes::new(), call_timeout, &mut receive_frame);
+        let last_frame = call.await?;
+        receive_frame(last_frame);
+        outcome
     }
 
     /// Opens an authenticated connection that belongs to the stream service named `service`.
@@ -120,38 +115,42 @@ impl RpcClient {
         self.pool.dialer.connect(address, HTTP2_PROTOCOL).await
     }
 
-    /// Returns whether the peer failed and has not answered since. This is only a routing hint.
-    pub fn is_suspect(&self, address: &str) -> bool {
-        let peers = self.pool.peers.read();
-        peers.get(address).is_some_and(|peer| peer.is_suspect.load(Ordering::Relaxed))
-    }
-
-    /// Marks the peer as suspect until it answers a probe: one round trip, if it is healthy.
-    pub fn mark_suspect(&self, address: &str) {
-        let peer = self.get_peer(address);
-        if !peer.is_suspect.swap(true, Ordering::Relaxed) {
-            tokio::spawn(probe_peer(Arc::downgrade(&self.pool), address.to_owned(), peer));
-        }
-    }
-
-    async fn send_request(
+    /// Returns the last reply, and passes earlier ones to `receive_partial`.
+    async fn send_request<R: Request>(
         &self,
         address: &str,
-        is_bulk: bool,
-        message: Bytes,
+        request: &R,
         payload: Bytes,
+        call_timeout: Duration,
+        mut receive_partial: impl FnMut(Frame),
     ) -> Result<Frame> {
-        let local_routes = self.pool.local_routes.get().filter(|routes| routes.0 == address);
-        let local_call =
-            local_routes.and_then(|(_, router)| router.upgrade()?.call_handler(&message, &payload));
-        let Some(call) = local_call else {
-            return self.get_connection(address, is_bulk).call(message, payload).await;
+        let (message, peer) = (encode_call(request)?, self.get_peer(address));
+        check_frame_length(message.len() + payload.len(), MAX_FRAME_BYTES)?;
+        let receive_partial = |frame| {
+            peer.health.lock().record_reply(Instant::now());
+            receive_partial(frame);
         };
-        let (message, payload) = AbortOnDropHandle::new(tokio::spawn(continue_request(call)))
-            .await
-            .map_err(Error::internal)?
-            .unwrap_or_else(|error| (encode_error(error), Bytes::new()));
-        Ok(Frame { message, payload, ..Frame::default() })
+        let call = async {
+            match start_local_call(&peer, &message, &payload) {
+                Some(call) => call.receive_replies(receive_partial).await,
+                None => {
+                    let connection = self.get_connection(&peer, address, request.is_bulk());
+                    connection.call(message, payload, receive_partial).await
+                }
+            }
+        };
+        let reply = (timeout(call_timeout, call).await)
+            .unwrap_or_else(|_| {
+                Err(Error::unavailable(format!("no reply within {call_timeout:?}")))
+            })
+            .map_err(|error| {
+                if error.code == ErrorCode::Unavailable {
+                    self.mark_suspect(address);
+                }
+                error.with_context(format_args!("{} on {address}", R::METHOD))
+            })?;
+        peer.health.lock().record_reply(Instant::now());
+        Ok(reply)
     }
 
     fn get_peer(&self, address: &str) -> Arc<Peer> {
@@ -161,8 +160,7 @@ impl RpcClient {
         self.pool.peers.write().entry(address.to_owned()).or_default().clone()
     }
 
-    fn get_connection(&self, address: &str, is_bulk: bool) -> Connection {
-        let peer = self.get_peer(address);
+    fn get_connection(&self, peer: &Peer, address: &str, is_bulk: bool) -> Connection {
         let slot = &mut peer.connections.lock()[usize::from(is_bulk)];
         slot.take_if(|connection| connection.is_closed());
         slot.get_or_insert_with(|| Connection::open(self.pool.dialer.clone(), address.to_owned()))
@@ -170,22 +168,33 @@ impl RpcClient {
     }
 }
 
-async fn probe_peer(pool: Weak<Pool>, address: String, peer: Arc<Peer>) {
-    let deadline = Instant::now() + MAX_PROBE_DURATION;
-    while let Some(client) = pool.upgrade().map(|pool| RpcClient { pool }) {
-        let start_time = Instant::now();
-        if client.ping(&address, PROBE_TIMEOUT).await.is_ok() {
-            return peer.is_suspect.store(false, Ordering::Relaxed);
+fn decode_reply<R: Request>(reply: Frame) -> Result<(R::Response, Bytes)> {
+    Ok((decode_message::<Result<R::Response>>(&reply.message)??, reply.payload))
+}
+
+/// A handler that runs in this process.
+struct LocalCall {
+    partial_replies: mpsc::Receiver<Frame>,
+    task: AbortOnDropHandle<Result<(Bytes, Bytes)>>,
+}
+
+fn start_local_call(peer: &Peer, message: &[u8], payload: &Bytes) -> Option<LocalCall> {
+    let router = peer.local_router.get()?.upgrade()?;
+    let (frames, partial_replies) = mpsc::channel(1);
+    let call = router.call_handler(message, payload, ReplyChannel { call_id: 0, frames })?;
+    let task = AbortOnDropHandle::new(tokio::spawn(continue_request(call)));
+    Some(LocalCall { partial_replies, task })
+}
+
+impl LocalCall {
+    async fn receive_replies(mut self, mut receive_partial: impl FnMut(Frame)) -> Result<Frame> {
+        // The channel closes when the handler has ended, at the latest.
+        while let Some(frame) = self.partial_replies.recv().await {
+            receive_partial(frame);
         }
-        if start_time.elapsed() >= PROBE_TIMEOUT {
-            for connection in peer.connections.lock().iter().flatten() {
-                connection.close();
-            }
-        }
-        if Instant::now() > deadline {
-            client.pool.peers.write().remove(&address);
-            return;
-        }
-        sleep(PROBE_INTERVAL).await;
+        let outcome = self.task.await.map_err(Error::internal)?;
+        let (message, payload) =
+            outcome.unwrap_or_else(|error| (encode_error(error), Bytes::new()));
+        Ok(Frame { message, payload, ..Frame::default() })
     }
 }

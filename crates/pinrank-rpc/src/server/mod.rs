@@ -22,8 +22,8 @@ use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
 pub use self::acceptor::Acceptor;
-pub(crate) use self::router::Ping;
-pub use self::router::Router;
+pub(crate) use self::router::{Ping, ReplyChannel};
+pub use self::router::{ReplySender, Router};
 use crate::codec::{decode_call_header, encode_error};
 use crate::frame::{Frame, IO_BUFFER_BYTES, MAX_FRAME_BYTES, check_frame_length, write_frames};
 use crate::handshake::{Hello, answer_hello, is_native_stream};
@@ -115,8 +115,9 @@ impl RpcServer {
             let (server, token, replies) = (self.clone(), token.clone(), replies.clone());
             let running_calls = Arc::downgrade(&running_calls);
             let task = tokio::spawn(async move {
-                let outcome =
-                    AssertUnwindSafe(server.run_call(&token, request)).catch_unwind().await;
+                let outcome = AssertUnwindSafe(server.run_call(&token, request, replies.clone()))
+                    .catch_unwind()
+                    .await;
                 let (message, payload) = outcome
                     .unwrap_or_else(|_| Err(Error::internal("the handler panicked")))
                     .unwrap_or_else(|error| (encode_error(error), Bytes::new()));
@@ -129,12 +130,18 @@ impl RpcServer {
         }
     }
 
-    async fn run_call(&self, token: &str, request: Frame) -> Result<(Bytes, Bytes)> {
+    async fn run_call(
+        &self,
+        token: &str,
+        request: Frame,
+        frames: mpsc::Sender<Frame>,
+    ) -> Result<(Bytes, Bytes)> {
         let (header, body) = decode_call_header(&request.message)?;
         let (method, (role, handler)) = (self.router.methods.get_key_value(&*header.method))
             .ok_or_else(|| create_unserved_error(&header.method))?;
         self.authenticator.authorize(token, *role)?;
-        let call = handler(body, request.payload)?;
+        let call =
+            handler(body, request.payload, ReplyChannel { call_id: request.call_id, frames })?;
         let (message, payload) = match header.request_id {
             Some(request_id) => RequestTrace::new(request_id).run_request(method, call).await?,
             None => call.await?,

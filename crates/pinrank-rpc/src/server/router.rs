@@ -1,20 +1,22 @@
 //! Maps method and service names to their handlers.
 
 use std::collections::HashMap;
+use std::marker::PhantomData;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryFutureExt};
-use pinrank_core::Result;
-use pinrank_core::api::Empty;
+use pinrank_core::{Error, Result};
 use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc;
 
 use crate::codec::{decode_call_header, decode_message, encode_message};
+use crate::frame::{Frame, MAX_FRAME_BYTES, PARTIAL_REPLY_FLAG, check_frame_length};
 use crate::{Request, Role, Stream};
 
 /// The encoded message and the payload of a successful reply.
 pub(super) type ReplyFuture = BoxFuture<'static, Result<(Bytes, Bytes)>>;
-type CallHandler = Box<dyn Fn(&[u8], Bytes) -> Result<ReplyFuture> + Send + Sync>;
+type CallHandler = Box<dyn Fn(&[u8], Bytes, ReplyChannel) -> Result<ReplyFuture> + Send + Sync>;
 type StreamHandler = Box<dyn Fn(Stream) -> BoxFuture<'static, ()> + Send + Sync>;
 
 /// A liveness probe, which every router answers.
@@ -24,7 +26,32 @@ pub(crate) struct Ping {}
 impl Request for Ping {
     const METHOD: &'static str = "ping";
     const ROLE: Role = Role::Read;
-    type Response = Empty;
+    type Response = PingReply;
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PingReply {
+    /// Why the node cannot do its job.
+    pub fault: Option<Error>,
+}
+
+/// Where the replies of one call go.
+pub(crate) struct ReplyChannel {
+    pub call_id: u64,
+    pub frames: mpsc::Sender<Frame>,
+}
+
+/// Sends the replies to `R` that precede the one that its handler returns.
+pub struct ReplySender<R>(ReplyChannel, PhantomData<R>);
+
+impl<R: Request> ReplySender<R> {
+    /// Waits while the connection's queue is full.
+    pub async fn send_reply(&self, response: R::Response, payload: Bytes) -> Result<()> {
+        let message = encode_message(&Result::<_>::Ok(response))?;
+        check_frame_length(message.len() + payload.len(), MAX_FRAME_BYTES)?;
+        let frame = Frame { call_id: self.0.call_id | PARTIAL_REPLY_FLAG, message, payload };
+        self.0.frames.send(frame).await.map_err(|_| Error::unavailable("the caller has left"))
+    }
 }
 
 /// The handlers of one node.
@@ -43,8 +70,18 @@ impl Router {
     /// Creates a router that answers only liveness probes.
     pub fn new() -> Self {
         let mut router = Self { methods: HashMap::new(), services: HashMap::new() };
-        router.add(|Ping {}| async { Ok(Empty {}) });
+        router.set_health_check(|| async { Ok(()) });
         router
+    }
+
+    /// Makes pings report the error of `check_health`, which should be ready at once. Callers then
+    /// prefer other nodes.
+    pub fn set_health_check<F: Future<Output = Result<()>> + Send + 'static>(
+        &mut self,
+        check_health: impl Fn() -> F + Send + Sync + 'static,
+    ) {
+        self.methods.remove(Ping::METHOD);
+        self.add(move |Ping {}| check_health().map(|health| Ok(PingReply { fault: health.err() })));
     }
 
     /// Adds the handler of `R`. Each call runs in its own task, which is aborted at any `await`
@@ -65,8 +102,19 @@ impl Router {
     ) where
         F: Future<Output = Result<(R::Response, Bytes)>> + Send + 'static,
     {
-        let handler: CallHandler = Box::new(move |body, payload| {
-            let reply = handler(decode_message(body)?, payload).map(|outcome| {
+        self.add_streaming(move |request, payload, _| handler(request, payload));
+    }
+
+    /// Like [`Self::add_with_payload`], for a handler that may send replies before its last one.
+    pub fn add_streaming<R: Request, F>(
+        &mut self,
+        handler: impl Fn(R, Bytes, ReplySender<R>) -> F + Send + Sync + 'static,
+    ) where
+        F: Future<Output = Result<(R::Response, Bytes)>> + Send + 'static,
+    {
+        let handler: CallHandler = Box::new(move |body, payload, channel| {
+            let sender = ReplySender(channel, PhantomData);
+            let reply = handler(decode_message(body)?, payload, sender).map(|outcome| {
                 let (response, payload) = outcome?;
                 Ok((encode_message(&Result::<_>::Ok(response))?, payload))
             });
@@ -77,10 +125,15 @@ impl Router {
     }
 
     /// Runs the handler of an encoded request from this process, if there is one.
-    pub(crate) fn call_handler(&self, message: &[u8], payload: &Bytes) -> Option<ReplyFuture> {
+    pub(crate) fn call_handler(
+        &self,
+        message: &[u8],
+        payload: &Bytes,
+        channel: ReplyChannel,
+    ) -> Option<ReplyFuture> {
         let (header, body) = decode_call_header(message).ok()?;
         let (_, handler) = self.methods.get(&*header.method)?;
-        handler(body, payload.clone()).ok()
+        handler(body, payload.clone(), channel).ok()
     }
 
     /// Adds a service that takes over each connection that a token with `role` opens to `name`.
