@@ -46,6 +46,6 @@ fn interrupt_stops_a_paused_worker_too() -> Result<()> {
 
 #[test]
 fn serve_prints_the_page_url() -> Result<()> {
-    assert!(run_demo(&["demo", "--serve"], Some("/#token="))?.contains("&table=photos"));
+    assert!(run_demo(&["demo", "--serve"], Some("/#token="))?.contains("&table=photos&like="));
     Ok(())
 }

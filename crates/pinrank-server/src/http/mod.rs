@@ -3,6 +3,7 @@
 mod blobs;
 mod error;
 mod listener;
+mod page;
 mod rows;
 mod search;
 
@@ -12,10 +13,10 @@ use axum::Router;
 use axum::body::Bytes;
 use axum::extract::{DefaultBodyLimit, Path, Request, State};
 use axum::http::HeaderMap;
-use axum::http::header::{AUTHORIZATION, CONTENT_SECURITY_POLICY, CONTENT_TYPE};
+use axum::http::header::{AUTHORIZATION, CONTENT_TYPE};
 use axum::middleware::{map_request_with_state, map_response};
 use axum::response::IntoResponse;
-use axum::routing::{MethodRouter, get, post};
+use axum::routing::{get, post};
 use pinrank_core::Error;
 use pinrank_core::api::MAX_REQUEST_BYTES;
 use pinrank_rpc::{Acceptor, Role, ServerTls};
@@ -28,8 +29,6 @@ use crate::node::NodeContext;
 use crate::node::status::Readiness;
 
 const JSON_TYPE: &str = "application/json";
-const PAGE_POLICY: &str = "default-src 'self'; img-src 'self' data:; \
-    base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
 pub(crate) struct HttpServer {
     pub context: Arc<NodeContext>,
@@ -73,18 +72,11 @@ fn create_api_routes(api: Api) -> Router {
         .route("/v1/tables/{table}/rows/{id}/blobs/{column}", get(blobs::get_latest_blob))
         .route("/v1/actions/{action}", post(run_action))
         .route_layer(map_request_with_state(api.clone(), require_token))
-        // The routes below need no token: a blob URL is signed, and the assets hold no data.
+        // A blob URL needs no token, because it is signed.
         .route("/v1/blobs/{reference}", get(blobs::get_signed_blob))
-        .route("/v1/openapi.json", serve_asset(JSON_TYPE, include_str!("assets/openapi.json")))
-        .route("/", serve_asset("text/html; charset=utf-8", include_str!("assets/index.html")))
-        .route("/page.css", serve_asset("text/css", include_str!("assets/page.css")))
-        .route("/page.js", serve_asset("text/javascript", include_str!("assets/page.js")))
         .layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES))
         .with_state(api)
-}
-
-fn serve_asset(content_type: &'static str, body: &'static str) -> MethodRouter<Api> {
-    get(([(CONTENT_TYPE, content_type), (CONTENT_SECURITY_POLICY, PAGE_POLICY)], body))
+        .merge(page::create_asset_routes())
 }
 
 /// Runs before the body is read.

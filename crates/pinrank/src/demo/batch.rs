@@ -51,10 +51,15 @@ pub async fn demonstrate_batch(table: &Table, archive: &Archive, worker_pid: u32
     let (seconds, statistics) =
         (batch.start_time.elapsed().as_secs_f64(), batch.stream.get_statistics());
     println!(
-        "\nReceived {} rows ({:.0} MB) in {seconds:.2} s; {} late images were requested from a second worker.",
+        "\nReceived {} rows ({:.0} MB) in {seconds:.2} s.",
         batch.row_count,
         batch.byte_count as f64 / 1e6,
-        statistics.hedged_blob_count + statistics.retried_blob_count
+    );
+    println!(
+        "The paused worker made {} images late, so they were requested from a second worker. \
+         The longest wait for the next rows was {:.0?}.",
+        statistics.hedged_blob_count + statistics.retried_blob_count,
+        batch.longest_wait
     );
     println!(
         "Verified: order, scores, columns and image bytes equal a brute-force search of version {}.",
@@ -132,6 +137,8 @@ struct CheckedSearch<'a> {
     start_time: Instant,
     row_count: usize,
     byte_count: usize,
+    /// The longest wait for a batch after the first.
+    longest_wait: Duration,
 }
 
 impl<'a> CheckedSearch<'a> {
@@ -144,8 +151,15 @@ impl<'a> CheckedSearch<'a> {
         let start_time = Instant::now();
         let stream = table.search(vectors, K).filter(FILTER).columns(["*"]).await?;
         let snapshot = stream.snapshot();
-        let mut search =
-            Self { archive, expected, stream, start_time, row_count: 0, byte_count: 0 };
+        let mut search = Self {
+            archive,
+            expected,
+            stream,
+            start_time,
+            row_count: 0,
+            byte_count: 0,
+            longest_wait: Duration::ZERO,
+        };
         search.check_rows(PRINTED_ROW_COUNT).await?;
         println!(
             "  version {} of table {}; first rows after {:.1?}",
@@ -164,7 +178,11 @@ impl<'a> CheckedSearch<'a> {
     /// Reads until at least `row_count` rows in total have been checked.
     async fn check_rows(&mut self, row_count: usize) -> Result<()> {
         while self.row_count < row_count {
+            let wait_start = Instant::now();
             let batch = self.stream.try_next().await?;
+            if self.row_count > 0 {
+                self.longest_wait = self.longest_wait.max(wait_start.elapsed());
+            }
             self.check_batch(
                 &batch
                     .with_context(|| format!("the result ended after {} rows", self.row_count))?,

@@ -84,8 +84,9 @@ impl DemoCommand {
             .call_action(&CreateToken { role: Role::Read, name: "demo page".to_owned() })
             .await?
             .token;
+        // The link ranks by the first ingested photo, which the demo's writes have not deleted.
         println!(
-            "Browse the archive (Ctrl-C stops the demo):\n\n  {}/#token={token}&table={TABLE_NAME}\n",
+            "Browse the archive (Ctrl-C stops the demo):\n\n  {}/#token={token}&table={TABLE_NAME}&like={INITIAL_ROW_COUNT}\n",
             manifest.nodes[0].http
         );
         println!(

@@ -1,22 +1,50 @@
-// Table data reaches the document only through textContent, so it is never parsed as markup.
+// Signs in, and keeps the document equal to the view in the URL.
 
-const PAGE_ROW_COUNT = 48;
-const RANKED_ROW_COUNT = 10 * PAGE_ROW_COUNT;
+import { AuthenticationError, callAction, readRows } from "./api.js";
+import { createCard, createColumnList, createImages } from "./rows.js";
+import { clearStatus, showStatus } from "./status.js";
+import { createLink, createRequest, getSearchedId, getView } from "./view.js";
+
 const STATUS_INTERVAL_MS = 10_000;
 
 const getElement = (id) => document.getElementById(id);
-const state = { description: null, queryRowId: null, pageToken: null, requestNumber: 0 };
+const searchFields = getElement("search").elements;
+const dialog = getElement("photo");
 
-async function postJson(path, body) {
-  const response = await fetch(`v1/${path}`, {
-    method: "POST",
-    headers: { authorization: `Bearer ${sessionStorage.token}`, "content-type": "application/json" },
-    body: JSON.stringify(body),
-  });
-  const result = await response.json();
-  if (response.status === 401) showLogin(true);
-  if (!response.ok) throw new Error(result.message);
-  return result;
+/** The controller of the latest request for each part of the page. */
+const controllers = {};
+/** The link of the view in the grid, without its open photo. */
+let gridLink = null;
+
+/** Aborts the requests for `part`, so that a late reply changes nothing, and returns a new signal. */
+function replaceSignal(part) {
+  controllers[part]?.abort();
+  controllers[part] = new AbortController();
+  return controllers[part].signal;
+}
+
+function showError(element, message) {
+  Object.assign(element, { textContent: message, hidden: !message });
+  if (message) element.scrollIntoView({ block: "nearest" });
+}
+
+/** Runs `action` with a new signal for `part`, and shows its error in `errorElement`. */
+async function updatePart(part, errorElement, action) {
+  const signal = replaceSignal(part);
+  showError(errorElement, "");
+  try {
+    await action(signal);
+  } catch (error) {
+    if (signal.aborted) return;
+    if (error instanceof AuthenticationError) signOut(error.message);
+    else showError(errorElement, error.message);
+  }
+}
+
+function clearGrid(summary) {
+  getElement("results").replaceChildren();
+  getElement("summary").textContent = summary;
+  getElement("next-page").hidden = getElement("leave-ranking").hidden = true;
 }
 
 function showLogin(isShown) {
@@ -24,130 +52,120 @@ function showLogin(isShown) {
   getElement("search").hidden = document.querySelector("aside").hidden = isShown;
 }
 
-/** Wraps an action as an event handler that shows its error. */
-function createHandler(action) {
-  return async (event) => {
-    event?.preventDefault();
-    try {
-      getElement("error").hidden = true;
-      await action();
-    } catch (error) {
-      Object.assign(getElement("error"), { textContent: error.message, hidden: false });
-    }
-  };
+function signOut(message = "") {
+  delete sessionStorage.token;
+  Object.keys(controllers).forEach(replaceSignal);
+  gridLink = null;
+  dialog.close();
+  clearGrid("");
+  clearStatus();
+  showLogin(true);
+  showError(getElement("error"), message);
 }
 
-/** Chooses the columns that a card shows. Each may be undefined. */
-function chooseColumns({ columns, blob_columns: blobColumns }) {
-  const names = columns.filter(({ type }) => /^(Large)?Utf8$/.test(type)).map(({ name }) => name);
-  const rights = names.find((name) => /rights|licen[cs]e/i.test(name));
-  const caption =
-    names.find((name) => /caption|title/i.test(name)) ?? names.find((name) => name !== rights);
-  return { caption, rights, image: blobColumns[0] };
-}
-
-function createCard(row, columns) {
-  const card = getElement("card").content.cloneNode(true);
-  const id = row[state.description.id_column];
-  const imageUrl = row[columns.image];
-  if (imageUrl) card.querySelector("img").src = `.${new URL(imageUrl).pathname}`;
-  else card.querySelector("img").remove();
-  card.querySelector(".caption").textContent = row[columns.caption] ?? "";
-  card.querySelector(".rights").textContent = row[columns.rights] ?? "";
-  card.querySelector(".score").textContent =
-    "_score" in row ? `#${row._rank + 1} · ${row._score.toPrecision(4)}` : `ID ${id}`;
-  card.querySelector("button").onclick = createHandler(() => searchLike(id));
-  return card;
-}
-
-/** Shows the reply to `request`, unless a later request has replaced it. */
-async function showPage(request) {
-  const requestNumber = ++state.requestNumber;
-  const { description, queryRowId } = state;
-  getElement("next-page").hidden = true;
-  if (!request.page_token) {
-    getElement("results").replaceChildren();
-    getElement("summary").textContent = "";
-  }
-  const page = await postJson(`tables/${encodeURIComponent(description.table)}/search`, request);
-  if (requestNumber !== state.requestNumber) return;
-  const columns = chooseColumns(description);
-  getElement("results").append(...page.rows.map((row) => createCard(row, columns)));
-  const subject = queryRowId === null ? "rows" : `best matches for row ${queryRowId}`;
+/** Appends one page to the grid, and returns its cards. A failure leaves "Show more" as it was. */
+async function appendPage(request, description, subject, signal) {
+  const page = await readRows(description.table, request, signal);
+  const cards = page.rows.map((row) => createCard(row, description));
+  getElement("results").append(...cards);
+  const [shownCount, rowCount] = [getElement("results").childElementCount, page.row_counts[0]];
   getElement("summary").textContent =
-    `${page.row_counts[0].toLocaleString()} ${subject}, from snapshot version ${page.version}`;
-  state.pageToken = page.next_page_token;
-  getElement("next-page").hidden = !state.pageToken;
+    `${shownCount.toLocaleString()} of ${rowCount.toLocaleString()} ${subject}, from snapshot version ${page.version}`;
+  getElement("next-page").hidden = !page.next_page_token;
+  getElement("next-page").onclick = () =>
+    updatePart("grid", getElement("error"), async (nextSignal) => {
+      const nextCards = await appendPage({ page_token: page.next_page_token }, description, subject, nextSignal);
+      nextCards[0]?.querySelector("a").focus();
+    });
+  return cards;
 }
 
-/** Ranks rows by their similarity to `rowId`, or lists them if it is null. */
-async function searchLike(rowId) {
-  state.queryRowId = rowId;
-  await showPage({
-    ...(rowId === null ? { scan: true } : { vector_ids: [rowId], k: RANKED_ROW_COUNT }),
-    where: getElement("filter").value.trim() || undefined,
-    columns: Object.values(chooseColumns(state.description)).filter(Boolean),
-    limit: PAGE_ROW_COUNT,
-  });
-}
-
-async function openTable() {
-  const table = getElement("table").value;
-  state.description = await postJson("actions/describe_table", { table });
-  await searchLike(null);
-}
-
-function showList(id, entries) {
-  const items = entries.map(([textContent, isHealthy = true]) =>
-    Object.assign(document.createElement("li"), { textContent, className: isHealthy ? "" : "unhealthy" }),
-  );
-  getElement(id).replaceChildren(...items);
-}
-
-function describeStorage({ store, replica_count: replicaCount, replication }) {
-  if (!replication) return [[`Files are durable in ${store.startsWith("s3:") ? "S3" : "a directory"}`]];
-  const { under_replicated_file_count: deficit, fault_tolerance: tolerance } = replication;
-  return [
-    [`${replication.file_count.toLocaleString()} files, ${replicaCount} copies`],
-    [`${deficit} under-replicated`, deficit === 0],
-    [`Tolerates ${tolerance} lost disks`, tolerance > 0],
-  ];
-}
-
-async function refreshStatus() {
-  if (document.hidden || !getElement("login").hidden) return;
+async function showGrid(view, signal) {
+  clearGrid("Searching…");
+  searchFields.text.value = view.text;
+  searchFields.where.value = view.where;
+  const isRanked = view.like && !getSearchedId(view);
+  Object.assign(getElement("leave-ranking"), { href: createLink({ like: "", photo: "" }), hidden: !isRanked });
   try {
-    const { nodes, storage } = await postJson("actions/get_cluster_status", {});
-    showList("nodes", nodes.map(({ address, status }) => [address, Boolean(status?.is_ready)]));
-    showList("replicas", describeStorage(storage));
-    if (!state.description) return;
-    const { leases } = await postJson("actions/list_leases", { table: state.description.table });
-    showList("leases", leases.map((lease) => [`Version ${lease.version}, ${lease.age_seconds} s old`]));
+    const { tables } = await callAction("list_tables", {}, signal);
+    const table = view.table || tables[0];
+    searchFields.table.replaceChildren(...tables.map((name) => new Option(name, name, false, name === table)));
+    if (!table) throw new Error("The cluster has no tables.");
+    history.replaceState(null, "", createLink({ table }));
+    gridLink = createLink({ photo: "" });
+    refreshStatus();
+    const description = await callAction("describe_table", { table }, signal);
+    const subject = isRanked ? `best matches for photo ${view.like}` : "photos";
+    await appendPage(createRequest(view, description), description, subject, signal);
   } catch (error) {
-    showList("nodes", [[error.message, false]]);
+    if (!signal.aborted) getElement("summary").textContent = "";
+    throw error;
   }
 }
 
-async function signIn(token, preferredTable) {
-  sessionStorage.token = token;
-  const { tables } = await postJson("actions/list_tables", {});
-  showLogin(false);
-  const options = tables.map((name) => new Option(name, name, false, name === preferredTable));
-  getElement("table").replaceChildren(...options);
-  if (tables.length > 0) await openTable();
-  else getElement("summary").textContent = "The cluster has no tables.";
-  await refreshStatus();
+/** Shows the photo in the latest version, because its rights may have changed since the grid's. */
+async function showPhoto({ table, photo }, signal) {
+  getElement("photo-title").textContent = `Photo ${photo}`;
+  dialog.showModal();
+  const [description, { rows, version }] = await Promise.all([
+    callAction("describe_table", { table }, signal),
+    readRows(table, { ids: [photo], columns: ["*"] }, signal),
+  ]);
+  if (rows.length === 0) throw new Error(`The latest version, ${version}, has no photo ${photo}.`);
+  getElement("photo-title").textContent = `Photo ${photo} in the latest version, ${version}`;
+  dialog.querySelector("figure").append(...createImages(rows[0], description));
+  dialog.querySelector("dl").append(...createColumnList(rows[0], description));
 }
 
-getElement("login").onsubmit = createHandler(() => signIn(getElement("token").value.trim()));
-getElement("search").onsubmit = createHandler(() => searchLike(state.queryRowId));
-getElement("table").onchange = createHandler(openTable);
-getElement("next-page").onclick = createHandler(() => showPage({ page_token: state.pageToken }));
-setInterval(refreshStatus, STATUS_INTERVAL_MS);
+function refreshStatus() {
+  if (sessionStorage.token && !document.hidden) showStatus(getView().table, replaceSignal("status"));
+}
 
-// A fragment is never sent to a server. Removing it keeps the token out of copied links.
-const parameters = new URLSearchParams(location.hash.slice(1));
-history.replaceState(null, "", location.pathname);
-const token = parameters.get("token") ?? sessionStorage.token;
-if (token) createHandler(() => signIn(token, parameters.get("table")))();
-else showLogin(true);
+function showView() {
+  // A fragment is never sent to a server. Removing its token keeps it out of copied links.
+  const token = new URLSearchParams(location.hash.slice(1)).get("token");
+  history.replaceState(null, "", createLink());
+  if (token) return signIn(token);
+  showLogin(!sessionStorage.token);
+  if (!sessionStorage.token) return;
+
+  const view = getView();
+  if (gridLink !== createLink({ photo: "" })) {
+    gridLink = null;
+    updatePart("grid", getElement("error"), (signal) => showGrid(view, signal));
+  }
+  for (const element of dialog.querySelectorAll("figure, dl")) element.replaceChildren();
+  updatePart("photo", dialog.querySelector(".error"), (signal) => (view.photo ? showPhoto(view, signal) : dialog.close()));
+}
+
+function signIn(token) {
+  signOut();
+  sessionStorage.token = token;
+  showView();
+}
+
+/** Opens a view. The current view is read again, from the latest version. */
+function openView(changes) {
+  const link = createLink(changes);
+  if (link !== location.hash) history.pushState(null, "", link);
+  gridLink = null;
+  showView();
+}
+
+getElement("login").onsubmit = (event) => {
+  event.preventDefault();
+  signIn(getElement("token").value.trim());
+  event.target.reset();
+};
+getElement("search").onsubmit = (event) => {
+  event.preventDefault();
+  openView({ text: searchFields.text.value.trim(), where: searchFields.where.value.trim() });
+};
+searchFields.table.onchange = () => openView({ table: searchFields.table.value, text: "", where: "", like: "" });
+getElement("sign-out").onclick = () => signOut();
+dialog.onclose = () => {
+  if (sessionStorage.token && !dialog.open && getView().photo) location.hash = createLink({ photo: "" });
+};
+addEventListener("hashchange", showView);
+setInterval(refreshStatus, STATUS_INTERVAL_MS);
+showView();

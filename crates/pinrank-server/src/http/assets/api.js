@@ -1,0 +1,40 @@
+// Requests to the coordinator that served the page, with the token of this tab.
+
+const TIMEOUT_SECONDS = 15;
+
+/** An error whose remedy is to sign in again. */
+export class AuthenticationError extends Error {}
+
+/** Posts `body` and returns the reply. If `signal` aborts, it throws even if a reply has arrived. */
+async function postJson(path, body, signal) {
+  // `fetch` throws on a header with other characters, and no token has any.
+  if (!/^[!-~]+$/.test(sessionStorage.token)) {
+    throw new AuthenticationError("A token has only ASCII letters, digits and punctuation.");
+  }
+  const timeout = new AbortController();
+  const timeoutError = new Error(`The node did not answer within ${TIMEOUT_SECONDS} s.`);
+  const timer = setTimeout(() => timeout.abort(timeoutError), TIMEOUT_SECONDS * 1000);
+  try {
+    const response = await fetch(`v1/${path}`, {
+      method: "POST",
+      headers: { authorization: `Bearer ${sessionStorage.token}`, "content-type": "application/json" },
+      body: JSON.stringify(body),
+      signal: AbortSignal.any([signal, timeout.signal]),
+    });
+    const result = await response.json();
+    signal.throwIfAborted();
+    if (response.status === 401) throw new AuthenticationError(result.message);
+    if (!response.ok) throw new Error(result.message);
+    return result;
+  } finally {
+    clearTimeout(timer);
+  }
+}
+
+export function callAction(action, body, signal) {
+  return postJson(`actions/${action}`, body, signal);
+}
+
+export function readRows(table, request, signal) {
+  return postJson(`tables/${encodeURIComponent(table)}/search`, request, signal);
+}
