@@ -52,9 +52,8 @@ revision without reporting it.
 ## Rollback detection
 
 Each linearizable reply is compared with the highest revision seen before the call started. A lower
-one makes the handle fail permanently. The highest revision is stored in the data directory every
-10 s. A restored catalog that passes that revision before the node calls it is not detected here;
-commit IDs cover that case.
+one makes the handle fail permanently. That misses a restored catalog that passes the revision before
+the node calls it. The guess that commit IDs cover that case was wrong; see [catalog history](catalog-history.md).
 
 ## Embedded server
 

@@ -18,8 +18,9 @@ mod model;
 
 pub use client::Catalog;
 pub use cluster::{
-    ClusterClock, ExpiryTimer, Membership, Mirror, MirrorEntry, MirrorState, NodeIdentity,
-    NodeInfo, Roles, open_data_directory, run_timer_expiry,
+    ClusterClock, Evidence, EvidenceStore, ExpiryTimer, JoinOptions, Membership, Mirror,
+    MirrorEntry, MirrorState, NodeIdentity, NodeInfo, PeerClient, Roles, open_data_directory,
+    run_timer_expiry,
 };
 pub use embedded::EmbeddedServer;
 pub use etcd::{CatalogConfig, CatalogTls, Credential};

@@ -1,6 +1,7 @@
 //! The catalog client.
 
 mod failover;
+mod guard;
 mod lease;
 mod logged_read;
 mod metrics;
@@ -13,14 +14,16 @@ use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use pinrank_core::{Error, Result};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
-use tokio::sync::SetOnce;
+use tokio::sync::{Notify, SetOnce};
 use tokio::time::{Instant, sleep};
 
 pub(crate) use self::failover::ATTEMPT_TIMEOUT;
 use self::failover::{Endpoint, EndpointPool, Policy, classify_failure};
+use self::guard::Guard;
 use crate::backend::{Request, Response};
 use crate::etcd::EtcdBackend;
 use crate::local::LocalBackend;
@@ -49,6 +52,9 @@ struct Shared {
     highest_revision: AtomicI64,
     /// Set when the catalog turns out to be replaced or rolled back.
     mismatch: SetOnce<Error>,
+    guard: Mutex<Option<Guard>>,
+    /// Notified when this handle has changed a key outside `cluster/`.
+    data_written: Notify,
 }
 
 impl Catalog {
@@ -76,6 +82,20 @@ impl Catalog {
         (Self::new(endpoints.collect(), self.get_member_ttl(), seed), injector)
     }
 
+    /// Returns a handle to the same catalog that has observed nothing, so that it works after a
+    /// mismatch.
+    pub(crate) fn create_unchecked_handle(&self) -> Self {
+        let endpoints = self.shared.pool.endpoints.iter();
+        let endpoints =
+            endpoints.map(|endpoint| Endpoint::new(&endpoint.address, endpoint.backend.clone()));
+        Self::new(endpoints.collect(), self.get_member_ttl(), self.get_highest_revision() as u64)
+    }
+
+    #[cfg(test)]
+    pub(crate) fn from_backend(backend: Arc<dyn crate::backend::Backend>, seed: u64) -> Self {
+        Self::new(vec![Endpoint::new("test", backend)], CatalogConfig::DEFAULT_MEMBER_TTL, seed)
+    }
+
     fn new(endpoints: Vec<Endpoint>, member_ttl: Duration, seed: u64) -> Self {
         let pool = EndpointPool::new(endpoints, StdRng::seed_from_u64(seed));
         let shared = Shared {
@@ -83,6 +103,8 @@ impl Catalog {
             member_ttl,
             highest_revision: AtomicI64::new(0),
             mismatch: SetOnce::new(),
+            guard: Mutex::default(),
+            data_written: Notify::new(),
         };
         Self { shared: Arc::new(shared) }
     }
@@ -181,8 +203,12 @@ impl Catalog {
             transaction.failure.push(Operation::Get(create_probe_query()));
         }
         let policy = if transaction.is_read_only() { Policy::POINT_READ } else { write_policy };
+        let writes_data = transaction.success.iter().any(is_data_write);
         let request = Request::Transact(transaction);
         let mut result = self.call(&request, policy).await?.into_transaction();
+        if writes_data && result.succeeded {
+            self.shared.data_written.notify_one();
+        }
         let revisions = if result.succeeded { success_revisions } else { failure_revisions };
         result.reads.truncate(revisions.len());
         for (read, revision) in result.reads.iter_mut().zip(revisions) {
@@ -194,6 +220,9 @@ impl Catalog {
     async fn call(&self, request: &Request, policy: Policy) -> Result<Response> {
         if let Some(error) = self.shared.mismatch.get() {
             return Err(error.clone());
+        }
+        if matches!(request, Request::Transact(_)) && !request.is_read() {
+            self.check_guard().await?;
         }
         // Linearizability orders this call only after those that completed before it started.
         let minimum_revision = self.get_highest_revision();
@@ -208,7 +237,9 @@ impl Catalog {
                 self.report_mismatch(error.clone());
                 return Err(classify_failure(request, error, true));
             }
-            self.shared.highest_revision.fetch_max(revision, Ordering::AcqRel);
+            let guard_outcome = self.check_guard_after_reply().await;
+            guard_outcome.map_err(|error| classify_failure(request, error, true))?;
+            self.observe_revision(revision);
         }
         Ok(response)
     }
@@ -241,6 +272,11 @@ impl Catalog {
         self.shared.highest_revision.load(Ordering::Acquire)
     }
 
+    /// Records that the catalog has reached `revision`.
+    pub(crate) fn observe_revision(&self, revision: Revision) {
+        self.shared.highest_revision.fetch_max(revision, Ordering::AcqRel);
+    }
+
     /// Makes every later call fail with `error`.
     pub(crate) fn report_mismatch(&self, error: Error) {
         if self.shared.mismatch.set(error.clone()).is_ok() {
@@ -250,6 +286,11 @@ impl Catalog {
 
     pub(crate) async fn wait_for_mismatch(&self) -> Error {
         self.shared.mismatch.wait().await.clone()
+    }
+
+    /// Returns once this handle has changed a key outside `cluster/` since the last return.
+    pub(crate) async fn wait_for_data_write(&self) {
+        self.shared.data_written.notified().await;
     }
 
     /// Sleeps for 75% to 100% of `interval`, so that nodes that started together drift apart.
@@ -263,7 +304,7 @@ impl Catalog {
 }
 
 /// Refuses a catalog whose current `revision` is below one that was observed earlier.
-pub(crate) fn check_revision(revision: Revision, observed_revision: Revision) -> Result<()> {
+fn check_revision(revision: Revision, observed_revision: Revision) -> Result<()> {
     if revision >= observed_revision {
         return Ok(());
     }
@@ -271,6 +312,15 @@ pub(crate) fn check_revision(revision: Revision, observed_revision: Revision) ->
         "the catalog is at revision {revision}, but this node has seen revision \
          {observed_revision}: the catalog was rolled back or replaced"
     )))
+}
+
+/// Keys under `cluster/` coordinate the running nodes; a rollback of those alone loses nothing.
+fn is_data_write(operation: &Operation) -> bool {
+    match operation {
+        Operation::Get(_) => false,
+        Operation::Put { key, .. } => !key.starts_with("cluster/"),
+        Operation::Delete(range) => !range.start.starts_with("cluster/"),
+    }
 }
 
 /// Returns the cheapest linearizable read.

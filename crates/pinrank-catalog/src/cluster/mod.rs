@@ -12,7 +12,9 @@ mod timer;
 use std::sync::Arc;
 
 pub use clock::ClusterClock;
-pub use identity::{NodeIdentity, open_data_directory};
+pub use identity::{
+    Evidence, EvidenceStore, JoinOptions, NodeIdentity, PeerClient, open_data_directory,
+};
 pub use membership::{Membership, NodeInfo, Roles};
 pub use mirror::{Mirror, MirrorEntry, MirrorState};
 pub use timer::{ExpiryTimer, run_timer_expiry};

@@ -1,6 +1,7 @@
 //! Durability and access control of the embedded server, and catalog identity checks.
 
 use std::fs;
+use std::sync::Arc;
 use std::time::Duration;
 
 use pinrank_catalog::*;
@@ -80,18 +81,19 @@ async fn restored_backup_is_refused_while_running_and_at_start() {
     let server = start_embedded(&path, 0).await.unwrap();
     let (config, port) = (server.get_client_config(), server.local_address().port());
     let catalog = Catalog::connect(config.clone()).await.unwrap();
-    let identity = open_data_directory(&node_path, &catalog).await.unwrap();
+    let identity = open_directory(&node_path, &catalog).await.unwrap();
     server.stop().await;
     fs::copy(&path, &backup_path).unwrap();
 
     let server = retry_until_ok(async || start_embedded(&path, port).await).await;
     retry_until_ok(async || catalog.put("key", "after the backup").await).await;
-    identity.persist_revision().await.unwrap();
+    identity.write_checkpoint().await.unwrap();
     server.stop().await;
 
     let _server = retry_until_ok(async || start_embedded(&backup_path, port).await).await;
     assert_error(catalog.get("key").await, ErrorCode::DataCorrupted, "rolled back");
-    assert_eq!(catalog.put("key", "").await, Err(identity.wait_for_catalog_mismatch().await));
+    assert_error(catalog.put("key", "").await, ErrorCode::DataCorrupted, "rolled back");
+    assert!(identity.wait_for_catalog_mismatch().await.message.contains("--accept-rollback"));
     drop(identity);
     let catalog = Catalog::connect(config).await.unwrap();
     assert_error(
@@ -105,17 +107,17 @@ async fn restored_backup_is_refused_while_running_and_at_start() {
 async fn data_directory_keeps_its_identity_and_refuses_other_clusters() {
     let [first, second, third] = [(); 3].map(|()| tempfile::tempdir().unwrap());
     let (catalog, other_catalog) = (Catalog::in_memory(), Catalog::in_memory());
-    let identity = open_data_directory(first.path(), &catalog).await.unwrap();
-    let peer = open_data_directory(second.path(), &catalog).await.unwrap();
+    let identity = open_directory(first.path(), &catalog).await.unwrap();
+    let peer = open_directory(second.path(), &catalog).await.unwrap();
     assert!(peer.cluster_id == identity.cluster_id && peer.node_id != identity.node_id);
-    assert_error(open_data_directory(first.path(), &catalog).await, ErrorCode::Conflict, "in use");
+    assert_error(open_directory(first.path(), &catalog).await, ErrorCode::Conflict, "in use");
     let node_id = identity.node_id;
     drop(identity);
     assert_eq!(reopen_directory(first.path(), &catalog).await.unwrap().node_id, node_id);
 
     let result = reopen_directory(first.path(), &other_catalog).await;
     assert_error(result, ErrorCode::InvalidArgument, "has no cluster ID");
-    let other_id = open_data_directory(third.path(), &other_catalog).await.unwrap().cluster_id;
+    let other_id = open_directory(third.path(), &other_catalog).await.unwrap().cluster_id;
     let result = reopen_directory(first.path(), &other_catalog).await;
     assert_error(result, ErrorCode::InvalidArgument, &other_id.to_string());
 
@@ -126,7 +128,7 @@ async fn data_directory_keeps_its_identity_and_refuses_other_clusters() {
 #[tokio::test(start_paused = true)]
 async fn damaged_identity_file_is_restored() {
     let (directory, catalog) = (tempfile::tempdir().unwrap(), Catalog::in_memory());
-    let node_id = open_data_directory(directory.path(), &catalog).await.unwrap().node_id;
+    let node_id = open_directory(directory.path(), &catalog).await.unwrap().node_id;
     let path = directory.path().join("identity.json");
     let expected = fs::read_to_string(&path).unwrap();
     let with_other_id = expected.replace(&node_id.to_string(), &"0".repeat(32));
@@ -139,12 +141,48 @@ async fn damaged_identity_file_is_restored() {
     }
 }
 
+/// Opens a directory of a cluster with a store, so that a new node needs no peer.
+async fn open_directory(
+    path: &std::path::Path,
+    catalog: &Catalog,
+) -> pinrank_core::Result<NodeIdentity> {
+    let options = JoinOptions {
+        address: "127.0.0.1:1".into(),
+        secret_fingerprint: "fingerprint".into(),
+        replacement_fingerprint: None,
+        accepted_rollback_id: None,
+        peers: Arc::new(NoEvidence),
+        store: Some(Arc::new(NoEvidence)),
+    };
+    open_data_directory(path, catalog, &options).await
+}
+
+struct NoEvidence;
+
+#[async_trait::async_trait]
+impl PeerClient for NoEvidence {
+    async fn get_evidence(&self, _: &str) -> pinrank_core::Result<Evidence> {
+        Err(pinrank_core::Error::unavailable("no node listens"))
+    }
+}
+
+#[async_trait::async_trait]
+impl EvidenceStore for NoEvidence {
+    async fn read_evidence(&self) -> pinrank_core::Result<Option<Evidence>> {
+        Ok(None)
+    }
+
+    async fn write_evidence(&self, _: &Evidence) -> pinrank_core::Result<()> {
+        Ok(())
+    }
+}
+
 /// Waits for the lock, which a child process of another test holds between `fork` and `exec`.
 async fn reopen_directory(
     path: &std::path::Path,
     catalog: &Catalog,
 ) -> pinrank_core::Result<NodeIdentity> {
-    retry_until_ok(async || match open_data_directory(path, catalog).await {
+    retry_until_ok(async || match open_directory(path, catalog).await {
         Err(error) if error.code == ErrorCode::Conflict => Err(error),
         result => Ok(result),
     })

@@ -5,8 +5,8 @@ use std::path::PathBuf;
 
 use pinrank_catalog::{CatalogConfig, Roles};
 use pinrank_core::api::Retention;
-use pinrank_core::{Error, Result};
-use pinrank_rpc::Secret;
+use pinrank_core::{Error, Result, TokenId};
+use pinrank_rpc::{ClientTls, Role, RpcClient, Secret};
 use pinrank_storage::StorageConfig;
 
 use crate::search::SearchConfig;
@@ -25,6 +25,10 @@ pub struct NodeConfig {
     pub search_group: Option<u32>,
     /// The secret that all nodes share.
     pub secret: Secret,
+    /// If this is the fingerprint of `secret`, it replaces the cluster's secret.
+    pub replacement_fingerprint: Option<String>,
+    /// The ID of a catalog rollback to accept.
+    pub accepted_rollback_id: Option<u64>,
     /// Enables TLS on both ports and on connections to other nodes.
     pub tls: Option<TlsPaths>,
     /// Allows plaintext on an address other than loopback.
@@ -71,6 +75,13 @@ impl NodeConfig {
             )));
         }
         Ok(())
+    }
+
+    /// Creates a client for calls to other nodes.
+    pub(super) fn create_rpc_client(&self) -> Result<RpcClient> {
+        let tls = self.tls.as_ref().map(|paths| ClientTls::load(paths.authority.as_deref()));
+        let token = self.secret.create_token(Role::Node, TokenId::generate());
+        Ok(RpcClient::new(token, tls.transpose()?))
     }
 
     /// Returns the `host:port` by which others reach a listener bound to `address`.

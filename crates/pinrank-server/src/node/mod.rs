@@ -1,5 +1,6 @@
 //! Starts and stops one node: connects its roles to the catalog, the storage and the network.
 
+mod admission;
 mod config;
 pub(crate) mod status;
 pub(crate) mod tokens;
@@ -11,10 +12,8 @@ use std::time::Duration;
 use pinrank_catalog::{
     Catalog, ClusterClock, Membership, NodeIdentity, NodeInfo, open_data_directory,
 };
-use pinrank_core::{ClusterId, Error, Result, TokenId};
-use pinrank_rpc::{
-    Authenticator, ClientTls, Role, Router, RpcClient, RpcServer, ServerTls, bind_listener,
-};
+use pinrank_core::{ClusterId, Error, Result};
+use pinrank_rpc::{Authenticator, Router, RpcClient, RpcServer, ServerTls, bind_listener};
 use pinrank_storage::Storage;
 use pinrank_table::Tables;
 use tokio::net::TcpListener;
@@ -68,7 +67,9 @@ impl Node {
             .map(|paths| ServerTls::load(&paths.certificate, &paths.key))
             .transpose()?;
         let catalog = Catalog::connect(config.catalog.clone()).await?;
-        let identity = open_data_directory(&config.storage.data_directory, &catalog).await?;
+        let join_options = admission::create_join_options(config)?;
+        let identity =
+            open_data_directory(&config.storage.data_directory, &catalog, &join_options).await?;
         let (listener, address) = bind_port(config, config.listen_address)?;
         let (http_listener, http_address) = bind_port(config, config.http_address)?;
         let info = NodeInfo {
@@ -81,12 +82,16 @@ impl Node {
         let context = Arc::new(join_cluster(config, &catalog, identity.cluster_id, info).await?);
         let NodeContext { authenticator, membership, tables, .. } = &*context;
         let storage = tables.storage();
+        if let Some(store) = join_options.store.filter(|_| config.roles.coordinator) {
+            identity.attach_store(store).await;
+        }
 
         let mut router = Router::new();
         let mut background_tasks = JoinSet::new();
         background_tasks.spawn(tokens::follow_revocations(catalog, authenticator.clone()).await?);
         background_tasks.spawn(run_maintenance(tables.clone()));
         storage.add_routes(&mut router);
+        admission::add_routes(&mut router, &identity);
         if config.roles.fetch {
             let (secret, clock) = (authenticator.secret().clone(), tables.clock().clone());
             fetch::add_routes(&mut router, storage.clone(), secret, clock);
@@ -148,7 +153,7 @@ impl Node {
     }
 
     /// Serves until `stop_signal` completes, then leaves the cluster and lets open calls finish.
-    /// Fails at once if the catalog turns out to be replaced or rolled back.
+    /// Fails at once on a [mismatch](NodeIdentity::wait_for_catalog_mismatch) of the catalog.
     pub async fn run_until(self, stop_signal: impl Future<Output = ()>) -> Result<()> {
         tokio::select! {
             error = self.identity.wait_for_catalog_mismatch() => return Err(error),
@@ -163,7 +168,10 @@ impl Node {
             sleep(DEPARTURE_DELAY)
         );
         let _ = timeout(LEAVE_TIMEOUT, self.context.tables.release_range_leases()).await;
-        self.identity.persist_revision().await
+        if !matches!(timeout(LEAVE_TIMEOUT, self.identity.write_checkpoint()).await, Ok(Ok(()))) {
+            self.identity.persist_revision().await;
+        }
+        Ok(())
     }
 }
 
@@ -181,10 +189,7 @@ async fn join_cluster(
     cluster_id: ClusterId,
     info: NodeInfo,
 ) -> Result<NodeContext> {
-    let tls =
-        config.tls.as_ref().map(|paths| ClientTls::load(paths.authority.as_deref())).transpose()?;
-    let rpc_client =
-        RpcClient::new(config.secret.create_token(Role::Node, TokenId::generate()), tls);
+    let rpc_client = config.create_rpc_client()?;
     let clock = ClusterClock::start(catalog.clone()).await?;
     let membership = Membership::join(catalog.clone(), info).await?;
     let storage = Storage::start(

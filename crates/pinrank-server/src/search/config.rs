@@ -3,7 +3,7 @@
 use std::num::NonZeroUsize;
 use std::time::Duration;
 
-use sysinfo::System;
+use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
 
 use super::Priority;
 use super::placement::count_automatic_groups;
@@ -33,10 +33,7 @@ pub struct SearchConfig {
 
 impl Default for SearchConfig {
     fn default() -> Self {
-        let memory_bytes = System::new().map_or(FALLBACK_MEMORY_BYTES, |mut system| {
-            system.refresh_memory();
-            system.cgroup_limits().map_or(system.total_memory(), |limits| limits.total_memory)
-        });
+        let memory_bytes = read_memory_limit().unwrap_or(FALLBACK_MEMORY_BYTES);
         Self {
             thread_count: std::thread::available_parallelism().map_or(1, usize::from),
             memory_budget_bytes: (memory_bytes / 10 * 6) as usize,
@@ -46,6 +43,18 @@ impl Default for SearchConfig {
             prefers_first_group: false,
         }
     }
+}
+
+/// Returns the lowest memory limit of the machine, this process's cgroup and that cgroup's ancestors.
+fn read_memory_limit() -> Option<u64> {
+    let (mut system, pid) = (System::new().ok()?, sysinfo::get_current_pid().ok()?);
+    system.refresh_memory();
+    let processes = ProcessesToUpdate::Some(&[pid]);
+    system.refresh_processes_specifics(processes, false, ProcessRefreshKind::nothing());
+    // A process's cgroup reports no limit if the memory controller is not enabled for it.
+    let limits = system.process(pid).and_then(|process| process.cgroup_limits());
+    let limits = limits.or_else(|| system.cgroup_limits());
+    Some(limits.map_or(system.total_memory(), |limits| limits.total_memory))
 }
 
 impl SearchConfig {

@@ -1,12 +1,19 @@
-//! The object that binds a store to one cluster.
+//! The objects that bind a store to one cluster, and to one history of its catalog.
 
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
 use object_store::{ObjectStoreExt, PutMode};
+use pinrank_catalog::{Evidence, EvidenceStore};
 use pinrank_core::{ClusterId, Error, Result};
 use serde::{Deserialize, Serialize};
 
 use super::{Store, convert_error};
+use crate::StorageConfig;
 
 const IDENTITY_PATH: &str = "pinrank-store.json";
+const EVIDENCE_PATH: &str = "pinrank-history";
 const FORMAT_VERSION: u32 = 1;
 
 #[derive(Serialize, Deserialize)]
@@ -41,11 +48,7 @@ impl Store {
 
     /// Returns the store's ID, or `None` if it is unused. Refuses the store of another cluster.
     pub async fn read_id(&self, cluster_id: ClusterId) -> Result<Option<u64>> {
-        let bytes = match self.objects.get(&IDENTITY_PATH.into()).await {
-            Ok(object) => object.bytes().await.map_err(convert_error)?,
-            Err(object_store::Error::NotFound { .. }) => return Ok(None),
-            Err(error) => return Err(convert_error(error)),
-        };
+        let Some(bytes) = self.read_object(IDENTITY_PATH).await? else { return Ok(None) };
         let identity: StoreIdentity = serde_json::from_slice(&bytes)
             .map_err(|error| Error::data_corrupted(format!("{IDENTITY_PATH}: {error}")))?;
         if identity.format_version != FORMAT_VERSION {
@@ -61,5 +64,37 @@ impl Store {
             )));
         }
         Ok(Some(identity.store_id))
+    }
+
+    async fn read_object(&self, path: &str) -> Result<Option<Bytes>> {
+        match self.objects.get(&path.into()).await {
+            Ok(object) => object.bytes().await.map(Some).map_err(convert_error),
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            Err(error) => Err(convert_error(error)),
+        }
+    }
+}
+
+impl StorageConfig {
+    /// Opens the store's evidence of the catalog's history. Returns `None` without a store.
+    pub fn open_evidence_store(&self) -> Result<Option<Arc<dyn EvidenceStore>>> {
+        Ok(Store::open(self)?.map(|store| Arc::new(store) as _))
+    }
+}
+
+#[async_trait]
+impl EvidenceStore for Store {
+    async fn read_evidence(&self) -> Result<Option<Evidence>> {
+        let Some(bytes) = self.read_object(EVIDENCE_PATH).await? else { return Ok(None) };
+        let evidence = Evidence::parse(&String::from_utf8_lossy(&bytes));
+        if evidence.is_none() {
+            tracing::warn!("{EVIDENCE_PATH} in the store is damaged; a checkpoint will replace it");
+        }
+        Ok(evidence)
+    }
+
+    async fn write_evidence(&self, evidence: &Evidence) -> Result<()> {
+        let payload = evidence.to_string().into();
+        self.objects.put(&EVIDENCE_PATH.into(), payload).await.map(drop).map_err(convert_error)
     }
 }

@@ -20,6 +20,7 @@ use tokio::time::timeout;
 
 use super::ClusterOptions;
 use super::discovery::register_cluster;
+use super::location::claim_location;
 use super::manifest::{MANIFEST_NAME, Manifest, ManifestNode, load_credential, write_private_file};
 use super::ports::choose_addresses;
 
@@ -62,6 +63,7 @@ impl LocalCluster {
             Some(StoreLocation::Directory(path)) => StoreLocation::Directory(absolute(path)?),
             Some(store) => store,
         };
+        claim_location(&directory, &store)?;
         let mut shared_command = vec![
             std::env::current_exe()?.display().to_string(),
             "node".to_owned(),
@@ -69,6 +71,8 @@ impl LocalCluster {
             format!("--secret-file={}", secret_path.display()),
         ];
         shared_command.extend_from_slice(&options.node_options.arguments);
+        shared_command.extend(options.recovery.format_arguments());
+        shared_command.extend(options.catalog.iter().map(|url| format!("--catalog={url}")));
         let node_count = usize::from(options.nodes).try_into()?;
         shared_command.extend(options.node_options.values.format_resource_shares(node_count));
 

@@ -3,6 +3,7 @@
 mod discovery;
 mod forwarded;
 mod local;
+mod location;
 mod manifest;
 mod ports;
 
@@ -15,6 +16,7 @@ use clap::{Parser, Subcommand, value_parser};
 pub use self::discovery::find_local_cluster;
 use self::forwarded::ForwardedOptions;
 pub use self::local::LocalCluster;
+use crate::node::RecoveryOptions;
 use crate::process::listen_for_stop_signal;
 
 #[derive(Subcommand)]
@@ -42,6 +44,8 @@ pub struct ClusterOptions {
     store: Option<pinrank_storage::StoreLocation>,
     #[command(flatten)]
     node_options: ForwardedOptions,
+    #[command(flatten)]
+    recovery: RecoveryOptions,
 }
 
 impl ClusterCommand {

@@ -1,6 +1,7 @@
 //! `pinrank node`: runs one node in the foreground.
 
 mod options;
+mod recovery;
 
 use std::io::IsTerminal;
 use std::net::SocketAddr;
@@ -19,6 +20,7 @@ use tracing::level_filters::LevelFilter;
 use tracing_subscriber::EnvFilter;
 
 pub use self::options::{LogFormat, NodeOptions};
+pub use self::recovery::RecoveryOptions;
 use crate::process::listen_for_stop_signal;
 
 const START_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -54,6 +56,8 @@ pub struct NodeCommand {
     search_group: Option<u32>,
     #[command(flatten)]
     options: NodeOptions,
+    #[command(flatten)]
+    recovery: RecoveryOptions,
 }
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
@@ -93,6 +97,8 @@ impl NodeCommand {
             roles,
             search_group: self.search_group,
             secret: read_secret(&self.secret_file)?,
+            replacement_fingerprint: self.recovery.replace_secret,
+            accepted_rollback_id: self.recovery.accept_rollback,
             tls: self.options.get_tls_paths(),
             is_insecure: self.options.insecure,
             retention: self.options.get_retention(),

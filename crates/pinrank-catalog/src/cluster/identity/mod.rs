@@ -1,125 +1,201 @@
-//! Binds a data directory to one cluster and to one history of its catalog.
+//! Binds a data directory to one cluster, one history of its catalog and one running process.
 
+mod admission;
+mod evidence;
+#[cfg(test)]
+mod simulation;
 mod stored;
+mod verifier;
+mod witness;
 
 use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::sync::Arc;
 
+use async_trait::async_trait;
 use parking_lot::Mutex;
 use pinrank_core::blocking::run_blocking;
 use pinrank_core::{ClusterId, Error, NodeId, Result};
+use tokio::sync::SetOnce;
 
-use self::stored::{StoredIdentity, read_identity, write_identity};
+use self::admission::Admission;
+pub use self::evidence::Evidence;
+use self::evidence::{Checkpoint, INITIAL_HISTORY_ID};
+use self::stored::{StoredIdentity, read_evidence, read_identity, write_identity};
+use self::verifier::{CLUSTER_ID_KEY, Verifier};
+use self::witness::Witness;
 use super::{SharedTask, spawn_shared_task};
-use crate::client::check_revision;
 use crate::{Catalog, Compare, KeyValue, Operation, Transaction, encode_value};
 
-const CLUSTER_ID_KEY: &str = "cluster/id";
 const LOCK_FILE_NAME: &str = "identity.lock";
-const CHECK_INTERVAL: Duration = Duration::from_secs(10);
+
+/// Calls other nodes.
+#[async_trait]
+pub trait PeerClient: Send + Sync {
+    /// Returns the evidence of the node at `address`, or fails within seconds.
+    async fn get_evidence(&self, address: &str) -> Result<Evidence>;
+}
+
+/// The evidence that a cluster's store keeps next to its files.
+#[async_trait]
+pub trait EvidenceStore: Send + Sync {
+    /// Returns `None` if the store has no intact evidence.
+    async fn read_evidence(&self) -> Result<Option<Evidence>>;
+
+    /// Replaces the evidence durably.
+    async fn write_evidence(&self, evidence: &Evidence) -> Result<()>;
+}
+
+/// What [`open_data_directory`] needs to verify a node and its catalog.
+#[derive(Clone)]
+pub struct JoinOptions {
+    /// The address that the node will advertise. It must not listen there yet.
+    pub address: String,
+    /// Identifies the node's secret without revealing it.
+    pub secret_fingerprint: String,
+    /// If this equals `secret_fingerprint`, the node's secret becomes the cluster's.
+    pub replacement_fingerprint: Option<String>,
+    /// The ID of the one rollback that the operator accepts.
+    pub accepted_rollback_id: Option<u64>,
+    /// Reaches the other nodes.
+    pub peers: Arc<dyn PeerClient>,
+    /// The cluster's store, if it has one.
+    pub store: Option<Arc<dyn EvidenceStore>>,
+}
 
 /// The identity of an open data directory. Keep it for the life of the process: until its last
-/// clone is dropped it locks the directory, and every 10 s it verifies the catalog and stores the
-/// highest revision seen.
+/// clone is dropped it locks the directory, verifies the catalog and stores evidence of its history.
 #[derive(Clone)]
 pub struct NodeIdentity {
     /// The cluster that the directory belongs to.
     pub cluster_id: ClusterId,
     /// The ID that was drawn when the directory was first opened.
     pub node_id: NodeId,
-    directory: Arc<DataDirectory>,
+    witness: Arc<Witness>,
     _task: SharedTask,
+    _lock: Arc<File>,
 }
 
 impl NodeIdentity {
-    /// Returns when the catalog turns out to be replaced or rolled back. Every catalog call
-    /// fails from then on, and the node should exit with the returned error.
+    /// Returns when the catalog turns out to be replaced or rolled back, the cluster's secret is
+    /// replaced, or another process takes this node ID. Every catalog call fails from then on, and
+    /// the node should exit with the returned error.
     pub async fn wait_for_catalog_mismatch(&self) -> Error {
-        self.directory.catalog.wait_for_mismatch().await
+        self.witness.failure.wait().await.clone()
     }
 
-    /// Stores the highest catalog revision seen. Call it on shutdown.
-    pub async fn persist_revision(&self) -> Result<()> {
-        self.directory.clone().persist_revision().await
+    /// Returns a function that reports what this node has observed of the catalog.
+    pub fn get_evidence_source(&self) -> impl Fn() -> Evidence + Send + Sync + use<> {
+        let witness = self.witness.clone();
+        move || witness.get_evidence()
+    }
+
+    /// Copies the evidence of this and every later checkpoint to `store`, which the caller has
+    /// verified to be the cluster's. Call it on coordinators, before they write or delete files.
+    pub async fn attach_store(&self, store: Arc<dyn EvidenceStore>) {
+        let _ = self.witness.store.set(store);
+        // A full store must not keep a node from deleting files.
+        if let Err(error) = self.write_checkpoint().await {
+            tracing::warn!(%error, "cannot write the first checkpoint to the store");
+        }
+    }
+
+    /// Makes the evidence cover every write so far. Call it on shutdown.
+    pub async fn write_checkpoint(&self) -> Result<()> {
+        self.witness.write_checkpoint().await.map(drop)
+    }
+
+    /// Stores the highest revision seen, without a call to the catalog.
+    pub async fn persist_revision(&self) {
+        self.witness.persist_evidence().await;
     }
 }
 
 /// Creates or opens the data directory `path`, and locks it against other processes.
 ///
-/// The first node of a new catalog draws the cluster ID. A directory that was opened before
-/// refuses a catalog with another cluster ID or with a revision below the highest that it has
-/// stored. Call this before anything else writes to `catalog`.
-pub async fn open_data_directory(path: &Path, catalog: &Catalog) -> Result<NodeIdentity> {
-    let result = open_identity(path.to_owned(), catalog.clone()).await;
+/// The first node of a new catalog draws the cluster ID and records the secret. Any other node is
+/// refused if it has another cluster ID or secret, if it is already running, or if the catalog was
+/// rolled back. Call this before anything else writes to `catalog`.
+pub async fn open_data_directory(
+    path: &Path,
+    catalog: &Catalog,
+    options: &JoinOptions,
+) -> Result<NodeIdentity> {
+    let result = open_identity(path.to_owned(), catalog.clone(), options).await;
     result.map_err(|error| error.with_context(format!("data directory '{}'", path.display())))
 }
 
-async fn open_identity(path: PathBuf, catalog: Catalog) -> Result<NodeIdentity> {
-    let (_lock, stored, path) =
-        run_blocking(move || Ok((lock_directory(&path)?, read_identity(&path)?, path))).await?;
-    let is_new = stored.is_none();
-    let stored = match stored {
-        Some(stored) => {
-            check_cluster_id(read_cluster_id(&catalog).await?, stored.cluster_id)?;
-            check_revision(catalog.get_highest_revision(), stored.highest_revision)?;
-            stored
-        }
-        None => StoredIdentity::new(get_or_create_cluster_id(&catalog).await?, NodeId::generate()),
-    };
-    let StoredIdentity { cluster_id, node_id, .. } = stored;
-    let stored = Mutex::new(stored);
-    let directory = Arc::new(DataDirectory { path, catalog: catalog.clone(), stored, _lock });
-    match directory.clone().persist_revision().await {
-        // A full disk must not keep a node from serving its files.
-        Err(error) if !is_new => tracing::warn!(%error, "cannot store the catalog revision"),
-        result => result?,
-    }
-    let _task = spawn_shared_task(monitor_catalog(catalog, cluster_id, Arc::downgrade(&directory)));
-    Ok(NodeIdentity { cluster_id, node_id, directory, _task })
-}
-
-struct DataDirectory {
+async fn open_identity(
     path: PathBuf,
     catalog: Catalog,
-    /// The contents of the identity file. Locked while the file is written.
-    stored: Mutex<StoredIdentity>,
-    _lock: File,
+    options: &JoinOptions,
+) -> Result<NodeIdentity> {
+    let (lock, stored, local_evidence, path) = run_blocking(move || {
+        let (lock, stored) = (lock_directory(&path)?, read_identity(&path)?);
+        let evidence = stored.map(|stored| load_evidence(&path, stored)).transpose()?.flatten();
+        Ok((lock, stored, evidence, path))
+    })
+    .await?;
+    let identity = match stored {
+        Some(stored) => stored,
+        None => StoredIdentity::new(get_or_create_cluster_id(&catalog).await?, NodeId::generate()),
+    };
+    let StoredIdentity { cluster_id, node_id, .. } = identity;
+    let verifier = Verifier {
+        catalog: catalog.create_unchecked_handle(),
+        cluster_id,
+        secret_fingerprint: options.secret_fingerprint.clone(),
+    };
+    let admission = Admission { verifier: &verifier, options, node_id };
+    // A copy of a running node, or a node with another secret, must not record a rollback.
+    admission.check_not_running().await?;
+    admission.check_state().await?;
+    admission.check_history(local_evidence.as_ref()).await?;
+    if stored.is_none() {
+        let path = path.clone();
+        let write =
+            run_blocking(move || write_identity(&path, &identity).map_err(Error::unavailable));
+        write.await.map_err(|error| error.with_context("cannot write the node's identity"))?;
+    }
+    let (state, record, checkpoint) = admission.register_witness().await?;
+    let evidence = Evidence {
+        cluster_id,
+        node_id,
+        history_id: state.history_id,
+        checkpoint,
+        highest_revision: checkpoint.revision,
+        has_seen_rollback: false,
+    };
+    let witness = Arc::new(Witness {
+        catalog,
+        verifier,
+        path,
+        state,
+        record,
+        evidence: Mutex::new(evidence),
+        disk_lock: Mutex::default(),
+        store: SetOnce::new(),
+        failure: SetOnce::new(),
+    });
+    witness.catalog.observe_revision(checkpoint.revision);
+    witness.catalog.set_guard(witness.create_guard());
+    witness.persist_evidence().await;
+    let _task = spawn_shared_task(witness.clone().run());
+    Ok(NodeIdentity { cluster_id, node_id, witness, _task, _lock: Arc::new(lock) })
 }
 
-impl DataDirectory {
-    async fn persist_revision(self: Arc<Self>) -> Result<()> {
-        run_blocking(move || {
-            let mut stored = self.stored.lock();
-            let highest_revision = self.catalog.get_highest_revision();
-            if highest_revision > stored.highest_revision {
-                let updated = StoredIdentity { highest_revision, ..*stored };
-                write_identity(&self.path, &updated).map_err(|error| {
-                    Error::unavailable(format!("cannot write the node's identity: {error}"))
-                })?;
-                *stored = updated;
-            }
-            Ok(())
-        })
-        .await
-    }
-}
-
-/// `directory` is weak so that dropping the identity releases the lock at once.
-async fn monitor_catalog(catalog: Catalog, cluster_id: ClusterId, directory: Weak<DataDirectory>) {
-    loop {
-        catalog.sleep_with_jitter(CHECK_INTERVAL).await;
-        // The client checks the revision of this read, as it does for every other.
-        let Ok(catalog_cluster_id) = read_cluster_id(&catalog).await else { continue };
-        if let Err(error) = check_cluster_id(catalog_cluster_id, cluster_id) {
-            return catalog.report_mismatch(error);
-        }
-        let Some(directory) = directory.upgrade() else { return };
-        if let Err(error) = directory.persist_revision().await {
-            tracing::warn!(%error, "cannot store the catalog revision");
-        }
-    }
+/// Returns `None` if the node has never been admitted.
+fn load_evidence(path: &Path, identity: StoredIdentity) -> Result<Option<Evidence>> {
+    let StoredIdentity { cluster_id, node_id, highest_revision, .. } = identity;
+    let revision_evidence = (highest_revision > 0).then_some(Evidence {
+        cluster_id,
+        node_id,
+        history_id: INITIAL_HISTORY_ID,
+        checkpoint: Checkpoint::default(),
+        highest_revision,
+        has_seen_rollback: false,
+    });
+    Ok(read_evidence(path, node_id).map_err(Error::unavailable)?.or(revision_evidence))
 }
 
 async fn read_cluster_id(catalog: &Catalog) -> Result<Option<ClusterId>> {
@@ -136,17 +212,6 @@ async fn get_or_create_cluster_id(catalog: &Catalog) -> Result<ClusterId> {
         .with_failure([Operation::get(CLUSTER_ID_KEY)]);
     let result = catalog.transact_idempotent(transaction).await?;
     result.get_entry(0).map_or(Ok(cluster_id), KeyValue::decode)
-}
-
-fn check_cluster_id(actual: Option<ClusterId>, expected: ClusterId) -> Result<()> {
-    let description = match actual {
-        Some(actual) if actual == expected => return Ok(()),
-        Some(actual) => format!("belongs to cluster {actual}"),
-        None => "has no cluster ID".to_owned(),
-    };
-    Err(Error::invalid_argument(format!(
-        "this node belongs to cluster {expected}, but the catalog {description}"
-    )))
 }
 
 fn lock_directory(path: &Path) -> Result<File> {

@@ -11,6 +11,7 @@ use std::path::Path;
 use pinrank_core::{ClusterId, Error, NodeId, Result, compute_checksum};
 use serde::{Deserialize, Serialize};
 
+use super::Evidence;
 use crate::Revision;
 
 const DOCUMENT_NAME: &str = "identity.json";
@@ -21,6 +22,7 @@ pub(super) struct StoredIdentity {
     pub format_version: u32,
     pub cluster_id: ClusterId,
     pub node_id: NodeId,
+    /// The only evidence of a directory that release 0.1.0 wrote. It is 0 in a newer one.
     pub highest_revision: Revision,
 }
 
@@ -73,12 +75,35 @@ pub(super) fn write_identity(directory: &Path, identity: &StoredIdentity) -> io:
     File::open(directory)?.sync_all()
 }
 
-fn list_named_identities(directory: &Path) -> io::Result<Vec<StoredIdentity>> {
-    let mut identities = Vec::new();
-    for entry in fs::read_dir(directory)? {
-        identities.extend(entry?.file_name().to_str().and_then(StoredIdentity::parse_file_name));
+/// Reads the evidence, which is also the name of an empty file. There are several names only if
+/// one data directory was copied over another.
+pub(super) fn read_evidence(directory: &Path, node_id: NodeId) -> io::Result<Option<Evidence>> {
+    let candidates = parse_file_names(directory, Evidence::parse)?.into_iter();
+    Ok(candidates
+        .filter(|evidence| evidence.node_id == node_id)
+        .max_by_key(|evidence| evidence.highest_revision))
+}
+
+/// Replaces the evidence atomically and durably. A rename needs no free space.
+pub(super) fn write_evidence(directory: &Path, evidence: &Evidence) -> io::Result<()> {
+    let path = directory.join(evidence.to_string());
+    for previous in parse_file_names(directory, Evidence::parse)? {
+        fs::rename(directory.join(previous.to_string()), &path)?;
     }
-    Ok(identities)
+    File::create(path)?;
+    File::open(directory)?.sync_all()
+}
+
+fn list_named_identities(directory: &Path) -> io::Result<Vec<StoredIdentity>> {
+    parse_file_names(directory, StoredIdentity::parse_file_name)
+}
+
+fn parse_file_names<T>(directory: &Path, parse: fn(&str) -> Option<T>) -> io::Result<Vec<T>> {
+    let mut values = Vec::new();
+    for entry in fs::read_dir(directory)? {
+        values.extend(entry?.file_name().to_str().and_then(parse));
+    }
+    Ok(values)
 }
 
 fn read_document(directory: &Path) -> Result<Option<StoredIdentity>> {

@@ -1,0 +1,179 @@
+//! The checks that a starting node passes before it joins, serves or deletes anything.
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use pinrank_core::{Error, NodeId, Result, compute_checksum};
+
+use super::JoinOptions;
+use super::evidence::{Checkpoint, ClusterState, Evidence, WitnessRecord};
+use super::verifier::{
+    CatalogView, STATE_KEY, Verifier, WITNESS_PREFIX, check_no_rollback, format_witness_key,
+};
+use crate::cluster::member_view::{MEMBER_PREFIX, MemberRecord};
+use crate::{Compare, KeyRange, Operation, RangeQuery, Transaction, encode_value};
+
+/// The number of members that a node without evidence asks at the same time.
+const PEER_SAMPLE_SIZE: usize = 8;
+/// The delays between the attempts to reach a member. In a new cluster, the first node needs a
+/// moment to start serving.
+const PEER_RETRY_DELAYS_MS: [u64; 7] = [20, 40, 60, 100, 200, 400, 800];
+
+pub(super) struct Admission<'a> {
+    pub verifier: &'a Verifier,
+    pub options: &'a JoinOptions,
+    pub node_id: NodeId,
+}
+
+impl Admission<'_> {
+    /// Refuses a data directory whose node is running elsewhere.
+    pub async fn check_not_running(&self) -> Result<()> {
+        let key = format!("{MEMBER_PREFIX}{}", self.node_id);
+        let Some(entry) = self.verifier.catalog.get(&key).await? else { return Ok(()) };
+        let MemberRecord { node, has_left, .. } = entry.decode()?;
+        if has_left {
+            return Ok(());
+        }
+        let (node_id, address) = (node.id, node.address);
+        match self.options.peers.get_evidence(&address).await {
+            Ok(evidence) if evidence.node_id == node_id => Err(Error::conflict(format!(
+                "it is a copy of the directory of node {node_id}, which is running at {address}; \
+                 a new node needs an empty directory"
+            ))),
+            // The record of a process that has crashed expires within its member TTL.
+            Err(error) if address != self.options.address => Err(Error::unavailable(format!(
+                "node {node_id} is still a member at {address}, which does not answer: {error}"
+            ))),
+            _ => Ok(()),
+        }
+    }
+
+    /// Records a new cluster's secret, applies the operator's options, and refuses another secret
+    /// or a catalog with a recorded rollback.
+    pub async fn check_state(&self) -> Result<()> {
+        let Self { verifier, options, .. } = self;
+        loop {
+            let mut view = verifier.read_view(self.node_id).await?;
+            let stored_state = view.state.clone();
+            if options.replacement_fingerprint.as_ref() == Some(&verifier.secret_fingerprint) {
+                view.state.secret_fingerprint.clone_from(&verifier.secret_fingerprint);
+            }
+            verifier.check_secret(&view.state)?;
+            match &view.state.rollback {
+                Some(rollback) if options.accepted_rollback_id == Some(rollback.id) => {
+                    self.accept_rollback(rollback.id, view).await?;
+                }
+                _ if view.state != stored_state || view.state_revision == 0 => {
+                    verifier.write_state(&view, []).await?;
+                }
+                _ => return check_no_rollback(&view.state),
+            }
+        }
+    }
+
+    /// Verifies the catalog against `local_evidence` and the store. Without either, a running node
+    /// must supply evidence, because the nodes that are down might disprove the catalog.
+    pub async fn check_history(&self, local_evidence: Option<&Evidence>) -> Result<()> {
+        let mut is_verified = false;
+        if let Some(evidence) = local_evidence {
+            let view = self.verifier.verify_evidence(evidence, "its data directory").await?;
+            is_verified = !view.is_void(evidence);
+        }
+        if let Some(store) = &self.options.store {
+            // The storage layer refuses the store of another cluster.
+            let evidence = store.read_evidence().await?;
+            if let Some(evidence) = evidence.filter(|evidence| self.is_same_cluster(evidence)) {
+                self.verifier.verify_evidence(&evidence, "the store").await?;
+            }
+            return Ok(());
+        }
+        if is_verified { Ok(()) } else { self.check_history_with_peer().await }
+    }
+
+    /// Writes this process's first checkpoint, which stops any other process with its node ID.
+    pub async fn register_witness(&self) -> Result<(ClusterState, WitnessRecord, Checkpoint)> {
+        let key = format_witness_key(self.node_id);
+        loop {
+            let view = self.verifier.read_view(self.node_id).await?;
+            self.verifier.check_secret(&view.state)?;
+            check_no_rollback(&view.state)?;
+            let record = WitnessRecord::create_successor(view.witness.as_ref());
+            let compares = [
+                Compare::mod_revision(STATE_KEY, view.state_revision),
+                Compare::mod_revision(&key, view.witness.map_or(0, |(_, revision)| revision)),
+            ];
+            let put = Operation::put(&key, encode_value(&record));
+            let transaction = Transaction::new(compares, [put]);
+            let result = self.verifier.catalog.transact_idempotent(transaction).await?;
+            if result.succeeded {
+                let (process_id, revision) = (record.process_id, result.revision);
+                return Ok((view.state, record, Checkpoint { process_id, revision }));
+            }
+        }
+    }
+
+    async fn check_history_with_peer(&self) -> Result<()> {
+        let catalog = &self.verifier.catalog;
+        let query = RangeQuery::new(KeyRange::prefix(WITNESS_PREFIX)).with_limit(2);
+        let own_key = format_witness_key(self.node_id);
+        let witnesses = catalog.read_range(query).await?.entries;
+        let Some(witness) = witnesses.iter().find(|entry| entry.key != own_key) else {
+            return Ok(());
+        };
+        // Every node computes the same ID, which changes with the witness's next checkpoint.
+        let rollback_id =
+            u64::from(compute_checksum(&witness.value)) << 32 ^ witness.mod_revision as u64;
+        if self.options.accepted_rollback_id == Some(rollback_id) {
+            let view = self.verifier.read_view(self.node_id).await?;
+            check_no_rollback(&view.state)?;
+            if view.state.history_id != rollback_id {
+                self.accept_rollback(rollback_id, view).await?;
+            }
+            return Ok(());
+        }
+        for delay in PEER_RETRY_DELAYS_MS.map(Duration::from_millis) {
+            if let Some((evidence, address)) = self.fetch_peer_evidence().await? {
+                let source = format!("the node at {address}");
+                return self.verifier.verify_evidence(&evidence, &source).await.map(drop);
+            }
+            catalog.sleep_with_jitter(delay).await;
+        }
+        Err(Error::unavailable(format!(
+            "it has no record of the catalog's history, and no other node answers; start a node \
+             that has its data directory, or, if all are lost, start one node with \
+             --accept-rollback={rollback_id}"
+        )))
+    }
+
+    /// Returns the first reply of a sample of the members, with its address.
+    async fn fetch_peer_evidence(&self) -> Result<Option<(Evidence, String)>> {
+        // The members that follow this node's random ID, and the first ones in case there are none.
+        let all_members = KeyRange::prefix(MEMBER_PREFIX);
+        let start = KeyRange::key(format!("{MEMBER_PREFIX}{}", self.node_id)).end;
+        let reads = [KeyRange { start, ..all_members.clone() }, all_members]
+            .map(|range| Operation::Get(RangeQuery::new(range).with_limit(PEER_SAMPLE_SIZE)));
+        let result = self.verifier.catalog.transact(Transaction::new([], reads)).await?;
+        let mut replies = FuturesUnordered::new();
+        for entry in result.reads.iter().flat_map(|read| &read.entries).take(PEER_SAMPLE_SIZE) {
+            let address = entry.decode::<MemberRecord>()?.node.address;
+            replies.push(async move { (self.options.peers.get_evidence(&address).await, address) });
+        }
+        while let Some((reply, address)) = replies.next().await {
+            if let Some(evidence) = reply.ok().filter(|evidence| self.is_same_cluster(evidence)) {
+                return Ok(Some((evidence, address)));
+            }
+        }
+        Ok(None)
+    }
+
+    async fn accept_rollback(&self, rollback_id: u64, mut view: CatalogView) -> Result<()> {
+        tracing::warn!(rollback_id, "accepting the catalog's present contents");
+        view.state.start_history(rollback_id);
+        self.verifier.write_state(&view, [Operation::delete_prefix(WITNESS_PREFIX)]).await
+    }
+
+    fn is_same_cluster(&self, evidence: &Evidence) -> bool {
+        evidence.cluster_id == self.verifier.cluster_id
+    }
+}

@@ -1,0 +1,349 @@
+//! Seeded histories of writes, backups, rollbacks, crashes, partitions and fresh nodes.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use pinrank_core::ErrorCode;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use tempfile::TempDir;
+use tokio::time::{sleep, timeout};
+
+use super::*;
+use crate::backend::{Backend, CallError, CallResult, Request, Response};
+use crate::local::{DurableState, LocalBackend};
+use crate::{KeyRange, Membership, NodeInfo, RangeResult, Revision, Roles, WatchStream};
+
+const NODE_COUNT: usize = 3;
+const DATA_KEY: &str = "data";
+/// Longer than the member TTL.
+const OUTAGE: Duration = Duration::from_secs(4);
+
+/// One node's connection to whichever catalog is current.
+struct Link {
+    server: Arc<Mutex<LocalBackend>>,
+    is_partitioned: AtomicBool,
+}
+
+impl Link {
+    fn connect(&self) -> CallResult<LocalBackend> {
+        if self.is_partitioned.load(Ordering::Relaxed) {
+            return Err(CallError::NotApplied("partitioned".into()));
+        }
+        Ok(self.server.lock().clone())
+    }
+}
+
+#[async_trait]
+impl Backend for Link {
+    async fn call(&self, request: &Request) -> CallResult<Response> {
+        self.connect()?.call(request).await
+    }
+
+    /// Ends each second, so that the watch moves to a restored catalog.
+    async fn watch(&self, range: &KeyRange, from_revision: Revision) -> CallResult<WatchStream> {
+        let updates = self.connect()?.watch(range, from_revision).await?;
+        Ok(Box::pin(futures::StreamExt::take_until(updates, sleep(Duration::from_secs(1)))))
+    }
+}
+
+struct RunningNode {
+    catalog: Catalog,
+    identity: NodeIdentity,
+    link: Arc<Link>,
+    _membership: Membership,
+}
+
+/// The running nodes by address, and the store's evidence.
+#[derive(Default)]
+struct Environment {
+    nodes: Mutex<BTreeMap<String, RunningNode>>,
+    stored_evidence: Mutex<Option<Evidence>>,
+}
+
+#[async_trait]
+impl PeerClient for Environment {
+    async fn get_evidence(&self, address: &str) -> Result<Evidence> {
+        let evidence =
+            self.nodes.lock().get(address).map(|node| node.identity.witness.get_evidence());
+        evidence.ok_or_else(|| Error::unavailable("connection refused"))
+    }
+}
+
+#[async_trait]
+impl EvidenceStore for Environment {
+    async fn read_evidence(&self) -> Result<Option<Evidence>> {
+        Ok(*self.stored_evidence.lock())
+    }
+
+    async fn write_evidence(&self, evidence: &Evidence) -> Result<()> {
+        *self.stored_evidence.lock() = Some(*evidence);
+        Ok(())
+    }
+}
+
+struct Cluster {
+    server: Arc<Mutex<LocalBackend>>,
+    environment: Arc<Environment>,
+    directory: TempDir,
+    options: JoinOptions,
+}
+
+impl Cluster {
+    fn new(has_store: bool) -> Self {
+        let environment = Arc::<Environment>::default();
+        let options = JoinOptions {
+            address: String::new(),
+            secret_fingerprint: "first".into(),
+            replacement_fingerprint: None,
+            accepted_rollback_id: None,
+            peers: environment.clone(),
+            store: has_store.then(|| environment.clone() as _),
+        };
+        let server = Arc::new(Mutex::new(LocalBackend::in_memory()));
+        Self { server, environment, directory: tempfile::tempdir().unwrap(), options }
+    }
+
+    fn connect(&self) -> (Catalog, Arc<Link>) {
+        let link = Arc::new(Link { server: self.server.clone(), is_partitioned: false.into() });
+        (Catalog::from_backend(link.clone(), 0), link)
+    }
+
+    fn get_path(&self, index: usize) -> PathBuf {
+        self.directory.path().join(index.to_string())
+    }
+
+    async fn start_node(&self, index: usize) -> Result<()> {
+        let ((catalog, link), address) = (self.connect(), index.to_string());
+        let options = JoinOptions { address: address.clone(), ..self.options.clone() };
+        let identity = open_data_directory(&self.get_path(index), &catalog, &options).await?;
+        let node = NodeInfo {
+            id: identity.node_id,
+            address: address.clone(),
+            http_url: String::new(),
+            roles: Roles::ALL,
+            search_group: None,
+        };
+        let _membership = Membership::join(catalog.clone(), node).await?;
+        if let Some(store) = options.store {
+            identity.attach_store(store).await;
+        }
+        let node = RunningNode { catalog, identity, link, _membership };
+        self.environment.nodes.lock().insert(address, node);
+        Ok(())
+    }
+
+    /// Simulated time advances only once the node's last disk write has ended.
+    async fn kill_node(&self, index: usize) {
+        self.environment.nodes.lock().remove(&index.to_string());
+        sleep(Duration::from_millis(1)).await;
+    }
+
+    fn map_node<T>(&self, index: usize, map: impl FnOnce(&RunningNode) -> T) -> Option<T> {
+        self.environment.nodes.lock().get(&index.to_string()).map(map)
+    }
+
+    fn set_partitioned(&self, index: usize, is_partitioned: bool) {
+        self.map_node(index, |node| {
+            node.link.is_partitioned.store(is_partitioned, Ordering::Relaxed)
+        });
+    }
+
+    async fn wait_for_exit(&self, index: usize) -> Error {
+        let identity = self.map_node(index, |node| node.identity.clone()).unwrap();
+        let exit = timeout(Duration::from_secs(60), identity.wait_for_catalog_mismatch());
+        exit.await.expect("the node must exit")
+    }
+
+    async fn create_backup(&self) -> RangeResult {
+        self.connect().0.list("").await.unwrap()
+    }
+
+    /// Restores `backup` without its leased keys, and then raises its revision by `write_count`.
+    async fn restore_backup(&self, backup: &RangeResult, write_count: usize) {
+        let entries =
+            backup.entries.iter().filter(|entry| entry.lease.is_none()).cloned().collect();
+        let revision = backup.revision;
+        let state = DurableState { revision, last_lease_id: 1 << 40, leases: Vec::new(), entries };
+        let backend = LocalBackend::new(state, None);
+        let catalog = Catalog::from_backend(Arc::new(backend.clone()), 0);
+        for _ in 0..write_count {
+            catalog.put("cluster/unrelated", "").await.unwrap();
+        }
+        *self.server.lock() = backend;
+    }
+
+    async fn write_value(&self, index: usize, value: u64) {
+        let catalog = self.map_node(index, |node| node.catalog.clone()).unwrap();
+        catalog.put(DATA_KEY, encode_value(&value)).await.unwrap();
+    }
+
+    /// Returns the value that node `index` serves, or `None` if it is down or fails.
+    async fn read_value(&self, index: usize) -> Option<u64> {
+        let entry = self.map_node(index, |node| node.catalog.clone())?.get(DATA_KEY).await.ok()?;
+        Some(entry.map_or(0, |entry| entry.decode().unwrap()))
+    }
+}
+
+fn parse_rollback_id(error: &Error) -> u64 {
+    error.message.rsplit_once("--accept-rollback=").expect(&error.message).1.parse().unwrap()
+}
+
+/// Runs rounds of ordinary faults, each of which ends with a rollback and its acceptance.
+async fn run_history(seed: u64) {
+    let random = &mut StdRng::seed_from_u64(seed);
+    let mut cluster = Cluster::new(seed.is_multiple_of(2));
+    let (mut value, mut backups) = (0, Vec::new());
+    for round_index in 0..2 {
+        let context = format!("seed {seed}, round {round_index}");
+        // Without a rollback, no restart or fresh node is refused.
+        for index in round_index..NODE_COUNT {
+            cluster.start_node(index).await.expect(&context);
+        }
+        for _ in 0..3 {
+            let index = random.random_range(0..NODE_COUNT);
+            cluster.kill_node(index).await;
+            if random.random_bool(0.3) {
+                fs::remove_dir_all(cluster.get_path(index)).unwrap();
+            }
+            cluster.start_node(index).await.expect(&context);
+            backups.push((cluster.create_backup().await, value));
+            value += 1;
+            cluster.write_value(index, value).await;
+        }
+        // Every node writes an idle checkpoint, and then crashes or loses its connection.
+        sleep(Duration::from_secs(11)).await;
+        for index in 0..NODE_COUNT {
+            cluster.set_partitioned(index, true);
+            if random.random() {
+                cluster.kill_node(index).await;
+            }
+        }
+        sleep(OUTAGE).await;
+        let (backup, backup_value) = &backups[random.random_range(0..backups.len())];
+        cluster.restore_backup(backup, [0, 3, 100][random.random_range(0..3)]).await;
+
+        // Node 0 keeps its directory unless the store has evidence.
+        let first_erasable_index = usize::from(cluster.options.store.is_none());
+        for _ in 0..10 {
+            let index = random.random_range(0..NODE_COUNT);
+            match random.random_range(0..4) {
+                0 => cluster.set_partitioned(index, false),
+                1 => cluster.restore_backup(backup, 100).await,
+                action => {
+                    cluster.kill_node(index).await;
+                    if action == 2 && index >= first_erasable_index {
+                        fs::remove_dir_all(cluster.get_path(index)).unwrap();
+                    }
+                    let outcome = cluster.start_node(index).await;
+                    assert!(outcome.is_err(), "{context}: node {index} started on a backup");
+                }
+            }
+            let served_value = cluster.read_value(index).await;
+            assert_eq!(served_value, None, "{context}: node {index} served a backup");
+        }
+
+        for index in 0..NODE_COUNT {
+            cluster.kill_node(index).await;
+        }
+        let error = cluster.start_node(0).await.expect_err(&context);
+        assert_eq!(error.code, ErrorCode::DataCorrupted, "{context}: {error}");
+        // The option stays in place, and must not accept the next round's rollback.
+        cluster.options.accepted_rollback_id = Some(parse_rollback_id(&error));
+        cluster.start_node(0).await.expect(&context);
+        assert_eq!(cluster.read_value(0).await, Some(*backup_value), "{context}");
+        value = *backup_value;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_node_serves_a_rolled_back_catalog_until_it_is_accepted() {
+    for seed in 0..24 {
+        run_history(seed).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_without_evidence_stops_when_another_disproves_the_catalog() {
+    let cluster = Cluster::new(false);
+    cluster.start_node(0).await.unwrap();
+    cluster.start_node(1).await.unwrap();
+    cluster.kill_node(1).await;
+    let backup = cluster.create_backup().await;
+    cluster.write_value(0, 1).await;
+    sleep(Duration::from_secs(1)).await;
+    cluster.kill_node(0).await;
+    cluster.restore_backup(&backup, 100).await;
+    cluster.start_node(1).await.unwrap();
+    let rollback_id = parse_rollback_id(&cluster.start_node(0).await.unwrap_err());
+    assert_eq!(parse_rollback_id(&cluster.wait_for_exit(1).await), rollback_id);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cluster_without_any_directory_waits_for_the_operator() {
+    let mut cluster = Cluster::new(false);
+    cluster.start_node(0).await.unwrap();
+    cluster.kill_node(0).await;
+    let error = cluster.start_node(1).await.unwrap_err();
+    assert!(error.is_retryable(), "{error}");
+    cluster.options.accepted_rollback_id = Some(parse_rollback_id(&error));
+    cluster.start_node(1).await.unwrap();
+    cluster.start_node(2).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copied_directory_is_refused_or_stops_its_unreachable_original() {
+    let cluster = Cluster::new(false);
+    cluster.start_node(0).await.unwrap();
+    fs::create_dir(cluster.get_path(1)).unwrap();
+    for entry in fs::read_dir(cluster.get_path(0)).unwrap().map(Result::unwrap) {
+        fs::copy(entry.path(), cluster.get_path(1).join(entry.file_name())).unwrap();
+    }
+    assert!(cluster.start_node(1).await.unwrap_err().message.contains("is running at 0"));
+
+    let original = cluster.environment.nodes.lock().remove("0").unwrap();
+    assert!(cluster.start_node(1).await.unwrap_err().is_retryable());
+    original.link.is_partitioned.store(true, Ordering::Relaxed);
+    sleep(OUTAGE).await;
+    cluster.start_node(1).await.unwrap();
+    original.link.is_partitioned.store(false, Ordering::Relaxed);
+    original.catalog.put(DATA_KEY, encode_value(&1u64)).await.unwrap_err();
+    assert!(original.identity.wait_for_catalog_mismatch().await.message.contains("on a copy"));
+    assert_eq!(cluster.read_value(1).await, Some(0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn another_secret_is_refused_unless_it_replaces_the_first() {
+    let mut cluster = Cluster::new(false);
+    cluster.start_node(0).await.unwrap();
+    cluster.start_node(1).await.unwrap();
+    cluster.kill_node(1).await;
+    cluster.options.secret_fingerprint = "second".into();
+    cluster.options.replacement_fingerprint = Some("third".into());
+    let error = cluster.start_node(1).await.unwrap_err();
+    assert!(error.message.contains("--replace-secret=second"), "{error}");
+    assert_eq!(cluster.read_value(0).await, Some(0));
+
+    cluster.options.replacement_fingerprint = Some("second".into());
+    cluster.start_node(1).await.unwrap();
+    assert!(cluster.wait_for_exit(0).await.message.contains("--secret-file"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_directory_of_release_0_1_0_keeps_its_identity_and_its_revision() {
+    let cluster = Cluster::new(false);
+    let catalog = cluster.connect().0;
+    let cluster_id = get_or_create_cluster_id(&catalog).await.unwrap();
+    let revision = catalog.get_revision().await.unwrap();
+    for (index, highest_revision) in [revision, revision + 100].into_iter().enumerate() {
+        let identity = StoredIdentity::new(cluster_id, NodeId::generate());
+        let path = cluster.get_path(index);
+        fs::create_dir(&path).unwrap();
+        write_identity(&path, &StoredIdentity { highest_revision, ..identity }).unwrap();
+        let outcome = cluster.start_node(index).await;
+        assert_eq!(outcome.is_ok(), index == 0, "{outcome:?}");
+        let node_id = cluster.map_node(index, |node| node.identity.node_id);
+        assert_eq!(node_id, outcome.ok().map(|()| identity.node_id));
+    }
+}

@@ -1,0 +1,191 @@
+//! A running node's checkpoints, and its reaction to a catalog that contradicts them.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use parking_lot::Mutex;
+use pinrank_core::blocking::run_blocking;
+use pinrank_core::{Error, ErrorCode, Result};
+use tokio::sync::SetOnce;
+use tokio::time::{sleep, timeout};
+
+use super::EvidenceStore;
+use super::evidence::{ClusterState, Evidence, WitnessRecord};
+use super::stored::write_evidence;
+use super::verifier::{CLUSTER_ID_KEY, STATE_KEY, Verifier, format_witness_key};
+use crate::cluster::member_view::MEMBER_PREFIX;
+use crate::{
+    Catalog, Compare, CompareOperator, CompareTarget, KeyRange, Operation, RangeQuery, Transaction,
+    encode_value,
+};
+
+/// The shortest time between two checkpoints of a node that writes data.
+const MIN_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
+/// The time between the checkpoints of any other node.
+const IDLE_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
+/// Lengthens that interval, so that a large cluster writes about 20 idle checkpoints a second.
+const IDLE_INTERVAL_PER_MEMBER: Duration = Duration::from_millis(50);
+const STORE_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub(super) struct Witness {
+    pub catalog: Catalog,
+    pub verifier: Verifier,
+    pub path: PathBuf,
+    pub state: ClusterState,
+    pub record: WitnessRecord,
+    pub evidence: Mutex<Evidence>,
+    /// Locked while the evidence is written, so that older evidence never replaces newer.
+    pub disk_lock: Mutex<()>,
+    /// The store, once this node is to keep its evidence current.
+    pub store: SetOnce<Arc<dyn EvidenceStore>>,
+    /// Why the node must exit.
+    pub failure: SetOnce<Error>,
+}
+
+impl Witness {
+    pub fn get_evidence(&self) -> Evidence {
+        let evidence = *self.evidence.lock();
+        let highest_revision = evidence.highest_revision.max(self.catalog.get_highest_revision());
+        Evidence { highest_revision, ..evidence }
+    }
+
+    /// Returns the conditions that hold while this process may use the catalog.
+    pub fn create_guard(&self) -> Vec<Compare> {
+        let Evidence { cluster_id, node_id, checkpoint, .. } = *self.evidence.lock();
+        let key = format_witness_key(node_id);
+        let preceding_revision = CompareTarget::ModRevision(checkpoint.revision - 1);
+        vec![
+            Compare::value(CLUSTER_ID_KEY, encode_value(&cluster_id)),
+            Compare::value(STATE_KEY, encode_value(&self.state)),
+            Compare::value(&key, encode_value(&self.record)),
+            Compare::new(key, CompareOperator::Greater, preceding_revision),
+        ]
+    }
+
+    /// Writes checkpoints until the catalog is refused, and then sets `failure`.
+    pub async fn run(self: Arc<Self>) {
+        let mismatch = tokio::select! {
+            biased;
+            error = self.catalog.wait_for_mismatch() => error,
+            () = self.wait_for_state_change() => self.catalog.report_failed_guard(),
+            error = self.write_checkpoints() => error,
+        };
+        let _ = self.failure.set(self.diagnose_mismatch(mismatch).await);
+    }
+
+    /// Writes a checkpoint to the catalog, then its evidence to the disk and the store. Returns
+    /// the number of members.
+    pub async fn write_checkpoint(self: &Arc<Self>) -> Result<u32> {
+        let key = format_witness_key(self.evidence.lock().node_id);
+        let operations = [
+            Operation::put(key, encode_value(&self.record)),
+            Operation::Get(RangeQuery::new(KeyRange::prefix(MEMBER_PREFIX)).with_limit(0)),
+        ];
+        let transaction = Transaction::new(self.create_guard(), operations);
+        let result = self.catalog.transact_idempotent(transaction).await?;
+        if !result.succeeded {
+            return Err(self.catalog.report_failed_guard());
+        }
+        {
+            let checkpoint = &mut self.evidence.lock().checkpoint;
+            checkpoint.revision = checkpoint.revision.max(result.revision);
+        }
+        self.catalog.set_guard(self.create_guard());
+        let update_store = async {
+            let outcome = timeout(STORE_TIMEOUT, self.update_store()).await;
+            outcome.unwrap_or_else(|error| Err(Error::unavailable(error).with_context("the store")))
+        };
+        let ((), store_outcome) = tokio::join!(self.persist_evidence(), update_store);
+        store_outcome.map(|()| result.reads[0].key_count as u32)
+    }
+
+    /// Only logs a failure, because a full disk must not keep a node from serving its files.
+    pub async fn persist_evidence(self: &Arc<Self>) {
+        let witness = self.clone();
+        let write = run_blocking(move || {
+            let _lock = witness.disk_lock.lock();
+            write_evidence(&witness.path, &witness.get_evidence()).map_err(Error::unavailable)
+        });
+        if let Err(error) = write.await {
+            tracing::warn!(%error, "cannot store the evidence of the catalog's history");
+        }
+    }
+
+    /// Replaces the store's evidence, unless it shows that another catalog has taken the store.
+    async fn update_store(&self) -> Result<()> {
+        let Some(store) = self.store.get() else { return Ok(()) };
+        let own_evidence = self.get_evidence();
+        let is_foreign = |evidence: &Evidence| {
+            evidence.cluster_id == own_evidence.cluster_id
+                && evidence.checkpoint.process_id != self.record.process_id
+        };
+        if let Some(evidence) = store.read_evidence().await?.filter(is_foreign) {
+            // If this records a rollback, the changed state stops every node.
+            self.verifier.verify_evidence(&evidence, "the store").await?;
+        }
+        store.write_evidence(&own_evidence).await
+    }
+
+    /// Returns only with the mismatch that makes every catalog call fail.
+    async fn write_checkpoints(self: &Arc<Self>) -> Error {
+        let mut idle_interval = IDLE_CHECKPOINT_INTERVAL;
+        loop {
+            tokio::select! {
+                biased;
+                () = self.catalog.wait_for_data_write() => {}
+                () = self.catalog.sleep_with_jitter(idle_interval - MIN_CHECKPOINT_INTERVAL) => {}
+            }
+            idle_interval = match self.write_checkpoint().await {
+                Ok(count) => IDLE_CHECKPOINT_INTERVAL.max(IDLE_INTERVAL_PER_MEMBER * count),
+                Err(error) => {
+                    tracing::warn!(%error, "cannot write a checkpoint of the catalog's history");
+                    idle_interval
+                }
+            };
+            sleep(MIN_CHECKPOINT_INTERVAL).await;
+        }
+    }
+
+    async fn wait_for_state_change(&self) {
+        // The state was current at each checkpoint.
+        let mut revision = self.evidence.lock().checkpoint.revision;
+        loop {
+            self.catalog.watch_range(KeyRange::key(STATE_KEY), revision + 1).next().await;
+            match self.catalog.transact(Transaction::new(self.create_guard(), [])).await {
+                Ok(result) if result.succeeded => revision = result.revision,
+                Ok(_) => return,
+                Err(_) => sleep(MIN_CHECKPOINT_INTERVAL).await,
+            }
+        }
+    }
+
+    /// Makes a rollback durable on this disk and in the catalog, and returns the precise cause.
+    async fn diagnose_mismatch(self: &Arc<Self>, mismatch: Error) -> Error {
+        self.evidence.lock().has_seen_rollback = mismatch.code == ErrorCode::DataCorrupted;
+        self.persist_evidence().await;
+        let evidence = self.get_evidence();
+        let catalog = self.catalog.create_unchecked_handle();
+        let secret_fingerprint = self.verifier.secret_fingerprint.clone();
+        let verifier = Verifier { catalog, secret_fingerprint, ..self.verifier };
+        let view = match verifier.verify_evidence(&evidence, "its running process").await {
+            Ok(view) => view,
+            Err(error) if error.code == ErrorCode::InvalidArgument => {
+                // The revisions of another cluster's catalog prove nothing about this cluster's.
+                self.evidence.lock().has_seen_rollback = false;
+                self.persist_evidence().await;
+                return error;
+            }
+            Err(error) => return if error.is_retryable() { mismatch } else { error },
+        };
+        verifier.check_secret(&view.state).err().unwrap_or_else(|| {
+            Error::conflict(if view.is_void(&evidence) {
+                format!("rollback {} was accepted; restart this node", view.state.history_id)
+            } else {
+                let node_id = evidence.node_id;
+                format!("another process has started on a copy of node {node_id}'s data directory")
+            })
+        })
+    }
+}

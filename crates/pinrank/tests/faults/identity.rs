@@ -1,0 +1,142 @@
+//! Restored catalogs, copied and moved directories, and wrong secrets.
+
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use pinrank_bench::ClusterHarness;
+use pinrank_client::api::RowSelector;
+use tokio::process::Command;
+use tokio::time::timeout;
+
+use crate::harness::*;
+
+const BINARY: &str = env!("CARGO_BIN_EXE_pinrank");
+/// Only a process that is not refused reaches it.
+const REFUSAL_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Runs `command`, which must fail, and returns its standard error.
+async fn read_refusal(command: &mut Command) -> Result<String> {
+    let output = timeout(REFUSAL_TIMEOUT, command.kill_on_drop(true).output()).await;
+    let output = output.context("the process was not refused")??;
+    assert!(!output.status.success());
+    Ok(String::from_utf8(output.stderr)?)
+}
+
+async fn read_cluster_refusal(directory: &Path, store_option: &str) -> Result<String> {
+    let mut command = Command::new(BINARY);
+    command.args(["cluster", "up", "--port=0", "--nodes=1", store_option, "--data-dir"]);
+    read_refusal(command.arg(directory).env("XDG_STATE_HOME", directory)).await
+}
+
+/// Starts node 0's command on other ports and `directory`, and with `secret_path` if it is given.
+async fn read_node_refusal(
+    cluster: &ClusterHarness,
+    directory: &Path,
+    secret_path: Option<&Path>,
+) -> Result<String> {
+    let mut options = vec![
+        format!("--data-dir={}", directory.display()),
+        "--listen=127.0.0.1:0".to_owned(),
+        "--http-listen=127.0.0.1:0".to_owned(),
+    ];
+    options.extend(secret_path.map(|path| format!("--secret-file={}", path.display())));
+    let is_replaced = |argument: &String| {
+        options.iter().any(|option| option.split('=').next() == argument.split('=').next())
+    };
+    let arguments = cluster.manifest().nodes[0].command[1..].iter();
+    let arguments = arguments.filter(|argument| !is_replaced(argument));
+    read_refusal(Command::new(BINARY).args(arguments).args(&options)).await
+}
+
+async fn start_with_options(directory: &Path, options: &[&str]) -> Result<ClusterHarness> {
+    ClusterHarness::start(Path::new(BINARY), directory, 1, options).await
+}
+
+async fn count_rows(cluster: &ClusterHarness, table_name: &str) -> Result<usize> {
+    let table = cluster.connect().await?.open_table(table_name).await?;
+    Ok(read_all_rows(table.scan()).await?.num_rows())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_store_disproves_a_restored_directory_until_it_is_accepted() -> Result<()> {
+    let root = tempfile::tempdir()?;
+    let directory = root.path().join("cluster");
+    let store_option = &format!("--store={}", root.path().join("store").display());
+    let cluster = start_with_options(&directory, &[store_option]).await?;
+    let name = load_photos(&cluster.connect().await?).await?.name().to_owned();
+    cluster.stop().await?;
+    back_up_directory(&directory)?;
+    let cluster = start_with_options(&directory, &[store_option]).await?;
+    cluster.connect().await?.open_table(&name).await?.delete(RowSelector::Ids(vec![7])).await?;
+    cluster.stop().await?;
+
+    restore_directory(&directory)?;
+    let message = read_cluster_refusal(&directory, store_option).await?;
+    fs::remove_dir_all(directory.join("node-0"))?;
+    let acceptance = message.split_whitespace().last().context("the message is empty")?;
+    assert!(acceptance.starts_with("--accept-rollback="), "{message}");
+    assert!(read_cluster_refusal(&directory, store_option).await?.contains(acceptance));
+    start_with_options(&directory, &[store_option, acceptance]).await?.stop().await?;
+    let cluster = start_with_options(&directory, &[store_option]).await?;
+    assert_eq!(count_rows(&cluster, &name).await?, 1000);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cluster_directory_on_a_shared_store_can_be_moved_but_not_copied() -> Result<()> {
+    let root = tempfile::tempdir()?;
+    let [original, moved] = ["original", "moved"].map(|name| root.path().join(name));
+    let store_option = &format!("--store={}", root.path().join("store").display());
+    let cluster = start_with_options(&original, &[store_option]).await?;
+    let name = load_photos(&cluster.connect().await?).await?.name().to_owned();
+    cluster.stop().await?;
+    back_up_directory(&original)?;
+    let copy = original.with_extension("backup");
+    let message = read_cluster_refusal(&copy, store_option).await?;
+    assert!(message.contains("is a copy of"), "{message}");
+
+    fs::rename(&original, &moved)?;
+    let cluster = start_with_options(&moved, &[store_option]).await?;
+    // The copy now looks moved too, but the store has evidence of the other one.
+    let message = read_cluster_refusal(&copy, store_option).await?;
+    assert!(message.contains("according to the store"), "{message}");
+    assert_eq!(count_rows(&cluster, &name).await?, 1000);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copied_node_and_a_wrong_secret_are_refused_and_fail_no_request() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let mut cluster = start_cluster(directory.path(), 3).await?;
+    let original = cluster.manifest().nodes[0].data_dir.clone();
+    cluster.kill_node(0).await?;
+    back_up_directory(&original)?;
+    cluster.restart_node(0).await?;
+    let recorder = start_recorder(&cluster.connect().await?).await?;
+    let message = read_node_refusal(&cluster, &original.with_extension("backup"), None).await?;
+    assert!(message.contains("which is running at"), "{message}");
+
+    let [fresh, secret_path] = ["fresh", "wrong-secret"].map(|name| directory.path().join(name));
+    fs::write(&secret_path, "x".repeat(32))?;
+    let message = read_node_refusal(&cluster, &fresh, Some(&secret_path)).await?;
+    assert!(message.contains("--secret-file has fingerprint"), "{message}");
+    check_recorded_history(recorder).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_local_cluster_uses_the_given_catalog() -> Result<()> {
+    let [first, second] = [tempfile::tempdir()?, tempfile::tempdir()?];
+    let cluster = start_cluster(first.path(), 1).await?;
+    // The second cluster's node joins the first cluster, through its embedded catalog.
+    fs::copy(first.path().join("secret"), second.path().join("secret"))?;
+    let arguments = cluster.manifest().nodes[0].command.iter().map(String::as_str);
+    let options = arguments.filter(|argument| argument.starts_with("--catalog"));
+    let options = Vec::from_iter(options.chain(["--store=none"]));
+    let joined = start_with_options(second.path(), &options).await?;
+    let status =
+        joined.connect().await?.call_action(&pinrank_client::api::GetClusterStatus {}).await?;
+    assert_eq!(status["nodes"].as_array().map(Vec::len), Some(2));
+    Ok(())
+}

@@ -1,0 +1,81 @@
+# Rollbacks, copies and wrong secrets
+
+## Problem
+
+A node kept the highest revision that it had seen, and refused a catalog below it. Five scripted faults
+showed that this identifies neither a history nor a process:
+
+| Fault | Outcome |
+| --- | --- |
+| etcd restored under running nodes | They exited, restarted with the revision stored up to 10 s earlier, and served acknowledged deletes again |
+| etcd restored, one node with an empty directory | That node served the backup, and its writes raised the revision until all others accepted it |
+| A copied `cluster up` directory on the original's store | Its sweep deleted the original's newer files as orphans |
+| A copied node directory | It overwrote the member record; the original kept running, and kept erased bytes |
+| One node with another secret | It joined, was chosen as a writer or a replica, and failed those requests |
+
+## Options for identifying a history
+
+These were reasoned about, not measured.
+
+| Option | Verdict |
+| --- | --- |
+| Store the revision before each acknowledgment | An fsync for every takedown, and still only a number that any writer can pass |
+| Terms, as in Raft: each starting process appends a random ID | The first guess. etcd raises the revision by itself when the backup's leases expire, and so does a running node that has seen nothing newer. Neither starts a term |
+| Put a node's record in every transaction, and compare it in every read | Exact, but turns each read into a transaction, and needs the fsync to survive a restart |
+| **A witness record for each node** | Chosen |
+| Wait for a majority of the nodes at each start | Closes the second limit below, but a cluster that has lost half its nodes would not start, although it has all its data |
+
+Only a node's running process rewrites its witness record, and only if the record still holds that
+process's previous write. So no other writer can make a backup look current. The node keeps the
+revision of this checkpoint in a file name, and coordinators copy it to the store. It is written in
+the background: at once after a write of data, at most once a second, and otherwise every 10 s (longer
+above 200 members, for about 20 writes a second in all).
+
+A first draft compared only the record's revision. Two copies of one directory have the same node ID and
+both raise that revision, so the record also lists the last checkpoint of each earlier process, by a
+random process ID. With that, any node can check any other's evidence.
+
+Three more rules were needed:
+
+- **The refusal is written to the catalog.** Otherwise a node that knows too little keeps serving, and
+  sweeping, next to nodes that exit. The cost is that a directory from a diverged copy can stop a healthy
+  cluster until an operator accepts it. The two cases cannot be told apart, and stopping loses nothing.
+- **A node without evidence gets some before it writes**: from the store, or from a running node. The peer
+  sends its evidence rather than a verdict, because it may be using another copy of the catalog.
+- **A node that had no reply for a member TTL verifies its record first.** Its in-memory revision has
+  the same weakness as the stored one. A node that serves searches has a reply within each TTL, so no
+  search or takedown gains a round trip unless the catalog was just unreachable.
+
+Acceptance takes the random ID from the refusal. A plain flag, left in a unit file, would accept every later rollback.
+
+## Copies and secrets
+
+A copied node finds its own ID in a live member record and calls that address. Waiting for the record to
+expire instead would add up to 15 s to each restart after a crash. It waits only if the address differs and
+does not answer. An original that was unreachable finds another process ID in its witness record and exits.
+
+A copy of a stopped cluster that starts first is a valid history, exactly like a move. `cluster up`
+separates the two by looking for the original at its recorded path. Across machines the first to start keeps the store.
+
+The catalog keeps a fingerprint of the secret. Letting the first node of an idle cluster replace it was
+rejected: after a power loss, the misconfigured node in its restart loop would often be first.
+
+## Does the simulation catch the old faults?
+
+`cargo test --workspace --lib identity::simulation`, with one mechanism removed at a time:
+
+| Removed | First failure of `no_node_serves_a_rolled_back_catalog_until_it_is_accepted` |
+| --- | --- |
+| The checkpoint comparison, which leaves the revision check of 0.1.0 | Seed 1: a restarted node starts on the backup |
+| A fresh node's wait for a peer | Seed 1: a fresh node starts on the backup |
+| The store's evidence | Seed 0: a fresh node starts on the backup |
+| The check after a period without replies | Seed 1: a partitioned node returns and serves the backup |
+| The refusal in the catalog | Seed 0: the rollback cannot be accepted. In another test, the uninformed node never exits |
+
+With everything in place, the 24 seeds and the five scripted cases pass in 2 s.
+
+## Limits
+
+- Evidence trails a write by about a second. A rollback of only that second is missed if every process that saw it is killed too.
+- Without a store, a node that has been down since before the backup cannot disprove it, and serves it
+  until a better informed node starts. Files on the other nodes' disks are safe, because those nodes never serve.
