@@ -150,6 +150,9 @@ impl CoordinatorSet {
             wait_before_retry(round_index).await;
             round_index += 1;
         };
+        // No attempt can commit under a request ID that another write has taken.
+        is_outcome_unknown &=
+            !matches!((kind, error.code), (CallKind::Write, ErrorCode::AlreadyExists));
         Err(if is_outcome_unknown { describe_unknown_outcome(error) } else { error })
     }
 

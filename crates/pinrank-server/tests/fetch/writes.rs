@@ -220,7 +220,8 @@ async fn no_refusal_of_a_repeat_hides_an_unknown_outcome() {
     let (_cluster, mock, table) = start_cluster().await;
     for &code in ErrorCode::ALL {
         let refusal = Error { code, message: "the table changed".into() };
-        if refusal.is_retryable() {
+        // A taken request ID refuses every attempt.
+        if refusal.is_retryable() || code == ErrorCode::AlreadyExists {
             continue;
         }
         let failures = || [create_lost_reply(), convert_to_status(refusal.clone())].into();
