@@ -1,1 +1,1 @@
-"""Benchmarks against other engines. See docs/{search,fetch}-benchmarks.md."""
+"""Benchmarks against other engines. See docs/benchmarks.md."""

@@ -31,6 +31,6 @@ It saves about 11% of the CPU time of concurrent writers, and gains no throughpu
 
 ## What remains
 
-The import reached 74% of the disk above, but 48% in the run of docs/fetch-benchmarks.md, which had more rows and a
+The import reached 74% of the disk above, but 48% in the run of benchmarks-0.1.0.md, which had more rows and a
 later commit. So it does not meet the target reliably. It costs 1 to 1.4 CPU s/GB more than the package, which starts
 from Arrow batches in memory and not from Parquet. Direct I/O and reading Parquet pages without a copy were not tried.

@@ -1,6 +1,6 @@
 # Full scale
 
-Current figures are in docs/cluster-benchmarks.md. Every figure here is one run, of 16 to 280 s.
+Current figures are in docs/benchmarks.md. Every figure here is one run, of 16 to 280 s.
 
 ## The rehearsal
 

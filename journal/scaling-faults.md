@@ -1,7 +1,7 @@
 # Faults that appear only with many nodes or many commits
 
 All runs shared one machine with builds and other benchmarks (load average 15 to 40 on 32 cores), and each
-was run once unless stated. docs/endurance.md has the scenarios and the current figures.
+was run once unless stated. docs/benchmarks.md has the scenarios and the current figures.
 
 ## 428 nodes on one machine
 

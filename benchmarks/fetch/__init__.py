@@ -1,1 +1,1 @@
-"""Ordered fetch on one machine. See docs/fetch-benchmarks.md."""
+"""Ordered fetch on one machine. See docs/benchmarks.md."""

@@ -1,4 +1,4 @@
-//! Scenarios that run for minutes on a local cluster. docs/endurance.md describes them.
+//! Scenarios that run for minutes on a local cluster. docs/benchmarks.md describes them.
 
 mod history;
 mod long_batch;
