@@ -55,6 +55,9 @@ It catches both rules of the scripts within its 200 default seeds; `PINRANK_SEED
 that an intact voter would have recorded its promotion. Seed 2065 of 3,000 lost 86 entries. The intact voter had since
 discarded its disk in an ordinary rejoin, so the only log left was an old one. Now every host must answer.
 
+**A livelock**, in 2 of 20,000 seeds with five members: a member with an empty or outdated membership counted too few
+running voters, and stopped the recovery that it was part of. Until it votes, it now counts by the newest log's membership.
+
 ## Other faults of the scripts
 
 | Fault | Now |

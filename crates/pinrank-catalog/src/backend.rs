@@ -17,6 +17,11 @@ pub(crate) trait Backend: Send + Sync {
 
     /// Opens a watch. The stream ends on any failure, and may stall.
     async fn watch(&self, range: &KeyRange, from_revision: Revision) -> CallResult<WatchStream>;
+
+    /// Lists the alarms that this endpoint knows. Only etcd has any.
+    async fn list_alarms(&self) -> CallResult<Vec<String>> {
+        Ok(Vec::new())
+    }
 }
 
 #[derive(Clone, Debug)]

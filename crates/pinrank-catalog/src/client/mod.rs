@@ -1,5 +1,6 @@
 //! The catalog client.
 
+mod alarms;
 mod failover;
 mod guard;
 mod lease;

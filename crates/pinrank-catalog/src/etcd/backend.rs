@@ -1,5 +1,6 @@
 //! The gRPC connection to one etcd member or embedded server.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,7 +13,7 @@ use tonic::client::Grpc;
 use tonic::codegen::http::uri::PathAndQuery;
 use tonic::metadata::AsciiMetadataValue;
 use tonic::transport::{Channel, ClientTlsConfig, Endpoint};
-use tonic::{Status, Streaming};
+use tonic::{Code, Status, Streaming};
 use tonic_prost::ProstCodec;
 
 use super::status::AUTHENTICATION_DISABLED;
@@ -193,6 +194,19 @@ impl Backend for EtcdBackend {
             Some((receive_update(&mut responses).await?, responses))
         });
         Ok(updates.boxed())
+    }
+
+    async fn list_alarms(&self) -> CallResult<Vec<String>> {
+        let request = create_request((), self.get_token().await?);
+        let errors = match self.send_unary(wire::STATUS_PATH, request).await {
+            Ok(wire::StatusResponse { errors }) => errors,
+            // The embedded server has no alarms.
+            Err(status) if status.code() == Code::Unimplemented => Vec::new(),
+            Err(status) => return Err(status.into()),
+        };
+        let alarms = errors.iter().filter_map(|error| error.split_once("alarm:"));
+        let names = BTreeSet::from_iter(alarms.map(|(_, name)| name.trim().to_owned()));
+        Ok(names.into_iter().collect())
     }
 }
 

@@ -13,6 +13,7 @@ pub const LEASE_REVOKE_PATH: &str = "/etcdserverpb.Lease/LeaseRevoke";
 /// A bidirectional stream. With one message each way it is identical to a unary call.
 pub const LEASE_KEEP_ALIVE_PATH: &str = "/etcdserverpb.Lease/LeaseKeepAlive";
 pub const LEASE_TIME_TO_LIVE_PATH: &str = "/etcdserverpb.Lease/LeaseTimeToLive";
+pub const STATUS_PATH: &str = "/etcdserverpb.Maintenance/Status";
 pub const AUTHENTICATE_PATH: &str = "/etcdserverpb.Auth/Authenticate";
 
 /// The metadata key of the authentication token.
@@ -22,6 +23,13 @@ pub const TOKEN_HEADER: &str = "token";
 pub struct ResponseHeader {
     #[prost(int64, tag = "3")]
     pub revision: i64,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct StatusResponse {
+    /// The alarms, and whether the member has no leader.
+    #[prost(string, repeated, tag = "8")]
+    pub errors: Vec<String>,
 }
 
 #[derive(Clone, PartialEq, Message)]

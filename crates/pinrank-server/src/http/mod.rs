@@ -101,7 +101,10 @@ async fn run_action(
 
 async fn check_readiness(State(readiness): State<Readiness>) -> HttpResult<&'static str> {
     if !readiness.is_ready() {
-        return Err(Error::unavailable("the node is loading segments or shutting down").into());
+        return Err(Error::unavailable(
+            "the node is loading segments or shutting down, or etcd has an alarm",
+        )
+        .into());
     }
     Ok("ok\n")
 }

@@ -17,7 +17,7 @@ use pinrank_rpc::{Authenticator, Router, RpcClient, RpcServer, ServerTls, bind_l
 use pinrank_storage::Storage;
 use pinrank_table::Tables;
 use tokio::net::TcpListener;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -67,6 +67,7 @@ impl Node {
             .map(|paths| ServerTls::load(&paths.certificate, &paths.key))
             .transpose()?;
         let catalog = Catalog::connect(config.catalog.clone()).await?;
+        catalog.check_compaction_permission().await?;
         let join_options = admission::create_join_options(config)?;
         let identity =
             open_data_directory(&config.storage.data_directory, &catalog, &join_options).await?;
@@ -88,6 +89,8 @@ impl Node {
 
         let mut router = Router::new();
         let mut background_tasks = JoinSet::new();
+        let (alarm_sender, catalog_alarms) = watch::channel(Vec::new());
+        background_tasks.spawn(catalog.clone().follow_alarms(alarm_sender));
         background_tasks.spawn(tokens::follow_revocations(catalog, authenticator.clone()).await?);
         background_tasks.spawn(run_maintenance(tables.clone()));
         storage.add_routes(&mut router);
@@ -111,8 +114,12 @@ impl Node {
         let local_router = Arc::new(local_router);
         context.rpc_client.set_local_router(&membership.local_node().address, &local_router);
         let shutdown = CancellationToken::new();
-        let readiness =
-            Readiness { membership: membership.clone(), search, shutdown: shutdown.clone() };
+        let readiness = Readiness {
+            membership: membership.clone(),
+            search,
+            shutdown: shutdown.clone(),
+            catalog_alarms,
+        };
         readiness.add_routes(&mut router);
 
         let mut client_servers = JoinSet::new();

@@ -1,5 +1,6 @@
 //! The state of one node, and of the whole cluster.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -10,6 +11,7 @@ use pinrank_core::{Error, Result};
 use pinrank_rpc::{Request, Router, RpcClient};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
@@ -38,6 +40,8 @@ struct NodeStatus {
     cpu_seconds: f64,
     peak_resident_bytes: u64,
     search: Option<SearchStatus>,
+    #[serde(default)]
+    catalog_alarms: Vec<String>,
 }
 
 /// A member of the cluster. `status` is null if the node did not answer.
@@ -54,12 +58,16 @@ pub(crate) struct Readiness {
     pub(super) membership: Membership,
     pub(super) search: Option<SearchNode>,
     pub(super) shutdown: CancellationToken,
+    pub(super) catalog_alarms: watch::Receiver<Vec<String>>,
 }
 
 impl Readiness {
-    /// A node is ready once it has loaded its segments, and until it starts to shut down.
+    /// A node is ready once it has loaded its segments, and until it starts to shut down. It is
+    /// not while etcd has an alarm, which fails every write.
     pub fn is_ready(&self) -> bool {
-        !self.shutdown.is_cancelled() && self.search.as_ref().is_none_or(SearchNode::is_ready)
+        !self.shutdown.is_cancelled()
+            && self.catalog_alarms.borrow().is_empty()
+            && self.search.as_ref().is_none_or(SearchNode::is_ready)
     }
 
     pub(super) fn add_routes(&self, router: &mut Router) {
@@ -77,6 +85,7 @@ impl Readiness {
             cpu_seconds: (usage.user_time() + usage.system_time()).num_microseconds() as f64 / 1e6,
             peak_resident_bytes: usage.max_rss() as u64 * MAX_RSS_UNIT_BYTES,
             search: self.search.as_ref().map(SearchNode::get_status),
+            catalog_alarms: self.catalog_alarms.borrow().clone(),
         })
     }
 }
@@ -89,7 +98,14 @@ pub(crate) async fn get_cluster_status(context: &NodeContext) -> Result<Value> {
         MemberStatus { node, status }
     });
     let (members, storage) = tokio::join!(join_all(members), context.tables.storage().get_status());
-    Ok(json!({"cluster_id": context.cluster_id, "nodes": members, "storage": storage?}))
+    let statuses = members.iter().flat_map(|member| &member.status);
+    let catalog_alarms = BTreeSet::from_iter(statuses.flat_map(|status| &status.catalog_alarms));
+    Ok(json!({
+        "cluster_id": context.cluster_id,
+        "catalog_alarms": catalog_alarms,
+        "nodes": members,
+        "storage": storage?,
+    }))
 }
 
 /// Waits until each node at `addresses` is ready and sees at least that many members. Loading

@@ -85,6 +85,7 @@ fn summarize_cluster(status: &Value) -> Value {
     let storage = &status["storage"];
     let mut summary = json!({
         "cluster_id": status["cluster_id"],
+        "catalog_alarms": status["catalog_alarms"],
         "store": storage["store"],
         "replica_count": storage["replica_count"],
         "is_replicated": storage["is_replicated"],

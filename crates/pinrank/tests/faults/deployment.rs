@@ -105,10 +105,6 @@ impl Deployment {
         command
     }
 
-    pub fn get_address(&self, index: usize) -> String {
-        format!("{HOST}:{}", self.ports[index])
-    }
-
     pub fn get_data_directory(&self, index: usize) -> PathBuf {
         self.directory.path().join(format!("host-{index}"))
     }
@@ -116,7 +112,7 @@ impl Deployment {
     pub fn create_start_command(&self, index: usize, options: &[&str]) -> Command {
         let mut command = self.create_host_command("start");
         command
-            .arg(format!("--host={}", self.get_address(index)))
+            .arg(format!("--host={}", self.get_endpoint(index, 0)))
             .arg(format!("--store={}", self.storage.store))
             .arg("--data-dir")
             .arg(self.get_data_directory(index))
@@ -133,9 +129,13 @@ impl Deployment {
         Ok(())
     }
 
+    /// Returns the output of a host since its last start.
+    pub fn read_log(&self, index: usize) -> String {
+        fs::read_to_string(self.get_data_directory(index).with_extension("log")).unwrap_or_default()
+    }
+
     pub async fn wait_for_log(&self, index: usize, text: &str) {
-        let path = self.get_data_directory(index).with_extension("log");
-        wait_until(async || fs::read_to_string(&path).is_ok_and(|log| log.contains(text))).await;
+        wait_until(async || self.read_log(index).contains(text)).await;
     }
 
     pub async fn wait_for_host(&self, index: usize) {
@@ -190,18 +190,25 @@ impl Deployment {
         self.directory.path().join("credentials/hosts").join(HOST)
     }
 
-    pub async fn connect_catalog(&self) -> Result<Catalog> {
-        let endpoints =
-            self.ports[..self.member_count].iter().map(|port| format!("{HOST}:{}", port + 2));
-        let mut config =
-            CatalogConfig::parse_url(&format!("etcd://{}", Vec::from_iter(endpoints).join(",")))?;
+    /// Returns `HOST:PORT` for one of the four ports of a host.
+    pub fn get_endpoint(&self, index: usize, port_offset: u16) -> String {
+        format!("{HOST}:{}", self.ports[index] + port_offset)
+    }
+
+    pub fn get_catalog_tls(&self) -> CatalogTls {
         let directory = self.get_credentials_directory();
-        config.tls = Some(CatalogTls {
+        CatalogTls {
             ca_path: directory.join("ca.pem"),
             certificate_path: Some(directory.join("host.pem")),
             key_path: Some(directory.join("host.key")),
-        });
-        Ok(Catalog::connect(config).await?)
+        }
+    }
+
+    pub async fn connect_catalog(&self) -> Result<Catalog> {
+        let endpoints =
+            Vec::from_iter((0..self.member_count).map(|index| self.get_endpoint(index, 2)));
+        let config = CatalogConfig::parse_url(&format!("etcd://{}", endpoints.join(",")))?;
+        Ok(Catalog::connect(CatalogConfig { tls: Some(self.get_catalog_tls()), ..config }).await?)
     }
 
     pub async fn connect_client(&self) -> Result<Client> {
@@ -222,8 +229,7 @@ impl Drop for Deployment {
         for index in 0..self.hosts.len() {
             self.send_signal(index, Signal::KILL).ok();
             // The test harness shows this output only after a failure.
-            let log = fs::read_to_string(self.get_data_directory(index).with_extension("log"));
-            println!("log of host {index}:\n{}", log.unwrap_or_default());
+            println!("log of host {index}:\n{}", self.read_log(index));
         }
     }
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures::StreamExt;
+use pinrank_catalog::{KeyRange, RangeQuery};
 use pinrank_client::api::PinSnapshot;
 use rustix::process::Signal;
 use tokio::process::Command;
@@ -167,7 +168,8 @@ async fn check_recovery_during_rejoin(damage_disk: fn(&Path) -> Result<()>) -> R
     check_recorded_history(recorder).await
 }
 
-/// The membership then comes from a snapshot, which etcd takes every 10,000 entries.
+/// The membership then comes from a snapshot, which etcd takes every 10,000 entries, and the log
+/// spans two files of 64 MB.
 #[tokio::test(flavor = "multi_thread")]
 async fn etcd_recovers_from_a_power_loss_after_a_snapshot() -> Result<()> {
     let Some(mut deployment) = Deployment::start(None).await? else { return Ok(()) };
@@ -176,7 +178,7 @@ async fn etcd_recovers_from_a_power_loss_after_a_snapshot() -> Result<()> {
     let keys = futures::stream::iter(0..11_000).map(|index| format!("test/{index}"));
     let writes = keys.for_each_concurrent(256, |key| {
         let catalog = &catalog;
-        async move { wait_until(async || catalog.put(&key, "").await.is_ok()).await }
+        async move { wait_until(async || catalog.put(&key, vec![1; 6500]).await.is_ok()).await }
     });
     writes.await;
     restart_with_empty_disk(&mut deployment, 0).await?;
@@ -187,7 +189,9 @@ async fn etcd_recovers_from_a_power_loss_after_a_snapshot() -> Result<()> {
     deployment.kill_hosts(&[0, 1, 2, 3]).await?;
     restore_directory(&deployment.get_data_directory(2))?;
     deployment.start_all_hosts(&[]).await?;
-    assert_eq!(catalog.list("test/").await?.key_count, 11_000);
+    let query = RangeQuery::new(KeyRange::prefix("test/")).with_limit(0);
+    assert_eq!(catalog.read_range(query).await?.key_count, 11_000);
+    assert!((0..3).all(|index| !deployment.read_log(index).contains("ignoring the etcd log")));
     Ok(())
 }
 
@@ -196,7 +200,7 @@ async fn etcd_recovers_without_a_host_that_the_operator_declares_lost() -> Resul
     let Some(mut deployment) = Deployment::start(None).await? else { return Ok(()) };
     let recorder = start_recorder(&deployment.connect_client().await?).await?;
     deployment.kill_hosts(&[0, 1, 2]).await?;
-    let option = format!("--lost-host={}", deployment.get_address(2));
+    let option = format!("--lost-host={}", deployment.get_endpoint(2, 0));
     (0..2).try_for_each(|index| deployment.start_host(index, &[&option]))?;
     check_recorded_history(recorder).await
 }

@@ -137,6 +137,7 @@ impl MemberConfig {
             }
         }
         // etcd has no dry run. It checks its settings first, and then stops at this directory.
+        command.envs([("ETCD_LOG_LEVEL", "warn"), ("ETCD_LOG_OUTPUTS", "stderr")]);
         let output = command.arg("--data-dir=/dev/null").output().await?.stderr;
         let output = String::from_utf8_lossy(&output);
         match output.lines().find(|line| line.contains("failed to verify flags")) {

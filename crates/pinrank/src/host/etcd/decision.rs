@@ -202,12 +202,22 @@ fn plan_recovery(observation: Observation) -> Result<RecoveryPlan, Blocker> {
     Ok(plan)
 }
 
-/// Returns whether a running member must stop for a recovery, because so many of the voters among
-/// its `members` are stopped that the rest cannot form a quorum.
-pub fn is_recovery_needed(members: &[Member], reports: &BTreeMap<PeerUrl, Report>) -> bool {
-    let may_be_running =
-        |voter: &&Member| reports.get(&voter.peer_url).is_none_or(|report| report.is_starting);
-    list_voters(members).filter(may_be_running).count() < get_quorum_size(members)
+/// Returns whether a running member must stop for a recovery, because so many voters are stopped
+/// that the rest cannot form a quorum.
+///
+/// `members` is the membership on the host `reference_url`, if it answered. That is the member's
+/// own host, or during a recovery the one with the newest log, because the others' may be outdated.
+pub fn is_recovery_needed(
+    reference_url: &str,
+    members: Option<&[Member]>,
+    reports: &BTreeMap<PeerUrl, Report>,
+) -> bool {
+    let may_be_running = |url: &str| reports.get(url).is_none_or(|report| report.is_starting);
+    !may_be_running(reference_url)
+        || members.is_some_and(|members| {
+            let voters = list_voters(members).filter(|voter| may_be_running(&voter.peer_url));
+            voters.count() < get_quorum_size(members)
+        })
 }
 
 /// The next step of a stopped member while the others have a quorum.

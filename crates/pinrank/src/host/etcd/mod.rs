@@ -107,7 +107,7 @@ impl Supervisor {
                 tracing::warn!("etcd exited with {status}");
                 Ok(status.code().is_some_and(|code| code != 0))
             }
-            cause = member.monitor_membership(launch.member_id) => {
+            cause = member.monitor_membership(&launch) => {
                 tracing::warn!("stopping etcd member {}, because {cause}", member.config.address);
                 process.kill().await?;
                 Ok(false)

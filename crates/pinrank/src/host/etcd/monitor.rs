@@ -16,6 +16,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use super::decision::is_recovery_needed;
+use super::startup::Launch;
 use super::{LocalMember, POLL_INTERVAL, RESERVATION_KEY, parse_member_id};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -26,37 +27,40 @@ const LEADERSHIP_TRANSFER_INTERVAL: Duration = Duration::from_secs(30);
 
 impl LocalMember {
     /// Returns the cause once the member must stop.
-    pub(super) async fn monitor_membership(&self, member_id: Option<u64>) -> &'static str {
+    pub(super) async fn monitor_membership(&self, launch: &Launch) -> &'static str {
         loop {
             let has_voted = self.has_voted.load(Ordering::Relaxed);
             sleep(if has_voted { CHECK_INTERVAL } else { POLL_INTERVAL }).await;
             if self.local_client.check_quorum().await.is_ok() {
-                if !has_voted && self.release_reservation(member_id).await.is_ok() {
+                if !has_voted && self.release_reservation(launch.member_id).await.is_ok() {
                     self.has_voted.store(true, Ordering::Relaxed);
                     tracing::info!("etcd member {} is a voter", self.config.address);
                 }
-            } else if let Some(cause) = self.check_membership(member_id).await {
+            } else if let Some(cause) = self.check_membership(launch).await {
                 return cause;
             }
         }
     }
 
     /// Handles a member that answers no linearizable read, and returns a cause to stop it.
-    async fn check_membership(&self, member_id: Option<u64>) -> Option<&'static str> {
+    async fn check_membership(&self, launch: &Launch) -> Option<&'static str> {
         let Some(client) = self.find_quorum().await else {
+            let is_recovering = !self.has_voted.load(Ordering::Relaxed);
+            let newest_url = launch.newest_url.as_ref().filter(|_| is_recovering);
+            let reference_url = newest_url.unwrap_or(&self.peer_url);
             let (members, survey) = tokio::join!(
-                self.peer_port.list_members(&self.peer_url),
+                self.peer_port.list_members(reference_url),
                 self.peer_port.collect_reports(self.list_other_urls())
             );
             if !survey.failures.is_empty() {
                 self.log_progress(format!("etcd has no quorum: {}", survey.failures.join("; ")));
             }
-            return is_recovery_needed(&members.ok()?, &survey.reports)
+            return is_recovery_needed(reference_url, members.ok().as_deref(), &survey.reports)
                 .then_some("too few voters are running for a quorum");
         };
         let members = client.list_members().await.ok()?;
         let local_member = members.iter().find(|member| {
-            member.peer_url == self.peer_url && member_id.is_none_or(|id| id == member.id)
+            member.peer_url == self.peer_url && launch.member_id.is_none_or(|id| id == member.id)
         });
         // etcd does not always exit when it has been removed.
         let Some(member) = local_member else { return Some("the quorum does not list it") };

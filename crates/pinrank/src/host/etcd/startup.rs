@@ -13,7 +13,7 @@ use tokio::time::{sleep, timeout};
 use super::client::EtcdClient;
 use super::config::InitialCluster;
 use super::decision::{
-    LogSummary, Member, Observation, RecoveryPlan, RejoinStep, Report, StartDecision,
+    LogSummary, Member, Observation, PeerUrl, RecoveryPlan, RejoinStep, Report, StartDecision,
     decide_rejoin, decide_start,
 };
 use super::peer_port::PeerPort;
@@ -29,6 +29,8 @@ pub(super) struct Launch {
     pub initial_cluster: InitialCluster,
     /// `None` in a new cluster, where etcd chooses the ID.
     pub member_id: Option<u64>,
+    /// In a recovery, the host with the newest log.
+    pub newest_url: Option<PeerUrl>,
 }
 
 /// The start that the other members have allowed.
@@ -61,10 +63,18 @@ impl LocalMember {
         };
         drop(listener);
 
+        let newest_url = match &permission {
+            Permission::Recovery(plan) => plan.resumed_members.first().cloned(),
+            _ => None,
+        };
         let members = match permission {
             Permission::Bootstrap => {
                 tracing::info!("starting a member of a new etcd cluster");
-                return Ok(Launch { initial_cluster: InitialCluster::New, member_id: None });
+                return Ok(Launch {
+                    initial_cluster: InitialCluster::New,
+                    member_id: None,
+                    newest_url,
+                });
             }
             Permission::Learner(members) => members,
             Permission::Recovery(plan) if plan.resumed_members.contains(&self.peer_url) => {
@@ -73,7 +83,7 @@ impl LocalMember {
                     self.config.directory.display()
                 );
                 let initial_cluster = InitialCluster::Existing(self.host_urls.clone());
-                return Ok(Launch { initial_cluster, member_id });
+                return Ok(Launch { initial_cluster, member_id, newest_url });
             }
             Permission::Recovery(plan) => {
                 tracing::info!("recovering etcd with an empty log");
@@ -85,7 +95,7 @@ impl LocalMember {
         let local_member = members.iter().find(|member| member.peer_url == self.peer_url);
         let member_id = local_member.map(|member| member.id);
         let urls = members.into_iter().map(|member| member.peer_url).collect();
-        Ok(Launch { initial_cluster: InitialCluster::Existing(urls), member_id })
+        Ok(Launch { initial_cluster: InitialCluster::Existing(urls), member_id, newest_url })
     }
 
     /// Returns `None` for an empty or damaged disk. A disk that cannot be read may be intact.

@@ -285,3 +285,40 @@ fn decode_snapshot_members(bytes: &[u8]) -> Option<Vec<Member>> {
 fn describe_damage(message: String) -> io::Error {
     io::Error::new(ErrorKind::InvalidData, message)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns a log with the entries 1 to 3, each of which spans several sectors.
+    fn encode_log() -> Vec<u8> {
+        let create_entry = |index| Entry { kind: 0, term: 2, index, data: vec![7; 2000] };
+        let entries = (1..=3).map(|index| (ENTRY_RECORD, create_entry(index).encode_to_vec()));
+        let (mut bytes, mut checksum) = (Vec::new(), 0);
+        for (kind, data) in std::iter::once((CHECKSUM_RECORD, Vec::new())).chain(entries) {
+            checksum = extend_checksum(checksum, &data);
+            let record = Record { kind, checksum, data }.encode_to_vec();
+            bytes.extend((record.len() as u64).to_le_bytes().into_iter().chain(record));
+        }
+        bytes
+    }
+
+    #[test]
+    fn a_torn_write_ends_the_log_and_other_damage_is_an_error() {
+        let directory = tempfile::tempdir().unwrap();
+        assert_eq!(read_log(directory.path()).unwrap(), None);
+        fs::create_dir(directory.path().join("wal")).unwrap();
+        let read_last_index = |change_log: fn(&mut Vec<u8>)| {
+            let mut bytes = encode_log();
+            change_log(&mut bytes);
+            fs::write(directory.path().join("wal/0.wal"), bytes).unwrap();
+            let log = read_log(directory.path()).map_err(|error| error.kind());
+            log.map(|log| log.unwrap().position.index)
+        };
+        assert_eq!(read_last_index(|bytes| bytes.resize(10_000, 0)), Ok(3));
+        assert_eq!(read_last_index(|bytes| bytes.truncate(5000)), Ok(2));
+        assert_eq!(read_last_index(|bytes| bytes[5120..5632].fill(0)), Ok(2));
+        assert_eq!(read_last_index(|bytes| bytes[3000] ^= 1), Err(ErrorKind::InvalidData));
+        assert_eq!(read_last_index(|bytes| bytes[..8].fill(0xff)), Err(ErrorKind::InvalidData));
+    }
+}

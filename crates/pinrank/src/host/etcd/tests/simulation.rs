@@ -11,7 +11,7 @@ use crate::host::etcd::decision::*;
 
 const SEED_COUNT: u64 = 200;
 /// These found faults in earlier designs.
-const REGRESSION_SEEDS: [u64; 1] = [2065];
+const REGRESSION_SEEDS: [u64; 3] = [2065, 12_843, 18_222];
 const FAULT_STEP_COUNT: usize = 3000;
 const RECOVERY_STEP_COUNT: usize = 20_000;
 
@@ -37,6 +37,8 @@ struct Host {
     report: Option<Report>,
     /// The reports that it has collected, each at another time.
     survey: BTreeMap<PeerUrl, Report>,
+    /// The host with the newest log, from the start of a recovery until this member votes.
+    newest_index: Option<usize>,
     backups: Vec<Disk>,
     /// Set from a disk fault until the member holds every acknowledged entry again.
     has_bad_disk: bool,
@@ -160,14 +162,21 @@ impl Simulation {
         let id = disk.member_id;
         let Some(leader) = self.find_leader(index) else {
             let reports = (0..self.hosts.len()).filter_map(|peer| self.fetch_report(index, peer));
+            let reference = self.hosts[index].newest_index.unwrap_or(index);
+            let members = (self.raft.replicas[reference].is_running
+                && self.raft.sides[reference] == self.raft.sides[index])
+                .then(|| self.raft.get_disk(reference).get_members());
             if self.rule != Rule::ResumeWithoutQuorum
-                && is_recovery_needed(disk.get_members(), &reports.collect())
+                && is_recovery_needed(&self.urls[reference], members, &reports.collect())
             {
                 self.raft.stop_replica(index);
             }
             return;
         };
         let has_entries = !disk.entries.is_empty();
+        if disk.commit_count == self.raft.get_disk(leader).commit_count {
+            self.hosts[index].newest_index = None;
+        }
         match self.raft.get_disk(leader).get_members().iter().find(|member| member.id == id) {
             None => self.raft.stop_replica(index),
             Some(member) if member.is_learner && has_entries => {
@@ -237,6 +246,7 @@ impl Simulation {
         // The announcement can time out.
         if !is_announcing || self.random.random_bool(0.05) {
             self.start_member(index, plan.emptied_members.get(&self.urls[index]).copied());
+            self.hosts[index].newest_index = plan.resumed_members[0].parse().ok();
         }
     }
 
@@ -246,6 +256,7 @@ impl Simulation {
             self.raft.replicas[index].disk = Some(Disk { member_id, ..Disk::default() });
         }
         self.raft.replicas[index].is_running = true;
+        self.hosts[index].newest_index = None;
         self.hosts[index].report = None;
     }
 

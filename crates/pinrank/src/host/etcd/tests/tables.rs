@@ -145,9 +145,12 @@ fn a_running_member_stops_only_if_no_quorum_can_be_running() {
     for (members, stopped, expected) in
         [("abc", "b", false), ("abc", "b c", true), ("abC", "b", true), ("abC", "c", false)]
     {
-        let is_needed = is_recovery_needed(&parse_members(members), &parse_reports(stopped));
+        let is_needed =
+            is_recovery_needed("a", Some(&parse_members(members)), &parse_reports(stopped));
         assert_eq!(is_needed, expected, "{members} {stopped}");
     }
+    assert!(is_recovery_needed("b", None, &parse_reports("b")));
+    assert!(!is_recovery_needed("b", None, &parse_reports("c")));
 }
 
 #[test]

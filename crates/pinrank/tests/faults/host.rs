@@ -1,0 +1,131 @@
+//! The options, directories and credentials of `pinrank host`, and etcd's alarms.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+
+use anyhow::Result;
+use pinrank_client::api::GetClusterStatus;
+use tonic::client::Grpc;
+use tonic::transport::Endpoint;
+use tonic_prost::ProstCodec;
+
+use crate::deployment::{Deployment, run_command};
+use crate::harness::*;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rejoin_keeps_the_etcd_directory_on_its_own_disk() -> Result<()> {
+    let Some(mut deployment) = Deployment::create(3, None).await? else { return Ok(()) };
+    let disks = [tempfile::tempdir()?, tempfile::tempdir()?];
+    let [link, default_directory] =
+        [0, 1].map(|index| deployment.get_data_directory(index).join("etcd"));
+    fs::create_dir(deployment.get_data_directory(0))?;
+    symlink(&disks[0], &link)?;
+    let option = format!("--etcd-dir={}", disks[1].path().display());
+    let options = ["--only=etcd", &option, "--only=etcd"];
+    for (index, option) in options.into_iter().enumerate() {
+        deployment.start_host(index, &["--bootstrap", option])?;
+    }
+    wait_until(async || deployment.run_etcdctl(&["endpoint", "health"]).await.is_ok()).await;
+
+    for (index, disk) in disks.iter().enumerate() {
+        deployment.kill_hosts(&[index]).await?;
+        deployment.start_host(index, &[options[index]])?;
+        deployment.wait_for_log(index, "is a voter").await;
+        assert!(disk.path().join("member/wal").is_dir());
+    }
+    assert!(link.is_symlink() && !default_directory.exists());
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_invalid_configuration_is_refused_before_anything_changes() -> Result<()> {
+    let Some(deployment) = Deployment::create(3, None).await? else { return Ok(()) };
+    let directory = tempfile::tempdir()?;
+    let path = directory.path().display();
+    fs::write(directory.path().join("hosts.txt"), "other.example etcd")?;
+    let arguments = [format!("{path}/hosts.txt"), path.to_string()];
+    run_command(deployment.create_command("create-credentials").args(arguments)).await?;
+    symlink("unmounted", directory.path().join("link"))?;
+    let other_credentials = format!("--credentials={path}/hosts/other.example");
+    let dangling_link = format!("--etcd-dir={path}/link");
+
+    for (options, variable, expected) in [
+        (&[][..], Some(("ETCD_WAL_DIR", "wal")), "use --etcd-dir"),
+        (&[], Some(("ETCD_QUOTA_BACKEND_BYTES", "1")), "ETCD_QUOTA_BACKEND_BYTES conflicts"),
+        (&[], Some(("ETCD_HEARTBEAT_INTERVAL", "fast")), "ETCD_HEARTBEAT_INTERVAL"),
+        (&[], Some(("ETCD_ELECTION_TIMEOUT", "1")), "election-timeout"),
+        (&[other_credentials.as_str()], None, "not a valid certificate of host 127.0.0.2"),
+        (&[dangling_link.as_str()], None, "dangling symbolic link"),
+        (&["--host=unlisted"], None, "unlisted:7400 is not in hosts"),
+        (&["--", "--replicas=0"], None, "--replicas"),
+    ] {
+        let output = deployment.create_start_command(0, options).envs(variable).output().await?;
+        let message = String::from_utf8(output.stderr)?;
+        assert!(output.status.code() == Some(2) && message.contains(expected), "{message}");
+        assert!(!deployment.get_data_directory(0).exists());
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_existing_authority_signs_the_certificate_of_a_new_host() -> Result<()> {
+    let Some(mut deployment) = Deployment::create(1, None).await? else { return Ok(()) };
+    let directory = deployment.get_credentials_directory();
+    let read_shared_files =
+        || ["ca.pem", "secret"].map(|name| fs::read(directory.join(name)).unwrap());
+    let expected_files = read_shared_files();
+    fs::remove_dir_all(&directory)?;
+    run_command(deployment.create_command("create-credentials").args(["hosts", "credentials"]))
+        .await?;
+    assert_eq!(read_shared_files(), expected_files);
+
+    // A single member needs no other host to restart.
+    for options in [&["--bootstrap"][..], &[]] {
+        deployment.start_host(0, options)?;
+        deployment.wait_for_host(0).await;
+        deployment.kill_hosts(&[0]).await?;
+    }
+    Ok(())
+}
+
+#[derive(prost::Message)]
+struct AlarmRequest {
+    #[prost(int32, tag = "1")]
+    action: i32,
+    #[prost(uint64, tag = "2")]
+    member_id: u64,
+    #[prost(int32, tag = "3")]
+    alarm: i32,
+}
+
+/// etcd raises the alarm itself only when its database exceeds 8 GiB.
+const ACTIVATE_NOSPACE: AlarmRequest = AlarmRequest { action: 1, member_id: 1, alarm: 1 };
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_node_is_ready_while_etcd_has_an_alarm() -> Result<()> {
+    let Some(deployment) = Deployment::start(None).await? else { return Ok(()) };
+    let (client, tls) = (deployment.connect_client().await?, deployment.get_catalog_tls());
+    let endpoint = Endpoint::from_shared(format!("https://{}", deployment.get_endpoint(0, 2)))?;
+    let mut grpc = Grpc::new(endpoint.tls_config(tls.load_files()?)?.connect().await?);
+    grpc.ready().await?;
+    let (request, path) =
+        (tonic::Request::new(ACTIVATE_NOSPACE), "/etcdserverpb.Maintenance/Alarm");
+    grpc.unary(request, path.parse()?, ProstCodec::<_, ()>::default()).await?;
+
+    let authority = reqwest::Certificate::from_pem(&fs::read(tls.ca_path)?)?;
+    let http_client = reqwest::Client::builder().no_proxy().tls_certs_only([authority]).build()?;
+    let url = format!("https://{}/readyz", deployment.get_endpoint(3, 1));
+    let wait_for_state = async |expected_status: u16, expected_alarms: serde_json::Value| {
+        wait_until(async || {
+            let response = http_client.get(&url).send().await;
+            let status = client.call_action(&GetClusterStatus {}).await;
+            response.is_ok_and(|response| response.status() == expected_status)
+                && status.is_ok_and(|status| status["catalog_alarms"] == expected_alarms)
+        })
+        .await
+    };
+    wait_for_state(503, serde_json::json!(["NOSPACE"])).await;
+    deployment.run_etcdctl(&["alarm", "disarm"]).await?;
+    wait_for_state(200, serde_json::json!([])).await;
+    Ok(())
+}
