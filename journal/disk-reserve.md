@@ -13,3 +13,6 @@ reserve, small rewrites half, and metadata three quarters. Metadata has no size 
 it can free anything; a large one used to be refused. No file uses the last quarter.
 
 On the same file system, upsert 897 is now refused with 21.1 MB free. Then 877 deletes, a search, `drop_table` and a restart succeed.
+
+Repair and small updates first shared one half of the reserve, so a repair could leave a takedown by `update` no space. Small
+updates now have an eighth that repair cannot use.

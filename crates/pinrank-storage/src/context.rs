@@ -30,6 +30,7 @@ pub(crate) struct Context {
     pub catalog: Catalog,
     pub rpc_client: RpcClient,
     pub node_id: NodeId,
+    pub address: String,
     /// The live nodes, sorted by ID. Empty on a node with only the fetch role, which uses the
     /// addresses in the placement map instead.
     pub nodes: watch::Receiver<Arc<Vec<NodeInfo>>>,

@@ -77,12 +77,16 @@ pub(crate) async fn remove_key_if_unchanged(
 /// those turn into markers, so reading in that order misses nothing that changes its form.
 pub(crate) async fn list_blockers(context: &Context) -> Result<Vec<String>> {
     let mut blockers = wait_for_uploads(context).await?;
-    for FencedUpload { upload_id, owner } in FencedUpload::list_records(&context.catalog).await? {
-        // The files that an offline owner wrote before the fence are a pending deletion.
-        if context.get_address(owner).is_some() {
-            blockers
-                .push(format!("node {owner} may still write files of fenced upload {upload_id}"));
-        }
+    for FencedUpload { upload_id, owner, .. } in
+        FencedUpload::list_records(&context.catalog).await?
+    {
+        blockers.push(match context.get_address(owner) {
+            Some(_) => format!("node {owner} may still write files of fenced upload {upload_id}"),
+            None => format!(
+                "offline node {owner} may still write files of fenced upload {upload_id}; start \
+                 it, or terminate its process and then drain it"
+            ),
+        });
     }
     tombstone::apply_tombstones(context).await?;
     let mut causes = list_pending_causes(&context.catalog).await?;

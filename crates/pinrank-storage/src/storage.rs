@@ -50,6 +50,7 @@ impl Storage {
             replica_count,
             rpc_client,
             node_id: local_node.id,
+            address: local_node.address.clone(),
             nodes: if watches_members {
                 membership.subscribe()
             } else {
@@ -88,6 +89,7 @@ impl Storage {
             replica_count: 1,
             rpc_client: pinrank_rpc::testing::create_client(),
             node_id: node.id,
+            address: String::new(),
             nodes: watch::channel(Arc::new(vec![node])).1,
             placement: Placement::new(catalog.clone()),
             catalog,
@@ -191,8 +193,8 @@ impl Storage {
     }
 
     /// Starts moving all groups off a worker; [`StorageStatus::is_replicated`] is false until they
-    /// have moved. For an offline worker, it declares that the disk is destroyed. The worker stays
-    /// drained until [`Self::cancel_drain`], also if it restarts or returns.
+    /// have moved. For an offline node, it declares that the process and the disk are gone. A
+    /// worker stays drained until [`Self::cancel_drain`], also if it restarts or returns.
     pub async fn drain_node(&self, node_id: NodeId) -> Result<()> {
         placement::set_draining(&self.context, node_id, true).await
     }

@@ -2,10 +2,13 @@
 //! commit is refused. Time decides only when to fence, never whether a file can be deleted.
 
 use std::collections::{HashMap, HashSet};
+use std::io::ErrorKind;
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use pinrank_core::{NodeId, Result, UploadId};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
 
 use crate::UploadTicket;
 use crate::context::{Context, FAN_OUT_CONCURRENCY};
@@ -22,9 +25,6 @@ const MAX_OFFLINE_CHECKS: u32 = 2;
 /// An upload may delay a group's move for this many consecutive checks: an hour by default.
 const MAX_BLOCKING_CHECKS: u32 = 360;
 
-/// The record of a fenced upload survives this many checks that find its owner offline.
-const MAX_FENCED_OFFLINE_CHECKS: u32 = 360;
-
 /// What consecutive checks have observed of one upload.
 #[derive(Default)]
 struct Observation {
@@ -33,12 +33,12 @@ struct Observation {
 }
 
 pub(super) async fn fence_abandoned_uploads(context: &Context) {
-    let (mut observations, mut offline_counts) = (HashMap::new(), HashMap::new());
+    let mut observations = HashMap::new();
     loop {
         if let Err(error) = check_uploads(context, &mut observations).await {
             tracing::warn!(%error, "cannot check for abandoned uploads");
         }
-        if let Err(error) = check_fenced_uploads(context, &mut offline_counts).await {
+        if let Err(error) = check_fenced_uploads(context).await {
             tracing::warn!(%error, "cannot check the fenced uploads");
         }
         context.sleep_intervals(INTERVALS_BETWEEN_CHECKS).await;
@@ -80,7 +80,8 @@ async fn check_uploads(
             continue;
         }
         if !is_dropped {
-            FencedUpload { upload_id, owner: record.owner }.write_record(&context.catalog).await?;
+            let (owner, owner_address) = (record.owner, record.owner_address);
+            FencedUpload { upload_id, owner, owner_address }.write_record(&context.catalog).await?;
         }
         if UploadTicket::new(upload_id, Vec::new()).fence_upload(&context.catalog, true).await? {
             tracing::info!(%upload_id, owner = %record.owner, "fenced an abandoned upload");
@@ -91,27 +92,40 @@ async fn check_uploads(
     Ok(())
 }
 
-/// Removes the records of the fenced uploads that can gain no more files.
-async fn check_fenced_uploads(
-    context: &Context,
-    offline_counts: &mut HashMap<UploadId, u32>,
-) -> Result<()> {
-    let previous_counts = std::mem::take(offline_counts);
-    for upload in FencedUpload::list_records(&context.catalog).await? {
-        let is_finished = if context.get_address(upload.owner).is_none() {
-            let count = previous_counts.get(&upload.upload_id).unwrap_or(&0) + 1;
-            offline_counts.insert(upload.upload_id, count);
-            count > MAX_FENCED_OFFLINE_CHECKS
-        } else {
+/// Removes the records of the fenced uploads that can gain no more files. An offline owner may be
+/// paused or cut off for any time, so its absence is no evidence.
+async fn check_fenced_uploads(context: &Context) -> Result<()> {
+    let uploads = FencedUpload::list_records(&context.catalog).await?;
+    let checks = stream::iter(uploads).map(Ok);
+    checks
+        .try_for_each_concurrent(FAN_OUT_CONCURRENCY, |upload| async move {
             let upload_ids = list_open_uploads(context, upload.owner).await;
-            upload_ids.is_some_and(|upload_ids| !upload_ids.contains(&upload.upload_id))
-        };
-        if is_finished {
-            upload.remove_record(&context.catalog).await?;
-            context.controller.round_requested.notify_one();
-        }
+            if upload_ids.is_some_and(|ids| !ids.contains(&upload.upload_id))
+                || has_owner_terminated(context, &upload).await
+            {
+                upload.remove_record(&context.catalog).await?;
+                context.controller.round_requested.notify_one();
+            }
+            Ok(())
+        })
+        .await
+}
+
+/// A paused process keeps its listening socket, and a partition gives no reply. So the process is
+/// gone if its address refuses connections or belongs to another node.
+async fn has_owner_terminated(context: &Context, upload: &FencedUpload) -> bool {
+    if context.get_address(upload.owner).is_some() {
+        return false;
     }
-    Ok(())
+    if context.placement.get_map().is_discarded(upload.owner) {
+        return true;
+    }
+    let Some(address) = &upload.owner_address else { return false };
+    context.get_nodes().iter().any(|node| node.address == *address)
+        || matches!(
+            timeout(OWNER_TIMEOUT, TcpStream::connect(address)).await,
+            Ok(Err(error)) if error.kind() == ErrorKind::ConnectionRefused
+        )
 }
 
 /// Returns `None` if `owner` does not answer.

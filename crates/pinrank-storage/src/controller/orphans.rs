@@ -31,6 +31,11 @@ impl DeletionRequests {
         )?;
         Ok(Self { markers, orphans, versions })
     }
+
+    /// Returns whether `survey` may resolve the marker of a worker that has answered.
+    pub fn has_resolvable_marker(&self, survey: &Survey) -> bool {
+        self.markers.iter().any(|marker| is_clean(survey, marker))
+    }
 }
 
 pub(super) struct OrphanCollector {
@@ -42,11 +47,13 @@ impl OrphanCollector {
         Self { next_store_sweep: Instant::now() }
     }
 
+    /// `has_advanced_map` is whether this round has stored the successor of the surveyed map.
     pub async fn delete_orphans(
         &mut self,
         context: &Context,
         survey: &Survey,
         requests: DeletionRequests,
+        has_advanced_map: bool,
     ) -> Result<()> {
         if survey.is_complete() {
             let is_periodic = Instant::now() >= self.next_store_sweep;
@@ -69,7 +76,7 @@ impl OrphanCollector {
                     + context.config.maintenance_interval * INTERVALS_BETWEEN_STORE_SWEEPS;
             }
         }
-        remove_markers(context, survey, &requests.markers).await
+        remove_markers(context, survey, &requests.markers, has_advanced_map).await
     }
 }
 
@@ -114,14 +121,26 @@ fn list_silent_workers(context: &Context, survey: &Survey) -> Vec<NodeId> {
     workers.filter(|worker| !survey.reports.contains_key(worker)).collect()
 }
 
+/// If the worker then fails to delete its orphans, its marker changes and stays.
+fn is_clean(survey: &Survey, marker: &Marker) -> bool {
+    let worker = &marker.node.node_id;
+    survey.reports.contains_key(worker) && !survey.undecided_workers.contains(worker)
+}
+
 /// Removes the markers of workers that are clean now, and of discarded disks.
-async fn remove_markers(context: &Context, survey: &Survey, markers: &[Marker]) -> Result<()> {
+///
+/// Another controller may have written a marker for a move that it is about to complete. So a
+/// clean worker's marker is removed only after the map has advanced, which fails that proposal.
+async fn remove_markers(
+    context: &Context,
+    survey: &Survey,
+    markers: &[Marker],
+    has_advanced_map: bool,
+) -> Result<()> {
     for marker in markers {
-        let worker = marker.node.node_id;
-        // If the worker failed to delete its orphans, its marker has changed and stays.
-        let is_clean =
-            survey.reports.contains_key(&worker) && !survey.undecided_workers.contains(&worker);
-        if is_clean || tombstone::is_discarded(context, &survey.map, worker) {
+        if has_advanced_map && is_clean(survey, marker)
+            || tombstone::is_discarded(context, &survey.map, marker.node.node_id)
+        {
             marker.remove_if_unchanged(&context.catalog).await?;
         }
     }

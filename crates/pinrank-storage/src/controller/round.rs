@@ -97,7 +97,9 @@ impl Controller<'_> {
             metrics::UNDER_REPLICATED_FILES.set(status.under_replicated_file_count as i64);
         }
 
-        if !successor.has_same_content(&survey.map) {
+        let has_changes = !successor.has_same_content(&survey.map);
+        let mut has_advanced_map = false;
+        if has_changes || requests.has_resolvable_marker(&survey) {
             // Tombstones no longer reach a worker that leaves a group, so it is marked until a
             // later round has seen it delete the group's files.
             tombstone::write_markers(
@@ -106,10 +108,12 @@ impl Controller<'_> {
                 list_removed_holders(context, &survey, &successor),
             )
             .await?;
-            context.placement.propose_map(successor).await?;
-            context.controller.round_requested.notify_one();
+            has_advanced_map = context.placement.propose_map(successor).await?;
+            if has_changes || !has_advanced_map {
+                context.controller.round_requested.notify_one();
+            }
         }
-        self.orphan_collector.delete_orphans(context, &survey, requests).await?;
+        self.orphan_collector.delete_orphans(context, &survey, requests, has_advanced_map).await?;
 
         let is_silent =
             |node: &NodeInfo| node.roles.fetch && !survey.reports.contains_key(&node.id);

@@ -86,7 +86,8 @@ pub(crate) struct Space {
 pub enum UploadKind {
     /// New rows. They never use the reserve.
     Insert,
-    /// Copies of stored rows. Small files, such as those of a takedown, may use half of the reserve.
+    /// Copies of stored rows. Small files, such as those of a takedown, may use five eighths of
+    /// the reserve: more than repair, which could otherwise leave them no space.
     Rewrite,
     /// Log entries, checkpoints and lists of garbage, which deletion and collection need in order
     /// to free space. They may use three quarters of the reserve.
@@ -125,13 +126,13 @@ impl Space {
         purpose: WritePurpose,
         reserved_bytes: u64,
     ) -> Result<()> {
-        let divisor = match purpose {
-            WritePurpose::Upload(UploadKind::Metadata) => 4,
-            WritePurpose::Upload(UploadKind::Rewrite) if length <= SMALL_FILE_BYTES => 2,
-            WritePurpose::Repair => 2,
-            WritePurpose::Upload(_) | WritePurpose::Cache => 1,
+        let excluded_eighths = match purpose {
+            WritePurpose::Upload(UploadKind::Metadata) => 2,
+            WritePurpose::Upload(UploadKind::Rewrite) if length <= SMALL_FILE_BYTES => 3,
+            WritePurpose::Repair => 4,
+            WritePurpose::Upload(_) | WritePurpose::Cache => 8,
         };
-        let reserved_bytes = self.cap_reserve(reserved_bytes) / divisor;
+        let reserved_bytes = self.cap_reserve(reserved_bytes) * excluded_eighths / 8;
         if length.saturating_add(reserved_bytes) > self.free_bytes {
             return Err(Error::overloaded(format!(
                 "the disk is full: a file of {length} bytes does not fit in {} free bytes \

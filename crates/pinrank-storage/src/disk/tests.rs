@@ -42,11 +42,11 @@ fn reserve_is_left_for_takedowns_repair_and_metadata() {
     write_zeros(&disk, 9_000_000, INSERT).unwrap();
     assert_eq!(write_zeros(&disk, 1, INSERT).unwrap_err().code, ErrorCode::Overloaded);
     write_zeros(&disk, 400_000, rewrite).unwrap_err();
-    write_zeros(&disk, 400_000, WritePurpose::Repair).unwrap();
-    write_zeros(&disk, 400_000, WritePurpose::Repair).unwrap_err();
-    write_zeros(&disk, 100_000, rewrite).unwrap();
+    write_zeros(&disk, 500_000, WritePurpose::Repair).unwrap();
+    write_zeros(&disk, 1, WritePurpose::Repair).unwrap_err();
+    write_zeros(&disk, 125_000, rewrite).unwrap();
     write_zeros(&disk, 1, rewrite).unwrap_err();
-    write_zeros(&disk, 250_000, metadata).unwrap();
+    write_zeros(&disk, 125_000, metadata).unwrap();
     write_zeros(&disk, 1, metadata).unwrap_err();
     assert_eq!(disk.measure_usage().unwrap().stored_bytes, 9_750_000);
 }

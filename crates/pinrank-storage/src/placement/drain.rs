@@ -1,18 +1,31 @@
 //! Starts and cancels drains. The controller then moves the groups.
 
-use pinrank_core::{Error, NodeId, Result};
+use pinrank_core::{Error, ErrorCode, NodeId, Result};
 
 use super::PlacementMap;
 use super::map::{WorkerRecord, WorkerState};
 use crate::context::Context;
-use crate::{controller, tombstone};
+use crate::{controller, tombstone, upload};
 
-/// Records in the placement map whether worker `node_id` is drained.
+/// Records whether `node_id` is drained. Draining an offline node, whatever its roles, also
+/// declares that its process has terminated.
 pub(crate) async fn set_draining(
     context: &Context,
     node_id: NodeId,
     is_draining: bool,
 ) -> Result<()> {
+    let is_discarded = is_draining && context.get_address(node_id).is_none();
+    let had_uploads = is_discarded && upload::close_uploads(&context.catalog, node_id).await?;
+    match set_worker_state(context, node_id, is_draining).await {
+        Err(error) if error.code == ErrorCode::NotFound && had_uploads => {}
+        outcome => outcome?,
+    }
+    // The controller's periodic round covers a failure of this call.
+    let _ = controller::schedule_round(context).await;
+    Ok(())
+}
+
+async fn set_worker_state(context: &Context, node_id: NodeId, is_draining: bool) -> Result<()> {
     let nodes = context.get_nodes();
     let workers = || nodes.iter().filter(|node| node.roles.fetch);
     let online_worker = workers().find(|node| node.id == node_id);
@@ -40,8 +53,5 @@ pub(crate) async fn set_draining(
         }
         Ok(())
     };
-    context.placement.update_map(edit).await?;
-    // The controller's periodic round covers a failure of this call.
-    let _ = controller::schedule_round(context).await;
-    Ok(())
+    context.placement.update_map(edit).await
 }

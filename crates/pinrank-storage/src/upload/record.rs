@@ -5,7 +5,10 @@
 
 use std::collections::HashMap;
 
-use pinrank_catalog::{Catalog, Compare, KeyValue, Operation, Revision, Transaction, encode_value};
+use pinrank_catalog::{
+    Catalog, Compare, KeyValue, Operation, Revision, Transaction, decode_value,
+    decode_versioned_value, encode_value, encode_versioned_value,
+};
 use pinrank_core::{FileRef, NodeId, Result, UploadId};
 use serde::{Deserialize, Serialize};
 
@@ -22,12 +25,26 @@ const FENCED_PREFIX: &str = "storage/fenced/";
 const FIELD_BITS: u32 = 48;
 const FIELD_MASK: u64 = (1 << FIELD_BITS) - 1;
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+/// Version 1 lacks the owner's address.
+const RECORD_FORMAT_VERSION: u8 = 2;
+
+#[derive(Serialize, Deserialize)]
 pub(crate) struct UploadRecord {
     nonce: u64,
     pub owner: NodeId,
     /// The upload writes only to groups that are writable at this or a later epoch.
     pub epoch: Epoch,
+    pub owner_address: Option<String>,
+}
+
+impl UploadRecord {
+    fn decode(bytes: &[u8]) -> Result<Self> {
+        if bytes.first() == Some(&RECORD_FORMAT_VERSION) {
+            return decode_versioned_value(RECORD_FORMAT_VERSION, bytes);
+        }
+        let (nonce, owner, epoch) = decode_value(bytes)?;
+        Ok(Self { nonce, owner, epoch, owner_address: None })
+    }
 }
 
 fn compose_id(nonce: u64, revision: Revision) -> UploadId {
@@ -51,9 +68,11 @@ pub(super) async fn register_upload(context: &Context) -> Result<UploadId> {
     loop {
         let nonce = rand::random::<u64>() & FIELD_MASK;
         let key = get_key(nonce);
-        let record = UploadRecord { nonce, owner: context.node_id, epoch: map.epoch };
+        let (owner, owner_address) = (context.node_id, Some(context.address.clone()));
+        let record = UploadRecord { nonce, owner, epoch: map.epoch, owner_address };
+        let value = encode_versioned_value(RECORD_FORMAT_VERSION, &record);
         let compares = [placement::compare_revision(map.revision), Compare::absent(&key)];
-        let transaction = Transaction::new(compares, [Operation::put(&key, encode_value(&record))])
+        let transaction = Transaction::new(compares, [Operation::put(&key, value)])
             .with_failure([Operation::get(&key)]);
         let result = context.catalog.transact_idempotent(transaction).await?;
         if result.succeeded {
@@ -76,7 +95,7 @@ impl UploadListing {
     pub async fn read(catalog: &Catalog) -> Result<Self> {
         let listing = catalog.list(UPLOADS_PREFIX).await?;
         let records = listing.entries.iter().map(|entry| {
-            let record: UploadRecord = entry.decode()?;
+            let record = UploadRecord::decode(&entry.value)?;
             Ok((compose_id(record.nonce, entry.create_revision), record))
         });
         Ok(Self { revision: listing.revision, records: records.collect::<Result<_>>()? })
@@ -94,6 +113,7 @@ impl UploadListing {
 pub(crate) struct FencedUpload {
     pub upload_id: UploadId,
     pub owner: NodeId,
+    pub owner_address: Option<String>,
 }
 
 impl FencedUpload {
@@ -115,6 +135,21 @@ impl FencedUpload {
     fn get_key(&self) -> String {
         format!("{FENCED_PREFIX}{}", self.upload_id)
     }
+}
+
+/// Closes the uploads of a node whose process has terminated, and returns whether it had any.
+pub(crate) async fn close_uploads(catalog: &Catalog, owner: NodeId) -> Result<bool> {
+    let mut open_uploads = UploadListing::read(catalog).await?.records;
+    open_uploads.retain(|_, record| record.owner == owner);
+    for &upload_id in open_uploads.keys() {
+        UploadTicket::new(upload_id, Vec::new()).fence_upload(catalog, true).await?;
+    }
+    let mut fenced_uploads = FencedUpload::list_records(catalog).await?;
+    fenced_uploads.retain(|upload| upload.owner == owner);
+    for upload in &fenced_uploads {
+        upload.remove_record(catalog).await?;
+    }
+    Ok(!open_uploads.is_empty() || !fenced_uploads.is_empty())
 }
 
 fn create_orphan_record(upload_id: UploadId) -> Operation {
@@ -189,7 +224,10 @@ mod tests {
     fn listing_proves_closure_only_for_earlier_uploads() {
         let [closed, open, later] = [10, 20, 31].map(|revision| compose_id(FIELD_MASK, revision));
         assert_eq!(split_id(later), (FIELD_MASK, 31));
-        let record = UploadRecord { nonce: FIELD_MASK, owner: NodeId::generate(), epoch: 0 };
+        // The record has the layout of release 0.1.0.
+        let record = UploadRecord::decode(&encode_value(&(FIELD_MASK, NodeId::generate(), 7_u64)));
+        let record = record.unwrap();
+        assert_eq!((record.epoch, &record.owner_address), (7, &None));
         let listing = UploadListing { revision: 30, records: HashMap::from([(open, record)]) };
         assert_eq!([closed, open, later].map(|id| listing.is_closed(id)), [true, false, false]);
     }

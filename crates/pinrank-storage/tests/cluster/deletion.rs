@@ -1,10 +1,11 @@
 //! What is deleted, what is not, and what the catalog keeps about it.
 
-use pinrank_catalog::{Operation, Transaction};
-use pinrank_core::{GroupId, NodeId};
-use pinrank_storage::StoreLocation;
+use pinrank_catalog::{Compare, Operation, Transaction, encode_value};
+use pinrank_core::NodeId;
+use pinrank_rpc::bind_listener;
+use pinrank_storage::{OfflineNode, StoreLocation};
 
-use crate::harness::{Cluster, generate_bytes, wait_until};
+use crate::harness::{Cluster, Node, generate_bytes, wait_until};
 use crate::minio::Minio;
 
 async fn count_catalog_keys(cluster: &Cluster) -> u64 {
@@ -165,6 +166,12 @@ async fn version_that_cannot_be_deleted_is_a_blocker() {
     assert!(!minio.list_versions().await.contains(&key));
 }
 
+/// Stops `node` and returns a socket that listens at its address, like that of a paused process.
+async fn suspend_node(node: &mut Node) -> impl Sized + use<> {
+    node.kill_process().await;
+    bind_listener(node.info.address.parse().unwrap()).unwrap()
+}
+
 async fn start_directory_cluster() -> Cluster {
     Cluster::start(1, |config, directory| config.store = StoreLocation::Directory(directory.into()))
         .await
@@ -175,18 +182,58 @@ async fn file_that_is_written_after_the_fence_is_a_blocker_until_it_is_deleted()
     let mut cluster = start_directory_cluster().await;
     let upload = cluster.workers[0].get_storage().begin_upload().await.unwrap();
     // The upload outlives its process, as it outlives a pause of the process.
-    cluster.workers[0].kill_process().await;
+    let listener = suspend_node(&mut cluster.workers[0]).await;
     wait_until(async || !upload.create_ticket().is_open(&cluster.table.0).await.unwrap()).await;
-    wait_until(async || cluster.list_blockers().await.is_empty()).await;
+    let blocker = format!("may still write files of fenced upload {}", upload.id());
+    assert!(cluster.list_blockers().await.concat().contains(&blocker));
     upload.write_file(generate_bytes(10)).await.unwrap();
-    drop(upload);
+    drop((upload, listener));
 
     cluster.workers[0].start_process().await.unwrap();
-    let storage = cluster.get_storage();
-    // The coordinator must have seen the owner's return.
-    wait_until(async || !storage.locate_group(GroupId(0)).is_empty()).await;
     wait_until(async || cluster.list_blockers().await.is_empty()).await;
-    assert_eq!(storage.list_stored_files().await.unwrap(), []);
+    assert_eq!(cluster.get_storage().list_stored_files().await.unwrap(), []);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn fenced_upload_is_a_blocker_until_its_owner_is_drained_or_has_terminated() {
+    let cluster = start_directory_cluster().await;
+    for is_drained in [true, false] {
+        let mut owner = cluster.create_worker();
+        owner.info.roles = cluster.coordinator.info.roles;
+        owner.start_process().await.unwrap();
+        let upload = owner.get_storage().begin_upload().await.unwrap();
+        let listener = suspend_node(&mut owner).await;
+        wait_until(async || !upload.create_ticket().is_open(&cluster.table.0).await.unwrap()).await;
+        upload.write_file(generate_bytes(10)).await.unwrap();
+        let blocker = format!("offline node {}", owner.info.id);
+        assert!(cluster.list_blockers().await.concat().contains(&blocker));
+
+        upload.write_file(generate_bytes(20)).await.unwrap();
+        if is_drained {
+            cluster.get_storage().drain_node(owner.info.id).await.unwrap();
+        } else {
+            drop(listener);
+        }
+        wait_until(async || cluster.list_blockers().await.is_empty()).await;
+        assert_eq!(cluster.get_storage().list_stored_files().await.unwrap(), []);
+    }
+}
+
+/// The test acts as a second controller, which marks a worker and then proposes a map without it.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn removal_of_a_marker_fails_the_proposal_that_wrote_it() {
+    let cluster = Cluster::start_replicated(2, 2).await;
+    cluster.wait_for_copies(&cluster.commit_files([10]).await, 2).await;
+    let (catalog, worker) = (&cluster.table.0, &cluster.workers[0].info);
+    let map = catalog.get("storage/placement").await.unwrap().unwrap();
+    let marker_key = format!("storage/unconfirmed/{}", worker.id);
+    let marker = OfflineNode { node_id: worker.id, address: worker.address.clone() };
+    let put = Operation::put(&marker_key, encode_value(&marker));
+    catalog.transact(Transaction::new([], [put])).await.unwrap();
+    wait_until(async || cluster.list_blockers().await.is_empty()).await;
+
+    let is_current = Compare::mod_revision("storage/placement", map.mod_revision);
+    assert!(!catalog.transact(Transaction::new([is_current], [])).await.unwrap().succeeded);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -19,7 +19,8 @@ use crate::faults::FaultSource;
 use crate::harness::{Cluster, FileTable, generate_bytes, wait_until};
 
 const WORKER_COUNT: usize = 4;
-const FAULT_COUNT: usize = 8;
+/// Each of the 8 kinds of fault is expected twice for each seed.
+const FAULT_COUNT: usize = 16;
 const CATALOG_FAULTS: FaultConfig = FaultConfig {
     max_delay: Duration::from_millis(3),
     lost_request_probability: 0.003,
