@@ -147,7 +147,7 @@ pub struct ClockSample {
 pub async fn sample_clock(address: &str) -> Result<ClockSample> {
     let (mut socket, send_time) = (TcpStream::connect(address).await?, get_time());
     let remote_time = call_server(&mut socket, Request::GetTime).await?.pop();
-    let round_trip = get_time() - send_time;
+    let round_trip = get_time().saturating_sub(send_time);
     let remote_time = remote_time.context("the reply has no time")?;
     Ok(ClockSample { round_trip, local_time: send_time + round_trip / 2, remote_time })
 }

@@ -21,9 +21,27 @@ pub struct ConnectionOptions {
     /// The authority that signed the nodes' certificates
     #[arg(long, value_name = "FILE")]
     tls_ca: Option<PathBuf>,
+    #[command(flatten)]
+    stream: StreamLimits,
+}
+
+#[derive(Args)]
+pub struct StreamLimits {
     /// The MiB of blobs that each stream requests at once
     #[arg(long, value_name = "MIB", default_value_t = StreamOptions::default().max_in_flight_bytes >> 20)]
     in_flight_mib: usize,
+    /// The MiB of rows that each stream reads ahead. With small blobs and a paced consumer, lower
+    /// it so that a stream reads as few rows ahead as it would with large ones
+    #[arg(long, value_name = "MIB", default_value_t = StreamOptions::default().buffer_bytes >> 20)]
+    buffer_mib: usize,
+}
+
+impl StreamLimits {
+    pub fn create_stream_options(&self) -> StreamOptions {
+        let [max_in_flight_bytes, buffer_bytes] =
+            [self.in_flight_mib, self.buffer_mib].map(|size| size.saturating_mul(1 << 20));
+        StreamOptions { max_in_flight_bytes, buffer_bytes, ..StreamOptions::default() }
+    }
 }
 
 impl ConnectionOptions {
@@ -36,8 +54,7 @@ impl ConnectionOptions {
                 .context("--token-file or PINRANK_TOKEN is required")?,
         };
         let tls = self.tls_ca.as_deref().map(|path| ClientTls::load(Some(path))).transpose()?;
-        let max_in_flight_bytes = self.in_flight_mib.saturating_mul(1 << 20);
-        let stream = StreamOptions { max_in_flight_bytes, ..StreamOptions::default() };
+        let stream = self.stream.create_stream_options();
         Ok(Client::connect(&self.url, ClientOptions { tls, stream, ..ClientOptions::new(token) })
             .await?)
     }

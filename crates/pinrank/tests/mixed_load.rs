@@ -1,11 +1,16 @@
 //! The mixed load of `pinrank-bench` on a cluster of processes.
 
+use std::io::Write;
+use std::net::TcpListener;
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::Result;
 use clap::Parser;
+use futures::future::join_all;
 use pinrank_bench::{
-    ClusterHarness, DatasetOptions, LoadDriver, LoadOptions, Measurement, RunOptions, load_table,
+    ClusterHarness, CommandLine, DatasetOptions, LoadDriver, LoadOptions, Measurement, RunOptions,
+    load_table,
 };
 use pinrank_client::api::RowSelector;
 
@@ -83,4 +88,81 @@ async fn rows_that_are_missing_from_the_table_are_reported() -> Result<()> {
             .is_err_and(|error| error.to_string().contains("not the exact top K"))
     );
     cluster.stop().await
+}
+
+const PORTS_PER_MACHINE: u16 = 8;
+
+/// Runs `machine` for the first `running_count` lines of a hosts file with these roles.
+async fn run_machines(
+    directory: &Path,
+    roles: &[&str],
+    running_count: usize,
+    arguments: &str,
+) -> Result<Vec<Result<()>>> {
+    let port_count = PORTS_PER_MACHINE * roles.len() as u16;
+    let are_free = |&first: &u16| {
+        (first..first + port_count).all(|port| TcpListener::bind(("127.0.0.1", port)).is_ok())
+    };
+    let first_port =
+        std::iter::repeat_with(|| rand::random_range(10_000..12_000)).find(are_free).unwrap();
+    let addresses: Vec<_> = (first_port..)
+        .step_by(PORTS_PER_MACHINE.into())
+        .take(roles.len())
+        .map(|port| format!("127.0.0.1:{port}"))
+        .collect();
+    let lines = addresses.iter().zip(roles).map(|(address, roles)| format!("{address} {roles}\n"));
+    std::fs::write(directory.join("hosts"), String::from_iter(lines))?;
+    std::fs::write(directory.join("secret"), "s".repeat(32))?;
+    let (directory, binary) = (directory.display(), env!("CARGO_BIN_EXE_pinrank"));
+    let run_machine = |(index, address)| {
+        let command = format!(
+            "pinrank-bench machine --binary={binary} --hosts={directory}/hosts --host={address} \
+             --credentials={directory} --temp-dir={directory} --output-dir={directory}/{index} {arguments}"
+        );
+        CommandLine::parse_from(command.split(' ')).run()
+    };
+    Ok(join_all(addresses[..running_count].iter().enumerate().map(run_machine)).await)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn machines_start_load_and_share_batches_unattended() -> Result<()> {
+    if std::process::Command::new("etcd").arg("--version").output().is_err() {
+        return Ok(writeln!(
+            std::io::stderr(),
+            "SKIPPED: a test of `machine`; etcd is not on PATH"
+        )?);
+    }
+    let directory = tempfile::tempdir()?;
+    let roles = ["writer,editor,batch", "etcd,coordinator,batch", "search,fetch", "search,fetch"];
+    let arguments = "--rows=4000 --blob-bytes=99 --load-on-workers --duration=5 --editor-rate=20 --batch-jobs=1 \
+                     --batch-queries=3 --batch-k=100 --slow-share=0.5 --tcp-duration=1 -- --replicas=2 --search-threads=1";
+    run_machines(directory.path(), &roles, roles.len(), arguments)
+        .await?
+        .into_iter()
+        .collect::<Result<()>>()?;
+    let report = Measurement::read_files(&[directory.path().join("0")])?
+        .create_report(Duration::from_secs(1));
+    report.check_answers()?;
+    for name in [
+        "batch successes",
+        "takedown successes",
+        "slowed machines",
+        "oracle queries verified",
+        "raw TCP throughput",
+    ] {
+        assert!(report.get_figure(name)? > 0.0, "{name}: {report}");
+    }
+    assert_eq!(report.get_figure("batch errors")?, 0.0, "{report}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn missing_machine_ends_the_run_before_any_server_starts() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let roles = ["writer", "etcd,coordinator", "search,fetch"];
+    for outcome in run_machines(directory.path(), &roles, 2, "--start-timeout=1").await? {
+        assert!(outcome.is_err_and(|error| error.to_string().contains("no route within")));
+    }
+    assert!(!directory.path().join("1/node.log").exists());
+    Ok(())
 }

@@ -3,21 +3,18 @@
 //! Every machine derives its part from its own options. They exchange only barrier state and results.
 
 mod hosts;
+mod load;
 mod options;
 mod servers;
 mod service;
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::Parser;
 use futures::future::{OptionFuture, join_all};
 use itertools::Itertools;
-use pinrank_client::api::GetClusterStatus;
-use pinrank_client::{Client, ClientOptions};
 use tokio::net::TcpListener;
-use tokio::process::Command;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -31,7 +28,7 @@ use crate::record::{MachineOutput, Output};
 use crate::run::record_machine_loads;
 use crate::tcp::{SinkOptions, SourceOptions};
 use crate::timeline::{Role, format_name};
-use crate::{LoadDriver, LoadOptions, Measurement, load_table};
+use crate::{LoadDriver, Measurement};
 
 const CLOCK_SAMPLE_COUNT: usize = 20;
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -107,8 +104,17 @@ impl Machine<'_> {
         self.check_routes().await?;
         let clock_error = self.synchronize_clock().await?;
         let servers = Servers::start(self.options, self.hosts)?;
-        let driver = self.load_shard().await?;
+        let prepare_driver = |client| {
+            LoadDriver::prepare(
+                client,
+                &self.options.dataset,
+                self.options.select_run_options(self.hosts),
+            )
+        };
+        let client = self.load_table(&servers).await?;
+        let driver = OptionFuture::from(client.map(prepare_driver)).await.transpose()?;
         let start_time = self.agree_on_start("run").await?;
+        println!("the run started at Unix time {}", start_time.as_secs());
 
         let seconds = start_time.as_secs()..start_time.as_secs() + self.options.count_seconds();
         let events = self
@@ -167,57 +173,8 @@ impl Machine<'_> {
             let sample = sample_clock(&self.barrier.address).await?;
             best = std::cmp::min_by_key(best, sample, |sample| sample.round_trip);
         }
-        set_time(best.remote_time + (get_time() - best.local_time));
+        set_time(best.remote_time + get_time().saturating_sub(best.local_time));
         Ok(best.round_trip / 2)
-    }
-
-    /// Waits for the cluster and for the whole load. Client machines return their driver.
-    async fn load_shard(&self) -> Result<Option<Arc<LoadDriver>>> {
-        let (options, mut client) = (self.options, None);
-        if let Some(shard) = self.hosts.find_local_shard(&Role::CLIENT_ROLES) {
-            let client_options = ClientOptions::new(self.create_token().await?);
-            let connection =
-                self.retry_until_timeout(|| self.connect_when_ready(client_options.clone())).await;
-            let client = client
-                .insert(connection.context("the cluster is not ready within --start-timeout")?);
-            let load_options = LoadOptions { shard, ..options.load.clone() };
-            println!("{}", load_table(client, &options.dataset, &load_options).await?);
-        }
-        self.barrier.exchange_values("load", &()).await?;
-        let run_options = options.select_run_options(self.hosts);
-        let driver =
-            client.map(|client| LoadDriver::prepare(client, &options.dataset, run_options));
-        OptionFuture::from(driver).await.transpose()
-    }
-
-    async fn create_token(&self) -> Result<String> {
-        let mut command = Command::new(self.options.binary.get_path()?);
-        command.args(["token", "create", "--role=admin", "--secret-file"]);
-        let output = command
-            .arg(self.options.credentials.join("secret"))
-            .output()
-            .await
-            .context("cannot run pinrank")?;
-        ensure!(
-            output.status.success(),
-            "cannot create a token: {}",
-            String::from_utf8_lossy(&output.stderr)
-        );
-        Ok(String::from_utf8(output.stdout)?.trim().to_owned())
-    }
-
-    async fn connect_when_ready(&self, client_options: ClientOptions) -> Result<Client> {
-        let coordinators = self.hosts.list_hosts(&[Role::Coordinator]).into_iter();
-        let urls = coordinators
-            .map(|host| format!("grpc://{}", host.get_address(Port::Node)))
-            .collect_vec();
-        let client = Client::connect(&urls, client_options).await?;
-        let status = client.call_action(&GetClusterStatus {}).await?;
-        let nodes = status["nodes"].as_array().into_iter().flatten();
-        let ready_count = nodes.filter(|node| node["status"]["is_ready"] == true).count();
-        let node_count = self.hosts.list_hosts(&Role::NODE_ROLES).len();
-        ensure!(ready_count == node_count, "{ready_count} of {node_count} nodes are ready");
-        Ok(client)
     }
 
     /// Waits for all machines, and then until the whole second on which they agree.

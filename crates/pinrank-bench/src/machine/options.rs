@@ -9,7 +9,7 @@ use clap::{Args, value_parser};
 use super::hosts::{Hosts, Port};
 use crate::barrier::Barrier;
 use crate::clock::parse_seconds;
-use crate::options::{BinaryOption, Shard, parse_fraction};
+use crate::options::{BinaryOption, Shard, StreamLimits, parse_fraction};
 use crate::random::RandomKey;
 use crate::timeline::{EVENT_INTERVAL_SECONDS, Event, Fault, Role, WINDOW_SECONDS};
 use crate::{DatasetOptions, LoadOptions, RunOptions};
@@ -59,6 +59,10 @@ pub struct MachineOptions {
     /// The batch machines that read the partitions of one job
     #[arg(long, value_name = "N", default_value_t = 2, value_parser = value_parser!(u64).range(1..))]
     machines_per_job: u64,
+    /// Load on the workers, each through a coordinator of its own, instead of on the client
+    /// machines. This is faster when the blobs are large
+    #[arg(long)]
+    pub(super) load_on_workers: bool,
     /// How long to measure raw TCP from the workers to the batch machines after the run
     #[arg(long, value_name = "SECONDS", default_value_t = 0)]
     pub(super) tcp_duration: u16,
@@ -68,10 +72,12 @@ pub struct MachineOptions {
     /// Options for `pinrank node`
     #[arg(last = true)]
     pub(super) node_options: Vec<String>,
-    #[command(flatten, next_help_heading = "Load, for each client machine")]
+    #[command(flatten, next_help_heading = "Load, for each loading machine")]
     pub(super) load: LoadOptions,
     #[command(flatten, next_help_heading = "Traffic, for all machines together")]
     run: RunOptions,
+    #[command(flatten)]
+    pub(super) stream: StreamLimits,
     #[command(flatten)]
     pub(super) dataset: DatasetOptions,
 }

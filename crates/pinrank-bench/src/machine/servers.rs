@@ -19,55 +19,61 @@ use crate::timeline::{Event, Fault, Role, WINDOW_SECONDS};
 const SLOWDOWN_RANGE: [f64; 2] = [0.15, 0.5];
 /// A fault begins within its window, so that it does not affect the previous window's requests.
 const FAULT_DELAY: Duration = Duration::from_secs(1);
+const HOSTS_FILE_NAME: &str = "hosts";
 const FIREWALL_TABLE: &str = "inet pinrank_bench";
 
 pub struct Servers<'a> {
+    options: &'a MachineOptions,
     hosts: &'a Hosts,
     /// The same on all machines, so that they agree on which of them a fault affects.
     key: RandomKey,
     node: Option<Service>,
     etcd: Option<Service>,
     /// Declared last, so that it is removed after the processes are killed.
-    _data_directory: TempDir,
+    directory: TempDir,
 }
 
 impl<'a> Servers<'a> {
     /// Starts a new cluster's node and etcd member, as far as this machine has those roles.
-    pub fn start(options: &MachineOptions, hosts: &'a Hosts) -> Result<Self> {
+    pub fn start(options: &'a MachineOptions, hosts: &'a Hosts) -> Result<Self> {
         let directory = TempDir::with_prefix_in("pinrank-bench-", &options.temp_dir)
             .with_context(|| format!("cannot use --temp-dir {}", options.temp_dir.display()))?;
-        let (host, hosts_path) = (hosts.get_local_host(), directory.path().join("hosts"));
-        std::fs::write(&hosts_path, hosts.format_server_file())?;
-        let start_service = |name: &str, roles: &[Role]| -> Result<_> {
-            if !host.has_any_role(roles) {
-                return Ok(None);
-            }
-            let mut command: Vec<OsString> = vec![
-                options.binary.get_path()?.into(),
-                "--insecure".into(),
-                format!("--only={name}").into(),
-                format!("--host={}", host.get_address(Port::Node)).into(),
-            ];
-            for (option, path) in [
-                ("--hosts", &*hosts_path),
-                ("--credentials", &options.credentials),
-                ("--data-dir", directory.path()),
-            ] {
-                command.extend([option.into(), path.into()]);
-            }
-            command.extend(
-                ["--".into()].into_iter().chain(options.node_options.iter().map(Into::into)),
-            );
-            let service = Service::new(command, options.output_dir.join(format!("{name}.log")));
-            service.start(&["--bootstrap"]).map(|()| Some(service))
-        };
-        Ok(Self {
-            hosts,
-            key: RandomKey(1).derive_key(options.dataset.seed),
-            etcd: start_service("etcd", &[Role::Etcd])?,
-            node: start_service("node", &Role::NODE_ROLES)?,
-            _data_directory: directory,
-        })
+        std::fs::write(directory.path().join(HOSTS_FILE_NAME), hosts.format_server_file())?;
+        let key = RandomKey(1).derive_key(options.dataset.seed);
+        let mut servers = Self { options, hosts, key, node: None, etcd: None, directory };
+        if hosts.get_local_host().has_any_role(&[Role::Etcd]) {
+            servers.etcd = Some(servers.start_service("etcd", "--only=etcd", Port::Node)?);
+        }
+        if hosts.get_local_host().has_any_role(&Role::NODE_ROLES) {
+            servers.node = Some(servers.start_service("node", "--only=node", Port::Node)?);
+        }
+        Ok(servers)
+    }
+
+    /// Starts a further coordinator on a worker.
+    pub fn start_loader(&self) -> Result<Service> {
+        self.start_service("loader", "--only=node", Port::Loader)
+    }
+
+    fn start_service(&self, name: &str, selection: &str, port: Port) -> Result<Service> {
+        let (options, directory) = (self.options, self.directory.path());
+        let mut command: Vec<OsString> = vec![
+            options.binary.get_path()?.into(),
+            "--insecure".into(),
+            selection.into(),
+            format!("--host={}", self.hosts.get_local_host().get_address(port)).into(),
+        ];
+        for (option, path) in [
+            ("--hosts", &directory.join(HOSTS_FILE_NAME)),
+            ("--credentials", &options.credentials),
+            ("--data-dir", &directory.join(name)),
+        ] {
+            command.extend([option.into(), path.into()]);
+        }
+        command.push("--".into());
+        command.extend(options.node_options.iter().map(Into::into));
+        let service = Service::new(command, options.output_dir.join(format!("{name}.log")));
+        service.start(&["--bootstrap"]).map(|()| service)
     }
 
     /// Slows `slow_share` of the nodes of each role, rounded at random. Returns this one's slowdown.

@@ -1,0 +1,85 @@
+//! Waits for the cluster, and loads the table from several machines.
+
+use anyhow::{Context, Result, ensure};
+use itertools::Itertools;
+use pinrank_client::api::GetClusterStatus;
+use pinrank_client::{Client, ClientOptions};
+use tokio::process::Command;
+
+use super::Machine;
+use super::hosts::{Host, Port};
+use super::servers::Servers;
+use crate::timeline::Role;
+use crate::{LoadOptions, load_table};
+
+impl Machine<'_> {
+    /// Returns when the whole table is loaded. Client machines return their connection.
+    pub(super) async fn load_table(&self, servers: &Servers<'_>) -> Result<Option<Client>> {
+        let (options, host) = (self.options, self.hosts.get_local_host());
+        let mut client = None;
+        if host.has_any_role(&Role::CLIENT_ROLES) {
+            client =
+                Some(self.connect(&self.hosts.list_hosts(&[Role::Coordinator]), Port::Node).await?);
+        }
+        if let Some(client) = client.as_ref().filter(|_| host.has_any_role(&[Role::Writer])) {
+            let outcome = self.retry_until_timeout(|| self.check_readiness(client)).await;
+            outcome.context("the cluster is not ready within --start-timeout")?;
+        }
+        self.barrier.exchange_values("ready", &()).await?;
+
+        let load_shard = async |client: &Client, shard| {
+            let load_options = LoadOptions { shard, ..options.load.clone() };
+            load_table(client, &options.dataset, &load_options)
+                .await
+                .map(|summary| println!("{summary}"))
+        };
+        if options.load_on_workers {
+            if let Some(shard) = self.hosts.find_local_shard(&[Role::Fetch]) {
+                let coordinator = servers.start_loader()?;
+                load_shard(&self.connect(&[host], Port::Loader).await?, shard).await?;
+                coordinator.stop().await?;
+            }
+        } else if let Some((client, shard)) =
+            client.as_ref().zip(self.hosts.find_local_shard(&Role::CLIENT_ROLES))
+        {
+            load_shard(client, shard).await?;
+        }
+        self.barrier.exchange_values("load", &()).await?;
+        Ok(client)
+    }
+
+    async fn connect(&self, hosts: &[&Host], port: Port) -> Result<Client> {
+        let urls =
+            hosts.iter().map(|host| format!("grpc://{}", host.get_address(port))).collect_vec();
+        let stream = self.options.stream.create_stream_options();
+        let options = ClientOptions { stream, ..ClientOptions::new(self.create_token().await?) };
+        let connect = || async { Ok(Client::connect(&urls, options.clone()).await?) };
+        self.retry_until_timeout(connect)
+            .await
+            .context("no coordinator started within --start-timeout")
+    }
+
+    async fn create_token(&self) -> Result<String> {
+        let output = Command::new(self.options.binary.get_path()?)
+            .args(["token", "create", "--role=admin", "--secret-file"])
+            .arg(self.options.credentials.join("secret"))
+            .output()
+            .await
+            .context("cannot run pinrank")?;
+        ensure!(
+            output.status.success(),
+            "cannot create a token: {}",
+            String::from_utf8_lossy(&output.stderr)
+        );
+        Ok(String::from_utf8(output.stdout)?.trim().to_owned())
+    }
+
+    async fn check_readiness(&self, client: &Client) -> Result<()> {
+        let status = client.call_action(&GetClusterStatus {}).await?;
+        let nodes = status["nodes"].as_array().into_iter().flatten();
+        let ready_count = nodes.filter(|node| node["status"]["is_ready"] == true).count();
+        let node_count = self.hosts.list_hosts(&Role::NODE_ROLES).len();
+        ensure!(ready_count == node_count, "{ready_count} of {node_count} nodes are ready");
+        Ok(())
+    }
+}
