@@ -49,14 +49,17 @@ have been committed with a lost disk, and a member that believes it is a learner
 `host::etcd::tests::simulation` drives the real decision functions on a model of Raft with three and five members. It
 draws partitions, kills, power losses, stale surveys, and old or empty disks for a minority. It requires that no
 acknowledged entry is replaced, that a quorum is always a majority of the hosts, and that all members vote in the end.
-It catches both rules of the scripts within its 200 default seeds; `PINRANK_SEED_COUNT` runs more.
+It catches both rules of the scripts within its 200 default seeds; `PINRANK_SEED_COUNT` runs more. With 20,000 seeds
+for each size, no run failed, and 41 of the 40,000 ended in the unresolved promotion above, which the test accepts.
 
 **Wrong first version:** a recovery ignored a silent host that every answering log listed as a learner, by the argument
 that an intact voter would have recorded its promotion. Seed 2065 of 3,000 lost 86 entries. The intact voter had since
 discarded its disk in an ordinary rejoin, so the only log left was an old one. Now every host must answer.
 
 **A livelock**, in 2 of 20,000 seeds with five members: a member with an empty or outdated membership counted too few
-running voters, and stopped the recovery that it was part of. Until it votes, it now counts by the newest log's membership.
+running voters, and stopped the recovery that it was part of. It now counts by the newest log's membership, but
+only until it votes or a leader changes its own. Without that last condition, 2 other seeds waited forever, because the member with
+the newest log had been removed and did not know it.
 
 ## Other faults of the scripts
 

@@ -15,6 +15,7 @@ use crate::host::hosts::Address;
 const QUOTA_BYTES: u64 = 8 << 30;
 /// The releases whose log format [`super::wal`] reads.
 const SUPPORTED_VERSIONS: [&str; 3] = ["3.4.", "3.5.", "3.6."];
+const LOG_LEVELS: [&str; 6] = ["debug", "info", "warn", "error", "panic", "fatal"];
 /// These would move the log, replace the flags, or bypass the start decision.
 const REFUSED_VARIABLES: [&str; 8] = [
     "ETCD_WAL_DIR",
@@ -135,6 +136,10 @@ impl MemberConfig {
                 let hint = if name.ends_with("_DIR") { ", and use --etcd-dir" } else { "" };
                 bail!("{name} conflicts with the etcd settings of `pinrank host`; unset it{hint}");
             }
+        }
+        if let Some(level) = std::env::var_os("ETCD_LOG_LEVEL").filter(|level| !level.is_empty()) {
+            let is_valid = LOG_LEVELS.iter().any(|name| level == *name);
+            ensure!(is_valid, "ETCD_LOG_LEVEL {level:?} is not one of {LOG_LEVELS:?}");
         }
         // etcd has no dry run. It checks its settings first, and then stops at this directory.
         command.envs([("ETCD_LOG_LEVEL", "warn"), ("ETCD_LOG_OUTPUTS", "stderr")]);

@@ -45,18 +45,8 @@ impl LocalMember {
     /// Handles a member that answers no linearizable read, and returns a cause to stop it.
     async fn check_membership(&self, launch: &Launch) -> Option<&'static str> {
         let Some(client) = self.find_quorum().await else {
-            let is_recovering = !self.has_voted.load(Ordering::Relaxed);
-            let newest_url = launch.newest_url.as_ref().filter(|_| is_recovering);
-            let reference_url = newest_url.unwrap_or(&self.peer_url);
-            let (members, survey) = tokio::join!(
-                self.peer_port.list_members(reference_url),
-                self.peer_port.collect_reports(self.list_other_urls())
-            );
-            if !survey.failures.is_empty() {
-                self.log_progress(format!("etcd has no quorum: {}", survey.failures.join("; ")));
-            }
-            return is_recovery_needed(reference_url, members.ok().as_deref(), &survey.reports)
-                .then_some("too few voters are running for a quorum");
+            let is_needed = self.check_recovery_need(launch).await;
+            return is_needed.then_some("too few voters are running for a quorum");
         };
         let members = client.list_members().await.ok()?;
         let local_member = members.iter().find(|member| {
@@ -70,6 +60,29 @@ impl LocalMember {
             self.log_progress(format!("cannot promote the etcd learner yet: {error:#}"));
         }
         None
+    }
+
+    async fn check_recovery_need(&self, launch: &Launch) -> bool {
+        let (mut members, survey) = tokio::join!(
+            self.peer_port.list_members(&self.peer_url),
+            self.peer_port.collect_reports(self.list_other_urls())
+        );
+        if !survey.failures.is_empty() {
+            self.log_progress(format!("etcd has no quorum: {}", survey.failures.join("; ")));
+        }
+        // The local membership may be outdated until this member votes or a leader changes it.
+        let has_changed = members.as_ref().is_ok_and(|members| {
+            let is_subset = members.iter().all(|member| launch.members.contains(member));
+            let is_equal = is_subset && members.len() == launch.members.len();
+            !is_equal && !members.is_empty()
+        });
+        let is_outdated = !has_changed && !self.has_voted.load(Ordering::Relaxed);
+        let newest_url = launch.newest_url.as_ref().filter(|_| is_outdated);
+        if let Some(url) = newest_url {
+            members = self.peer_port.list_members(url).await;
+        }
+        let reference_url = newest_url.unwrap_or(&self.peer_url);
+        is_recovery_needed(reference_url, members.ok().as_deref(), &survey.reports)
     }
 
     /// A recovery can resume a member that had reserved its removal, which blocks other rejoins.

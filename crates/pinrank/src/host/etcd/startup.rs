@@ -31,6 +31,8 @@ pub(super) struct Launch {
     pub member_id: Option<u64>,
     /// In a recovery, the host with the newest log.
     pub newest_url: Option<PeerUrl>,
+    /// The membership with which etcd starts.
+    pub members: Vec<Member>,
 }
 
 /// The start that the other members have allowed.
@@ -52,6 +54,7 @@ impl LocalMember {
         let listener = listener.with_context(|| format!("cannot listen for {}", self.peer_url))?;
         let log = self.read_log()?;
         let member_id = log.as_ref().map(|log| log.member_id);
+        let stored_members = log.as_ref().map_or(Vec::new(), |log| log.members.clone());
         // Hosts of a new cluster are about to start, so no running member should stop for them.
         let is_starting = is_bootstrap && log.is_none();
         let report =
@@ -74,6 +77,7 @@ impl LocalMember {
                     initial_cluster: InitialCluster::New,
                     member_id: None,
                     newest_url,
+                    members: Vec::new(),
                 });
             }
             Permission::Learner(members) => members,
@@ -83,7 +87,12 @@ impl LocalMember {
                     self.config.directory.display()
                 );
                 let initial_cluster = InitialCluster::Existing(self.host_urls.clone());
-                return Ok(Launch { initial_cluster, member_id, newest_url });
+                return Ok(Launch {
+                    initial_cluster,
+                    member_id,
+                    newest_url,
+                    members: stored_members,
+                });
             }
             Permission::Recovery(plan) => {
                 tracing::info!("recovering etcd with an empty log");
@@ -94,8 +103,13 @@ impl LocalMember {
         block_in_place(|| self.config.discard_data()).context("cannot discard the etcd data")?;
         let local_member = members.iter().find(|member| member.peer_url == self.peer_url);
         let member_id = local_member.map(|member| member.id);
-        let urls = members.into_iter().map(|member| member.peer_url).collect();
-        Ok(Launch { initial_cluster: InitialCluster::Existing(urls), member_id, newest_url })
+        let urls = members.iter().map(|member| member.peer_url.clone()).collect();
+        Ok(Launch {
+            initial_cluster: InitialCluster::Existing(urls),
+            member_id,
+            newest_url,
+            members,
+        })
     }
 
     /// Returns `None` for an empty or damaged disk. A disk that cannot be read may be intact.

@@ -11,7 +11,7 @@ use crate::host::etcd::decision::*;
 
 const SEED_COUNT: u64 = 200;
 /// These found faults in earlier designs.
-const REGRESSION_SEEDS: [u64; 3] = [2065, 12_843, 18_222];
+const REGRESSION_SEEDS: [u64; 5] = [2065, 12_843, 17_679, 18_088, 18_222];
 const FAULT_STEP_COUNT: usize = 3000;
 const RECOVERY_STEP_COUNT: usize = 20_000;
 
@@ -39,6 +39,7 @@ struct Host {
     survey: BTreeMap<PeerUrl, Report>,
     /// The host with the newest log, from the start of a recovery until this member votes.
     newest_index: Option<usize>,
+    initial_members: Vec<Member>,
     backups: Vec<Disk>,
     /// Set from a disk fault until the member holds every acknowledged entry again.
     has_bad_disk: bool,
@@ -162,7 +163,9 @@ impl Simulation {
         let id = disk.member_id;
         let Some(leader) = self.find_leader(index) else {
             let reports = (0..self.hosts.len()).filter_map(|peer| self.fetch_report(index, peer));
-            let reference = self.hosts[index].newest_index.unwrap_or(index);
+            let host = &self.hosts[index];
+            let is_unchanged = disk.get_members() == host.initial_members;
+            let reference = host.newest_index.filter(|_| is_unchanged).unwrap_or(index);
             let members = (self.raft.replicas[reference].is_running
                 && self.raft.sides[reference] == self.raft.sides[index])
                 .then(|| self.raft.get_disk(reference).get_members());
@@ -256,6 +259,7 @@ impl Simulation {
             self.raft.replicas[index].disk = Some(Disk { member_id, ..Disk::default() });
         }
         self.raft.replicas[index].is_running = true;
+        self.hosts[index].initial_members = self.raft.get_disk(index).get_members().to_vec();
         self.hosts[index].newest_index = None;
         self.hosts[index].report = None;
     }
