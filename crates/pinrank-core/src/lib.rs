@@ -25,6 +25,6 @@ pub use id::{
     ClusterId, CommitId, CursorId, LeaseId, NodeId, SnapshotId, TableId, TokenId, UploadId,
 };
 pub use json::{JsonRowWriter, convert_value, format_values, parse_exact_json};
-pub use predicate::Predicate;
+pub use predicate::{EvaluationCache, Predicate};
 pub use schema::{MAX_DIMENSION, TableSchema};
 pub use score::{Metric, compare_ranks, compute_score};

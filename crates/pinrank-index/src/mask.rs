@@ -8,6 +8,9 @@ use parking_lot::Mutex;
 use crate::codes::RowOrder;
 use crate::kernel::{Kernel, TILE_ROWS};
 
+/// A mask with at most one selected row in this many is reordered by visiting only those rows.
+const MIN_ROWS_PER_SCATTERED_BIT: usize = 8;
+
 /// A set of rows of one segment. It is valid for every index of that segment.
 #[derive(Debug)]
 pub struct RowMask {
@@ -44,17 +47,33 @@ impl RowMask {
         let Some(order) = order else { return self.words.clone() };
         let mut reordered = self.reordered.lock();
         if reordered.0.as_ptr() != Arc::as_ptr(order) {
-            let tiles = order.positions.chunks(TILE_ROWS);
-            let kernel = Kernel::get_default();
-            let words = tiles.map(|positions| {
-                kernel.vectorize(
-                    #[inline(always)]
-                    |_| gather_bits(&self.words, positions),
-                )
-            });
-            *reordered = (Arc::downgrade(order), words.collect());
+            *reordered = (Arc::downgrade(order), self.reorder_words(order));
         }
         reordered.1.clone()
+    }
+
+    fn reorder_words(&self, order: &RowOrder) -> Arc<[u64]> {
+        if self.row_count * MIN_ROWS_PER_SCATTERED_BIT <= order.slots.len() {
+            let mut words = vec![0; self.words.len()];
+            for position in self.iter_positions() {
+                assign_bit(&mut words, order.slots[position as usize], true);
+            }
+            return words.into();
+        }
+        let kernel = Kernel::get_default();
+        let gather_word = |positions| {
+            kernel.vectorize(
+                #[inline(always)]
+                |_| gather_bits(&self.words, positions),
+            )
+        };
+        order.positions.chunks(TILE_ROWS).map(gather_word).collect()
+    }
+
+    /// Returns the selected positions in ascending order.
+    pub fn iter_positions(&self) -> impl Iterator<Item = u32> {
+        let words = self.words.iter().zip((0..).step_by(TILE_ROWS));
+        words.flat_map(|(&word, start)| iter_set_bits(word).map(move |bit| start + bit as u32))
     }
 
     /// Returns this mask without `positions`.
@@ -71,16 +90,28 @@ impl RowMask {
     /// segment may be selected.
     pub fn assign_positions(&self, bits: impl IntoIterator<Item = (u32, bool)>) -> Self {
         let (mut words, mut row_count) = (self.words.clone(), self.row_count);
-        let copied_words = Arc::make_mut(&mut words);
+        // Updating the reordered copy costs far less than deriving it again.
+        let (weak_order, mut slot_words) = self.reordered.lock().clone();
+        let order = weak_order.upgrade();
+        let (copied_words, copied_slot_words) =
+            (Arc::make_mut(&mut words), Arc::make_mut(&mut slot_words));
         for (position, is_selected) in bits {
-            if let Some(word) = copied_words.get_mut(position as usize / TILE_ROWS) {
-                let bit = 1 << (position as usize % TILE_ROWS);
-                row_count = row_count + usize::from(is_selected) - usize::from(*word & bit != 0);
-                *word = if is_selected { *word | bit } else { *word & !bit };
+            let is_in_range = (position as usize) < copied_words.len() * TILE_ROWS;
+            if is_in_range && is_bit_set(copied_words, position as usize) != is_selected {
+                row_count = if is_selected { row_count + 1 } else { row_count - 1 };
+                assign_bit(copied_words, position, is_selected);
+                if let Some(order) = &order {
+                    assign_bit(copied_slot_words, order.slots[position as usize], is_selected);
+                }
             }
         }
-        Self { words, row_count, reordered: Mutex::default() }
+        Self { words, row_count, reordered: Mutex::new((weak_order, slot_words)) }
     }
+}
+
+fn assign_bit(words: &mut [u64], index: u32, is_set: bool) {
+    let (word, shift) = (&mut words[index as usize / TILE_ROWS], index as usize % TILE_ROWS);
+    *word = *word & !(1 << shift) | u64::from(is_set) << shift;
 }
 
 #[inline(always)]
@@ -108,4 +139,27 @@ pub(crate) fn iter_set_bits(mut word: u64) -> impl Iterator<Item = usize> {
         word &= word - 1;
         Some(index)
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reordered_copy_equals_the_mask_after_every_assignment() {
+        let codes = Vec::from_iter((0..1000 * 16_u32).map(|index| (index.pow(2) % 251) as u8));
+        let order = Arc::new(RowOrder::cluster_rows(&codes, &[1.0; 16]));
+        for step in [2, 50] {
+            let selection = BooleanBuffer::collect_bool(1000, |row| row.is_multiple_of(step));
+            let mut mask = RowMask::from_selection(&selection);
+            for position in [0, 1, 999] {
+                let words = mask.get_slot_words(Some(&order));
+                for (slot, &position) in order.positions.iter().enumerate() {
+                    assert_eq!(is_bit_set(&words, slot), mask.contains(position));
+                }
+                assert_eq!(mask.iter_positions().count(), mask.row_count());
+                mask = mask.assign_positions([(position, position == 1), (500, false)]);
+            }
+        }
+    }
 }

@@ -70,13 +70,16 @@ impl SegmentIndex {
             + self.prefilter.as_deref().map_or(0, Prefilter::memory_bytes)
     }
 
-    /// Returns the mask of the positions set in `selection`.
+    /// Returns the mask of the positions set in `selection`. It is reordered for this index at once,
+    /// so that it does not delay a scan pass that other queries share.
     ///
     /// # Panics
     /// If `selection` does not have one bit for each row.
     pub fn create_mask(&self, selection: &BooleanBuffer) -> RowMask {
         assert_eq!(selection.len(), self.row_count(), "selection must have one bit for each row");
-        RowMask::from_selection(selection)
+        let mask = RowMask::from_selection(selection);
+        mask.get_slot_words(self.codes.as_ref().and_then(|codes| codes.order.as_ref()));
+        mask
     }
 
     /// Returns `mask` (all rows if `None`) without `positions`. It copies one bit for each row.

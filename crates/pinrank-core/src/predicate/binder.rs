@@ -2,7 +2,7 @@
 
 use std::cmp::Ordering;
 
-use arrow::array::{Scalar, StringArray};
+use arrow::array::StringArray;
 use arrow::compute::cast;
 use arrow::datatypes::DataType;
 
@@ -77,7 +77,7 @@ pub(super) fn bind_is_null(operand: Operand) -> Expression {
     }
 }
 
-/// Returns the alternatives of `operand IN (items)`. A column's literals form one hash set.
+/// Returns the alternatives of `operand IN (items)`. A column's literals form one set.
 pub(super) fn bind_in_list(operand: &Operand, items: &[Operand]) -> Result<Vec<Expression>> {
     let mut alternatives =
         Vec::from_iter(items.iter().any(Operand::is_null).then_some(Expression::Constant(None)));
@@ -121,7 +121,7 @@ pub(super) fn bind_like(
             return Err(Error::invalid_argument(format!("LIKE takes a string, not {data_type}")));
         }
         let pattern = StringArray::from(vec![convert_escapes(pattern, escape)?]);
-        Ok(Matcher::Like { pattern: Scalar::new(cast(&pattern, data_type)?), ignores_case })
+        Ok(Matcher::Like { pattern: cast(&pattern, data_type)?, ignores_case })
     })
 }
 
@@ -172,7 +172,7 @@ fn create_set_matcher(data_type: &DataType, literals: &[&Literal]) -> Result<Mat
     }
     let keys =
         literals.map(|literal| Ok(locate_operand(literal, Operator::Equal, data_type)?.floor));
-    keys.collect::<Result<_>>().map(Matcher::KeySet)
+    keys.collect::<Result<_>>().map(Matcher::from_keys)
 }
 
 /// A bound may lie between or beyond the values of `data_type`. A test for equality with such a

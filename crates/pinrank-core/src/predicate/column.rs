@@ -8,7 +8,7 @@ use sqlparser::tokenizer::Word;
 use crate::{Error, Result, TableSchema};
 
 /// A resolved column name.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub(super) struct Column {
     /// The index of the column, then the index of a field for each level of structs.
     pub path: Vec<usize>,

@@ -56,7 +56,7 @@ pub(super) fn is_byte_string(data_type: &DataType) -> bool {
 }
 
 /// A comparison of two columns in each row.
-#[derive(Debug)]
+#[derive(Debug, PartialEq)]
 pub(super) struct ColumnComparison {
     left: Column,
     operator: Operator,
@@ -64,7 +64,7 @@ pub(super) struct ColumnComparison {
     method: Method,
 }
 
-#[derive(Debug)]
+#[derive(Debug, PartialEq)]
 enum Method {
     Bytes,
     /// The multipliers convert the left and the right keys to one unit.
@@ -75,6 +75,9 @@ enum Method {
 }
 
 impl ColumnComparison {
+    /// The time for a row, in the unit of `Matcher::estimate_cost`.
+    pub const COST: u64 = 64;
+
     pub fn new(left: Column, operator: Operator, right: Column) -> Result<Self> {
         use KeyDomain::*;
         let (left_type, right_type) = (left.get_value_type()?, right.get_value_type()?);
@@ -108,17 +111,16 @@ impl ColumnComparison {
         self.left.is_absent(batch) || self.right.is_absent(batch)
     }
 
-    /// Returns the rows that satisfy the comparison, and the rows in which an operand is null.
-    pub fn compare_rows(&self, batch: &RecordBatch) -> Result<(BooleanBuffer, Option<NullBuffer>)> {
-        let (left, left_nulls) = self.left.read_values(batch);
-        let (right, right_nulls) = self.right.read_values(batch);
-        Ok((
-            self.compare_values(left, right)?,
-            NullBuffer::union(left_nulls.as_ref(), right_nulls.as_ref()),
-        ))
+    /// Returns [`Column::read_values`] of both operands.
+    pub fn read_operands<'a>(
+        &self,
+        batch: &'a RecordBatch,
+    ) -> [(&'a ArrayRef, Option<NullBuffer>); 2] {
+        [&self.left, &self.right].map(|column| column.read_values(batch))
     }
 
-    fn compare_values(&self, left: &ArrayRef, right: &ArrayRef) -> Result<BooleanBuffer> {
+    /// Returns the rows that satisfy the comparison. The result for a null is arbitrary.
+    pub fn compare_values(&self, left: &ArrayRef, right: &ArrayRef) -> Result<BooleanBuffer> {
         Ok(match self.method {
             Method::Bytes => self.operator.compare_arrays(
                 &cast(left, &DataType::LargeBinary)?,

@@ -1,15 +1,16 @@
-//! Type-checked expressions and their evaluation in SQL's three-valued logic.
+//! Type-checked expressions, and the order in which their parts are evaluated.
 
-use arrow::array::RecordBatch;
-use arrow::buffer::{BooleanBuffer, NullBuffer};
+use std::sync::Arc;
 
 use super::column::Column;
 use super::comparison::ColumnComparison;
 use super::matcher::Matcher;
-use crate::Result;
+
+/// Evaluating a cheaper conjunct again costs about as much as caching its result.
+const MIN_CACHEABLE_COST: u64 = 4;
 
 /// An expression that is true, false or unknown for each row.
-#[derive(Debug)]
+#[derive(Debug, PartialEq)]
 pub(super) enum Expression {
     /// `None` is unknown.
     Constant(Option<bool>),
@@ -24,10 +25,12 @@ pub(super) enum Expression {
     Compare(Box<ColumnComparison>),
 }
 
-/// The value of an expression for each row. A row in neither bitmap is unknown.
-pub(super) struct TruthValues {
-    pub is_true: BooleanBuffer,
-    is_false: BooleanBuffer,
+/// One of the expressions that must all be true for a row to match.
+#[derive(Debug)]
+pub(super) struct Conjunct {
+    pub expression: Arc<Expression>,
+    pub cost: u64,
+    pub is_cacheable: bool,
 }
 
 impl Expression {
@@ -35,88 +38,39 @@ impl Expression {
         if is_negated { Self::Not(Box::new(self)) } else { self }
     }
 
-    pub fn evaluate(&self, batch: &RecordBatch) -> Result<TruthValues> {
-        let row_count = batch.num_rows();
-        Ok(match self {
-            Self::Constant(value) => TruthValues::from_constant(*value, row_count),
-            Self::And(operands) => {
-                let mut result = TruthValues::from_constant(Some(true), row_count);
-                for operand in operands {
-                    result = result.and(&operand.evaluate(batch)?);
-                }
-                result
+    /// Splits the expression at its outer `AND`s, and orders all operands by cost.
+    pub fn into_conjuncts(self, allows_caching: bool) -> Vec<Conjunct> {
+        let (mut pending, mut conjuncts) = (vec![self], Vec::new());
+        while let Some(mut expression) = pending.pop() {
+            if let Self::And(operands) = expression {
+                pending.extend(operands.into_iter().rev());
+                continue;
             }
-            Self::Or(operands) => {
-                let mut negation = TruthValues::from_constant(Some(true), row_count);
-                for operand in operands {
-                    negation = negation.and(&operand.evaluate(batch)?.negate());
-                }
-                negation.negate()
-            }
-            Self::Not(operand) => operand.evaluate(batch)?.negate(),
-            Self::Is(operand, expected) => {
-                let TruthValues { is_true, is_false } = operand.evaluate(batch)?;
-                let matches = match expected {
-                    Some(true) => is_true,
-                    Some(false) => is_false,
-                    None => !&(&is_true | &is_false),
-                };
-                TruthValues::new(matches, None)
-            }
-            Self::IsNull(column) if column.is_absent(batch) => {
-                TruthValues::from_constant(Some(true), row_count)
-            }
-            Self::Match(column, _) if column.is_absent(batch) => {
-                TruthValues::from_constant(None, row_count)
-            }
-            Self::Compare(comparison) if comparison.has_absent_operand(batch) => {
-                TruthValues::from_constant(None, row_count)
-            }
-            Self::IsNull(column) => match column.read_values(batch) {
-                (_, Some(nulls)) => TruthValues::new(!nulls.inner(), None),
-                (_, None) => TruthValues::from_constant(Some(false), row_count),
-            },
-            Self::Match(column, matcher) => {
-                let (values, nulls) = column.read_values(batch);
-                TruthValues::new(matcher.match_values(values)?, nulls)
-            }
-            Self::Compare(comparison) => {
-                let (matches, nulls) = comparison.compare_rows(batch)?;
-                TruthValues::new(matches, nulls)
-            }
-        })
-    }
-}
-
-impl TruthValues {
-    fn new(matches: BooleanBuffer, nulls: Option<NullBuffer>) -> Self {
-        match nulls {
-            Some(nulls) => {
-                Self { is_true: &matches & nulls.inner(), is_false: &!&matches & nulls.inner() }
-            }
-            None => Self { is_false: !&matches, is_true: matches },
+            let cost = expression.order_operands();
+            let is_cacheable = allows_caching && cost >= MIN_CACHEABLE_COST;
+            conjuncts.push(Conjunct { expression: Arc::new(expression), cost, is_cacheable });
         }
+        conjuncts.sort_by_key(|conjunct| conjunct.cost);
+        conjuncts
     }
 
-    fn from_constant(value: Option<bool>, row_count: usize) -> Self {
-        let create_bitmap = |is_set| {
-            if is_set {
-                BooleanBuffer::new_set(row_count)
-            } else {
-                BooleanBuffer::new_unset(row_count)
+    /// Moves the cheapest operands of each `AND` and `OR` to the front, and returns the total cost.
+    /// No condition can fail on a row, so the order affects only the time.
+    fn order_operands(&mut self) -> u64 {
+        match self {
+            Self::Constant(_) | Self::IsNull(_) => 0,
+            Self::Not(operand) | Self::Is(operand, _) => operand.order_operands(),
+            Self::Match(_, matcher) => matcher.estimate_cost(),
+            Self::Compare(_) => ColumnComparison::COST,
+            Self::And(operands) | Self::Or(operands) => {
+                let mut costed = Vec::from_iter(
+                    operands.drain(..).map(|mut operand| (operand.order_operands(), operand)),
+                );
+                costed.sort_by_key(|&(cost, _)| cost);
+                let total_cost = costed.iter().map(|(cost, _)| cost).sum();
+                operands.extend(costed.into_iter().map(|(_, operand)| operand));
+                total_cost
             }
-        };
-        Self {
-            is_true: create_bitmap(value == Some(true)),
-            is_false: create_bitmap(value == Some(false)),
         }
-    }
-
-    fn negate(self) -> Self {
-        Self { is_true: self.is_false, is_false: self.is_true }
-    }
-
-    fn and(&self, other: &Self) -> Self {
-        Self { is_true: &self.is_true & &other.is_true, is_false: &self.is_false | &other.is_false }
     }
 }

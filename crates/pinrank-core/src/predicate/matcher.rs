@@ -18,16 +18,25 @@ use crate::Result;
 use crate::scalar::compute_float_key;
 use crate::schema::convert_to_large_list;
 
+/// A set of keys is stored as a table if that has at most this many elements for each key.
+const MAX_TABLE_LENGTH_PER_KEY: u128 = 256;
+
 /// A test of a value that is not null.
-#[derive(Debug)]
+#[derive(Debug, PartialEq)]
 pub(super) enum Matcher {
     KeyRange(RangeInclusive<i128>),
+    /// Has an element for each key from `start` on. The last element is false.
+    KeyTable {
+        start: i128,
+        is_match: Vec<bool>,
+    },
     KeySet(HashSet<i128>),
     /// Compares a string or binary value with a constant.
     Bytes(Operator, Vec<u8>),
     BytesSet(HashSet<Vec<u8>>),
     Like {
-        pattern: Scalar<ArrayRef>,
+        /// One string of the column's type.
+        pattern: ArrayRef,
         ignores_case: bool,
     },
     /// Matches a list with a matching item.
@@ -64,14 +73,60 @@ macro_rules! with_keys {
 }
 
 impl Matcher {
+    /// Returns the fastest matcher of `keys`.
+    pub fn from_keys(keys: HashSet<i128>) -> Self {
+        let Some((&start, &end)) = keys.iter().min().zip(keys.iter().max()) else {
+            return Self::KeyTable { start: 0, is_match: vec![false] };
+        };
+        let (distance, key_count) = (end.abs_diff(start), keys.len() as u128);
+        if distance == key_count - 1 {
+            return Self::KeyRange(start..=end);
+        }
+        if distance > MAX_TABLE_LENGTH_PER_KEY * key_count {
+            return Self::KeySet(keys);
+        }
+        let mut is_match = vec![false; distance as usize + 2];
+        keys.iter().for_each(|key| is_match[key.abs_diff(start) as usize] = true);
+        Self::KeyTable { start, is_match }
+    }
+
+    /// Estimates the time for a value, as a multiple of that of a range test on an integer.
+    pub fn estimate_cost(&self) -> u64 {
+        match self {
+            Self::KeyRange(_) => 1,
+            Self::KeyTable { .. } => 4,
+            Self::KeySet(_) | Self::Bytes(..) => 16,
+            Self::BytesSet(_) => 32,
+            Self::AnyItem(item_matcher) => 8 + 4 * item_matcher.estimate_cost(),
+            Self::Like { ignores_case: false, .. } => 128,
+            Self::Like { ignores_case: true, .. } => 512,
+        }
+    }
+
+    /// Returns whether the tested values are strings or binary values.
+    pub fn reads_bytes(&self) -> bool {
+        match self {
+            Self::KeyRange(_) | Self::KeyTable { .. } | Self::KeySet(_) => false,
+            Self::Bytes(..) | Self::BytesSet(_) | Self::Like { .. } => true,
+            Self::AnyItem(item_matcher) => item_matcher.reads_bytes(),
+        }
+    }
+
     /// Returns the matching rows of `array`. The result for a null is arbitrary.
     pub fn match_values(&self, array: &ArrayRef) -> Result<BooleanBuffer> {
-        let row_count = array.len();
         Ok(match self {
             Self::KeyRange(range) => with_keys!(array, |keys| match_range(&keys, range)),
-            Self::KeySet(set) => with_keys!(array, |keys| {
-                BooleanBuffer::collect_bool(row_count, |row| set.contains(&widen_key(keys[row])))
-            }),
+            Self::KeyTable { start, is_match } => {
+                let (start, last_index) = (*start, is_match.len() as u128 - 1);
+                // A key below `start` wraps around to beyond the table.
+                let get_index = |key: i128| (key.wrapping_sub(start) as u128).min(last_index);
+                with_keys!(array, |keys| {
+                    match_keys(&keys, |key| is_match[get_index(widen_key(key)) as usize])
+                })
+            }
+            Self::KeySet(set) => {
+                with_keys!(array, |keys| match_keys(&keys, |key| set.contains(&widen_key(key))))
+            }
             // The last bytes reject most values of equal length without a call of `memcmp`.
             Self::Bytes(Operator::Equal, constant) => match_bytes(array, |value| {
                 ((value.len() == constant.len()) & (value.last() == constant.last()))
@@ -81,8 +136,10 @@ impl Matcher {
                 match_bytes(array, |value| operator.accepts_order(value.cmp(constant)))
             }
             Self::BytesSet(set) => match_bytes(array, |value| set.contains(value)),
-            Self::Like { pattern, ignores_case: false } => like(array, pattern)?.into_parts().0,
-            Self::Like { pattern, ignores_case: true } => ilike(array, pattern)?.into_parts().0,
+            Self::Like { pattern, ignores_case } => {
+                let kernel = if *ignores_case { ilike } else { like };
+                kernel(array, &Scalar::new(pattern))?.into_parts().0
+            }
             Self::AnyItem(item_matcher) => match array.as_list_opt::<i32>() {
                 Some(lists) => item_matcher.match_any_item(lists)?,
                 None => item_matcher.match_any_item(&convert_to_large_list(array)?)?,
@@ -94,25 +151,41 @@ impl Matcher {
         &self,
         lists: &GenericListArray<O>,
     ) -> Result<BooleanBuffer> {
-        let (items, offsets) = (lists.values(), lists.value_offsets());
-        let mut matches = self.match_values(items)?;
+        // A slice of lists shares the items of the whole column.
+        let offsets = lists.value_offsets();
+        let start = offsets[0].as_usize();
+        let items = lists.values().slice(start, offsets[lists.len()].as_usize() - start);
+        let mut matches = self.match_values(&items)?;
         if let Some(nulls) = items.nulls() {
             matches = &matches & nulls.inner();
         }
-        let mut matching_items = matches.set_indices();
-        let mut find_match =
-            |start: O| matching_items.find(|&item| item >= start.as_usize()).unwrap_or(usize::MAX);
-        let mut next_match = find_match(offsets[0]);
-        let mut rows = BooleanBufferBuilder::new(lists.len());
+        let (mut rows, mut row) = (BooleanBufferBuilder::new(lists.len()), 0);
         rows.append_n(lists.len(), false);
-        for (row, &end) in offsets[1..].iter().enumerate() {
-            if next_match < end.as_usize() {
-                rows.set_bit(row, true);
-                next_match = find_match(end);
+        for item in matches.set_indices() {
+            while offsets[row + 1].as_usize() <= start + item {
+                row += 1;
             }
+            rows.set_bit(row, true);
         }
         Ok(rows.finish())
     }
+}
+
+/// Tests each key. Unlike `BooleanBuffer::collect_bool`, this vectorizes on every target.
+fn match_keys<T: Copy>(keys: &[T], is_match: impl Fn(T) -> bool) -> BooleanBuffer {
+    let match_chunk = |keys: &[T]| {
+        let mut bytes = [0; 64];
+        bytes.iter_mut().zip(keys).for_each(|(byte, &key)| *byte = u8::from(is_match(key)));
+        // The product moves the low bit of byte `i` to bit `56 + i`.
+        let pack =
+            |bytes| (u64::from_le_bytes(bytes).wrapping_mul(0x0102_0408_1020_4080) >> 56) as u8;
+        u64::from_ne_bytes(std::array::from_fn(|index| pack(bytes.as_chunks().0[index])))
+    };
+    let (chunks, remainder) = keys.as_chunks::<64>();
+    let mut words = Vec::with_capacity(chunks.len() + 1);
+    words.extend(chunks.iter().map(|chunk| match_chunk(chunk)));
+    words.push(match_chunk(remainder));
+    BooleanBuffer::new(words.into(), 0, keys.len())
 }
 
 /// Tests each value of a string or binary array in place.
@@ -169,5 +242,5 @@ where
     let (Ok(start), Ok(end)) = (start, end) else {
         return BooleanBuffer::new_unset(keys.len());
     };
-    BooleanBuffer::collect_bool(keys.len(), |row| (start <= keys[row]) & (keys[row] <= end))
+    match_keys(keys, |key| (start <= key) & (key <= end))
 }

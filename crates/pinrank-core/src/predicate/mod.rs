@@ -1,26 +1,39 @@
 //! SQL predicates over the columns of a table.
 
 mod binder;
+mod cache;
 mod column;
 mod comparison;
+mod dictionary;
+mod evaluator;
 mod expression;
 mod matcher;
 mod parser;
 #[cfg(test)]
 mod tests;
+mod truth;
 
+use std::pin::pin;
 use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
 
-use arrow::array::RecordBatch;
+use arrow::array::{ArrayRef, NullArray, RecordBatch, RecordBatchOptions};
 use arrow::buffer::BooleanBuffer;
+use arrow::datatypes::{Field, Schema};
 
-use self::expression::Expression;
+pub use self::cache::EvaluationCache;
+use self::evaluator::Evaluator;
+use self::expression::Conjunct;
 use crate::{Result, TableSchema};
+
+/// The conjuncts of a longer text are not cached, because a cache entry keeps its expression.
+const MAX_CACHEABLE_TEXT_BYTES: usize = 16 << 10;
 
 /// A parsed and type-checked `where` expression.
 #[derive(Clone, Debug)]
 pub struct Predicate {
-    expression: Arc<Expression>,
+    /// The cheapest first.
+    conjuncts: Arc<[Conjunct]>,
     columns: Arc<[usize]>,
 }
 
@@ -30,7 +43,8 @@ impl Predicate {
     pub fn parse(text: &str, schema: &TableSchema) -> Result<Self> {
         let (expression, columns) =
             parser::parse_predicate(text, schema).map_err(|error| error.with_context("where"))?;
-        Ok(Self { expression: Arc::new(expression), columns: columns.into_iter().collect() })
+        let conjuncts = expression.into_conjuncts(text.len() <= MAX_CACHEABLE_TEXT_BYTES);
+        Ok(Self { conjuncts: conjuncts.into(), columns: columns.into_iter().collect() })
     }
 
     /// Returns the indexes of the columns that the predicate reads, ascending.
@@ -38,9 +52,46 @@ impl Predicate {
         &self.columns
     }
 
+    /// Estimates the time for a row if every condition is evaluated, in integer comparisons.
+    pub fn estimate_cost(&self) -> u64 {
+        self.conjuncts.iter().map(|conjunct| conjunct.cost).sum()
+    }
+
     /// Returns the rows of `batch` (stored form) for which the predicate is true. `batch` has the
     /// first columns of the table, and any later ones count as null.
     pub fn evaluate(&self, batch: &RecordBatch) -> Result<BooleanBuffer> {
-        Ok(self.expression.evaluate(batch)?.is_true)
+        let mut evaluation = pin!(self.evaluate_in_steps(batch, None));
+        loop {
+            if let Poll::Ready(result) =
+                evaluation.as_mut().poll(&mut Context::from_waker(Waker::noop()))
+            {
+                return result;
+            }
+        }
+    }
+
+    /// Like [`Self::evaluate`], but each poll tests at most one condition on a few thousand rows, so
+    /// the caller can suspend or cancel the evaluation. It waits for nothing else. Every use of one
+    /// `cache` must pass the same rows.
+    pub async fn evaluate_in_steps(
+        &self,
+        batch: &RecordBatch,
+        cache: Option<&EvaluationCache>,
+    ) -> Result<BooleanBuffer> {
+        Evaluator { batch, cache }.evaluate_conjuncts(&self.conjuncts).await
+    }
+
+    /// Converts a batch that has only [`Self::columns`] into one that can be evaluated.
+    pub fn expand_projection(&self, batch: &RecordBatch) -> Result<RecordBatch> {
+        let column_count = self.columns.last().map_or(0, |last| last + 1);
+        let placeholder: ArrayRef = Arc::new(NullArray::new(batch.num_rows()));
+        let mut arrays = vec![placeholder; column_count];
+        for (&column, array) in self.columns.iter().zip(batch.columns()) {
+            arrays[column] = array.clone();
+        }
+        let fields = arrays.iter().map(|array| Field::new("", array.data_type().clone(), true));
+        let schema = Schema::new(Vec::from_iter(fields));
+        let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
+        Ok(RecordBatch::try_new_with_options(schema.into(), arrays, &options)?)
     }
 }

@@ -15,6 +15,8 @@ type Vector = [f32; CLUSTER_DIMENSIONS];
 #[derive(Debug)]
 pub struct RowOrder {
     pub positions: Vec<u32>,
+    /// The slot of each position.
+    pub slots: Vec<u32>,
 }
 
 struct Point {
@@ -50,7 +52,9 @@ impl RowOrder {
                 parts.extend(<[_; 2]>::from(part.split_at_mut(split_index)));
             }
         }
-        Self { positions: points.iter().map(|point| point.position).collect() }
+        let mut slots = vec![0; points.len()];
+        (0..).zip(&points).for_each(|(slot, point)| slots[point.position as usize] = slot);
+        Self { positions: points.iter().map(|point| point.position).collect(), slots }
     }
 }
 

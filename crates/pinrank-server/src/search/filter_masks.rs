@@ -1,78 +1,239 @@
-//! The masks of one filter on one segment, under the patches of recent versions.
+//! The cached masks of filters: one for each filter and segment, under its latest patches.
 
-use std::collections::VecDeque;
+use std::hash::BuildHasher;
 use std::sync::Arc;
+use std::time::Duration;
 
+use foldhash::quality::{FixedState, RandomState};
+use futures::FutureExt;
+use futures::future::try_join_all;
+use moka::policy::EvictionPolicy;
+use moka::sync::Cache;
 use pinrank_core::blocking::run_computation;
-use pinrank_core::{Predicate, Result, TableSchema};
+use pinrank_core::{FileId, Predicate, Result, TableSchema};
 use pinrank_index::RowMask;
-use pinrank_table::{PatchList, WeakPatchList};
+use pinrank_table::{PatchList, gather_patched_rows};
+use roaring::RoaringBitmap;
 use tokio::sync::Mutex;
 
+use super::filter_queue::{CostClass, FilterQueue};
 use super::loaded_segment::LoadedSegment;
+use super::metrics;
+use super::segment_cache::SEGMENT_IDLE_TIMEOUT;
 
-/// One for the latest version, and one for a reader of an older version.
-const MAX_PATCHED_MASK_COUNT: usize = 2;
-const MAX_INLINE_ROW_COUNT: u64 = 1024;
+/// A longer text is parsed on a blocking thread.
+const MAX_INLINE_TEXT_BYTES: usize = 4096;
+/// An evaluation of at most this many rows starts without a thread switch.
+const MAX_INLINE_ROW_COUNT: u64 = 4096;
+/// The `Predicate::estimate_cost` of 16 `ILIKE`s. Above it, an evaluation has low priority at once.
+const MAX_NORMAL_COST: u64 = 8192;
+const ENTRY_OVERHEAD_BYTES: usize = 512;
+/// A parsed predicate takes up to about this many times the size of its text.
+const PREDICATE_BYTES_PER_TEXT_BYTE: usize = 16;
+const PREDICATE_CACHE_BYTES: u64 = 24 << 20;
+/// The bound on the filters that are evaluated on a segment before queries reach it.
+const MAX_FREQUENT_FILTER_COUNT: u64 = 128;
 
-pub(super) struct FilterMasks {
-    predicate: Predicate,
-    /// The mask of the segment as it was written.
-    base: Arc<RowMask>,
-    /// The most recently derived first. Queries that need the same mask share its derivation.
-    patched: Mutex<VecDeque<(WeakPatchList, Arc<RowMask>)>>,
+#[derive(Clone, PartialEq, Eq, Hash)]
+struct Filter {
+    text: Arc<str>,
+    /// A restore removes columns, so schemas of equal width can bind a name differently.
+    schema_hash: u64,
 }
 
-impl FilterMasks {
-    /// Evaluates `filter` on every row of `segment`.
-    pub fn evaluate(segment: &LoadedSegment, schema: &TableSchema, filter: &str) -> Result<Self> {
-        let predicate = Predicate::parse(filter, schema)?;
-        let selection = predicate.evaluate(&segment.rows.get_rows(schema))?;
-        let base = Arc::new(segment.get_index().create_mask(&selection));
-        Ok(Self { predicate, base, patched: Mutex::default() })
+/// The latest mask of a filter on a segment, and the patches under which it holds. Queries that
+/// need the same mask wait for the lock, and so share its evaluation.
+type MaskSlot = Mutex<Option<(PatchList, Arc<RowMask>)>>;
+
+pub(super) struct FilterMaskCache {
+    predicates: Cache<Filter, Predicate, RandomState>,
+    /// Each slot with the size of its mask.
+    slots: Cache<(FileId, Filter), (Arc<MaskSlot>, usize), RandomState>,
+    /// The cache admits by frequency of use.
+    frequent_filters: Cache<Filter, Predicate, RandomState>,
+    queue: FilterQueue,
+}
+
+/// One request's use of a filter.
+struct FilterRequest<'a> {
+    filter: Filter,
+    predicate: Predicate,
+    schema: &'a Arc<TableSchema>,
+    /// Whether the masks are kept. Those of filters that differ on every request would evict others.
+    is_repeated: bool,
+    max_backlog: Duration,
+}
+
+impl FilterMaskCache {
+    pub fn new(capacity_bytes: usize, thread_count: usize) -> Self {
+        let predicates = Cache::builder()
+            .max_capacity(PREDICATE_CACHE_BYTES)
+            .time_to_idle(SEGMENT_IDLE_TIMEOUT)
+            .weigher(|filter: &Filter, _| {
+                compute_weight(filter.text.len() * PREDICATE_BYTES_PER_TEXT_BYTE)
+            })
+            .eviction_policy(EvictionPolicy::lru())
+            .build_with_hasher(RandomState::default());
+        // A slot keeps patch values in memory, so it must not outlive its segment by long.
+        let slots = Cache::builder()
+            .max_capacity(capacity_bytes as u64)
+            .time_to_idle(SEGMENT_IDLE_TIMEOUT)
+            .weigher(|(_, filter): &(FileId, Filter), (_, mask_bytes): &(_, usize)| {
+                compute_weight(mask_bytes + filter.text.len())
+            })
+            .eviction_policy(EvictionPolicy::lru())
+            .build_with_hasher(RandomState::default());
+        let frequent_filters = Cache::builder()
+            .max_capacity(MAX_FREQUENT_FILTER_COUNT)
+            .time_to_idle(SEGMENT_IDLE_TIMEOUT)
+            .build_with_hasher(RandomState::default());
+        Self { predicates, slots, frequent_filters, queue: FilterQueue::new(thread_count) }
     }
 
-    /// Returns the most memory that the masks take.
-    pub fn memory_bytes(&self) -> usize {
-        self.base.memory_bytes() * (1 + MAX_PATCHED_MASK_COUNT)
-    }
-
-    /// Returns the mask under the loaded `patches`. It evaluates only the rows whose values differ
-    /// from those of the last mask, so a takedown costs a filter a few rows.
-    pub async fn get_mask(
+    /// Returns the rows of each segment that satisfy `text` under its loaded patches. Fails with
+    /// `OVERLOADED` if a mask is not cached and earlier evaluations would delay it by more than
+    /// `max_backlog`. Dropping the future stops its evaluations.
+    pub async fn get_masks(
         &self,
-        segment: &Arc<LoadedSegment>,
+        segments: &[Arc<LoadedSegment>],
+        patch_lists: &[PatchList],
         schema: &Arc<TableSchema>,
+        text: &Arc<str>,
+        max_backlog: Duration,
+    ) -> Result<Vec<Arc<RowMask>>> {
+        let filter = Filter { text: text.clone(), schema_hash: hash_schema(schema) };
+        let cached = self.predicates.get(&filter);
+        let is_repeated = cached.is_some();
+        let predicate = match cached {
+            Some(predicate) => predicate,
+            None => {
+                let (text, schema) = (text.clone(), schema.clone());
+                let is_expensive = text.len() > MAX_INLINE_TEXT_BYTES;
+                let parse = move || Predicate::parse(&text, &schema);
+                let predicate = run_computation(is_expensive, parse).await?;
+                self.predicates.insert(filter.clone(), predicate.clone());
+                predicate
+            }
+        };
+        if text.len() <= MAX_INLINE_TEXT_BYTES && predicate.estimate_cost() <= MAX_NORMAL_COST {
+            self.frequent_filters.get_with_by_ref(&filter, || predicate.clone());
+        }
+        let request = FilterRequest { filter, predicate, schema, is_repeated, max_backlog };
+        let parts = segments.iter().zip(patch_lists);
+        try_join_all(parts.map(|(segment, patches)| self.get_mask(&request, segment, patches)))
+            .await
+    }
+
+    /// Caches the masks of the frequent filters for `segment`. It evaluates one at a time, so that
+    /// the evaluations of queries do not queue behind it.
+    pub async fn precompute_masks(&self, segment: &Arc<LoadedSegment>, schema: &Arc<TableSchema>) {
+        if segment.rows.row_count() as u64 <= MAX_INLINE_ROW_COUNT {
+            return;
+        }
+        let schema_hash = hash_schema(schema);
+        let filters =
+            self.frequent_filters.iter().filter(|(key, _)| key.schema_hash == schema_hash);
+        for (filter, predicate) in Vec::from_iter(filters) {
+            let (filter, max_backlog) = (Filter::clone(&filter), Duration::MAX);
+            let request =
+                FilterRequest { filter, predicate, schema, is_repeated: true, max_backlog };
+            // A query that uses the filter reports its error.
+            let _ = self.get_mask(&request, segment, &PatchList::default()).await;
+        }
+    }
+
+    #[cfg(test)]
+    pub fn count_masks(&self, segment: FileId) -> usize {
+        self.slots.iter().filter(|(key, _)| key.0 == segment).count()
+    }
+
+    async fn get_mask(
+        &self,
+        request: &FilterRequest<'_>,
+        segment: &Arc<LoadedSegment>,
         patches: &PatchList,
     ) -> Result<Arc<RowMask>> {
-        if patches.is_empty() {
-            return Ok(self.base.clone());
-        }
-        let mut patched = self.patched.lock().await;
-        if let Some((_, mask)) = patched.iter().find(|(list, _)| list.refers_to(patches)) {
-            return Ok(mask.clone());
-        }
-        let last = patched.iter().find_map(|(list, mask)| Some((list.upgrade()?, mask.clone())));
-        let (last_patches, mut mask) =
-            last.unwrap_or_else(|| (PatchList::default(), self.base.clone()));
-        let positions = patches.list_differing_rows(&last_patches, self.predicate.columns());
+        let key = (segment.id, request.filter.clone());
+        // A mask and its reordered copy each take one bit a row.
+        let create_slot = || (Arc::default(), segment.rows.row_count() / 4);
+        let (slot, _) = match request.is_repeated {
+            true => self.slots.get_with(key, create_slot),
+            false => self.slots.get(&key).unwrap_or_else(create_slot),
+        };
+        let mut slot = slot.lock().await;
+        let (last_patches, mask) = match &mut *slot {
+            Some(last) => last,
+            None => {
+                slot.insert((PatchList::default(), self.evaluate_rows(request, segment).await?))
+            }
+        };
+        let positions = patches.list_differing_rows(last_patches, request.predicate.columns());
         if !positions.is_empty() {
-            let (segment, schema, patches, predicate) =
-                (segment.clone(), schema.clone(), patches.clone(), self.predicate.clone());
-            let derivation = run_computation(positions.len() > MAX_INLINE_ROW_COUNT, move || {
-                let matches =
-                    segment.rows.filter_positions(&schema, &patches, &predicate, &positions)?;
-                let mut bits = Vec::from_iter(
-                    positions.iter().map(|position| (position, matches.contains(position))),
-                );
-                bits.retain(|&(position, is_match)| mask.contains(position) != is_match);
-                // An unchanged mask keeps its reordered copy.
-                Ok(if bits.is_empty() { mask } else { Arc::new(mask.assign_positions(bits)) })
-            });
-            mask = derivation.await?;
+            *mask = self.evaluate_positions(request, segment, patches, mask, positions).await?;
         }
-        patched.truncate(MAX_PATCHED_MASK_COUNT - 1);
-        patched.push_front((patches.downgrade(), mask.clone()));
-        Ok(mask)
+        last_patches.clone_from(patches);
+        Ok(mask.clone())
     }
+
+    /// Returns the mask of `segment` as it was written.
+    async fn evaluate_rows(
+        &self,
+        request: &FilterRequest<'_>,
+        segment: &Arc<LoadedSegment>,
+    ) -> Result<Arc<RowMask>> {
+        metrics::FILTER_EVALUATIONS.inc();
+        let (segment, predicate) = (segment.clone(), request.predicate.clone());
+        let rows = segment.rows.get_rows(request.schema);
+        let cost_class = classify_cost(&predicate, rows.num_rows() as u64);
+        let evaluation = async move {
+            let matches = predicate.evaluate_in_steps(&rows, Some(&segment.filter_cache)).await?;
+            Ok(Arc::new(segment.get_index().create_mask(&matches)))
+        };
+        self.queue.run_evaluation(evaluation.boxed(), cost_class, request.max_backlog).await
+    }
+
+    /// Returns `mask` with `positions` evaluated again under `patches`, so a takedown costs a filter
+    /// only a few rows.
+    async fn evaluate_positions(
+        &self,
+        request: &FilterRequest<'_>,
+        segment: &Arc<LoadedSegment>,
+        patches: &PatchList,
+        mask: &Arc<RowMask>,
+        positions: RoaringBitmap,
+    ) -> Result<Arc<RowMask>> {
+        let (segment, patches, mask) = (segment.clone(), patches.clone(), mask.clone());
+        let (predicate, schema) = (request.predicate.clone(), request.schema.clone());
+        let cost_class = classify_cost(&predicate, positions.len());
+        let evaluation = async move {
+            let rows = Vec::from_iter(positions.iter().map(|position| (0, position as usize)));
+            let columns = predicate.columns();
+            let rows = gather_patched_rows(&[&segment.rows], &[&patches], &schema, &rows, columns)?;
+            let rows = predicate.expand_projection(&rows)?;
+            let matches = predicate.evaluate_in_steps(&rows, None).await?;
+            let mut bits = Vec::from_iter(positions.iter().zip(&matches));
+            bits.retain(|&(position, is_match)| mask.contains(position) != is_match);
+            Ok(if bits.is_empty() { mask } else { Arc::new(mask.assign_positions(bits)) })
+        };
+        self.queue.run_evaluation(evaluation.boxed(), cost_class, request.max_backlog).await
+    }
+}
+
+fn classify_cost(predicate: &Predicate, row_count: u64) -> CostClass {
+    if predicate.estimate_cost() > MAX_NORMAL_COST {
+        CostClass::Slow
+    } else if row_count > MAX_INLINE_ROW_COUNT {
+        CostClass::Normal
+    } else {
+        CostClass::Trivial
+    }
+}
+
+fn hash_schema(schema: &TableSchema) -> u64 {
+    FixedState::default().hash_one(schema.stored_schema().fields())
+}
+
+/// Returns the weight of a cache entry that refers to `byte_count` bytes.
+pub(super) fn compute_weight(byte_count: usize) -> u32 {
+    u32::try_from(byte_count + ENTRY_OVERHEAD_BYTES).unwrap_or(u32::MAX)
 }

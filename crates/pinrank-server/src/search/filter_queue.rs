@@ -1,75 +1,217 @@
-//! Runs the evaluations of uncached filters on a bounded number of threads.
+//! Runs filter evaluations in time slices, so that a slow one delays no quick one and ends with its
+//! request. See journal/filter-evaluation.md.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
+use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use pinrank_core::Result;
 use pinrank_core::blocking::run_blocking;
-use tokio::sync::Semaphore;
+use pinrank_core::{Error, Result};
+use tokio::sync::{Semaphore, oneshot};
+
+use super::loaded_segment::create_background_pool;
+
+/// How long an evaluation on few rows runs without a thread switch.
+const INLINE_SLICE: Duration = Duration::from_micros(100);
+/// How long an evaluation runs before it gives up its thread.
+const TIME_SLICE: Duration = Duration::from_millis(5);
+/// Leaves a slow evaluation a quarter of a core that also scans.
+const SLOW_THREAD_NICENESS: i32 = 5;
+
+/// A computation that makes progress on each poll, and waits for nothing.
+pub(super) type Evaluation<T> = BoxFuture<'static, Result<T>>;
+
+/// The expected duration of an evaluation, which decides where it starts.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum CostClass {
+    /// On the calling task.
+    Trivial,
+    /// On a thread of normal priority, in the order of arrival.
+    Normal,
+    /// On a thread of low priority, like every evaluation that has used up its first slice.
+    Slow,
+}
+
+/// Slices by the time that their evaluation has run, and then by arrival.
+type WaitingSlices = BTreeMap<(Duration, Instant, usize), Box<dyn FnOnce() + Send>>;
 
 pub(super) struct FilterQueue {
-    permits: Arc<Semaphore>,
+    first_slice_permits: Arc<Semaphore>,
     thread_count: u32,
-    /// Each waiting or running evaluation holds one reference.
+    /// The mean duration of a first slice. Each waiting or running one holds a reference.
     mean_duration: Arc<Mutex<Duration>>,
+    core_count: usize,
+    /// It starts with the first slow evaluation.
+    slow_pool: OnceLock<Result<rayon::ThreadPool>>,
+    slow_slices: Arc<Mutex<WaitingSlices>>,
 }
 
 impl FilterQueue {
     pub fn new(core_count: usize) -> Self {
         // The second thread lets a cheap predicate overtake an expensive one on a one-core node.
         let thread_count = core_count.max(2);
-        let permits = Arc::new(Semaphore::new(thread_count));
-        Self { permits, thread_count: thread_count as u32, mean_duration: Arc::default() }
+        Self {
+            first_slice_permits: Arc::new(Semaphore::new(thread_count)),
+            thread_count: thread_count as u32,
+            mean_duration: Arc::default(),
+            core_count,
+            slow_pool: OnceLock::new(),
+            slow_slices: Arc::default(),
+        }
     }
 
-    /// Estimates how long a new evaluation would wait.
-    pub fn estimate_backlog(&self) -> Duration {
+    /// Runs `evaluation` until it ends, or until one slice after this future is dropped. Fails with
+    /// `OVERLOADED` if earlier evaluations would delay its start by more than `max_backlog`.
+    pub async fn run_evaluation<T: Send + 'static>(
+        &self,
+        mut evaluation: Evaluation<T>,
+        cost_class: CostClass,
+        max_backlog: Duration,
+    ) -> Result<T> {
+        if cost_class == CostClass::Trivial
+            && let Poll::Ready(result) = run_slice(&mut evaluation, INLINE_SLICE)
+        {
+            return result;
+        }
+        let mut state = Poll::Pending;
+        if cost_class != CostClass::Slow {
+            if self.estimate_backlog() > max_backlog {
+                return Err(Error::overloaded(format!(
+                    "the uncached filters of a search node exceed its queue budget of \
+                     {max_backlog:?}"
+                )));
+            }
+            (state, evaluation) = self.run_first_slice(evaluation).await?;
+        }
+        let mut run_time = if cost_class == CostClass::Slow { TIME_SLICE } else { Duration::ZERO };
+        loop {
+            if let Poll::Ready(result) = state {
+                return result;
+            }
+            (state, evaluation) = self.run_slow_slice(evaluation, run_time).await?;
+            run_time += TIME_SLICE;
+        }
+    }
+
+    fn estimate_backlog(&self) -> Duration {
         let evaluation_count = Arc::strong_count(&self.mean_duration) as u32 - 1;
         *self.mean_duration.lock() * evaluation_count / self.thread_count
     }
 
-    /// Runs `evaluate` in its turn. Once started, it occupies its thread even if it is cancelled.
-    pub async fn run_evaluation<T: Send + 'static>(
+    async fn run_first_slice<T: Send + 'static>(
         &self,
-        evaluate: impl FnOnce() -> Result<T> + Send + 'static,
-    ) -> Result<T> {
+        mut evaluation: Evaluation<T>,
+    ) -> Result<(Poll<Result<T>>, Evaluation<T>)> {
         let mean_duration = self.mean_duration.clone();
-        let permit = self.permits.clone().acquire_owned().await;
+        let permit = self.first_slice_permits.clone().acquire_owned().await;
         run_blocking(move || {
             let (_permit, start_time) = (permit, Instant::now());
-            let output = evaluate();
+            let state = run_slice(&mut evaluation, TIME_SLICE);
             let mut mean_duration = mean_duration.lock();
             *mean_duration = (*mean_duration * 7 + start_time.elapsed()) / 8;
-            output
+            Ok((state, evaluation))
         })
         .await
+    }
+
+    /// The evaluation that has run least goes first, so a short one overtakes any number of long
+    /// ones.
+    async fn run_slow_slice<T: Send + 'static>(
+        &self,
+        mut evaluation: Evaluation<T>,
+        run_time: Duration,
+    ) -> Result<(Poll<Result<T>>, Evaluation<T>)> {
+        let create_pool =
+            || create_background_pool("filter", self.core_count, SLOW_THREAD_NICENESS);
+        let pool = self.slow_pool.get_or_init(create_pool).as_ref().map_err(Error::clone)?;
+        let (sender, receiver) = oneshot::channel();
+        // The address tells apart evaluations that arrive at the same time.
+        let key = (run_time, Instant::now(), std::ptr::from_ref(&*evaluation).addr());
+        let slice = move || {
+            if !sender.is_closed() {
+                let _ = sender.send((run_slice(&mut evaluation, TIME_SLICE), evaluation));
+            }
+        };
+        self.slow_slices.lock().insert(key, Box::new(slice));
+        let slices = self.slow_slices.clone();
+        pool.spawn(move || {
+            let first = slices.lock().pop_first();
+            first.into_iter().for_each(|(_, slice)| slice());
+        });
+        receiver.await.map_err(|_| Error::internal("a filter evaluation panicked"))
+    }
+}
+
+fn run_slice<T>(evaluation: &mut Evaluation<T>, duration: Duration) -> Poll<Result<T>> {
+    let (deadline, context) = (Instant::now() + duration, &mut Context::from_waker(Waker::noop()));
+    loop {
+        let state = evaluation.as_mut().poll(context);
+        if state.is_ready() || Instant::now() >= deadline {
+            return state;
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use futures::future::join_all;
-    use futures::poll;
+    use futures::future::{join_all, poll_fn};
+    use futures::{FutureExt, poll};
+    use pinrank_core::ErrorCode;
 
     use super::*;
 
+    /// Returns an evaluation whose steps each fill a slice. It keeps `guard` until it is dropped.
+    fn create_evaluation(mut step_count: u64, guard: impl Send + 'static) -> Evaluation<()> {
+        let run_step = move |_: &mut Context| {
+            let _ = &guard;
+            std::thread::sleep(TIME_SLICE);
+            step_count -= 1;
+            if step_count == 0 { Poll::Ready(Ok(())) } else { Poll::Pending }
+        };
+        poll_fn(run_step).boxed()
+    }
+
     #[tokio::test]
-    async fn backlog_counts_waiting_evaluations_and_cancelled_ones_that_still_run() {
+    async fn endless_evaluations_block_no_other_and_end_with_their_requests() {
+        let queue = FilterQueue::new(1);
+        let (guard, mut guard_receiver) = tokio::sync::mpsc::channel::<()>(1);
+        let classes = [CostClass::Trivial, CostClass::Normal, CostClass::Slow];
+        let endless = join_all(classes.repeat(3).into_iter().map(|class| {
+            queue.run_evaluation(create_evaluation(u64::MAX, guard.clone()), class, Duration::MAX)
+        }));
+        let finite = join_all(
+            classes
+                .map(|class| queue.run_evaluation(create_evaluation(4, ()), class, Duration::MAX)),
+        );
+        drop(guard);
+        tokio::select! {
+            biased;
+            _ = endless => unreachable!(),
+            results = finite => assert!(results.iter().all(Result::is_ok)),
+        }
+        assert_eq!(guard_receiver.recv().await, None);
+    }
+
+    #[tokio::test]
+    async fn backlog_counts_waiting_first_slices_and_cancelled_ones_that_still_run() {
         let (queue, gate) = (FilterQueue::new(2), Arc::new(tokio::sync::Mutex::new(())));
         *queue.mean_duration.lock() = Duration::from_secs(1);
         let _closed_gate = gate.lock().await;
-        let mut evaluations = join_all((0..10).map(|_| {
+        let run_evaluation = |max_backlog| {
             let gate = gate.clone();
-            queue.run_evaluation(move || {
-                drop(gate.blocking_lock());
-                Ok(())
-            })
-        }));
+            let evaluation = async move { drop(gate.blocking_lock()) }.map(Ok).boxed();
+            queue.run_evaluation(evaluation, CostClass::Normal, max_backlog)
+        };
+        let mut evaluations = join_all((0..10).map(|_| run_evaluation(Duration::MAX)));
         assert!(poll!(&mut evaluations).is_pending());
         assert_eq!(queue.estimate_backlog(), Duration::from_secs(5));
+        let refusal = run_evaluation(Duration::from_secs(4)).await.unwrap_err();
+        assert_eq!(refusal.code, ErrorCode::Overloaded);
         drop(evaluations);
         assert_eq!(queue.estimate_backlog(), Duration::from_secs(1));
-        assert_eq!(queue.permits.available_permits(), 0);
+        assert_eq!(queue.first_slice_permits.available_permits(), 0);
     }
 }

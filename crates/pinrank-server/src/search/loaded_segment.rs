@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use pinrank_core::blocking::run_blocking;
-use pinrank_core::{Error, FileId, Result, TableSchema};
+use pinrank_core::{Error, EvaluationCache, FileId, Result, TableSchema};
 use pinrank_index::{RowMask, SegmentIndex};
 use pinrank_storage::Storage;
 use pinrank_table::{Segment, SegmentRef};
@@ -17,6 +17,8 @@ use super::{SearchConfig, metrics};
 /// Files that are read but not yet decoded take at most this part of the memory budget, in addition
 /// to it. A larger file is loaded alone. See journal/search-memory.md.
 const LOAD_BUDGET_DIVISOR: usize = 10;
+/// Leaves index optimization about a tenth of a busy core.
+const OPTIMIZER_NICENESS: i32 = 10;
 
 /// Returns whether `segment` loads within a few milliseconds.
 pub(super) fn is_quick_to_load(segment: &SegmentRef) -> bool {
@@ -35,6 +37,8 @@ pub(super) struct LoadedSegment {
     pub rows: Segment,
     /// The base from which the next live mask is derived.
     pub last_live_mask: Mutex<Option<LiveMask>>,
+    /// What filters have computed from `rows`.
+    pub filter_cache: EvaluationCache,
     index: Mutex<Arc<SegmentIndex>>,
     is_optimizing: AtomicBool,
 }
@@ -50,7 +54,9 @@ impl LoadedSegment {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.rows.memory_bytes() + self.get_index().memory_bytes()
+        self.rows.memory_bytes()
+            + self.get_index().memory_bytes()
+            + self.filter_cache.memory_bytes()
     }
 }
 
@@ -64,15 +70,10 @@ pub(super) struct SegmentLoader {
 
 impl SegmentLoader {
     pub fn new(storage: Storage, config: &SearchConfig) -> Result<Self> {
-        let optimizer_pool = config.optimizes_indexes.then(|| {
-            rayon::ThreadPoolBuilder::new()
-                .num_threads(config.thread_count.div_ceil(2))
-                .thread_name(|index| format!("optimize-{index}"))
-                .start_handler(|_| lower_thread_priority())
-                .panic_handler(|_| tracing::error!("optimizing an index panicked; it stays flat"))
-                .build()
-        });
-        let optimizer_pool = optimizer_pool.transpose().map_err(Error::internal)?;
+        let create_pool = || {
+            create_background_pool("optimize", config.thread_count.div_ceil(2), OPTIMIZER_NICENESS)
+        };
+        let optimizer_pool = config.optimizes_indexes.then(create_pool).transpose()?;
         let permit_count = config.get_load_concurrency();
         let bytes_per_permit = config.memory_budget_bytes / LOAD_BUDGET_DIVISOR / permit_count;
         Ok(Self {
@@ -100,6 +101,7 @@ impl SegmentLoader {
             id: segment.file.id,
             rows,
             last_live_mask: Mutex::default(),
+            filter_cache: EvaluationCache::default(),
             index,
             is_optimizing: false.into(),
         });
@@ -133,11 +135,24 @@ impl SegmentLoader {
     }
 }
 
-/// Leaves the calling thread about a tenth of a busy core. Only Linux has per-thread niceness.
-fn lower_thread_priority() {
-    if cfg!(target_os = "linux")
-        && let Err(error) = rustix::process::nice(10)
-    {
-        tracing::warn!(%error, "index optimization runs at normal priority");
-    }
+/// Returns a pool whose threads have `niceness` on Linux, where each thread has its own.
+pub(super) fn create_background_pool(
+    name: &'static str,
+    thread_count: usize,
+    niceness: i32,
+) -> Result<rayon::ThreadPool> {
+    let lower_priority = move |_| {
+        if cfg!(target_os = "linux")
+            && let Err(error) = rustix::process::nice(niceness)
+        {
+            tracing::warn!(%error, pool = name, "a background thread runs at normal priority");
+        }
+    };
+    rayon::ThreadPoolBuilder::new()
+        .num_threads(thread_count)
+        .thread_name(move |index| format!("{name}-{index}"))
+        .start_handler(lower_priority)
+        .panic_handler(move |_| tracing::error!(pool = name, "a background task panicked"))
+        .build()
+        .map_err(Error::internal)
 }

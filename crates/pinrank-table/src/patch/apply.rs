@@ -3,9 +3,8 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, NullArray, RecordBatch, RecordBatchOptions};
+use arrow::array::{Array, ArrayRef, RecordBatch, RecordBatchOptions};
 use arrow::compute::interleave;
-use arrow::datatypes::{Field, Schema};
 use pinrank_core::{Error, Predicate, Result, TableSchema};
 use roaring::RoaringBitmap;
 
@@ -105,28 +104,7 @@ impl Segment {
     ) -> Result<RoaringBitmap> {
         let rows = Vec::from_iter(positions.iter().map(|position| (0, position as usize)));
         let batch = gather_patched_rows(&[self], &[patches], schema, &rows, predicate.columns())?;
-        let selection = evaluate_projection(predicate, &batch)?;
+        let selection = predicate.evaluate(&predicate.expand_projection(&batch)?)?;
         Ok(selection.set_indices().map(|index| rows[index].1 as u32).collect())
     }
-}
-
-/// Evaluates `predicate` on a batch that has only [`Predicate::columns`].
-pub(crate) fn evaluate_projection(
-    predicate: &Predicate,
-    batch: &RecordBatch,
-) -> Result<arrow::buffer::BooleanBuffer> {
-    let column_count = predicate.columns().last().map_or(0, |last| last + 1);
-    let placeholder: ArrayRef = Arc::new(NullArray::new(batch.num_rows()));
-    let mut arrays = vec![placeholder; column_count];
-    for (&column, array) in predicate.columns().iter().zip(batch.columns()) {
-        arrays[column] = array.clone();
-    }
-    let fields =
-        Vec::from_iter(arrays.iter().map(|array| Field::new("", array.data_type().clone(), true)));
-    let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
-    predicate.evaluate(&RecordBatch::try_new_with_options(
-        Schema::new(fields).into(),
-        arrays,
-        &options,
-    )?)
 }

@@ -1,3 +1,4 @@
+mod caching;
 mod properties;
 
 use arrow::array::Float32Array;
