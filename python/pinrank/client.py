@@ -65,9 +65,9 @@ class Client:
         """List the names of the tables."""
         return list(self._call_action("list_tables")["tables"])
 
-    def drop_table(self, name: str) -> None:
-        """Drop a table with all its versions."""
-        self._call_action("drop_table", table=name)
+    def drop_table(self, name: str, *, drop_tags: bool = False) -> None:
+        """Drop a table with all its versions. If it has tags, `drop_tags` must confirm that."""
+        self._call_action("drop_table", table=name, drop_tags=drop_tags)
 
     def open_snapshot(self, lease: str) -> Snapshot:
         """Attach to a `Snapshot.lease`, for example after a restart, and renew it from now on."""
@@ -85,16 +85,29 @@ class Client:
         """Let a draining or drained fetch worker hold files again."""
         self._call_action("cancel_drain", node_id=node_id)
 
-    def create_token(self, role: Role, name: str = "") -> CreatedToken:
-        """Create an access token. `name` describes it in `list_tokens`."""
-        return cast(CreatedToken, self._call_action("create_token", role=role, name=name))
+    def create_token(
+        self,
+        role: Role,
+        name: str = "",
+        *,
+        tables: Sequence[str] | None = None,
+        ttl_seconds: int | None = None,
+    ) -> CreatedToken:
+        """Create an access token, optionally limited to `tables` and to `ttl_seconds`.
+
+        `name` describes it in `list_tokens`.
+        """
+        created = self._call_action(
+            "create_token", role=role, name=name, tables=tables, ttl_seconds=ttl_seconds
+        )
+        return cast(CreatedToken, created)
 
     def list_tokens(self) -> list[TokenInfo]:
         """List the access tokens, without their secrets."""
         return list(self._call_action("list_tokens")["tokens"])
 
     def revoke_token(self, token_id: str) -> None:
-        """Revoke an access token."""
+        """Revoke an access token and end its leases."""
         self._call_action("revoke_token", token_id=token_id)
 
     def _get_connection(self) -> _native.Client:

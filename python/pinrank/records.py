@@ -75,6 +75,8 @@ class LeaseInfo(TypedDict):
     version: int
     ttl_seconds: int
     age_seconds: int
+    max_age_seconds: int | None
+    token_id: str | None
 
 
 class TagInfo(TypedDict):
@@ -98,6 +100,8 @@ class TokenInfo(TypedDict):
     token_id: str
     role: Role
     name: str
+    tables: list[str] | None
+    expires_at: str | None
 
 
 class CreatedToken(TypedDict):

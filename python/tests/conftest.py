@@ -46,7 +46,7 @@ def table_name(client):
     name = f"table-{next(TABLE_NUMBERS)}"
     yield name
     if name in client.list_tables():
-        client.drop_table(name)
+        client.drop_table(name, drop_tags=True)
 
 
 @pytest.fixture

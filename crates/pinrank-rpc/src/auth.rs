@@ -7,7 +7,7 @@ use parking_lot::RwLock;
 use pinrank_core::{Error, Result, TokenId};
 use serde::{Deserialize, Serialize};
 
-use crate::Role;
+use crate::{Role, TokenLimits};
 
 const MIN_SECRET_LENGTH: usize = 32;
 
@@ -58,28 +58,62 @@ impl Secret {
 
     /// Creates a bearer token, which any node can verify without the catalog.
     pub fn create_token(&self, role: Role, token_id: TokenId) -> String {
-        let claims = format!("pinrank_{role}_{token_id}");
+        self.create_limited_token(role, token_id, &TokenLimits::default())
+    }
+
+    /// Like [`Self::create_token`], for a token with `limits`.
+    pub fn create_limited_token(
+        &self,
+        role: Role,
+        token_id: TokenId,
+        limits: &TokenLimits,
+    ) -> String {
+        let mut claims = format!("pinrank_{role}_{token_id}");
+        if *limits != TokenLimits::default() {
+            let bytes = postcard::to_stdvec(limits).expect("limits are strings and integers");
+            claims = format!("{claims}_{}", hex::encode(bytes));
+        }
         format!("{claims}_{}", hex::encode(self.sign("token", &[claims.as_bytes()]).0))
     }
 
-    fn verify_token(&self, token: &str) -> Option<(Role, TokenId)> {
+    fn verify_token(&self, token: &str) -> Option<Caller> {
         let (claims, signature) = token.rsplit_once('_')?;
         let signature = Signature(hex::FromHex::from_hex(signature).ok()?);
         if signature != self.sign("token", &[claims.as_bytes()]) {
             return None;
         }
-        let (role, token_id) = claims.strip_prefix("pinrank_")?.split_once('_')?;
-        Some((role.parse().ok()?, token_id.parse().ok()?))
+        let mut fields = claims.strip_prefix("pinrank_")?.split('_');
+        let (role, token_id) = (fields.next()?.parse().ok()?, fields.next()?.parse().ok()?);
+        let limits = match fields.next() {
+            Some(text) => postcard::from_bytes(&hex::decode(text).ok()?).ok()?,
+            None => TokenLimits::default(),
+        };
+        Some(Caller { role, token_id, limits })
     }
 }
 
 /// The claims of a valid token.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Caller {
     /// What the token may do.
     pub role: Role,
     /// The token's ID.
     pub token_id: TokenId,
+    /// Its tables and its expiry.
+    pub limits: TokenLimits,
+}
+
+impl Caller {
+    /// Refuses a table outside the token's list, whether or not that table exists.
+    pub fn check_table(&self, name: &str) -> Result<()> {
+        if self.limits.includes_table(name) {
+            return Ok(());
+        }
+        Err(Error::permission_denied(format!(
+            "token {} is not valid for table '{name:.255}'",
+            self.token_id
+        )))
+    }
 }
 
 /// Decides whether a token may make a call. Clones share the set of revoked tokens.
@@ -107,18 +141,28 @@ impl Authenticator {
 
     /// Succeeds if `token` is valid and has at least `required_role`.
     pub fn authorize(&self, token: &str, required_role: Role) -> Result<Caller> {
-        let Some((role, token_id)) = self.secret.verify_token(token) else {
+        let Some(caller) = self.secret.verify_token(token) else {
             return Err(Error::unauthenticated("the token is not valid for this cluster"));
         };
-        if self.revoked_tokens.read().contains(&token_id) {
-            return Err(Error::unauthenticated(format!("token {token_id} is revoked")));
-        }
+        self.confirm_caller(&caller)?;
+        let Caller { role, token_id, .. } = caller;
         if role < required_role {
             return Err(Error::permission_denied(format!(
                 "the call requires role {required_role}, but token {token_id} has role {role}"
             )));
         }
-        Ok(Caller { role, token_id })
+        Ok(caller)
+    }
+
+    /// Fails once the token of `caller` is revoked or has expired.
+    pub fn confirm_caller(&self, Caller { token_id, limits, .. }: &Caller) -> Result<()> {
+        if self.revoked_tokens.read().contains(token_id) {
+            return Err(Error::unauthenticated(format!("token {token_id} is revoked")));
+        }
+        if limits.is_expired() {
+            return Err(Error::unauthenticated(format!("token {token_id} has expired")));
+        }
+        Ok(())
     }
 
     /// Like [`Self::authorize`], for the value of an `authorization` header.
@@ -142,6 +186,25 @@ mod tests {
     use crate::testing::get_secret;
 
     #[test]
+    fn limits_cannot_be_removed_or_changed() {
+        let authenticator = Authenticator::new(get_secret());
+        let limits = TokenLimits::new(Some(vec!["agency_photos".into()]), Some(3600)).unwrap();
+        let token = get_secret().create_limited_token(Role::Write, TokenId::generate(), &limits);
+        let caller = authenticator.authorize(&token, Role::Write).unwrap();
+        assert_eq!(caller.limits, limits);
+        assert!(
+            caller.check_table("agency_photos").is_ok() && caller.check_table("agency").is_err()
+        );
+
+        let text = token.split('_').nth(3).unwrap();
+        for replacement in ["_", "_0000_"] {
+            let changed = token.replace(&format!("_{text}_"), replacement);
+            let error = authenticator.authorize(&changed, Role::Read).unwrap_err();
+            assert_eq!(error.code, ErrorCode::Unauthenticated);
+        }
+    }
+
+    #[test]
     fn token_grants_its_role_until_revoked() {
         let authenticator = Authenticator::new(get_secret());
         let token_id = TokenId::generate();
@@ -149,7 +212,10 @@ mod tests {
         let authorize =
             |token: &str, role| authenticator.authorize(token, role).map_err(|error| error.code);
 
-        assert_eq!(authorize(&token, Role::Read), Ok(Caller { role: Role::Write, token_id }));
+        assert_eq!(
+            authorize(&token, Role::Read),
+            Ok(Caller { role: Role::Write, token_id, limits: TokenLimits::default() })
+        );
         assert_eq!(authorize(&token, Role::Admin), Err(ErrorCode::PermissionDenied));
         assert_eq!(
             authorize(&token.replace("write", "admin"), Role::Read),

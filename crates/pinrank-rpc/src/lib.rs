@@ -17,6 +17,7 @@ pub mod policy;
 mod server;
 pub mod testing;
 mod tls;
+mod token_limits;
 pub mod trace;
 mod transport;
 
@@ -28,6 +29,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 pub use server::{Acceptor, ReplySender, Router, RpcServer};
 pub use tls::{ClientTls, ServerTls};
+pub use token_limits::TokenLimits;
 pub use transport::{Stream, bind_listener};
 
 /// A message that starts a call. [`codec`] lists the ways in which it and its reply may change.

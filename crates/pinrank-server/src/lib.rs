@@ -1,5 +1,6 @@
 //! The coordinator, search and fetch roles, with the Flight and HTTP interfaces.
 
+mod context;
 mod coordinator;
 pub mod fetch;
 mod flight;
@@ -7,7 +8,8 @@ mod http;
 mod node;
 pub mod scatter;
 pub mod search;
+mod status;
 
-pub use node::status::wait_until_ready;
 pub use node::{Node, NodeConfig, TlsPaths};
 pub use search::SearchConfig;
+pub use status::wait_until_ready;

@@ -12,6 +12,9 @@ pub(crate) const HEAD_PREFIX: &str = "heads/";
 /// Followed by a table's ID; holds whether the table is dropped. Commits do not write it.
 pub(crate) const REGISTRY_PREFIX: &str = "table-ids/";
 
+/// Followed by a lease's ID.
+pub(crate) const LEASE_PREFIX: &str = "leases/";
+
 const MAX_NAME_BYTES: usize = 255;
 
 /// Returns the key of the head of table `name`, which it validates.
@@ -22,7 +25,7 @@ pub(crate) fn format_head_key(name: &str) -> Result<String> {
 
 /// Returns the key that maps `lease_id` to its table and version.
 pub(crate) fn format_lease_key(lease_id: LeaseId) -> String {
-    format!("leases/{lease_id}")
+    format!("{LEASE_PREFIX}{lease_id}")
 }
 
 /// Parses the part of `key` after its last slash.

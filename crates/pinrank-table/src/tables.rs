@@ -134,12 +134,25 @@ impl Tables {
     /// Drops table `name` with its tags and returns its ID. Its leases are lost at once. Its files
     /// are deleted in the background or, if that fails, by [`Self::collect_dropped_tables`].
     pub async fn drop_table(&self, name: &str) -> Result<TableId> {
+        self.drop_table_if(name, true).await
+    }
+
+    /// Like [`Self::drop_table`], but refuses a table that has a tag unless `drop_tags` is set.
+    pub async fn drop_table_if(&self, name: &str, drop_tags: bool) -> Result<TableId> {
         let log = self.open_log(self.read_head(name).await?.table_id);
         loop {
             let (state, revision) = match log.read_state().await {
                 Err(error) if error.code == ErrorCode::NotFound => break,
                 result => result?,
             };
+            // A new tag rewrites the state, so none can appear between this check and the drop.
+            if !drop_tags && let tags @ [first, ..] = &self.list_tags(name).await?[..] {
+                return Err(Error::conflict(format!(
+                    "table '{name}' has {} tags, such as '{}'; delete them, or confirm with drop_tags",
+                    tags.len(),
+                    first.tag
+                )));
+            }
             // The name belongs to this table until its state changes, so the head is not compared.
             let state = TableState { floor: TableState::DROPPED_FLOOR, ..state };
             let mut transaction = log.create_state_update(&state, revision);

@@ -33,6 +33,7 @@ fn get_kind(call: &Call) -> &'static str {
         Call::Read { .. } => "read",
         Call::Pin { .. } | Call::Renew(_) | Call::Release(_) => "lease",
         Call::Maintenance => "maintenance",
+        Call::Forbidden => "forbidden",
     }
 }
 

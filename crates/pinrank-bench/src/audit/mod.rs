@@ -9,6 +9,7 @@ mod model;
 mod operation;
 mod readers;
 mod recorder;
+mod tokens;
 mod writers;
 
 pub use checker::{Guarantee, Violation};

@@ -52,7 +52,10 @@ pub(super) enum Call {
         grant: Option<(LeaseId, u64)>,
     },
     Renew(LeaseId),
+    /// The release of a lease, or the revocation of its token.
     Release(LeaseId),
+    /// A read or a write with a token for another table.
+    Forbidden,
     /// A compaction or a garbage collection, which must not change any row.
     Maintenance,
 }
@@ -90,6 +93,7 @@ impl Operation {
             !matches!(
                 (&self.call, error.code),
                 (Call::Read { target: Target::Version(_), .. }, ErrorCode::SnapshotExpired)
+                    | (Call::Forbidden, ErrorCode::PermissionDenied)
                     | (Call::Probe { .. }, ErrorCode::AlreadyExists)
                     | (
                         Call::Read { target: Target::Lease(_), .. }

@@ -5,8 +5,8 @@ use std::sync::atomic::Ordering;
 
 use futures::TryStreamExt;
 use parking_lot::Mutex;
-use pinrank_client::Result;
 use pinrank_client::api::{PinSnapshot, PinnedSnapshot, ReadRequest, ReleaseLease, RenewLease};
+use pinrank_client::{Client, LeaseId, Result};
 use rand::Rng;
 use rand::rngs::StdRng;
 use tokio::time::sleep;
@@ -60,21 +60,7 @@ struct LeaseUsage {
 async fn record_lease(context: &RecorderContext, random: &mut StdRng, usage: LeaseUsage) {
     let LeaseUsage { ttl_seconds, mean_read_count, reads_per_renewal } = usage;
     let client = &context.client;
-    let pin = PinSnapshot {
-        table: context.table.clone(),
-        version: None,
-        tag: None,
-        ttl_seconds: Some(ttl_seconds),
-    };
-    let describe_pin = |reply: Option<&PinnedSnapshot>| Call::Pin {
-        ttl_seconds,
-        grant: reply.map(|reply| (reply.lease, reply.version)),
-    };
-    let Ok(PinnedSnapshot { lease, .. }) =
-        context.record_call(client.call_action(&pin), describe_pin).await
-    else {
-        return;
-    };
+    let Some(lease) = record_pin(context, client, ttl_seconds).await else { return };
     while !random.random_ratio(1, mean_read_count)
         && context.wait_for_next_request(random, 400).await
     {
@@ -89,6 +75,24 @@ async fn record_lease(context: &RecorderContext, random: &mut StdRng, usage: Lea
     record_read(context, Target::Lease(lease), generate_query(random)).await.ok();
 }
 
+pub(super) async fn record_pin(
+    context: &RecorderContext,
+    client: &Client,
+    ttl_seconds: u64,
+) -> Option<LeaseId> {
+    let pin = PinSnapshot {
+        table: context.table.clone(),
+        version: None,
+        tag: None,
+        ttl_seconds: Some(ttl_seconds),
+    };
+    let describe_pin = |reply: Option<&PinnedSnapshot>| Call::Pin {
+        ttl_seconds,
+        grant: reply.map(|reply| (reply.lease, reply.version)),
+    };
+    Some(context.record_call(client.call_action(&pin), describe_pin).await.ok()?.lease)
+}
+
 pub(super) async fn scan_final_version(context: &RecorderContext) {
     let query = Query { search: None, filter: None, has_content: true };
     while record_read(context, Target::Final, query.clone()).await.is_err() {
@@ -96,7 +100,7 @@ pub(super) async fn scan_final_version(context: &RecorderContext) {
     }
 }
 
-fn generate_query(random: &mut StdRng) -> Query {
+pub(super) fn generate_query(random: &mut StdRng) -> Query {
     let vector = (0..DIMENSION).map(|_| random.random_range(-1.0..1.0)).collect();
     let max_k = if random.random_ratio(1, 30) { 2 * ID_COUNT } else { 50 };
     let search = (vector, 1 + generate_skewed(random, max_k) as usize);
@@ -108,7 +112,11 @@ fn generate_query(random: &mut StdRng) -> Query {
     }
 }
 
-async fn record_read(context: &RecorderContext, target: Target, query: Query) -> Result<()> {
+pub(super) async fn record_read(
+    context: &RecorderContext,
+    target: Target,
+    query: Query,
+) -> Result<()> {
     let (vectors, k) = query.search.clone().map(|(vector, k)| (vec![vector], k)).unzip();
     let mut request = ReadRequest {
         table: context.table.clone(),

@@ -14,7 +14,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::operation::{Call, History, Operation};
-use super::{readers, writers};
+use super::{readers, tokens, writers};
 use crate::clock::get_time;
 
 const WRITER_COUNT: usize = 4;
@@ -81,6 +81,7 @@ impl Recorder {
             (0..LEASE_RENEWER_COUNT)
                 .map(|_| readers::run_lease_renewer(context.clone(), create_random())),
         );
+        clients.spawn(tokens::run_token_holder(context.clone(), create_random()));
         Ok(Self { context, clients })
     }
 

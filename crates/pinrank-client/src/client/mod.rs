@@ -56,12 +56,16 @@ pub struct Client {
     fetcher: BlobFetcher,
     authorization: AsciiMetadataValue,
     stream_options: StreamOptions,
+    /// The arguments of [`Client::connect`].
+    settings: Arc<(Vec<String>, ClientOptions)>,
 }
 
 impl Client {
     /// Connects to the coordinators at `urls`, which are all `grpc://HOST:PORT` or all
     /// `grpc+tls://HOST:PORT`. Succeeds once one of them accepts the token.
     pub async fn connect(urls: &[impl AsRef<str>], options: ClientOptions) -> Result<Self> {
+        let settings =
+            Arc::new((urls.iter().map(|url| url.as_ref().to_owned()).collect(), options.clone()));
         let (addresses, tls_flags): (Vec<_>, Vec<_>) =
             urls.iter().map(|url| parse_url(url.as_ref())).collect::<Result<_>>()?;
         let tls = match (tls_flags.contains(&false), tls_flags.contains(&true)) {
@@ -90,7 +94,14 @@ impl Client {
             fetcher: BlobFetcher::new(rpc_client),
             authorization,
             stream_options: options.stream,
+            settings,
         })
+    }
+
+    /// Connects to the same coordinators, with the same options and another token.
+    pub async fn connect_with_token(&self, token: String) -> Result<Self> {
+        let (urls, options) = &*self.settings;
+        Self::connect(urls, ClientOptions { token, ..options.clone() }).await
     }
 
     /// Returns a client with the same connections and other limits for its result streams.

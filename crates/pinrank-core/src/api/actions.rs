@@ -187,6 +187,9 @@ define_actions! {
     "drop_table", Admin, AtMostOnce: DropTable {
         /// The table's name.
         pub table: String,
+        /// Confirms that the table's tags are lost too. Without it, a table with tags is refused.
+        #[serde(default)]
+        pub drop_tags: bool,
     } -> Empty;
 
     /// Names a version and retains it until the tag is deleted.
@@ -280,12 +283,16 @@ define_actions! {
         /// A description, shown when tokens are listed.
         #[serde(default)]
         pub name: String,
+        /// The only tables that the token may use. The default is all.
+        pub tables: Option<Vec<String>>,
+        /// How long the token is valid. The default is until it is revoked.
+        pub ttl_seconds: Option<u64>,
     } -> CreatedToken;
 
     /// Lists the access tokens, without their secrets.
     "list_tokens", Admin, Idempotent: ListTokens {} -> TokenList;
 
-    /// Revokes an access token.
+    /// Revokes an access token and ends its leases.
     "revoke_token", Admin, Idempotent: RevokeToken {
         /// The token's ID.
         pub token_id: TokenId,
@@ -337,6 +344,15 @@ pub enum WriteCommand {
         /// Makes a repeat return the first acknowledgment.
         request_id: Option<String>,
     },
+}
+
+impl WriteCommand {
+    /// Returns the name of the table that the stream writes.
+    pub fn table(&self) -> &str {
+        match self {
+            Self::Create(CreateTable { table, .. }) | Self::Upsert { table, .. } => table,
+        }
+    }
 }
 
 /// The definition of a new table, apart from its Arrow schema.

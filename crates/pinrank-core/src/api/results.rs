@@ -61,6 +61,10 @@ pub struct LeaseInfo {
     pub ttl_seconds: u64,
     /// The time since the lease was granted.
     pub age_seconds: u64,
+    /// The age at which it ends even if it is renewed.
+    pub max_age_seconds: Option<u64>,
+    /// The token whose request created it.
+    pub token_id: Option<TokenId>,
 }
 
 /// A retained version.
@@ -180,6 +184,10 @@ pub struct TokenInfo {
     pub role: Role,
     /// Its description.
     pub name: String,
+    /// The only tables that it may use, or `None` for all.
+    pub tables: Option<Vec<String>>,
+    /// When it expires.
+    pub expires_at: Option<chrono::DateTime<chrono::Utc>>,
 }
 
 /// A new access token. The cluster does not store `token`.

@@ -181,7 +181,8 @@ struct LocalCall {
 fn start_local_call(peer: &Peer, message: &[u8], payload: &Bytes) -> Option<LocalCall> {
     let router = peer.local_router.get()?.upgrade()?;
     let (frames, partial_replies) = mpsc::channel(1);
-    let call = router.call_handler(message, payload, ReplyChannel { call_id: 0, frames })?;
+    let call =
+        router.call_handler(message, payload, ReplyChannel { call_id: 0, frames, caller: None })?;
     let task = AbortOnDropHandle::new(tokio::spawn(continue_request(call)));
     Some(LocalCall { partial_replies, task })
 }

@@ -139,9 +139,12 @@ impl RpcServer {
         let (header, body) = decode_call_header(&request.message)?;
         let (method, (role, handler)) = (self.router.methods.get_key_value(&*header.method))
             .ok_or_else(|| create_unserved_error(&header.method))?;
-        self.authenticator.authorize(token, *role)?;
-        let call =
-            handler(body, request.payload, ReplyChannel { call_id: request.call_id, frames })?;
+        let caller = Some(self.authenticator.authorize(token, *role)?);
+        let call = handler(
+            body,
+            request.payload,
+            ReplyChannel { call_id: request.call_id, frames, caller },
+        )?;
         let (message, payload) = match header.request_id {
             Some(request_id) => RequestTrace::new(request_id).run_request(method, call).await?,
             None => call.await?,

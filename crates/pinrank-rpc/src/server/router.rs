@@ -12,7 +12,7 @@ use tokio::sync::mpsc;
 
 use crate::codec::{decode_call_header, decode_message, encode_message};
 use crate::frame::{Frame, MAX_FRAME_BYTES, PARTIAL_REPLY_FLAG, check_frame_length};
-use crate::{Request, Role, Stream};
+use crate::{Caller, Request, Role, Stream};
 
 /// The encoded message and the payload of a successful reply.
 pub(super) type ReplyFuture = BoxFuture<'static, Result<(Bytes, Bytes)>>;
@@ -39,12 +39,19 @@ pub(crate) struct PingReply {
 pub(crate) struct ReplyChannel {
     pub call_id: u64,
     pub frames: mpsc::Sender<Frame>,
+    /// `None` for a call from this process.
+    pub caller: Option<Caller>,
 }
 
 /// Sends the replies to `R` that precede the one that its handler returns.
 pub struct ReplySender<R>(ReplyChannel, PhantomData<R>);
 
 impl<R: Request> ReplySender<R> {
+    /// Returns the verified token of the call, or `None` for a call from this process.
+    pub fn caller(&self) -> Option<&Caller> {
+        self.0.caller.as_ref()
+    }
+
     /// Waits while the connection's queue is full.
     pub async fn send_reply(&self, response: R::Response, payload: Bytes) -> Result<()> {
         let message = encode_message(&Result::<_>::Ok(response))?;

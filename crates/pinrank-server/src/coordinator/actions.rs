@@ -6,11 +6,11 @@ use arrow::datatypes::Field;
 use pinrank_core::api::*;
 use pinrank_core::{Error, ErrorCode, Result};
 use pinrank_rpc::Caller;
-use pinrank_table::SnapshotSelector;
+use pinrank_table::{MAX_LEASE_TTL, SnapshotSelector};
 
 use super::read::create_selector;
 use super::{Coordinator, metrics};
-use crate::node::{status, tokens};
+use crate::status;
 
 const DEFAULT_LEASE_TTL_SECONDS: u64 = 60;
 
@@ -29,8 +29,12 @@ impl Coordinator {
             ($($action:ident($binding:pat $(, $caller:ident)?) => $output:expr,)*) => {
                 match name {
                     $($action::NAME => {
-                        $(let $caller =)? context.authenticator.authorize_header(authorization, $action::ROLE)?;
+                        let caller = context.authenticator.authorize_header(authorization, $action::ROLE)?;
                         let $binding: $action = parse_json(name, body)?;
+                        if name != ListTables::NAME {
+                            self.check_action_scope(&caller, body).await?;
+                        }
+                        $(let $caller = &caller;)?
                         let output: <$action as Action>::Output =
                             Box::pin(metrics::observe_request(name, async { $output })).await?;
                         serde_json::to_vec(&output).map_err(Error::internal)
@@ -55,9 +59,9 @@ impl Coordinator {
             ListLeases(action, caller) => self.list_leases(action, caller).await,
 
             DescribeTable(action) => self.describe_table(action).await,
-            ListTables(_) => self.list_tables().await,
+            ListTables(_, caller) => self.list_tables(caller).await,
             ListVersions(action) => Ok(VersionList { versions: tables.list_versions(&action.table).await? }),
-            DropTable(action) => tables.drop_table(&action.table).await.map(|_| Empty {}),
+            DropTable(action) => tables.drop_table_if(&action.table, action.drop_tags).await.map(|_| Empty {}),
             SetRetention(action) => tables.set_retention(&action.table, action.versions, action.seconds).await,
 
             CreateTag(action) => tables.create_tag(&action.table, &action.tag, action.version).await,
@@ -67,21 +71,30 @@ impl Coordinator {
             GetClusterStatus(_) => status::get_cluster_status(context).await,
             DrainNode(action) => tables.storage().drain_node(action.node_id).await.map(|()| Empty {}),
             CancelDrain(action) => tables.storage().cancel_drain(action.node_id).await.map(|()| Empty {}),
-            CreateToken(action) => tokens::create_token(context, action).await,
-            ListTokens(_) => tokens::list_tokens(context).await,
-            RevokeToken(action) => tokens::revoke_token(context, action.token_id).await.map(|()| Empty {}),
+            CreateToken(action, caller) => self.create_token(action, caller).await,
+            ListTokens(_) => self.list_tokens().await,
+            RevokeToken(action) => self.revoke_token(action.token_id).await.map(|()| Empty {}),
         }
     }
 
-    async fn pin_snapshot(&self, action: PinSnapshot, caller: Caller) -> Result<PinnedSnapshot> {
+    async fn pin_snapshot(&self, action: PinSnapshot, caller: &Caller) -> Result<PinnedSnapshot> {
         let tables = &self.context.tables;
+        let max_seconds = self.max_lease_age.as_secs();
+        if let Some(seconds) = action.ttl_seconds
+            && (max_seconds + 1..=MAX_LEASE_TTL.as_secs()).contains(&seconds)
+            && caller.role < Role::Admin
+        {
+            return Err(Error::permission_denied(format!(
+                "ttl_seconds is {seconds}, but a lease below role admin ends after {max_seconds} s"
+            )));
+        }
         let pin =
             tables.pin(&action.table, create_selector(action.version, action.tag, None)?).await?;
         let ttl = Duration::from_secs(action.ttl_seconds.unwrap_or(DEFAULT_LEASE_TTL_SECONDS));
-        tables.grant_lease_to(Some(caller.token_id), &pin, ttl).await
+        tables.grant_lease_to(Some(self.create_applicant(caller, false)), &pin, ttl).await
     }
 
-    async fn release_lease(&self, action: ReleaseLease, caller: Caller) -> Result<Empty> {
+    async fn release_lease(&self, action: ReleaseLease, caller: &Caller) -> Result<Empty> {
         let tables = &self.context.tables;
         if caller.role < Role::Admin
             && let Err(error) = tables.check_lease_owner(action.lease, Some(caller.token_id)).await
@@ -93,14 +106,15 @@ impl Coordinator {
     }
 
     /// The ID of a server-held lease suffices to close its read, so only an admin sees all IDs.
-    async fn list_leases(&self, action: ListLeases, caller: Caller) -> Result<LeaseList> {
+    async fn list_leases(&self, action: ListLeases, caller: &Caller) -> Result<LeaseList> {
         let owner = (caller.role < Role::Admin).then_some(caller.token_id);
         Ok(LeaseList { leases: self.context.tables.list_leases(&action.table, owner).await? })
     }
 
-    async fn list_tables(&self) -> Result<TableList> {
+    async fn list_tables(&self, caller: &Caller) -> Result<TableList> {
         let heads = self.context.tables.list_heads().await?;
-        Ok(TableList { tables: heads.into_iter().map(|(name, _)| name).collect() })
+        let names = heads.into_iter().map(|(name, _)| name);
+        Ok(TableList { tables: names.filter(|name| caller.limits.includes_table(name)).collect() })
     }
 
     async fn describe_table(&self, action: DescribeTable) -> Result<TableDescription> {

@@ -4,8 +4,11 @@ mod actions;
 mod admission;
 mod metrics;
 mod read;
+mod tokens;
 
 use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::Schema;
@@ -13,13 +16,13 @@ use futures::{Stream, StreamExt, TryStreamExt, stream};
 use pinrank_client::BlobFetcher;
 use pinrank_core::api::{Acknowledgment, CreateTable, Retention, WriteCommand};
 use pinrank_core::{Result, TableSchema};
-use pinrank_rpc::Router;
+use pinrank_rpc::{Caller, Router};
 use pinrank_table::{TableWriter, WriterContext};
 
 use self::admission::{MemoryBudget, Reservation};
 use self::read::{Cursors, TableIdHints};
 pub(crate) use self::read::{LeasePolicy, count_batch_bytes, parse_read_request};
-use crate::node::NodeContext;
+use crate::context::NodeContext;
 use crate::scatter::SearchCluster;
 use crate::search::SearchConfig;
 
@@ -35,12 +38,15 @@ pub(crate) struct Coordinator {
     table_id_hints: TableIdHints,
     memory: MemoryBudget,
     default_retention: Retention,
+    /// Applies to the leases of tokens below role admin.
+    max_lease_age: Duration,
 }
 
 impl Coordinator {
     pub fn new(
         context: Arc<NodeContext>,
         default_retention: Retention,
+        max_lease_age: Duration,
         search_config: &SearchConfig,
     ) -> Arc<Self> {
         let search = SearchCluster::new(
@@ -66,6 +72,7 @@ impl Coordinator {
             table_id_hints,
             memory,
             default_retention,
+            max_lease_age,
         })
     }
 
@@ -84,13 +91,19 @@ impl Coordinator {
         self.memory.reserve_bytes(byte_count)
     }
 
-    /// Commits all of `batches`, or nothing if the stream yields an error.
+    /// Commits all of `batches`, or nothing if the stream yields an error or outlasts the token.
     pub async fn write_rows(
         &self,
+        caller: &Caller,
         command: WriteCommand,
         schema: &Schema,
         batches: impl Stream<Item = Result<RecordBatch>> + Send + Unpin,
     ) -> Result<Acknowledgment> {
+        caller.check_table(command.table())?;
+        let confirmation = stream::poll_fn(|_| {
+            Poll::Ready(self.context.authenticator.confirm_caller(caller).err().map(Err))
+        });
+        let batches = batches.chain(confirmation.take(1));
         match command {
             WriteCommand::Create(definition) => {
                 metrics::observe_request("create", self.create_table(definition, schema, batches))

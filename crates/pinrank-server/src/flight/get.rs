@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use arrow_flight::{FlightData, SchemaAsIpc, Ticket};
+use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::HeaderMap;
@@ -15,6 +16,7 @@ use http_body::Frame;
 use http_body_util::StreamBody;
 use pinrank_client::ResultStream;
 use pinrank_core::Result;
+use pinrank_rpc::Caller;
 use pinrank_rpc::flight::{BatchEncoder, frame_message};
 use pinrank_rpc::grpc::{convert_from_status, convert_to_status};
 use tonic::{Status, Streaming};
@@ -23,20 +25,24 @@ use tonic_prost::ProstDecoder;
 use super::MAX_MESSAGE_BYTES;
 use crate::coordinator::{Coordinator, parse_read_request};
 
-pub(super) async fn serve_get(State(coordinator): State<Arc<Coordinator>>, body: Body) -> Response {
-    match open_body(&coordinator, body).await {
+pub(super) async fn serve_get(
+    State(coordinator): State<Arc<Coordinator>>,
+    Extension(caller): Extension<Caller>,
+    body: Body,
+) -> Response {
+    match open_body(&coordinator, &caller, body).await {
         Ok(body) => ([(CONTENT_TYPE, "application/grpc")], body).into_response(),
         Err(error) => convert_to_status(error).into_http(),
     }
 }
 
-async fn open_body(coordinator: &Arc<Coordinator>, body: Body) -> Result<Body> {
+async fn open_body(coordinator: &Arc<Coordinator>, caller: &Caller, body: Body) -> Result<Body> {
     let decoder = ProstDecoder::<Ticket>::default();
     let mut tickets = Streaming::new_request(decoder, body, None, Some(MAX_MESSAGE_BYTES));
     let ticket = tickets.message().await.map_err(convert_from_status)?.unwrap_or_default();
     tickets.trailers().await.map_err(convert_from_status)?;
     let request = parse_read_request(ticket.ticket).await?;
-    let (rows, reservation) = coordinator.open_stream(request).await?;
+    let (rows, reservation) = coordinator.open_stream(caller, request).await?;
 
     let schema = FlightData::from(SchemaAsIpc::new(&rows.schema(), &Default::default()));
     let encoder = BatchEncoder::new(rows.schema())?;

@@ -88,12 +88,13 @@ pub(crate) async fn serve_flight(
 /// Authenticates a call before its body is read, and gives tonic's own errors an error code.
 async fn guard_call(
     State((authenticator, shutdown)): State<(Authenticator, CancellationToken)>,
-    request: Request,
+    mut request: Request,
     next: Next,
 ) -> Response {
     let header = request.headers().get(AUTHORIZATION).map(|value| value.as_bytes());
-    if let Err(error) = authenticator.authorize_header(header, Role::Read) {
-        return grpc::convert_to_status(error).into_http();
+    match authenticator.authorize_header(header, Role::Read) {
+        Ok(caller) => drop(request.extensions_mut().insert(caller)),
+        Err(error) => return grpc::convert_to_status(error).into_http(),
     }
     if shutdown.is_cancelled() {
         return grpc::convert_to_status(Error::unavailable("the node is shutting down"))

@@ -6,6 +6,7 @@ use std::time::{Duration, SystemTime};
 use arrow_flight::{FlightEndpoint, FlightInfo, Ticket};
 use pinrank_core::api::ReadRequest;
 use pinrank_core::{Error, Result};
+use pinrank_rpc::Caller;
 
 use crate::coordinator::Coordinator;
 
@@ -15,12 +16,13 @@ const TICKET_TTL: Duration = Duration::from_secs(600);
 /// before then takes its own lease, so it can outlast the ticket.
 pub(super) async fn plan_partitions(
     coordinator: &Arc<Coordinator>,
+    caller: &Caller,
     request: ReadRequest,
 ) -> Result<FlightInfo> {
     let expiration_time = prost_types::Timestamp::from(SystemTime::now() + TICKET_TTL);
-    let lease = coordinator.lease_snapshot(&request, TICKET_TTL).await?;
+    let lease = coordinator.lease_snapshot(caller, &request, TICKET_TTL).await?;
     let request = ReadRequest { version: None, tag: None, lease: Some(lease), ..request };
-    let result = match coordinator.describe_result(request.clone()).await {
+    let result = match coordinator.describe_result(caller, request.clone()).await {
         Ok(result) => result,
         Err(error) => {
             coordinator.abandon_lease(lease).await;

@@ -7,6 +7,7 @@ use arrow_flight::FlightData;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use pinrank_core::api::{Acknowledgment, CommitMarker, MAX_JSON_TREE_BYTES, parse_json_with_limit};
 use pinrank_core::{Error, Result};
+use pinrank_rpc::Caller;
 use pinrank_rpc::grpc::convert_from_status;
 use tokio::time::timeout;
 use tonic::Streaming;
@@ -19,6 +20,7 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(super) async fn commit_stream(
     coordinator: &Coordinator,
+    caller: &Caller,
     mut messages: Streaming<FlightData>,
 ) -> Result<Acknowledgment> {
     let first_message = messages.message().await.map_err(convert_from_status)?.unwrap_or_default();
@@ -33,7 +35,7 @@ pub(super) async fn commit_stream(
     let mut decoder = BatchDecoder::new(messages.try_next().await?)?;
     let schema = decoder.schema();
     let batches = messages.try_filter_map(move |message| ready(decoder.decode_message(message)));
-    coordinator.write_rows(command, &schema, batches.boxed()).await
+    coordinator.write_rows(caller, command, &schema, batches.boxed()).await
 }
 
 /// Yields the messages up to the commit marker, or an error if the marker is not the last message.

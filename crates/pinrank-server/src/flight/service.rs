@@ -44,17 +44,23 @@ impl FlightService for Service {
 
     async fn get_flight_info(&self, call: Request<FlightDescriptor>) -> Reply<FlightInfo> {
         create_reply(async {
+            let caller =
+                self.authenticator.authorize_header(get_authorization(&call), Role::Read)?;
             let descriptor = call.into_inner();
             let request = parse_read_request(descriptor.cmd.clone()).await?;
-            Ok(plan_partitions(&self.coordinator, request).await?.with_descriptor(descriptor))
+            Ok(plan_partitions(&self.coordinator, &caller, request)
+                .await?
+                .with_descriptor(descriptor))
         })
         .await
     }
 
     async fn get_schema(&self, call: Request<FlightDescriptor>) -> Reply<SchemaResult> {
         create_reply(async {
+            let caller =
+                self.authenticator.authorize_header(get_authorization(&call), Role::Read)?;
             let request = parse_read_request(call.into_inner().cmd).await?;
-            let schema = self.coordinator.describe_result(request).await?.schema();
+            let schema = self.coordinator.describe_result(&caller, request).await?.schema();
             Ok(SchemaAsIpc::new(&schema, &Default::default()).try_into()?)
         })
         .await
@@ -62,8 +68,10 @@ impl FlightService for Service {
 
     async fn do_put(&self, call: Request<Streaming<FlightData>>) -> Reply<Self::DoPutStream> {
         create_reply(async {
-            self.authenticator.authorize_header(get_authorization(&call), Role::Write)?;
-            let acknowledgment = commit_stream(&self.coordinator, call.into_inner()).await?;
+            let caller =
+                self.authenticator.authorize_header(get_authorization(&call), Role::Write)?;
+            let acknowledgment =
+                commit_stream(&self.coordinator, &caller, call.into_inner()).await?;
             let app_metadata = serde_json::to_vec(&acknowledgment).map_err(Error::internal)?.into();
             Ok(stream::iter([Ok(PutResult { app_metadata })]).boxed())
         })

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use arrow::array::AsArray;
+use axum::Extension;
 use axum::extract::{Path, State};
 use axum::http::header::{
     CACHE_CONTROL, CONTENT_DISPOSITION, CONTENT_SECURITY_POLICY, CONTENT_TYPE, ETAG, IF_NONE_MATCH,
@@ -12,13 +13,13 @@ use axum::response::{IntoResponse, Response};
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use pinrank_core::api::ReadRequest;
 use pinrank_core::{BlobHandle, Error, LeaseId, Result};
-use pinrank_rpc::Signature;
+use pinrank_rpc::{Caller, Signature};
 use serde::{Deserialize, Serialize};
 
 use super::Api;
 use super::error::HttpResult;
 use super::search::PAGE_TTL;
-use crate::node::NodeContext;
+use crate::context::NodeContext;
 
 /// Image formats that cannot contain scripts. Any other blob is served as a download.
 const INLINE_TYPES: [&str; 5] =
@@ -80,6 +81,7 @@ pub(super) async fn get_signed_blob(
 
 pub(super) async fn get_latest_blob(
     State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
     Path((table, id, column)): Path<(String, i64, String)>,
     headers: HeaderMap,
 ) -> HttpResult<Response> {
@@ -89,7 +91,7 @@ pub(super) async fn get_latest_blob(
         columns: Some(vec![column.clone()]),
         ..Default::default()
     };
-    let (pin, rows) = api.coordinator.read_first_block(request).await?;
+    let (pin, rows) = api.coordinator.read_first_block(&caller, request).await?;
     let schema = &pin.snapshot().schema;
     if !schema.blob_columns().contains(&schema.find_column(&column)?) {
         return Err(

@@ -24,9 +24,9 @@ use tokio::net::TcpListener;
 
 use self::error::{HttpResult, complete_response};
 use self::listener::HttpListener;
+use crate::context::NodeContext;
 use crate::coordinator::Coordinator;
-use crate::node::NodeContext;
-use crate::node::status::Readiness;
+use crate::status::Readiness;
 
 const JSON_TYPE: &str = "application/json";
 
@@ -79,9 +79,11 @@ fn create_api_routes(api: Api) -> Router {
         .merge(page::create_asset_routes())
 }
 
-/// Runs before the body is read.
-async fn require_token(State(api): State<Api>, request: Request) -> HttpResult<Request> {
-    api.context.authenticator.authorize_header(get_authorization(request.headers()), Role::Read)?;
+/// Runs before the body is read, and passes the caller to the handler.
+async fn require_token(State(api): State<Api>, mut request: Request) -> HttpResult<Request> {
+    let header = get_authorization(request.headers());
+    let caller = api.context.authenticator.authorize_header(header, Role::Read)?;
+    request.extensions_mut().insert(caller);
     Ok(request)
 }
 

@@ -2,16 +2,15 @@
 
 use std::time::Duration;
 
-use axum::Json;
 use axum::body::Bytes;
 use axum::extract::{Path, State};
+use axum::{Extension, Json};
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use pinrank_core::api::{ReadRequest, parse_json};
 use pinrank_core::blocking::run_computation;
 use pinrank_core::{Error, Result, TableId};
-use pinrank_rpc::plan::{
-    CloseRead, KeepRead, NextBlock, OpenRead, PlanBlock, PlanService, ReadHeader,
-};
+use pinrank_rpc::Caller;
+use pinrank_rpc::plan::{CloseRead, KeepRead, NextBlock, OpenRead, PlanBlock, ReadHeader};
 use serde::Serialize;
 use serde_json::value::RawValue;
 
@@ -42,6 +41,7 @@ pub(super) struct Page {
 
 pub(super) async fn search_table(
     State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
     Path(table): Path<String>,
     body: Bytes,
 ) -> HttpResult<Json<Page>> {
@@ -55,7 +55,9 @@ pub(super) async fn search_table(
     }
     open.request.table = table;
     let timeout_ms = open.request.timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS);
-    match tokio::time::timeout(Duration::from_millis(timeout_ms), read_page(&api, open)).await {
+    match tokio::time::timeout(Duration::from_millis(timeout_ms), read_page(&api, &caller, open))
+        .await
+    {
         Ok(page) => Ok(Json(page?)),
         Err(_) => {
             Err(Error::deadline_exceeded(format!("the read exceeded timeout_ms = {timeout_ms}"))
@@ -85,10 +87,10 @@ fn create_page_token(request: &ReadRequest, header: &ReadHeader) -> Option<Strin
     Some(BASE64_URL_SAFE_NO_PAD.encode(serde_json::json!(open).to_string()))
 }
 
-async fn read_page(api: &Api, open: OpenRead) -> Result<Page> {
+async fn read_page(api: &Api, caller: &Caller, open: OpenRead) -> Result<Page> {
     let request = open.request.clone();
     let policy = LeasePolicy { ttl: PAGE_TTL, covers_later_rows: true };
-    let (header, first_block) = api.coordinator.start_read(open, policy).await?;
+    let (header, first_block) = api.coordinator.start_read(caller, open, policy).await?;
     let rows = read_rows(api, &header, first_block).await;
     if let Some((session, _)) = header.session {
         let needs_lease =

@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use pinrank_catalog::{CatalogConfig, Roles};
 use pinrank_core::api::Retention;
@@ -35,6 +36,8 @@ pub struct NodeConfig {
     pub is_insecure: bool,
     /// The retention of the tables that this node creates.
     pub retention: Retention,
+    /// The age at which a lease that this node grants below role admin ends.
+    pub max_lease_age: Duration,
     /// How to reach the catalog.
     pub catalog: CatalogConfig,
     /// The data directory and the store.

@@ -2,8 +2,7 @@
 
 mod admission;
 mod config;
-pub(crate) mod status;
-pub(crate) mod tokens;
+mod revocations;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -13,7 +12,7 @@ use pinrank_catalog::{
     Catalog, ClusterClock, Membership, NodeIdentity, NodeInfo, open_data_directory,
 };
 use pinrank_core::{ClusterId, Error, Result};
-use pinrank_rpc::{Authenticator, Router, RpcClient, RpcServer, ServerTls, bind_listener};
+use pinrank_rpc::{Authenticator, Router, RpcServer, ServerTls, bind_listener};
 use pinrank_storage::Storage;
 use pinrank_table::Tables;
 use tokio::net::TcpListener;
@@ -23,10 +22,11 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 pub use self::config::{NodeConfig, TlsPaths};
-use self::status::Readiness;
+use crate::context::NodeContext;
 use crate::coordinator::Coordinator;
 use crate::http::HttpServer;
 use crate::search::SearchNode;
+use crate::status::Readiness;
 use crate::{fetch, flight};
 
 /// How long a departing node keeps answering while the others learn that it left.
@@ -35,15 +35,6 @@ const LEAVE_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long open Flight and HTTP calls may delay a shutdown.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
 const GRPC_ACCEPT_QUEUE_LENGTH: usize = 128;
-
-/// What all roles of a node share.
-pub(crate) struct NodeContext {
-    pub cluster_id: ClusterId,
-    pub authenticator: Authenticator,
-    pub membership: Membership,
-    pub rpc_client: RpcClient,
-    pub tables: Tables,
-}
 
 /// A running node.
 pub struct Node {
@@ -91,7 +82,8 @@ impl Node {
         let mut background_tasks = JoinSet::new();
         let (alarm_sender, catalog_alarms) = watch::channel(Vec::new());
         background_tasks.spawn(catalog.clone().follow_alarms(alarm_sender));
-        background_tasks.spawn(tokens::follow_revocations(catalog, authenticator.clone()).await?);
+        background_tasks
+            .spawn(revocations::follow_revocations(catalog, authenticator.clone()).await?);
         background_tasks.spawn(run_maintenance(tables.clone()));
         storage.add_routes(&mut router);
         admission::add_routes(&mut router, &identity);
@@ -124,10 +116,14 @@ impl Node {
 
         let mut client_servers = JoinSet::new();
         let (grpc_connections, accepted_connections) = mpsc::channel(GRPC_ACCEPT_QUEUE_LENGTH);
-        let coordinator = config
-            .roles
-            .coordinator
-            .then(|| Coordinator::new(context.clone(), config.retention, &config.search));
+        let coordinator = config.roles.coordinator.then(|| {
+            Coordinator::new(
+                context.clone(),
+                config.retention,
+                config.max_lease_age,
+                &config.search,
+            )
+        });
         if let Some(coordinator) = coordinator.clone() {
             coordinator.add_routes(&mut router);
             background_tasks.spawn(coordinator.clone().run_maintenance());

@@ -190,7 +190,11 @@ async fn call_that_cannot_be_repeated_has_an_unknown_outcome() {
         table.upsert(create_stream(6, None)).await.unwrap_err().code,
         ErrorCode::CommitUnknown
     );
-    let outcome = cluster.connect().await.call_action(&DropTable { table: "photos".into() }).await;
+    let outcome = cluster
+        .connect()
+        .await
+        .call_action(&DropTable { table: "photos".into(), drop_tags: false })
+        .await;
     assert_eq!(outcome.unwrap_err().code, ErrorCode::CommitUnknown);
     let row_counts: Vec<_> =
         mock.take_calls().iter().map(|call| call.committed_row_count).collect();
@@ -270,7 +274,11 @@ async fn action_is_hedged_instead_of_failing_on_a_paused_coordinator() {
     for _ in 0..5 {
         let connect = async || cluster.connect_with(options.clone()).await.unwrap();
         Table::new(connect().await, "photos").delete(RowSelector::Ids(vec![1])).await.unwrap();
-        connect().await.call_action(&DropTable { table: "photos".into() }).await.unwrap();
+        connect()
+            .await
+            .call_action(&DropTable { table: "photos".into(), drop_tags: false })
+            .await
+            .unwrap();
     }
 }
 
@@ -299,7 +307,7 @@ async fn refused_connection_is_not_an_unknown_outcome() {
     socket.set_reuseaddr(true).unwrap();
     wait_until(|| socket.bind(stopped_address).is_ok()).await;
     for _ in 0..3 {
-        client.call_action(&DropTable { table: "photos".into() }).await.unwrap();
+        client.call_action(&DropTable { table: "photos".into(), drop_tags: false }).await.unwrap();
     }
     assert_eq!(mock.take_calls().len(), 3);
 }

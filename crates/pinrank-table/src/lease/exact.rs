@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use moka::policy::EvictionPolicy;
 use moka::sync::Cache;
-use pinrank_catalog::{ExpiryTimer, Operation, Transaction, encode_value};
+use pinrank_catalog::{Compare, ExpiryTimer, Operation, Transaction, encode_value};
 use pinrank_core::api::{LeaseInfo, PinnedSnapshot};
 use pinrank_core::{Error, ErrorCode, LeaseId, Result, SnapshotId, TokenId};
 use serde::de::DeserializeOwned;
@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::hold::{Hold, Holder, LeaseTerms};
-use super::{Pin, make_retryable};
+use super::{LeaseApplicant, Pin, REVOKED_TOKEN_PREFIX, make_retryable};
 use crate::Tables;
 use crate::keys::format_lease_key;
 
@@ -31,13 +31,19 @@ const MAX_CACHED_LEASE_COUNT: u64 = 4096;
 pub(crate) struct LeaseCache {
     /// Records never change. They do not show that a lease is live.
     records: Cache<LeaseId, LeaseRecord>,
+    /// The deadline in each lease's hold, which never changes either.
+    deadlines_ms: Cache<LeaseId, Option<u64>>,
     /// When this node sent its last successful grant or renewal.
     renewal_times: Cache<LeaseId, Instant>,
 }
 
 impl LeaseCache {
     pub fn new() -> Self {
-        Self { records: create_cache(), renewal_times: create_cache() }
+        Self {
+            records: create_cache(),
+            deadlines_ms: create_cache(),
+            renewal_times: create_cache(),
+        }
     }
 }
 
@@ -71,10 +77,10 @@ impl Tables {
         self.grant_lease_to(None, pin, ttl).await
     }
 
-    /// Like [`Self::grant_lease`], and records the token that owns the lease, if any.
+    /// Like [`Self::grant_lease`], for a lease that is subject to the limits of `applicant`.
     pub async fn grant_lease_to(
         &self,
-        owner: Option<TokenId>,
+        applicant: Option<LeaseApplicant>,
         pin: &Pin,
         ttl: Duration,
     ) -> Result<PinnedSnapshot> {
@@ -88,7 +94,10 @@ impl Tables {
         }
         let (id, snapshot) = (LeaseId::generate(), pin.snapshot().id);
         let terms = LeaseTerms { id, ttl_seconds, granted_at_ms: self.clock().now_ms() };
-        let holder = owner.map_or(Holder::Lease(terms), |owner| Holder::OwnedLease(terms, owner));
+        let holder = match applicant {
+            Some(applicant) => Holder::TokenLease(terms, self.create_owner(applicant, pin).await?),
+            None => Holder::Lease(terms),
+        };
         let hold = Hold { snapshot, holder };
         let (table_name, hold_key) = (pin.table_name().to_owned(), hold.format_key());
         let record = LeaseRecord { table_name, snapshot, hold_key, ttl_seconds };
@@ -96,15 +105,24 @@ impl Tables {
             Operation::put(format_lease_key(id), encode_value(&record)),
             Operation::put(&record.hold_key, encode_value(&hold)),
         ];
-        let timer = self.create_lease_timer(id, &record);
+        let timer = self.create_lease_timer(id, &record, hold.get_deadline_ms());
+        // This node may not have seen a revocation yet, whose leases have already been released.
+        let revocation_key = hold.get_token_id().map(|id| format!("{REVOKED_TOKEN_PREFIX}{id}"));
         loop {
             let guard = self.create_version_guard(snapshot.table_id, snapshot.version).await?;
+            let compares = revocation_key.iter().map(Compare::absent).chain([guard]);
             let (transaction, send_time) =
-                (Transaction::new([guard], operations.clone()), Instant::now());
+                (Transaction::new(compares, operations.clone()), Instant::now());
             if timer.create_keys(transaction).await.map_err(make_retryable)? {
                 self.inner.lease_cache.records.insert(id, record.clone());
                 self.inner.lease_cache.renewal_times.insert(id, send_time);
+                self.inner.lease_cache.deadlines_ms.insert(id, hold.get_deadline_ms());
                 return Ok(record.into_description(id));
+            }
+            if let Some(key) = &revocation_key
+                && self.catalog().get(key).await?.is_some()
+            {
+                return Err(Error::unauthenticated("the token is revoked"));
             }
         }
     }
@@ -117,12 +135,17 @@ impl Tables {
     /// Restarts the lease's TTL, or fails with `LEASE_LOST`.
     pub async fn renew_lease(&self, lease_id: LeaseId) -> Result<()> {
         let record = self.get_lease_record(lease_id).await?;
+        let deadline_ms = self.get_lease_deadline(lease_id, &record).await?;
+        if deadline_ms.is_some_and(|deadline_ms| deadline_ms <= self.clock().now_ms()) {
+            self.release_lease(lease_id).await?;
+            return Err(create_lost_error(lease_id));
+        }
         let renewal_times = &self.inner.lease_cache.renewal_times;
         if renewal_times.get(&lease_id).is_some_and(|time| time.elapsed() < RENEWAL_MARGIN) {
             return self.check_hold(lease_id, &record.hold_key).await;
         }
         let send_time = Instant::now();
-        let timer = self.create_lease_timer(lease_id, &record);
+        let timer = self.create_lease_timer(lease_id, &record, deadline_ms);
         if !timer.restart_ttl().await.map_err(make_retryable)? {
             return Err(create_lost_error(lease_id));
         }
@@ -136,7 +159,15 @@ impl Tables {
             Err(error) if error.code == ErrorCode::LeaseLost => return Ok(()),
             result => result?,
         };
-        self.create_lease_timer(lease_id, &record).delete_keys().await.map_err(make_retryable)
+        self.create_lease_timer(lease_id, &record, None).delete_keys().await.map_err(make_retryable)
+    }
+
+    /// Returns the name of the lease's table. The lease may have ended if it is `Some`, and has if not.
+    pub async fn find_lease_table(&self, lease_id: LeaseId) -> Result<Option<String>> {
+        match self.get_lease_record(lease_id).await {
+            Err(error) if error.code == ErrorCode::LeaseLost => Ok(None),
+            result => Ok(Some(result?.table_name)),
+        }
     }
 
     /// Like [`Self::check_lease`], and fails with `PERMISSION_DENIED` unless `owner` owns the lease.
@@ -154,26 +185,46 @@ impl Tables {
     /// Lists the live leases on table `name`, by version: all of them, or those of `owner`.
     pub async fn list_leases(&self, name: &str, owner: Option<TokenId>) -> Result<Vec<LeaseInfo>> {
         let log = self.open_log(self.read_head(name).await?.table_id);
-        let entries = self.catalog().list(&log.keys.hold_prefix()).await?.entries;
-        let mut holds: Vec<Hold> =
-            entries.iter().map(|entry| entry.decode()).collect::<Result<_>>()?;
+        let mut holds = self.list_holds(&log.keys.hold_prefix()).await?;
         holds.retain(|hold| owner.is_none() || hold.get_owner() == owner);
         Ok(holds.iter().filter_map(|hold| self.describe_lease(hold)).collect())
     }
 
-    fn create_lease_timer(&self, id: LeaseId, record: &LeaseRecord) -> ExpiryTimer {
-        let ttl = Duration::from_secs(record.ttl_seconds) + RENEWAL_MARGIN;
+    /// The timer never runs past `deadline_ms`, so the lease ends then without another call.
+    fn create_lease_timer(
+        &self,
+        id: LeaseId,
+        record: &LeaseRecord,
+        deadline_ms: Option<u64>,
+    ) -> ExpiryTimer {
+        let remaining_ms = deadline_ms.unwrap_or(u64::MAX).saturating_sub(self.clock().now_ms());
+        let ttl =
+            Duration::from_millis(remaining_ms.min(record.ttl_seconds * 1000)) + RENEWAL_MARGIN;
         self.create_timer(id, ttl, vec![format_lease_key(id), record.hold_key.clone()])
     }
 
     /// Returns `None` if `hold` belongs to a tag.
     pub(crate) fn describe_lease(&self, hold: &Hold) -> Option<LeaseInfo> {
-        let (Holder::Lease(terms) | Holder::OwnedLease(terms, _)) = hold.holder else {
-            return None;
-        };
-        let LeaseTerms { id, ttl_seconds, granted_at_ms } = terms;
-        let age_seconds = self.clock().now_ms().saturating_sub(granted_at_ms) / 1000;
-        Some(LeaseInfo { lease: id, version: hold.snapshot.version, ttl_seconds, age_seconds })
+        let LeaseTerms { id, ttl_seconds, granted_at_ms } = hold.get_terms()?;
+        let get_age_seconds = |time_ms: u64| time_ms.saturating_sub(granted_at_ms) / 1000;
+        Some(LeaseInfo {
+            lease: id,
+            version: hold.snapshot.version,
+            ttl_seconds,
+            age_seconds: get_age_seconds(self.clock().now_ms()),
+            max_age_seconds: hold.get_deadline_ms().map(get_age_seconds),
+            token_id: hold.get_token_id(),
+        })
+    }
+
+    async fn get_lease_deadline(&self, id: LeaseId, record: &LeaseRecord) -> Result<Option<u64>> {
+        let deadlines_ms = &self.inner.lease_cache.deadlines_ms;
+        if let Some(deadline_ms) = deadlines_ms.get(&id) {
+            return Ok(deadline_ms);
+        }
+        let hold: Hold = self.read_lease_key(id, record.hold_key.clone()).await?;
+        deadlines_ms.insert(id, hold.get_deadline_ms());
+        Ok(hold.get_deadline_ms())
     }
 
     pub(super) async fn read_lease(&self, lease_id: LeaseId) -> Result<LeaseRecord> {
@@ -202,5 +253,7 @@ impl Tables {
 }
 
 fn create_lost_error(lease_id: LeaseId) -> Error {
-    Error::lease_lost(format!("lease {lease_id} expired or was released, or its table was dropped"))
+    Error::lease_lost(format!(
+        "lease {lease_id} expired or was released, reached its maximum age, or ended with its token or its table"
+    ))
 }

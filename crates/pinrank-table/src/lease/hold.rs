@@ -8,6 +8,7 @@ use pinrank_catalog::{
 use pinrank_core::{Error, LeaseId, Result, SnapshotId, TableId, TokenId};
 use serde::{Deserialize, Serialize};
 
+use super::owner::LeaseOwner;
 use super::range::{compare_starts_before, decode_first_version};
 use crate::Tables;
 use crate::keys::TableKeys;
@@ -22,11 +23,12 @@ pub(crate) struct Hold {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Holder {
-    /// A lease that the server holds for a read.
+    /// A lease without a token. Release 0.1.0 wrote these for reads.
     Lease(LeaseTerms),
     Tag(String),
-    /// An explicit lease, with the token that requested it.
+    /// An explicit lease of release 0.1.0, with the token that requested it.
     OwnedLease(LeaseTerms, TokenId),
+    TokenLease(LeaseTerms, LeaseOwner),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -37,15 +39,20 @@ pub(crate) struct LeaseTerms {
 }
 
 impl Hold {
-    pub fn get_owner(&self) -> Option<TokenId> {
-        let Holder::OwnedLease(_, owner) = self.holder else { return None };
-        Some(owner)
+    /// Returns `None` for a tag.
+    pub fn get_terms(&self) -> Option<LeaseTerms> {
+        match self.holder {
+            Holder::Lease(terms) | Holder::OwnedLease(terms, _) | Holder::TokenLease(terms, _) => {
+                Some(terms)
+            }
+            Holder::Tag(_) => None,
+        }
     }
 
     pub fn format_key(&self) -> String {
         let prefix = TableKeys(self.snapshot.table_id).version_hold_prefix(self.snapshot.version);
         match &self.holder {
-            Holder::Lease(terms) | Holder::OwnedLease(terms, _) => {
+            Holder::Lease(terms) | Holder::OwnedLease(terms, _) | Holder::TokenLease(terms, _) => {
                 format!("{prefix}lease/{}", terms.id)
             }
             Holder::Tag(tag) => format!("{prefix}tag/{tag}"),
@@ -57,7 +64,7 @@ impl fmt::Display for Hold {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let version = self.snapshot.version;
         match &self.holder {
-            Holder::Lease(terms) | Holder::OwnedLease(terms, _) => {
+            Holder::Lease(terms) | Holder::OwnedLease(terms, _) | Holder::TokenLease(terms, _) => {
                 write!(formatter, "lease {} holds version {version}", terms.id)
             }
             Holder::Tag(tag) => write!(formatter, "tag '{tag}' holds version {version}"),

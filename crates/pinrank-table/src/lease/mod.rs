@@ -6,6 +6,7 @@
 
 mod exact;
 mod hold;
+mod owner;
 mod pin;
 mod range;
 mod tag;
@@ -18,6 +19,7 @@ use pinrank_core::{Error, ErrorCode, LeaseId};
 pub(crate) use self::exact::LeaseCache;
 pub use self::exact::{MAX_LEASE_TTL, MIN_LEASE_TTL};
 pub(crate) use self::hold::Hold;
+pub use self::owner::{LeaseApplicant, REVOKED_TOKEN_PREFIX};
 pub use self::pin::{Pin, SnapshotSelector};
 pub(crate) use self::range::{RangeLeases, decode_first_version};
 use crate::Tables;

@@ -32,6 +32,8 @@ pub struct Pin {
     table_name: Arc<str>,
     snapshot: Arc<Snapshot>,
     protection: Arc<Protection>,
+    /// Whether a lease or a tag made the version readable, so that it may not be retained.
+    relies_on_hold: bool,
 }
 
 enum Protection {
@@ -59,6 +61,18 @@ impl Pin {
     pub async fn confirm(&self) -> Result<()> {
         let SnapshotId { table_id, version, .. } = self.snapshot.id;
         self.tables.confirm_protection(&self.protection, table_id, version).await
+    }
+
+    /// Returns whether the version is readable without any lease.
+    pub(super) async fn is_retained(&self) -> Result<bool> {
+        if !self.relies_on_hold {
+            return Ok(true);
+        }
+        let SnapshotId { table_id, version, .. } = self.snapshot.id;
+        let (head, log) =
+            (self.tables.read_head(&self.table_name).await?, self.tables.open_log(table_id));
+        let (state, _) = log.read_state().await?;
+        self.tables.is_retained(&log, &state, version, head.version).await
     }
 }
 
@@ -105,10 +119,10 @@ impl Tables {
         }
         let log = self.open_log(head.table_id);
         let (state, _) = log.read_state().await?;
-        if self.is_retained(&log, &state, version, head.version).await?
-            || log.is_held(version).await?
-        {
-            return self.load_pin(name, head.table_id, version, protection).await;
+        let relies_on_hold = !self.is_retained(&log, &state, version, head.version).await?;
+        if !relies_on_hold || log.is_held(version).await? {
+            let pin = self.load_pin(name, head.table_id, version, protection).await?;
+            return Ok(Pin { relies_on_hold, ..pin });
         }
         let Retention { versions, seconds } = state.retention;
         Err(Error::snapshot_expired(format!(
@@ -133,7 +147,8 @@ impl Tables {
             )));
         }
         let protection = Protection::Lease { id, hold_key: record.hold_key };
-        self.load_identified_pin(name, record.snapshot, protection).await
+        let pin = self.load_identified_pin(name, record.snapshot, protection).await?;
+        Ok(Pin { relies_on_hold: true, ..pin })
     }
 
     async fn protect_version(&self, table_id: TableId, version: u64) -> Result<Protection> {
@@ -167,7 +182,13 @@ impl Tables {
             self.confirm_protection(&protection, table_id, version).await?;
         }
         let (tables, protection) = (self.clone(), Arc::new(protection));
-        Ok(Pin { tables, table_name: name.into(), snapshot: result?, protection })
+        Ok(Pin {
+            tables,
+            table_name: name.into(),
+            snapshot: result?,
+            protection,
+            relies_on_hold: false,
+        })
     }
 
     async fn confirm_protection(

@@ -60,6 +60,9 @@ pub enum TableCommand {
         /// Confirm that the rows are lost permanently
         #[arg(long = "yes")]
         is_confirmed: bool,
+        /// Confirm that the table's tags are lost too
+        #[arg(long)]
+        drop_tags: bool,
     },
 }
 
@@ -119,12 +122,12 @@ impl TableCommand {
             Self::Restore { table, version } => {
                 options.run_action(RestoreVersion { table, version, request_id: None }).await
             }
-            Self::Drop { table, is_confirmed } => {
+            Self::Drop { table, is_confirmed, drop_tags } => {
                 ensure!(
                     is_confirmed,
                     "dropping table '{table}' cannot be undone; confirm with --yes"
                 );
-                options.run_action(DropTable { table }).await
+                options.run_action(DropTable { table, drop_tags }).await
             }
         }
     }

@@ -7,6 +7,7 @@ use clap::Subcommand;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use pinrank_core::TokenId;
 use pinrank_core::api::{CreateToken, CreatedToken, ListTokens, RevokeToken, Role};
+use pinrank_rpc::TokenLimits;
 
 use super::connection::CommonOptions;
 use super::output::{print_result, write_output};
@@ -22,25 +23,34 @@ pub enum TokenCommand {
         /// A description for `token list`
         #[arg(long, conflicts_with = "secret_file")]
         name: Option<String>,
+        /// The only tables that the token may use [default: all]
+        #[arg(long, value_name = "NAMES", value_delimiter = ',')]
+        tables: Option<Vec<String>>,
+        /// How long the token is valid [default: until it is revoked]
+        #[arg(long, value_name = "N")]
+        ttl_seconds: Option<u64>,
         /// Sign the token with the nodes' secret, without contacting the cluster
         #[arg(long, value_name = "FILE")]
         secret_file: Option<PathBuf>,
     },
     /// List the tokens that the cluster created.
     List,
-    /// Revoke a token, which has the form pinrank_ROLE_ID_SIGNATURE, by its ID.
+    /// Revoke a token and end its leases. A token starts with pinrank_ROLE_ID.
     Revoke { token_id: TokenId },
 }
 
 impl TokenCommand {
     pub async fn run(self, options: &CommonOptions) -> Result<()> {
         let created = match self {
-            Self::Create { role, secret_file: Some(path), .. } => {
-                let token_id = TokenId::generate();
-                CreatedToken { token_id, token: read_secret(&path)?.create_token(role, token_id) }
+            Self::Create { role, tables, ttl_seconds, secret_file: Some(path), .. } => {
+                let (token_id, limits) =
+                    (TokenId::generate(), TokenLimits::new(tables, ttl_seconds)?);
+                let token = read_secret(&path)?.create_limited_token(role, token_id, &limits);
+                CreatedToken { token_id, token }
             }
-            Self::Create { role, name, secret_file: None } => {
-                let action = CreateToken { role, name: name.unwrap_or_default() };
+            Self::Create { role, name, tables, ttl_seconds, secret_file: None } => {
+                let action =
+                    CreateToken { role, name: name.unwrap_or_default(), tables, ttl_seconds };
                 options.connect().await?.call_action(&action).await?
             }
             Self::List => return options.run_action(ListTokens {}).await,

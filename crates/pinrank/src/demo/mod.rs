@@ -81,7 +81,12 @@ impl DemoCommand {
             return Ok(());
         }
         let token = client
-            .call_action(&CreateToken { role: Role::Read, name: "demo page".to_owned() })
+            .call_action(&CreateToken {
+                role: Role::Read,
+                name: "demo page".to_owned(),
+                tables: None,
+                ttl_seconds: None,
+            })
             .await?
             .token;
         // The link ranks by the first ingested photo, which the demo's writes have not deleted.

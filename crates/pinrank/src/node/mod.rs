@@ -102,6 +102,7 @@ impl NodeCommand {
             tls: self.options.get_tls_paths(),
             is_insecure: self.options.insecure,
             retention: self.options.get_retention(),
+            max_lease_age: Duration::from_secs(self.options.max_lease_age_seconds),
             catalog: self.options.create_catalog_config(&self.catalog, roles)?,
             storage: self.options.create_storage_config(self.data_dir, self.store),
             search: self.options.create_search_config(),

@@ -27,6 +27,9 @@ pub struct NodeOptions {
     /// How long a new table retains a superseded version
     #[arg(long, value_name = "SECONDS", default_value_t = Retention::default().seconds)]
     retain_seconds: u64,
+    /// The age at which a lease of a token below role admin ends, even if it is renewed
+    #[arg(long, value_name = "SECONDS", default_value_t = 86_400, value_parser = clap::value_parser!(u64).range(2..=u64::from(u32::MAX)))]
+    pub(super) max_lease_age_seconds: u64,
     /// The size limit of the disk cache in front of S3, such as 50GiB
     #[arg(long, value_name = "SIZE")]
     cache_size: Option<ByteSize>,

@@ -36,6 +36,8 @@ pub enum Guarantee {
     Serializability,
     /// A request ID commits at most once, and a refused write commits nothing.
     WriteOutcome,
+    /// A token is refused outside its tables.
+    Authorization,
 }
 
 /// Evidence that a guarantee did not hold.
@@ -103,6 +105,15 @@ impl<'a> Checker<'a> {
         commits.for_each(|commit| self.apply_commit(&mut model, &commit));
     }
 
+    fn check_forbidden_calls(&mut self) {
+        for operation in self.operations {
+            if matches!(operation.call, Call::Forbidden) && operation.error.is_none() {
+                let message = "a token for another table was accepted".to_owned();
+                self.report_violation(Guarantee::Authorization, operation, message);
+            }
+        }
+    }
+
     fn require_final_scan(&mut self) {
         let is_final_scan = |operation: &Operation| {
             matches!(operation.call, Call::Read { target: Target::Final, .. })
@@ -125,7 +136,7 @@ fn get_version(call: &Call) -> Option<u64> {
         }
         Call::Read { answer, .. } => Some(answer.as_ref()?.version),
         Call::Pin { grant, .. } => grant.map(|(_, version)| version),
-        Call::Renew(_) | Call::Release(_) | Call::Maintenance => None,
+        Call::Renew(_) | Call::Release(_) | Call::Forbidden | Call::Maintenance => None,
     }
 }
 
@@ -136,6 +147,7 @@ impl History {
         checker.replay_commits();
         checker.check_versions();
         checker.check_leases();
+        checker.check_forbidden_calls();
         checker.require_final_scan();
         checker.violations.sort_by_key(|violation| violation.start_time);
         checker.violations

@@ -214,6 +214,16 @@ fn detects_a_lost_commit_or_an_unreadable_table() {
 }
 
 #[test]
+fn detects_a_token_that_is_accepted_for_another_table() {
+    let refusal = Some(Error::permission_denied(""));
+    for (error, expected) in [(refusal, &[][..]), (None, &[Guarantee::Authorization])] {
+        assert_violations(expected, |history| {
+            history.push(Operation { call: Call::Forbidden, error, ..history[SEARCH].clone() })
+        });
+    }
+}
+
+#[test]
 fn detects_writes_without_a_serial_order() {
     // The delete's predicate was evaluated before the update.
     assert_violations(&[Serializability], |history| {

@@ -8,23 +8,21 @@ mod plan;
 mod ranked;
 mod read_ahead;
 mod selected;
+mod service;
 
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
-use async_trait::async_trait;
 use futures::{TryStreamExt, poll};
 use pinrank_client::{ResultStream, StreamOptions};
 use pinrank_core::api::{ReadRequest, parse_json};
 use pinrank_core::blocking::run_computation;
-use pinrank_core::ipc::encode_batch;
 use pinrank_core::{CursorId, Error, LeaseId, Result, TableId};
-use pinrank_rpc::Router;
+use pinrank_rpc::Caller;
 use pinrank_rpc::plan::{
-    CloseRead, KeepRead, LeaseGrant, NextBlock, OpenRead, PlanBlock, PlanService, ReadHeader,
-    ReadSession,
+    CloseRead, KeepRead, LeaseGrant, NextBlock, OpenRead, PlanBlock, ReadHeader, ReadSession,
 };
 use pinrank_table::{Pin, SnapshotSelector};
 use tokio::time::timeout;
@@ -37,6 +35,7 @@ pub(crate) use self::lease::LeasePolicy;
 pub(super) use self::opening::TableIdHints;
 use self::plan::create_plan_block;
 use self::read_ahead::BlockReader;
+use self::service::CallerService;
 use super::Coordinator;
 use super::admission::Reservation;
 use super::metrics::{observe_phase, observe_request};
@@ -74,13 +73,9 @@ pub(super) fn create_selector(
     }
 }
 
-#[async_trait]
-impl PlanService for Coordinator {
-    async fn open_read(&self, open: OpenRead) -> Result<(ReadHeader, PlanBlock)> {
-        self.start_read(open, STREAM_LEASE_POLICY).await
-    }
-
-    async fn next_block(&self, request: NextBlock) -> Result<PlanBlock> {
+/// The calls on an open read. Its cursor and lease IDs are random, so they authorize these calls.
+impl Coordinator {
+    pub async fn next_block(&self, request: NextBlock) -> Result<PlanBlock> {
         let reader = self.cursors.get_cursor(request.cursor)?;
         match reader.read_block(request.offset).await {
             Ok(block) => Ok(block),
@@ -89,7 +84,7 @@ impl PlanService for Coordinator {
         }
     }
 
-    async fn keep_read(&self, KeepRead(session): KeepRead) -> Result<LeaseGrant> {
+    pub async fn keep_read(&self, KeepRead(session): KeepRead) -> Result<LeaseGrant> {
         self.cursors.renew_cursor(session.cursor);
         if session.is_server_held {
             self.context.tables.renew_lease(session.lease).await?;
@@ -99,7 +94,7 @@ impl PlanService for Coordinator {
         Ok(self.sign_grant(&session))
     }
 
-    async fn close_read(&self, CloseRead { session, release_lease }: CloseRead) -> Result<()> {
+    pub async fn close_read(&self, CloseRead { session, release_lease }: CloseRead) -> Result<()> {
         self.cursors.remove_cursor(session.cursor);
         let tables = &self.context.tables;
         if !(release_lease && session.is_server_held) {
@@ -115,6 +110,7 @@ impl Coordinator {
     /// A stream that is dropped early leaves its lease for a resume.
     pub async fn open_stream(
         self: &Arc<Self>,
+        caller: &Caller,
         request: ReadRequest,
     ) -> Result<(ResultStream, Reservation)> {
         let buffer_bytes = (request.max_row_count().saturating_mul(STREAM_BUFFER_BYTES_PER_ROW))
@@ -126,25 +122,42 @@ impl Coordinator {
             release_lease_on_drop: false,
             ..StreamOptions::default()
         };
+        let service = Arc::new(CallerService { coordinator: self.clone(), caller: caller.clone() });
         Ok((
-            ResultStream::open(self.clone(), self.fetcher.clone(), request, options).await?,
+            ResultStream::open(service, self.fetcher.clone(), request, options).await?,
             reservation,
         ))
     }
 
     /// Returns a finished stream with the schema, snapshot and row counts of `request`'s result.
-    pub async fn describe_result(self: &Arc<Self>, request: ReadRequest) -> Result<ResultStream> {
-        let (mut stream, _) = self.open_stream(ReadRequest { limit: Some(0), ..request }).await?;
+    pub async fn describe_result(
+        self: &Arc<Self>,
+        caller: &Caller,
+        request: ReadRequest,
+    ) -> Result<ResultStream> {
+        let (mut stream, _) =
+            self.open_stream(caller, ReadRequest { limit: Some(0), ..request }).await?;
         while stream.try_next().await?.is_some() {}
         Ok(stream)
     }
 
     /// Leases the snapshot that `request` selects, for a result that is read in several requests.
-    pub async fn lease_snapshot(&self, request: &ReadRequest, ttl: Duration) -> Result<LeaseId> {
+    pub async fn lease_snapshot(
+        &self,
+        caller: &Caller,
+        request: &ReadRequest,
+        ttl: Duration,
+    ) -> Result<LeaseId> {
+        caller.check_table(&request.table)?;
         request.validate()?;
         let pin = self.pin_request(request).await?;
         Cursor::validate_request(&pin.snapshot().schema, request)?;
-        Ok(self.context.tables.grant_lease(&pin, ttl).await?.lease)
+        self.grant_read_lease(caller, &pin, ttl).await
+    }
+
+    async fn grant_read_lease(&self, caller: &Caller, pin: &Pin, ttl: Duration) -> Result<LeaseId> {
+        let applicant = self.create_applicant(caller, true);
+        Ok(self.context.tables.grant_lease_to(Some(applicant), pin, ttl).await?.lease)
     }
 
     /// Releases a lease that no caller received. If that fails, the lease expires after its TTL.
@@ -152,42 +165,23 @@ impl Coordinator {
         let _ = self.context.tables.release_lease(lease).await;
     }
 
-    pub(super) fn add_read_routes(self: &Arc<Self>, router: &mut Router) {
-        let [opener, reader, keeper, closer] = std::array::from_fn(|_| self.clone());
-        router.add_with_payload(move |request: OpenRead, _| {
-            let coordinator = opener.clone();
-            async move {
-                let (header, block) = coordinator.open_read(request).await?;
-                Ok(((header, block.locations), encode_batch(&block.rows)?))
-            }
-        });
-        router.add_with_payload(move |request: NextBlock, _| {
-            let coordinator = reader.clone();
-            async move {
-                let block = coordinator.next_block(request).await?;
-                Ok((block.locations, encode_batch(&block.rows)?))
-            }
-        });
-        router.add(move |request: KeepRead| {
-            let coordinator = keeper.clone();
-            async move { coordinator.keep_read(request).await }
-        });
-        router.add(move |request: CloseRead| {
-            let coordinator = closer.clone();
-            async move { coordinator.close_read(request).await }
-        });
-    }
-
     pub async fn start_read(
         &self,
+        caller: &Caller,
         open: OpenRead,
         policy: LeasePolicy,
     ) -> Result<(ReadHeader, PlanBlock)> {
-        observe_request("read", self.open_cursor(open, policy)).await
+        caller.check_table(&open.request.table)?;
+        observe_request("read", self.open_cursor(caller, open, policy)).await
     }
 
     /// Returns the first rows of a result, with stored blob handles that the pin keeps readable.
-    pub async fn read_first_block(&self, request: ReadRequest) -> Result<(Pin, RecordBatch)> {
+    pub async fn read_first_block(
+        &self,
+        caller: &Caller,
+        request: ReadRequest,
+    ) -> Result<(Pin, RecordBatch)> {
+        caller.check_table(&request.table)?;
         let (pin, reservation) = self.admit_request(&request).await?;
         let (_, rows) =
             Cursor::open(self.search.clone(), pin.snapshot().clone(), request, reservation).await?;
@@ -202,6 +196,7 @@ impl Coordinator {
 
     async fn open_cursor(
         &self,
+        caller: &Caller,
         OpenRead { request, is_server_held }: OpenRead,
         policy: LeasePolicy,
     ) -> Result<(ReadHeader, PlanBlock)> {
@@ -241,7 +236,7 @@ impl Coordinator {
         }
         let lease = match caller_lease {
             Some(lease) => lease,
-            None => self.context.tables.grant_lease(&pin, policy.ttl).await?.lease,
+            None => self.grant_read_lease(caller, &pin, policy.ttl).await?,
         };
         let guard = LeaseGuard::new(&self.context.tables, caller_lease.is_none().then_some(lease));
         drop(pin);

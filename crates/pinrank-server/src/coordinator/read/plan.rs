@@ -8,7 +8,7 @@ use pinrank_core::blocking::run_computation;
 use pinrank_core::{BlobHandle, LeaseId, Result};
 use pinrank_rpc::plan::{Locations, PlanBlock, SignedHandle};
 
-use crate::node::NodeContext;
+use crate::context::NodeContext;
 
 /// Signing this many rows takes about half a millisecond.
 const MAX_INLINE_ROW_COUNT: usize = 1024;

@@ -11,7 +11,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::cursor::Cursor;
 use super::plan::create_plan_block;
-use crate::node::NodeContext;
+use crate::context::NodeContext;
 
 /// The requested block and those after it.
 const CONCURRENT_BLOCK_COUNT: usize = 4;

@@ -15,7 +15,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
-use super::NodeContext;
+use crate::context::NodeContext;
 use crate::search::{SearchNode, SearchStatus};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
@@ -55,10 +55,10 @@ struct MemberStatus {
 /// Reports whether this node should receive traffic.
 #[derive(Clone)]
 pub(crate) struct Readiness {
-    pub(super) membership: Membership,
-    pub(super) search: Option<SearchNode>,
-    pub(super) shutdown: CancellationToken,
-    pub(super) catalog_alarms: watch::Receiver<Vec<String>>,
+    pub membership: Membership,
+    pub search: Option<SearchNode>,
+    pub shutdown: CancellationToken,
+    pub catalog_alarms: watch::Receiver<Vec<String>>,
 }
 
 impl Readiness {
@@ -70,7 +70,7 @@ impl Readiness {
             && self.search.as_ref().is_none_or(SearchNode::is_ready)
     }
 
-    pub(super) fn add_routes(&self, router: &mut Router) {
+    pub fn add_routes(&self, router: &mut Router) {
         let readiness = self.clone();
         router.add(move |GetNodeStatus| std::future::ready(readiness.get_node_status()));
     }

@@ -1,0 +1,132 @@
+//! Access tokens: their records in the catalog, and their limits on actions and leases.
+//! The catalog holds their IDs, never the tokens themselves.
+
+use std::collections::HashMap;
+
+use pinrank_catalog::{MAX_TRANSACTION_OPERATIONS, Operation, Transaction, encode_value};
+use pinrank_core::api::{CreateToken, CreatedToken, Role, TokenInfo, TokenList, parse_json};
+use pinrank_core::{Error, LeaseId, Result, TokenId};
+use pinrank_rpc::{Caller, TokenLimits};
+use pinrank_table::{LeaseApplicant, REVOKED_TOKEN_PREFIX, validate_name};
+use serde::Deserialize;
+
+use super::Coordinator;
+
+const ISSUED_PREFIX: &str = "tokens/issued/";
+/// Has a key only for a token with limits.
+const LIMITS_PREFIX: &str = "tokens/limits/";
+
+/// The fields by which any action names its table.
+#[derive(Deserialize)]
+struct ActionTarget {
+    table: Option<String>,
+    lease: Option<LeaseId>,
+}
+
+impl Coordinator {
+    pub(super) async fn create_token(
+        &self,
+        CreateToken { role, name, tables, ttl_seconds }: CreateToken,
+        caller: &Caller,
+    ) -> Result<CreatedToken> {
+        if role == Role::Node {
+            return Err(Error::invalid_argument("role must be read, write or admin"));
+        }
+        tables.iter().flatten().try_for_each(|table| validate_name("table", table))?;
+        let limits = TokenLimits::new(tables, ttl_seconds)?;
+        if let Some(lifetime) = caller.limits.get_remaining_time()
+            && limits.get_remaining_time().is_none_or(|time| time > lifetime)
+        {
+            return Err(Error::permission_denied(format!(
+                "token {} expires in {} s, so ttl_seconds must be at most that",
+                caller.token_id,
+                lifetime.as_secs()
+            )));
+        }
+        let token_id = TokenId::generate();
+        let record = encode_value(&(token_id, role, name));
+        let mut operations = vec![Operation::put(format!("{ISSUED_PREFIX}{token_id}"), record)];
+        if limits != TokenLimits::default() {
+            let record = encode_value(&(token_id, &limits));
+            operations.push(Operation::put(format!("{LIMITS_PREFIX}{token_id}"), record));
+        }
+        self.run_operations(operations).await?;
+        let secret = self.context.authenticator.secret();
+        Ok(CreatedToken { token_id, token: secret.create_limited_token(role, token_id, &limits) })
+    }
+
+    /// Omits expired tokens, and deletes their records.
+    pub(super) async fn list_tokens(&self) -> Result<TokenList> {
+        let catalog = self.context.tables.catalog();
+        let issued_entries = catalog.list(ISSUED_PREFIX).await?.entries;
+        let limit_entries = catalog.list(LIMITS_PREFIX).await?.entries;
+        let mut limits_by_token: HashMap<TokenId, TokenLimits> =
+            limit_entries.iter().map(|entry| entry.decode()).collect::<Result<_>>()?;
+        let (mut tokens, mut deletions) = (Vec::new(), Vec::new());
+        for entry in issued_entries {
+            let (token_id, role, name) = entry.decode()?;
+            let limits = limits_by_token.remove(&token_id).unwrap_or_default();
+            if limits.is_expired() {
+                deletions.extend(create_deletions(token_id));
+            } else {
+                let (expires_at, tables) = (limits.expires_at().map(Into::into), limits.tables);
+                tokens.push(TokenInfo { token_id, role, name, tables, expires_at });
+            }
+        }
+        for batch in deletions.chunks(MAX_TRANSACTION_OPERATIONS) {
+            self.run_operations(batch.to_vec()).await?;
+        }
+        Ok(TokenList { tokens })
+    }
+
+    /// Also revokes a token that was derived from the secret file, which the catalog does not list.
+    pub(super) async fn revoke_token(&self, token_id: TokenId) -> Result<()> {
+        let key = format!("{REVOKED_TOKEN_PREFIX}{token_id}");
+        let mut operations = Vec::from(create_deletions(token_id));
+        operations.push(Operation::put(key, encode_value(&token_id)));
+        self.run_operations(operations).await?;
+        self.context.authenticator.revoke_tokens([token_id]);
+        self.context.tables.release_token_leases(token_id).await
+    }
+
+    /// Refuses an action of a token with a table list, unless `body` names one of those tables or
+    /// a lease on one. So a new action is refused until it names its table.
+    pub(super) async fn check_action_scope(&self, caller: &Caller, body: &[u8]) -> Result<()> {
+        if caller.limits.tables.is_none() {
+            return Ok(());
+        }
+        // serde also reads a struct from an array, whose first element need not be a table.
+        if !body.trim_ascii_start().starts_with(b"{") {
+            return Err(Error::invalid_argument("the body of an action must be a JSON object"));
+        }
+        match parse_json("action", body)? {
+            ActionTarget { table: Some(table), .. } => caller.check_table(&table),
+            ActionTarget { lease: Some(lease), .. } => {
+                match self.context.tables.find_lease_table(lease).await? {
+                    Some(table) => caller.check_table(&table),
+                    None => Ok(()),
+                }
+            }
+            _ => Err(Error::permission_denied(format!(
+                "the action concerns the whole cluster, but token {} is limited to some tables",
+                caller.token_id
+            ))),
+        }
+    }
+
+    /// A lease ends with its token, and below role admin at the maximum age.
+    pub(super) fn create_applicant(&self, caller: &Caller, is_server_held: bool) -> LeaseApplicant {
+        let role_limit = (caller.role < Role::Admin).then_some(self.max_lease_age);
+        let max_age = role_limit.into_iter().chain(caller.limits.get_remaining_time()).min();
+        LeaseApplicant { token_id: caller.token_id, is_server_held, max_age }
+    }
+
+    async fn run_operations(&self, operations: Vec<Operation>) -> Result<()> {
+        let transaction = Transaction::new([], operations);
+        self.context.tables.catalog().transact_idempotent(transaction).await.map(drop)
+    }
+}
+
+fn create_deletions(token_id: TokenId) -> [Operation; 2] {
+    [ISSUED_PREFIX, LIMITS_PREFIX].map(|prefix| Operation::delete(format!("{prefix}{token_id}")))
+}

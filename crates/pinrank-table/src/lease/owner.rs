@@ -1,0 +1,114 @@
+//! The token behind a lease, and the limits that follow from it. See journal/scoped-tokens.md.
+
+use std::collections::HashSet;
+use std::time::Duration;
+
+use pinrank_core::{Error, Result, TokenId};
+use serde::{Deserialize, Serialize};
+
+use super::Pin;
+use super::exact::LeaseRecord;
+use super::hold::{Hold, Holder};
+use crate::Tables;
+use crate::keys::{LEASE_PREFIX, TableKeys};
+
+/// Followed by the ID of a revoked token. No lease is granted to that token while the key exists.
+pub const REVOKED_TOKEN_PREFIX: &str = "tokens/revoked/";
+
+/// Who requests a lease.
+#[derive(Clone, Copy, Debug)]
+pub struct LeaseApplicant {
+    /// The token of the request. Revoking it ends the lease.
+    pub token_id: TokenId,
+    /// Whether the lease belongs to one read, rather than to the token's holder.
+    pub is_server_held: bool,
+    /// The age after which no renewal succeeds.
+    pub max_age: Option<Duration>,
+}
+
+/// The stored form of a [`LeaseApplicant`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct LeaseOwner {
+    pub token_id: TokenId,
+    pub is_server_held: bool,
+    /// The cluster time at which the lease ends.
+    pub deadline_ms: Option<u64>,
+}
+
+impl Tables {
+    /// Ends every lease of `token_id`. Call it after the token's revocation is in the catalog.
+    pub async fn release_token_leases(&self, token_id: TokenId) -> Result<()> {
+        let mut table_ids = HashSet::new();
+        for entry in self.catalog().list(LEASE_PREFIX).await?.entries {
+            table_ids.insert(entry.decode::<LeaseRecord>()?.snapshot.table_id);
+        }
+        for table_id in table_ids {
+            for hold in self.list_holds(&TableKeys(table_id).hold_prefix()).await? {
+                if let Some(terms) = hold.get_terms()
+                    && hold.get_token_id() == Some(token_id)
+                {
+                    self.release_lease(terms.id).await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) async fn create_owner(
+        &self,
+        applicant: LeaseApplicant,
+        pin: &Pin,
+    ) -> Result<LeaseOwner> {
+        let LeaseApplicant { token_id, is_server_held, max_age } = applicant;
+        let now_ms = self.clock().now_ms();
+        let mut deadline_ms = max_age.map(|age| now_ms.saturating_add(age.as_millis() as u64));
+        if let Some(deadline_ms) = &mut deadline_ms
+            && let Some(inherited_ms) = self.find_inherited_deadline(pin).await?
+        {
+            *deadline_ms = inherited_ms.min(*deadline_ms);
+        }
+        Ok(LeaseOwner { token_id, is_server_held, deadline_ms })
+    }
+
+    /// Returns the last deadline of the leases on the version of `pin`, if nothing else keeps that
+    /// version readable. Otherwise a chain of leases, each taken under the last, would never end.
+    async fn find_inherited_deadline(&self, pin: &Pin) -> Result<Option<u64>> {
+        if pin.is_retained().await? {
+            return Ok(None);
+        }
+        let id = pin.snapshot().id;
+        let holds =
+            self.list_holds(&TableKeys(id.table_id).version_hold_prefix(id.version)).await?;
+        let deadlines_ms = holds.iter().map(|hold| hold.get_deadline_ms().unwrap_or(u64::MAX));
+        let deadline_ms = deadlines_ms.max().filter(|&time_ms| time_ms > self.clock().now_ms());
+        let message = || format!("the leases on version {} have ended", id.version);
+        deadline_ms.map(Some).ok_or_else(|| Error::snapshot_expired(message()))
+    }
+
+    pub(super) async fn list_holds(&self, prefix: &str) -> Result<Vec<Hold>> {
+        self.catalog().list(prefix).await?.entries.iter().map(|entry| entry.decode()).collect()
+    }
+}
+
+impl Hold {
+    /// Returns the token whose request created the lease.
+    pub fn get_token_id(&self) -> Option<TokenId> {
+        match self.holder {
+            Holder::OwnedLease(_, token_id) => Some(token_id),
+            Holder::TokenLease(_, owner) => Some(owner.token_id),
+            Holder::Lease(_) | Holder::Tag(_) => None,
+        }
+    }
+
+    /// Returns the token that may list and release the lease: none if the server holds it.
+    pub fn get_owner(&self) -> Option<TokenId> {
+        let is_server_held =
+            matches!(self.holder, Holder::TokenLease(_, owner) if owner.is_server_held);
+        self.get_token_id().filter(|_| !is_server_held)
+    }
+
+    pub fn get_deadline_ms(&self) -> Option<u64> {
+        let Holder::TokenLease(_, owner) = self.holder else { return None };
+        owner.deadline_ms
+    }
+}
