@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import json
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING
 
@@ -22,6 +22,7 @@ class Snapshot(Reader):
 
     A background thread renews the lease. Leaving a `with` block releases it. If the object or its
     process ends without that, `Client.open_snapshot` can attach to `lease` for `ttl_seconds`.
+    Unpickling a snapshot does that, so its pickled form includes the client's token.
     """
 
     def __init__(self, client: Client, handle: _native.Snapshot) -> None:
@@ -48,9 +49,23 @@ class Snapshot(Reader):
 
         Reading the partitions in order gives the same rows as `search`.
         """
+        fields = {"k": k, "vector_ids": vector_ids, "where": where, "columns": columns}
+        return self._plan_read(fields, partitions, vectors)
+
+    def plan_scan(
+        self, *, partitions: int = 1, where: str | None = None, columns: Sequence[str] | None = None
+    ) -> list[Partition]:
+        """Divide a scan into at most `partitions` ranges of rows, whose sizes differ by at most 1.
+
+        Reading the partitions in order gives the same rows as `scan`.
+        """
+        return self._plan_read({"scan": True, "where": where, "columns": columns}, partitions)
+
+    def _plan_read(
+        self, fields: Mapping[str, object], partitions: int, vectors: Vectors | None = None
+    ) -> list[Partition]:
         if partitions < 1:
             raise InvalidArgumentError(f"partitions is {partitions}; it must be at least 1")
-        fields = {"k": k, "vector_ids": vector_ids, "where": where, "columns": columns}
         request = encode_request({**fields, **self._selector}, vectors)
         return [Partition(*parts) for parts in self._handle.plan_search(request, partitions)]
 
@@ -63,6 +78,9 @@ class Snapshot(Reader):
 
     def __exit__(self, *exception_info: object) -> None:
         self.release()
+
+    def __reduce__(self) -> tuple[object, ...]:
+        return self._client.open_snapshot, (self.lease,)
 
     def __repr__(self) -> str:
         return f"Snapshot(table={self.table_name!r}, version={self.version}, lease={self.lease!r})"

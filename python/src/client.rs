@@ -12,6 +12,7 @@ use serde_json::Value;
 use crate::capsule::ExportedBatch;
 use crate::error::reject_argument;
 use crate::json::{EncodedRequest, decode_json, encode_json};
+use crate::pending::PendingCall;
 use crate::result::ResultStream;
 use crate::runtime::{ProcessLocal, block_on};
 use crate::snapshot::Snapshot;
@@ -62,6 +63,11 @@ impl Client {
 
     fn read_rows(&self, py: Python<'_>, request: EncodedRequest) -> PyResult<ResultStream> {
         ResultStream::new(py, block_on(py, self.0.get(py)?.read_rows(request.decode(py)?))?)
+    }
+
+    fn start_read(&self, py: Python<'_>, request: EncodedRequest) -> PyResult<PendingCall> {
+        let (client, request) = (self.0.get(py)?.clone(), request.decode(py)?);
+        PendingCall::spawn(py, async move { client.read_rows(request).await.map(Some) })
     }
 
     fn read_partition(

@@ -7,6 +7,7 @@ mod capsule;
 mod client;
 mod error;
 mod json;
+mod pending;
 mod result;
 mod runtime;
 mod snapshot;
@@ -18,6 +19,8 @@ mod _native {
     use crate::capsule::{ExportedBatch, list_column_types};
     #[pymodule_export]
     use crate::client::Client;
+    #[pymodule_export]
+    use crate::pending::PendingCall;
     #[pymodule_export]
     use crate::result::ResultStream;
     #[pymodule_export]

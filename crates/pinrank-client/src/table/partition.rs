@@ -10,8 +10,9 @@ use super::{Query, Snapshot};
 use crate::{Client, ResultStream};
 
 impl Snapshot {
-    /// Divides a search of this snapshot into at most `partition_count` partitions of whole
-    /// queries. Reading them in order gives the whole result.
+    /// Divides a search or a scan of this snapshot into at most `partition_count` partitions.
+    /// Reading them in order gives the whole result. A search is divided between queries, so that
+    /// each query is ranked for only one partition.
     pub async fn plan_search(
         &self,
         search: Query,
@@ -31,29 +32,30 @@ impl Snapshot {
         }
         let header =
             self.client.read_rows(ReadRequest { limit: Some(0), ..request.clone() }).await?;
-        let ranges = split_between_queries(header.row_counts(), partition_count);
+        // Queries share one filter and one k, so all have the same row count.
+        let (query_count, rows_per_query) = (header.row_counts().len(), header.row_counts()[0]);
+        let ranges = match request.scan {
+            true => split_rows(rows_per_query, 1, partition_count),
+            false => split_rows(query_count as u64, rows_per_query, partition_count),
+        };
         let create_partition = |row_range: Range<u64>| Partition {
-            request: request.select_rows(row_range.clone(), header.row_counts()[0]),
+            request: request.select_rows(row_range.clone(), rows_per_query),
             row_range,
         };
         Ok(ranges.map(create_partition).collect())
     }
 }
 
-/// Returns the row ranges of groups of consecutive queries, whose sizes differ by at most 1.
-fn split_between_queries(
-    row_counts: &[u64],
+/// Divides `unit_count` units of `unit_row_count` rows each into consecutive ranges of whole units,
+/// whose sizes differ by at most one unit. There is always one range, which gives the schema.
+fn split_rows(
+    unit_count: u64,
+    unit_row_count: u64,
     partition_count: usize,
 ) -> impl Iterator<Item = Range<u64>> {
-    let partition_count = partition_count.min(row_counts.len());
-    let mut end_row = 0;
-    (0..partition_count).map(move |index| {
-        let [start, end] =
-            [index, index + 1].map(|index| index * row_counts.len() / partition_count);
-        let start_row = end_row;
-        end_row += row_counts[start..end].iter().sum::<u64>();
-        start_row..end_row
-    })
+    let partition_count = unit_count.clamp(1, partition_count as u64);
+    let get_boundary = move |index: u64| index * unit_count / partition_count * unit_row_count;
+    (0..partition_count).map(move |index| get_boundary(index)..get_boundary(index + 1))
 }
 
 /// Consecutive rows of a result, which any process can read while the snapshot's lease lives.
@@ -84,7 +86,7 @@ mod tests {
 
     #[test]
     fn partitions_cover_the_result_and_keep_queries_whole() {
-        let split = |count| split_between_queries(&[10; 5], count).collect::<Vec<_>>();
+        let split = |count| split_rows(5, 10, count).collect::<Vec<_>>();
         assert_eq!(split(3), [0..10, 10..30, 30..50]);
         assert_eq!(split(usize::MAX), [0..10, 10..20, 20..30, 30..40, 40..50]);
     }

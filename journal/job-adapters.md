@@ -1,0 +1,36 @@
+# Ray Data, PyTorch and asyncio
+
+A consumer machine receives about 0.3 GB/s, so a faster job needs several. Partitions existed, but every
+user had to keep rank order, retries and the lease right by themselves.
+
+## The unit of work is a whole partition
+
+| Option | Result |
+| --- | --- |
+| Yield a stream's batches as they arrive | Rejected by reading both libraries. `DataLoader` takes one item from each worker in turn, so items of different partitions would interleave. Ray retries a task and skips as many blocks as were already delivered, and a resumed stream's batches may end at other rows |
+| Number the batches and sort them in the consumer | Needs a wrapper around each engine's iterator, and unbounded memory behind a slow first partition |
+| One item or block for each partition | Chosen. Order follows from the engines' own rules (rotation; `preserve_order`), and a retry is all or nothing. The cost is a partition's memory, and for Ray one copy by `combine_chunks`, which makes its size-based splitting repeatable |
+
+The tests delay the first partition until the others have finished, and kill a Ray task in the middle
+of its 8 blocks.
+
+## The lease
+
+The dataset holds the `Snapshot`, whose native task renews the lease, and unpickling one attaches to the
+lease, which covers `spawn` workers. Ray tasks get only the client and the partition: a copy left in an
+idle worker would renew the lease after the job.
+
+Ray 2.61 asks the cloud metadata address at start even with usage statistics off, unless
+`~/ray_bootstrap_config.yaml` exists. The tests provide that file and select the loopback address. Under
+`strace`, all 424 addresses that the job tests connected or sent to were 127.0.0.1.
+
+## asyncio
+
+| Option | Result |
+| --- | --- |
+| `asyncio.to_thread` for everything | A thread for each waiting read, no cancellation, and a cancelled `next` silently loses the batch that its thread then reads |
+| A Rust future that wakes the loop by `call_soon_threadsafe` | The waker takes the GIL on a runtime thread, so Python code that holds the GIL could stall lease renewals |
+| A socket pair that the loop watches | Chosen for reads. The task only peeks at the next batch, and the blocking `next` then takes it without waiting, so a cancellation loses nothing and the rules for consuming a result exist once |
+
+Writes and administration stay in threads: a write reads its Python source anyway. The first two options
+were rejected by reasoning, and none was timed.

@@ -1,0 +1,228 @@
+"""The client for asyncio. Each class has the methods of its blocking counterpart, as coroutines.
+
+Reads use no thread, and cancelling one stops it. Every other call runs in the event loop's default
+executor and continues if it is cancelled, so a cancelled write may still commit.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import functools
+from collections.abc import Callable, Coroutine, Mapping
+from typing import TYPE_CHECKING, Any, Concatenate, Generic, ParamSpec, TypeAlias, TypeVar
+
+import pyarrow as pa
+
+from . import _native
+from ._encoding import RowIds, Vectors, encode_request
+from ._pandas import convert_to_pandas
+from .client import Client
+from .client import connect as connect_blocking
+from .reader import Reader
+from .result import Result
+from .snapshot import Partition, Snapshot
+from .table import Table
+
+if TYPE_CHECKING:
+    from typing_extensions import Unpack
+
+    from .reader import ReadOptions
+
+__all__ = ["AsyncClient", "AsyncResult", "AsyncSnapshot", "AsyncTable", "connect"]
+
+_Parameters = ParamSpec("_Parameters")
+_Value = TypeVar("_Value")
+_Wrapped = TypeVar("_Wrapped")
+_Blocking = TypeVar("_Blocking", covariant=True)
+_BlockingReader = TypeVar("_BlockingReader", bound=Reader, covariant=True)
+_Coroutine: TypeAlias = Coroutine[Any, Any, _Value]
+
+
+class _Wrapper(Generic[_Blocking]):
+    def __init__(self, blocking: _Blocking) -> None:
+        self.blocking = blocking
+        """The same object with blocking methods, for threads and other processes."""
+
+    def __repr__(self) -> str:
+        return f"Async{self.blocking!r}"
+
+
+def _wrap_factory(
+    method: Callable[Concatenate[_Blocking, _Parameters], _Value],
+    wrap_value: Callable[[_Value], _Wrapped],
+) -> Callable[Concatenate[_Wrapper[_Blocking], _Parameters], _Coroutine[_Wrapped]]:
+    """Return a coroutine method that runs `method` in a thread, and wraps its value."""
+
+    @functools.wraps(method)
+    async def call(self: _Wrapper[_Blocking], /, *arguments: Any, **options: Any) -> _Wrapped:
+        return wrap_value(await asyncio.to_thread(method, self.blocking, *arguments, **options))
+
+    return call
+
+
+def _wrap_method(
+    method: Callable[Concatenate[_Blocking, _Parameters], _Value],
+) -> Callable[Concatenate[_Wrapper[_Blocking], _Parameters], _Coroutine[_Value]]:
+    return _wrap_factory(method, lambda value: value)
+
+
+async def _wait_for_call(call: _native.PendingCall) -> _native.ResultStream | None:
+    loop, completion = asyncio.get_running_loop(), asyncio.Event()
+    loop.add_reader(call.fileno(), completion.set)
+    try:
+        await completion.wait()
+        return call.take_stream()
+    finally:
+        loop.remove_reader(call.fileno())
+        call.cancel()
+
+
+class AsyncResult(_Wrapper[Result]):
+    """A `Result` for `async for`. A cancelled wait loses no rows, so the iteration can continue."""
+
+    def __init__(self, blocking: Result) -> None:
+        super().__init__(blocking)
+        self.schema = blocking.schema
+        self.table_id = blocking.table_id
+        self.version = blocking.version
+        self.row_counts = blocking.row_counts
+        # Between a wait and its read, no other task may take the batch or the stream's lock.
+        self._lock = asyncio.Lock()
+
+    def __aiter__(self) -> AsyncResult:
+        iter(self.blocking)  # Raises if the result is consumed.
+        return self
+
+    async def __anext__(self) -> pa.RecordBatch:
+        if (batch := await self._read_batch(self.blocking)) is None:
+            raise StopAsyncIteration
+        return batch
+
+    async def to_arrow(self) -> pa.Table:
+        """Read all rows into a `pyarrow.Table`."""
+        iterator, batches = self.blocking._iterate_batches(object()), []
+        while (batch := await self._read_batch(iterator)) is not None:
+            batches.append(batch)
+        return pa.Table.from_batches(batches, None if batches else self.schema)
+
+    async def to_pandas(self) -> Any:
+        """Read all rows into a `pandas.DataFrame`, with dtypes that hold every value exactly."""
+        return await asyncio.to_thread(convert_to_pandas, await self.to_arrow())
+
+    async def close(self) -> None:
+        """Stop the read, and free its buffers and the lease that the server holds for it."""
+        async with self._lock:
+            self.blocking.close()
+
+    async def _read_batch(self, iterator: Any) -> pa.RecordBatch | None:
+        async with self._lock:
+            await _wait_for_call(self.blocking._stream.start_batch_wait())
+            return next(iterator, None)
+
+    async def __aenter__(self) -> AsyncResult:
+        return self
+
+    async def __aexit__(self, *exception_info: object) -> None:
+        await self.close()
+
+
+class _AsyncReader(_Wrapper[_BlockingReader]):
+    async def search(
+        self,
+        vectors: Vectors | None = None,
+        k: int = 10,
+        *,
+        vector_ids: RowIds | None = None,
+        **options: Unpack[ReadOptions],
+    ) -> AsyncResult:
+        """Find exactly the best `k` rows for each query, in rank order."""
+        return await self._read_rows({"k": k, "vector_ids": vector_ids, **options}, vectors)
+
+    async def get(self, ids: RowIds, **options: Unpack[ReadOptions]) -> AsyncResult:
+        """Read the rows `ids` in that order, omitting those that do not exist."""
+        return await self._read_rows({"ids": ids, **options})
+
+    async def scan(self, **options: Unpack[ReadOptions]) -> AsyncResult:
+        """Read every matching row, in an order that is fixed for each version."""
+        return await self._read_rows({"scan": True, **options})
+
+    get_schema = _wrap_method(Reader.get_schema)
+
+    async def _read_rows(
+        self, fields: Mapping[str, object], vectors: Vectors | None = None
+    ) -> AsyncResult:
+        request = encode_request({**fields, **self.blocking._selector}, vectors)
+        stream = await _wait_for_call(self.blocking._client._get_connection().start_read(request))
+        assert stream is not None
+        return AsyncResult(Result(stream))
+
+
+class AsyncSnapshot(_AsyncReader[Snapshot]):
+    """A `Snapshot` for `async with`."""
+
+    def __init__(self, blocking: Snapshot) -> None:
+        super().__init__(blocking)
+        self.table_name = blocking.table_name
+        self.table_id = blocking.table_id
+        self.version = blocking.version
+        self.lease = blocking.lease
+        self.ttl_seconds = blocking.ttl_seconds
+
+    plan_search = _wrap_method(Snapshot.plan_search)
+    plan_scan = _wrap_method(Snapshot.plan_scan)
+    release = _wrap_method(Snapshot.release)
+
+    async def __aenter__(self) -> AsyncSnapshot:
+        return self
+
+    async def __aexit__(self, *exception_info: object) -> None:
+        await self.release()
+
+
+class AsyncTable(_AsyncReader[Table]):
+    """A `Table`. The source of a write is read in a thread, so it cannot be asynchronous."""
+
+    def __init__(self, blocking: Table) -> None:
+        super().__init__(blocking)
+        self.name = blocking.name
+
+    pin = _wrap_factory(Table.pin, AsyncSnapshot)
+    upsert = _wrap_method(Table.upsert)
+    update = _wrap_method(Table.update)
+    delete = _wrap_method(Table.delete)
+    add_columns = _wrap_method(Table.add_columns)
+    restore_version = _wrap_method(Table.restore_version)
+    describe = _wrap_method(Table.describe)
+    list_versions = _wrap_method(Table.list_versions)
+    list_leases = _wrap_method(Table.list_leases)
+    create_tag = _wrap_method(Table.create_tag)
+    list_tags = _wrap_method(Table.list_tags)
+    delete_tag = _wrap_method(Table.delete_tag)
+    set_retention = _wrap_method(Table.set_retention)
+    compact = _wrap_method(Table.compact)
+    collect_garbage = _wrap_method(Table.collect_garbage)
+
+
+class AsyncClient(_Wrapper[Client]):
+    """A `Client`, which `connect` returns."""
+
+    create_table = _wrap_factory(Client.create_table, AsyncTable)
+    open_table = _wrap_factory(Client.open_table, AsyncTable)
+    open_snapshot = _wrap_factory(Client.open_snapshot, AsyncSnapshot)
+    list_tables = _wrap_method(Client.list_tables)
+    drop_table = _wrap_method(Client.drop_table)
+    get_status = _wrap_method(Client.get_status)
+    drain_node = _wrap_method(Client.drain_node)
+    cancel_drain = _wrap_method(Client.cancel_drain)
+    create_token = _wrap_method(Client.create_token)
+    list_tokens = _wrap_method(Client.list_tokens)
+    revoke_token = _wrap_method(Client.revoke_token)
+
+    async def read_partition(self, partition: Partition, offset: int = 0) -> AsyncResult:
+        """Read `partition`, skipping its first `offset` rows without fetching them."""
+        return AsyncResult(await asyncio.to_thread(partition.read, self.blocking, offset))
+
+
+async def connect(*arguments: Any, **options: Any) -> AsyncClient:
+    """Connect to a cluster. The arguments are those of `pinrank.connect`."""
+    return AsyncClient(await asyncio.to_thread(connect_blocking, *arguments, **options))

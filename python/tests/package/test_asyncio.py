@@ -1,0 +1,85 @@
+"""The asyncio client."""
+
+import asyncio
+import threading
+
+import pyarrow as pa
+import pytest
+
+import pinrank
+from pinrank import aio
+from support.cluster import pause_processes
+from support.data import PHOTOS, QUERIES, get_ids
+from support.oracle import assert_rows_equal, search_rows
+
+
+@pytest.mark.parametrize("name", ["Client", "Snapshot", "Table"])
+def test_every_blocking_method_has_a_coroutine(name):
+    for method in dir(getattr(pinrank, name)):
+        if not method.startswith("_"):
+            assert asyncio.iscoroutinefunction(getattr(getattr(aio, f"Async{name}"), method))
+
+
+def test_writes_snapshots_partitions_and_errors(cluster, table_name):
+    async def run():
+        client = await aio.connect(cluster.urls, cluster.token)
+        table = await client.create_table(table_name, PHOTOS, vector_column="embedding")
+        async with await table.pin() as snapshot:
+            assert (await table.delete([1])).row_count == 1
+            assert get_ids(await (await table.get([2, 1])).to_arrow()) == [2]
+            assert list((await (await snapshot.get([2, 1])).to_pandas())["id"]) == [2, 1]
+            last = (await snapshot.plan_scan(partitions=4))[-1]
+            rows = await (await client.read_partition(last, offset=5)).to_arrow()
+            assert get_ids(rows) == list(range(80, 100))
+        with pytest.raises(pinrank.LeaseLostError):
+            await snapshot.scan()
+
+        result = await table.scan()
+        assert sum([batch.num_rows async for batch in result]) == 99
+        with pytest.raises(pinrank.InvalidArgumentError, match="consumed"):
+            aiter(result)
+
+    asyncio.run(run())
+
+
+def test_concurrent_searches_are_exact_and_use_no_thread(table):
+    async def search(query):
+        return get_ids(await (await aio.AsyncTable(table).search(query, k=7)).to_arrow())
+
+    async def run():
+        thread_count = threading.active_count()
+        results = await asyncio.gather(*map(search, QUERIES * 5))
+        assert results == [get_ids(search_rows(PHOTOS, [query], 7)) for query in QUERIES] * 5
+        assert threading.active_count() <= thread_count
+
+    asyncio.run(run())
+
+
+def test_cancelled_waits_lose_no_rows(large_table, large_photos):
+    async def run():
+        batches = []
+        async with await aio.AsyncTable(large_table).scan(columns=["*"]) as result:
+            while sum(map(len, batches)) < large_photos.num_rows:
+                # The first wait has started, and may have completed, when it is cancelled.
+                wait = asyncio.ensure_future(anext(result))
+                await asyncio.sleep(0)
+                assert wait.cancel()
+                batches.append(await anext(result))
+        assert_rows_equal(pa.Table.from_batches(batches), large_photos)
+
+    asyncio.run(run())
+
+
+def test_the_event_loop_runs_while_the_cluster_is_paused(private_cluster):
+    async def run():
+        client = await aio.connect(private_cluster.urls, private_cluster.token)
+        table = await client.create_table("photos", PHOTOS, vector_column="embedding")
+        with pause_processes([node["pid"] for node in private_cluster.nodes]):
+            with pytest.raises(asyncio.TimeoutError):
+                await asyncio.wait_for(table.get([1]), 0.05)
+            read = asyncio.ensure_future(table.get([2]))
+            await asyncio.sleep(0.05)
+            assert not read.done()
+        assert get_ids(await (await read).to_arrow()) == [2]
+
+    asyncio.run(run())
