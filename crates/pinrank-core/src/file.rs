@@ -59,6 +59,9 @@ pub struct FileRef {
 }
 
 /// Everything needed to locate and verify a blob. Segments store it instead of the blob.
+///
+/// The handle of a *reference* stands for an object outside the cluster, and `length` is that
+/// object's. Its pack holds only a record that names the object: see [`Self::get_stored_part`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct BlobHandle {
     /// The pack that contains the blob.
@@ -77,9 +80,41 @@ impl BlobHandle {
     /// The width of the `FixedSizeBinary` column that stores handles.
     pub const ENCODED_LENGTH: usize = 32;
 
+    /// The size limit of a reference's record.
+    pub const MAX_RECORD_BYTES: usize = (1 << 11) - 1;
+
+    /// The size limit of a pack of records.
+    pub const MAX_RECORD_PACK_BYTES: usize = 1 << Self::RECORD_OFFSET_BITS;
+
+    /// A reference's `offset` is this bit, then the record's length, then the record's offset.
+    const REFERENCE_BIT: u32 = 1 << 31;
+    const RECORD_OFFSET_BITS: u32 = 20;
+
     /// The handle of every empty blob.
     pub const EMPTY: Self =
         Self { pack: FileId([0; 16]), group: GroupId(0), offset: 0, length: 0, checksum: 0 };
+
+    /// Converts the handle of a record to a reference to its object of `object_length` bytes.
+    pub fn into_reference(self, object_length: u32) -> Self {
+        assert!(self.length as usize <= Self::MAX_RECORD_BYTES);
+        assert!((self.offset as usize) < Self::MAX_RECORD_PACK_BYTES);
+        let offset = Self::REFERENCE_BIT | self.length << Self::RECORD_OFFSET_BITS | self.offset;
+        Self { offset, length: object_length, ..self }
+    }
+
+    /// Returns whether the blob is an object outside the cluster.
+    pub fn is_reference(&self) -> bool {
+        self.offset & Self::REFERENCE_BIT != 0
+    }
+
+    /// Returns the handle of the bytes in the pack: a reference's record, or else the blob itself.
+    pub fn get_stored_part(self) -> Self {
+        if !self.is_reference() {
+            return self;
+        }
+        let length = (self.offset & !Self::REFERENCE_BIT) >> Self::RECORD_OFFSET_BITS;
+        Self { offset: self.offset % (1 << Self::RECORD_OFFSET_BITS), length, ..self }
+    }
 
     /// Returns the stored form: the pack ID, then the other fields in little-endian order.
     pub fn to_bytes(&self) -> [u8; Self::ENCODED_LENGTH] {
@@ -123,5 +158,16 @@ mod tests {
         let handle = BlobHandle { pack, group: GroupId(1), offset: 2, length: 3, checksum: 4 };
         assert_eq!(BlobHandle::from_bytes(&handle.to_bytes()), handle);
         assert_eq!(pack.upload_id(), upload_id);
+    }
+
+    #[test]
+    fn reference_keeps_the_handle_of_its_record() {
+        for (offset, length) in [(8, 1), ((1 << 20) - 1, 2047)] {
+            let record = BlobHandle { offset, length, ..BlobHandle::EMPTY };
+            let reference = record.into_reference(MAX_BLOB_BYTES as u32);
+            assert!(reference.is_reference() && !record.is_reference());
+            assert_eq!(reference.length as usize, MAX_BLOB_BYTES);
+            assert_eq!([reference, record].map(BlobHandle::get_stored_part), [record; 2]);
+        }
     }
 }

@@ -3,7 +3,8 @@
 //! A connection to [`BLOB_SERVICE`] carries one exchange at a time: a [`FetchBlobs`], then a
 //! [`FetchReply`] with the same request ID, then the available blobs in request order. Blobs have
 //! no framing, because their handles give their lengths and checksums. So a worker can send them
-//! with `sendfile`, and an assembler can receive them in place.
+//! with `sendfile`, and an assembler can receive them in place. A reference's handle lacks the
+//! checksum of its object, so that precedes the object as a little-endian `u32`.
 
 use std::io;
 

@@ -71,8 +71,10 @@ pub struct StorageConfig {
     pub replica_count: Option<usize>,
     /// The size limit of this node's replicas. `None` allows the whole file system.
     pub capacity_bytes: Option<u64>,
-    /// The size limit of this node's S3 cache.
+    /// The size limit of this node's S3 cache, and that of its cache of referenced objects.
     pub cache_bytes: u64,
+    /// The S3 prefixes and absolute directories whose objects reference columns may name.
+    pub reference_prefixes: Vec<StoreLocation>,
     /// Free space that only small files and repair may use, capped at a tenth of the capacity.
     pub reserved_bytes: u64,
     /// How long a worker may be offline before its replicas are rebuilt on other workers.
@@ -107,6 +109,7 @@ impl StorageConfig {
             replica_count: None,
             capacity_bytes: None,
             cache_bytes: 10 << 30,
+            reference_prefixes: Vec::new(),
             reserved_bytes: 1 << 30,
             replacement_delay: Duration::from_secs(60),
             rebalance_threshold_bytes: 128 << 20,

@@ -11,8 +11,10 @@ use pinrank_rpc::{Request, Router, RpcClient};
 use tokio::sync::watch;
 
 use crate::StorageConfig;
+use crate::caches::LocalCaches;
 use crate::controller::ControllerSignals;
 use crate::placement::{Placement, PlacementMap};
+use crate::references::References;
 use crate::store::Store;
 use crate::worker::Worker;
 
@@ -39,6 +41,8 @@ pub(crate) struct Context {
     pub store: Option<Store>,
     /// `None` unless this node keeps replicas or a cache.
     pub worker: Option<Worker>,
+    pub references: References,
+    pub caches: LocalCaches,
     /// The uploads of this process that have not been dropped.
     pub open_uploads: Mutex<HashSet<UploadId>>,
     pub controller: ControllerSignals,

@@ -4,6 +4,7 @@
 //! with its [`UploadTicket`]. The durable copy is in a store (S3 or a directory) or, without one,
 //! on the fetch workers of the file's placement group. docs/replication.md gives the protocols.
 
+mod caches;
 mod config;
 mod contents;
 mod context;
@@ -14,6 +15,7 @@ mod pending;
 mod placement;
 mod protocol;
 mod read;
+mod references;
 mod settings;
 mod status;
 mod storage;
@@ -22,14 +24,15 @@ mod tombstone;
 mod upload;
 mod worker;
 
+pub use caches::{CacheKind, FileCache};
 pub use config::{StorageConfig, StoreLocation};
 pub use contents::{FileContents, FileContentsBuilder};
 pub use controller::{LiveFileListing, LiveFiles};
 pub use disk::UploadKind;
+pub use references::ObjectRoot;
 pub use status::{
     DeletionReport, OfflineNode, ReplicationStatus, StorageStatus, UnreadableFile, WorkerStatus,
 };
 pub use storage::Storage;
-pub use store::create_s3_client;
 pub use upload::{Upload, UploadTicket};
 pub use worker::LocalFile;

@@ -11,6 +11,10 @@ pinrank_core::define_metrics! {
         "Bytes of local files whose checksum this worker verified";
     CORRUPTED_FILES: IntCounter = "pinrank_storage_corrupted_files_total",
         "Local files that failed verification";
+    OBJECT_READS: IntCounter = "pinrank_storage_object_reads_total",
+        "Referenced objects that this node read from their source";
+    OBJECT_CACHE_HITS: IntCounter = "pinrank_storage_object_cache_hits_total",
+        "Referenced objects that this worker read from its cache";
     STORED_BYTES: IntGauge = "pinrank_storage_stored_bytes",
         "Bytes of replicas or cached files on this worker";
     UNDER_REPLICATED_FILES: IntGauge = "pinrank_storage_under_replicated_files",

@@ -8,7 +8,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::context::Context;
 use crate::upload::{FencedUpload, UploadListing};
-use crate::{controller, tombstone};
+use crate::{OfflineNode, caches, controller, tombstone};
 
 /// How long a report waits for the uploads that were open when it began.
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(3);
@@ -21,6 +21,8 @@ pub(crate) enum PendingDeletion {
     Orphans,
     /// A versioned bucket may keep noncurrent versions of deleted files.
     Versions,
+    /// A node's caches may keep data of deleted files.
+    Caches,
 }
 
 /// A recorded [`PendingDeletion`].
@@ -50,6 +52,7 @@ impl PendingDeletion {
         match self {
             Self::Orphans => "storage/pending/orphans",
             Self::Versions => "storage/pending/versions",
+            Self::Caches => "storage/pending/caches",
         }
     }
 }
@@ -89,24 +92,35 @@ pub(crate) async fn list_blockers(context: &Context) -> Result<Vec<String>> {
         });
     }
     tombstone::apply_tombstones(context).await?;
-    let mut causes = list_pending_causes(&context.catalog).await?;
+    let mut causes = list_pending_causes(context).await?;
     if !causes.is_empty() && controller::await_round(context).await.is_some() {
-        causes = list_pending_causes(&context.catalog).await?;
+        causes = list_pending_causes(context).await?;
     }
     blockers.extend(causes);
     for node in tombstone::list_unconfirmed_nodes(context).await? {
-        blockers.push(format!(
-            "offline node {node} may hold copies of deleted files; start it, or destroy its disk \
-             and then drain it"
-        ));
+        let blocker = describe_offline_node(&node);
+        blockers.extend((!blockers.contains(&blocker)).then_some(blocker));
     }
     Ok(blockers)
 }
 
-async fn list_pending_causes(catalog: &Catalog) -> Result<Vec<String>> {
-    let mut causes = Vec::new();
+fn describe_offline_node(node: &OfflineNode) -> String {
+    format!(
+        "offline node {node} may hold copies of deleted files; start it, or destroy its disk and \
+         then drain it"
+    )
+}
+
+async fn list_pending_causes(context: &Context) -> Result<Vec<String>> {
+    let (catalog, mut causes) = (&context.catalog, Vec::new());
     for kind in [PendingDeletion::Orphans, PendingDeletion::Versions] {
         causes.extend(kind.read_record(catalog).await?.map(|record| record.cause));
+    }
+    if let Some(record) = PendingDeletion::Caches.read_record(catalog).await? {
+        let mut nodes = caches::list_disk_caches(catalog).await?;
+        nodes.retain(|node| context.get_address(node.node_id).is_none());
+        causes.extend(nodes.is_empty().then_some(record.cause));
+        causes.extend(nodes.iter().map(describe_offline_node));
     }
     Ok(causes)
 }

@@ -40,6 +40,8 @@ define_requests! {
     DeleteFiles: "storage.delete_files" => ();
     Reconcile: "storage.reconcile" => ReconcileReport;
     ConfirmFiles: "storage.confirm_files" => Vec<FileId>;
+    ListCachedFiles: "storage.list_cached_files" => Vec<FileId>;
+    RemoveCachedFiles: "storage.remove_cached_files" => ();
     ListBlobs: "storage.list_blobs" => Vec<BlobHandle>;
     ListOpenUploads: "storage.list_open_uploads" => Vec<UploadId>;
     ScheduleRound: "storage.schedule_round" => ();
@@ -84,6 +86,27 @@ pub(crate) struct VerifyFile(pub FileId);
 pub(crate) struct DeleteFiles {
     pub node_id: NodeId,
     pub file_ids: Vec<FileId>,
+}
+
+/// Lists the files of which this node's caches hold any data.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ListCachedFiles(pub NodeId);
+
+/// Removes all data of dead files from a node's caches.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RemoveCachedFiles {
+    pub node_id: NodeId,
+    pub file_ids: Vec<FileId>,
+}
+
+/// Returns the checksum and the bytes of a referenced object as the payload.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReadObject(pub BlobHandle);
+
+impl Request for ReadObject {
+    const METHOD: &'static str = "storage.read_object";
+    const IS_BULK: bool = true;
+    type Response = ();
 }
 
 /// Tells a worker which files it must hold.

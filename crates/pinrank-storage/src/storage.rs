@@ -1,6 +1,6 @@
 //! The crate's entry point.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,11 +14,13 @@ use tokio::task::JoinSet;
 use crate::context::Context;
 use crate::pending::{self, PendingDeletion};
 use crate::placement::Placement;
+use crate::references::References;
 use crate::store::Store;
 use crate::worker::Worker;
 use crate::{
-    DeletionReport, LiveFiles, LocalFile, StorageConfig, StorageStatus, StoreLocation, Upload,
-    UploadTicket, controller, metrics, placement, read, settings, tombstone, upload, worker,
+    CacheKind, DeletionReport, FileCache, LiveFiles, LocalFile, StorageConfig, StorageStatus,
+    StoreLocation, Upload, UploadTicket, caches, controller, metrics, placement, read, references,
+    settings, tombstone, upload, worker,
 };
 
 /// One node's access to the cluster's files. Its background tasks stop with its last clone.
@@ -43,6 +45,7 @@ impl Storage {
             settings::apply_settings(&config, cluster_id, &catalog).await?;
         let local_node = membership.local_node();
         let worker = if local_node.roles.fetch { Worker::open(&config).await? } else { None };
+        let references = References::open(&config, local_node.roles.fetch).await?;
         // A watch of the members on every fetch worker would cost nodes x nodes events.
         let watches_members = local_node.roles.coordinator || local_node.roles.search;
         let context = Arc::new(Context {
@@ -60,9 +63,14 @@ impl Storage {
             catalog,
             store,
             worker,
+            references,
+            caches: Default::default(),
             open_uploads: Default::default(),
             controller: Default::default(),
         });
+        if let Some(cache) = context.references.get_cache() {
+            caches::register_cache(&context, cache, CacheKind::Disk).await?;
+        }
         let mut tasks = JoinSet::new();
         let follow_placement = context.placement.start_watch().await?;
         tasks.spawn(async move {
@@ -95,6 +103,8 @@ impl Storage {
             catalog,
             store: Some(Store::in_memory()),
             worker: None,
+            references: References::default(),
+            caches: Default::default(),
             open_uploads: Default::default(),
             controller: Default::default(),
         };
@@ -105,6 +115,13 @@ impl Storage {
     pub fn add_routes(&self, router: &mut Router) {
         worker::add_routes(&self.context, router);
         controller::add_routes(&self.context, router);
+        caches::add_routes(&self.context, router);
+        references::add_routes(&self.context, router);
+    }
+
+    /// Has deleted files removed from `cache` from now on, also those that it holds already.
+    pub async fn register_cache(&self, cache: Weak<dyn FileCache>, kind: CacheKind) -> Result<()> {
+        caches::register_cache(&self.context, cache, kind).await
     }
 
     /// Runs the controller whenever this node is elected. Never returns. Every node with the
@@ -125,7 +142,8 @@ impl Storage {
         upload::confirm_replicas(&self.context, ticket, max_age).await
     }
 
-    /// Reads and verifies a whole file. A file that exists nowhere is `UNAVAILABLE`.
+    /// Reads and verifies a whole file. A file that exists nowhere is `UNAVAILABLE`, or with S3
+    /// `DATA_CORRUPTED`.
     pub async fn read_file(&self, file: &FileRef) -> Result<Bytes> {
         // Unboxed, its callers' futures exceed the compiler's layout depth limit.
         Box::pin(read::read_file(&self.context, file)).await
@@ -134,7 +152,24 @@ impl Storage {
     /// Reads and verifies blobs, and returns them in the order of `handles`. Consecutive handles
     /// that are adjacent in a pack share one read.
     pub async fn read_blobs(&self, handles: &[BlobHandle]) -> Result<Vec<Bytes>> {
-        read::read_blobs(&self.context, handles).await
+        if !handles.iter().any(BlobHandle::is_reference) {
+            return read::read_blobs(&self.context, handles).await;
+        }
+        let mut blobs = Vec::new();
+        for &handle in handles {
+            blobs.push(match handle.is_reference() {
+                true => Box::pin(references::request_object(&self.context, handle)).await?,
+                false => read::read_blobs(&self.context, &[handle]).await?.remove(0),
+            });
+        }
+        Ok(blobs)
+    }
+
+    /// Reads the object of a reference through this node's cache, and returns its checksum as a
+    /// little-endian `u32` followed by its bytes. An object that has changed or vanished since its
+    /// commit is `DATA_CORRUPTED`.
+    pub async fn read_checksummed_object(&self, handle: BlobHandle) -> Result<Bytes> {
+        Box::pin(references::read_object(&self.context, handle)).await
     }
 
     /// Returns the addresses of the workers that serve `group`, suspects last, without I/O.

@@ -19,7 +19,7 @@ use crate::context::{Context, FAN_OUT_CONCURRENCY};
 use crate::pending::{PendingDeletion, remove_key_if_unchanged};
 use crate::placement::PlacementMap;
 use crate::protocol::DeleteFiles;
-use crate::{DeletionReport, OfflineNode, controller};
+use crate::{DeletionReport, OfflineNode, caches, controller};
 
 pub(crate) const FILES_PER_TOMBSTONE: usize = 4096;
 const TOMBSTONES_PER_TRANSACTION: usize = 8;
@@ -105,7 +105,9 @@ async fn delete_files(context: &Context, files: &[FileRef]) -> Result<()> {
     });
     let unconfirmed_workers: Vec<_> =
         calls.buffer_unordered(FAN_OUT_CONCURRENCY).filter_map(future::ready).collect().await;
-    write_markers(context, &map, unconfirmed_workers).await
+    write_markers(context, &map, unconfirmed_workers).await?;
+    // The caches are last, so that none can be refilled.
+    caches::remove_files(context, &all_file_ids).await
 }
 
 /// Records that the bucket may keep versions of deleted files. The controller retries.

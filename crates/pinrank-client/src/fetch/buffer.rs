@@ -155,12 +155,13 @@ impl BlobSlot {
         allocation.is_some_and(|allocation| allocation.regions[self.index].lock().is_verified)
     }
 
-    /// Reads once from `reader`, whose next byte is byte `offset` of the blob.
+    /// Reads once from `reader`, whose next byte is byte `offset` of a blob with `checksum`.
     pub fn poll_receive(
         &self,
         context: &mut Context<'_>,
         mut reader: Pin<&mut impl AsyncBufRead>,
         offset: usize,
+        checksum: u32,
     ) -> Poll<io::Result<ReadOutcome>> {
         let buffer = &self.buffer;
         let allocation = buffer.allocation.get_or_init(|| buffer.allocate_regions());
@@ -177,12 +178,13 @@ impl BlobSlot {
         let byte_count = ready!(poll_read_buf(reader, context, &mut destination))?;
         region.checksum = extend_checksum(region.checksum, &region.bytes[offset..]);
         buffer.received_bytes.fetch_add(byte_count, Ordering::Relaxed);
-        let is_mismatch = region.bytes.len() == self.length() && !self.verify_region(region);
+        let is_mismatch =
+            region.bytes.len() == self.length() && !self.verify_region(region, checksum);
         Poll::Ready(Ok(ReadOutcome { byte_count, is_mismatch }))
     }
 
-    fn verify_region(&self, region: &mut Region) -> bool {
-        region.is_verified = region.checksum == self.signed_handle().handle.checksum;
+    fn verify_region(&self, region: &mut Region, checksum: u32) -> bool {
+        region.is_verified = region.checksum == checksum;
         if !region.is_verified {
             region.bytes.clear();
             region.checksum = 0;
@@ -220,9 +222,12 @@ mod tests {
         let (mut reader, mut is_mismatch) = (text.as_bytes(), false);
         let context = &mut Context::from_waker(Waker::noop());
         while !reader.is_empty() {
-            let Poll::Ready(Ok(outcome)) =
-                slot.poll_receive(context, Pin::new(&mut reader), offset)
-            else {
+            let Poll::Ready(Ok(outcome)) = slot.poll_receive(
+                context,
+                Pin::new(&mut reader),
+                offset,
+                slot.signed_handle().handle.checksum,
+            ) else {
                 panic!("a slice is always readable");
             };
             offset += outcome.byte_count;

@@ -11,7 +11,7 @@ use std::time::Duration;
 use pinrank_core::{BlobHandle, Error, Result};
 use pinrank_rpc::blob::{FetchBlobs, FetchReply, ReportMismatch, encode_frame, read_frame};
 use pinrank_rpc::plan::LeaseGrant;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::BlobFetcher;
 use super::buffer::BlobSlot;
@@ -80,11 +80,15 @@ impl Transfer {
         connection: &mut Connection,
         slot: &BlobSlot,
     ) -> io::Result<Result<()>> {
+        let handle = slot.signed_handle().handle;
+        let checksum =
+            if handle.is_reference() { connection.read_u32_le().await? } else { handle.checksum };
         let mut offset = 0;
         while offset < slot.length() {
-            let outcome =
-                poll_fn(|context| slot.poll_receive(context, Pin::new(&mut *connection), offset))
-                    .await?;
+            let outcome = poll_fn(|context| {
+                slot.poll_receive(context, Pin::new(&mut *connection), offset, checksum)
+            })
+            .await?;
             if outcome.byte_count == 0 {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }

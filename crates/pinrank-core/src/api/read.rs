@@ -45,6 +45,9 @@ pub struct ReadRequest {
     /// The columns to return. The default omits vector and blob columns; `["*"]` selects all.
     #[serde(deserialize_with = "deserialize_columns")]
     pub columns: Option<Vec<String>>,
+    /// Returns the JSON record of each reference instead of its object.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub references: bool,
     /// Reads this version instead of the latest.
     pub version: Option<u64>,
     /// Reads the version that this lease holds.

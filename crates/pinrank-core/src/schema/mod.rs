@@ -18,7 +18,10 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::cast::{cast_losslessly, convert_to_large_list};
 use self::encoding::EncodedSchema;
 pub(crate) use self::scalar_cast::convert_temporal_keys;
-use self::types::{create_blob_field, create_id_field, create_narrow_field, create_vector_field};
+use self::types::{
+    REFERENCE_KEY, create_blob_field, create_id_field, create_narrow_field, create_reference_field,
+    create_vector_field,
+};
 pub(crate) use self::types::{get_list_item, is_binary};
 use crate::{BlobHandle, Error, Metric, Result};
 
@@ -54,6 +57,28 @@ impl TableSchema {
         metric: Metric,
         blob_columns: &[String],
     ) -> Result<Self> {
+        Self::with_references(
+            schema,
+            id_column,
+            vector_column,
+            dimension,
+            metric,
+            blob_columns,
+            &[],
+        )
+    }
+
+    /// Like [`Self::new`]. `reference_columns` are blob columns too, whose values are written as the
+    /// URIs of objects outside the cluster.
+    pub fn with_references(
+        schema: &Schema,
+        id_column: &str,
+        vector_column: &str,
+        dimension: Option<usize>,
+        metric: Metric,
+        blob_columns: &[String],
+        reference_columns: &[String],
+    ) -> Result<Self> {
         validate_names(schema.fields())?;
         let find_role =
             |role, name| find_field(schema, name).map_err(|error| error.with_context(role));
@@ -62,6 +87,7 @@ impl TableSchema {
         let mut blob_columns = blob_columns
             .iter()
             .map(|name| find_role("blob_columns", name))
+            .chain(reference_columns.iter().map(|name| find_role("reference_columns", name)))
             .collect::<Result<Vec<_>>>()?;
         blob_columns.sort_unstable();
         blob_columns.dedup();
@@ -71,6 +97,9 @@ impl TableSchema {
                 match (index == id_column, index == vector_column, blob_columns.contains(&index)) {
                     (true, false, false) => create_id_field(field),
                     (false, true, false) => create_vector_field(field, dimension),
+                    (false, false, true) if reference_columns.contains(field.name()) => {
+                        create_reference_field(field)
+                    }
                     (false, false, true) => create_blob_field(field),
                     (false, false, false) => create_narrow_field(field),
                     _ => Err(Error::invalid_argument(
@@ -145,6 +174,18 @@ impl TableSchema {
     /// Returns the indexes of the blob columns, ascending.
     pub fn blob_columns(&self) -> &[usize] {
         &self.blob_columns
+    }
+
+    /// Returns whether column `index` is a blob column that holds references to objects.
+    pub fn is_reference_column(&self, index: usize) -> bool {
+        self.blob_columns.contains(&index)
+            && self.arrow_schema.field(index).metadata().contains_key(REFERENCE_KEY)
+    }
+
+    /// Returns the names of the reference columns.
+    pub fn list_reference_columns(&self) -> Vec<String> {
+        let indexes = self.blob_columns.iter().filter(|&&index| self.is_reference_column(index));
+        indexes.map(|&index| self.arrow_schema.field(index).name().clone()).collect()
     }
 
     /// Returns the number of components in a vector.

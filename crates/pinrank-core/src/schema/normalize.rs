@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, RecordBatch};
-use arrow::datatypes::{Int64Type, Schema};
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, Int64Type, Schema};
 
 use super::cast::{ValueError, cast_to_field};
 use super::types::{create_type_error, get_decoded_type};
@@ -91,6 +92,9 @@ impl TableSchema {
     ) -> Result<ArrayRef, ValueError> {
         if index == self.vector_column {
             return self.normalize_vectors(array);
+        }
+        if self.is_reference_column(index) && get_decoded_type(array.data_type()).is_string() {
+            return self.normalize_column(index, &cast(array, &DataType::LargeBinary)?);
         }
         let converted = cast_to_field(array, &self.arrow_schema.fields()[index])?;
         // A floating-point ID may already have been rounded to another row's ID.

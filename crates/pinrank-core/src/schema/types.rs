@@ -26,6 +26,9 @@ pub(crate) fn get_list_item(data_type: &DataType) -> Option<&FieldRef> {
     }
 }
 
+/// The key of the field metadata that marks a blob column as a reference column.
+pub(super) const REFERENCE_KEY: &str = "pinrank.reference";
+
 pub(crate) fn is_binary(data_type: &DataType) -> bool {
     use DataType::*;
     matches!(data_type, Binary | LargeBinary | BinaryView | FixedSizeBinary(_))
@@ -95,6 +98,16 @@ pub(super) fn create_blob_field(field: &Field) -> Result<Field> {
         return Err(create_type_error("binary blobs", field.data_type()));
     }
     Ok(Field::new(field.name(), DataType::LargeBinary, field.is_nullable()))
+}
+
+/// A reference is written as text, or as the bytes of that text.
+pub(super) fn create_reference_field(field: &Field) -> Result<Field> {
+    let data_type = get_decoded_type(field.data_type());
+    if !data_type.is_string() && !is_binary(data_type) && !data_type.is_null() {
+        return Err(create_type_error("URIs or paths as text", field.data_type()));
+    }
+    let field = Field::new(field.name(), DataType::LargeBinary, field.is_nullable());
+    Ok(field.with_metadata([(REFERENCE_KEY.to_owned(), "true".to_owned())]))
 }
 
 pub(super) fn create_narrow_field(field: &Field) -> Result<Field> {

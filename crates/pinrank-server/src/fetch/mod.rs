@@ -26,7 +26,7 @@ use self::send::{Part, UnreadableBlob, send_parts};
 
 /// Longer than the time for which an assembler keeps an idle connection.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
-/// The memory for blobs that were read from the object store and are not sent yet.
+/// The memory for blobs that were read from an object store or by reference, and are not sent yet.
 const STORE_BUFFER_BYTES: usize = 4 * MAX_BLOB_BYTES;
 /// The concurrent reads from the object store for one request.
 const STORE_READ_CONCURRENCY: usize = 16;
@@ -90,20 +90,42 @@ impl FetchService {
         self.authorize_handles(&request.grant, &request.handles)?;
         let packs = self.open_packs(&handles).await;
         let is_in_store = |handle: &&BlobHandle| {
-            packs[&handle.pack].as_ref().is_ok_and(|pack| pack.as_file().is_none())
+            handle.is_reference()
+                || packs[&handle.pack].as_ref().is_ok_and(|pack| pack.as_file().is_none())
         };
         let store_bytes = handles.iter().filter(is_in_store).map(|handle| handle.length).sum();
         let permit = self.store_buffer.acquire_many(store_bytes).await.map_err(Error::internal)?;
-        let parts = stream::iter(handles).map(|handle| open_blob(&packs[&handle.pack], handle));
+        let parts = stream::iter(handles).map(|handle| self.open_blob(&packs, handle));
         Ok((parts.buffered(STORE_READ_CONCURRENCY).collect().await, permit))
     }
 
     async fn open_packs(&self, handles: &[BlobHandle]) -> HashMap<FileId, Result<LocalFile>> {
-        let groups: HashMap<_, _> =
-            handles.iter().map(|handle| (handle.pack, handle.group)).collect();
+        let groups: HashMap<_, _> = handles
+            .iter()
+            .filter(|handle| !handle.is_reference())
+            .map(|handle| (handle.pack, handle.group))
+            .collect();
         let open_pack =
             |(pack, group)| async move { (pack, self.storage.open_local(pack, group).await) };
         join_all(groups.into_iter().map(open_pack)).await.into_iter().collect()
+    }
+
+    async fn open_blob(
+        &self,
+        packs: &HashMap<FileId, Result<LocalFile>>,
+        handle: BlobHandle,
+    ) -> Result<Part> {
+        if handle.is_reference() {
+            return self.storage.read_checksummed_object(handle).await.map(Part::Memory);
+        }
+        let pack = packs[&handle.pack].as_ref().map_err(Error::clone)?;
+        match pack.as_file() {
+            Some(file) => Ok(Part::File(file.clone(), handle)),
+            None => pack
+                .read_range(handle.offset.into(), handle.length as usize)
+                .await
+                .map(Part::Memory),
+        }
     }
 
     fn handle_mismatch(&self, ReportMismatch { grant, handle }: ReportMismatch) -> Result<()> {
@@ -135,14 +157,4 @@ fn check_request_size(handles: &[BlobHandle]) -> Result<()> {
         )));
     }
     Ok(())
-}
-
-async fn open_blob(pack: &Result<LocalFile>, handle: BlobHandle) -> Result<Part> {
-    let pack = pack.as_ref().map_err(Error::clone)?;
-    match pack.as_file() {
-        Some(file) => Ok(Part::File(file.clone(), handle)),
-        None => {
-            pack.read_range(handle.offset.into(), handle.length as usize).await.map(Part::Memory)
-        }
-    }
 }

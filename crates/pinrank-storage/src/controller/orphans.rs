@@ -8,6 +8,7 @@ use pinrank_core::{FileRef, NodeId, Result};
 use tokio::time::Instant;
 
 use super::survey::Survey;
+use crate::caches;
 use crate::context::Context;
 use crate::pending::{PendingDeletion, PendingRecord};
 use crate::tombstone::{self, Marker};
@@ -20,16 +21,18 @@ pub(super) struct DeletionRequests {
     markers: Vec<Marker>,
     orphans: Option<PendingRecord>,
     versions: Option<PendingRecord>,
+    caches: Option<PendingRecord>,
 }
 
 impl DeletionRequests {
     pub async fn read(catalog: &Catalog) -> Result<Self> {
-        let (markers, orphans, versions) = tokio::try_join!(
+        let (markers, orphans, versions, caches) = tokio::try_join!(
             tombstone::list_markers(catalog),
             PendingDeletion::Orphans.read_record(catalog),
             PendingDeletion::Versions.read_record(catalog),
+            PendingDeletion::Caches.read_record(catalog),
         )?;
-        Ok(Self { markers, orphans, versions })
+        Ok(Self { markers, orphans, versions, caches })
     }
 
     /// Returns whether `survey` may resolve the marker of a worker that has answered.
@@ -70,6 +73,11 @@ impl OrphanCollector {
             }
             if is_periodic || requests.versions.is_some() {
                 delete_orphaned_versions(context, survey, requests.versions).await?;
+            }
+            if let Some(record) = requests.caches
+                && caches::sweep_caches(context, &|file_id| survey.is_orphan(file_id)).await?
+            {
+                record.remove_if_unchanged(&context.catalog).await?;
             }
             if is_periodic {
                 self.next_store_sweep = Instant::now()

@@ -5,10 +5,10 @@ use pinrank_core::{Error, ErrorCode, NodeId, Result};
 use super::PlacementMap;
 use super::map::{WorkerRecord, WorkerState};
 use crate::context::Context;
-use crate::{controller, tombstone, upload};
+use crate::{caches, controller, tombstone, upload};
 
 /// Records whether `node_id` is drained. Draining an offline node, whatever its roles, also
-/// declares that its process has terminated.
+/// declares that its process has terminated and that its disk is destroyed.
 pub(crate) async fn set_draining(
     context: &Context,
     node_id: NodeId,
@@ -16,8 +16,9 @@ pub(crate) async fn set_draining(
 ) -> Result<()> {
     let is_discarded = is_draining && context.get_address(node_id).is_none();
     let had_uploads = is_discarded && upload::close_uploads(&context.catalog, node_id).await?;
+    let had_cache = is_discarded && caches::forget_disk_cache(&context.catalog, node_id).await?;
     match set_worker_state(context, node_id, is_draining).await {
-        Err(error) if error.code == ErrorCode::NotFound && had_uploads => {}
+        Err(error) if error.code == ErrorCode::NotFound && (had_uploads || had_cache) => {}
         outcome => outcome?,
     }
     // The controller's periodic round covers a failure of this call.

@@ -16,7 +16,8 @@ use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
 use pinrank_core::{Error, FileId, FileRef, GroupId, Result};
 
-pub use self::s3::create_s3_client;
+pub(crate) use self::s3::create_bucket_client;
+use self::s3::create_s3_client;
 use self::versions::ObjectVersions;
 use crate::{FileContents, StorageConfig, StoreLocation, UploadKind};
 
@@ -77,7 +78,12 @@ impl Store {
     }
 
     pub async fn get_length(&self, file_id: FileId) -> Result<u64> {
-        Ok(self.objects.head(&get_path(file_id)).await.map_err(convert_error)?.size)
+        Ok(self
+            .objects
+            .head(&get_path(file_id))
+            .await
+            .map_err(|error| self.convert_read_error(error))?
+            .size)
     }
 
     /// Reads exactly `length` bytes at `offset`.
@@ -86,14 +92,27 @@ impl Store {
             return Ok(Bytes::new());
         }
         let end = offset.saturating_add(length as u64);
-        let bytes =
-            self.objects.get_range(&get_path(file_id), offset..end).await.map_err(convert_error)?;
+        let bytes = self
+            .objects
+            .get_range(&get_path(file_id), offset..end)
+            .await
+            .map_err(|error| self.convert_read_error(error))?;
         if bytes.len() != length {
             return Err(Error::data_corrupted(format!(
                 "file {file_id} in the store ends before offset {end}"
             )));
         }
         Ok(bytes)
+    }
+
+    /// A bucket never regains a missing file, but a directory may only be unmounted.
+    fn convert_read_error(&self, error: object_store::Error) -> Error {
+        match error {
+            object_store::Error::NotFound { path, .. } if self.directory.is_none() => {
+                Error::data_corrupted(format!("object {path} is missing from the store"))
+            }
+            error => convert_error(error),
+        }
     }
 
     /// Succeeds for files that do not exist.
@@ -132,6 +151,12 @@ fn get_path(file_id: FileId) -> Path {
     format!("{FILES_PREFIX}/{file_id}").into()
 }
 
-fn convert_error(error: object_store::Error) -> Error {
-    Error::unavailable(error)
+pub(crate) fn convert_error(error: object_store::Error) -> Error {
+    use object_store::Error::{PermissionDenied, Unauthenticated};
+    match error {
+        PermissionDenied { .. } | Unauthenticated { .. } => {
+            Error::permission_denied(format!("the object store refused the credentials: {error}"))
+        }
+        error => Error::unavailable(error),
+    }
 }

@@ -5,17 +5,19 @@ use std::time::Duration;
 
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::prefix::PrefixStore;
-use object_store::{ObjectStore, RetryConfig};
+use object_store::{BackoffConfig, ObjectStore, RetryConfig};
 use pinrank_core::{Error, Result};
 
 use crate::StorageConfig;
 
 /// The library's default of 180 s would hide an outage from callers for too long.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(40);
-const MAX_RETRY_COUNT: usize = 5;
+/// Only [`RETRY_TIMEOUT`] ends the retries, because throttling lasts for seconds.
+const MAX_RETRY_COUNT: usize = 1000;
+const MAX_BACKOFF: Duration = Duration::from_secs(2);
 
 /// Returns a client for the objects under `prefix`, with the S3 settings of `config`.
-pub fn create_s3_client(
+pub(super) fn create_s3_client(
     bucket: &str,
     prefix: &str,
     config: &StorageConfig,
@@ -33,7 +35,7 @@ pub(super) fn parse_settings(
 }
 
 /// Returns a client for the whole bucket. `prefix` is for error messages.
-pub(super) fn create_bucket_client(
+pub(crate) fn create_bucket_client(
     bucket: &str,
     prefix: &str,
     config: &StorageConfig,
@@ -53,7 +55,7 @@ pub(super) fn create_bucket_client(
     let retry = RetryConfig {
         max_retries: MAX_RETRY_COUNT,
         retry_timeout: RETRY_TIMEOUT,
-        ..RetryConfig::default()
+        backoff: BackoffConfig { max_backoff: MAX_BACKOFF, ..BackoffConfig::default() },
     };
     builder.with_bucket_name(bucket).with_retry(retry).build().map_err(Error::invalid_argument)
 }

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 pub(crate) use confirm::confirm_replicas;
 use parking_lot::Mutex;
 use pinrank_core::blocking::run_computation;
@@ -109,6 +110,12 @@ impl Upload {
             self.replicated_files.lock().add_file(file);
         }
         Ok(file)
+    }
+
+    /// Checks the objects that the `values` of a reference column name. Returns the record of each,
+    /// with the object's length.
+    pub async fn resolve_references(&self, values: Vec<Bytes>) -> Result<Vec<(Bytes, u32)>> {
+        self.context.references.resolve_values(values).await
     }
 
     /// Returns the ticket that commits the upload. The commit must follow the last `write_file`.

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use pinrank_core::blocking::run_blocking;
 use pinrank_core::{FileId, FileRef, GroupId, Result};
 pub(crate) use replica::IncomingReplica;
-pub(crate) use service::add_routes;
+pub(crate) use service::{add_routes, check_node_id};
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, sleep_until};
 

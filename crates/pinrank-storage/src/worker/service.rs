@@ -44,7 +44,7 @@ pub(super) fn get_worker(context: &Context) -> Result<&Worker> {
 }
 
 /// Refuses a request for another disk that had this node's address.
-pub(super) fn check_node_id(context: &Context, node_id: NodeId) -> Result<()> {
+pub(crate) fn check_node_id(context: &Context, node_id: NodeId) -> Result<()> {
     if node_id == context.node_id {
         return Ok(());
     }

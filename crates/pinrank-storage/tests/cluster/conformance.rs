@@ -9,8 +9,8 @@ use crate::harness::{
 };
 use crate::minio::Minio;
 
-/// `storage` must be able to serve every file.
-async fn check_conformance(storage: &Storage, table: &FileTable) {
+/// `storage` must be able to serve every file. `missing_code` is its error for a missing one.
+async fn check_conformance(storage: &Storage, table: &FileTable, missing_code: ErrorCode) {
     let upload = storage.begin_upload().await.unwrap();
     let contents = [LARGE_BYTES, 0, 1, 70_000].map(generate_bytes);
     let writes = contents.iter().map(|bytes| upload.write_file(bytes.clone()));
@@ -42,8 +42,7 @@ async fn check_conformance(storage: &Storage, table: &FileTable) {
         assert_eq!(table.delete_file(storage, file).await.unwrap().offline_nodes, []);
         assert!(!storage.list_stored_files().await.unwrap().contains(&file.id));
         assert!(
-            file.length == 0
-                || storage.read_file(&file).await.unwrap_err().code == ErrorCode::Unavailable
+            file.length == 0 || storage.read_file(&file).await.unwrap_err().code == missing_code
         );
     }
 }
@@ -88,13 +87,19 @@ async fn start_directory_cluster(worker_count: usize) -> Cluster {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn memory_store_conforms() {
     let catalog = Catalog::in_memory();
-    check_conformance(&Storage::in_memory(catalog.clone()), &FileTable(catalog)).await;
+    check_conformance(
+        &Storage::in_memory(catalog.clone()),
+        &FileTable(catalog),
+        ErrorCode::DataCorrupted,
+    )
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn replicas_conform() {
     let cluster = Cluster::start_replicated(3, 3).await;
-    check_conformance(cluster.workers[0].get_storage(), &cluster.table).await;
+    check_conformance(cluster.workers[0].get_storage(), &cluster.table, ErrorCode::Unavailable)
+        .await;
     check_blob_reads(cluster.get_storage(), cluster.commit_files([LARGE_BYTES]).await[0]).await;
     assert_refused(&cluster, "created with 3", |node| node.config.replica_count = Some(2)).await;
 }
@@ -103,7 +108,7 @@ async fn replicas_conform() {
 async fn directory_store_conforms_and_is_read_in_place() {
     let cluster = start_directory_cluster(2).await;
     let storage = cluster.workers[1].get_storage();
-    check_conformance(storage, &cluster.table).await;
+    check_conformance(storage, &cluster.table, ErrorCode::Unavailable).await;
     let file = cluster.commit_files([100]).await[0];
     assert!(storage.open_local(file.id, file.group).await.unwrap().as_file().is_some());
     wait_until(async || cluster.get_storage().locate_group(file.group).len() == 2).await;
@@ -137,7 +142,7 @@ async fn s3_store_conforms_and_its_cache_is_limited_verified_and_purged() {
     })
     .await;
     let worker = &cluster.workers[0];
-    check_conformance(worker.get_storage(), &cluster.table).await;
+    check_conformance(worker.get_storage(), &cluster.table, ErrorCode::DataCorrupted).await;
 
     let files = cluster.commit_files([LARGE_BYTES; 4]).await;
     for &file in &files {

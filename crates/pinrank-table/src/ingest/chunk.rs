@@ -9,11 +9,15 @@ use bytes::Bytes;
 use pinrank_core::{FileRef, Result, TableSchema};
 use pinrank_storage::Upload;
 
-use super::pack::{TARGET_PACK_BYTES, write_packs};
+use super::pack::{TARGET_PACK_BYTES, write_packs, write_references};
 use crate::segment::{MAX_SEGMENT_ROWS, count_array_bytes, encode_handles, run_cpu_task};
 
 /// Segments consist of whole chunks, so this divides their row limit.
 const MAX_CHUNK_ROWS: u64 = MAX_SEGMENT_ROWS / 8;
+
+/// The workers of a pack serve all the objects that it references. Small packs of records spread
+/// those reads.
+const MAX_REFERENCE_CHUNK_ROWS: u64 = MAX_CHUNK_ROWS / 16;
 
 /// Consecutive normalized rows: one row, or up to [`TARGET_PACK_BYTES`] in all columns.
 #[derive(Default)]
@@ -47,11 +51,15 @@ impl Chunk {
             count_array_bytes(list_non_blob_columns(schema).map(|index| batch.column(index)))?;
         let mean_other_bytes = other_bytes.div_ceil(batch.num_rows() as u64);
 
+        let has_references =
+            schema.blob_columns().iter().any(|&index| schema.is_reference_column(index));
+        let max_row_count = if has_references { MAX_REFERENCE_CHUNK_ROWS } else { MAX_CHUNK_ROWS };
+
         let mut start = 0;
         for row in 0..batch.num_rows() {
             let blob_bytes: i64 = blob_columns.iter().map(|column| column.value_length(row)).sum();
             let row_bytes = mean_other_bytes + blob_bytes as u64;
-            let is_full = self.row_count == MAX_CHUNK_ROWS
+            let is_full = self.row_count == max_row_count
                 || self.byte_count + row_bytes > TARGET_PACK_BYTES as u64;
             if is_full && !self.is_empty() {
                 self.slices.push(batch.slice(start, row - start));
@@ -72,23 +80,37 @@ impl Chunk {
         upload: &Upload,
         schema: &Arc<TableSchema>,
     ) -> Result<StoredChunk> {
-        let (row_count, task_schema) = (self.row_count as usize, schema.clone());
-        let (mut columns, (is_valid, blobs)) = run_cpu_task(self.byte_count, move || {
+        let task_schema = schema.clone();
+        let (mut columns, blob_columns) = run_cpu_task(self.byte_count, move || {
             let columns = list_non_blob_columns(&task_schema).map(|index| self.copy_column(index));
-            Ok((columns.collect::<Result<Vec<_>>>()?, self.list_blobs(&task_schema)))
+            let blob_columns =
+                task_schema.blob_columns().iter().map(|&index| (index, self.list_blobs(index)));
+            Ok((columns.collect::<Result<Vec<_>>>()?, Vec::from_iter(blob_columns)))
         })
         .await?;
 
-        let stored = write_packs(upload, blobs).await?;
-        let mut handles = is_valid
-            .into_iter()
-            .zip(stored.handles)
-            .map(|(is_valid, handle)| is_valid.then_some(handle));
-        for &index in schema.blob_columns() {
-            columns.insert(index, encode_handles(handles.by_ref().take(row_count))?);
+        let (mut blobs, mut records) = (Vec::new(), Vec::new());
+        for (index, values) in &blob_columns {
+            let values = values.iter().flatten().cloned();
+            if !schema.is_reference_column(*index) {
+                blobs.extend(values);
+                continue;
+            }
+            let name = schema.arrow_schema().field(*index).name();
+            let outcome = upload.resolve_references(values.collect()).await;
+            records
+                .extend(outcome.map_err(|error| error.with_context(format!("column '{name}'")))?);
+        }
+        let (blobs, references) =
+            tokio::try_join!(write_packs(upload, blobs), write_references(upload, records))?;
+        let mut handles = [blobs.handles, references.handles].map(Vec::into_iter);
+        for (index, values) in blob_columns {
+            let handles = &mut handles[usize::from(schema.is_reference_column(index))];
+            let handles = values.into_iter().map(|value| value.and_then(|_| handles.next()));
+            columns.insert(index, encode_handles(handles)?);
         }
         let rows = RecordBatch::try_new(schema.stored_schema().clone(), columns)?;
-        Ok(StoredChunk { rows, packs: stored.packs })
+        Ok(StoredChunk { rows, packs: [blobs.packs, references.packs].concat() })
     }
 
     /// Copies a column into new buffers. The columns of a decoded IPC message share one allocation,
@@ -102,19 +124,13 @@ impl Chunk {
         Ok(concat(&arrays)?)
     }
 
-    /// Returns the validity and the bytes of every blob, in column-major order, without copying.
-    fn list_blobs(&self, schema: &TableSchema) -> (Vec<bool>, Vec<Bytes>) {
-        let mut blobs = (Vec::new(), Vec::new());
-        for &index in schema.blob_columns() {
-            for slice in &self.slices {
-                let column = slice.column(index).as_binary::<i64>();
-                let values = Bytes::from(column.values().clone());
-                blobs.extend(
-                    column
-                        .iter()
-                        .map(|blob| (blob.is_some(), values.slice_ref(blob.unwrap_or_default()))),
-                );
-            }
+    /// Returns the values of blob column `index`, without copying.
+    fn list_blobs(&self, index: usize) -> Vec<Option<Bytes>> {
+        let mut blobs = Vec::new();
+        for slice in &self.slices {
+            let column = slice.column(index).as_binary::<i64>();
+            let values = Bytes::from(column.values().clone());
+            blobs.extend(column.iter().map(|blob| blob.map(|blob| values.slice_ref(blob))));
         }
         blobs
     }

@@ -21,7 +21,7 @@ use pinrank_core::{Error, Result, TableSchema};
 use pinrank_storage::Upload;
 
 use self::chunk::{Chunk, StoredChunk};
-pub use self::pack::{PACK_HEADER_BYTES, TARGET_PACK_BYTES, write_packs};
+pub use self::pack::{PACK_HEADER_BYTES, TARGET_PACK_BYTES, write_packs, write_references};
 use crate::fingerprint::Fingerprint;
 use crate::segment::{
     MAX_SEGMENT_BYTES, MAX_SEGMENT_ROWS, SegmentRef, count_array_bytes, get_ids, run_cpu_task,

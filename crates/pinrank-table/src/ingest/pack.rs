@@ -31,10 +31,28 @@ pub struct StoredBlobs {
 }
 
 /// Writes `blobs`, none longer than [`pinrank_core::MAX_BLOB_BYTES`], into consecutive packs.
-pub async fn write_packs(upload: &Upload, mut blobs: Vec<Bytes>) -> Result<StoredBlobs> {
+pub async fn write_packs(upload: &Upload, blobs: Vec<Bytes>) -> Result<StoredBlobs> {
+    write_packs_up_to(upload, blobs, MAX_PACK_BYTES).await
+}
+
+/// Writes each reference's record, which is paired with the length of its object.
+pub async fn write_references(upload: &Upload, records: Vec<(Bytes, u32)>) -> Result<StoredBlobs> {
+    let (records, object_lengths): (_, Vec<_>) = records.into_iter().unzip();
+    let mut stored = write_packs_up_to(upload, records, BlobHandle::MAX_RECORD_PACK_BYTES).await?;
+    for (handle, object_length) in stored.handles.iter_mut().zip(object_lengths) {
+        *handle = handle.into_reference(object_length);
+    }
+    Ok(stored)
+}
+
+async fn write_packs_up_to(
+    upload: &Upload,
+    mut blobs: Vec<Bytes>,
+    max_pack_bytes: usize,
+) -> Result<StoredBlobs> {
     let mut stored = StoredBlobs::default();
     while !blobs.is_empty() {
-        let (blob_count, pack_bytes) = measure_first_pack(&blobs);
+        let (blob_count, pack_bytes) = measure_first_pack(&blobs, max_pack_bytes);
         let members = Vec::from_iter(blobs.drain(..blob_count));
         let encode = move || Ok(encode_pack(members));
         let (contents, mut handles) = run_cpu_task(pack_bytes as u64, encode).await?;
@@ -51,10 +69,10 @@ pub async fn write_packs(upload: &Upload, mut blobs: Vec<Bytes>) -> Result<Store
 }
 
 /// Returns how many of `blobs` the first pack holds, and that pack's length.
-fn measure_first_pack(blobs: &[Bytes]) -> (usize, usize) {
+fn measure_first_pack(blobs: &[Bytes], max_pack_bytes: usize) -> (usize, usize) {
     let mut pack_bytes = PACK_HEADER.len();
     for (index, blob) in blobs.iter().enumerate() {
-        if index > 0 && pack_bytes + blob.len() > MAX_PACK_BYTES {
+        if index > 0 && pack_bytes + blob.len() > max_pack_bytes {
             return (index, pack_bytes);
         }
         pack_bytes += blob.len();

@@ -50,7 +50,7 @@ pub struct SegmentRef {
     pub min_id: i64,
     /// The largest row ID.
     pub max_id: i64,
-    /// The total length of the rows' blobs.
+    /// The total length of the rows' blobs in packs, where a reference has only its record.
     pub blob_bytes: u64,
     /// The size of the stored rows as Arrow arrays.
     pub memory_bytes: u64,
@@ -118,7 +118,8 @@ impl Segment {
         let columns = self.columns.iter().filter_map(|column| column.as_fixed_size_binary_opt());
         let values = columns.flat_map(|column| column.iter().flatten());
         let handles = values.filter(|value| value.len() == BlobHandle::ENCODED_LENGTH);
-        handles.map(BlobHandle::from_bytes).filter(|handle| handle.pack == pack).collect()
+        let handles = handles.map(BlobHandle::from_bytes).filter(|handle| handle.pack == pack);
+        handles.map(BlobHandle::get_stored_part).collect()
     }
 
     /// Returns the positions of the rows whose ID is in `sorted_ids`, deleted ones included.

@@ -62,7 +62,9 @@ pub(super) fn build_pack_list(
     let mut bytes_by_pack = BTreeMap::<FileId, u64>::new();
     for &column in schema.blob_columns() {
         let handles = batches.iter().flat_map(|batch| decode_handles(batch.column(column)));
-        for handle in handles.flatten().filter(|handle| handle.length > 0) {
+        for handle in
+            handles.flatten().map(BlobHandle::get_stored_part).filter(|handle| handle.length > 0)
+        {
             *bytes_by_pack.entry(handle.pack).or_default() += u64::from(handle.length);
         }
     }

@@ -31,7 +31,8 @@ impl FromArgMatches for ForwardedOptions {
                 matches.value_source(option.get_id().as_str()) == Some(ValueSource::CommandLine)
             })
             .map(|option| format_argument(option, matches))
-            .collect::<Result<_, _>>()?;
+            .collect::<Result<Vec<_>, _>>()?
+            .concat();
         Ok(Self { values: NodeOptions::from_arg_matches(matches)?, arguments })
     }
 
@@ -40,15 +41,14 @@ impl FromArgMatches for ForwardedOptions {
     }
 }
 
-fn format_argument(option: &Arg, matches: &ArgMatches) -> Result<String, Error> {
+fn format_argument(option: &Arg, matches: &ArgMatches) -> Result<Vec<String>, Error> {
     let (id, name) = (option.get_id().as_str(), option.get_long().expect("node options are named"));
     if let Ok(Some(path)) = matches.try_get_one::<PathBuf>(id) {
-        return Ok(format!("--{name}={}", std::path::absolute(path)?.display()));
+        return Ok(vec![format!("--{name}={}", std::path::absolute(path)?.display())]);
     }
-    Ok(match matches.get_raw(id).into_iter().flatten().next() {
-        Some(value) if option.get_action().takes_values() => {
-            format!("--{name}={}", value.display())
-        }
-        _ => format!("--{name}"),
-    })
+    if !option.get_action().takes_values() {
+        return Ok(vec![format!("--{name}")]);
+    }
+    let values = matches.get_raw(id).into_iter().flatten();
+    Ok(values.map(|value| format!("--{name}={}", value.display())).collect())
 }

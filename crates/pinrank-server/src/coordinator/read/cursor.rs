@@ -4,10 +4,10 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use arrow::array::{ArrayRef, RecordBatch};
+use arrow::array::{ArrayRef, AsArray, FixedSizeBinaryArray, RecordBatch};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use pinrank_core::api::ReadRequest;
-use pinrank_core::{Error, Predicate, Result, TableSchema};
+use pinrank_core::{BlobHandle, Error, Predicate, Result, TableSchema};
 use pinrank_rpc::plan::ReadHeader;
 use pinrank_table::{RowAddress, RowSource, Snapshot};
 
@@ -39,6 +39,8 @@ pub(super) struct Cursor {
     /// The selected columns of the table. The first is the ID column.
     columns: Vec<usize>,
     order: RowOrder,
+    /// Whether a reference column gives the records instead of the objects.
+    returns_records: bool,
     block_row_count: AtomicUsize,
     _reservation: Reservation,
 }
@@ -97,7 +99,7 @@ impl Cursor {
         if let Some(ids) = request.vector_ids.take() {
             request.vectors = Some(read_vectors(&search, &snapshot, &ids).await?);
         }
-        let requested_range = request.row_range();
+        let (requested_range, returns_records) = (request.row_range(), request.references);
         let (row_counts, order) = if let Some(query_count) = request.query_count() {
             let rows =
                 RankedRows::open(search.clone(), snapshot.clone(), request, &columns[1..]).await?;
@@ -131,6 +133,7 @@ impl Cursor {
             schema,
             columns,
             order,
+            returns_records,
             block_row_count,
             _reservation: reservation,
         };
@@ -177,10 +180,19 @@ impl Cursor {
     }
 
     pub async fn read_block(&self, rows: BlockRows) -> Result<RecordBatch> {
-        let arrays = match rows {
+        let mut arrays = match rows {
             BlockRows::Ranked(rows) => self.read_ranked_arrays(rows).await?,
             BlockRows::Selected(addresses) => self.take_columns(&addresses, &self.columns).await?,
         };
+        for &index in self.blob_columns().iter().filter(|_| self.returns_records) {
+            let handles = arrays[index].as_fixed_size_binary();
+            let records = handles
+                .iter()
+                .map(|bytes| Some(BlobHandle::from_bytes(bytes?).get_stored_part().to_bytes()));
+            let width = handles.value_length();
+            arrays[index] =
+                Arc::new(FixedSizeBinaryArray::try_from_sparse_iter_with_size(records, width)?);
+        }
         let rows = RecordBatch::try_new(self.schema.clone(), arrays)?;
         let row_bytes = count_batch_bytes(&rows)?.div_ceil(rows.num_rows());
         let block_bytes = match (&self.order, self.columns.len()) {

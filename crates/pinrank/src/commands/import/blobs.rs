@@ -1,26 +1,18 @@
 //! Reads the files that rows reference, from under one directory or S3 prefix.
-//!
-//! Paths are data, possibly from a third party, so none may reach a file outside that root.
 
-use std::io::Read;
 use std::path::{Component, Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use arrow::array::{Array, ArrayRef, AsArray, LargeBinaryBuilder, RecordBatch, StringArray};
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{DataType, Field, Schema};
 use bytes::Bytes;
-use cap_std::fs::{Dir, OpenOptions, OpenOptionsExt};
 use clap::Args;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use object_store::{ObjectStore, ObjectStoreExt};
-use pinrank_core::MAX_BLOB_BYTES;
-use pinrank_storage::{StorageConfig, StoreLocation, create_s3_client};
-use rustix::fs::OFlags;
-use tokio::task::spawn_blocking;
+use pinrank_storage::{ObjectRoot, StorageConfig, StoreLocation};
 
 use crate::commands::parse_pair;
 
@@ -50,14 +42,9 @@ fn parse_reference(text: &str) -> Result<BlobReference> {
     Ok(BlobReference { blob_column, path_column })
 }
 
-enum BlobRoot {
-    Directory(Arc<Dir>),
-    S3(Arc<dyn ObjectStore>),
-    DryRun,
-}
-
 pub(super) struct BlobLoader {
-    root: BlobRoot,
+    /// `None` in a dry run.
+    root: Option<ObjectRoot>,
     references: Vec<BlobReference>,
 }
 
@@ -65,13 +52,15 @@ impl BlobLoader {
     /// Returns `None` without `--blob-from`.
     pub fn open(options: &BlobOptions) -> Result<Option<Self>> {
         let Some(location) = &options.blob_root else { return Ok(None) };
-        let root = BlobRoot::open(location).with_context(|| format!("--blob-root {location}"))?;
+        let root =
+            ObjectRoot::open(location, &StorageConfig::new(PathBuf::new(), location.clone()));
+        let root = Some(root.with_context(|| format!("--blob-root {location}"))?);
         Ok(Some(Self { root, references: options.references.clone() }))
     }
 
     /// Returns a loader that gives each path an empty blob, without reading its file.
     pub fn create_dry_run(&self) -> Self {
-        Self { root: BlobRoot::DryRun, references: self.references.clone() }
+        Self { root: None, references: self.references.clone() }
     }
 
     pub fn is_path_column(&self, name: &str) -> bool {
@@ -120,43 +109,12 @@ impl BlobLoader {
     /// A null path gives a null blob.
     async fn read_blob(&self, path: Option<&str>) -> Result<Option<Bytes>> {
         let Some(path) = path else { return Ok(None) };
-        self.root
-            .read_file(path)
-            .await
-            .map(Some)
-            .with_context(|| format!("cannot read '{path:.500}'"))
-    }
-}
-
-impl BlobRoot {
-    fn open(location: &StoreLocation) -> Result<Self> {
-        Ok(match location {
-            StoreLocation::Directory(path) => {
-                Self::Directory(Dir::open_ambient_dir(path, cap_std::ambient_authority())?.into())
-            }
-            StoreLocation::S3 { bucket, prefix } => Self::S3(create_s3_client(
-                bucket,
-                prefix,
-                &StorageConfig::new(PathBuf::new(), location.clone()),
-            )?),
-            StoreLocation::None => bail!("expected a directory or s3://BUCKET/PREFIX"),
-        })
-    }
-
-    async fn read_file(&self, path: &str) -> Result<Bytes> {
-        let path = normalize_path(path)?;
-        match self {
-            Self::Directory(directory) => {
-                let directory = directory.clone();
-                spawn_blocking(move || read_local_file(&directory, &path)).await?
-            }
-            Self::DryRun => Ok(Bytes::new()),
-            Self::S3(store) => {
-                let object = store.get(&object_store::path::Path::parse(path)?).await?;
-                check_length(object.meta.size)?;
-                Ok(object.bytes().await?)
-            }
-        }
+        let read = async {
+            let path = normalize_path(path)?;
+            let Some(root) = &self.root else { return Ok(Bytes::new()) };
+            anyhow::Ok(root.read_latest(&path).await?)
+        };
+        read.await.map(Some).with_context(|| format!("cannot read '{path:.500}'"))
     }
 }
 
@@ -173,31 +131,6 @@ fn normalize_path(path: &str) -> Result<String> {
         "the path must be relative to --blob-root, without '..'"
     );
     Ok(components.iter().map(|component| component.as_os_str().display()).join("/"))
-}
-
-/// `Dir` refuses a symlink that leaves `directory`, even if it is replaced concurrently.
-fn read_local_file(directory: &Dir, path: &str) -> Result<Bytes> {
-    // Without `O_NONBLOCK`, opening a FIFO would wait for a writer.
-    let mut file = directory
-        .open_with(
-            path,
-            OpenOptions::new().read(true).custom_flags(OFlags::NONBLOCK.bits() as i32),
-        )?
-        .into_std();
-    let metadata = file.metadata()?;
-    ensure!(metadata.is_file(), "not a regular file");
-    check_length(metadata.len())?;
-    let mut bytes = Vec::new();
-    file.read_to_end(&mut bytes)?;
-    Ok(bytes.into())
-}
-
-fn check_length(length: u64) -> Result<()> {
-    ensure!(
-        length <= MAX_BLOB_BYTES as u64,
-        "the file has {length} bytes; the limit is {MAX_BLOB_BYTES}"
-    );
-    Ok(())
 }
 
 fn get_paths(batch: &RecordBatch, name: &str) -> Result<StringArray> {

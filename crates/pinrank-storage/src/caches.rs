@@ -1,0 +1,180 @@
+//! Carries deletions to the caches that nodes keep besides replicas and cached packs.
+//!
+//! Each tombstone is sent to every node that may have such a cache. If one misses it, a pending
+//! deletion makes the controller compare all caches with the live files. A cache on a disk outlives
+//! its process, so its node is recorded in the catalog, and keeps that deletion pending while it is
+//! offline. A cache in memory counts only while its node is online.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use futures::{StreamExt, future, stream};
+use parking_lot::Mutex;
+use pinrank_catalog::{Catalog, Compare, KeyValue, Operation, Transaction, encode_value};
+use pinrank_core::blocking::run_blocking;
+use pinrank_core::{Error, FileId, NodeId, Result};
+use pinrank_rpc::{Request, Router};
+
+use crate::OfflineNode;
+use crate::context::{Context, FAN_OUT_CONCURRENCY};
+use crate::pending::PendingDeletion;
+use crate::protocol::{ListCachedFiles, RemoveCachedFiles};
+use crate::worker::check_node_id;
+
+const DISK_CACHES_PREFIX: &str = "storage/caches/";
+const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Data that a node has derived from immutable files. Its methods may block.
+pub trait FileCache: Send + Sync + 'static {
+    /// Lists the files of which it holds any data.
+    fn list_files(&self) -> Vec<FileId>;
+
+    /// Durably removes all data of `file_ids`, which are dead, and stops the fills of them.
+    fn remove_files(&self, file_ids: &[FileId]) -> Result<()>;
+}
+
+/// Where a [`FileCache`] keeps its data.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum CacheKind {
+    /// In the process of a search node or a coordinator.
+    Memory,
+    /// In files. While the node is offline, it is a blocker of deletions until it is drained.
+    Disk,
+}
+
+#[derive(Default)]
+pub(crate) struct LocalCaches(Mutex<Vec<Weak<dyn FileCache>>>);
+
+impl LocalCaches {
+    fn list_caches(&self) -> Vec<Arc<dyn FileCache>> {
+        self.0.lock().iter().filter_map(Weak::upgrade).collect()
+    }
+
+    async fn list_files(&self) -> Result<Vec<FileId>> {
+        let caches = self.list_caches();
+        run_blocking(move || Ok(caches.iter().flat_map(|cache| cache.list_files()).collect())).await
+    }
+
+    async fn remove_files(&self, file_ids: Vec<FileId>) -> Result<()> {
+        let caches = self.list_caches();
+        if caches.is_empty() {
+            return Ok(());
+        }
+        run_blocking(move || caches.iter().try_for_each(|cache| cache.remove_files(&file_ids)))
+            .await
+    }
+}
+
+pub(crate) fn add_routes(context: &Arc<Context>, router: &mut Router) {
+    context.add_route(router, |context, ListCachedFiles(node_id)| async move {
+        check_node_id(&context, node_id)?;
+        context.caches.list_files().await
+    });
+    context.add_route(router, |context, RemoveCachedFiles { node_id, file_ids }| async move {
+        check_node_id(&context, node_id)?;
+        context.caches.remove_files(file_ids).await
+    });
+}
+
+pub(crate) async fn register_cache(
+    context: &Context,
+    cache: Weak<dyn FileCache>,
+    kind: CacheKind,
+) -> Result<()> {
+    context.caches.0.lock().push(cache.clone());
+    if kind == CacheKind::Memory {
+        return Ok(());
+    }
+    let node = OfflineNode { node_id: context.node_id, address: context.address.clone() };
+    let mut operations = vec![Operation::put(get_key(node.node_id), encode_value(&node))];
+    // The disk may be older than deletions that the controller considers complete.
+    if cache.upgrade().is_some_and(|cache| !cache.list_files().is_empty()) {
+        operations.push(PendingDeletion::Caches.create_record(&describe_cause(node.node_id)));
+    }
+    context.catalog.transact_idempotent(Transaction::new([], operations)).await.map(drop)
+}
+
+/// Records that the disk of `node_id` is destroyed, and returns whether it had a cache.
+pub(crate) async fn forget_disk_cache(catalog: &Catalog, node_id: NodeId) -> Result<bool> {
+    let key = get_key(node_id);
+    let transaction = Transaction::new([Compare::present(&key)], [Operation::delete(&key)]);
+    Ok(catalog.transact_idempotent(transaction).await?.succeeded)
+}
+
+pub(crate) async fn list_disk_caches(catalog: &Catalog) -> Result<Vec<OfflineNode>> {
+    catalog.list(DISK_CACHES_PREFIX).await?.entries.iter().map(KeyValue::decode).collect()
+}
+
+/// Removes dead files from all caches, or else records a pending deletion.
+pub(crate) async fn remove_files(context: &Context, file_ids: &[FileId]) -> Result<()> {
+    let remove = |node_id| remove_node_files(context, node_id, file_ids.to_vec());
+    let Some(node_id) = visit_nodes(context, remove).await?.pop() else { return Ok(()) };
+    PendingDeletion::Caches.write_record(&context.catalog, &describe_cause(node_id)).await
+}
+
+/// Removes the files that are proved dead from all caches. Returns whether every node confirmed.
+pub(crate) async fn sweep_caches(
+    context: &Context,
+    is_dead: &(dyn Fn(FileId) -> bool + Sync),
+) -> Result<bool> {
+    let sweep_node = |node_id| async move {
+        let mut file_ids = match node_id == context.node_id {
+            true => context.caches.list_files().await?,
+            false => call_node(context, node_id, &ListCachedFiles(node_id)).await?,
+        };
+        file_ids.retain(|&file_id| is_dead(file_id));
+        if file_ids.is_empty() {
+            return Ok(());
+        }
+        remove_node_files(context, node_id, file_ids).await
+    };
+    Ok(visit_nodes(context, sweep_node).await?.is_empty())
+}
+
+/// Runs `visit` for every node that may have a cache, and returns those for which it failed.
+async fn visit_nodes<F: Future<Output = Result<()>>>(
+    context: &Context,
+    visit: impl Fn(NodeId) -> F,
+) -> Result<Vec<NodeId>> {
+    let disk_caches = list_disk_caches(&context.catalog).await?;
+    let mut node_ids = BTreeSet::from_iter(disk_caches.iter().map(|node| node.node_id));
+    for node in context.get_nodes().iter() {
+        node_ids.extend((node.roles.search || node.roles.coordinator).then_some(node.id));
+    }
+    let visits = stream::iter(node_ids).map(|node_id| {
+        let outcome = visit(node_id);
+        async move { outcome.await.is_err().then_some(node_id) }
+    });
+    Ok(visits.buffer_unordered(FAN_OUT_CONCURRENCY).filter_map(future::ready).collect().await)
+}
+
+async fn remove_node_files(
+    context: &Context,
+    node_id: NodeId,
+    file_ids: Vec<FileId>,
+) -> Result<()> {
+    if node_id == context.node_id {
+        return context.caches.remove_files(file_ids).await;
+    }
+    call_node(context, node_id, &RemoveCachedFiles { node_id, file_ids }).await
+}
+
+async fn call_node<R: Request>(
+    context: &Context,
+    node_id: NodeId,
+    request: &R,
+) -> Result<R::Response> {
+    let address = context.get_address(node_id);
+    let address =
+        address.ok_or_else(|| Error::unavailable(format!("node {node_id} is offline")))?;
+    context.call_node(&address, request, CALL_TIMEOUT).await
+}
+
+fn describe_cause(node_id: NodeId) -> String {
+    format!("the caches of node {node_id} may hold data of deleted files")
+}
+
+fn get_key(node_id: NodeId) -> String {
+    format!("{DISK_CACHES_PREFIX}{node_id}")
+}

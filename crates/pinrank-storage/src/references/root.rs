@@ -1,0 +1,231 @@
+//! Reads objects from under one directory or S3 prefix.
+//!
+//! Paths are data, possibly from a third party, so none may reach an object outside that root.
+
+use std::fs::File;
+use std::io::{self, ErrorKind, Read};
+use std::path::PathBuf;
+
+use bytes::Bytes;
+use cap_std::fs::{Dir, OpenOptions, OpenOptionsExt};
+use object_store::aws::AmazonS3;
+use object_store::path::Path as ObjectPath;
+use object_store::{GetOptions, GetResult, ObjectStore};
+use pinrank_core::blocking::run_blocking;
+use pinrank_core::{Error, MAX_BLOB_BYTES, Result};
+use serde::{Deserialize, Serialize};
+
+use crate::store::{convert_error, create_bucket_client};
+use crate::{StorageConfig, StoreLocation};
+
+/// Identifies the bytes of an object.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(super) struct ObjectVersion {
+    pub size: u64,
+    /// Of a file, the BLAKE3 hash: a file can be replaced without a change of its size or time.
+    etag: String,
+    /// The version ID in a versioned bucket, which stays readable after an overwrite.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    version: Option<String>,
+}
+
+impl ObjectVersion {
+    fn from_hash(size: u64, hash: blake3::Hash) -> Self {
+        Self { size, etag: format!("blake3:{hash}"), version: None }
+    }
+
+    fn check_against(&self, expected: Option<&Self>) -> Result<()> {
+        match expected {
+            Some(expected) if (expected.size, &expected.etag) != (self.size, &self.etag) => {
+                Err(Error::conflict(format!(
+                    "it has {} bytes and ETag {}, but the record has {} bytes and ETag {}",
+                    self.size, self.etag, expected.size, expected.etag
+                )))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+/// Read-only access to the objects under a directory or an S3 prefix. A missing object is
+/// `NOT_FOUND`, and one that is not the expected version is `CONFLICT`.
+pub struct ObjectRoot(Source);
+
+enum Source {
+    /// It is opened for each read, so that a file system can be mounted there again.
+    Directory(PathBuf),
+    S3 {
+        bucket: AmazonS3,
+        prefix: String,
+    },
+}
+
+impl ObjectRoot {
+    /// Uses the S3 settings of `config`. It sends no request.
+    pub fn open(location: &StoreLocation, config: &StorageConfig) -> Result<Self> {
+        Ok(Self(match location {
+            StoreLocation::Directory(path) => {
+                open_directory(path).map_err(|error| Error::invalid_argument(error.message))?;
+                Source::Directory(path.clone())
+            }
+            StoreLocation::S3 { bucket, prefix } => Source::S3 {
+                bucket: create_bucket_client(bucket, prefix, config)?,
+                prefix: prefix.clone(),
+            },
+            StoreLocation::None => {
+                return Err(Error::invalid_argument("expected a directory or s3://BUCKET/PREFIX"));
+            }
+        }))
+    }
+
+    /// Reads the object at `path`, which is relative to the root.
+    pub async fn read_latest(&self, path: &str) -> Result<Bytes> {
+        self.read_object(path, None).await
+    }
+
+    /// Returns the version of the object at `path`. Of an S3 object, it reads no bytes.
+    pub(super) async fn read_version(
+        &self,
+        path: &str,
+        expected: Option<&ObjectVersion>,
+    ) -> Result<ObjectVersion> {
+        check_path(path)?;
+        match &self.0 {
+            Source::Directory(root) => {
+                let version = use_file(root, path, |file| {
+                    let mut hasher = blake3::Hasher::new();
+                    hasher.update_reader(file)?;
+                    Ok(ObjectVersion::from_hash(hasher.count(), hasher.finalize()))
+                })
+                .await?;
+                check_size(version.size)?;
+                version.check_against(expected).map(|()| version)
+            }
+            Source::S3 { bucket, prefix } => {
+                Ok(request_object(bucket, prefix, path, expected, true).await?.0)
+            }
+        }
+    }
+
+    pub(super) async fn read_object(
+        &self,
+        path: &str,
+        expected: Option<&ObjectVersion>,
+    ) -> Result<Bytes> {
+        check_path(path)?;
+        match &self.0 {
+            Source::Directory(root) => {
+                let (version, bytes) = use_file(root, path, |mut file| {
+                    let mut bytes = Vec::new();
+                    let size = file.read_to_end(&mut bytes)? as u64;
+                    Ok((ObjectVersion::from_hash(size, blake3::hash(&bytes)), bytes))
+                })
+                .await?;
+                check_size(version.size)?;
+                version.check_against(expected).map(|()| bytes.into())
+            }
+            Source::S3 { bucket, prefix } => {
+                let (version, object) =
+                    request_object(bucket, prefix, path, expected, false).await?;
+                let bytes = object.bytes().await.map_err(convert_object_error)?;
+                if bytes.len() as u64 != version.size {
+                    return Err(Error::unavailable(format!(
+                        "the reply has {} bytes instead of {}",
+                        bytes.len(),
+                        version.size
+                    )));
+                }
+                Ok(bytes)
+            }
+        }
+    }
+}
+
+/// Each object has exactly one valid path, so a comparison of prefixes decides what it is under.
+fn check_path(path: &str) -> Result<()> {
+    if path.split('/').any(|segment| matches!(segment, "" | "." | "..")) || path.contains('\0') {
+        return Err(Error::invalid_argument(
+            "the path must not have a NUL character, or a segment that is empty, '.' or '..'",
+        ));
+    }
+    Ok(())
+}
+
+fn check_size(size: u64) -> Result<()> {
+    if size > MAX_BLOB_BYTES as u64 {
+        return Err(Error::invalid_argument(format!(
+            "the file has {size} bytes; the limit is {MAX_BLOB_BYTES}"
+        )));
+    }
+    Ok(())
+}
+
+/// The reply's own ETag is compared, so a server need not support conditional requests.
+async fn request_object(
+    bucket: &AmazonS3,
+    prefix: &str,
+    path: &str,
+    expected: Option<&ObjectVersion>,
+    is_head: bool,
+) -> Result<(ObjectVersion, GetResult)> {
+    let key = ObjectPath::parse(format!("{prefix}/{path}")).map_err(Error::invalid_argument)?;
+    let version = expected.and_then(|expected| expected.version.clone());
+    let options = GetOptions { version, head: is_head, ..GetOptions::default() };
+    let object = bucket.get_opts(&key, options).await.map_err(convert_object_error)?;
+    let etag = object.meta.e_tag.clone();
+    let etag = etag.ok_or_else(|| Error::invalid_argument("the server reports no ETag"))?;
+    let version =
+        ObjectVersion { size: object.meta.size, etag, version: object.meta.version.clone() };
+    version.check_against(expected)?;
+    check_size(version.size)?;
+    Ok((version, object))
+}
+
+fn convert_object_error(error: object_store::Error) -> Error {
+    match error {
+        object_store::Error::NotFound { .. } => Error::not_found("it does not exist"),
+        object_store::Error::Precondition { .. } => Error::conflict("its ETag has changed"),
+        error => convert_error(error),
+    }
+}
+
+fn open_directory(path: &std::path::Path) -> Result<Dir> {
+    Dir::open_ambient_dir(path, cap_std::ambient_authority())
+        .map_err(|error| Error::unavailable(format!("{}: {error}", path.display())))
+}
+
+/// Runs `read` on a blocking thread, with at most one byte more than a blob's limit. `Dir` refuses
+/// a symlink that leaves `root`, even if it is replaced concurrently.
+async fn use_file<T: Send + 'static>(
+    root: &std::path::Path,
+    path: &str,
+    read: fn(io::Take<File>) -> io::Result<T>,
+) -> Result<T> {
+    let (root, path) = (root.to_owned(), path.to_owned());
+    run_blocking(move || {
+        let mut options = OpenOptions::new();
+        // Without `O_NONBLOCK`, opening a FIFO would wait for a writer.
+        options.read(true).custom_flags(libc::O_NONBLOCK);
+        let file = open_directory(&root)?.open_with(path, &options).map_err(convert_file_error)?;
+        let metadata = file.metadata().map_err(convert_file_error)?;
+        if !metadata.is_file() {
+            return Err(Error::invalid_argument("not a regular file"));
+        }
+        check_size(metadata.len())?;
+        read(file.into_std().take(MAX_BLOB_BYTES as u64 + 1)).map_err(convert_file_error)
+    })
+    .await
+}
+
+fn convert_file_error(error: io::Error) -> Error {
+    match error.kind() {
+        ErrorKind::NotFound | ErrorKind::NotADirectory => Error::not_found("it does not exist"),
+        ErrorKind::PermissionDenied => Error::permission_denied(error),
+        ErrorKind::InvalidFilename => Error::invalid_argument(error),
+        // A loop of symlinks, or a socket.
+        _ if matches!(error.raw_os_error(), Some(libc::ELOOP | libc::ENXIO)) => {
+            Error::invalid_argument(error)
+        }
+        _ => Error::unavailable(error),
+    }
+}
