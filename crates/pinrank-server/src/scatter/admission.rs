@@ -1,20 +1,21 @@
-//! Refuses interactive searches while search nodes are congested. See journal/search-overload.md.
+//! Refuses interactive searches while search nodes have a standing queue.
+//! See journal/search-overload.md.
 //!
-//! A search needs every node of a group, so nodes that refused parts independently would waste
-//! each other's scans. Instead they report congestion, and the coordinator refuses whole searches.
+//! A search needs every shard, so nodes that refused parts independently would waste each other's
+//! scans. Instead they report their backlog, and the coordinator refuses whole searches.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use pinrank_core::{Error, Result};
+use tokio::time::Instant;
 
 /// Enough concurrent searches to share scan passes efficiently.
-const MIN_LIMIT: f64 = 32.0;
-/// Also bounds the coordinator's own work when no ranking completes to report congestion.
-const MAX_LIMIT: f64 = 384.0;
-/// The change of the limit for each ranking: -20% or +10% in one round trip.
-const CONGESTED_STEP: f64 = 0.2;
-const UNCONGESTED_STEP: f64 = 0.1;
+const MIN_LIMIT: usize = 32;
+/// A queue is standing if every search that ends in such a window has met it. So neither a burst
+/// nor a slow node that other replicas can relieve causes refusals.
+const WINDOW: Duration = Duration::from_millis(200);
 
 /// Counts as a running search until it is dropped.
 #[derive(Debug)]
@@ -24,42 +25,57 @@ pub struct SearchPermit {
     _permits: Arc<()>,
 }
 
-/// An adaptive limit on the number of running searches.
+/// An adaptive limit on the number of running searches. It does no I/O and reads no clock.
 pub(super) struct ConcurrencyLimit {
+    /// Also bounds the coordinator's own work when no ranking completes to report a backlog.
+    max_limit: usize,
+    target_backlog: Duration,
     /// Each permit holds one reference.
     permits: Arc<()>,
-    limit: Mutex<f64>,
+    state: Mutex<LimitState>,
 }
 
-impl Default for ConcurrencyLimit {
-    fn default() -> Self {
-        Self { permits: Arc::default(), limit: Mutex::new(MAX_LIMIT) }
-    }
+struct LimitState {
+    limit: usize,
+    /// The start of the current window, and the least backlog in it.
+    window: Option<(Instant, Duration)>,
 }
 
 impl ConcurrencyLimit {
+    pub fn new(max_limit: usize, target_backlog: Duration) -> Self {
+        let state = Mutex::new(LimitState { limit: max_limit, window: None });
+        Self { max_limit, target_backlog, permits: Arc::default(), state }
+    }
+
     pub fn try_acquire_permit(&self) -> Result<SearchPermit> {
-        let (running_count, limit) = (self.count_permits(), *self.limit.lock());
+        let (running_count, limit) = (self.count_permits(), self.state.lock().limit);
         if running_count >= limit {
             return Err(Error::overloaded(format!(
                 "the search nodes are at capacity, and {running_count} searches are waiting"
             )));
         }
-        let has_spare_capacity = running_count < limit / 2.0;
+        let has_spare_capacity = running_count < limit / 2;
         Ok(SearchPermit { has_spare_capacity, _permits: self.permits.clone() })
     }
 
-    /// Records whether any node that took part in a ranking was congested.
-    pub fn record_ranking(&self, is_congested: bool) {
-        let mut limit = self.limit.lock();
-        *limit = match is_congested {
-            true => (limit.min(self.count_permits()) - CONGESTED_STEP).max(MIN_LIMIT),
-            false => (*limit + UNCONGESTED_STEP).min(MAX_LIMIT),
+    /// Records the largest backlog among the nodes that answered a ranking.
+    pub fn record_ranking(&self, backlog: Duration, now: Instant) {
+        let LimitState { limit, window } = &mut *self.state.lock();
+        let (start_time, min_backlog) = window.get_or_insert((now, backlog));
+        *min_backlog = backlog.min(*min_backlog);
+        if now - *start_time < WINDOW {
+            return;
+        }
+        // The backlog is about proportional to the running searches.
+        let next_limit = match self.target_backlog.div_duration_f64(*min_backlog) {
+            ratio if ratio < 1.0 => (*limit).min((self.count_permits() as f64 * ratio) as usize),
+            ratio => (*limit as f64 * ratio.sqrt().min(1.5)).ceil() as usize,
         };
+        (*limit, *window) = (next_limit.max(MIN_LIMIT).min(self.max_limit), None);
     }
 
-    fn count_permits(&self) -> f64 {
-        (Arc::strong_count(&self.permits) - 1) as f64
+    fn count_permits(&self) -> usize {
+        Arc::strong_count(&self.permits) - 1
     }
 }
 
@@ -74,18 +90,23 @@ mod tests {
     }
 
     #[test]
-    fn limit_falls_with_congestion_and_recovers_without() {
-        let limit = ConcurrencyLimit::default();
-        let permits = acquire_permits(&limit);
-        assert_eq!(permits.len(), 384);
-        (0..1002).for_each(|_| limit.record_ranking(true));
-        assert_eq!(limit.try_acquire_permit().unwrap_err().code, ErrorCode::Overloaded);
-        drop(permits);
-        assert_eq!(acquire_permits(&limit).len(), 184);
-
-        limit.record_ranking(true);
-        assert_eq!(acquire_permits(&limit).len(), 32);
-        (0..995).for_each(|_| limit.record_ranking(false));
-        assert_eq!(acquire_permits(&limit).len(), 132);
+    fn limit_falls_only_with_a_standing_queue_and_recovers_without() {
+        let (limit, now) = (ConcurrencyLimit::new(384, Duration::from_millis(100)), Instant::now());
+        let record_window = |backlogs: [u64; 3]| {
+            for (backlog, time) in backlogs.into_iter().zip([now, now, now + WINDOW]) {
+                limit.record_ranking(Duration::from_millis(backlog), time);
+            }
+        };
+        let measure_next_limit = |backlogs| {
+            let permits = acquire_permits(&limit);
+            assert_eq!(limit.try_acquire_permit().unwrap_err().code, ErrorCode::Overloaded);
+            record_window(backlogs);
+            drop(permits);
+            acquire_permits(&limit).len()
+        };
+        assert_eq!(measure_next_limit([900, 50, 900]), 384);
+        assert_eq!(measure_next_limit([900, 400, 900]), 96);
+        assert_eq!(measure_next_limit([900, 900, 900]), 32);
+        assert_eq!(measure_next_limit([0, 0, 0]), 48);
     }
 }

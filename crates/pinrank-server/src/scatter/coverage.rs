@@ -1,137 +1,277 @@
-//! Runs one request on search nodes until each of its segments is covered exactly once.
+//! Runs one request on search nodes until each of its shards is covered.
+//!
+//! Work is repeated in only three cases: a node refused it, a node is late and the hedge budget
+//! allows it, or a node is presumed dead. See journal/search-routing.md.
 
-use std::collections::HashMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use parking_lot::Mutex;
-use pinrank_core::{Error, FileId, Result};
+use itertools::Itertools;
+use pinrank_core::{Error, ErrorCode, Result};
+use pinrank_rpc::policy::HedgeBudget;
 use pinrank_rpc::trace::{get_request_id, record_note};
 use pinrank_table::Snapshot;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, MissedTickBehavior, interval_at};
+use tokio::time::{Instant, sleep_until};
 
-use super::health::NodeHealth;
-use super::hedging::HedgePolicy;
-use super::node_choice::NodeChooser;
-use super::progress::Progress;
+use super::attempts::{Attempt, AttemptState, NodeChooser};
+use super::batcher::{Delivery, MessageBatcher, OutgoingPart};
+use super::metrics;
+use super::node_load::Lane;
+use super::remote_node::RemoteNode;
+use super::replica_choice::{Availability, ReplicaStatus};
 use super::routes::RouteCache;
-use super::waves::{OutgoingPart, WaveSender};
-use crate::search::placement::Member;
-use crate::search::protocol::Part;
+use crate::search::SearchConfig;
+use crate::search::placement::Shard;
+use crate::search::protocol::{Operation, Part, PartOutput, Refusal, SegmentSelection};
 
-/// If groups share cores, a hedge slows down the busy node that it is meant to relieve. So only a
-/// part that has probably stalled is hedged.
-const SHARED_CORES_HEDGE_DELAY: Duration = Duration::from_secs(2);
-/// Attempts are first checked after the hedge delay, or at the latest after this.
-const MAX_CHECK_DELAY: Duration = Duration::from_millis(200);
+/// Pending parts are checked at intervals of an eighth of the request's age, within these bounds.
+const CHECK_INTERVALS: (Duration, Duration) = (Duration::from_millis(5), Duration::from_millis(25));
+/// A node is pinged when it has answered nothing for half of a part's age, within these bounds.
+const PING_DELAYS: (Duration, Duration) = (Duration::from_millis(25), Duration::from_millis(200));
+/// Covers the requests that a busy coordinator sends to a node before it notices a stall.
+const MAX_HEDGE_BURST: u32 = 32;
 
-/// Whether a request is bulk, and the logarithm of its size.
-type SizeClass = (bool, u32);
-
-/// A request over some segments.
+/// A request over some shards.
 pub(super) struct ScatterRequest<'a> {
     pub snapshot: &'a Snapshot,
-    pub segments: &'a [FileId],
-    /// Whether the parts are too large or too slow to share messages.
-    pub is_bulk: bool,
-    /// A measure of the work. Requests of similar size are expected to take similar time.
-    pub size: u64,
+    pub shards: &'a [Shard],
+    pub lane: Lane,
 }
 
-/// The output of one part.
+/// The output of one part. Replies may overlap, and are then equal on the shards that they share.
 pub(super) struct Reply<T> {
-    /// The part's segments, as indexes into [`ScatterRequest::segments`].
-    pub segment_indexes: Vec<usize>,
-    /// For each of those, whether this reply covers it. If not, another one does.
-    pub is_accepted: Vec<bool>,
+    /// The part's shards, as ascending indexes into [`ScatterRequest::shards`].
+    pub shard_indexes: Vec<usize>,
     pub output: T,
+    /// The interactive work that waits on the part's node.
+    pub backlog: Duration,
 }
 
-/// Runs the requests whose parts are of type `P`.
-pub(super) struct Scatterer<P: Part> {
+/// Runs the requests of the operation `O`.
+pub(super) struct Scatterer<O: Operation> {
     routes: Arc<RouteCache>,
-    health: Arc<NodeHealth>,
-    waves: WaveSender<P>,
-    hedge_policies: Mutex<HashMap<SizeClass, Arc<Mutex<HedgePolicy>>>>,
+    batcher: MessageBatcher<O>,
+    /// Indexed by whether the lane is bulk.
+    hedge_budgets: [HedgeBudget; 2],
+    prefers_first_group: bool,
 }
 
-impl<P: Part> Scatterer<P> {
-    pub fn start(routes: Arc<RouteCache>, health: Arc<NodeHealth>) -> Self {
-        let waves = WaveSender::start(health.clone());
-        Self { routes, health, waves, hedge_policies: Mutex::default() }
+/// The state of one request. Each uncovered shard is in `unassigned` or in one pending attempt.
+struct Progress<'a, T> {
+    request: ScatterRequest<'a>,
+    group_index: usize,
+    is_covered: Vec<bool>,
+    uncovered_count: usize,
+    unassigned: Vec<usize>,
+    attempts: Vec<Attempt>,
+    replies: Vec<Reply<T>>,
+}
+
+impl<O: Operation> Scatterer<O> {
+    /// `lane` is that of the requests that are not bulk.
+    pub fn start(routes: Arc<RouteCache>, lane: Lane, config: &SearchConfig) -> Self {
+        Self {
+            routes,
+            batcher: MessageBatcher::start(lane, config.routing.message_interval),
+            hedge_budgets: [(); 2]
+                .map(|()| HedgeBudget::new(config.routing.hedge_ratio, MAX_HEDGE_BURST)),
+            prefers_first_group: config.prefers_first_group,
+        }
     }
 
-    /// Returns replies among which each segment of `request` is accepted exactly once.
-    /// `create_part` builds the part for some indexes into the request's segments.
-    pub async fn cover_segments(
+    /// Returns replies that together cover every shard of `request`. `create_part` describes the
+    /// part for some indexes into those shards. Returning cancels the parts that are still running.
+    pub async fn cover_shards(
         &self,
         request: ScatterRequest<'_>,
-        create_part: impl Fn(&[usize]) -> P,
-    ) -> Result<Vec<Reply<P::Output>>> {
-        if request.segments.is_empty() {
+        create_part: impl Fn(&[usize]) -> (SegmentSelection, O),
+    ) -> Result<Vec<Reply<O::Output>>> {
+        let (snapshot, lane, shard_count) =
+            (request.snapshot.id, request.lane, request.shards.len());
+        if shard_count == 0 {
             return Ok(Vec::new());
         }
-        let size_class = (request.is_bulk, request.size.max(1).ilog2());
-        let policy = self.hedge_policies.lock().entry(size_class).or_default().clone();
-        let check_delay = policy.lock().get_delay().min(MAX_CHECK_DELAY);
-        let min_hedge_delay = match self.routes.prefers_first_group {
-            true => SHARED_CORES_HEDGE_DELAY,
-            false => Duration::ZERO,
+        self.get_hedge_budget(lane).record_request();
+        let group_index = match self.prefers_first_group {
+            true => 0,
+            false => self.batcher.choose_group(&*self.routes.get_node_set()?, lane),
         };
-        let start_time = Instant::now();
-        let mut checks = interval_at(start_time + check_delay, check_delay / 4);
-        checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let (health, loads) = (&*self.health, &self.routes.loads);
-        let mut stalls = health.subscribe_stalls();
-        // A brief stall costs a bulk request less than repeating its parts would.
-        let is_unresponsive = |node: &Member| match request.is_bulk {
-            true => health.is_suspect(node),
-            false => health.is_unresponsive(node),
+        let mut progress = Progress {
+            request,
+            group_index,
+            is_covered: vec![false; shard_count],
+            uncovered_count: shard_count,
+            unassigned: (0..shard_count).collect(),
+            attempts: Vec::new(),
+            replies: Vec::new(),
         };
-
-        let mut progress = Progress::new(request.segments);
-        let mut receivers = FuturesUnordered::new();
-        let (mut group, mut last_node) = (None, None);
-        while progress.uncovered_count > 0 {
-            if !progress.unassigned.is_empty() {
-                let routes = self.routes.get_routes(request.snapshot).await?;
-                let groups = self.routes.select_active_groups(routes.topology());
-                let choose_group = || self.waves.choose_group(groups, request.is_bulk);
-                let group_index = **group.get_or_insert_with(choose_group);
-                let chooser = NodeChooser { routes, health, loads, group_index, start_time };
-                let mut parts = Vec::new();
-                for attempt in progress.assign_segments(&chooser)? {
-                    let (sender, receiver) = oneshot::channel();
-                    let (node, part) =
-                        (attempt.node.clone(), create_part(&attempt.segment_indexes));
-                    let waits_for_loads = attempt.waits_for_loads;
-                    let request_id = get_request_id();
-                    parts.push(OutgoingPart { node, part, waits_for_loads, request_id, sender });
-                    let attempt_index = progress.attempts.len();
-                    progress.attempts.push(Some(attempt));
-                    receivers.push(receiver.map(move |result| (attempt_index, result)));
-                }
-                self.waves.send_parts(parts, request.is_bulk);
+        let (start_time, mut deliveries, mut sent_count) =
+            (Instant::now(), FuturesUnordered::new(), 0);
+        let mut check_timer =
+            pin!(sleep_until(start_time + lane.get_lateness_margin().min(CHECK_INTERVALS.1)));
+        loop {
+            self.assign_shards(&mut progress)?;
+            let mut parts = Vec::new();
+            for (index, attempt) in progress.attempts.iter().enumerate().skip(sent_count) {
+                let (selection, operation) = create_part(&attempt.shard_indexes);
+                let (request_id, waits_for_loads) = (get_request_id(), attempt.waits_for_loads);
+                let part = Part { request_id, snapshot, selection, waits_for_loads, operation };
+                let (sender, receiver) = oneshot::channel();
+                let (node, shard_count) = (attempt.node.clone(), attempt.shard_indexes.len());
+                parts.push(OutgoingPart { node, part, shard_count, sender });
+                deliveries.push(receiver.map(move |delivery| (index, delivery)));
+            }
+            sent_count = progress.attempts.len();
+            if !parts.is_empty() {
+                self.batcher.send_parts(parts, lane);
             }
             tokio::select! {
                 biased;
-                Some((attempt_index, result)) = receivers.next() => {
-                    let result = result.map_err(|_| Error::unavailable("the coordinator is stopping"))?;
-                    last_node = progress.attempts[attempt_index].as_ref().map(|attempt| attempt.node.clone());
-                    progress.record_result(attempt_index, result, |node, ids| loads.track_loads(node, request.snapshot, ids))?;
+                Some((index, delivery)) = deliveries.next() => {
+                    let delivery = delivery.map_err(|_| Error::unavailable("the coordinator is stopping"))?;
+                    progress.record_delivery(index, delivery)?;
+                    if progress.uncovered_count == 0 {
+                        let (method, count) = (O::METHOD, progress.attempts.len());
+                        let address = &progress.attempts[index].node.member.address;
+                        record_note(format_args!("{method}: {count} parts, last from {address}"));
+                        return Ok(progress.replies);
+                    }
                 }
-                _ = checks.tick() => progress.check_attempts(is_unresponsive, &mut policy.lock(), min_hedge_delay),
-                _ = stalls.changed() => progress.check_attempts(is_unresponsive, &mut policy.lock(), min_hedge_delay),
+                () = &mut check_timer => {
+                    // After a stall of this process, replies may be waiting in its sockets.
+                    let now = Instant::now();
+                    if now - check_timer.deadline() < CHECK_INTERVALS.1 {
+                        self.check_attempts(&mut progress, now)?;
+                    }
+                    let interval = ((now - start_time) / 8).clamp(CHECK_INTERVALS.0, CHECK_INTERVALS.1);
+                    check_timer.as_mut().reset(now + interval);
+                }
             }
         }
-        policy.lock().record_request(progress.replies.len(), start_time.elapsed());
-        if let Some(node) = last_node {
-            let (method, count) = (P::METHOD, progress.attempts.len());
-            record_note(format_args!("{method}: {count} parts, last from {}", node.address));
+    }
+
+    fn get_hedge_budget(&self, lane: Lane) -> &HedgeBudget {
+        &self.hedge_budgets[usize::from(lane.is_bulk())]
+    }
+
+    /// If groups share cores, moving work slows down the busy node that it is meant to relieve. So
+    /// only pings count there.
+    fn get_status(&self, node: &RemoteNode, lane: Lane, now: Instant) -> ReplicaStatus {
+        match self.prefers_first_group {
+            true => ReplicaStatus { availability: node.get_availability(), expected_latency: None },
+            false => node.get_status(lane, now),
         }
-        Ok(progress.replies)
+    }
+
+    fn create_chooser<'a>(&self, progress: &'a Progress<O::Output>) -> Result<NodeChooser<'a>> {
+        let (ScatterRequest { snapshot, shards, lane }, now) = (&progress.request, Instant::now());
+        let (routes, get_status) =
+            (self.routes.get_routes(snapshot)?, |node: &_| self.get_status(node, *lane, now));
+        Ok(NodeChooser::new(routes, shards, &progress.attempts, progress.group_index, get_status))
+    }
+
+    fn assign_shards(&self, progress: &mut Progress<O::Output>) -> Result<()> {
+        let mut shard_indexes = std::mem::take(&mut progress.unassigned);
+        shard_indexes.retain(|&index| !progress.is_covered[index]);
+        if !shard_indexes.is_empty() {
+            shard_indexes.sort_unstable();
+            let attempts = self.create_chooser(progress)?.assign_shards(&mut shard_indexes)?;
+            progress.attempts.extend(attempts);
+            progress.unassigned = shard_indexes;
+        }
+        Ok(())
+    }
+
+    /// Pings silent nodes, replaces the parts of dead ones, and hedges those of late ones.
+    fn check_attempts(&self, progress: &mut Progress<O::Output>, now: Instant) -> Result<()> {
+        let lane = progress.request.lane;
+        for index in 0..progress.attempts.len() {
+            let Attempt { node, shard_indexes, start_time, state: AttemptState::Pending, .. } =
+                &progress.attempts[index]
+            else {
+                continue;
+            };
+            let (age, availability) =
+                (now - *start_time, self.get_status(node, lane, now).availability);
+            if age >= PING_DELAYS.0 {
+                let silence_start = now - (age / 2).clamp(PING_DELAYS.0, PING_DELAYS.1);
+                node.rpc_client.probe_if_silent_since(&node.member.address, silence_start);
+            }
+            if availability == Availability::Ready
+                && age < node.lock_lane(lane).get_max_part_age(lane)
+            {
+                continue;
+            }
+            let uncovered =
+                shard_indexes.iter().copied().filter(|&index| !progress.is_covered[index]);
+            let uncovered = uncovered.collect_vec();
+            if availability == Availability::Unreachable {
+                metrics::FAILOVERS.inc();
+                progress.unassigned.extend(uncovered);
+            } else {
+                let share = uncovered.len() as f64 / progress.request.shards.len() as f64;
+                let Some(hedges) = (self.create_chooser(progress)?.plan_hedge(&uncovered))
+                    .filter(|_| self.get_hedge_budget(lane).try_spend(share, now))
+                else {
+                    continue;
+                };
+                metrics::HEDGES.inc();
+                record_note(format_args!("hedged {} after {age:.0?}", node.member.address));
+                progress.attempts.extend(hedges);
+            }
+            progress.attempts[index].state = AttemptState::Replaced;
+        }
+        Ok(())
+    }
+}
+
+impl<T> Progress<'_, T> {
+    fn record_delivery(&mut self, index: usize, (result, backlog): Delivery<T>) -> Result<()> {
+        let (attempt, shards) = (&mut self.attempts[index], self.request.shards);
+        let part_shards = attempt.shard_indexes.iter().map(|&index| &shards[index]);
+        let expected_digest =
+            part_shards.clone().map(|shard| shard.digest).fold(0, u64::wrapping_add);
+        let address = &attempt.node.member.address;
+        let refusal = match result {
+            Ok(PartOutput { digest, output }) if digest == expected_digest => {
+                let cover_shard =
+                    |&&index: &&usize| !std::mem::replace(&mut self.is_covered[index], true);
+                let new_count = attempt.shard_indexes.iter().filter(cover_shard).count();
+                if new_count > 0 {
+                    self.uncovered_count -= new_count;
+                    let shard_indexes = attempt.shard_indexes.clone();
+                    self.replies.push(Reply { shard_indexes, output, backlog });
+                }
+                attempt.state = AttemptState::Answered;
+                return Ok(());
+            }
+            Ok(_) => Error::internal(format!("{address} read other segments than those requested"))
+                .into(),
+            Err(Refusal::Failed(error)) if error.code == ErrorCode::InvalidArgument => {
+                return Err(error);
+            }
+            Err(Refusal::Loading(mut ids)) => {
+                if ids.is_empty() {
+                    ids.extend(part_shards.map(|shard| shard.id));
+                }
+                attempt
+                    .node
+                    .track_loads(self.request.snapshot.id, ids.iter().map(|&id| (id, None)));
+                Refusal::Loading(ids)
+            }
+            Err(refusal) => refusal,
+        };
+        metrics::REFUSALS.inc();
+        record_note(format_args!("{address} refused: {refusal:?}"));
+        if let AttemptState::Pending =
+            std::mem::replace(&mut attempt.state, AttemptState::Refused(refusal))
+        {
+            self.unassigned.extend(&attempt.shard_indexes);
+        }
+        Ok(())
     }
 }

@@ -5,44 +5,29 @@ use std::collections::binary_heap::{BinaryHeap, PeekMut};
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
-use arrow::compute::interleave_record_batch;
 use itertools::Itertools;
-use pinrank_core::{Error, FileId, Result, compare_ranks};
+use pinrank_core::{Error, Result, compare_ranks};
 use pinrank_index::Hit;
 use pinrank_table::RowAddress;
 
-use super::coverage::Reply;
 use super::{RankRequest, Ranking};
-use crate::search::protocol::RankOutput;
+use crate::search::protocol::{EncodedRows, RankOutput};
 
 /// One node's reply in either round of a ranking.
 pub(super) struct NodeHits {
-    /// The part's segments, or `None` for those that another reply covers.
-    segments: Vec<Option<FileId>>,
+    /// Indexes into the shards of the reply's round.
+    pub shard_indexes: Vec<usize>,
     /// The query of each hit list, in ascending order.
-    query_indexes: Arc<[usize]>,
+    pub query_indexes: Arc<[usize]>,
+    /// The part's values of these fields.
+    pub quota: usize,
+    pub attached_count: usize,
     pub output: RankOutput,
 }
 
-impl NodeHits {
-    pub fn new(reply: Reply<RankOutput>, segments: &[FileId], query_indexes: Arc<[usize]>) -> Self {
-        let segments = (reply.segment_indexes.into_iter().zip(reply.is_accepted))
-            .map(|(index, is_accepted)| is_accepted.then_some(segments[index]));
-        Self { segments: segments.collect(), query_indexes, output: reply.output }
-    }
-
-    fn find_address(&self, hit: Hit) -> Option<RowAddress> {
-        Some(RowAddress {
-            segment: self.segments[hit.target_index as usize]?,
-            position: hit.position,
-        })
-    }
-}
-
-/// Segments that must be ranked again, without a quota, for some queries.
+/// Shards that must be ranked again, without a quota, for some queries.
 pub(super) struct Shortfall {
-    pub segments: Vec<FileId>,
+    pub shard_indexes: Vec<usize>,
     pub query_indexes: Arc<[usize]>,
 }
 
@@ -116,9 +101,7 @@ impl MergedHits {
         let mut lists: BinaryHeap<_> =
             self.replies.iter().enumerate().filter_map(open_list).collect();
         let (start, mut last_id) = (self.ids.len(), None);
-        if let [list] = lists.as_slice()
-            && !self.replies[list.reply_index].segments.contains(&None)
-        {
+        if let [list] = lists.as_slice() {
             self.copy_list(list);
             lists.clear();
         }
@@ -126,8 +109,9 @@ impl MergedHits {
             && let Some(mut list) = lists.peek_mut()
         {
             let (reply, hit) = (&self.replies[list.reply_index], list.head);
-            // The second round repeats the hits of the first.
-            if reply.find_address(hit).is_some() && last_id.replace(hit.id) != Some(hit.id) {
+            // Hedges and the second round repeat hits. A repeat has the same score and ID, so it
+            // is adjacent.
+            if last_id.replace(hit.id) != Some(hit.id) {
                 self.scores.push(hit.score);
                 self.ids.push(hit.id);
                 if let Some(origins) = &mut self.origins {
@@ -165,10 +149,9 @@ impl MergedHits {
     /// Checks the first round. Every row that a node omitted ranks after the last row that it
     /// returned, so it can be in the top `k` only if that last row ranks before the `k`-th.
     pub fn find_shortfalls(&self) -> Vec<Shortfall> {
-        let check_reply = |NodeHits { segments, output, .. }: &NodeHits| {
+        let check_reply = |NodeHits { shard_indexes, quota, output, .. }: &NodeHits| {
             let is_short = |&query_index: &usize| {
-                let Some(last_index) =
-                    output.hit_lists.get_range(query_index).nth(output.quota - 1)
+                let Some(last_index) = output.hit_lists.get_range(query_index).nth(quota - 1)
                 else {
                     return false;
                 };
@@ -178,49 +161,36 @@ impl MergedHits {
             };
             let query_indexes = (0..self.row_ranges.len()).filter(is_short).collect_vec();
             (!query_indexes.is_empty()).then(|| Shortfall {
-                segments: segments.iter().flatten().copied().collect(),
+                shard_indexes: shard_indexes.clone(),
                 query_indexes: query_indexes.into(),
             })
         };
         self.replies.iter().filter_map(check_reply).collect()
     }
 
-    /// Returns the result, once no shortfall remains.
-    pub fn into_ranking(self, request: &RankRequest) -> Result<Ranking> {
+    /// Returns the reply that has the columns of result row `index`, its rows, and the index there.
+    pub fn find_attached_row(&self, index: usize) -> Option<(usize, &EncodedRows, usize)> {
+        let (reply_index, hit_index) = self.origins.as_ref()?[index];
+        let NodeHits { output, attached_count, .. } = &self.replies[reply_index];
+        let row_index = output.hit_lists.find_prefix_index(hit_index, *attached_count)?;
+        Some((reply_index, output.rows.as_ref()?, row_index))
+    }
+
+    /// Removes the result, once no shortfall remains. It has no columns yet.
+    pub fn take_ranking(&mut self, request: &RankRequest) -> Result<Ranking> {
         if !self.row_ranges.iter().map(Range::len).all_equal() {
             return Err(Error::internal(
                 "queries with one filter matched different numbers of rows",
             ));
         }
-        let origins = self.origins.unwrap_or_default();
-        let mut addresses = Vec::with_capacity(origins.len());
-        addresses.extend(origins.iter().filter_map(|&(reply_index, hit_index)| {
-            let reply = &self.replies[reply_index];
-            reply.find_address(reply.output.hit_lists.get_hit(hit_index))
-        }));
-        let rows = merge_attached_rows(&self.replies, origins, request)?;
-        Ok(Ranking { scores: self.scores.into(), ids: self.ids.into(), addresses, rows })
+        let get_address = |&(reply_index, hit_index): &(usize, usize)| {
+            let hit = self.replies[reply_index].output.hit_lists.get_hit(hit_index);
+            let segment = request.snapshot.segments[hit.target_index as usize].segment.file.id;
+            RowAddress { segment, position: hit.position }
+        };
+        let addresses =
+            self.origins.as_deref().unwrap_or_default().iter().map(get_address).collect();
+        let (scores, ids) = (std::mem::take(&mut self.scores), std::mem::take(&mut self.ids));
+        Ok(Ranking { scores: scores.into(), ids: ids.into(), addresses, rows: None })
     }
-}
-
-/// Returns the columns of the hits at `origins`, if there are any and `replies` carry all of them.
-fn merge_attached_rows(
-    replies: &[NodeHits],
-    mut origins: Vec<(usize, usize)>,
-    request: &RankRequest,
-) -> Result<Option<RecordBatch>> {
-    if origins.is_empty() {
-        return Ok(None);
-    }
-    let schema = Arc::new(request.snapshot.schema.stored_schema().project(&request.columns)?);
-    // Only the replies that contribute a row are decoded.
-    let (mut batches, mut batch_indexes) = (Vec::new(), vec![None; replies.len()]);
-    for (index, _) in &mut origins {
-        let Some(rows) = &replies[*index].output.rows else { return Ok(None) };
-        *index = *batch_indexes[*index].get_or_insert(batches.len());
-        if *index == batches.len() {
-            batches.push(rows.decode(schema.clone())?);
-        }
-    }
-    Ok(Some(interleave_record_batch(&batches.iter().collect_vec(), &origins)?))
 }

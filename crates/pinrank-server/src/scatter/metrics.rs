@@ -6,7 +6,9 @@ pinrank_core::define_metrics! {
     PARTS: IntCounter = "pinrank_scatter_parts_total",
         "Parts of requests in those messages";
     HEDGES: IntCounter = "pinrank_scatter_hedges_total",
-        "Parts repeated because a node was slow";
+        "Parts repeated within the hedge budget because a node was late";
+    FAILOVERS: IntCounter = "pinrank_scatter_failovers_total",
+        "Parts repeated because a node was presumed dead";
     REFUSALS: IntCounter = "pinrank_scatter_refusals_total",
         "Parts that failed or found a segment loading";
     SECOND_ROUNDS: IntCounter = "pinrank_scatter_second_rounds_total",

@@ -1,24 +1,23 @@
 //! The coordinator's side of search: divides requests among search nodes and merges the replies.
 
 mod admission;
+mod attempts;
+mod batcher;
+mod config;
 mod coverage;
-mod health;
-mod hedging;
-mod latency;
-mod loading;
 mod merge;
 mod metrics;
-mod node_choice;
+mod node_load;
 mod preload;
-mod progress;
 mod quota;
 mod rank;
+mod remote_node;
+mod replica_choice;
 mod reply_budget;
 mod routes;
 mod rows;
 #[cfg(test)]
 pub(crate) mod tests;
-mod waves;
 
 use std::sync::Arc;
 
@@ -30,16 +29,18 @@ use pinrank_rpc::RpcClient;
 
 use self::admission::ConcurrencyLimit;
 pub use self::admission::SearchPermit;
+pub use self::config::RoutingConfig;
 use self::coverage::Scatterer;
-use self::health::NodeHealth;
-use self::loading::LoadTracker;
+use self::node_load::Lane;
 use self::quota::QuotaPolicy;
+pub(crate) use self::rank::is_interactive_size;
 pub use self::rank::{RankRequest, Ranking};
 use self::routes::RouteCache;
 pub(crate) use self::rows::estimate_row_bytes;
 pub use crate::search::Priority;
 use crate::search::SearchConfig;
-use crate::search::protocol::{FindPart, RankPart, TakePart};
+use crate::search::placement::ShardMapCache;
+use crate::search::protocol::{FindIds, FindRows, RankRows, TakeRows};
 
 const MAX_QUOTA_POLICY_COUNT: u64 = 10_000;
 
@@ -52,9 +53,12 @@ pub struct SearchCluster {
 
 struct ClusterState {
     routes: Arc<RouteCache>,
-    ranks: Scatterer<RankPart>,
-    takes: Scatterer<TakePart>,
-    finds: Scatterer<FindPart>,
+    shard_maps: ShardMapCache,
+    ranks: Scatterer<RankRows>,
+    takes: Scatterer<TakeRows>,
+    finds: Scatterer<FindRows>,
+    id_lookups: Scatterer<FindIds>,
+    prefers_first_group: bool,
     interactive_limit: ConcurrencyLimit,
     lookahead_lock: Arc<tokio::sync::Mutex<()>>,
     /// Each running ranking holds one reference.
@@ -67,14 +71,18 @@ impl SearchCluster {
     /// Creates the client of the search nodes in `membership`. It needs a Tokio runtime, and sends
     /// nothing while it is idle.
     pub fn new(membership: Membership, rpc_client: RpcClient, config: &SearchConfig) -> Self {
-        let health = Arc::new(NodeHealth::new(rpc_client));
-        let loads = Arc::new(LoadTracker::new(health.clone()));
-        let routes = Arc::new(RouteCache::new(membership, loads, config.prefers_first_group));
+        let routes = Arc::new(RouteCache::new(membership, rpc_client));
         let state = ClusterState {
-            ranks: Scatterer::start(routes.clone(), health.clone()),
-            takes: Scatterer::start(routes.clone(), health.clone()),
-            finds: Scatterer::start(routes.clone(), health),
-            interactive_limit: ConcurrencyLimit::default(),
+            shard_maps: ShardMapCache::default(),
+            ranks: Scatterer::start(routes.clone(), Lane::Search, config),
+            takes: Scatterer::start(routes.clone(), Lane::Lookup, config),
+            finds: Scatterer::start(routes.clone(), Lane::Lookup, config),
+            id_lookups: Scatterer::start(routes.clone(), Lane::IdLookup, config),
+            prefers_first_group: config.prefers_first_group,
+            interactive_limit: ConcurrencyLimit::new(
+                config.routing.max_concurrent_searches,
+                config.interactive_queue_budget,
+            ),
             lookahead_lock: Arc::default(),
             rankings: Arc::default(),
             quota_policies: Cache::new(MAX_QUOTA_POLICY_COUNT),

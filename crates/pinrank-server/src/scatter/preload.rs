@@ -1,19 +1,23 @@
-//! Has search nodes load the segments of a version before it is published.
+//! Has search nodes load the files of a version before it is published. If that fails, queries load
+//! them on demand.
 
-use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use futures::future::join_all;
-use pinrank_core::{FileId, FileRef, Result, TableId, TableSchema};
+use itertools::Itertools;
+use pinrank_core::{FileId, FileRef, TableId, TableSchema};
+use pinrank_rpc::Request;
 use pinrank_table::{Preloader, SegmentRef, Snapshot};
 
 use super::SearchCluster;
-use crate::search::placement::Placement;
-use crate::search::protocol::{EncodedSchema, PreloadPatchFiles, PreloadRequest};
+use super::routes::NodeSet;
+use crate::search::placement::{Placement, ShardId};
+use crate::search::protocol::{PreloadPatchFiles, PreloadSegments};
 
 #[async_trait]
 impl Preloader for SearchCluster {
+    /// Preloads the `added` segments, and the `retained` ones that they displace to another node.
     async fn preload_segments(
         &self,
         table_id: TableId,
@@ -21,61 +25,53 @@ impl Preloader for SearchCluster {
         retained: &[SegmentRef],
         added: &[SegmentRef],
     ) {
-        if let Err(error) = self.notify_new_owners(table_id, schema, retained, added).await {
-            tracing::debug!(%table_id, %error, "preloading failed; queries will load on demand");
+        let Ok(node_set) = self.state.routes.get_node_set() else { return };
+        let topology = &node_set.topology;
+        let current = (self.state.routes.get_newest_placement(table_id))
+            .filter(|current| Arc::ptr_eq(&current.topology, topology))
+            .unwrap_or_else(|| Placement::compute(topology, retained, None));
+        let next = Placement::compute(topology, retained.iter().chain(added), Some(&current));
+        let mut loads = Vec::new();
+        for (index, segment) in retained.iter().chain(added).enumerate() {
+            let shard = ShardId::from_segment(segment.file.id);
+            let is_new = |owner: &&u16| {
+                index >= retained.len() || !current.get_owner_indexes(shard).contains(owner)
+            };
+            loads.extend(
+                next.get_owner_indexes(shard).iter().filter(is_new).map(|&owner| (owner, *segment)),
+            );
         }
+        send_preloads(&node_set, loads, |segments| PreloadSegments {
+            schema: schema.clone(),
+            segments,
+        })
+        .await;
     }
 
     async fn preload_patch_files(&self, snapshot: &Snapshot, files: &[(FileId, FileRef)]) {
-        let Some(placement) = self.state.routes.get_newest_placement(snapshot.id.table_id) else {
-            return;
-        };
-        let mut files_by_node: HashMap<_, HashSet<_>> = HashMap::new();
-        for &(segment_id, file) in files {
-            for owner in placement.get_owners(segment_id).iter() {
-                files_by_node.entry(owner.clone()).or_default().insert(file);
-            }
-        }
-        let calls = files_by_node.into_iter().map(async |(node, files)| {
-            let request = PreloadPatchFiles { files: files.into_iter().collect() };
-            self.state.routes.loads.preload_on_node(&node, &request).await
+        let Ok(routes) = self.state.routes.get_routes(snapshot) else { return };
+        let loads = files.iter().flat_map(|&(segment_id, file)| {
+            let owners = routes.get_owner_indexes(ShardId::from_segment(segment_id));
+            owners.iter().map(move |&owner| (owner, file))
         });
-        // Queries read the files on demand if this fails.
-        join_all(calls).await;
+        let loads = loads.unique().collect();
+        send_preloads(&routes.node_set, loads, |files| PreloadPatchFiles { files }).await;
     }
 }
 
-impl SearchCluster {
-    /// Preloads the `added` segments, and the `retained` ones that they displace to another node.
-    async fn notify_new_owners(
-        &self,
-        table_id: TableId,
-        schema: &TableSchema,
-        retained: &[SegmentRef],
-        added: &[SegmentRef],
-    ) -> Result<()> {
-        let topology = self.state.routes.get_topology()?;
-        let current = self.state.routes.get_newest_placement(table_id);
-        let current = match current.filter(|current| Arc::ptr_eq(current.topology(), &topology)) {
-            Some(current) => current,
-            None => Placement::compute(topology.clone(), retained.to_vec(), None).await?,
-        };
-        let segments = [retained, added].concat();
-        let next = Placement::compute(topology, segments.clone(), Some(current.clone())).await?;
-        let mut segments_by_node: HashMap<_, Vec<_>> = HashMap::new();
-        for (index, segment) in segments.into_iter().enumerate() {
-            let current_owners = current.get_owners(segment.file.id);
-            for owner in next.get_owners(segment.file.id).iter() {
-                if index >= retained.len() || !current_owners.contains(owner) {
-                    segments_by_node.entry(owner.clone()).or_default().push(segment);
-                }
+/// Sends each node one request for its items. `loads` pairs node indexes with items.
+async fn send_preloads<T, R: Request<Response = ()>>(
+    node_set: &NodeSet,
+    loads: Vec<(u16, T)>,
+    create_request: impl Fn(Vec<T>) -> R,
+) {
+    let calls = loads.into_iter().into_group_map().into_iter().map(|(index, items)| {
+        let (node, request) = (&node_set.nodes[usize::from(index)], create_request(items));
+        async move {
+            if let Err(error) = node.preload(&request).await {
+                tracing::debug!(%error, "preloading failed; queries will load on demand");
             }
         }
-        let schema = EncodedSchema::encode(schema)?;
-        let calls = (segments_by_node.into_iter()).map(|(node, segments)| {
-            let request = PreloadRequest { schema: schema.clone(), segments };
-            async move { self.state.routes.loads.preload_on_node(&node, &request).await }
-        });
-        join_all(calls).await.into_iter().collect()
-    }
+    });
+    join_all(calls).await;
 }

@@ -23,9 +23,7 @@ impl Default for QuotaPolicy {
 impl QuotaPolicy {
     /// Returns the quota, from 1 to `k`, of a part with the fraction `share` of the live rows.
     pub fn compute_quota(self, k: usize, share: f64) -> usize {
-        let mean = k as f64 * share;
-        let deviation = (mean * (1.0 - share)).sqrt();
-        k.min((mean + DEVIATION_COUNT * deviation + self.slack).ceil() as usize)
+        bound_top_row_count(k, share, self.slack)
     }
 
     /// Records that `second_round_count` of `query_count` queries for `k` rows had too few.
@@ -35,6 +33,14 @@ impl QuotaPolicy {
         // A limit of `k` would cut short the step after each second round, and so raise their rate.
         self.slack = (self.slack * factor).min(2.0 * k as f64).max(MIN_SLACK);
     }
+}
+
+/// Returns `slack` more than the most rows of a random top `k` that the fraction `share` of the rows
+/// is likely to hold, but at most `k`.
+pub(super) fn bound_top_row_count(k: usize, share: f64, slack: f64) -> usize {
+    let mean = k as f64 * share;
+    let deviation = (mean * (1.0 - share)).sqrt();
+    k.min((mean + DEVIATION_COUNT * deviation + slack).ceil() as usize)
 }
 
 #[cfg(test)]

@@ -5,26 +5,32 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::buffer::ScalarBuffer;
+use arrow::compute::interleave_record_batch;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
 use pinrank_core::blocking::{run_blocking, run_computation};
-use pinrank_core::{Error, FileId, Predicate, Result};
-use pinrank_table::{RowAddress, Snapshot};
+use pinrank_core::{Error, Predicate, Result};
+use pinrank_table::{RowAddress, RowSource, Snapshot};
 use tokio::sync::OwnedMutexGuard;
+use tokio::time::Instant;
 
-use super::coverage::ScatterRequest;
+use super::coverage::{Reply, ScatterRequest};
 use super::merge::{MergedHits, NodeHits, Shortfall};
+use super::node_load::Lane;
+use super::quota::bound_top_row_count;
 use super::{SearchCluster, SearchPermit, estimate_row_bytes, metrics};
-use crate::search::protocol::{RankPart, RankQuery};
-use crate::search::{Priority, estimate_scan_cost};
+use crate::search::Priority;
+use crate::search::placement::Shard;
+use crate::search::protocol::{RankQuery, RankRows, SegmentSelection};
 
 /// Larger requests have batch priority, whatever they ask for.
 const MAX_INTERACTIVE_QUERY_COUNT: usize = 16;
 const MAX_INTERACTIVE_HIT_COUNT: usize = 16_384;
 /// The replies of a larger request would delay the others of a shared message.
 const MAX_SHARED_HIT_COUNT: usize = 2048;
-/// The columns of a result up to this size return with its hits, which saves a wave of takes but
-/// sends the rows of every node's quota. See journal/search-columns.md.
+/// The columns of a result up to this size return with its hits, which usually saves a round of
+/// takes. See journal/search-columns.md.
 const MAX_ATTACHED_ROW_COUNT: usize = 128;
 const MAX_ATTACHED_BYTES: usize = 64 << 10;
 /// A request is divided into chunks that bound the size of a message.
@@ -62,7 +68,7 @@ pub struct Ranking {
     pub ids: ScalarBuffer<i64>,
     /// Where the snapshot stores each row. It is empty if the request has no columns.
     pub addresses: Vec<RowAddress>,
-    /// The requested columns, if they arrived with the hits. Otherwise the caller takes them.
+    /// The requested columns of a small result. Otherwise the caller takes them.
     pub rows: Option<RecordBatch>,
 }
 
@@ -107,8 +113,8 @@ impl SearchCluster {
         if !is_interactive_size(query_count, k) {
             request.priority = Priority::Batch;
         }
-        let topology = self.state.routes.get_topology()?;
-        let group_count = self.state.routes.select_active_groups(&topology).len();
+        let group_count = self.state.routes.get_node_set()?.topology.groups.len();
+        let group_count = if self.state.prefers_first_group { 1 } else { group_count };
         let chunk_count = (query_count / MIN_CHUNK_QUERY_COUNT).clamp(1, group_count);
         let chunk_length = (query_count.div_ceil(chunk_count))
             .clamp(1, MAX_CHUNK_QUERY_COUNT)
@@ -129,26 +135,17 @@ impl SearchCluster {
     async fn rank_chunk(&self, request: RankRequest) -> Result<Ranking> {
         let request = &Arc::new(request);
         let (snapshot, query_count, k) = (&request.snapshot, request.vectors.len(), request.k);
-        let (segments, row_counts): (Vec<_>, Vec<_>) = (snapshot.segments.iter())
-            .map(|entry| (entry.segment.file.id, entry.count_live_rows()))
-            .filter(|(_, row_count)| *row_count > 0)
-            .unzip();
-        let total_row_count: u64 = row_counts.iter().sum();
+        let shards = &self.state.shard_maps.get_shards(snapshot).0;
         let shared_policy =
             self.state.quota_policies.get_with((snapshot.id.table_id, k.ilog2()), Arc::default);
         let policy = *shared_policy.lock();
-        let compute_quota = |segment_indexes: &[usize]| {
-            let row_count: u64 = segment_indexes.iter().map(|&index| row_counts[index]).sum();
-            policy.compute_quota(k, row_count as f64 / total_row_count as f64)
+        // Most of a large quota is slack, whose rows are rarely in the result.
+        let plan_part = |row_count: u64| {
+            let share = row_count as f64 / snapshot.summary.row_count as f64;
+            (policy.compute_quota(k, share), bound_top_row_count(k, share, 1.0))
         };
         let all_queries = (0..query_count).collect();
-        let replies =
-            self.run_round(request, segments, all_queries, |_| None, compute_quota).await?;
-        if request.priority == Priority::Interactive {
-            let is_congested = replies.iter().any(|reply| reply.output.is_congested);
-            self.state.interactive_limit.record_ranking(is_congested);
-        }
-
+        let replies = self.run_round(request, shards, all_queries, |_| None, plan_part).await?;
         let mut merged =
             process_hits(request, |request| Ok(MergedHits::merge(replies, request))).await?;
         let shortfalls = merged.find_shortfalls();
@@ -157,73 +154,123 @@ impl SearchCluster {
         shared_policy.lock().record_outcome(k, query_count, repeated_queries.len());
         if !shortfalls.is_empty() {
             metrics::SECOND_ROUNDS.inc_by(repeated_queries.len() as u64);
-            merged = self.run_second_round(request, merged, shortfalls).await?;
+            merged = self.run_second_round(request, shards, merged, shortfalls).await?;
         }
         if request.columns.is_empty() {
-            return merged.into_ranking(request);
+            return merged.take_ranking(request);
         }
-        process_hits(request, |request| merged.into_ranking(request)).await
+        if !can_attach_columns(request) {
+            return process_hits(request, move |request| merged.take_ranking(request)).await;
+        }
+        let ranking = merged.take_ranking(request)?;
+        let rows = self.gather_columns(request, &merged, &ranking.addresses).await?;
+        Ok(Ranking { rows, ..ranking })
+    }
+
+    /// Returns the columns of the result's rows, if it has any. It takes those that no reply has.
+    async fn gather_columns(
+        &self,
+        RankRequest { snapshot, columns, .. }: &RankRequest,
+        merged: &MergedHits,
+        addresses: &[RowAddress],
+    ) -> Result<Option<RecordBatch>> {
+        if addresses.is_empty() {
+            return Ok(None);
+        }
+        let schema = Arc::new(snapshot.schema.stored_schema().project(columns)?);
+        // The first batch has the taken rows. Only the replies that contribute a row are decoded.
+        let mut batches = vec![RecordBatch::new_empty(schema.clone())];
+        let mut batch_indexes = vec![None; merged.replies.len()];
+        let (mut sources, mut missing_addresses) = (Vec::new(), Vec::new());
+        for (index, &address) in addresses.iter().enumerate() {
+            let Some((reply_index, rows, row_index)) = merged.find_attached_row(index) else {
+                sources.push((0, missing_addresses.len()));
+                missing_addresses.push(address);
+                continue;
+            };
+            let batch_index = *batch_indexes[reply_index].get_or_insert(batches.len());
+            if batch_index == batches.len() {
+                batches.push(rows.decode(schema.clone())?);
+            }
+            sources.push((batch_index, row_index));
+        }
+        if !missing_addresses.is_empty() {
+            batches[0] = self.take_rows(snapshot, &missing_addresses, columns).await?;
+        }
+        Ok(Some(interleave_record_batch(&batches.iter().collect_vec(), &sources)?))
     }
 
     async fn run_second_round(
         &self,
         request: &Arc<RankRequest>,
+        shards: &[Shard],
         merged: MergedHits,
         shortfalls: Vec<Shortfall>,
     ) -> Result<MergedHits> {
         // K rows are known to reach this score, so no row below it is in the result.
         let get_min_score = |query_index| merged.find_kth_row(query_index).map(|(score, _)| score);
-        let rounds = shortfalls.into_iter().map(|Shortfall { segments, query_indexes }| {
-            self.run_round(request, segments, query_indexes, get_min_score, |_| request.k)
-        });
+        let rounds =
+            shortfalls.into_iter().map(|Shortfall { shard_indexes, query_indexes }| async move {
+                let shards = shard_indexes.iter().map(|&index| shards[index].clone()).collect_vec();
+                self.run_round(request, &shards, query_indexes, get_min_score, |_| {
+                    (request.k, request.k)
+                })
+                .await
+            });
         let second_replies = try_join_all(rounds).await?;
         let replies =
             merged.replies.into_iter().chain(second_replies.into_iter().flatten()).collect();
         process_hits(request, |request| Ok(MergedHits::merge(replies, request))).await
     }
 
+    /// `plan_part` returns the quota and the number of attached rows for a part's live row count.
     async fn run_round(
         &self,
         request: &RankRequest,
-        segments: Vec<FileId>,
+        shards: &[Shard],
         query_indexes: Arc<[usize]>,
         get_min_score: impl Fn(usize) -> Option<f64>,
-        compute_quota: impl Fn(&[usize]) -> usize,
+        plan_part: impl Fn(u64) -> (usize, usize),
     ) -> Result<Vec<NodeHits>> {
-        let create_query = |&index: &usize| RankQuery {
-            vector: request.vectors[index].clone(),
-            min_score: get_min_score(index),
-        };
+        let create_query =
+            |&index: &usize| RankQuery::new(&request.vectors[index], get_min_score(index));
         let queries: Arc<[_]> = query_indexes.iter().map(create_query).collect();
-        let columns =
-            if can_attach_columns(request) { request.columns.clone() } else { Arc::default() };
+        let attaches_columns = can_attach_columns(request);
+        let plan_part = |shard_indexes: &[usize]| {
+            let (quota, attached_count) =
+                plan_part(shard_indexes.iter().map(|&index| shards[index].live_row_count).sum());
+            (quota, if attaches_columns { attached_count } else { 0 })
+        };
         let filter = request.filter.as_deref().map(Arc::from);
-        let create_part = |segment_indexes: &[usize]| RankPart {
-            snapshot: request.snapshot.id,
-            segments: segment_indexes.iter().map(|&index| segments[index]).collect(),
-            filter: filter.clone(),
-            queries: queries.clone(),
-            quota: compute_quota(segment_indexes),
-            priority: request.priority,
-            columns: columns.clone(),
+        let create_part = |shard_indexes: &[usize]| {
+            let ids = shard_indexes.iter().map(|&index| shards[index].id).collect();
+            let (quota, attached_count) = plan_part(shard_indexes);
+            let operation = RankRows {
+                filter: filter.clone(),
+                queries: queries.clone(),
+                quota,
+                priority: request.priority,
+                columns: request.columns.clone(),
+                attached_count,
+            };
+            (SegmentSelection::Shards { ids, excluded: Arc::default() }, operation)
         };
-        let mean_row_count =
-            request.snapshot.summary.row_count as usize / request.snapshot.segments.len().max(1);
-        let row_count = mean_row_count * segments.len();
-        let query_cost =
-            estimate_scan_cost(row_count, request.snapshot.schema.dimension(), request.k);
-        let scatter_request = ScatterRequest {
-            snapshot: &request.snapshot,
-            segments: &segments,
-            is_bulk: request.priority == Priority::Batch
-                || queries.len() * request.k > MAX_SHARED_HIT_COUNT,
-            size: query_cost.saturating_mul(queries.len() as u64),
+        let is_interactive = request.priority == Priority::Interactive;
+        let is_small = is_interactive && queries.len() * request.k <= MAX_SHARED_HIT_COUNT;
+        let lane = if is_small { Lane::Search } else { Lane::BulkScan };
+        let scatter_request = ScatterRequest { snapshot: &request.snapshot, shards, lane };
+        let replies = self.state.ranks.cover_shards(scatter_request, create_part).await?;
+        if let Some(backlog) =
+            replies.iter().map(|reply| reply.backlog).max().filter(|_| is_interactive)
+        {
+            self.state.interactive_limit.record_ranking(backlog, Instant::now());
+        }
+        let create_hits = |Reply { shard_indexes, output, .. }| {
+            let (query_indexes, (quota, attached_count)) =
+                (query_indexes.clone(), plan_part(&shard_indexes));
+            NodeHits { shard_indexes, query_indexes, quota, attached_count, output }
         };
-        let replies = self.state.ranks.cover_segments(scatter_request, create_part).await?;
-        Ok(replies
-            .into_iter()
-            .map(|reply| NodeHits::new(reply, &segments, query_indexes.clone()))
-            .collect())
+        Ok(replies.into_iter().map(create_hits).collect())
     }
 }
 
@@ -237,7 +284,8 @@ async fn process_hits<T: Send + 'static>(
     run_computation(is_expensive, move || process(&request)).await
 }
 
-fn is_interactive_size(query_count: usize, k: usize) -> bool {
+/// Returns whether a request is small enough for interactive priority.
+pub(crate) fn is_interactive_size(query_count: usize, k: usize) -> bool {
     query_count <= MAX_INTERACTIVE_QUERY_COUNT
         && query_count.saturating_mul(k) <= MAX_INTERACTIVE_HIT_COUNT
 }

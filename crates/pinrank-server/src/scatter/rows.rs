@@ -17,7 +17,9 @@ use roaring::RoaringBitmap;
 
 use super::SearchCluster;
 use super::coverage::ScatterRequest;
-use crate::search::protocol::{FindPart, TakePart};
+use super::node_load::Lane;
+use crate::search::placement::{Shard, ShardId, ShardMap};
+use crate::search::protocol::{FindIds, FindRows, SegmentSelection, TakeRows};
 
 /// A larger take gets messages of its own, each of which asks for about this much.
 const REPLY_BYTES: usize = 256 << 10;
@@ -33,37 +35,83 @@ impl RowSource for SearchCluster {
         segments: &[SegmentRef],
         selector: &RowSelector,
     ) -> Result<Vec<RoaringBitmap>> {
-        let (output_indexes, candidates): (Vec<_>, Vec<_>) = (segments.iter().copied().enumerate())
-            .filter(|(_, segment)| match selector {
-                RowSelector::Ids(ids) => !find_id_range(ids, segment).is_empty(),
-                RowSelector::Predicate(_) => true,
-            })
-            .unzip();
-        let (is_bulk, size) = match selector {
-            RowSelector::Ids(ids) => (ids.len() > MAX_SHARED_ID_COUNT, ids.len() as u64),
-            RowSelector::Predicate(_) => {
-                (true, segments.iter().map(|segment| segment.memory_bytes).sum())
+        let mut output_indexes = HashMap::new();
+        for (output_index, segment) in segments.iter().enumerate() {
+            if !matches!(selector, RowSelector::Ids(ids) if find_id_range(ids, segment).is_empty())
+            {
+                output_indexes.insert(get_segment_index(snapshot, segment.file.id)?, output_index);
             }
+        }
+        let lane = match selector {
+            RowSelector::Ids(ids) if ids.len() <= MAX_SHARED_ID_COUNT => Lane::Lookup,
+            _ => Lane::BulkScan,
         };
-        let create_part = |indexes: &[usize]| {
-            let segments = select_items(&candidates, indexes);
-            FindPart {
-                snapshot: snapshot.id,
-                selector: restrict_selector(selector, &segments),
-                segments: segments.iter().map(|segment| segment.file.id).collect(),
-            }
+        let shards = &ShardMap::new(snapshot, output_indexes.keys().copied()).0;
+        let create_part = |shard_indexes: &[usize]| {
+            let indexes = list_segment_indexes(shards, shard_indexes).collect_vec();
+            let segments = indexes.iter().map(|&index| &snapshot.segments[index as usize].segment);
+            let selector = match selector {
+                RowSelector::Ids(ids) => RowSelector::Ids(restrict_ids(ids, segments)),
+                predicate => predicate.clone(),
+            };
+            (SegmentSelection::Segments(indexes), FindRows { selector })
         };
-        let segment_ids = candidates.iter().map(|segment| segment.file.id).collect_vec();
-        let request = ScatterRequest { snapshot, segments: &segment_ids, is_bulk, size };
+        let request = ScatterRequest { snapshot, shards, lane };
         let mut matches = vec![RoaringBitmap::new(); segments.len()];
-        for reply in self.state.finds.cover_segments(request, create_part).await? {
-            // Replies that overlap are equal on the segments that they share.
-            for (index, positions) in reply.segment_indexes.into_iter().zip(reply.output) {
-                let deleted = &snapshot.get_segment(candidates[index].file.id)?.deleted;
-                matches[output_indexes[index]] = positions - &**deleted;
+        for reply in self.state.finds.cover_shards(request, create_part).await? {
+            for (index, positions) in
+                list_segment_indexes(shards, &reply.shard_indexes).zip(reply.output)
+            {
+                matches[output_indexes[&index]] =
+                    positions - &*snapshot.segments[index as usize].deleted;
             }
         }
         Ok(matches)
+    }
+
+    async fn find_ids(
+        &self,
+        snapshot: &Snapshot,
+        excluded: &[FileId],
+        ids: &[i64],
+    ) -> Result<Vec<(i64, RowAddress)>> {
+        let excluded_shards =
+            excluded.iter().map(|&id| ShardId::from_segment(id)).sorted().collect_vec();
+        let excluded = excluded.iter().filter_map(|&id| get_segment_index(snapshot, id).ok());
+        let excluded: Arc<[u32]> = excluded.sorted().collect();
+        let reduce_shard = |shard: &Shard| {
+            if excluded_shards.binary_search(&shard.id).is_err() {
+                return shard.clone();
+            }
+            let indexes =
+                shard.segment_indexes.iter().filter(|index| excluded.binary_search(index).is_err());
+            Shard::new(shard.id, snapshot, indexes.copied().collect())
+        };
+        let shard_map = self.state.shard_maps.get_shards(snapshot);
+        let shards = shard_map.0.iter().map(reduce_shard);
+        let shards = &shards.filter(|shard| !shard.segment_indexes.is_empty()).collect_vec();
+        let (is_small, all_ids) = (ids.len() <= MAX_SHARED_ID_COUNT, Arc::<[i64]>::from(ids));
+        let create_part = |shard_indexes: &[usize]| {
+            let segments = list_segment_indexes(shards, shard_indexes)
+                .map(|index| &snapshot.segments[index as usize].segment);
+            let ids = if is_small { all_ids.clone() } else { restrict_ids(ids, segments).into() };
+            let shard_ids = shard_indexes.iter().map(|&index| shards[index].id).collect();
+            (
+                SegmentSelection::Shards { ids: shard_ids, excluded: excluded.clone() },
+                FindIds { ids },
+            )
+        };
+        let lane = if is_small { Lane::IdLookup } else { Lane::BulkScan };
+        let request = ScatterRequest { snapshot, shards, lane };
+        let replies = self.state.id_lookups.cover_shards(request, create_part).await?;
+        let rows = replies.into_iter().flat_map(|reply| reply.output).sorted_unstable().dedup();
+        let locate_row = |(id, index, position): (i64, u32, u32)| {
+            (
+                id,
+                RowAddress { segment: snapshot.segments[index as usize].segment.file.id, position },
+            )
+        };
+        Ok(rows.map(locate_row).collect())
     }
 
     async fn take_rows(
@@ -78,7 +126,7 @@ impl RowSource for SearchCluster {
             return Ok(RecordBatch::try_new_with_options(schema, Vec::new(), &options)?);
         }
         let node_count =
-            self.state.routes.get_topology().map_or(1, |topology| topology.groups[0].len());
+            self.state.routes.get_node_set().map_or(1, |nodes| nodes.topology.groups[0].len());
         let get_row_bytes = |segment| {
             snapshot
                 .find_segment(segment)
@@ -114,26 +162,27 @@ impl SearchCluster {
                 .or_default()
                 .extend([(address.position, output_index)]);
         }
-        let (segment_ids, (positions, output_indexes)): (Vec<_>, (Vec<_>, Vec<_>)) =
-            rows_by_segment.into_iter().unzip();
-        let create_part = |indexes: &[usize]| TakePart {
-            snapshot: snapshot.id,
-            segments: select_items(&segment_ids, indexes),
-            positions: select_items(&positions, indexes),
-            columns: columns.to_vec(),
-            row_bytes,
+        let rows_by_segment: HashMap<_, _> = (rows_by_segment.into_iter())
+            .map(|(id, rows)| Ok((get_segment_index(snapshot, id)?, rows)))
+            .collect::<Result<_>>()?;
+        let shards = ShardMap::new(snapshot, rows_by_segment.keys().copied()).0;
+        let create_part = |shard_indexes: &[usize]| {
+            let indexes = list_segment_indexes(&shards, shard_indexes).collect_vec();
+            let positions = indexes.iter().map(|index| rows_by_segment[index].0.clone()).collect();
+            let operation = TakeRows { positions, columns: columns.to_vec(), row_bytes };
+            (SegmentSelection::Segments(indexes), operation)
         };
-        let row_count = addresses.len();
-        let request =
-            ScatterRequest { snapshot, segments: &segment_ids, is_bulk, size: row_count as u64 };
-        let replies = self.state.takes.cover_segments(request, create_part).await?;
+        let (row_count, lane) =
+            (addresses.len(), if is_bulk { Lane::BulkLookup } else { Lane::Lookup });
+        let request = ScatterRequest { snapshot, shards: &shards, lane };
+        let replies = self.state.takes.cover_shards(request, create_part).await?;
         let output_schema = Arc::new(snapshot.schema.stored_schema().project(columns)?);
         run_computation(is_bulk, move || {
             let mut sources = vec![(0, 0); row_count];
             let mut batches = Vec::with_capacity(replies.len());
             for (batch_index, reply) in replies.into_iter().enumerate() {
-                let reply_rows =
-                    reply.segment_indexes.iter().flat_map(|&index| &output_indexes[index]);
+                let reply_rows = list_segment_indexes(&shards, &reply.shard_indexes)
+                    .flat_map(|index| &rows_by_segment[&index].1);
                 for (row_index, &output_index) in reply_rows.enumerate() {
                     sources[output_index] = (batch_index, row_index);
                 }
@@ -181,8 +230,14 @@ fn split_addresses(
     })
 }
 
-fn select_items<T: Clone>(items: &[T], indexes: &[usize]) -> Vec<T> {
-    indexes.iter().map(|&index| items[index].clone()).collect()
+fn get_segment_index(snapshot: &Snapshot, id: FileId) -> Result<u32> {
+    snapshot.get_segment(id)?;
+    Ok(snapshot.segments.partition_point(|entry| entry.segment.file.id < id) as u32)
+}
+
+/// Lists the segments of some shards, in the order in which a part names them.
+fn list_segment_indexes(shards: &[Shard], shard_indexes: &[usize]) -> impl Iterator<Item = u32> {
+    shard_indexes.iter().flat_map(|&index| shards[index].segment_indexes.iter().copied())
 }
 
 /// Returns the range of the sorted `ids` that lie within the ID bounds of `segment`.
@@ -191,15 +246,14 @@ fn find_id_range(ids: &[i64], segment: &SegmentRef) -> Range<usize> {
 }
 
 /// Omits the IDs that none of `segments` can contain.
-fn restrict_selector(selector: &RowSelector, segments: &[SegmentRef]) -> RowSelector {
-    let RowSelector::Ids(ids) = selector else { return selector.clone() };
-    let ranges = segments.iter().map(|segment| find_id_range(ids, segment));
+fn restrict_ids<'a>(ids: &[i64], segments: impl Iterator<Item = &'a SegmentRef>) -> Vec<i64> {
+    let ranges = segments.map(|segment| find_id_range(ids, segment));
     let (mut restricted_ids, mut end) = (Vec::new(), 0);
     for range in ranges.sorted_by_key(|range| range.start) {
         restricted_ids.extend(&ids[range.start.max(end)..range.end.max(end)]);
         end = range.end.max(end);
     }
-    RowSelector::Ids(restricted_ids)
+    restricted_ids
 }
 
 #[cfg(test)]

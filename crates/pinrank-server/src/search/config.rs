@@ -7,6 +7,7 @@ use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
 
 use super::Priority;
 use super::placement::count_automatic_groups;
+use crate::scatter::RoutingConfig;
 
 /// The assumed memory of a machine that does not report it.
 const FALLBACK_MEMORY_BYTES: u64 = 4 << 30;
@@ -19,7 +20,7 @@ pub struct SearchConfig {
     /// The memory for segments, indexes and masks. Default: 60% of the machine or container.
     pub memory_budget_bytes: usize,
     /// The estimated scan time of waiting interactive queries above which coordinators refuse new
-    /// ones. The node itself refuses them at four times this.
+    /// ones. The node itself refuses them at eight times this.
     pub interactive_queue_budget: Duration,
     /// The estimated scan time of waiting batch queries above which the node refuses new ones.
     pub batch_queue_budget: Duration,
@@ -29,6 +30,8 @@ pub struct SearchConfig {
     /// fault. If all groups share the same cores, that doubles the queries in a scan pass. It is
     /// off because it would idle groups on separate machines. See journal/search-overload.md.
     pub prefers_first_group: bool,
+    /// The budgets of the node as a coordinator.
+    pub routing: RoutingConfig,
 }
 
 impl Default for SearchConfig {
@@ -37,10 +40,11 @@ impl Default for SearchConfig {
         Self {
             thread_count: std::thread::available_parallelism().map_or(1, usize::from),
             memory_budget_bytes: (memory_bytes / 10 * 6) as usize,
-            interactive_queue_budget: Duration::from_millis(250),
+            interactive_queue_budget: Duration::from_millis(150),
             batch_queue_budget: Duration::from_secs(30),
             optimizes_indexes: true,
             prefers_first_group: false,
+            routing: RoutingConfig::default(),
         }
     }
 }
@@ -73,7 +77,7 @@ impl SearchConfig {
     /// Returns the estimated waiting work above which the node refuses a part.
     pub(super) fn get_max_backlog(&self, priority: Priority) -> Duration {
         match priority {
-            Priority::Interactive => self.interactive_queue_budget * 4,
+            Priority::Interactive => self.interactive_queue_budget * 8,
             Priority::Batch => self.batch_queue_budget,
         }
     }

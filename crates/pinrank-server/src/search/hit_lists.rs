@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 type EncodedHit = [[u8; 8]; 3];
 
 /// The hits of each query in rank order, at a fixed width so that a merge decodes only those that
-/// it uses. [`Hit::target_index`] is an index into the part's segments.
+/// it uses. [`Hit::target_index`] is the segment's index in the snapshot.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct HitLists {
     /// The index of each list's first hit, and the number of all hits.
@@ -19,9 +19,11 @@ pub(crate) struct HitLists {
 }
 
 impl HitLists {
-    pub fn encode(lists: &[Vec<Hit>]) -> Self {
+    /// `segment_indexes` has the index in the snapshot of each target of the scan.
+    pub fn encode(lists: &[Vec<Hit>], segment_indexes: &[u32]) -> Self {
         let encode_hit = |hit: &Hit| -> EncodedHit {
-            let address = u64::from(hit.target_index) << 32 | u64::from(hit.position);
+            let address = u64::from(segment_indexes[hit.target_index as usize]) << 32
+                | u64::from(hit.position);
             [hit.score.to_le_bytes(), hit.id.to_le_bytes(), address.to_le_bytes()]
         };
         let mut hits = Vec::with_capacity(lists.iter().map(Vec::len).sum());
@@ -37,6 +39,15 @@ impl HitLists {
     /// Returns the indexes of the hits of one list.
     pub fn get_range(&self, list_index: usize) -> Range<usize> {
         self.offsets[list_index]..self.offsets[list_index + 1]
+    }
+
+    /// Returns the index of a hit among the first `prefix_length` hits of each list, if it is one.
+    pub fn find_prefix_index(&self, hit_index: usize, prefix_length: usize) -> Option<usize> {
+        let list_index = self.offsets.partition_point(|&offset| offset <= hit_index) - 1;
+        let rank =
+            Some(hit_index - self.offsets[list_index]).filter(|&rank| rank < prefix_length)?;
+        let lengths = (0..list_index).map(|index| self.get_range(index).len().min(prefix_length));
+        Some(lengths.sum::<usize>() + rank)
     }
 
     #[inline]

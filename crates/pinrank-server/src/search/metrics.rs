@@ -5,6 +5,8 @@ pinrank_core::define_metrics! {
         "Duration of a scan pass", create_doubling_buckets(0.00025);
     PASS_QUERIES: Histogram = "pinrank_search_pass_queries",
         "Queries in a scan pass", create_doubling_buckets(1.0);
+    SCANNED_PAIRS: IntCounter = "pinrank_search_scanned_pairs_total",
+        "Rows times queries of the scan passes, before filters and pruning";
     LOAD_SECONDS: Histogram = "pinrank_search_load_seconds",
         "Time to load a segment", create_doubling_buckets(0.001);
     SEGMENT_BYTES: IntGauge = "pinrank_search_segment_bytes",

@@ -3,11 +3,13 @@
 mod config;
 mod filter_masks;
 mod filter_queue;
-mod hit_lists;
+pub(crate) mod hit_lists;
 mod loaded_segment;
 mod masks;
 mod metrics;
 mod ownership;
+mod part;
+pub(crate) mod part_route;
 pub(crate) mod placement;
 pub(crate) mod protocol;
 mod scheduler;
@@ -16,7 +18,6 @@ mod service;
 
 use std::sync::Arc;
 
-use moka::sync::Cache;
 use pinrank_catalog::Membership;
 use pinrank_core::Result;
 use pinrank_index::Kernel;
@@ -32,7 +33,7 @@ use self::masks::MaskCache;
 use self::ownership::OwnershipTracker;
 pub use self::protocol::Priority;
 use self::scheduler::Scheduler;
-pub(crate) use self::scheduler::estimate_scan_cost;
+#[cfg(test)]
 pub(crate) use self::segment_cache::SEGMENT_IDLE_TIMEOUT;
 pub use self::segment_cache::SearchStatus;
 use self::segment_cache::SegmentCache;
@@ -40,7 +41,6 @@ use self::service::SearchService;
 
 /// Masks get this part of the memory budget, and segments the rest.
 const MASK_BUDGET_DIVISOR: usize = 10;
-const MAX_CACHED_SCHEMA_COUNT: u64 = 1024;
 
 /// A node's search role. Its background work stops when the last clone is dropped.
 #[derive(Clone)]
@@ -75,7 +75,7 @@ impl SearchNode {
         let service = SearchService {
             tables,
             segments,
-            schemas: Cache::new(MAX_CACHED_SCHEMA_COUNT),
+            shard_maps: Default::default(),
             masks: MaskCache::new(mask_budget_bytes, config.thread_count),
             scheduler,
             config,

@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use pinrank_catalog::Membership;
-use pinrank_core::{Result, TableId, TableSchema};
+use pinrank_core::{TableId, TableSchema};
 use pinrank_table::{HeadSnapshots, SegmentRef};
 use tokio::sync::watch;
 use tokio::time::{MissedTickBehavior, interval};
 
-use super::placement::{Placement, TopologyTracker};
+use super::placement::{Placement, ShardId, TopologyTracker};
 use super::segment_cache::SegmentCache;
 
 /// How often idle segments are dropped and failed loads are retried.
@@ -46,10 +46,7 @@ impl OwnershipTracker {
         let mut sweeps = interval(SWEEP_INTERVAL);
         sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
-            let owned = self.list_owned_segments().await.unwrap_or_else(|error| {
-                tracing::error!(%error, "computing the placement of segments failed");
-                Vec::new()
-            });
+            let owned = self.list_owned_segments();
             self.segments
                 .set_owned_segments(owned.iter().map(|(_, segment)| segment.file.id).collect());
             // A change abandons the loads that have not started, so the first node of a starting
@@ -69,7 +66,7 @@ impl OwnershipTracker {
         }
     }
 
-    async fn list_owned_segments(&mut self) -> Result<Vec<OwnedSegment>> {
+    fn list_owned_segments(&mut self) -> Vec<OwnedSegment> {
         let (topology, local_id) = (self.topology.get_topology(), self.membership.local_node().id);
         let heads = self.heads.borrow().clone();
         let mut previous_placements = std::mem::take(&mut self.placements);
@@ -77,17 +74,17 @@ impl OwnershipTracker {
         for (table_id, head) in heads {
             let segments = head.list_segments();
             let previous = previous_placements.remove(&table_id);
-            let placement =
-                Placement::compute(topology.clone(), segments.clone(), previous).await?;
+            let placement = Placement::compute(&topology, &segments, previous.as_ref());
             let is_owned = |segment: &SegmentRef| {
-                placement.get_owners(segment.file.id).iter().any(|owner| owner.id == local_id)
+                let shard = ShardId::from_segment(segment.file.id);
+                placement.list_owners(shard).any(|owner| owner.id == local_id)
             };
             owned.extend(
                 segments.into_iter().filter(is_owned).map(|segment| (head.schema.clone(), segment)),
             );
             self.placements.insert(table_id, placement);
         }
-        Ok(owned)
+        owned
     }
 
     /// Loads the smallest segments first. One that fails or does not fit is left to requests,

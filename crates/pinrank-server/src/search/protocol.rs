@@ -1,4 +1,7 @@
 //! The messages between coordinators and search nodes.
+//!
+//! A *part* is one node's share of a request. A message carries the parts of concurrent requests,
+//! and the node answers each part as soon as it is done, together with all others that are.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,19 +12,17 @@ use arrow::ipc::reader::read_record_batch;
 use arrow::ipc::writer::{DictionaryTracker, IpcDataGenerator, IpcWriteOptions};
 use arrow::ipc::{MetadataVersion, root_as_message};
 use bytes::Bytes;
-use futures::FutureExt;
-use itertools::Itertools;
 use pinrank_core::api::RowSelector;
-use pinrank_core::{Error, FileId, FileRef, Result, SnapshotId, TableSchema};
-use pinrank_rpc::codec::{decode_message, encode_message};
-use pinrank_rpc::trace::{RequestId, RequestTrace, record_note};
-use pinrank_rpc::{Request, Router, RpcClient};
+use pinrank_core::{Error, FileRef, Result, SnapshotId, TableSchema};
+use pinrank_rpc::Request;
+use pinrank_rpc::trace::RequestId;
 use pinrank_table::SegmentRef;
 use roaring::RoaringBitmap;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::hit_lists::HitLists;
+use super::placement::ShardId;
 
 /// Serialization copies bytes on a runtime thread at each end, so more than this many bypass it.
 const MAX_SERIALIZED_BYTES: usize = 64 << 10;
@@ -35,8 +36,9 @@ pub enum Priority {
     Batch,
 }
 
-/// One node's share of a request. It names its segments, and covers all of them or none.
-pub(crate) trait Part: Serialize + DeserializeOwned + Send + Sync + 'static {
+/// What a part asks a node to do with its segments. Skipping a field could change the answer, so
+/// each operation refuses unknown ones.
+pub(crate) trait Operation: Serialize + DeserializeOwned + Send + Sync + 'static {
     const METHOD: &'static str;
     type Output: Serialize + DeserializeOwned + Send + 'static;
 
@@ -51,77 +53,86 @@ pub(crate) trait Part: Serialize + DeserializeOwned + Send + Sync + 'static {
     }
 }
 
-/// The parts of concurrent requests that go to one node in one message.
+/// Some segments of a snapshot. A segment is named by its index in the snapshot.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum SegmentSelection {
+    /// The segments of these shards that have live rows, except the sorted `excluded` ones.
+    Shards {
+        ids: Vec<ShardId>,
+        excluded: Arc<[u32]>,
+    },
+    Segments(Vec<u32>),
+}
+
+/// One node's share of a request. The node covers all of its segments or none.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct PartBatch<P, const IS_BULK: bool = false> {
-    pub parts: Vec<P>,
+pub(crate) struct Part<O> {
+    pub request_id: Option<RequestId>,
+    pub snapshot: SnapshotId,
+    pub selection: SegmentSelection,
     /// Whether the node waits for missing segments instead of answering [`Refusal::Loading`].
     pub waits_for_loads: bool,
-    /// The requests that the parts belong to, for logs.
-    pub request_ids: Vec<RequestId>,
+    pub operation: O,
 }
 
-impl<P: Part, const IS_BULK: bool> Request for PartBatch<P, IS_BULK> {
-    const METHOD: &'static str = P::METHOD;
-    const IS_BULK: bool = IS_BULK;
-    type Response = PartResults<P>;
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PartMessage<O> {
+    pub parts: Vec<Part<O>>,
+    #[serde(skip)]
+    pub is_bulk: bool,
 }
 
-/// The result of each part of a [`PartBatch`].
-pub(crate) type PartResults<P> = Vec<Result<<P as Part>::Output, Refusal>>;
+impl<O: Operation> Request for PartMessage<O> {
+    const METHOD: &'static str = O::METHOD;
+    type Response = PartReplies<O::Output>;
 
-impl<P: Part, const IS_BULK: bool> PartBatch<P, IS_BULK> {
-    /// Sends the batch to the handler that [`add_part_route`] added on the node at `address`.
-    pub async fn call_node(
-        &self,
-        rpc_client: &RpcClient,
-        address: &str,
-        call_timeout: Duration,
-    ) -> Result<PartResults<P>> {
-        let (mut results, payload) =
-            rpc_client.call_with_payload(address, self, Bytes::new(), call_timeout).await?;
-        if let Some(field) = find_payload::<P>(&mut results).filter(|field| field.is_empty()) {
-            *field = payload;
-        }
-        Ok(results)
+    fn is_bulk(&self) -> bool {
+        self.is_bulk
     }
 }
 
-/// Adds the handler of parts of type `P`.
-pub(crate) fn add_part_route<P: Part, F: Future<Output = PartResults<P>> + Send + 'static>(
-    router: &mut Router,
-    serve_batch: impl Fn(PartBatch<P>) -> F + Send + Sync + 'static,
-) {
-    router.add_with_payload(move |batch: PartBatch<P>, _| {
-        let request_ids = batch.request_ids.clone();
-        let trace =
-            RequestTrace::new(request_ids.first().copied().unwrap_or_else(RequestId::generate));
-        let results = serve_batch(batch);
-        let traced_results = async move {
-            record_note(format_args!("requests {}", request_ids.iter().format(",")));
-            results.await
-        };
-        trace.run_request(P::METHOD, traced_results).map(|mut results| {
-            let field =
-                find_payload::<P>(&mut results).filter(|field| field.len() > MAX_SERIALIZED_BYTES);
-            let payload = field.map(std::mem::take).unwrap_or_default();
-            Ok((results, payload))
-        })
-    });
+/// One of the replies to a [`PartMessage`].
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PartReplies<T> {
+    /// Each with the index of its part in the message.
+    pub results: Vec<(usize, PartResult<T>)>,
+    /// The time that the node needs for its waiting interactive queries, at its measured speed.
+    pub backlog: Duration,
 }
 
-/// Only the first part of a message can have a payload. A large part is alone in its message.
-fn find_payload<P: Part>(results: &mut PartResults<P>) -> Option<&mut Bytes> {
-    P::get_payload(results.first_mut()?.as_mut().ok()?)
+pub(crate) type PartResult<T> = Result<PartOutput<T>, Refusal>;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PartOutput<T> {
+    /// The digest of the segments that the node has read.
+    pub digest: u64,
+    pub output: T,
+}
+
+impl<T> PartReplies<T> {
+    /// Removes the large field of the first result. A large part is alone in its message.
+    pub fn take_payload<O: Operation<Output = T>>(&mut self) -> Bytes {
+        let field = self.find_payload::<O>().filter(|field| field.len() > MAX_SERIALIZED_BYTES);
+        field.map(std::mem::take).unwrap_or_default()
+    }
+
+    /// Reverses [`Self::take_payload`].
+    pub fn restore_payload<O: Operation<Output = T>>(&mut self, payload: Bytes) {
+        if let Some(field) = self.find_payload::<O>().filter(|field| field.is_empty()) {
+            *field = payload;
+        }
+    }
+
+    fn find_payload<O: Operation<Output = T>>(&mut self) -> Option<&mut Bytes> {
+        O::get_payload(&mut self.results.first_mut()?.1.as_mut().ok()?.output)
+    }
 }
 
 /// Why a part has no output.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Refusal {
-    /// The node is still loading these segments, or the snapshot that they belong to.
-    Loading(Vec<FileId>),
-    /// The part would delay the others in its message, and must be sent again by itself.
-    Slow,
+    /// The node is still loading segments of these shards or, if there are none, the snapshot.
+    Loading(Vec<ShardId>),
     Failed(Error),
 }
 
@@ -132,36 +143,44 @@ impl From<Error> for Refusal {
 }
 
 #[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub(crate) struct RankQuery {
-    pub vector: Vec<f32>,
+    /// Little-endian `f32` components.
+    vector: Bytes,
     pub min_score: Option<f64>,
 }
 
-/// Requests the best `quota` live matching rows of `segments` for each query.
+impl RankQuery {
+    pub fn new(vector: &[f32], min_score: Option<f64>) -> Self {
+        Self { vector: vector.iter().flat_map(|value| value.to_le_bytes()).collect(), min_score }
+    }
+
+    pub fn decode_vector(&self) -> Vec<f32> {
+        self.vector.as_chunks().0.iter().copied().map(f32::from_le_bytes).collect()
+    }
+}
+
+/// Requests the best `quota` live matching rows for each query. A shorter hit list holds them all.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct RankPart {
-    pub snapshot: SnapshotId,
-    pub segments: Vec<FileId>,
+#[serde(deny_unknown_fields)]
+pub(crate) struct RankRows {
     pub filter: Option<Arc<str>>,
     pub queries: Arc<[RankQuery]>,
     pub quota: usize,
     pub priority: Priority,
-    /// The columns to return with the hits.
+    /// The columns to return for the first `attached_count` hits of each query.
     pub columns: Arc<[usize]>,
+    pub attached_count: usize,
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct RankOutput {
-    /// The part's quota. A shorter hit list holds every matching row.
-    pub quota: usize,
     pub hit_lists: HitLists,
-    /// The part's columns of all hits in order, unless there are none or they are too large.
+    /// The attached rows of each query in turn, unless there are none or they are too large.
     pub rows: Option<EncodedRows>,
-    /// Whether the waiting interactive work exceeds the node's queue budget.
-    pub is_congested: bool,
 }
 
-impl Part for RankPart {
+impl Operation for RankRows {
     const METHOD: &'static str = "search.rank";
     type Output = RankOutput;
 
@@ -170,26 +189,10 @@ impl Part for RankPart {
     }
 }
 
-/// A serialized table schema. A coordinator encodes it once for all parts of a request, and a
-/// search node caches the decoded form.
-#[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct EncodedSchema(Bytes);
-
-impl EncodedSchema {
-    pub fn encode(schema: &TableSchema) -> Result<Self> {
-        encode_message(schema).map(Self)
-    }
-
-    pub fn decode(&self) -> Result<Arc<TableSchema>> {
-        decode_message(&self.0)
-    }
-}
-
-/// Requests `columns` of the rows at `positions[i]` of `segments[i]`, for each `i`.
+/// Requests `columns` of the rows at `positions[i]` of the part's segment `i`, for each `i`.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct TakePart {
-    pub snapshot: SnapshotId,
-    pub segments: Vec<FileId>,
+#[serde(deny_unknown_fields)]
+pub(crate) struct TakeRows {
     pub positions: Vec<Vec<u32>>,
     pub columns: Vec<usize>,
     /// The estimated size of a row of the reply.
@@ -197,7 +200,7 @@ pub(crate) struct TakePart {
     pub row_bytes: usize,
 }
 
-impl Part for TakePart {
+impl Operation for TakeRows {
     const METHOD: &'static str = "search.take_rows";
     /// The rows in the order of the request.
     type Output = EncodedRows;
@@ -244,26 +247,51 @@ impl EncodedRows {
 
 /// Requests the positions that match `selector` in each segment, deleted rows included.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct FindPart {
-    pub snapshot: SnapshotId,
-    pub segments: Vec<FileId>,
+#[serde(deny_unknown_fields)]
+pub(crate) struct FindRows {
     pub selector: RowSelector,
 }
 
-impl Part for FindPart {
+impl Operation for FindRows {
     const METHOD: &'static str = "search.find_rows";
     type Output = Vec<RoaringBitmap>;
 }
 
-/// Asks a node to load segments, and returns when it has. Cancellation does not stop the loads.
+/// Requests the live rows that have one of the sorted `ids`.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct PreloadRequest {
-    pub schema: EncodedSchema,
+#[serde(deny_unknown_fields)]
+pub(crate) struct FindIds {
+    pub ids: Arc<[i64]>,
+}
+
+impl Operation for FindIds {
+    const METHOD: &'static str = "search.find_ids";
+    /// The ID, the segment index and the position of each row.
+    type Output = Vec<(i64, u32, u32)>;
+}
+
+/// Asks a node to load segments that no version names yet, and returns when it has. Cancellation
+/// does not stop the loads.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PreloadSegments {
+    pub schema: Arc<TableSchema>,
     pub segments: Vec<SegmentRef>,
 }
 
-impl Request for PreloadRequest {
-    const METHOD: &'static str = "search.preload";
+impl Request for PreloadSegments {
+    const METHOD: &'static str = "search.preload_segments";
+    type Response = ();
+}
+
+/// Like [`PreloadSegments`], for a snapshot and its segments in `shards`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PreloadShards {
+    pub snapshot: SnapshotId,
+    pub shards: Vec<ShardId>,
+}
+
+impl Request for PreloadShards {
+    const METHOD: &'static str = "search.preload_shards";
     type Response = ();
 }
 

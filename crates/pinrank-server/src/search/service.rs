@@ -3,105 +3,71 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join_all, try_join_all};
-use moka::sync::Cache;
+use futures::future::try_join_all;
 use pinrank_core::api::RowSelector;
 use pinrank_core::blocking::{run_blocking, run_computation};
-use pinrank_core::{Error, FileId, Predicate, Result, SnapshotId, TableSchema};
-use pinrank_index::{Hit, ScanQuery, ScanTarget};
+use pinrank_core::{Error, Predicate, Result, TableSchema};
+use pinrank_index::{Hit, ScanQuery};
 use pinrank_rpc::Router;
 use pinrank_rpc::trace::measure_phase;
-use pinrank_table::{PatchList, PatchValues, SegmentRef, Snapshot, Tables, gather_patched_rows};
+use pinrank_table::{PatchValues, SegmentRef, Tables};
 use roaring::RoaringBitmap;
-use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 use super::SearchConfig;
 use super::hit_lists::HitLists;
-use super::loaded_segment::{LoadedSegment, is_quick_to_load};
 use super::masks::MaskCache;
+use super::part::PartSegments;
+use super::part_route::{PartServer, add_part_route};
+use super::placement::ShardMapCache;
 use super::protocol::{
-    EncodedRows, EncodedSchema, FindPart, PartBatch, PreloadPatchFiles, PreloadRequest, RankOutput,
-    RankPart, Refusal, TakePart, add_part_route,
+    EncodedRows, FindIds, FindRows, Part, PartResult, PreloadPatchFiles, PreloadSegments,
+    PreloadShards, RankOutput, RankRows, SegmentSelection, TakeRows,
 };
 use super::scheduler::Scheduler;
 use super::segment_cache::SegmentCache;
 
-/// How long a part waits for the snapshot or the small segments of a recent commit, which other
-/// groups are unlikely to have sooner.
-const QUICK_LOAD_TIMEOUT: Duration = Duration::from_millis(25);
-/// How long the parts of a message wait for the uncached filter of one of them.
-const SHARED_FILTER_TIMEOUT: Duration = Duration::from_millis(10);
 /// How long a preload evaluates frequent filters on each of its segments.
 const MASK_PRECOMPUTATION_TIMEOUT: Duration = Duration::from_secs(1);
 /// Takes of at most this many rows run without a thread switch.
 const MAX_INLINE_TAKE_ROW_COUNT: usize = 256;
-/// Encoding this many hits takes about half a millisecond.
+/// Encoding this many hits, or looking up an ID in a segment a tenth as often, takes about half a
+/// millisecond.
 const MAX_INLINE_HIT_COUNT: usize = 1 << 17;
 /// Most hits of a node are not in the result, so the coordinator takes larger rows separately.
 const MAX_HIT_ROWS_BYTES: usize = 256 << 10;
-
-/// The segments of a part, with their snapshot and their loaded patches.
-struct PartSegments {
-    snapshot: Arc<Snapshot>,
-    segments: Vec<Arc<LoadedSegment>>,
-    patch_lists: Vec<PatchList>,
-}
-
-impl PartSegments {
-    fn encode_rows(&self, rows: &[(usize, usize)], columns: &[usize]) -> Result<EncodedRows> {
-        let segments: Vec<_> = self.segments.iter().map(|segment| &segment.rows).collect();
-        let (patch_lists, schema) = (Vec::from_iter(&self.patch_lists), &self.snapshot.schema);
-        EncodedRows::encode(&gather_patched_rows(&segments, &patch_lists, schema, rows, columns)?)
-    }
-
-    /// Returns the value of [`RankOutput::rows`].
-    fn encode_hit_rows(
-        &self,
-        hit_lists: &[Vec<Hit>],
-        columns: &[usize],
-    ) -> Result<Option<EncodedRows>> {
-        if columns.is_empty() {
-            return Ok(None);
-        }
-        let locate_hit = |hit: &Hit| (hit.target_index as usize, hit.position as usize);
-        let rows =
-            self.encode_rows(&Vec::from_iter(hit_lists.iter().flatten().map(locate_hit)), columns)?;
-        Ok((rows.count_bytes() <= MAX_HIT_ROWS_BYTES).then_some(rows))
-    }
-}
 
 pub(super) struct SearchService {
     pub config: SearchConfig,
     pub tables: Tables,
     pub segments: Arc<SegmentCache>,
-    pub schemas: Cache<EncodedSchema, Arc<TableSchema>>,
+    pub shard_maps: ShardMapCache,
     pub masks: MaskCache,
     pub scheduler: Scheduler,
 }
 
+impl PartServer for SearchService {
+    fn estimate_backlog(&self) -> Duration {
+        self.scheduler.estimate_backlog()
+    }
+
+    fn start_queued_work(&self) {
+        self.scheduler.start_passes();
+    }
+}
+
 impl SearchService {
     pub fn add_routes(self: &Arc<Self>, router: &mut Router) {
+        add_part_route(router, self, Self::rank_rows);
+        add_part_route(router, self, Self::take_rows);
+        add_part_route(router, self, Self::find_rows);
+        add_part_route(router, self, Self::find_ids);
         let service = self.clone();
-        add_part_route(router, move |batch| service.clone().rank_parts(batch));
+        router.add(move |PreloadSegments { schema, segments }| {
+            service.clone().preload_segments(schema, segments)
+        });
         let service = self.clone();
-        add_part_route(
-            router,
-            move |PartBatch { parts, waits_for_loads, .. }: PartBatch<TakePart>| {
-                let serve_part = |part| service.clone().take_rows(part, waits_for_loads);
-                join_all(parts.into_iter().map(serve_part))
-            },
-        );
-        let service = self.clone();
-        add_part_route(
-            router,
-            move |PartBatch { parts, waits_for_loads, .. }: PartBatch<FindPart>| {
-                let serve_part = |part| service.clone().find_rows(part, waits_for_loads);
-                join_all(parts.into_iter().map(serve_part))
-            },
-        );
-        let service = self.clone();
-        router.add(move |request| service.clone().preload_segments(request));
+        router.add(move |request| service.clone().preload_shards(request));
         let patch_files = self.tables.patch_files().clone();
         router.add(move |PreloadPatchFiles { files }| {
             let patch_files = patch_files.clone();
@@ -112,207 +78,123 @@ impl SearchService {
         });
     }
 
-    async fn rank_parts(
-        self: Arc<Self>,
-        batch: PartBatch<RankPart>,
-    ) -> Vec<Result<RankOutput, Refusal>> {
-        let prepare_part = |part| self.create_scan_queries(part, &batch);
-        let query_lists =
-            measure_phase("prepare", join_all(batch.parts.iter().map(prepare_part))).await;
-        let receiver_lists: Vec<Result<_, Refusal>> =
-            self.scheduler.submit_queries(|push_queries| {
-                let parts = query_lists.into_iter().zip(&batch.parts);
-                let push_part = |(prepared, part): (Result<_, Refusal>, &RankPart)| {
-                    let (segments, queries) = prepared?;
-                    Ok((segments, push_queries(queries, part.priority)?))
-                };
-                parts.map(push_part).collect()
-            });
-        // The queues are FIFO, so waiting in order adds no delay.
-        let mut outputs = Vec::with_capacity(batch.parts.len());
-        for (receivers, part) in receiver_lists.into_iter().zip(&batch.parts) {
-            outputs.push(async { Ok(self.collect_hits(part, receivers?).await?) }.await);
-        }
-        outputs
-    }
-
-    async fn collect_hits(
-        &self,
-        part: &RankPart,
-        (segments, receivers): (PartSegments, Vec<oneshot::Receiver<Vec<Hit>>>),
-    ) -> Result<RankOutput> {
-        let mut hit_lists = Vec::with_capacity(receivers.len());
-        for receiver in receivers {
-            let hits = measure_phase("scan", receiver).await;
-            hit_lists.push(hits.map_err(|_| Error::internal("a scan pass panicked"))?);
-        }
-        let rows = segments.encode_hit_rows(&hit_lists, &part.columns)?;
-        let is_expensive = hit_lists.iter().map(Vec::len).sum::<usize>() > MAX_INLINE_HIT_COUNT;
-        let hit_lists =
-            run_computation(is_expensive, move || Ok(HitLists::encode(&hit_lists))).await?;
-        let is_congested = self.scheduler.estimate_backlog() > self.config.interactive_queue_budget;
-        Ok(RankOutput { quota: part.quota, hit_lists, rows, is_congested })
-    }
-
-    async fn create_scan_queries(
-        &self,
-        part: &RankPart,
-        batch: &PartBatch<RankPart>,
-    ) -> Result<(PartSegments, Vec<ScanQuery>), Refusal> {
-        let loaded = self.load_part(part.snapshot, &part.segments, batch.waits_for_loads).await?;
-        let PartSegments { snapshot, segments, patch_lists } = &loaded;
-        let mut targets = Vec::with_capacity(segments.len());
-        for segment in segments {
-            let entry = snapshot.get_segment(segment.id)?;
-            let live = self.masks.get_live_mask(segment, &entry.deleted).await?;
-            targets.push(ScanTarget { index: segment.get_index(), filter: None, live });
-        }
-        if let Some(filter) = &part.filter {
-            let max_backlog = self.config.get_max_backlog(part.priority);
-            let masks = self.masks.get_filter_masks(
-                segments,
-                patch_lists,
-                &snapshot.schema,
-                filter,
-                max_backlog,
-            );
-            let masks = measure_phase("filter", masks);
-            let masks = match batch.parts.len() {
-                1 => masks.await,
-                _ => timeout(SHARED_FILTER_TIMEOUT, masks).await.map_err(|_| Refusal::Slow)?,
-            };
-            targets.iter_mut().zip(masks?).for_each(|(target, mask)| target.filter = Some(mask));
-        }
-        let targets: Arc<[_]> = targets.into();
-        let queries = part.queries.iter().map(|query| ScanQuery {
-            vector: query.vector.clone(),
-            k: part.quota,
+    async fn rank_rows(self: Arc<Self>, part: Part<RankRows>) -> PartResult<RankOutput> {
+        let (loaded, operation) = (self.load_part(&part).await?, &part.operation);
+        let targets = measure_phase("masks", self.create_targets(&loaded, operation)).await?;
+        let queries = operation.queries.iter().map(|query| ScanQuery {
+            vector: query.decode_vector(),
+            k: operation.quota,
             min_score: query.min_score,
             targets: targets.clone(),
         });
-        Ok((loaded, queries.collect()))
+        let receivers = self.scheduler.push_queries(queries.collect(), operation.priority)?;
+        let scan = async {
+            let mut hit_lists = Vec::with_capacity(receivers.len());
+            for receiver in receivers {
+                hit_lists.push(receiver.await.ok()?);
+            }
+            Some(hit_lists)
+        };
+        let hit_lists = (measure_phase("scan", scan).await)
+            .ok_or_else(|| Error::internal("a scan pass panicked"))?;
+        let rows = encode_attached_rows(&loaded, &hit_lists, operation)?;
+        let is_expensive = hit_lists.iter().map(Vec::len).sum::<usize>() > MAX_INLINE_HIT_COUNT;
+        let encode_hits = move || {
+            let hit_lists = HitLists::encode(&hit_lists, &loaded.indexes);
+            Ok(loaded.create_output(RankOutput { hit_lists, rows }))
+        };
+        Ok(run_computation(is_expensive, encode_hits).await?)
     }
 
-    async fn take_rows(
-        self: Arc<Self>,
-        part: TakePart,
-        waits_for_loads: bool,
-    ) -> Result<EncodedRows, Refusal> {
-        let loaded = self.load_part(part.snapshot, &part.segments, waits_for_loads).await?;
-        let row_count: usize = part.positions.iter().map(Vec::len).sum();
+    async fn take_rows(self: Arc<Self>, part: Part<TakeRows>) -> PartResult<EncodedRows> {
+        let (loaded, TakeRows { positions, columns, .. }) =
+            (self.load_part(&part).await?, part.operation);
+        let row_count: usize = positions.iter().map(Vec::len).sum();
         let encode_rows = move || {
-            let rows: Vec<_> = (part.positions.iter().enumerate())
+            let rows: Vec<_> = (positions.iter().enumerate())
                 .flat_map(|(index, positions)| {
                     positions.iter().map(move |&row| (index, row as usize))
                 })
                 .collect();
-            loaded.encode_rows(&rows, &part.columns)
+            Ok(loaded.create_output(loaded.encode_rows(&rows, &columns)?))
         };
         Ok(run_computation(row_count > MAX_INLINE_TAKE_ROW_COUNT, encode_rows).await?)
     }
 
-    async fn find_rows(
-        self: Arc<Self>,
-        part: FindPart,
-        waits_for_loads: bool,
-    ) -> Result<Vec<RoaringBitmap>, Refusal> {
-        let PartSegments { snapshot, segments, patch_lists } =
-            self.load_part(part.snapshot, &part.segments, waits_for_loads).await?;
-        let match_rows = move || match &part.selector {
-            RowSelector::Ids(ids) => {
-                Ok(segments.iter().map(|segment| segment.rows.find_ids(ids)).collect())
-            }
-            RowSelector::Predicate(text) => {
-                let predicate = Predicate::parse(text, &snapshot.schema)?;
-                (segments.iter().zip(&patch_lists))
-                    .map(|(segment, patches)| {
-                        segment.rows.find_matches(&snapshot.schema, patches, &predicate)
-                    })
-                    .collect()
-            }
+    async fn find_rows(self: Arc<Self>, part: Part<FindRows>) -> PartResult<Vec<RoaringBitmap>> {
+        let loaded = self.load_part(&part).await?;
+        let match_rows = move || {
+            let PartSegments { snapshot, segments, patch_lists, .. } = &loaded;
+            let matches = match &part.operation.selector {
+                RowSelector::Ids(ids) => {
+                    segments.iter().map(|segment| segment.rows.find_ids(ids)).collect()
+                }
+                RowSelector::Predicate(text) => {
+                    let predicate = Predicate::parse(text, &snapshot.schema)?;
+                    (segments.iter().zip(patch_lists))
+                        .map(|(segment, patches)| {
+                            segment.rows.find_matches(&snapshot.schema, patches, &predicate)
+                        })
+                        .collect::<Result<_>>()?
+                }
+            };
+            Ok(loaded.create_output(matches))
         };
         Ok(run_blocking(match_rows).await?)
     }
 
-    async fn preload_segments(self: Arc<Self>, request: PreloadRequest) -> Result<()> {
-        let schema = self.get_schema(&request.schema)?;
+    /// A takedown waits for this, so it uses no queue, no patch and usually no other thread.
+    async fn find_ids(self: Arc<Self>, part: Part<FindIds>) -> PartResult<Vec<(i64, u32, u32)>> {
+        let (loaded, ids) = (self.load_segments(&part).await?, part.operation.ids);
+        let is_expensive = ids.len() * loaded.segments.len() > MAX_INLINE_HIT_COUNT / 10;
+        let find_live_rows = move || {
+            let mut rows = Vec::new();
+            for ((segment, entry), &index) in
+                loaded.segments.iter().zip(loaded.list_entries()).zip(&loaded.indexes)
+            {
+                let positions = segment.rows.find_ids(&ids) - &*entry.deleted;
+                let get_id = |position: u32| segment.rows.ids()[position as usize];
+                rows.extend(positions.iter().map(|position| (get_id(position), index, position)));
+            }
+            Ok(loaded.create_output(rows))
+        };
+        Ok(run_computation(is_expensive, find_live_rows).await?)
+    }
+
+    async fn preload_shards(self: Arc<Self>, request: PreloadShards) -> Result<()> {
+        let snapshot = self.tables.get_snapshot(request.snapshot).await?;
+        let selection = SegmentSelection::Shards { ids: request.shards, excluded: Arc::default() };
+        let indexes = self.select_segments(&snapshot, &selection);
+        let segments = indexes.iter().map(|&index| snapshot.segments[index as usize].segment);
+        self.preload_segments(snapshot.schema.clone(), segments.collect()).await
+    }
+
+    async fn preload_segments(
+        self: Arc<Self>,
+        schema: Arc<TableSchema>,
+        segments: Vec<SegmentRef>,
+    ) -> Result<()> {
         let start_preload = |segment| self.segments.start_preload(&schema, segment);
-        let loads: Vec<_> = request.segments.iter().map(start_preload).collect();
+        let loads: Vec<_> = segments.iter().map(start_preload).collect();
         for segment in try_join_all(loads).await? {
             let precomputation = self.masks.precompute_masks(&segment, &schema);
             let _ = timeout(MASK_PRECOMPUTATION_TIMEOUT, precomputation).await;
         }
         Ok(())
     }
+}
 
-    fn get_schema(&self, encoded: &EncodedSchema) -> Result<Arc<TableSchema>> {
-        self.schemas.try_get_with_by_ref(encoded, || encoded.decode()).map_err(Arc::unwrap_or_clone)
+/// Returns the value of [`RankOutput::rows`].
+fn encode_attached_rows(
+    loaded: &PartSegments,
+    hit_lists: &[Vec<Hit>],
+    RankRows { columns, attached_count, .. }: &RankRows,
+) -> Result<Option<EncodedRows>> {
+    if *attached_count == 0 {
+        return Ok(None);
     }
-
-    async fn load_part(
-        &self,
-        snapshot_id: SnapshotId,
-        segment_ids: &[FileId],
-        waits_for_loads: bool,
-    ) -> Result<PartSegments, Refusal> {
-        let snapshot = self.get_snapshot(snapshot_id, segment_ids, waits_for_loads).await?;
-        let entries = segment_ids.iter().map(|&id| {
-            snapshot.get_segment(id).map(|entry| (entry.segment, entry.patches.clone()))
-        });
-        let (references, patch_lists): (Vec<_>, Vec<_>) = entries.collect::<Result<_>>()?;
-        let segments = self.get_segments(&snapshot.schema, &references, waits_for_loads).await?;
-        let unloaded =
-            segments.iter().zip(&patch_lists).filter(|(_, patches)| !patches.is_loaded());
-        let loads = Vec::from_iter(unloaded.map(|(segment, patches)| {
-            patches.load_values(self.tables.patch_files(), &snapshot.schema, &segment.rows)
-        }));
-        try_join_all(loads).await?;
-        Ok(PartSegments { snapshot, segments, patch_lists })
-    }
-
-    async fn get_snapshot(
-        &self,
-        snapshot_id: SnapshotId,
-        segment_ids: &[FileId],
-        waits_for_loads: bool,
-    ) -> Result<Arc<Snapshot>, Refusal> {
-        let tables = self.tables.clone();
-        let mut load = Box::pin(async move { tables.get_snapshot(snapshot_id).await });
-        if waits_for_loads {
-            return Ok(load.await?);
-        }
-        if let Ok(snapshot) = timeout(QUICK_LOAD_TIMEOUT, &mut load).await {
-            return Ok(snapshot?);
-        }
-        // The load continues, so that later requests find the snapshot cached.
-        tokio::spawn(load);
-        Err(Refusal::Loading(segment_ids.to_vec()))
-    }
-
-    async fn get_segments(
-        &self,
-        schema: &Arc<TableSchema>,
-        segments: &[SegmentRef],
-        waits_for_loads: bool,
-    ) -> Result<Vec<Arc<LoadedSegment>>, Refusal> {
-        if let Some(loaded) = self.segments.find_loaded_segments(segments) {
-            return Ok(loaded);
-        }
-        let loads: Vec<_> = (segments.iter())
-            .map(|segment| self.segments.start_load(schema, segment))
-            .collect::<Result<_>>()?;
-        let missing: Vec<_> = (segments.iter().zip(&loads))
-            .filter_map(|(segment, load)| load.peek().is_none().then_some(*segment))
-            .collect();
-        let all_loads = try_join_all(loads);
-        if waits_for_loads || missing.is_empty() {
-            return Ok(all_loads.await?);
-        }
-        if missing.iter().all(is_quick_to_load)
-            && let Ok(loaded) = timeout(QUICK_LOAD_TIMEOUT, all_loads).await
-        {
-            return Ok(loaded?);
-        }
-        Err(Refusal::Loading(missing.iter().map(|segment| segment.file.id).collect()))
-    }
+    let hits = hit_lists.iter().flat_map(|hits| hits.iter().take(*attached_count));
+    let rows = hits.map(|hit| (hit.target_index as usize, hit.position as usize));
+    let rows = loaded.encode_rows(&Vec::from_iter(rows), columns)?;
+    Ok((rows.count_bytes() <= MAX_HIT_ROWS_BYTES).then_some(rows))
 }

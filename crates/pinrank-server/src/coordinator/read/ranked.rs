@@ -18,7 +18,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::coordinator::metrics::observe_phase;
-use crate::scatter::{Priority, RankRequest, Ranking, SearchCluster};
+use crate::scatter::{Priority, RankRequest, Ranking, SearchCluster, is_interactive_size};
 
 /// Sending blobs or vectors takes longer than ranking, so such a wide result starts with a short
 /// slice, and the longer, more efficient slices are ranked while its rows flow. So does a long result
@@ -55,6 +55,8 @@ struct Slices {
     k: usize,
     filter: Option<String>,
     columns: Arc<[usize]>,
+    /// That of the whole request, so that batches that start together delay no interactive search.
+    priority: Priority,
     /// The query count of the next slice, if the result started with a short one.
     next_growing_slice_length: Option<usize>,
     resident: VecDeque<Slice>,
@@ -130,9 +132,14 @@ impl RankedRows {
         // Assumes k rows for each query. If there are fewer, `select_rows` ranks another slice.
         let first_query = (start_offset / k).clamp(queries.start, queries.end - 1);
         let end_query = end_offset.div_ceil(k).max(first_query + 1);
-        let starts_short = is_wide
-            || (end_query.min(queries.end) - first_query > MAX_GROWING_SLICE_LENGTH
-                && search.is_ranking());
+        let query_count = end_query.min(queries.end) - first_query;
+        let priority = if is_interactive_size(query_count, k) {
+            Priority::Interactive
+        } else {
+            Priority::Batch
+        };
+        let starts_short =
+            is_wide || (query_count > MAX_GROWING_SLICE_LENGTH && search.is_ranking());
         let mut slices = Slices {
             search,
             snapshot,
@@ -141,6 +148,7 @@ impl RankedRows {
             k,
             filter,
             columns: columns.into(),
+            priority,
             next_growing_slice_length: starts_short.then_some(FIRST_GROWING_SLICE_LENGTH),
             resident: VecDeque::new(),
         };
@@ -223,11 +231,7 @@ impl Slices {
             k: self.k,
             filter: self.filter.clone(),
             columns: self.columns.clone(),
-            priority: if self.resident.is_empty() {
-                Priority::Interactive
-            } else {
-                Priority::Batch
-            },
+            priority: self.priority,
         };
         let search = self.search.clone();
         let delay = SLICE_START_INTERVAL * self.resident.len() as u32;

@@ -1,13 +1,14 @@
 //! An in-process cluster of real and mock search nodes.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use pinrank_catalog::{Catalog, ClusterClock, Membership, NodeInfo, Roles};
 use pinrank_core::NodeId;
-use pinrank_rpc::Router;
 use pinrank_rpc::testing::{
     TestServer, bind_loopback, create_client, start_server, start_server_on,
 };
+use pinrank_rpc::{Router, RpcClient};
 use pinrank_storage::Storage;
 use pinrank_table::Tables;
 use rand::rngs::StdRng;
@@ -15,6 +16,8 @@ use rand::{Rng, SeedableRng};
 use tokio::time::{sleep, timeout};
 
 use crate::scatter::SearchCluster;
+use crate::search::part_route::{PartServer, add_part_route};
+use crate::search::protocol::{Operation, Part, PartMessage, PartReplies, PartResult};
 use crate::search::{SearchConfig, SearchNode};
 
 /// Far below the timeout of a call, so that a test fails if a request waits for a faulty node.
@@ -36,6 +39,37 @@ pub struct TestCluster {
     rng: StdRng,
 }
 
+/// A mock node whose parts are served by a closure.
+struct MockServer<F>(F);
+
+impl<F: Send + Sync + 'static> PartServer for MockServer<F> {
+    fn estimate_backlog(&self) -> Duration {
+        Duration::ZERO
+    }
+}
+
+pub fn add_mock_route<O: Operation, F: Future<Output = PartResult<O::Output>> + Send + 'static>(
+    router: &mut Router,
+    serve_part: impl Fn(Part<O>) -> F + Send + Sync + 'static,
+) {
+    add_part_route(router, &Arc::new(MockServer(serve_part)), |server, part| server.0(part));
+}
+
+/// Has the node at `address` serve `part`.
+pub async fn forward_part<O: Operation>(
+    client: RpcClient,
+    address: String,
+    part: Part<O>,
+) -> PartResult<O::Output> {
+    let (message, mut result) = (PartMessage { parts: vec![part], is_bulk: false }, None);
+    let receive_reply = |mut replies: PartReplies<O::Output>, payload| {
+        replies.restore_payload::<O>(payload);
+        result = replies.results.pop();
+    };
+    client.call_streaming(&address, &message, TEST_TIMEOUT, receive_reply).await?;
+    result.unwrap().1
+}
+
 pub fn create_config() -> SearchConfig {
     SearchConfig {
         thread_count: 1,
@@ -53,7 +87,7 @@ pub async fn wait_until(mut condition: impl FnMut() -> bool) {
     timeout(TEST_TIMEOUT, polling).await.expect("the condition did not become true");
 }
 
-async fn join_node(
+pub async fn join_node(
     catalog: &Catalog,
     id: NodeId,
     address: &str,

@@ -62,6 +62,10 @@ async fn bursts_and_ties_beyond_the_quota_are_complete() {
         table.verify_request(request).await;
     }
 
+    // The burst's node attaches only some of its rows, so the others are taken.
+    let request = RankRequest { vectors: vec![query], ..table.create_request(1, 100, 100) };
+    table.verify_request(request).await;
+
     // All matches are on one node, so the first round returns fewer than K rows.
     let request =
         RankRequest { filter: Some("id < 250".into()), ..table.create_request(1, 260, 100) };
@@ -109,6 +113,24 @@ async fn find_rows_returns_the_live_matches() {
             ids,
             list_live_rows(&table.snapshot).map(|(id, _)| id).filter(|&id| is_selected(id)),
         );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn find_ids_returns_the_live_rows_outside_the_excluded_segments() {
+    let mut cluster = TestCluster::start().await;
+    let _nodes = cluster.add_nodes(4, None).await;
+    // So many segments share shards.
+    let mut table = TestTable::create_random(&cluster, &[50; 120]).await;
+    table.delete_rows(|id| id % 3 == 0 || id < 50).await;
+    let segment_ids = table.snapshot.segments.iter().map(|entry| entry.segment.file.id);
+    let excluded = Vec::from_iter(segment_ids.step_by(2).chain([FileId([9; 16])]));
+    for step in [1, 7] {
+        let ids = Vec::from_iter((0..7000).step_by(step));
+        let expected = list_live_rows(&table.snapshot)
+            .filter(|(id, address)| id % step as i64 == 0 && !excluded.contains(&address.segment));
+        let rows = cluster.search.find_ids(&table.snapshot, &excluded, &ids).await.unwrap();
+        itertools::assert_equal(rows, expected);
     }
 }
 

@@ -3,6 +3,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use pinrank_core::{Error, ErrorCode};
@@ -12,39 +13,38 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tokio::time::sleep;
 
-use super::cluster::{TestCluster, wait_until};
+use super::cluster::{TestCluster, add_mock_route, forward_part, wait_until};
 use super::table::TestTable;
-use crate::search::protocol::{Part, PartBatch, RankPart, Refusal, TakePart, add_part_route};
+use crate::search::protocol::{
+    Operation, Part, PartMessage, RankRows, Refusal, SegmentSelection, TakeRows,
+};
 
 /// Creates a node that answers pings but no request.
 fn create_stalled_router() -> Router {
     let mut router = Router::new();
-    router.add(|_: PartBatch<RankPart>| pending());
-    router.add(|_: PartBatch<TakePart>| pending());
+    router.add(|_: PartMessage<RankRows>| pending());
+    router.add(|_: PartMessage<TakeRows>| pending());
     router
 }
 
-/// Refuses every part of type `P` at once, or never answers if it is asked to wait.
-fn add_refusing_route<P: Part>(router: &mut Router, refuse_part: fn(&P) -> Refusal) {
-    router.add(move |batch: PartBatch<P>| async move {
-        if batch.waits_for_loads {
+/// Refuses every part of `O` at once, or never answers if it is asked to wait.
+fn add_refusing_route<O: Operation>(router: &mut Router, refuse_part: fn(&Part<O>) -> Refusal) {
+    add_mock_route(router, move |part: Part<O>| async move {
+        if part.waits_for_loads {
             pending::<()>().await;
         }
-        Ok(batch.parts.iter().map(|part| Err(refuse_part(part))).collect())
+        Err(refuse_part(&part))
     });
 }
 
-/// Forwards parts of type `P` to `address`, and delays some for about as long as a hedge takes.
-fn add_delaying_route<P: Part>(router: &mut Router, address: &str, seed: u64) {
+/// Forwards parts of `O` to `address`, and delays some for about as long as a hedge takes.
+fn add_delaying_route<O: Operation>(router: &mut Router, address: &str, seed: u64) {
     let (client, address) = (create_client(), address.to_owned());
     let rng = Mutex::new(StdRng::seed_from_u64(seed));
-    add_part_route(router, move |batch: PartBatch<P>| {
+    add_mock_route(router, move |part: Part<O>| {
         let delay = Duration::from_millis(rng.lock().random_range(0..400_u64).saturating_sub(340));
-        let (client, address) = (client.clone(), address.clone());
-        async move {
-            sleep(delay).await;
-            batch.call_node(&client, &address, Duration::from_secs(60)).await.unwrap()
-        }
+        let call = forward_part(client.clone(), address.clone(), part);
+        sleep(delay).then(|()| call)
     });
 }
 
@@ -61,10 +61,11 @@ async fn dead_silent_stalled_and_loading_groups_are_avoided() {
         cluster.add_mock_address(2, &silent_address).await;
         cluster.add_mock_node(3, create_stalled_router()).await;
         let mut router = Router::new();
-        add_refusing_route(&mut router, |part: &RankPart| {
-            Refusal::Loading(part.segments[..1].to_vec())
+        add_refusing_route::<RankRows>(&mut router, |part| match &part.selection {
+            SegmentSelection::Shards { ids, .. } => Refusal::Loading(ids[..1].to_vec()),
+            SegmentSelection::Segments(_) => unreachable!("a ranking names shards"),
         });
-        add_refusing_route(&mut router, |part: &TakePart| Refusal::Loading(vec![part.segments[0]]));
+        add_refusing_route::<TakeRows>(&mut router, |_| Refusal::Loading(Vec::new()));
         cluster.add_mock_node(4, router).await;
     }
     for _ in 0..5 {
@@ -95,7 +96,9 @@ async fn request_fails_explicitly_when_no_node_can_serve_it() {
     );
 
     let mut router = Router::new();
-    add_refusing_route(&mut router, |_: &RankPart| Error::overloaded("the queue is full").into());
+    add_refusing_route(&mut router, |_: &Part<RankRows>| {
+        Error::overloaded("the queue is full").into()
+    });
     cluster.add_mock_node(1, router).await;
     assert_eq!(cluster.search.rank(request).await.unwrap_err().code, ErrorCode::Overloaded);
 }
@@ -107,8 +110,8 @@ async fn late_replies_that_overlap_hedges_cause_no_duplicate_or_gap() {
     backend.membership.leave().await.unwrap();
     for index in 0..8 {
         let (mut router, address) = (Router::new(), &backend.membership.local_node().address);
-        add_delaying_route::<RankPart>(&mut router, address, index);
-        add_delaying_route::<TakePart>(&mut router, address, index + 8);
+        add_delaying_route::<RankRows>(&mut router, address, index);
+        add_delaying_route::<TakeRows>(&mut router, address, index + 8);
         cluster.add_mock_node(index as u32 % 2, router).await;
     }
     let mut table = TestTable::create_random(&cluster, &[50; 24]).await;
@@ -118,26 +121,49 @@ async fn late_replies_that_overlap_hedges_cause_no_duplicate_or_gap() {
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn slow_parts_are_repeated_in_their_own_messages() {
+#[tokio::test]
+async fn stuck_part_delays_no_other_part_of_its_message() {
     let mut cluster = TestCluster::start().await;
     let backend = cluster.add_nodes(1, None).await.remove(0);
     backend.membership.leave().await.unwrap();
     let (client, address) = (create_client(), backend.membership.local_node().address.clone());
     let mut router = Router::new();
-    add_delaying_route::<TakePart>(&mut router, &address, 0);
-    add_part_route(&mut router, move |batch: PartBatch<RankPart>| {
-        let (client, address) = (client.clone(), address.clone());
-        async move {
-            if !batch.waits_for_loads {
-                return batch.parts.iter().map(|_| Err(Refusal::Slow)).collect();
-            }
-            assert_eq!(batch.parts.len(), 1);
-            batch.call_node(&client, &address, Duration::from_secs(60)).await.unwrap()
+    add_delaying_route::<TakeRows>(&mut router, &address, 0);
+    add_mock_route(&mut router, move |part: Part<RankRows>| {
+        match part.operation.filter.as_deref() {
+            Some("bucket < 77") => pending().boxed(),
+            _ => forward_part(client.clone(), address.clone(), part).boxed(),
         }
     });
     cluster.add_mock_node(0, router).await;
-    TestTable::create_random(&cluster, &[50; 4]).await.verify_mixed_requests().await;
+    let mut table = TestTable::create_random(&cluster, &[50; 4]).await;
+    let stuck_request = table.create_request(1, 5, 77);
+    tokio::select! {
+        biased;
+        _ = cluster.search.rank(stuck_request) => unreachable!("the part is never answered"),
+        () = table.verify_mixed_requests() => {}
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reply_that_omits_a_shard_is_never_used() {
+    let mut cluster = TestCluster::start().await;
+    let backend = cluster.add_nodes(1, None).await.remove(0);
+    backend.membership.leave().await.unwrap();
+    let (client, address) = (create_client(), backend.membership.local_node().address.clone());
+    let mut router = Router::new();
+    add_mock_route(&mut router, move |mut part: Part<RankRows>| {
+        if let SegmentSelection::Shards { ids, .. } = &mut part.selection {
+            ids.pop();
+        }
+        forward_part(client.clone(), address.clone(), part)
+    });
+    cluster.add_mock_node(0, router).await;
+    let mut table = TestTable::create_random(&cluster, &[50; 4]).await;
+    let error = cluster.search.rank(table.create_request(1, 5, 100)).await.unwrap_err();
+    assert!(error.message.contains("read other segments"), "{error}");
+    let _nodes = cluster.add_nodes(1, Some(1)).await;
+    table.verify_mixed_requests().await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -170,8 +196,8 @@ async fn concurrent_requests_share_a_message_that_is_cancelled_with_them() {
     let mut cluster = TestCluster::start().await;
     let part_counts: Arc<Mutex<Vec<Arc<usize>>>> = Arc::default();
     let (mut router, recorded_counts) = (Router::new(), part_counts.clone());
-    router.add(move |batch: PartBatch<RankPart>| {
-        let part_count = Arc::new(batch.parts.len());
+    router.add(move |message: PartMessage<RankRows>| {
+        let part_count = Arc::new(message.parts.len());
         recorded_counts.lock().push(part_count.clone());
         async move {
             let _part_count = part_count;

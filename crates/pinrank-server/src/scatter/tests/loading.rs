@@ -9,10 +9,12 @@ use pinrank_table::{LogEntry, Preloader};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
-use super::cluster::{TEST_TIMEOUT, TestCluster, TestNode, create_config, wait_until};
+use super::cluster::{
+    TEST_TIMEOUT, TestCluster, TestNode, add_mock_route, create_config, wait_until,
+};
 use super::table::TestTable;
 use crate::scatter::SearchCluster;
-use crate::search::protocol::{PartBatch, PreloadRequest, RankPart, Refusal};
+use crate::search::protocol::{Part, PreloadShards, RankRows, Refusal};
 use crate::search::{SEGMENT_IDLE_TIMEOUT, SearchConfig};
 
 fn count_loaded_segments(nodes: &[TestNode]) -> usize {
@@ -94,11 +96,11 @@ async fn loading_node_gets_no_part_until_its_preload_returns() {
     cluster.search = SearchCluster::new(cluster.membership.clone(), create_client(), &config);
     let (part_count, load_end) = (Arc::new(AtomicUsize::new(0)), CancellationToken::new());
     let (mut router, counter, signal) = (Router::new(), part_count.clone(), load_end.clone());
-    router.add(move |batch: PartBatch<RankPart>| {
+    add_mock_route(&mut router, move |_: Part<RankRows>| {
         counter.fetch_add(1, Ordering::Relaxed);
-        async move { Ok(vec![Err(Refusal::Loading(batch.parts[0].segments.clone()))]) }
+        async { Err(Refusal::Loading(Vec::new())) }
     });
-    router.add(move |_: PreloadRequest| signal.clone().cancelled_owned().map(Ok));
+    router.add(move |_: PreloadShards| signal.clone().cancelled_owned().map(Ok));
     cluster.add_mock_node(0, router).await;
     let node = cluster.add_node(Some(1), create_config()).await;
     let mut table = TestTable::create_random(&cluster, &[100]).await;

@@ -4,4 +4,5 @@ pub(crate) mod cluster;
 mod exactness;
 mod faults;
 mod loading;
+mod simulation;
 pub(crate) mod table;

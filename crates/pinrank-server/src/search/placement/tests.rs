@@ -40,15 +40,23 @@ fn create_segments(
     (0..count).map(create_segment).collect()
 }
 
-async fn compute_placement(nodes: &[NodeInfo], segments: &[SegmentRef]) -> Arc<Placement> {
-    Placement::compute(Arc::new(Topology::new(nodes)), segments.to_vec(), None).await.unwrap()
+fn compute_placement(nodes: &[NodeInfo], segments: &[SegmentRef]) -> Arc<Placement> {
+    Placement::compute(&Arc::new(Topology::new(nodes)), segments, None)
+}
+
+fn list_owners(placement: &Placement, segment: &SegmentRef) -> Vec<NodeId> {
+    placement.list_owners(ShardId::from_segment(segment.file.id)).map(|owner| owner.id).collect()
+}
+
+fn count_moved_segments(old: &Placement, new: &Placement, segments: &[SegmentRef]) -> usize {
+    segments.iter().filter(|segment| list_owners(old, segment) != list_owners(new, segment)).count()
 }
 
 #[test]
 fn groups_follow_the_configuration_or_the_node_count() {
     let rng = &mut StdRng::seed_from_u64(1);
     let list_sizes = |nodes: &[NodeInfo]| -> Vec<_> {
-        Topology::new(nodes).groups.iter().map(Vec::len).collect()
+        Topology::new(nodes).groups.iter().map(|group| group.len()).collect()
     };
     for (count, expected) in
         [(0, &[][..]), (1, &[1]), (2, &[1, 1]), (5, &[2, 3]), (250, &[62, 63, 62, 63])]
@@ -60,8 +68,8 @@ fn groups_follow_the_configuration_or_the_node_count() {
     assert_eq!(list_sizes(&nodes), [3, 2]);
 }
 
-#[tokio::test]
-async fn rows_are_balanced_and_few_segments_move() {
+#[test]
+fn rows_are_balanced_and_few_segments_move() {
     let rng = &mut StdRng::seed_from_u64(2);
     for (node_count, segment_count, row_counts) in [
         (4, 16, FULL_SEGMENT),
@@ -71,42 +79,37 @@ async fn rows_are_balanced_and_few_segments_move() {
     ] {
         let nodes = create_nodes(rng, node_count, Some(0));
         let segments = create_segments(rng, segment_count, row_counts);
-        let placement = compute_placement(&nodes, &segments).await;
+        let placement = compute_placement(&nodes, &segments);
         let mut loads: HashMap<_, f64> = HashMap::new();
         for segment in &segments {
-            *loads.entry(placement.get_owners(segment.file.id)[0].id).or_default() +=
+            *loads.entry(list_owners(&placement, segment)[0]).or_default() +=
                 f64::from(segment.row_count);
         }
         let mean_load = loads.values().sum::<f64>() / node_count as f64;
         let imbalance = loads.into_values().fold(0.0, f64::max) / mean_load;
-        let node_moves = placement
-            .list_owners_absent_from(&*compute_placement(&nodes[1..], &segments).await)
-            .len();
-        let segment_moves = placement
-            .list_owners_absent_from(&*compute_placement(&nodes, &segments[1..]).await)
-            .len();
+        let count_moves = |nodes, segments| {
+            count_moved_segments(&placement, &compute_placement(nodes, segments), segments)
+        };
+        let (node_moves, segment_moves) =
+            (count_moves(&nodes[1..], &segments), count_moves(&nodes, &segments[1..]));
         println!("{node_count} x {segment_count}: {imbalance:.3}, {node_moves}, {segment_moves}");
         assert!(imbalance <= 1.1);
         assert!(node_moves <= segment_count / 2 && segment_moves <= segment_count / 4);
     }
 }
 
-#[tokio::test]
-async fn small_segments_move_nothing_and_history_does_not_matter() {
+#[test]
+fn small_segments_move_nothing_and_history_does_not_matter() {
     let rng = &mut StdRng::seed_from_u64(3);
     let nodes = create_nodes(rng, 10, None);
     let large = create_segments(rng, 40, FULL_SEGMENT);
-    let mut previous = compute_placement(&nodes, &large).await;
+    let mut previous = compute_placement(&nodes, &large);
     for version in 1..20 {
         let segments = [&large[version / 10..], &create_segments(rng, 30, 1..=1000)].concat();
-        let topology = previous.topology().clone();
-        let next =
-            Placement::compute(topology, segments.clone(), Some(previous.clone())).await.unwrap();
-        let expected = compute_placement(&nodes, &segments).await;
-        for segment in segments {
-            assert_eq!(next.get_owners(segment.file.id), expected.get_owners(segment.file.id));
-        }
-        assert!(version == 10 || previous.list_owners_absent_from(&expected).is_empty());
+        let next = Placement::compute(&previous.topology, &segments, Some(&previous));
+        let expected = compute_placement(&nodes, &segments);
+        assert_eq!(count_moved_segments(&next, &expected, &segments), 0);
+        assert!(version == 10 || count_moved_segments(&previous, &expected, &segments) == 0);
         previous = next;
     }
 }

@@ -1,6 +1,7 @@
 //! The division of the live search nodes into search groups.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -17,10 +18,12 @@ pub(crate) struct Member {
     pub address: String,
 }
 
-/// The search groups. Each is nonempty, is sorted by node ID and holds every segment once.
+/// The search nodes and their groups.
 #[derive(Debug, Default, PartialEq, Eq)]
 pub(crate) struct Topology {
-    pub groups: Vec<Vec<Arc<Member>>>,
+    pub members: Vec<Arc<Member>>,
+    /// Ranges of `members`. Each is nonempty, is sorted by node ID and holds every shard once.
+    pub groups: Vec<Range<usize>>,
 }
 
 impl Topology {
@@ -41,15 +44,12 @@ impl Topology {
         let get_boundary = |group_index: usize| group_index * node_count / group_count;
         let automatic_groups = (0..group_count)
             .map(|index| ungrouped[get_boundary(index)..get_boundary(index + 1)].to_vec());
-        Self { groups: members_by_group.into_values().chain(automatic_groups).collect() }
-    }
-
-    /// Returns whether `member` is in a group.
-    pub fn contains_member(&self, member: &Member) -> bool {
-        self.groups.iter().any(|group| {
-            let index = group.binary_search_by_key(&member.id, |candidate| candidate.id);
-            index.is_ok_and(|index| *group[index] == *member)
-        })
+        let mut topology = Self::default();
+        for group in members_by_group.into_values().chain(automatic_groups) {
+            topology.groups.push(topology.members.len()..topology.members.len() + group.len());
+            topology.members.extend(group);
+        }
+        topology
     }
 }
 

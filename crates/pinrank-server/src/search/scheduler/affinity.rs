@@ -47,9 +47,10 @@ impl CoreBinding {
 
     /// Returns the node's index in its group, and the size of that group.
     fn find_group_position(&self) -> Option<(usize, usize)> {
-        self.topology.as_ref()?.get_topology().groups.iter().find_map(|group| {
-            Some((group.iter().position(|member| member.id == self.local_id)?, group.len()))
-        })
+        let topology = self.topology.as_ref()?.get_topology();
+        let index = topology.members.iter().position(|member| member.id == self.local_id)?;
+        let group = topology.groups.iter().find(|group| group.contains(&index))?;
+        Some((index - group.start, group.len()))
     }
 }
 

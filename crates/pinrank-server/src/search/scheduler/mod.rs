@@ -17,20 +17,15 @@ use pinrank_index::{Hit, ScanQuery, Scanner};
 use tokio::sync::oneshot;
 
 use self::affinity::CoreBinding;
-pub(crate) use self::queue::estimate_scan_cost;
 use self::queue::{ScanQueue, Task};
 use super::{Priority, SearchConfig, metrics};
 
 const PRIORITIES: [Priority; 2] = [Priority::Interactive, Priority::Batch];
-/// The usual time for which a batch pass delays the next interactive pass.
-const BATCH_TIME_SLICE: Duration = Duration::from_micros(1500);
+/// A waiting batch gets the time that an interactive pass leaves of this, but no more than that
+/// pass took. So batches slow down first as the interactive load grows.
+const TARGET_PASS_INTERVAL: Duration = Duration::from_millis(16);
 /// However long interactive passes become, they get at most this many times a batch's time.
 const MAX_INTERACTIVE_TIME_RATIO: u32 = 8;
-
-/// Enqueues the queries of one part, and returns a receiver of hits for each. Dropping a receiver
-/// cancels its query.
-type PushQueries<'a> =
-    dyn FnMut(Vec<ScanQuery>, Priority) -> Result<Vec<oneshot::Receiver<Vec<Hit>>>> + 'a;
 
 /// The scan threads of a node. They stop when it is dropped.
 pub(super) struct Scheduler {
@@ -72,15 +67,24 @@ impl Scheduler {
         Ok(scheduler)
     }
 
-    /// Calls `push_all` while no pass can start, so that the queries it pushes share one.
-    pub fn submit_queries<T>(&self, push_all: impl FnOnce(&mut PushQueries) -> T) -> T {
+    /// Enqueues the queries of one part, and returns a receiver of hits for each. Dropping a
+    /// receiver cancels its query. Idle threads wait for [`Self::start_passes`].
+    pub fn push_queries(
+        &self,
+        queries: Vec<ScanQuery>,
+        priority: Priority,
+    ) -> Result<Vec<oneshot::Receiver<Vec<Hit>>>> {
         let mut guard = self.shared.queue.lock();
         let queue = guard.as_mut().expect("the queue exists until the scheduler is dropped");
-        let output = push_all(&mut |queries, priority| queue.push_queries(queries, priority));
-        let waiting = PRIORITIES.map(|priority| queue.has_tasks(priority).then_some(priority));
-        drop(guard);
-        self.shared.wake_threads(waiting.into_iter().flatten());
-        output
+        queue.push_queries(queries, priority, Instant::now())
+    }
+
+    /// Wakes the threads that have queries waiting.
+    pub fn start_passes(&self) {
+        let has_tasks = |&priority: &Priority| {
+            self.shared.queue.lock().as_ref().is_some_and(|queue| queue.has_tasks(priority))
+        };
+        self.shared.wake_threads(PRIORITIES.into_iter().filter(has_tasks));
     }
 
     /// Estimates the scan time of the waiting interactive queries.
@@ -107,6 +111,7 @@ impl SharedState {
         while let Some(tasks) = self.wait_for_pass(priority) {
             binding.update_threads(scanner);
             let (query_count, cost) = (tasks.len(), tasks.iter().map(|task| task.cost).sum());
+            metrics::SCANNED_PAIRS.inc_by(tasks.iter().map(|task| task.row_count as u64).sum());
             let duration = match priority {
                 Priority::Interactive => self.run_interactive_pass(|| rank_tasks(scanner, tasks)),
                 Priority::Batch => self.run_batch_pass(|| rank_tasks(scanner, tasks)),
@@ -169,7 +174,9 @@ fn rank_tasks(scanner: &Scanner, tasks: Vec<Task>) {
 }
 
 fn compute_batch_time_slice(interactive_duration: Duration) -> Duration {
-    BATCH_TIME_SLICE.clamp(interactive_duration / MAX_INTERACTIVE_TIME_RATIO, interactive_duration)
+    TARGET_PASS_INTERVAL
+        .saturating_sub(interactive_duration)
+        .clamp(interactive_duration / MAX_INTERACTIVE_TIME_RATIO, interactive_duration)
 }
 
 #[cfg(test)]
@@ -185,7 +192,7 @@ mod tests {
                     shared.wait_for_interactive_pass();
                     assert!(*has_ended.lock());
                 });
-                std::thread::sleep(BATCH_TIME_SLICE);
+                std::thread::sleep(Duration::from_millis(2));
                 *has_ended.lock() = true;
             })
         });
@@ -193,7 +200,7 @@ mod tests {
 
     #[test]
     fn batch_gets_from_a_ninth_to_half_of_a_saturated_node() {
-        for (pass_us, expected_us) in [(200, 200), (6_000, 1_500), (80_000, 10_000)] {
+        for (pass_us, expected_us) in [(200, 200), (12_000, 4_000), (80_000, 10_000)] {
             let time_slice = compute_batch_time_slice(Duration::from_micros(pass_us));
             assert_eq!(time_slice, Duration::from_micros(expected_us));
         }

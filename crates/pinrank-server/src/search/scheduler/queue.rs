@@ -22,6 +22,10 @@ const INTERACTIVE_TRAFFIC_WINDOW: Duration = Duration::from_millis(100);
 /// A batch pass of this many queries is compute-bound. It takes no further request, so that the
 /// results of one request are sent while the next is scanned.
 const MIN_BATCH_QUERY_COUNT: usize = 48;
+/// A request that is too small to measure, such as the first slice of a batch, overtakes larger ones
+/// that have waited less than this.
+/// So batches that start together all get their first rows early.
+const MAX_OVERTAKING_DURATION: Duration = Duration::from_secs(1);
 
 /// Selecting and rescoring one hit takes about as long as scanning this many rows.
 const ROWS_PER_HIT: usize = 750;
@@ -33,6 +37,9 @@ const MIN_MEASURED_SECONDS: f64 = 0.002;
 
 pub(super) struct Task {
     pub query: ScanQuery,
+    pub row_count: usize,
+    /// The queue is sorted by this.
+    due_time: Instant,
     /// The estimated work, in rows times dimensions.
     pub cost: u64,
     pub sender: oneshot::Sender<Vec<Hit>>,
@@ -90,6 +97,7 @@ impl ScanQueue {
         &mut self,
         queries: Vec<ScanQuery>,
         priority: Priority,
+        now: Instant,
     ) -> Result<Vec<oneshot::Receiver<Vec<Hit>>>> {
         let (rate, budget) = (self.get_scan_rate(), self.config.get_max_backlog(priority));
         let queue = match priority {
@@ -102,15 +110,21 @@ impl ScanQueue {
                 queue.tasks.len()
             )));
         }
+        let is_large = queries.len() >= MIN_MEASURED_QUERY_COUNT && priority == Priority::Batch;
+        let due_time = if is_large { now + MAX_OVERTAKING_DURATION } else { now };
+        let mut later_tasks =
+            queue.tasks.split_off(queue.tasks.partition_point(|task| task.due_time <= due_time));
         let push_query = |query: ScanQuery| {
             let (sender, receiver) = oneshot::channel();
             let row_count = query.targets.iter().map(|target| target.index.row_count()).sum();
             let cost = estimate_scan_cost(row_count, query.vector.len(), query.k);
             queue.total_cost += cost;
-            queue.tasks.push_back(Task { query, cost, sender });
+            queue.tasks.push_back(Task { query, row_count, due_time, cost, sender });
             receiver
         };
-        Ok(queries.into_iter().map(push_query).collect())
+        let receivers = queries.into_iter().map(push_query).collect();
+        queue.tasks.append(&mut later_tasks);
+        Ok(receivers)
     }
 
     /// Removes the tasks of a pass of `priority` that starts at `now`, possibly none.
@@ -167,7 +181,7 @@ impl ScanQueue {
 }
 
 /// Estimates the work of one query, in rows times dimensions.
-pub(crate) fn estimate_scan_cost(row_count: usize, dimension: usize, k: usize) -> u64 {
+fn estimate_scan_cost(row_count: usize, dimension: usize, k: usize) -> u64 {
     ((row_count + ROWS_PER_HIT * k.min(row_count)) * dimension) as u64
 }
 
@@ -193,8 +207,10 @@ mod tests {
     #[test]
     fn batch_passes_are_short_only_during_interactive_traffic() {
         let (mut queue, now) = (create_queue(), Instant::now());
-        let _batch = queue.push_queries(create_queries(500), Priority::Batch).unwrap();
-        let _interactive = queue.push_queries(create_queries(3), Priority::Interactive).unwrap();
+        let _batch =
+            queue.push_queries(create_queries(500), Priority::Batch, Instant::now()).unwrap();
+        let _interactive =
+            queue.push_queries(create_queries(3), Priority::Interactive, Instant::now()).unwrap();
         assert_eq!(queue.take_pass(Priority::Interactive, now).len(), 3);
         assert_eq!(queue.take_pass(Priority::Batch, now).len(), 119);
         let later = now + INTERACTIVE_TRAFFIC_WINDOW;
@@ -205,18 +221,33 @@ mod tests {
     #[test]
     fn batch_passes_merge_only_small_requests() {
         let mut queue = create_queue();
-        let _receivers = [250, 20, 20, 20, 30]
-            .map(|count| queue.push_queries(create_queries(count), Priority::Batch).unwrap());
+        let _receivers = [250, 20, 20, 20, 30].map(|count| {
+            queue.push_queries(create_queries(count), Priority::Batch, Instant::now()).unwrap()
+        });
         for expected_count in [250, 60, 30, 0] {
             assert_eq!(queue.take_pass(Priority::Batch, Instant::now()).len(), expected_count);
         }
     }
 
     #[test]
+    fn small_batch_request_overtakes_only_recent_large_ones() {
+        let (mut queue, now) = (create_queue(), Instant::now());
+        let later = now + MAX_OVERTAKING_DURATION;
+        let _receivers = [(100, now), (200, later), (8, later)].map(|(count, time)| {
+            queue.push_queries(create_queries(count), Priority::Batch, time).unwrap()
+        });
+        assert_eq!(queue.take_pass(Priority::Batch, later).len(), 100);
+        assert_eq!(queue.batch.find_request_end(1), 8);
+    }
+
+    #[test]
     fn cancelled_queries_are_skipped() {
         let mut queue = create_queue();
-        drop(queue.push_queries(create_queries(200), Priority::Interactive).unwrap());
-        let _receivers = queue.push_queries(create_queries(2), Priority::Interactive).unwrap();
+        drop(
+            queue.push_queries(create_queries(200), Priority::Interactive, Instant::now()).unwrap(),
+        );
+        let _receivers =
+            queue.push_queries(create_queries(2), Priority::Interactive, Instant::now()).unwrap();
         assert_eq!(queue.take_pass(Priority::Interactive, Instant::now()).len(), 2);
         assert!(!queue.has_tasks(Priority::Interactive));
     }
@@ -224,12 +255,18 @@ mod tests {
     #[test]
     fn each_priority_is_refused_past_its_own_budget() {
         let mut queue = create_queue();
-        let _receivers = queue.push_queries(create_queries(2010), Priority::Interactive).unwrap();
-        assert_eq!(queue.estimate_backlog().as_millis(), 1006);
-        let error = queue.push_queries(create_queries(1), Priority::Interactive).unwrap_err();
+        let _receivers = queue
+            .push_queries(create_queries(2410), Priority::Interactive, Instant::now())
+            .unwrap();
+        assert_eq!(queue.estimate_backlog().as_millis(), 1206);
+        let error = queue
+            .push_queries(create_queries(1), Priority::Interactive, Instant::now())
+            .unwrap_err();
         assert_eq!(error.code, ErrorCode::Overloaded);
-        assert!(queue.push_queries(create_queries(1), Priority::Batch).is_ok());
+        assert!(queue.push_queries(create_queries(1), Priority::Batch, Instant::now()).is_ok());
         queue.take_pass(Priority::Interactive, Instant::now());
-        assert!(queue.push_queries(create_queries(1), Priority::Interactive).is_ok());
+        assert!(
+            queue.push_queries(create_queries(1), Priority::Interactive, Instant::now()).is_ok()
+        );
     }
 }

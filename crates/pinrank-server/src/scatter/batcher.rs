@@ -1,0 +1,198 @@
+//! Sends the parts of concurrent requests in shared messages.
+//!
+//! A message batch is one message to each node that has waiting parts. It leaves at once if no
+//! earlier one is unanswered, and otherwise after a delay that is proportional to the previous one's
+//! size. So an idle coordinator adds no latency, a busy one spends a bounded share of a core on
+//! messages, and a silent node delays nothing by more than that interval.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use pinrank_core::Error;
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, timeout_at};
+
+use super::metrics;
+use super::node_load::Lane;
+use super::remote_node::RemoteNode;
+use super::reply_budget::ReplyBudget;
+use super::routes::NodeSet;
+use crate::search::protocol::{Operation, Part, PartMessage, PartReplies, PartResult};
+
+/// Longer than a full batch queue plus a cold load. Hedges and pings react much sooner.
+const CALL_TIMEOUT: Duration = Duration::from_secs(300);
+
+/// A part's result, with the backlog that its node reported.
+pub(super) type Delivery<T> = (PartResult<T>, Duration);
+
+/// A part with its destination. Dropping the receiver of `sender` cancels it.
+pub(super) struct OutgoingPart<O: Operation> {
+    pub node: Arc<RemoteNode>,
+    pub part: Part<O>,
+    pub shard_count: usize,
+    pub sender: oneshot::Sender<Delivery<O::Output>>,
+}
+
+#[derive(Default)]
+struct GroupChoice {
+    last_index: usize,
+    /// The search group of the message batch that has not left yet.
+    batch_index: Option<usize>,
+}
+
+pub(super) struct MessageBatcher<O: Operation> {
+    queue: mpsc::UnboundedSender<Vec<OutgoingPart<O>>>,
+    group_choice: Arc<Mutex<GroupChoice>>,
+    bulk_budget: ReplyBudget,
+}
+
+impl<O: Operation> MessageBatcher<O> {
+    /// `lane` is that of the parts that are not bulk.
+    pub fn start(lane: Lane, message_interval: Duration) -> Self {
+        let (queue, receiver) = mpsc::unbounded_channel();
+        let group_choice: Arc<Mutex<_>> = Arc::default();
+        tokio::spawn(send_batches(lane, message_interval, receiver, group_choice.clone()));
+        Self { queue, group_choice, bulk_budget: ReplyBudget::default() }
+    }
+
+    /// Chooses the group with the least pending work for each node, rotating among equals. All
+    /// requests of one message batch get the same group.
+    pub fn choose_group(&self, NodeSet { topology, nodes }: &NodeSet, lane: Lane) -> usize {
+        let (choice, group_count) = (&mut *self.group_choice.lock(), topology.groups.len());
+        if let Some(index) = choice.batch_index.filter(|_| !lane.is_bulk()) {
+            return index;
+        }
+        let get_load = |&index: &usize| {
+            let group = &nodes[topology.groups[index].clone()];
+            group.iter().map(|node| node.lock_lane(lane).pending_shard_count << 8).sum::<usize>()
+                / group.len()
+        };
+        let indexes = (1..=group_count).map(|offset| (choice.last_index + offset) % group_count);
+        choice.last_index = indexes.min_by_key(get_load).expect("there is at least one group");
+        choice.batch_index = choice.batch_index.or((!lane.is_bulk()).then_some(choice.last_index));
+        choice.last_index
+    }
+
+    /// Adds `parts` to the next message batch, or sends each by itself if `lane` is bulk.
+    pub fn send_parts(&self, parts: Vec<OutgoingPart<O>>, lane: Lane) {
+        if !lane.is_bulk() {
+            return drop(self.queue.send(parts));
+        }
+        for part in parts {
+            match part.part.operation.estimate_reply_bytes() {
+                0 => tokio::spawn(send_message(lane, vec![part])),
+                reply_bytes => {
+                    let call = async move { send_message(lane, vec![part]).await };
+                    tokio::spawn(self.bulk_budget.clone().run_call(reply_bytes, call))
+                }
+            };
+        }
+    }
+}
+
+async fn send_batches<O: Operation>(
+    lane: Lane,
+    message_interval: Duration,
+    mut queue: mpsc::UnboundedReceiver<Vec<OutgoingPart<O>>>,
+    group_choice: Arc<Mutex<GroupChoice>>,
+) {
+    let (mut calls, mut next_batch_time) = (JoinSet::new(), Instant::now());
+    while let Some(mut parts) = queue.recv().await {
+        while calls.try_join_next().is_some() {}
+        if Instant::now() < next_batch_time {
+            let all_replies = async { while calls.join_next().await.is_some() {} };
+            timeout_at(next_batch_time, all_replies).await.ok();
+        }
+        group_choice.lock().batch_index = None;
+        parts.extend(std::iter::from_fn(|| queue.try_recv().ok()).flatten());
+        let mut messages: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for part in parts.into_iter().filter(|part| !part.sender.is_closed()) {
+            messages.entry(part.node.member.id).or_default().push(part);
+        }
+        next_batch_time = Instant::now() + message_interval * messages.len() as u32;
+        for parts in messages.into_values() {
+            calls.spawn(send_message(lane, parts));
+        }
+    }
+}
+
+/// Counts a message in its node's load until its first reply.
+struct PendingMessage {
+    node: Arc<RemoteNode>,
+    lane: Lane,
+    /// Zero once the message has had a reply.
+    shard_count: usize,
+    send_time: Instant,
+}
+
+impl PendingMessage {
+    fn record_reply(&mut self, backlog: Duration) {
+        let shard_count = std::mem::take(&mut self.shard_count);
+        if shard_count > 0 {
+            let mut load = self.node.lock_lane(self.lane);
+            load.record_reply(shard_count, self.send_time, backlog, Instant::now());
+        }
+    }
+}
+
+impl Drop for PendingMessage {
+    fn drop(&mut self) {
+        if self.shard_count > 0 {
+            let mut load = self.node.lock_lane(self.lane);
+            load.record_cancellation(self.shard_count, self.send_time, Instant::now());
+        }
+    }
+}
+
+/// Sends `parts`, which have one destination, and cancels the call once all of them are cancelled.
+/// The message counts as pending even before the future is polled.
+fn send_message<O: Operation>(lane: Lane, parts: Vec<OutgoingPart<O>>) -> impl Future<Output = ()> {
+    let (node, send_time) = (parts[0].node.clone(), Instant::now());
+    let shard_count = parts.iter().map(|part| part.shard_count).sum();
+    node.lock_lane(lane).record_message(shard_count, send_time);
+    let mut pending = PendingMessage { node: node.clone(), lane, shard_count, send_time };
+    let (parts, senders): (Vec<_>, Vec<_>) =
+        parts.into_iter().map(|outgoing| (outgoing.part, Some(outgoing.sender))).unzip();
+    async move {
+        let senders = Mutex::new(senders);
+        let deliver_replies = |mut replies: PartReplies<O::Output>, payload| {
+            pending.record_reply(replies.backlog);
+            replies.restore_payload::<O>(payload);
+            for (index, result) in replies.results {
+                if let Some(sender) = senders.lock().get_mut(index).and_then(Option::take) {
+                    sender.send((result, replies.backlog)).ok();
+                }
+            }
+        };
+        let cancellation = std::future::poll_fn(|context| {
+            let mut senders = senders.lock();
+            match senders.iter_mut().flatten().all(|sender| sender.poll_closed(context).is_ready())
+            {
+                true => std::task::Poll::Ready(()),
+                false => std::task::Poll::Pending,
+            }
+        });
+        let message = PartMessage { parts, is_bulk: lane.is_bulk() };
+        let call = async {
+            metrics::MESSAGES.inc();
+            metrics::PARTS.inc_by(message.parts.len() as u64);
+            let address = &node.member.address;
+            node.rpc_client.call_streaming(address, &message, CALL_TIMEOUT, deliver_replies).await
+        };
+        if senders.lock().iter().flatten().all(oneshot::Sender::is_closed) {
+            return;
+        }
+        let error = tokio::select! {
+            biased;
+            outcome = call => outcome.err(),
+            () = cancellation => return,
+        };
+        for sender in senders.into_inner().into_iter().flatten() {
+            let error = error.clone().unwrap_or_else(|| Error::internal("a part got no reply"));
+            sender.send((Err(error.into()), Duration::ZERO)).ok();
+        }
+    }
+}

@@ -1,0 +1,99 @@
+//! The division of a snapshot's segments into shards, which requests name instead of segments.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use itertools::Itertools;
+use moka::sync::Cache;
+use pinrank_core::{FileId, SnapshotId};
+use pinrank_table::Snapshot;
+use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_64;
+
+/// Bounds the routing work and the bytes of a request, and leaves a group of 64 nodes enough shards
+/// to balance. It is part of the protocol.
+pub(super) const SHARD_COUNT: usize = 1024;
+const SNAPSHOT_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// A segment's shard depends on nothing but its ID, so it never changes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct ShardId(pub u16);
+
+impl ShardId {
+    pub fn from_segment(segment: FileId) -> Self {
+        Self((XxHash3_64::oneshot(&segment.0) % SHARD_COUNT as u64) as u16)
+    }
+
+    pub fn get_index(self) -> usize {
+        self.0.into()
+    }
+}
+
+/// Some segments of one snapshot that are in one shard.
+#[derive(Clone)]
+pub(crate) struct Shard {
+    pub id: ShardId,
+    /// Ascending indexes into [`Snapshot::segments`].
+    pub segment_indexes: Arc<[u32]>,
+    pub live_row_count: u64,
+    /// The result of [`compute_digest`] for the segments.
+    pub digest: u64,
+}
+
+impl Shard {
+    pub fn new(id: ShardId, snapshot: &Snapshot, segment_indexes: Arc<[u32]>) -> Self {
+        let entries = segment_indexes.iter().map(|&index| &snapshot.segments[index as usize]);
+        let live_row_count = entries.clone().map(|entry| entry.count_live_rows()).sum();
+        let segment_ids = entries.map(|entry| entry.segment.file.id);
+        let digest = compute_digest(segment_indexes.iter().copied().zip(segment_ids));
+        Self { id, segment_indexes, live_row_count, digest }
+    }
+}
+
+/// Returns a sum of hashes of segments with their indexes. A reply carries that of the segments that
+/// its node has read, so a missing or repeated segment is detected.
+pub(crate) fn compute_digest(segments: impl IntoIterator<Item = (u32, FileId)>) -> u64 {
+    let hash_segment =
+        |(index, id): (u32, FileId)| XxHash3_64::oneshot_with_seed(index.into(), &id.0);
+    segments.into_iter().map(hash_segment).fold(0, u64::wrapping_add)
+}
+
+/// Nonempty shards, sorted by ID.
+pub(crate) struct ShardMap(pub Vec<Shard>);
+
+impl ShardMap {
+    /// Divides the segments at the distinct `segment_indexes` of `snapshot`.
+    pub fn new(snapshot: &Snapshot, segment_indexes: impl IntoIterator<Item = u32>) -> Self {
+        let get_shard =
+            |index: u32| ShardId::from_segment(snapshot.segments[index as usize].segment.file.id);
+        let mut pairs =
+            segment_indexes.into_iter().map(|index| (get_shard(index), index)).collect_vec();
+        pairs.sort_unstable();
+        let create_shard = |pairs: &[(ShardId, u32)]| {
+            Shard::new(pairs[0].0, snapshot, pairs.iter().map(|pair| pair.1).collect())
+        };
+        Self(pairs.chunk_by(|left, right| left.0 == right.0).map(create_shard).collect())
+    }
+
+    pub fn find_shard(&self, id: ShardId) -> Option<&Shard> {
+        self.0.binary_search_by_key(&id, |shard| shard.id).ok().map(|index| &self.0[index])
+    }
+}
+
+/// The shards of the segments with live rows, for each snapshot in use.
+pub(crate) struct ShardMapCache(Cache<SnapshotId, Arc<ShardMap>>);
+
+impl Default for ShardMapCache {
+    fn default() -> Self {
+        Self(Cache::builder().time_to_idle(SNAPSHOT_IDLE_TIMEOUT).build())
+    }
+}
+
+impl ShardMapCache {
+    pub fn get_shards(&self, snapshot: &Snapshot) -> Arc<ShardMap> {
+        self.0.get_with(snapshot.id, || {
+            let indexes = snapshot.segments.iter().positions(|entry| entry.count_live_rows() > 0);
+            Arc::new(ShardMap::new(snapshot, indexes.map(|index| index as u32)))
+        })
+    }
+}
