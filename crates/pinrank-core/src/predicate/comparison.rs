@@ -107,6 +107,10 @@ impl ColumnComparison {
         Ok(Self { left, operator, right, method })
     }
 
+    pub fn list_columns(&self) -> [usize; 2] {
+        [self.left.path[0], self.right.path[0]]
+    }
+
     pub fn has_absent_operand(&self, batch: &RecordBatch) -> bool {
         self.left.is_absent(batch) || self.right.is_absent(batch)
     }

@@ -26,7 +26,7 @@ pub(super) enum Expression {
 }
 
 /// One of the expressions that must all be true for a row to match.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Conjunct {
     pub expression: Arc<Expression>,
     pub cost: u64,
@@ -52,6 +52,19 @@ impl Expression {
         }
         conjuncts.sort_by_key(|conjunct| conjunct.cost);
         conjuncts
+    }
+
+    /// Returns whether `is_available` holds for the index of every column that the expression reads.
+    pub fn reads_only(&self, is_available: &dyn Fn(usize) -> bool) -> bool {
+        match self {
+            Self::Constant(_) => true,
+            Self::Not(operand) | Self::Is(operand, _) => operand.reads_only(is_available),
+            Self::IsNull(column) | Self::Match(column, _) => is_available(column.path[0]),
+            Self::Compare(comparison) => comparison.list_columns().into_iter().all(is_available),
+            Self::And(operands) | Self::Or(operands) => {
+                operands.iter().all(|operand| operand.reads_only(is_available))
+            }
+        }
     }
 
     /// Moves the cheapest operands of each `AND` and `OR` to the front, and returns the total cost.

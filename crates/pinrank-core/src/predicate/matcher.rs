@@ -3,10 +3,10 @@
 use std::ops::RangeInclusive;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, BooleanBufferBuilder, GenericListArray, OffsetSizeTrait, Scalar,
+    Array, ArrayRef, AsArray, BooleanBufferBuilder, GenericListArray, OffsetSizeTrait,
 };
 use arrow::buffer::{BooleanBuffer, ScalarBuffer};
-use arrow::compute::{cast, ilike, like};
+use arrow::compute::cast;
 use arrow::datatypes::{
     ArrowNativeType, ArrowNativeTypeOp, BinaryType, ByteArrayType, DataType, Float64Type,
     LargeBinaryType, LargeUtf8Type, Utf8Type,
@@ -14,6 +14,7 @@ use arrow::datatypes::{
 use foldhash::HashSet;
 
 use super::comparison::Operator;
+use super::like::match_pattern;
 use crate::Result;
 use crate::scalar::compute_float_key;
 use crate::schema::convert_to_large_list;
@@ -136,10 +137,7 @@ impl Matcher {
                 match_bytes(array, |value| operator.accepts_order(value.cmp(constant)))
             }
             Self::BytesSet(set) => match_bytes(array, |value| set.contains(value)),
-            Self::Like { pattern, ignores_case } => {
-                let kernel = if *ignores_case { ilike } else { like };
-                kernel(array, &Scalar::new(pattern))?.into_parts().0
-            }
+            Self::Like { pattern, ignores_case } => match_pattern(array, pattern, *ignores_case)?,
             Self::AnyItem(item_matcher) => match array.as_list_opt::<i32>() {
                 Some(lists) => item_matcher.match_any_item(lists)?,
                 None => item_matcher.match_any_item(&convert_to_large_list(array)?)?,

@@ -7,6 +7,7 @@ mod comparison;
 mod dictionary;
 mod evaluator;
 mod expression;
+mod like;
 mod matcher;
 mod parser;
 #[cfg(test)]
@@ -57,6 +58,18 @@ impl Predicate {
         self.conjuncts.iter().map(|conjunct| conjunct.cost).sum()
     }
 
+    /// Returns the predicate without the conjuncts that read other `columns`. It is true for every
+    /// row for which this one is.
+    pub fn restrict_to_columns(&self, columns: &[usize]) -> Self {
+        let is_available = |column| columns.contains(&column);
+        let conjuncts =
+            self.conjuncts.iter().filter(|item| item.expression.reads_only(&is_available));
+        Self {
+            conjuncts: conjuncts.cloned().collect(),
+            columns: self.columns.iter().copied().filter(|&column| is_available(column)).collect(),
+        }
+    }
+
     /// Returns the rows of `batch` (stored form) for which the predicate is true. `batch` has the
     /// first columns of the table, and any later ones count as null.
     pub fn evaluate(&self, batch: &RecordBatch) -> Result<BooleanBuffer> {
@@ -83,15 +96,21 @@ impl Predicate {
 
     /// Converts a batch that has only [`Self::columns`] into one that can be evaluated.
     pub fn expand_projection(&self, batch: &RecordBatch) -> Result<RecordBatch> {
-        let column_count = self.columns.last().map_or(0, |last| last + 1);
-        let placeholder: ArrayRef = Arc::new(NullArray::new(batch.num_rows()));
-        let mut arrays = vec![placeholder; column_count];
-        for (&column, array) in self.columns.iter().zip(batch.columns()) {
-            arrays[column] = array.clone();
+        self.create_batch(batch.columns(), batch.num_rows())
+    }
+
+    /// Returns a batch that can be evaluated, given the values of the first of [`Self::columns`].
+    /// Any later ones count as null.
+    pub fn create_batch(&self, values: &[ArrayRef], row_count: usize) -> Result<RecordBatch> {
+        let (mut arrays, placeholder) =
+            (Vec::new(), Arc::new(NullArray::new(row_count)) as ArrayRef);
+        for (&column, array) in self.columns.iter().zip(values) {
+            arrays.resize(column, placeholder.clone());
+            arrays.push(array.clone());
         }
         let fields = arrays.iter().map(|array| Field::new("", array.data_type().clone(), true));
         let schema = Schema::new(Vec::from_iter(fields));
-        let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
+        let options = RecordBatchOptions::new().with_row_count(Some(row_count));
         Ok(RecordBatch::try_new_with_options(schema.into(), arrays, &options)?)
     }
 }
