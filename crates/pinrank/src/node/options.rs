@@ -10,6 +10,7 @@ use clap::{Args, ValueEnum};
 use pinrank_catalog::{CatalogConfig, CatalogTls, Credential, Roles};
 use pinrank_core::api::Retention;
 use pinrank_rpc::trace::DEFAULT_SLOW_REQUEST_MS;
+use pinrank_server::scatter::RoutingConfig;
 use pinrank_server::{SearchConfig, TlsPaths};
 use pinrank_storage::{StorageConfig, StoreLocation};
 
@@ -61,6 +62,15 @@ pub struct NodeOptions {
     /// `cluster up` without --search-threads]
     #[arg(long)]
     prefer_first_search_group: bool,
+    /// The standing queue on search nodes above which searches are refused [default: 150]
+    #[arg(long, value_name = "MILLISECONDS", value_parser = clap::value_parser!(u64).range(1..=60_000))]
+    search_queue_ms: Option<u64>,
+    /// The share of the search work that hedges may repeat [default: 5]
+    #[arg(long, value_name = "PERCENT", value_parser = clap::value_parser!(u8).range(0..=100))]
+    search_hedge_percent: Option<u8>,
+    /// The interactive searches that a coordinator runs at once [default: 384]
+    #[arg(long, value_name = "N")]
+    max_concurrent_searches: Option<NonZeroUsize>,
     /// The node's PEM certificate chain
     #[arg(long, value_name = "FILE", requires = "tls_key")]
     tls_cert: Option<PathBuf>,
@@ -181,6 +191,18 @@ impl NodeOptions {
                 .search_memory
                 .map_or(defaults.memory_budget_bytes, |size| size.as_u64() as usize),
             prefers_first_group: self.prefer_first_search_group,
+            interactive_queue_budget: self
+                .search_queue_ms
+                .map_or(defaults.interactive_queue_budget, Duration::from_millis),
+            routing: RoutingConfig {
+                hedge_ratio: self
+                    .search_hedge_percent
+                    .map_or(defaults.routing.hedge_ratio, |percent| f64::from(percent) / 100.0),
+                max_concurrent_searches: self
+                    .max_concurrent_searches
+                    .map_or(defaults.routing.max_concurrent_searches, usize::from),
+                ..defaults.routing
+            },
             ..defaults
         }
     }

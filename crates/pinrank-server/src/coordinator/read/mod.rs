@@ -1,5 +1,6 @@
 //! The life of a read: pin a snapshot, fix the order of its rows, and hand out plan blocks.
 
+mod catalog_probe;
 mod cursor;
 mod cursors;
 mod lease;

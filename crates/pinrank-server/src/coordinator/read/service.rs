@@ -11,6 +11,7 @@ use pinrank_rpc::plan::{
 use pinrank_rpc::{Caller, ReplySender, Router};
 
 use super::STREAM_LEASE_POLICY;
+use super::catalog_probe::CatalogProbe;
 use crate::coordinator::Coordinator;
 
 pub(super) struct CallerService {
@@ -41,6 +42,8 @@ impl PlanService for CallerService {
 
 impl Coordinator {
     pub(in crate::coordinator) fn add_read_routes(self: &Arc<Self>, router: &mut Router) {
+        let probe = CatalogProbe::new(self.context.tables.catalog().clone());
+        router.set_health_check(move || std::future::ready(probe.check_catalog()));
         let [opener, reader, keeper, closer] = std::array::from_fn(|_| self.clone());
         router.add_streaming(move |request, _, replies: ReplySender<OpenRead>| {
             let (coordinator, caller) = (opener.clone(), replies.caller().cloned());

@@ -3,6 +3,7 @@
 pub(crate) mod cluster;
 mod exactness;
 mod faults;
+mod fixtures;
 mod loading;
 mod simulation;
 pub(crate) mod table;
