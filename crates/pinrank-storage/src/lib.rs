@@ -10,6 +10,7 @@ mod contents;
 mod context;
 mod controller;
 mod disk;
+mod health;
 mod metrics;
 mod pending;
 mod placement;
@@ -29,6 +30,7 @@ pub use config::{StorageConfig, StoreLocation};
 pub use contents::{FileContents, FileContentsBuilder};
 pub use controller::{LiveFileListing, LiveFiles};
 pub use disk::UploadKind;
+pub use health::LocalHealth;
 pub use references::ObjectRoot;
 pub use status::{
     DeletionReport, OfflineNode, ReplicationStatus, StorageStatus, UnreadableFile, WorkerStatus,

@@ -18,9 +18,9 @@ use crate::references::References;
 use crate::store::Store;
 use crate::worker::Worker;
 use crate::{
-    CacheKind, DeletionReport, FileCache, LiveFiles, LocalFile, StorageConfig, StorageStatus,
-    StoreLocation, Upload, UploadTicket, caches, controller, metrics, placement, read, references,
-    settings, tombstone, upload, worker,
+    CacheKind, DeletionReport, FileCache, LiveFiles, LocalFile, LocalHealth, StorageConfig,
+    StorageStatus, StoreLocation, Upload, UploadTicket, caches, controller, health, metrics,
+    placement, read, references, settings, tombstone, upload, worker,
 };
 
 /// One node's access to the cluster's files. Its background tasks stop with its last clone.
@@ -225,6 +225,11 @@ impl Storage {
     /// Has the controller compare every disk with the live files, and returns the result.
     pub async fn get_status(&self) -> Result<StorageStatus> {
         Ok(controller::get_status(&self.context).await)
+    }
+
+    /// Checks the free space and the integrity of the disk that holds durable files on this node.
+    pub async fn check_local_health(&self) -> LocalHealth {
+        health::check_local_health(&self.context).await
     }
 
     /// Starts moving all groups off a worker; [`StorageStatus::is_replicated`] is false until they

@@ -69,6 +69,9 @@ async fn run_command() -> ExitCode {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) if error.is::<commands::OutputClosed>() => ExitCode::SUCCESS,
         Err(error) => {
+            if let Some(process::ExitStatus(code)) = error.downcast_ref() {
+                return ExitCode::from(*code);
+            }
             commands::print_message(format_args!("error: {error:#}"));
             ExitCode::FAILURE
         }

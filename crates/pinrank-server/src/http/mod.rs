@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use axum::Router;
 use axum::body::Bytes;
-use axum::extract::{DefaultBodyLimit, Path, Request, State};
+use axum::extract::{DefaultBodyLimit, Path, Query, Request, State};
 use axum::http::HeaderMap;
 use axum::http::header::{AUTHORIZATION, CONTENT_TYPE};
 use axum::middleware::{map_request_with_state, map_response};
@@ -20,20 +20,21 @@ use axum::routing::{get, post};
 use pinrank_core::Error;
 use pinrank_core::api::MAX_REQUEST_BYTES;
 use pinrank_rpc::{Acceptor, Role, ServerTls};
+use serde::Deserialize;
 use tokio::net::TcpListener;
 
 use self::error::{HttpResult, complete_response};
 use self::listener::HttpListener;
 use crate::context::NodeContext;
 use crate::coordinator::Coordinator;
-use crate::status::Readiness;
+use crate::status::NodeMonitor;
 
 const JSON_TYPE: &str = "application/json";
 
 pub(crate) struct HttpServer {
     pub context: Arc<NodeContext>,
     pub coordinator: Option<Arc<Coordinator>>,
-    pub readiness: Readiness,
+    pub monitor: Arc<NodeMonitor>,
     pub tls: Option<ServerTls>,
 }
 
@@ -50,12 +51,12 @@ impl HttpServer {
         listener: TcpListener,
         shutdown: impl Future<Output = ()> + Send + 'static,
     ) {
-        let Self { context, coordinator, readiness, tls } = self;
+        let Self { context, coordinator, monitor, tls } = self;
         let api_routes =
             coordinator.map(|coordinator| create_api_routes(Api { context, coordinator }));
         let routes = Router::new()
             .route("/healthz", get("ok\n"))
-            .route("/readyz", get(check_readiness).with_state(readiness))
+            .route("/readyz", get(check_readiness).with_state(monitor))
             .route("/metrics", get(encode_metrics))
             .merge(api_routes.unwrap_or_default())
             .layer(map_response(complete_response));
@@ -101,14 +102,23 @@ async fn run_action(
     Ok(([(CONTENT_TYPE, JSON_TYPE)], output))
 }
 
-async fn check_readiness(State(readiness): State<Readiness>) -> HttpResult<&'static str> {
-    if !readiness.is_ready() {
-        return Err(Error::unavailable(
-            "the node is loading segments or shutting down, or etcd has an alarm",
-        )
-        .into());
+#[derive(Deserialize)]
+struct ReadinessQuery {
+    #[serde(default)]
+    strict: bool,
+}
+
+/// A problem that another node would have too does not fail the check unless it is `strict`,
+/// because a load balancer would then remove every coordinator.
+async fn check_readiness(
+    State(monitor): State<Arc<NodeMonitor>>,
+    Query(ReadinessQuery { strict }): Query<ReadinessQuery>,
+) -> HttpResult<String> {
+    let summary = monitor.get_summary();
+    if !monitor.is_ready() || strict && !summary.is_healthy() {
+        return Err(Error::unavailable(summary).into());
     }
-    Ok("ok\n")
+    Ok(format!("{summary}\n"))
 }
 
 async fn encode_metrics() -> HttpResult<impl IntoResponse> {

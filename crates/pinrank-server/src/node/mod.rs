@@ -26,7 +26,7 @@ use crate::context::NodeContext;
 use crate::coordinator::Coordinator;
 use crate::http::HttpServer;
 use crate::search::SearchNode;
-use crate::status::Readiness;
+use crate::status::{self, NodeMonitor};
 use crate::{fetch, flight};
 
 /// How long a departing node keeps answering while the others learn that it left.
@@ -74,6 +74,7 @@ impl Node {
         let context = Arc::new(join_cluster(config, &catalog, identity.cluster_id, info).await?);
         let NodeContext { authenticator, membership, tables, .. } = &*context;
         let storage = tables.storage();
+        status::register_node(&catalog, membership.local_node()).await?;
         if let Some(store) = join_options.store.filter(|_| config.roles.coordinator) {
             identity.attach_store(store).await;
         }
@@ -106,13 +107,10 @@ impl Node {
         let local_router = Arc::new(local_router);
         context.rpc_client.set_local_router(&membership.local_node().address, &local_router);
         let shutdown = CancellationToken::new();
-        let readiness = Readiness {
-            membership: membership.clone(),
-            search,
-            shutdown: shutdown.clone(),
-            catalog_alarms,
-        };
-        readiness.add_routes(&mut router);
+        let monitor =
+            NodeMonitor::start(context.clone(), search, shutdown.clone(), catalog_alarms).await?;
+        monitor.add_routes(&mut router);
+        background_tasks.spawn(monitor.clone().run_checks());
 
         let mut client_servers = JoinSet::new();
         let (grpc_connections, accepted_connections) = mpsc::channel(GRPC_ACCEPT_QUEUE_LENGTH);
@@ -126,6 +124,7 @@ impl Node {
         });
         if let Some(coordinator) = coordinator.clone() {
             coordinator.add_routes(&mut router);
+            background_tasks.spawn(status::run_evaluations(context.clone()));
             background_tasks.spawn(coordinator.clone().run_maintenance());
             client_servers.spawn(flight::serve_flight(
                 coordinator,
@@ -135,7 +134,7 @@ impl Node {
             ));
         }
         let http_server =
-            HttpServer { context: context.clone(), coordinator, readiness, tls: tls.clone() };
+            HttpServer { context: context.clone(), coordinator, monitor, tls: tls.clone() };
         client_servers.spawn(http_server.serve(http_listener, shutdown.clone().cancelled_owned()));
         let rpc_server =
             RpcServer { router, authenticator: authenticator.clone(), tls, grpc_connections };

@@ -35,6 +35,12 @@ pub struct SearchStatus {
     pub optimizing_segment_count: usize,
     /// The memory of loaded segments, plus an estimate for loading ones.
     pub memory_bytes: usize,
+    /// An owned segment whose last load failed.
+    #[serde(default)]
+    pub unreadable_segment: Option<FileId>,
+    /// An owned segment whose last load did not fit in the memory budget.
+    #[serde(default)]
+    pub oversized_segment: Option<FileId>,
 }
 
 /// Why a segment is loaded, which decides what it may evict.
@@ -71,6 +77,14 @@ impl Entry {
 struct CacheState {
     entries: HashMap<FileId, Entry>,
     owned: HashSet<FileId>,
+    /// Why the last load of each owned segment failed.
+    failures: HashMap<FileId, LoadFailure>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum LoadFailure {
+    Unreadable,
+    Oversized,
 }
 
 impl CacheState {
@@ -172,14 +186,16 @@ impl SegmentCache {
         let _permits = self.loader.acquire_permits(&segment).await;
         self.reserve_memory(&mut self.state.lock(), &schema, &segment, LoadReason::Preload)?;
         let result = self.loader.load_segment(&schema, &segment).await;
-        let (id, entries) = (segment.file.id, &mut self.state.lock().entries);
+        let (id, CacheState { entries, failures, .. }) = (segment.file.id, &mut *self.state.lock());
         match &result {
             Ok(loaded) => {
                 entries.entry(id).and_modify(|entry| entry.memory_bytes = loaded.memory_bytes());
+                failures.remove(&id);
             }
             Err(error) => {
                 tracing::warn!(segment = %id, %error, "loading a segment failed");
                 entries.remove(&id);
+                failures.insert(id, LoadFailure::Unreadable);
             }
         }
         result
@@ -201,6 +217,7 @@ impl SegmentCache {
         let error = if state.entries[&id].is_obsolete {
             Error::conflict(format!("segment {id} moved to another node before it was loaded"))
         } else if excess_bytes > 0 && !state.try_evict(excess_bytes, reason) {
+            state.failures.insert(id, LoadFailure::Oversized);
             Error::overloaded(format!(
                 "segment {id} ({memory_bytes} bytes) does not fit in a search node's memory budget \
                  of {} bytes for segments; add search nodes or raise the budget",
@@ -225,6 +242,7 @@ impl SegmentCache {
             // The idle timeout of a segment starts when the node stops owning it.
             (entry.last_use_time, entry.is_obsolete) = (Instant::now(), true);
         }
+        state.failures.retain(|id, _| owned.contains(id));
         state.owned = owned;
     }
 
@@ -232,7 +250,7 @@ impl SegmentCache {
     /// because optimization changes their size.
     pub fn drop_idle_segments(&self) {
         let mut state = self.state.lock();
-        let CacheState { entries, owned } = &mut *state;
+        let CacheState { entries, owned, .. } = &mut *state;
         let is_idle = |id: &FileId, entry: &mut Entry| {
             entry.memory_bytes =
                 entry.get_loaded().map_or(entry.memory_bytes, |segment| segment.memory_bytes());
@@ -251,12 +269,18 @@ impl SegmentCache {
     pub fn get_status(&self) -> SearchStatus {
         let state = self.state.lock();
         let loaded: Vec<_> = state.entries.values().filter_map(Entry::get_loaded).collect();
+        let find_failure = |kind| {
+            let failures = state.failures.iter().filter(|(id, _)| state.owned.contains(id));
+            failures.filter(|(_, failure)| **failure == kind).map(|(id, _)| *id).min()
+        };
         SearchStatus {
             owned_segment_count: state.owned.len(),
             loaded_segment_count: loaded.len(),
             loading_segment_count: state.entries.len() - loaded.len(),
             optimizing_segment_count: loaded.iter().filter(|loaded| loaded.is_optimizing()).count(),
             memory_bytes: state.count_bytes(),
+            unreadable_segment: find_failure(LoadFailure::Unreadable),
+            oversized_segment: find_failure(LoadFailure::Oversized),
         }
     }
 }

@@ -1,47 +1,83 @@
-//! The state of one node, and of the whole cluster.
+//! The state of the whole cluster, with its causes. See journal/cluster-status.md.
 
-use std::collections::BTreeSet;
+mod metrics;
+mod node;
+mod problems;
+mod registry;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use nix::sys::resource::{UsageWho, getrusage};
-use nix::sys::time::TimeValLike;
-use pinrank_catalog::{Membership, NodeInfo};
-use pinrank_core::{Error, Result};
-use pinrank_rpc::{Request, Router, RpcClient};
+use pinrank_catalog::{NodeInfo, encode_value};
+use pinrank_core::{ClusterId, Error, Result};
+use pinrank_rpc::RpcClient;
+use pinrank_storage::StorageStatus;
 use serde::{Deserialize, Serialize};
-use serde_json::{Value, json};
-use tokio::sync::watch;
-use tokio::time::{Instant, sleep};
-use tokio_util::sync::CancellationToken;
+use serde_json::Value;
+use tokio::time::{Instant, sleep, timeout};
 
+pub(crate) use self::node::NodeMonitor;
+use self::node::{GetNodeStatus, NodeStatus};
+use self::problems::{Problem, State, find_problems};
+pub(crate) use self::registry::register_node;
 use crate::context::NodeContext;
-use crate::search::{SearchNode, SearchStatus};
 
+/// Holds the [`Summary`] of the last evaluation.
+const SUMMARY_KEY: &str = "cluster/summary";
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 const START_TIMEOUT: Duration = Duration::from_secs(60);
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(20);
-const MAX_RSS_UNIT_BYTES: u64 = if cfg!(target_os = "macos") { 1 } else { 1024 };
+/// An evaluation calls every node and compares every disk, so it is as rare as the idle
+/// controller's rounds, except after a change of the members and while there is a problem.
+const HEALTHY_INTERVAL: Duration = Duration::from_secs(55);
+const UNHEALTHY_INTERVAL: Duration = Duration::from_secs(10);
+/// Precedes each evaluation, so that nodes that start together are evaluated once.
+const SETTLING_DELAY: Duration = Duration::from_secs(5);
 
-#[derive(Serialize, Deserialize)]
-struct GetNodeStatus;
+/// The worst state of each cause. It names no node or table, so it may be shown without a token.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Summary(BTreeMap<String, State>);
 
-impl Request for GetNodeStatus {
-    const METHOD: &'static str = "get_node_status";
-    type Response = NodeStatus;
+impl Summary {
+    pub fn is_healthy(&self) -> bool {
+        self.get_state() == State::Healthy
+    }
+
+    fn get_state(&self) -> State {
+        self.0.values().copied().max().unwrap_or_default()
+    }
+
+    fn add_problems(&mut self, problems: &[Problem]) {
+        for problem in problems {
+            let state = self.0.entry(problem.cause.clone()).or_default();
+            *state = problem.state.max(*state);
+        }
+    }
 }
 
-#[derive(Serialize, Deserialize)]
-struct NodeStatus {
-    is_ready: bool,
-    /// The number of members that a coordinator knows.
-    member_count: Option<usize>,
-    software_version: String,
-    cpu_seconds: f64,
-    peak_resident_bytes: u64,
-    search: Option<SearchStatus>,
-    #[serde(default)]
-    catalog_alarms: Vec<String>,
+impl fmt::Display for Summary {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let causes = Vec::from_iter(self.0.keys().map(String::as_str));
+        match self.get_state() {
+            State::Healthy => write!(formatter, "ok"),
+            state => write!(formatter, "{state}: {}", causes.join(", ")),
+        }
+    }
+}
+
+/// The result of the action `get_cluster_status`.
+#[derive(Serialize)]
+struct ClusterStatus {
+    state: State,
+    problems: Vec<Problem>,
+    cluster_id: ClusterId,
+    catalog_alarms: BTreeSet<String>,
+    nodes: Vec<MemberStatus>,
+    down_nodes: Vec<NodeInfo>,
+    storage: StorageStatus,
 }
 
 /// A member of the cluster. `status` is null if the node did not answer.
@@ -52,60 +88,66 @@ struct MemberStatus {
     status: Option<NodeStatus>,
 }
 
-/// Reports whether this node should receive traffic.
-#[derive(Clone)]
-pub(crate) struct Readiness {
-    pub membership: Membership,
-    pub search: Option<SearchNode>,
-    pub shutdown: CancellationToken,
-    pub catalog_alarms: watch::Receiver<Vec<String>>,
-}
-
-impl Readiness {
-    /// A node is ready once it has loaded its segments, and until it starts to shut down. It is
-    /// not while etcd has an alarm, which fails every write.
-    pub fn is_ready(&self) -> bool {
-        !self.shutdown.is_cancelled()
-            && self.catalog_alarms.borrow().is_empty()
-            && self.search.as_ref().is_none_or(SearchNode::is_ready)
-    }
-
-    pub fn add_routes(&self, router: &mut Router) {
-        let readiness = self.clone();
-        router.add(move |GetNodeStatus| std::future::ready(readiness.get_node_status()));
-    }
-
-    fn get_node_status(&self) -> Result<NodeStatus> {
-        let is_coordinator = self.membership.local_node().roles.coordinator;
-        let usage = getrusage(UsageWho::RUSAGE_SELF).map_err(Error::internal)?;
-        Ok(NodeStatus {
-            is_ready: self.is_ready(),
-            member_count: is_coordinator.then(|| self.membership.get_nodes().len()),
-            software_version: env!("CARGO_PKG_VERSION").to_owned(),
-            cpu_seconds: (usage.user_time() + usage.system_time()).num_microseconds() as f64 / 1e6,
-            peak_resident_bytes: usage.max_rss() as u64 * MAX_RSS_UNIT_BYTES,
-            search: self.search.as_ref().map(SearchNode::get_status),
-            catalog_alarms: self.catalog_alarms.borrow().clone(),
-        })
-    }
-}
-
 pub(crate) async fn get_cluster_status(context: &NodeContext) -> Result<Value> {
-    let nodes = context.membership.refresh().await?;
-    let members = nodes.iter().cloned().map(|node| async move {
+    serde_json::to_value(evaluate_cluster(context).await?).map_err(Error::internal)
+}
+
+/// Evaluates the cluster now, and publishes the summary to the other coordinators.
+async fn evaluate_cluster(context: &NodeContext) -> Result<ClusterStatus> {
+    let (members, down_nodes) = registry::list_nodes(context).await?;
+    let calls = members.into_iter().map(|node| async move {
         let status =
             context.rpc_client.call(&node.address, &GetNodeStatus, STATUS_TIMEOUT).await.ok();
         MemberStatus { node, status }
     });
-    let (members, storage) = tokio::join!(join_all(members), context.tables.storage().get_status());
-    let statuses = members.iter().flat_map(|member| &member.status);
-    let catalog_alarms = BTreeSet::from_iter(statuses.flat_map(|status| &status.catalog_alarms));
-    Ok(json!({
-        "cluster_id": context.cluster_id,
-        "catalog_alarms": catalog_alarms,
-        "nodes": members,
-        "storage": storage?,
-    }))
+    let (nodes, storage) = tokio::join!(join_all(calls), context.tables.storage().get_status());
+    let storage = storage?;
+    let reports = Vec::from_iter(nodes.iter().map(|MemberStatus { node, status }| {
+        (node, status.as_ref().map(|status| &status.problems[..]))
+    }));
+    let problems = find_problems(&reports, &down_nodes, &storage);
+    let mut summary = Summary::default();
+    summary.add_problems(&problems);
+    // A catalog that refuses writes is one of the problems that this call must report.
+    if !matches!(timeout(STATUS_TIMEOUT, publish_summary(context, &summary)).await, Ok(Ok(()))) {
+        tracing::warn!(%summary, "cannot publish the cluster's state");
+    }
+    let statuses = nodes.iter().flat_map(|member| &member.status);
+    Ok(ClusterStatus {
+        state: summary.get_state(),
+        problems,
+        cluster_id: context.cluster_id,
+        catalog_alarms: statuses.flat_map(|status| status.catalog_alarms.clone()).collect(),
+        nodes,
+        down_nodes,
+        storage,
+    })
+}
+
+async fn publish_summary(context: &NodeContext, summary: &Summary) -> Result<()> {
+    let catalog = context.tables.catalog();
+    let previous = catalog.get(SUMMARY_KEY).await?.map(|entry| entry.decode()).transpose()?;
+    if *summary != previous.unwrap_or_default() {
+        catalog.put(SUMMARY_KEY, encode_value(summary)).await?;
+        tracing::info!(%summary, "the cluster's state changed");
+    }
+    Ok(())
+}
+
+/// Evaluates the cluster periodically while this coordinator is elected. Never returns.
+pub(crate) async fn run_evaluations(context: Arc<NodeContext>) {
+    let evaluate_repeatedly = || async {
+        let mut members = context.membership.subscribe();
+        loop {
+            sleep(SETTLING_DELAY).await;
+            members.mark_unchanged();
+            let status = evaluate_cluster(&context).await;
+            let is_healthy = status.is_ok_and(|status| status.state == State::Healthy);
+            let interval = if is_healthy { HEALTHY_INTERVAL } else { UNHEALTHY_INTERVAL };
+            let _ = timeout(interval, members.changed()).await;
+        }
+    };
+    context.membership.run_duty(1, evaluate_repeatedly).await
 }
 
 /// Waits until each node at `addresses` is ready and sees at least that many members. Loading

@@ -13,14 +13,18 @@ use tokio::time::{sleep, timeout};
 
 use super::connection::CommonOptions;
 use super::output::print_result;
+use crate::process::ExitStatus;
 
 /// Each status call contacts every node and makes the controller survey every disk.
 const MIN_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(10);
+const DEGRADED_EXIT_STATUS: u8 = 3;
+const FAILING_EXIT_STATUS: u8 = 4;
 
 #[derive(Args)]
 pub struct StatusCommand {
-    /// First wait until every file has all its replicas and no worker is draining
+    /// First wait until every file has all its replicas and no worker is draining. The exit status
+    /// then ignores the state
     #[arg(long)]
     wait_replicated: bool,
     /// Fail after waiting this long [default: no limit]
@@ -50,10 +54,17 @@ impl StatusCommand {
         } else {
             client.call_action(&GetClusterStatus {}).await?
         };
+        let exit_status = match status["state"].as_str() {
+            _ if self.wait_replicated => None,
+            Some("degraded") => Some(DEGRADED_EXIT_STATUS),
+            Some("failing") => Some(FAILING_EXIT_STATUS),
+            _ => None,
+        };
         print_result(
             &if options.is_json { status } else { summarize_cluster(&status) },
             options.is_json,
-        )
+        )?;
+        exit_status.map_or(Ok(()), |code| Err(ExitStatus(code).into()))
     }
 }
 
@@ -83,14 +94,17 @@ async fn wait_until_replicated(client: &Client) -> Result<Value> {
 /// Flattens the status into scalars, a list of nodes and, without a store, a list of disks.
 fn summarize_cluster(status: &Value) -> Value {
     let storage = &status["storage"];
+    let list_items = |name: &str| status[name].as_array().into_iter().flatten();
+    let down_nodes = list_items("down_nodes").map(|node| summarize_node(node, "down"));
+    let members = list_items("nodes").map(|node| summarize_node(node, "unreachable"));
     let mut summary = json!({
+        "state": status["state"],
+        "problems": status["problems"],
         "cluster_id": status["cluster_id"],
-        "catalog_alarms": status["catalog_alarms"],
         "store": storage["store"],
         "replica_count": storage["replica_count"],
         "is_replicated": storage["is_replicated"],
-        "unreadable_files": storage["unreadable_files"],
-        "nodes": Vec::from_iter(status["nodes"].as_array().into_iter().flatten().map(summarize_node)),
+        "nodes": Vec::from_iter(down_nodes.chain(members)),
     });
     for (name, value) in storage["replication"].as_object().into_iter().flatten() {
         summary[name] = value.clone();
@@ -98,13 +112,14 @@ fn summarize_cluster(status: &Value) -> Value {
     summary
 }
 
-fn summarize_node(node: &Value) -> Value {
+/// `silent_state` describes a node that has reported no status.
+fn summarize_node(node: &Value, silent_state: &str) -> Value {
     let status = &node["status"];
     let roles = node["roles"].as_object().into_iter().flatten();
     let state = match status["is_ready"].as_bool() {
         Some(true) => "ready",
         Some(false) => "not ready",
-        None => "unreachable",
+        None => silent_state,
     };
     json!({
         "node_id": node["id"],

@@ -1,7 +1,9 @@
-// The panel with the cluster's nodes and replicas, and the table's leases.
+// The panel with the cluster's state, nodes and replicas, and the table's leases.
 
 import { callAction } from "./api.js";
 import { createElement } from "./rows.js";
+
+const MAX_PROBLEM_COUNT = 5;
 
 function showList(id, entries) {
   const items = entries.map(([text, isHealthy = true]) =>
@@ -20,19 +22,34 @@ function describeStorage({ store, replica_count: replicaCount, replication }) {
   ];
 }
 
+function showCluster({ state, problems, nodes, down_nodes: downNodes, storage }) {
+  const shownProblems = problems.slice(0, MAX_PROBLEM_COUNT).map(({ message }) => [message, false]);
+  const omittedCount = problems.length - shownProblems.length;
+  if (omittedCount > 0) shownProblems.push([`${omittedCount} more problems`, false]);
+  showList("state", [[`The cluster is ${state}`, state === "healthy"], ...shownProblems]);
+  showList("nodes", [
+    ...downNodes.map(({ address }) => [`${address} is down`, false]),
+    ...nodes.map(({ address, status }) => [address, status?.problems.length === 0]),
+  ]);
+  showList("replicas", describeStorage(storage));
+}
+
 export function clearStatus() {
   for (const list of document.querySelectorAll("aside ul")) list.replaceChildren();
 }
 
 export async function showStatus(table, signal) {
   try {
-    const [{ nodes, storage }, leaseList] = await Promise.all([
-      callAction("get_cluster_status", {}, signal),
+    const [cluster, leaseList] = await Promise.all([
+      // A token that is limited to some tables may not read the cluster's status.
+      callAction("get_cluster_status", {}, signal).catch((error) => {
+        if (!error.message.startsWith("PERMISSION_DENIED")) throw error;
+      }),
       // The grid reports an unknown table, and the cluster's status is valid without one.
       table && callAction("list_leases", { table }, signal).catch(() => null),
     ]);
-    showList("nodes", nodes.map(({ address, status }) => [address, Boolean(status?.is_ready)]));
-    showList("replicas", describeStorage(storage));
+    if (cluster) showCluster(cluster);
+    else showList("state", [["This token cannot read the cluster's state"]]);
     showList("leases", (leaseList?.leases ?? []).map((lease) => [`Version ${lease.version}, ${lease.age_seconds} s old`]));
   } catch (error) {
     if (signal.aborted) return;

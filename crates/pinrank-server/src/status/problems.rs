@@ -1,0 +1,186 @@
+//! What can be wrong with a cluster, and how serious each cause is.
+
+use std::fmt;
+
+use pinrank_catalog::NodeInfo;
+use pinrank_storage::{StorageStatus, StoreLocation};
+use serde::{Deserialize, Serialize};
+
+/// The overall state, or the state that one problem implies. A greater one is worse.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum State {
+    #[default]
+    Healthy,
+    /// Requests succeed, but with less redundancy or capacity than configured.
+    Degraded,
+    /// Some requests fail until an operator acts or a node returns.
+    Failing,
+}
+
+impl fmt::Display for State {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Problem {
+    pub state: State,
+    /// A name that docs/operations.md lists with its remedy. It reveals nothing about the data.
+    pub cause: String,
+    pub message: String,
+}
+
+impl Problem {
+    pub fn degraded(cause: &str, message: impl ToString) -> Self {
+        Self { state: State::Degraded, cause: cause.to_owned(), message: message.to_string() }
+    }
+
+    pub fn failing(cause: &str, message: impl ToString) -> Self {
+        Self { state: State::Failing, ..Self::degraded(cause, message) }
+    }
+}
+
+/// A member and the problems that it reports, or `None` if it did not answer.
+pub(super) type MemberReport<'a> = (&'a NodeInfo, Option<&'a [Problem]>);
+
+/// Returns all problems of the cluster, worst first.
+pub(super) fn find_problems(
+    members: &[MemberReport],
+    down_nodes: &[NodeInfo],
+    storage: &StorageStatus,
+) -> Vec<Problem> {
+    let name_node = |node: &NodeInfo| format!("node {} at {}", node.id, node.address);
+    let mut problems = Vec::from_iter(
+        down_nodes.iter().map(|node| Problem::degraded("node_down", name_node(node) + " is down")),
+    );
+    for (node, report) in members {
+        match report {
+            None => {
+                problems.push(Problem::degraded("node_down", name_node(node) + " does not answer"))
+            }
+            Some(node_problems) => problems.extend(node_problems.iter().map(|problem| Problem {
+                message: format!("{}: {}", name_node(node), problem.message),
+                ..problem.clone()
+            })),
+        }
+    }
+    problems.extend(find_missing_roles(members, storage));
+    problems.extend(find_storage_problems(storage));
+    problems.sort_by_key(|problem| std::cmp::Reverse(problem.state));
+    problems
+}
+
+fn find_missing_roles(members: &[MemberReport], storage: &StorageStatus) -> Vec<Problem> {
+    let answering = members.iter().filter_map(|(node, report)| Some((node.roles, (*report)?)));
+    let workers = answering.clone().filter(|(roles, _)| roles.fetch);
+    let is_full =
+        |problems: &[Problem]| problems.iter().any(|problem| problem.cause == "disk_full");
+    let writable_count = workers.clone().filter(|(_, problems)| !is_full(problems)).count();
+    let mut problems = Vec::new();
+    if !answering.clone().any(|(roles, _)| roles.search) {
+        problems.push(Problem::failing("too_few_nodes", "no search node answers"));
+    }
+    if has_replicas(storage) && writable_count < storage.replica_count {
+        let message = format!(
+            "new rows need {} fetch workers with free space, and there are {writable_count}",
+            storage.replica_count
+        );
+        problems.push(Problem::failing("too_few_nodes", message));
+    } else if workers.count() == 0 {
+        problems.push(Problem::failing("too_few_nodes", "no fetch worker answers"));
+    }
+    problems
+}
+
+fn has_replicas(storage: &StorageStatus) -> bool {
+    storage.store == StoreLocation::None.to_string()
+}
+
+fn find_storage_problems(storage: &StorageStatus) -> Vec<Problem> {
+    let mut problems = Vec::from_iter(storage.unreadable_files.iter().map(|file| {
+        let message = format!("table '{}': file {}: {}", file.table, file.file_id, file.error);
+        Problem::failing("table_unreadable", message)
+    }));
+    let Some(replication) = &storage.replication else {
+        let unknown =
+            Problem::degraded("replicas_unknown", "the controller has not compared the disks");
+        problems.extend(has_replicas(storage).then_some(unknown));
+        return problems;
+    };
+    if let count @ 1.. = replication.unavailable_file_count {
+        let message = format!("{count} files have no intact copy on a worker that answers");
+        problems.push(Problem::failing("files_unavailable", message));
+    }
+    if let count @ 1.. = replication.under_replicated_file_count {
+        let (copy_count, tolerance) = (storage.replica_count, replication.fault_tolerance);
+        let message = format!(
+            "{count} files have fewer than {copy_count} copies; {tolerance} more disks may be lost"
+        );
+        problems.push(Problem::degraded("under_replicated", message));
+    }
+    problems
+}
+
+#[cfg(test)]
+mod tests {
+    use pinrank_catalog::Roles;
+    use pinrank_core::NodeId;
+    use pinrank_storage::ReplicationStatus;
+
+    use super::*;
+
+    fn list_causes(
+        reports: &[Option<&[Problem]>],
+        replication: Option<ReplicationStatus>,
+    ) -> Vec<String> {
+        let (address, http_url) = Default::default();
+        let node = NodeInfo {
+            id: NodeId::generate(),
+            address,
+            http_url,
+            roles: Roles::ALL,
+            search_group: None,
+        };
+        let storage = StorageStatus {
+            store: "none".into(),
+            replica_count: 2,
+            is_replicated: false,
+            replication,
+            unreadable_files: Vec::new(),
+        };
+        let members = Vec::from_iter(reports.iter().map(|report| (&node, *report)));
+        let problems = find_problems(&members, &[], &storage);
+        problems.iter().map(|problem| format!("{} {}", problem.state, problem.cause)).collect()
+    }
+
+    #[test]
+    fn a_lost_or_full_worker_is_failing_only_if_too_few_remain() {
+        let full_disk = [Problem::degraded("disk_full", "")];
+        let (healthy, full) = (Some(&[][..]), Some(&full_disk[..]));
+        let cases: [(&[_], &[&str]); _] = [
+            (&[healthy, healthy], &[]),
+            (&[healthy, healthy, None], &["degraded node_down"]),
+            (&[healthy, healthy, full], &["degraded disk_full"]),
+            (&[healthy, None], &["failing too_few_nodes", "degraded node_down"]),
+            (&[healthy, full], &["failing too_few_nodes", "degraded disk_full"]),
+        ];
+        for (reports, expected) in cases {
+            assert_eq!(list_causes(reports, Some(ReplicationStatus::default())), expected);
+        }
+    }
+
+    #[test]
+    fn lost_copies_and_a_silent_controller_are_reported() {
+        let reports = [Some(&[][..]); 2];
+        assert_eq!(list_causes(&reports, None), ["degraded replicas_unknown"]);
+        let replication = ReplicationStatus {
+            under_replicated_file_count: 2,
+            unavailable_file_count: 1,
+            ..ReplicationStatus::default()
+        };
+        let expected = ["failing files_unavailable", "degraded under_replicated"];
+        assert_eq!(list_causes(&reports, Some(replication)), expected);
+    }
+}

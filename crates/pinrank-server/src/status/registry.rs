@@ -1,0 +1,41 @@
+//! The nodes that have run and have not been removed, so that one that is down stays visible.
+
+use std::collections::HashSet;
+
+use pinrank_catalog::{Catalog, Compare, NodeInfo, Operation, Transaction, encode_value};
+use pinrank_core::Result;
+
+use crate::context::NodeContext;
+
+const NODE_PREFIX: &str = "cluster/nodes/";
+
+/// Call it after `node` has become a member, so that it never appears to be down.
+pub(crate) async fn register_node(catalog: &Catalog, node: &NodeInfo) -> Result<()> {
+    let put = Operation::put(format!("{NODE_PREFIX}{}", node.id), encode_value(node));
+    catalog.transact_idempotent(Transaction::new([], [put])).await.map(drop)
+}
+
+/// Returns the members and the nodes that are down. A node whose address now belongs to a member
+/// was replaced by it, and is removed.
+pub(super) async fn list_nodes(context: &NodeContext) -> Result<(Vec<NodeInfo>, Vec<NodeInfo>)> {
+    let catalog = context.tables.catalog();
+    let entries = catalog.list(NODE_PREFIX).await?.entries;
+    let members = context.membership.refresh().await?.to_vec();
+    let (ids, addresses): (HashSet<_>, HashSet<_>) =
+        members.iter().map(|node| (node.id, &node.address)).collect();
+    let mut down_nodes = Vec::new();
+    for entry in entries {
+        match entry.decode::<NodeInfo>()? {
+            node if ids.contains(&node.id) => {}
+            node if addresses.contains(&node.address) => {
+                let compare = Compare::mod_revision(&entry.key, entry.mod_revision);
+                // The status must not depend on a write. The next call tries again.
+                let _ = catalog
+                    .transact(Transaction::new([compare], [Operation::delete(entry.key)]))
+                    .await;
+            }
+            node => down_nodes.push(node),
+        }
+    }
+    Ok((members, down_nodes))
+}
