@@ -16,12 +16,17 @@ def normalize_rows(vectors: npt.NDArray[Any]) -> Vectors:
     return np.asarray(vectors / np.linalg.norm(vectors, axis=1, keepdims=True), np.float32)
 
 
-def save_dataset(directory: Path, name: str, rows: npt.ArrayLike, queries: npt.ArrayLike) -> None:
-    """Write NAME.npy and NAME_queries.npy as float32."""
+def save_vectors(directory: Path, name: str, vectors: npt.ArrayLike) -> None:
+    """Write NAME.npy as float32."""
     directory.mkdir(parents=True, exist_ok=True)
-    for stem, vectors in ((name, rows), (f"{name}_queries", queries)):
-        np.save(directory / f"{stem}.npy", np.ascontiguousarray(vectors, dtype=np.float32))
-        print(f"{stem}.npy: shape={np.shape(vectors)}", flush=True)
+    np.save(directory / f"{name}.npy", np.ascontiguousarray(vectors, dtype=np.float32))
+    print(f"{name}.npy: shape={np.shape(vectors)}", flush=True)
+
+
+def save_dataset(directory: Path, name: str, rows: npt.ArrayLike, queries: npt.ArrayLike) -> None:
+    """Write NAME.npy and NAME_queries.npy."""
+    save_vectors(directory, name, rows)
+    save_vectors(directory, f"{name}_queries", queries)
 
 
 def fit_projection(centered_rows: Vectors) -> Vectors:

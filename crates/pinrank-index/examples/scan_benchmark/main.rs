@@ -30,8 +30,9 @@ struct Options {
     #[arg(long, default_value_t = 1.0)]
     seconds: f64,
     /// QUERIESxK, optionally followed by :filter=RATE, :deleted=RATE, :mixed (filters of 100%,
-    /// 5%, 50%, 1%, 85% and 15% in turn), :distant (similar queries, and a filter without their
-    /// best 10%) or :foreign (queries from another distribution).
+    /// 5%, 50%, 1%, 85% and 15% in turn), :editors (40 filters, of which 32 match over half the
+    /// rows), :distant (similar queries, and a filter without their best 10%) or
+    /// :foreign (queries from another distribution).
     #[arg(default_values = ["500x1000", "500x50", "16x50", "1x50"])]
     workloads: Vec<Workload>,
 }

@@ -13,6 +13,8 @@ use rayon::prelude::*;
 
 use crate::dataset::{Dataset, compute_norm};
 
+const EDITOR_FILTER_COUNT: usize = 40;
+
 #[derive(Clone)]
 pub struct Workload {
     pub name: String,
@@ -26,6 +28,7 @@ enum Variant {
     /// One random mask with this fraction of the rows. Filters and deletions cost the same.
     Masked(f64),
     Mixed,
+    Editors,
     Distant,
     Foreign,
 }
@@ -40,6 +43,7 @@ impl FromStr for Workload {
             ("filter", rate) => Variant::Masked(rate.parse()?),
             ("deleted", rate) => Variant::Masked(1.0 - rate.parse::<f64>()?),
             ("mixed", "") => Variant::Mixed,
+            ("editors", "") => Variant::Editors,
             ("distant", "") => Variant::Distant,
             ("foreign", "") => Variant::Foreign,
             _ => bail!("unknown variant {variant:?}"),
@@ -74,6 +78,9 @@ impl Workload {
         let selections: Vec<BooleanBuffer> = match self.variant {
             Variant::Masked(rate) => [rate].map(select_randomly).into(),
             Variant::Mixed => [1.0, 0.05, 0.5, 0.01, 0.85, 0.15].map(select_randomly).into(),
+            Variant::Editors => {
+                (0..EDITOR_FILTER_COUNT).map(get_editor_filter_rate).map(select_randomly).collect()
+            }
             Variant::Foreign => [1.0].map(select_randomly).into(),
             Variant::Distant => vec![select_distant_rows(dataset, &center)],
         };
@@ -91,6 +98,15 @@ impl Workload {
             targets,
         });
         (queries.collect(), expected_ids)
+    }
+}
+
+/// Returns the fraction of the rows that a filter matches, in the proportions of `pinrank-bench`.
+fn get_editor_filter_rate(index: usize) -> f64 {
+    match (index % 5, index / 5) {
+        (4, rank) => [0.05, 0.12, 0.002, 0.15, 0.02, 0.05, 0.005, 0.15][rank],
+        (3, 0 | 4) => 0.5,
+        _ => 0.82,
     }
 }
 
