@@ -10,11 +10,13 @@ mod mask;
 mod memory;
 mod optimize;
 mod query;
+mod query_sample;
 mod scan;
 mod segment;
 
 pub use kernel::Kernel;
 pub use mask::RowMask;
 pub use query::{Hit, ScanQuery, ScanTarget};
+pub use query_sample::QuerySample;
 pub use scan::Scanner;
 pub use segment::SegmentIndex;

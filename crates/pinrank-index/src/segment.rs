@@ -6,9 +6,10 @@ use std::sync::Arc;
 use arrow::buffer::{BooleanBuffer, ScalarBuffer};
 use pinrank_core::Metric;
 
-use crate::RowMask;
-use crate::codes::{Prefilter, RowCodes};
-use crate::optimize::build_prefilter;
+use crate::codes::{Prefilter, RowCodes, Stage};
+use crate::optimize::{MIN_OPTIMIZED_ROWS, Optimization, optimize_structures};
+use crate::query_sample::QueryProfile;
+use crate::{QuerySample, RowMask};
 
 /// The rounding margins of the bounds hold up to this dimension.
 const MAX_PROVED_DIMENSION: usize = 4096;
@@ -26,6 +27,9 @@ pub struct SegmentIndex {
     /// `None` below [`MIN_ENCODED_ROWS`]: every matching row is then scored exactly.
     pub(crate) codes: Option<Arc<RowCodes>>,
     pub(crate) prefilter: Option<Arc<Prefilter>>,
+    /// The mean of the queries to which the structures were fitted, or `None` before optimization.
+    pub(crate) query_mean: Option<Arc<[f64]>>,
+    pub(crate) query_sample: Option<Arc<QuerySample>>,
 }
 
 impl SegmentIndex {
@@ -45,18 +49,43 @@ impl SegmentIndex {
         );
         assert_eq!(vectors.len(), ids.len() * dimension, "vectors must hold one row for each ID");
         let codes = (ids.len() >= MIN_ENCODED_ROWS)
-            .then(|| Arc::new(RowCodes::build(metric, dimension, &vectors)));
-        Self { metric, dimension, vectors, ids, codes, prefilter: None }
+            .then(|| Arc::new(RowCodes::build(metric, dimension, &vectors, None)));
+        Self {
+            metric,
+            dimension,
+            vectors,
+            ids,
+            codes,
+            prefilter: None,
+            query_mean: None,
+            query_sample: None,
+        }
     }
 
-    /// Returns this index with the prefilter that suits its rows best, or `None` if none would
-    /// make it faster. It blocks and uses one core. The result accepts the masks of this index.
+    /// Returns this index, which then adds its queries to `sample` and is optimized for them. All
+    /// indexes that share a sample must have one metric and dimension.
+    pub fn with_query_sample(self, sample: Arc<QuerySample>) -> Self {
+        Self { query_sample: Some(sample), ..self }
+    }
+
+    /// Returns whether [`Self::optimize`] has work to do: it has not run yet, or the queries have
+    /// changed much since. It reads one value for each dimension.
+    pub fn needs_optimization(&self) -> bool {
+        let is_outdated = |mean: &Arc<[f64]>| {
+            self.get_query_profile().is_some_and(|profile| !profile.has_similar_mean(mean))
+        };
+        self.row_count() >= MIN_OPTIMIZED_ROWS && self.query_mean.as_ref().is_none_or(is_outdated)
+    }
+
+    /// Returns this index with the structures that suit its rows and queries best, or `None` unless
+    /// [`Self::needs_optimization`]. It blocks and uses one core. The result accepts the masks of
+    /// this index.
     pub fn optimize(&self) -> Option<Self> {
-        if self.prefilter.is_some() {
-            return None;
-        }
-        let (codes, prefilter) = build_prefilter(self)?;
-        Some(Self { codes: Some(codes), prefilter: Some(Arc::new(prefilter)), ..self.clone() })
+        let codes = self.codes.as_ref().filter(|_| self.needs_optimization())?;
+        let Optimization { codes, prefilter, query_mean } =
+            optimize_structures(self, codes, self.get_query_profile().as_deref());
+        let (prefilter, query_mean) = (prefilter.map(Arc::new), Some(query_mean));
+        Some(Self { codes: Some(codes), prefilter, query_mean, ..self.clone() })
     }
 
     /// Returns the number of rows.
@@ -96,6 +125,16 @@ impl SegmentIndex {
         }
     }
 
+    pub(crate) fn record_query(&self, vector: &[f32]) {
+        if let Some(sample) = &self.query_sample {
+            sample.record_query(self.metric, vector);
+        }
+    }
+
+    fn get_query_profile(&self) -> Option<Arc<QueryProfile>> {
+        self.query_sample.as_ref()?.get_profile()
+    }
+
     /// Returns whether the codes hold the rows in cluster order.
     fn is_reordered(&self) -> bool {
         self.codes.as_ref().is_some_and(|codes| codes.order.is_some())
@@ -117,7 +156,10 @@ impl fmt::Debug for SegmentIndex {
             }
             Some(Prefilter::Prefix(prefix)) => {
                 let order = if self.is_reordered() { " in cluster order" } else { "" };
-                write!(formatter, " with a PCA prefix of {}{order}", prefix.dimension())
+                let [typical, longest] =
+                    [prefix.get_typical_stage(), prefix.quantizer.get_last_stage()]
+                        .map(Stage::axis_count);
+                write!(formatter, " with a PCA prefix of {typical} to {longest}{order}")
             }
         }
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::buffer::BooleanBuffer;
 use pinrank_core::{Metric, compare_ranks, compute_score};
-use pinrank_index::{Hit, Kernel, ScanQuery, ScanTarget, Scanner, SegmentIndex};
+use pinrank_index::{Hit, Kernel, QuerySample, ScanQuery, ScanTarget, Scanner, SegmentIndex};
 use rand::prelude::*;
 use rayon::prelude::*;
 
@@ -175,13 +175,13 @@ fn sampled_thresholds_and_prefilters_are_exact() {
 }
 
 #[test]
-fn the_prefilter_suits_the_rows_and_fits_200_bytes() {
+fn the_prefilter_suits_the_rows_and_fits_250_bytes() {
     for_each_case(&[Distribution::Uniform, Distribution::LowRank], |rng, case| {
         let table = Table::generate(rng, case, 128, &[32_768]);
         let index = &table.segments[0].index;
         let expected = if case.1 == Distribution::Uniform { "4-bit" } else { "PCA" };
         assert!(format!("{index:?}").contains(expected), "{index:?}");
-        assert!(index.memory_bytes() / index.row_count() <= 200);
+        assert!(index.memory_bytes() / index.row_count() <= 250);
         for query_count in [8, 1, 2] {
             table.check_batch(rng, query_count, &[1, 10]);
         }
@@ -201,6 +201,42 @@ fn rows_in_cluster_order_are_exact() {
         for query_count in [2, 150] {
             table.check_batch(rng, query_count, &[1, 10, 300]);
         }
+    });
+}
+
+#[test]
+fn structures_that_are_refitted_to_shifted_queries_are_exact() {
+    use Distribution::*;
+    for_each_case(&[Uniform, LowRank, LowRankOutliers, Runs], |rng, case| {
+        let mut table = Table::generate(rng, case, 72, &[8_200]);
+        let sample = Arc::new(QuerySample::default());
+        let index = &mut table.segments[0].index;
+        *index = Arc::new(SegmentIndex::clone(index).with_query_sample(sample));
+        assert!(!index.needs_optimization());
+
+        let offset = Uniform.generate_vectors(rng, case.0, 72, 1).remove(0);
+        let check_shifted_queries = |rng: &mut StdRng, table: &Table| {
+            let (targets, matches) = table.select_rows(rng, 0.8, 0.01);
+            let create_case = |mut vector: Vec<f32>| {
+                vector.iter_mut().zip(&offset).for_each(|(value, offset)| *value += 2.0 * offset);
+                let expected = table.rank_by_brute_force(&vector, &matches)[..5].to_vec();
+                (ScanQuery { vector, k: 5, min_score: None, targets: targets.clone() }, expected)
+            };
+            let cases: Vec<_> = Uniform
+                .generate_vectors(rng, case.0, 72, 64)
+                .into_iter()
+                .map(create_case)
+                .collect();
+            for count in [1, 7, 64, 64, 64, 64] {
+                assert_results(cases[..count].to_vec(), 2, &format!("{case:?}"));
+            }
+        };
+        check_shifted_queries(rng, &table);
+        let index = &mut table.segments[0].index;
+        *index = Arc::new(index.optimize().expect("the queries differ from the rows"));
+        check_shifted_queries(rng, &table);
+        assert!(!table.segments[0].index.needs_optimization());
+        table.check_batch(rng, 20, &[1, 10, 300]);
     });
 }
 

@@ -10,7 +10,7 @@ use std::time::Instant;
 use anyhow::{Context, Result};
 use arrow::buffer::ScalarBuffer;
 use pinrank_core::{Metric, advise_huge_pages};
-use pinrank_index::SegmentIndex;
+use pinrank_index::{QuerySample, ScanQuery, ScanTarget, Scanner, SegmentIndex};
 use rand::prelude::*;
 use rand_distr::StandardNormal;
 use rayon::prelude::*;
@@ -38,6 +38,9 @@ pub struct DatasetOptions {
     /// Build no prefilters.
     #[arg(long)]
     flat: bool,
+    /// A float32 .npy file of earlier queries, to which the scan structures are fitted.
+    #[arg(long)]
+    past_queries: Option<PathBuf>,
 }
 
 /// Rows, whose IDs are their indexes, and queries.
@@ -66,12 +69,18 @@ impl Dataset {
 
         let vectors = move_to_huge_pages(vectors);
         let row_count = vectors.len() / dimension;
+        let query_sample = Arc::new(QuerySample::default());
+        if options.past_queries.is_some() {
+            let past_queries = load_vectors(&options.past_queries, 1_000, 0)?;
+            record_queries(&query_sample, (metric, dimension), &past_queries);
+        }
         let build_segment = |start: usize| {
             let rows = start..row_count.min(start + segment_rows);
             let values = vectors.slice(start * dimension, rows.len() * dimension);
             let ids = rows.clone().map(|id| id as i64).collect();
             let build_start = Instant::now();
-            let flat = SegmentIndex::build(metric, dimension, values, ids);
+            let flat = SegmentIndex::build(metric, dimension, values, ids)
+                .with_query_sample(query_sample.clone());
             let build_time = build_start.elapsed();
             let index = if options.flat { flat } else { flat.optimize().unwrap_or(flat) };
             if start == 0 {
@@ -92,6 +101,24 @@ impl Dataset {
     pub fn row_count(&self) -> usize {
         self.vectors.len() / self.dimension
     }
+}
+
+/// Adds `queries` to `sample` by searching an empty segment.
+fn record_queries(
+    sample: &Arc<QuerySample>,
+    (metric, dimension): (Metric, usize),
+    queries: &[f32],
+) {
+    let index = SegmentIndex::build(metric, dimension, Vec::new().into(), Vec::new().into());
+    let index = Arc::new(index.with_query_sample(sample.clone()));
+    let targets: Arc<[_]> = Arc::new([ScanTarget { index, filter: None, live: None }]);
+    let create_query = |vector: &[f32]| ScanQuery {
+        vector: vector.into(),
+        k: 1,
+        min_score: None,
+        targets: targets.clone(),
+    };
+    Scanner::new(1).rank(&queries.chunks(dimension).map(create_query).collect::<Vec<_>>());
 }
 
 /// Stores `vectors` as a search node does.

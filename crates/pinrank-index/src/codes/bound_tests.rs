@@ -19,7 +19,7 @@ fn no_code_discards_a_row_at_its_own_score() {
     Distribution::ALL.into_par_iter().enumerate().for_each(|(seed, distribution)| {
         let rng = &mut StdRng::seed_from_u64(seed as u64);
         for metric in METRICS {
-            for dimension in [1, 2, 5, 16, 17, 50] {
+            for dimension in [1, 2, 5, 16, 17, 50, 70] {
                 let rows = distribution.generate_vectors(rng, metric, dimension, TILE_ROWS);
                 let mut queries = rows[..10].to_vec();
                 queries
@@ -35,25 +35,33 @@ fn no_code_discards_a_row_at_its_own_score() {
                 for query_distribution in Distribution::ALL {
                     queries.extend(query_distribution.generate_vectors(rng, metric, dimension, 3));
                 }
-                check_bounds(metric, &rows, &queries);
+                // Any axis is valid, and half of the cases use the direction of a query.
+                let axis: Vec<f64> =
+                    queries.choose(rng).unwrap().iter().map(|&value| value.into()).collect();
+                check_bounds(metric, &rows, &queries, rng.random_bool(0.5).then_some(&axis));
             }
         }
     });
 }
 
-fn check_bounds(metric: Metric, rows: &[Vec<f32>], queries: &[Vec<f32>]) {
+fn check_bounds(metric: Metric, rows: &[Vec<f32>], queries: &[Vec<f32>], axis: Option<&[f64]>) {
     let (dimension, vectors) = (rows[0].len(), rows.concat());
-    let codes = Arc::new(RowCodes::build(metric, dimension, &vectors));
+    let codes = Arc::new(RowCodes::build(metric, dimension, &vectors, axis));
     let run_starts = &[0, 2, 3, 5, 8, 16, 18, 20, 21, 32, TILE_ROWS as u32];
     let mut prefilters = vec![
         Prefilter::Nibbles(NibbleCodes::build(codes.clone())),
         Prefilter::Runs(RunCodes::encode_runs(&codes.frame, &vectors, run_starts)),
     ];
     // The scales of a tiny sample leave rows with clipped codes or with terms out of range.
-    for sample in [&vectors, &vectors[..3 * dimension]] {
-        if let Some(quantizer) = PrefixQuantizer::fit(&codes.frame, sample) {
-            let (prefix, _) = PrefixCodes::build(&codes.frame, quantizer, &vectors, false);
-            prefilters.push(Prefilter::Prefix(prefix));
+    let linear_queries: Vec<_> =
+        queries.iter().map(|query| codes.frame.transform_query(query)).collect();
+    for (sample, queries) in [(&vectors[..], &[][..]), (&vectors[..3 * dimension], &linear_queries)]
+    {
+        if let Some(quantizer) = PrefixQuantizer::fit(&codes.frame, sample, queries) {
+            let (prefix, _) = PrefixCodes::build(&codes.frame, quantizer, &vectors, None);
+            let stages = (0..prefix.quantizer.stages.len())
+                .map(|index| prefix.clone().with_typical_stage(index));
+            prefilters.extend(stages.map(Prefilter::Prefix));
         }
     }
     let slots = list_tile_slots(TILE_ROWS, 0);
@@ -71,15 +79,8 @@ fn check_bounds(metric: Metric, rows: &[Vec<f32>], queries: &[Vec<f32>]) {
                 let mut words = vec![0];
                 kernel.scan_tile(tile, &[row_code.with_threshold(score)], &mut words, &[]);
                 for prefilter in &prefilters {
-                    for precision in Precision::ALL {
-                        words.extend(list_survivors(
-                            kernel,
-                            (&codes.frame, prefilter),
-                            precision,
-                            1,
-                            (&query, score),
-                        ));
-                    }
+                    let prefilter = (&codes.frame, prefilter);
+                    words.extend(list_survivors(kernel, prefilter, 1, (&query, score)));
                 }
                 let failed_code = words.iter().position(|word| word >> slot & 1 == 0);
                 assert_eq!(failed_code, None, "{kernel} {metric} {vector:?} {row:?}");

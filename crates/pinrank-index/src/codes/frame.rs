@@ -14,7 +14,8 @@ const CENTER_SAMPLE_ROWS: usize = 1024;
 pub struct Frame {
     metric: Metric,
     center: Vec<f64>,
-    /// `center` scaled to length 1, or zero.
+    /// A unit vector or zero. Under dot and cosine, a row's bias is its component along this axis, so
+    /// that part of a query adds no quantization error.
     axis: Vec<f64>,
     /// A power of two such that no residual component exceeds 1 in magnitude.
     unit: f64,
@@ -33,9 +34,10 @@ pub struct LinearQuery {
 }
 
 impl Frame {
-    /// Chooses a frame for `vectors`, which holds at least one row.
+    /// Chooses a frame for `vectors`, which holds at least one row. `axis` is the direction that
+    /// most queries share, and by default that of the center.
     #[inline(always)]
-    pub fn fit(metric: Metric, dimension: usize, vectors: &[f32]) -> Self {
+    pub fn fit(metric: Metric, dimension: usize, vectors: &[f32], axis: Option<&[f64]>) -> Self {
         let center = estimate_center(metric, dimension, vectors);
         let max_component = match metric {
             Metric::Cosine => 1.0,
@@ -46,9 +48,13 @@ impl Frame {
         };
         // The center is a mean of rows, so a residual component is at most twice `max_component`.
         let exponent = f64::from(max_component).log2().max(-149.0).ceil() as i32 + 2;
-        let mut axis = center.clone();
+        let mut axis = axis.unwrap_or(&center).to_vec();
         normalize_vector(&mut axis);
         Self { metric, center, axis, unit: power_of_two(exponent) }
+    }
+
+    pub fn metric(&self) -> Metric {
+        self.metric
     }
 
     pub fn dimension(&self) -> usize {
@@ -56,7 +62,7 @@ impl Frame {
     }
 
     /// Returns the sign of the bias weight of every query under l2, and otherwise of a query on the
-    /// same side of the origin as the rows.
+    /// positive side of the axis.
     pub fn get_usual_bias_sign(&self) -> f64 {
         if self.metric == Metric::L2 { -1.0 } else { 1.0 }
     }
@@ -136,7 +142,7 @@ fn estimate_center(metric: Metric, dimension: usize, vectors: &[f32]) -> Vec<f64
 
 /// Widens `vector` into `point`, and normalizes it under the cosine metric.
 #[inline(always)]
-fn convert_vector(metric: Metric, vector: &[f32], point: &mut [f64]) {
+pub fn convert_vector(metric: Metric, vector: &[f32], point: &mut [f64]) {
     point.iter_mut().zip(vector).for_each(|(output, &value)| *output = value.into());
     if metric == Metric::Cosine {
         normalize_vector(point);

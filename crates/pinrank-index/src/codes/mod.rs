@@ -11,10 +11,12 @@ mod rows;
 mod runs;
 mod terms;
 
-pub use frame::{Frame, LinearQuery, sample_rows};
+pub use frame::{Frame, LinearQuery, convert_vector, sample_rows};
 pub use nibbles::NibbleCodes;
 pub use order::RowOrder;
-pub use prefix::{PrefixCodes, PrefixQuantizer, PrefixQuery};
+pub use prefix::{
+    FeatureWeights, MAX_STAGE_COUNT, PrefixCodes, PrefixQuantizer, PrefixQuery, Stage,
+};
 pub use quantize::QueryCode;
 pub use rows::RowCodes;
 pub use runs::RunCodes;
@@ -25,7 +27,7 @@ pub use terms::{Precision, RowTerms};
 pub enum Prefilter {
     /// Every dimension at 4 bits: half the memory traffic.
     Nibbles(NibbleCodes),
-    /// The leading principal components at 8 bits: less memory traffic and less arithmetic.
+    /// The leading principal components at 8 and 4 bits: less memory traffic and less arithmetic.
     Prefix(PrefixCodes),
     /// One code for several consecutive rows: less memory traffic and less arithmetic.
     Runs(RunCodes),

@@ -4,11 +4,13 @@ use std::array;
 
 use crate::kernel::{Kernel, TILE_ROWS};
 
-/// The leading components by which rows are clustered. More of them prune no better.
-const CLUSTER_DIMENSIONS: usize = 16;
+/// The number of coordinates by which rows are clustered. More of them prune no better.
+pub const CLUSTER_DIMENSIONS: usize = 16;
 const AXIS_SAMPLE_ROWS: usize = 128;
 const AXIS_ITERATIONS: usize = 4;
 
+/// The coordinates by which a row is clustered.
+pub type Features = [u8; CLUSTER_DIMENSIONS];
 type Vector = [f32; CLUSTER_DIMENSIONS];
 
 /// Maps each slot, which is the index of a row in the codes, to its position in the segment.
@@ -20,27 +22,18 @@ pub struct RowOrder {
 }
 
 struct Point {
-    codes: [u8; CLUSTER_DIMENSIONS],
+    features: Features,
     position: u32,
     /// The component along the axis of the current split.
     component: i32,
 }
 
 impl RowOrder {
-    /// Orders rows by their leading `codes`: it splits them along their principal axis, between two
-    /// tiles and close to their mean, until each part is one tile.
-    /// A row has one code for each of `scales`.
-    pub fn cluster_rows(codes: &[u8], scales: &[f64]) -> Self {
-        // Codes with a scale for each axis would give the minor axes the weight of the major ones.
-        let max_scale = scales.iter().copied().fold(0.0, f64::max);
-        let weights: [u16; CLUSTER_DIMENSIONS] =
-            array::from_fn(|axis| (256.0 * scales[axis] / max_scale) as u16);
-        let create_point = |(position, row): (u32, &[u8])| {
-            let codes = array::from_fn(|axis| (u16::from(row[axis]) * weights[axis] / 256) as u8);
-            Point { codes, position, component: 0 }
-        };
-        let mut points: Vec<Point> =
-            (0..).zip(codes.chunks(scales.len())).map(create_point).collect();
+    /// Orders rows by their `features`: it splits them along their principal axis, between two tiles
+    /// and close to their mean, until each part is one tile. Low features tend to come first.
+    pub fn cluster_rows(features: Vec<Features>) -> Self {
+        let create_point = |(position, features)| Point { features, position, component: 0 };
+        let mut points: Vec<Point> = (0..).zip(features).map(create_point).collect();
         let mut parts = vec![points.as_mut_slice()];
         while let Some(part) = parts.pop() {
             if part.len() > TILE_ROWS {
@@ -74,13 +67,14 @@ fn project_points(points: &mut [Point]) -> usize {
     negative_tiles.clamp(min_tiles, tile_count - min_tiles) * TILE_ROWS
 }
 
-/// Returns the mean of a sample of `points`, and its principal axis by power iteration.
+/// Returns the mean of a sample of `points`, and its principal axis by power iteration. The axis
+/// points towards higher values of its largest components.
 #[inline(always)]
 fn estimate_principal_axis(points: &[Point]) -> (Vector, Vector) {
     let sample = points.iter().step_by(points.len().div_ceil(AXIS_SAMPLE_ROWS));
     let mut mean = Vector::default();
     for point in sample.clone() {
-        add_multiple(&mut mean, point.codes.map(f32::from), (sample.len() as f32).recip());
+        add_multiple(&mut mean, point.features.map(f32::from), (sample.len() as f32).recip());
     }
     let mut axis = center_point(&points[0], mean);
     for _ in 0..AXIS_ITERATIONS {
@@ -92,12 +86,13 @@ fn estimate_principal_axis(points: &[Point]) -> (Vector, Vector) {
         let norm = multiply_vectors(sum, sum).sqrt().max(1.0);
         axis = sum.map(|value| value / norm);
     }
-    (mean, axis)
+    let sign = axis.iter().map(|value| value.powi(3)).sum::<f32>().signum();
+    (mean, axis.map(|value| sign * value))
 }
 
 #[inline(always)]
 fn center_point(point: &Point, mean: Vector) -> Vector {
-    array::from_fn(|index| f32::from(point.codes[index]) - mean[index])
+    array::from_fn(|index| f32::from(point.features[index]) - mean[index])
 }
 
 #[inline(always)]

@@ -32,7 +32,8 @@ pub struct RowCodes {
 }
 
 impl RowCodes {
-    pub fn build(metric: Metric, dimension: usize, vectors: &[f32]) -> Self {
+    /// Encodes `vectors` in the frame that [`Frame::fit`] chooses for them and `axis`.
+    pub fn build(metric: Metric, dimension: usize, vectors: &[f32], axis: Option<&[f64]>) -> Self {
         let row_count = vectors.len() / dimension;
         let lines_per_row = dimension.div_ceil(LINE_BYTES);
         let mut lines = allocate_zeroed::<Line>(row_count * lines_per_row);
@@ -40,7 +41,7 @@ impl RowCodes {
         let (frame, fine_error) = Kernel::get_default().vectorize(
             #[inline(always)]
             |_| {
-                let frame = Frame::fit(metric, dimension, vectors);
+                let frame = Frame::fit(metric, dimension, vectors, axis);
                 let fine_error = encode_rows(
                     &frame,
                     vectors,

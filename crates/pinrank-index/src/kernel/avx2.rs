@@ -3,7 +3,6 @@
 pub use std::arch::x86_64::_pdep_u64 as deposit_bits;
 use std::arch::x86_64::*;
 use std::array;
-use std::ops::Range;
 
 use bytemuck::{cast, cast_ref, cast_slice, cast_slice_mut};
 
@@ -65,7 +64,7 @@ pub fn scan_tile(tile: Tile, queries: &[TileQuery], words: &mut [u64], upcoming:
 
 #[target_feature(enable = "avx2")]
 pub fn scan_prefix(
-    tile: &PrefixTile<2>,
+    tile: &PrefixTile,
     queries: &PrefixQueries,
     members: &[u32],
     words: &mut [u64],
@@ -79,22 +78,14 @@ pub fn scan_prefix(
 }
 
 #[target_feature(enable = "avx2")]
-pub fn select_members(
-    tile: &PrefixTile<1>,
-    queries: &PrefixQueries,
-    range: Range<u32>,
-    members: &mut Vec<u32>,
-    upcoming: [&[Line]; 1],
-) {
-    upcoming.into_iter().for_each(prefetch_elements);
-    let terms = interleave_terms(tile);
-    members
-        .extend(range.filter(|&member| bound_prefix(tile, &terms, queries.get_query(member)) != 0));
+#[inline]
+pub fn find_nonzero_words(words: &[u64]) -> u64 {
+    portable::find_nonzero_words(words)
 }
 
 #[target_feature(enable = "avx2")]
 #[inline]
-fn interleave_terms<const RUNS: usize>(tile: &PrefixTile<RUNS>) -> [__m256i; TILE_REGISTERS] {
+fn interleave_terms(tile: &PrefixTile) -> [__m256i; TILE_REGISTERS] {
     let [biases, errors]: [[__m128i; TILE_REGISTERS]; 2] = cast([*tile.biases, *tile.errors]);
     array::from_fn(|index| {
         let errors = _mm256_slli_epi32::<16>(_mm256_cvtepu16_epi32(errors[index]));
@@ -104,8 +95,8 @@ fn interleave_terms<const RUNS: usize>(tile: &PrefixTile<RUNS>) -> [__m256i; TIL
 
 #[target_feature(enable = "avx2")]
 #[inline]
-fn bound_prefix<const RUNS: usize>(
-    tile: &PrefixTile<RUNS>,
+fn bound_prefix(
+    tile: &PrefixTile,
     row_terms: &[__m256i; TILE_REGISTERS],
     (terms, codes): (&PrefixTerms, &[i32]),
 ) -> u64 {

@@ -10,7 +10,6 @@ mod prefix;
 mod tile;
 
 use std::fmt;
-use std::ops::Range;
 use std::str::FromStr;
 use std::sync::LazyLock;
 
@@ -120,7 +119,7 @@ impl Kernel {
         dispatch!(self, vectorize(function))
     }
 
-    /// Returns whether [`Self::scan_tile`] accepts a tile with [`Tile::is_packed`] set.
+    /// Returns whether a tile may have [`Tile::is_packed`] or [`PrefixTile::is_packed`] set.
     #[inline(always)]
     pub(crate) fn reads_packed_tiles(self) -> bool {
         #[cfg(target_arch = "x86_64")]
@@ -148,26 +147,20 @@ impl Kernel {
     #[inline(always)]
     pub(crate) fn scan_prefix(
         self,
-        tile: &PrefixTile<2>,
+        tile: &PrefixTile,
         queries: &PrefixQueries,
         members: &[u32],
         words: &mut [u64],
         upcoming: [&[Line]; 2],
     ) {
+        debug_assert!(!tile.is_packed || self.reads_packed_tiles());
         dispatch!(self, scan_prefix(tile, queries, members, words, upcoming))
     }
 
-    /// Appends to `members` those of the queries `range` for which [`Self::scan_prefix`] would find any row.
+    /// Returns one bit for each of up to 64 `words`, which is set unless the word is zero.
     #[inline(always)]
-    pub(crate) fn select_members(
-        self,
-        tile: &PrefixTile<1>,
-        queries: &PrefixQueries,
-        range: Range<u32>,
-        members: &mut Vec<u32>,
-        upcoming: [&[Line]; 1],
-    ) {
-        dispatch!(self, select_members(tile, queries, range, members, upcoming))
+    pub(crate) fn find_nonzero_words(self, words: &[u64]) -> u64 {
+        dispatch!(self, find_nonzero_words(words))
     }
 
     /// Writes the rows at `slots` to `output` in tile order.

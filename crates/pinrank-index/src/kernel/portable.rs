@@ -1,7 +1,6 @@
 //! The kernel for any CPU, and the definition of what the others compute.
 
 use std::array;
-use std::ops::Range;
 
 use super::{
     CodeMatrix, ExactQuery, FINE_QUERY_BITS, GROUP_DIMENSIONS, GROUP_LINES, InstructionSet, Kernel,
@@ -31,7 +30,7 @@ pub fn scan_tile(tile: Tile, queries: &[TileQuery], words: &mut [u64], upcoming:
 }
 
 pub fn scan_prefix(
-    tile: &PrefixTile<2>,
+    tile: &PrefixTile,
     queries: &PrefixQueries,
     members: &[u32],
     words: &mut [u64],
@@ -43,21 +42,12 @@ pub fn scan_prefix(
     }
 }
 
-pub fn select_members(
-    tile: &PrefixTile<1>,
-    queries: &PrefixQueries,
-    range: Range<u32>,
-    members: &mut Vec<u32>,
-    upcoming: [&[Line]; 1],
-) {
-    upcoming.into_iter().for_each(prefetch_elements);
-    members.extend(range.filter(|&member| bound_prefix(tile, queries.get_query(member)) != 0));
+#[inline(always)]
+pub fn find_nonzero_words(words: &[u64]) -> u64 {
+    words.iter().rfold(0, |bits, &word| bits << 1 | u64::from(word != 0))
 }
 
-fn bound_prefix<const RUNS: usize>(
-    tile: &PrefixTile<RUNS>,
-    (terms, mut codes): (&PrefixTerms, &[i32]),
-) -> u64 {
+fn bound_prefix(tile: &PrefixTile, (terms, mut codes): (&PrefixTerms, &[i32])) -> u64 {
     let [bias_weight, error_weight] = terms.weights.map(i32::from);
     let mut keys: [i32; TILE_ROWS] = array::from_fn(|row| {
         let (bias, error) = (i32::from(tile.biases.0[row]), i32::from(tile.errors.0[row]));

@@ -3,13 +3,10 @@
 use bytemuck::{Pod, Zeroable};
 
 use super::TILE_ROWS;
-use crate::memory::Line;
+use crate::memory::{LINE_BYTES, Line};
 
 /// A weighted term has this many more fraction bits than an inner product of codes.
 pub const TERM_FRACTION_BITS: u32 = 6;
-
-/// The most queries from which one kernel call selects members.
-pub const MAX_SELECTED_QUERIES: usize = 128;
 
 /// One integer for each row of a tile.
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -18,9 +15,11 @@ pub struct TermLanes(pub [i16; TILE_ROWS]);
 
 /// The leading components of [`TILE_ROWS`] rows, with one row in each SIMD lane.
 #[derive(Clone, Copy)]
-pub struct PrefixTile<'a, const RUNS: usize> {
-    /// Runs of dimension groups in the format of a [`super::Tile`].
-    pub codes: [&'a [Line]; RUNS],
+pub struct PrefixTile<'a> {
+    /// Two runs of dimension groups in the format of a [`super::Tile`].
+    pub codes: [&'a [Line]; 2],
+    /// If set, [`pack_nibbles`] has packed the second run.
+    pub is_packed: bool,
     pub biases: &'a TermLanes,
     pub errors: &'a TermLanes,
 }
@@ -58,30 +57,37 @@ impl PrefixQueries {
         Self { words, group_count: group_count as u16 }
     }
 
+    #[inline(always)]
+    pub fn group_count(&self) -> usize {
+        self.group_count.into()
+    }
+
     /// Returns the terms and the codes of a query.
     #[inline(always)]
     pub(super) fn get_query(&self, index: u32) -> (&PrefixTerms, &[i32]) {
         let start = index as usize * self.words_per_query();
-        split_query(&self.words[start..start + self.words_per_query()])
-    }
-
-    #[inline(always)]
-    pub(super) fn iter_queries(
-        &self,
-        first_index: u32,
-    ) -> impl Iterator<Item = (&PrefixTerms, &[i32])> {
-        let words = &self.words[first_index as usize * self.words_per_query()..];
-        words.chunks_exact(self.words_per_query()).map(split_query)
+        let (terms, codes) = self.words[start..start + self.words_per_query()].split_at(TERM_WORDS);
+        (&bytemuck::cast_slice(terms)[0], codes)
     }
 
     #[inline(always)]
     fn words_per_query(&self) -> usize {
-        TERM_WORDS + usize::from(self.group_count)
+        TERM_WORDS + self.group_count()
     }
 }
 
+/// Packs two lines of codes below 16 into one.
+pub fn pack_nibbles([low, high]: [Line; 2]) -> Line {
+    Line(std::array::from_fn(|index| low.0[index] | high.0[index] << 4))
+}
+
+/// Reverses [`pack_nibbles`].
 #[inline(always)]
-fn split_query(words: &[i32]) -> (&PrefixTerms, &[i32]) {
-    let (terms, codes) = words.split_at(TERM_WORDS);
-    (&bytemuck::cast_slice(terms)[0], codes)
+pub fn unpack_nibbles(packed: Line) -> [Line; 2] {
+    let [mut low, mut high] = [packed; 2];
+    for index in 0..LINE_BYTES {
+        low.0[index] &= 0x0F;
+        high.0[index] >>= 4;
+    }
+    [low, high]
 }

@@ -2,21 +2,21 @@
 //! exact ways to scan. journal/scan-layout.md has the measurements behind the constants.
 
 use crate::Kernel;
-use crate::codes::Prefilter;
+use crate::codes::{Prefilter, Stage};
 
 /// Memory bandwidth of one core: about 6 alone, and 3 while all other cores also read.
 const BYTES_PER_CYCLE: f64 = 4.5;
 /// An isolated row costs this many times more memory time than a row of a sequential read.
-const RANDOM_ACCESS_PENALTY: f64 = 2.5;
+pub const RANDOM_ACCESS_PENALTY: f64 = 2.5;
 /// The floating-point part of a bound costs as much as this many more dimensions.
 const KEY_DIMENSIONS: f64 = 16.0;
 
 /// The cost of scanning one row from a particular kind of tile.
 #[derive(Clone, Copy)]
 pub struct TileCost {
-    memory_cycles: f64,
+    pub memory_cycles: f64,
     decode_cycles: f64,
-    query_cycles: f64,
+    pub query_cycles: f64,
 }
 
 impl TileCost {
@@ -37,12 +37,13 @@ impl TileCost {
                     [memory_cycles, query_cycles].map(|cycles| cycles * runs.runs_per_row());
                 Self { memory_cycles, decode_cycles: 0.0, query_cycles }
             }
-            Prefilter::Prefix(prefix) => {
-                // Most tiles need only half of the prefix for most queries.
-                let dimension = prefix.dimension();
-                Self::new(dimension * 3 / 4, dimension, 0.0)
-            }
+            Prefilter::Prefix(prefix) => Self::for_stage(prefix.get_typical_stage()),
         }
+    }
+
+    /// Returns the cost of one stage of a PCA prefix.
+    pub fn for_stage(stage: Stage) -> Self {
+        Self::new(stage.axis_count(), stage.code_bytes() + 4, stage.narrow_axes as f64 / 48.0)
     }
 
     fn new(dimension: usize, row_bytes: usize, decode_cycles: f64) -> Self {
@@ -67,17 +68,27 @@ impl TileCost {
     }
 }
 
-/// Returns the cost of a sequential scan with `prefilter` over that without it, if `pairs_per_row`
-/// row-query pairs survive the prefilter and must be refined.
+/// Returns the cycles of loading one row's codes and bounding it for one query.
+pub fn estimate_pair_cycles(dimension: usize) -> f64 {
+    estimate_pair_arithmetic(dimension)
+        + RANDOM_ACCESS_PENALTY * TileCost::for_rows(dimension).memory_cycles
+}
+
+fn estimate_pair_arithmetic(dimension: usize) -> f64 {
+    20.0 + dimension as f64 / 25.0 + TileCost::for_rows(dimension).query_cycles
+}
+
+/// Returns the cost of a sequential scan of a prefilter with this `cost` over that of the row codes,
+/// if `pairs_per_row` row-query pairs survive the prefilter and must be refined.
 pub fn estimate_relative_cost(
-    prefilter: &Prefilter,
+    cost: TileCost,
     dimension: usize,
     query_count: usize,
     pairs_per_row: f64,
 ) -> f64 {
     let row_cost = TileCost::for_rows(dimension);
-    let pair_cycles = 20.0 + dimension as f64 / 25.0 + row_cost.query_cycles;
-    let cycles = TileCost::for_prefilter(prefilter, dimension).estimate_cycles(query_count, 1.0)
+    let pair_cycles = estimate_pair_arithmetic(dimension);
+    let cycles = cost.estimate_cycles(query_count, 1.0)
         + row_cost.add_memory_cycles(pairs_per_row, pairs_per_row * pair_cycles);
     cycles / row_cost.estimate_cycles(query_count, 1.0)
 }

@@ -30,33 +30,36 @@ pub struct EncodedQueries<'a> {
 impl<'a> EncodedQueries<'a> {
     #[inline(always)]
     pub fn new(kernel: Kernel, pass: &Pass<'a>, collectors: &[Collector]) -> Self {
-        let mut members = Vec::with_capacity(pass.count_members());
-        let mut prefilter = pass.prefilter.map(|prefilter| match prefilter {
-            Prefilter::Nibbles(nibbles) => PrefilterQueries::Nibbles(nibbles, Vec::new()),
-            Prefilter::Prefix(prefix) => PrefilterQueries::Prefix(prefix, Vec::new()),
-            Prefilter::Runs(runs) => PrefilterQueries::Runs(runs, Vec::new()),
-        });
+        let (frame, mut members, mut queries) = (&pass.codes.frame, Vec::new(), Vec::new());
         for (group_index, group) in pass.groups.iter().enumerate() {
             for &member in &group.members {
-                let vector = &collectors[member.query_index].query.vector;
-                let query = pass.codes.frame.transform_query(vector);
+                let query = frame.transform_query(&collectors[member.query_index].query.vector);
                 let row_code = pass.codes.encode_query(kernel, &query, Precision::Full);
                 let fine_code = pass.codes.encode_fine_query(kernel, &query);
                 members.push(EncodedMember { member, group_index, row_code, fine_code });
-                match &mut prefilter {
-                    Some(PrefilterQueries::Nibbles(nibbles, codes)) => {
-                        codes.push(nibbles.encode_query(kernel, &query));
-                    }
-                    Some(PrefilterQueries::Prefix(prefix, codes)) => {
-                        codes.push(prefix.quantizer.encode_query(kernel, &query));
-                    }
-                    Some(PrefilterQueries::Runs(_, codes)) => {
-                        codes.push(RunCodes::encode_query(kernel, &pass.codes.frame, &query));
-                    }
-                    None => {}
-                }
+                queries.push(query);
             }
         }
+        let mut codes = Vec::new();
+        let prefilter = match pass.prefilter {
+            Some(Prefilter::Nibbles(nibbles)) => {
+                for query in &queries {
+                    codes.push(nibbles.encode_query(kernel, query));
+                }
+                Some(PrefilterQueries::Nibbles(nibbles, codes))
+            }
+            Some(Prefilter::Runs(runs)) => {
+                for query in &queries {
+                    codes.push(RunCodes::encode_query(kernel, frame, query));
+                }
+                Some(PrefilterQueries::Runs(runs, codes))
+            }
+            Some(Prefilter::Prefix(prefix)) => {
+                let codes = prefix.quantizer.encode_queries(kernel, &queries);
+                Some(PrefilterQueries::Prefix(prefix, codes))
+            }
+            None => None,
+        };
         Self { members, prefilter }
     }
 }

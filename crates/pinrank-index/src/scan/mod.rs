@@ -3,6 +3,7 @@
 mod block;
 mod collector;
 pub(crate) mod cost;
+mod depth;
 mod encode;
 mod flat;
 mod metrics;
@@ -86,6 +87,11 @@ impl Scanner {
     /// # Panics
     /// If a query's targets differ in metric, or in dimension from its vector.
     pub fn rank(&self, queries: &[ScanQuery]) -> Vec<Vec<Hit>> {
+        for query in queries {
+            if let Some(target) = query.targets.first() {
+                target.index.record_query(&query.vector);
+            }
+        }
         let batches = queries.chunks(MAX_BATCH_QUERIES);
         self.pool.install(|| batches.flat_map(|batch| self.rank_batch(batch)).collect())
     }

@@ -87,7 +87,8 @@ impl<'a> Pass<'a> {
             Access::Sequential => {
                 let (index, query_count) = (&target.index, count_members(&groups));
                 let can_pay = |prefilter: &&Prefilter| {
-                    estimate_relative_cost(prefilter, index.dimension, query_count, 0.0)
+                    let cost = TileCost::for_prefilter(prefilter, index.dimension);
+                    estimate_relative_cost(cost, index.dimension, query_count, 0.0)
                         < MAX_PREFILTER_COST
                 };
                 (index.prefilter.as_deref().filter(can_pay), 1.0)

@@ -1,39 +1,183 @@
-//! Bounds tiles from half of a PCA prefix, and again from all of it for the queries that keep a row.
+//! Bounds each tile from a stage of a PCA prefix, and again from longer stages for the queries that
+//! keep several rows.
 
 use super::block::TileFilter;
+use super::cost::{RANDOM_ACCESS_PENALTY, TileCost, estimate_pair_cycles};
+use super::depth::DepthControl;
 use super::source::Block;
 use super::survivors::Survivors;
 use crate::Kernel;
-use crate::codes::{Precision, PrefixCodes, PrefixQuery};
-use crate::kernel::{MAX_SELECTED_QUERIES, PrefixQueries};
-use crate::memory::prefetch_elements;
+use crate::codes::{PrefixCodes, PrefixQuery};
+use crate::kernel::{PrefixQueries, TILE_ROWS};
+use crate::mask::iter_set_bits;
+use crate::memory::{Line, prefetch_elements};
 
-/// After half precision has kept most members, this many tiles skip it.
-const BYPASSED_TILES: usize = 15;
+/// The most members of one kernel call. Survivors' row codes are prefetched between calls.
+const STEP_MEMBERS: usize = 128;
+/// A member that keeps several rows skips this many stages ahead, which about doubles the axes.
+const NEXT_STAGE_DISTANCE: usize = 3;
+/// The typical number of rows that such a member keeps after the longer stage.
+const REMAINING_PAIRS: f64 = 1.0;
+/// For this many members, unpacking 4-bit codes once is faster than unpacking them in the kernel.
+const MIN_UNPACKING_MEMBERS: usize = 9;
+/// More unpacked axes than this would not fit the L1 cache.
+const MAX_UNPACKED_AXES: usize = 384;
+
+/// What a thread keeps from one block to the next.
+#[derive(Default)]
+pub struct PrefixState {
+    depth: DepthControl,
+    /// The members that a stage bounds, and their surviving rows.
+    members: Vec<u32>,
+    words: Vec<u64>,
+    /// The members that keep a matching row, and those rows.
+    kept_words: Vec<(u32, u64)>,
+    unpacked_lines: Vec<Line>,
+}
+
+/// What it costs to bound the survivors of a stage from a longer one.
+#[derive(Clone, Copy)]
+struct StageCost {
+    next_index: usize,
+    /// The cycles for each member, including those of its remaining survivors.
+    word_cycles: u64,
+    /// The cycles of loading the further codes, which may not have been prefetched.
+    next_load_cycles: u64,
+}
+
+impl StageCost {
+    fn new(costs: &[TileCost], stage_index: usize, pair_cycles: f64) -> Self {
+        let next_index = (stage_index + NEXT_STAGE_DISTANCE).min(costs.len() - 1);
+        let (cost, next_cost) = (costs[stage_index], costs[next_index]);
+        let word_cycles = TILE_ROWS as f64 * next_cost.query_cycles + REMAINING_PAIRS * pair_cycles;
+        Self {
+            next_index,
+            word_cycles: if next_index == stage_index { u64::MAX } else { word_cycles as u64 },
+            next_load_cycles: (TILE_ROWS as f64
+                * (next_cost.memory_cycles - cost.memory_cycles)
+                * RANDOM_ACCESS_PENALTY) as u64,
+        }
+    }
+}
 
 /// Filters a block of consecutive tiles.
 pub struct PrefixFilter<'a> {
     kernel: Kernel,
     block: &'a Block<'a>,
     prefix: &'a PrefixCodes,
-    /// The members at each precision.
-    queries: [PrefixQueries; 2],
-    members: Vec<u32>,
-    tiles_to_bypass: usize,
+    queries: &'a [PrefixQuery],
+    thresholds: &'a [f64],
+    /// For each stage that was used, the members with their thresholds.
+    packed_queries: Vec<Option<PrefixQueries>>,
+    all_members: Vec<u32>,
+    costs: Vec<StageCost>,
+    /// For each stage, the cycles of bounding a tile for all members.
+    stage_cycles: Vec<f64>,
+    pair_cycles: u64,
+    state: &'a mut PrefixState,
 }
 
 impl<'a> PrefixFilter<'a> {
     pub fn new(
         kernel: Kernel,
         block: &'a Block<'a>,
-        prefix: &'a PrefixCodes,
-        queries: &[PrefixQuery],
-        thresholds: &[f64],
+        (prefix, queries): (&'a PrefixCodes, &'a [PrefixQuery]),
+        thresholds: &'a [f64],
+        state: &'a mut PrefixState,
     ) -> Self {
-        let queries = Precision::ALL
-            .map(|precision| prefix.quantizer.pack_queries(queries, thresholds, precision));
-        let (members, tiles_to_bypass) = Default::default();
-        Self { kernel, block, prefix, queries, members, tiles_to_bypass }
+        let stages = &prefix.quantizer.stages;
+        let costs: Vec<_> = stages.iter().map(|&stage| TileCost::for_stage(stage)).collect();
+        let estimate_cycles =
+            |cost: &TileCost| TILE_ROWS as f64 * cost.estimate_cycles(queries.len(), 1.0);
+        let pair_cycles = estimate_pair_cycles(block.codes.frame.dimension());
+        state.words.resize(queries.len(), 0);
+        Self {
+            kernel,
+            block,
+            prefix,
+            queries,
+            thresholds,
+            packed_queries: stages.iter().map(|_| None).collect(),
+            all_members: (0..queries.len() as u32).collect(),
+            stage_cycles: costs.iter().map(estimate_cycles).collect(),
+            costs: (0..costs.len())
+                .map(|index| StageCost::new(&costs, index, pair_cycles))
+                .collect(),
+            pair_cycles: pair_cycles as u64,
+            state,
+        }
+    }
+
+    #[inline(always)]
+    fn get_first_stage_index(&self) -> usize {
+        self.state.depth.get_stage_index(self.costs.len() - 1)
+    }
+
+    /// Sets `kept_words` from one stage of a tile. It bounds all members if `is_first`, and otherwise
+    /// those of the state.
+    #[inline(always)]
+    fn bound_tile(
+        &mut self,
+        (tile_index, stage_index): (usize, usize),
+        is_first: bool,
+        mut upcoming: [&[Line]; 2],
+        mut start_step: impl FnMut(),
+    ) {
+        let Self { kernel, block, prefix, queries, thresholds, .. } = *self;
+        let PrefixState { members, words, kept_words, unpacked_lines, .. } = &mut *self.state;
+        let members = if is_first { &self.all_members } else { &*members };
+        let queries = self.packed_queries[stage_index]
+            .get_or_insert_with(|| prefix.quantizer.pack_queries(queries, thresholds, stage_index));
+        let unpacks_codes = !kernel.reads_packed_tiles()
+            || members.len() >= MIN_UNPACKING_MEMBERS
+                && prefix.quantizer.stages[stage_index].axis_count() <= MAX_UNPACKED_AXES;
+        let segment_tile = block.locate_tile(tile_index);
+        let tile =
+            prefix.load_tile(segment_tile, stage_index, unpacks_codes.then_some(unpacked_lines));
+        let words = &mut words[..members.len()];
+        for (members, words) in members.chunks(STEP_MEMBERS).zip(words.chunks_mut(STEP_MEMBERS)) {
+            start_step();
+            kernel.scan_prefix(&tile, queries, members, words, std::mem::take(&mut upcoming));
+        }
+        let unbounded_rows = prefix.get_unbounded_rows(segment_tile);
+        if unbounded_rows != 0 {
+            words.iter_mut().for_each(|word| *word |= unbounded_rows);
+        }
+        kept_words.clear();
+        for (members, words) in members.chunks(64).zip(words.chunks(64)) {
+            for index in iter_set_bits(kernel.find_nonzero_words(words)) {
+                let word = words[index] & block.get_selection(members[index] as usize, tile_index);
+                kept_words.push((members[index], word));
+            }
+        }
+    }
+
+    /// Returns the cycles of the cheaper way to bound the rows that `stage_index` kept, and whether
+    /// that way uses the next stage for the members with many rows.
+    #[inline(always)]
+    fn plan_survivors(&self, stage_index: usize) -> (u64, bool) {
+        let StageCost { word_cycles, next_load_cycles, .. } = self.costs[stage_index];
+        let (mut pair_cycles, mut stage_cycles) = (0, next_load_cycles);
+        for (_, word) in &self.state.kept_words {
+            let cycles = u64::from(word.count_ones()) * self.pair_cycles;
+            pair_cycles += cycles;
+            stage_cycles += cycles.min(word_cycles);
+        }
+        (pair_cycles.min(stage_cycles), stage_cycles < pair_cycles)
+    }
+
+    /// Moves the members that keep rows for more than `word_cycles` from `kept_words` to `members`.
+    #[inline(always)]
+    fn take_dense_members(&mut self, word_cycles: u64) {
+        let (PrefixState { members, kept_words, .. }, mut member_count) = (&mut *self.state, 0);
+        members.resize(kept_words.len(), 0);
+        for (member, word) in kept_words {
+            let is_dense = u64::from(word.count_ones()) * self.pair_cycles > word_cycles;
+            members[member_count] = *member;
+            member_count += usize::from(is_dense);
+            *word = if is_dense { 0 } else { *word };
+        }
+        members.truncate(member_count);
     }
 }
 
@@ -43,13 +187,13 @@ impl TileFilter for PrefixFilter<'_> {
     }
 
     fn step_count(&self) -> usize {
-        self.block.members.len().div_ceil(MAX_SELECTED_QUERIES)
+        self.block.members.len().div_ceil(STEP_MEMBERS)
     }
 
     fn prefetch_tile(&self, tile_index: usize) {
-        prefetch_elements(
-            self.prefix.prefetch_terms(self.block.locate_tile(tile_index), Precision::Half),
-        );
+        let segment_tile = self.block.locate_tile(tile_index);
+        let codes = self.prefix.prefetch_terms(segment_tile, self.get_first_stage_index());
+        codes.into_iter().for_each(prefetch_elements);
     }
 
     // Adjacent tiles hold similar rows, so each bound that this tile needs prefetches the codes that
@@ -60,47 +204,33 @@ impl TileFilter for PrefixFilter<'_> {
         tile_index: usize,
         upcoming_tile: Option<usize>,
         output: &mut Survivors,
-        mut start_step: impl FnMut(),
+        start_step: impl FnMut(),
     ) {
-        let Self { kernel, block, prefix, .. } = *self;
-        let [full_queries, half_queries] = &self.queries;
-        let (segment_tile, member_count) = (block.locate_tile(tile_index), block.members.len());
-        let unbounded_rows = prefix.get_unbounded_rows(segment_tile);
-        let upcoming_segment_tile = block.locate_tile(upcoming_tile.unwrap_or(tile_index));
-        let mut upcoming_head = prefix.prefetch_terms(upcoming_segment_tile, Precision::Half);
-
-        self.members.clear();
-        if self.tiles_to_bypass > 0 || unbounded_rows != 0 {
-            self.tiles_to_bypass = self.tiles_to_bypass.saturating_sub(1);
-            self.members.extend(0..member_count as u32);
-            (0..self.step_count()).for_each(|_| start_step());
-        } else {
-            let tile = prefix.get_half_tile(segment_tile);
-            for start in (0..member_count).step_by(MAX_SELECTED_QUERIES) {
-                start_step();
-                let range = start as u32..member_count.min(start + MAX_SELECTED_QUERIES) as u32;
-                let upcoming = [std::mem::take(&mut upcoming_head)];
-                kernel.select_members(&tile, half_queries, range, &mut self.members, upcoming);
-            }
-            if self.members.is_empty() {
-                return;
-            } else if self.members.len() > member_count / 2 + 1 {
-                self.tiles_to_bypass = BYPASSED_TILES;
-            }
+        let (prefix, mut stage_index) = (self.prefix, self.get_first_stage_index());
+        let upcoming_tile = self.block.locate_tile(upcoming_tile.unwrap_or(tile_index));
+        let mut prefetched = prefix.prefetch_terms(upcoming_tile, stage_index);
+        let mut shorter_cycles = None;
+        if stage_index > 0 && self.state.depth.is_probe_due() {
+            self.bound_tile((tile_index, stage_index - 1), true, [&[]; 2], || ());
+            shorter_cycles = Some(self.plan_survivors(stage_index - 1).0);
         }
-
-        let words = output.append_members(tile_index, self.members.iter().copied());
-        let upcoming =
-            [upcoming_head, prefix.prefetch_terms(upcoming_segment_tile, Precision::Full)];
-        kernel.scan_prefix(
-            &prefix.get_full_tile(segment_tile),
-            full_queries,
-            &self.members,
-            words,
-            upcoming,
-        );
-        if unbounded_rows != 0 {
-            words.iter_mut().for_each(|word| *word |= unbounded_rows);
+        self.bound_tile((tile_index, stage_index), true, prefetched, start_step);
+        let (cycles, mut uses_next_stage) = self.plan_survivors(stage_index);
+        self.state.depth.record_tile(&self.stage_cycles, cycles, shorter_cycles);
+        if cycles == 0 {
+            return;
         }
+        while uses_next_stage {
+            let StageCost { next_index, word_cycles, .. } = self.costs[stage_index];
+            self.take_dense_members(word_cycles);
+            output.append_words(tile_index, &self.state.kept_words);
+
+            stage_index = next_index;
+            let codes = prefix.prefetch_terms(upcoming_tile, stage_index);
+            let upcoming = [&codes[0][prefetched[0].len()..], &codes[1][prefetched[1].len()..]];
+            self.bound_tile((tile_index, stage_index), false, upcoming, || ());
+            (prefetched, uses_next_stage) = (codes, self.plan_survivors(stage_index).1);
+        }
+        output.append_words(tile_index, &self.state.kept_words);
     }
 }

@@ -1,6 +1,7 @@
 //! The stratified row sample from which thresholds are guessed.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use crate::{ScanQuery, ScanTarget};
 
@@ -14,11 +15,16 @@ pub struct Sample {
 }
 
 impl Sample {
-    /// Returns a sample that is denser the more `queries` share its cache misses, or `None` if they
-    /// ask for too few rows to pay for another round of the scan threads.
+    /// Returns a sample that is denser the more `queries` share its cache misses, or `None` if no
+    /// request asks for enough rows to pay for gathering a sample with its masks.
     pub fn for_batch(queries: &[ScanQuery]) -> Option<Self> {
-        let total_k = queries.iter().fold(0, |sum, query| query.k.saturating_add(sum));
-        (total_k >= MIN_TOTAL_K)
+        let sum_k = |request: &[ScanQuery]| {
+            request.iter().fold(0, |sum, query| query.k.saturating_add(sum))
+        };
+        let mut requests =
+            queries.chunk_by(|left, right| Arc::ptr_eq(&left.targets, &right.targets));
+        requests
+            .any(|request| sum_k(request) >= MIN_TOTAL_K)
             .then(|| Self { stride: (1024 / queries.len().isqrt()).next_power_of_two() })
     }
 
@@ -50,8 +56,6 @@ impl Sample {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use pinrank_core::Metric;
 
     use super::*;

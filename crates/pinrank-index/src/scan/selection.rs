@@ -6,6 +6,7 @@ use std::sync::Arc;
 use crate::ScanTarget;
 use crate::codes::RowCodes;
 use crate::mask::{create_full_word, is_bit_set};
+use crate::memory::prefetch_elements;
 
 /// The slots that are in all masks of a target.
 pub struct Selection {
@@ -19,7 +20,13 @@ impl Selection {
         Self { row_count: codes.row_count(), masks: masks.collect() }
     }
 
+    /// Starts loading the words of `tiles`.
+    pub fn prefetch_words(&self, tiles: Range<usize>) {
+        self.masks.iter().for_each(|mask| prefetch_elements(&mask[tiles.clone()]));
+    }
+
     /// Appends the selected rows of each of `tiles` to `output`.
+    #[inline(always)]
     pub fn append_words(&self, tiles: Range<usize>, output: &mut Vec<u64>) {
         let start = output.len();
         output.resize(start + tiles.len() - 1, u64::MAX);

@@ -10,7 +10,7 @@ use super::cost::{TileCost, estimate_relative_cost};
 use super::encode::{EncodedMember, EncodedQueries, PrefilterQueries};
 use super::flat::FlatFilter;
 use super::plan::{Access, Coverage, MaskGroup, Pass, count_members};
-use super::prefix::PrefixFilter;
+use super::prefix::{PrefixFilter, PrefixState};
 use super::refine::Refiner;
 use super::runs::RunFilter;
 use super::schedule::BlockSchedule;
@@ -25,12 +25,14 @@ pub struct Worker<'a> {
     collectors: &'a [Collector<'a>],
     schedule: BlockSchedule,
     block_scanner: BlockScanner<'a>,
+    prefix_state: PrefixState,
 }
 
 impl<'a> Worker<'a> {
     pub fn new(kernel: Kernel, collectors: &'a [Collector<'a>], checkpoint: &'a dyn Fn()) -> Self {
         let block_scanner = BlockScanner::new(kernel, Refiner::new(kernel, collectors), checkpoint);
-        Self { kernel, collectors, schedule: BlockSchedule::default(), block_scanner }
+        let (schedule, prefix_state) = Default::default();
+        Self { kernel, collectors, schedule, block_scanner, prefix_state }
     }
 
     /// Takes passes that no thread has started, then helps with the unfinished ones.
@@ -82,7 +84,7 @@ impl<'a> Worker<'a> {
     ) -> f64 {
         let (tiles, members) = (convert_to_tiles(&range), &queries.members);
         let (rows, selections) =
-            (BlockRows::Tiles(tiles.clone()), list_selections(&pass.groups, &tiles));
+            (BlockRows::Tiles(tiles.clone()), list_selections(self.kernel, &pass.groups, &tiles));
         let work = self.scan_block(
             pass.codes,
             rows,
@@ -92,7 +94,8 @@ impl<'a> Worker<'a> {
         );
         let dimension = pass.codes.frame.dimension();
         let pairs_per_row = work.pair_count as f64 / range.len() as f64;
-        let cost = estimate_relative_cost(prefilter, dimension, members.len(), pairs_per_row)
+        let tile_cost = TileCost::for_prefilter(prefilter, dimension);
+        let cost = estimate_relative_cost(tile_cost, dimension, members.len(), pairs_per_row)
             + work.dense_word_count as f64 / (tiles.len() * members.len()) as f64;
         cost * TileCost::for_rows(dimension).estimate_cycles(members.len(), 1.0)
             / pass.bypass.cycles
@@ -104,7 +107,7 @@ impl<'a> Worker<'a> {
             (convert_to_tiles(&range), &pass.groups[..pass.bypass.sequential_count]);
         if !groups.is_empty() {
             let (members, selections) =
-                (&members[..count_members(groups)], list_selections(groups, &tiles));
+                (&members[..count_members(groups)], list_selections(self.kernel, groups, &tiles));
             self.scan_block(pass.codes, BlockRows::Tiles(tiles), (0, members), None, &selections);
         }
         for group_index in groups.len()..pass.groups.len() {
@@ -159,7 +162,7 @@ impl<'a> Worker<'a> {
         prefilter_queries: Option<&PrefilterQueries>,
         selections: &[u64],
     ) -> RemainingWork {
-        let Self { kernel, collectors, block_scanner, .. } = self;
+        let Self { kernel, collectors, block_scanner, prefix_state, .. } = self;
         let get_threshold =
             |encoded: &EncodedMember| collectors[encoded.member.query_index].get_threshold();
         let thresholds: Vec<f64> = members.iter().map(get_threshold).collect();
@@ -188,18 +191,31 @@ impl<'a> Worker<'a> {
                 let queries = apply_thresholds(codes.iter(), &thresholds);
                 block_scanner.scan_block(&block, RunFilter::new(*kernel, &block, runs, &queries))
             }
-            Some(PrefilterQueries::Prefix(prefix, codes)) => block_scanner
-                .scan_block(&block, PrefixFilter::new(*kernel, &block, prefix, codes, &thresholds)),
+            Some(PrefilterQueries::Prefix(prefix, codes)) => {
+                let filter =
+                    PrefixFilter::new(*kernel, &block, (prefix, codes), &thresholds, prefix_state);
+                block_scanner.scan_block(&block, filter)
+            }
         }
     }
 }
 
 /// Returns, for each of `groups`, the matching rows of each of `tiles`.
-fn list_selections(groups: &[MaskGroup], tiles: &Range<usize>) -> Vec<u64> {
-    let mut selections = Vec::with_capacity(groups.len() * tiles.len());
+fn list_selections(kernel: Kernel, groups: &[MaskGroup], tiles: &Range<usize>) -> Vec<u64> {
+    // Each mask is on another page. Touching all of them first overlaps their page table walks.
     for group in groups {
-        group.get_selection().append_words(tiles.clone(), &mut selections);
+        group.get_selection().prefetch_words(tiles.start..tiles.start + 1);
     }
+    groups.iter().for_each(|group| group.get_selection().prefetch_words(tiles.clone()));
+    let mut selections = Vec::with_capacity(groups.len() * tiles.len());
+    kernel.vectorize(
+        #[inline(always)]
+        |_| {
+            for group in groups {
+                group.get_selection().append_words(tiles.clone(), &mut selections);
+            }
+        },
+    );
     selections
 }
 

@@ -1,18 +1,23 @@
-//! The principal axes of a segment, and projections onto them.
+//! The principal axes of a segment and its queries, and projections onto them.
 
 use nalgebra::DMatrix;
 
-use crate::codes::{Frame, compute_dot, power_of_two};
+use crate::codes::{Frame, LinearQuery, compute_dot, power_of_two};
 use crate::kernel::GROUP_DIMENSIONS;
 
 /// Fitting a basis takes time cubic in the dimension, and the proof assumes this limit.
 const MAX_DIMENSION: usize = 1024;
-/// A vector is projected onto this many axes at once, so that the sums stay in registers.
-const MIN_AXIS_COUNT: usize = 16;
+/// Rows are clustered by this many axes, and a shorter prefix discards almost nothing.
+pub const MIN_AXIS_COUNT: usize = 16;
 /// Rows are projected in matrices of this many, which fit the L2 cache.
 const PROJECTED_ROWS: usize = 128;
+/// A matrix product first copies the axes, which pays for at least this many vectors.
+const MIN_MATRIX_VECTORS: usize = 8;
+/// The weight of the queries' moments, relative to the rows'. The bound of the omitted axes is the
+/// product of a row's norm and a query's norm in them, so both should be small.
+const QUERY_WEIGHT: f64 = 0.25;
 
-/// The leading orthonormal principal axes of a segment's residuals, by decreasing variance.
+/// Orthonormal axes, by decreasing mean square of the residuals' and the queries' components.
 #[derive(Clone)]
 pub struct Basis {
     /// One axis in each row.
@@ -28,18 +33,24 @@ pub struct Projection<'a> {
 }
 
 impl Basis {
-    /// Returns the leading principal axes of the rows in `sample`, or `None` if the dimension is out
-    /// of range or the computed axes are not as close to orthonormal as the bound requires.
-    pub fn fit(frame: &Frame, sample: &[f32]) -> Option<Self> {
+    /// Returns the principal axes of the rows in `sample` and of `queries`, or `None` if the dimension
+    /// is out of range or the computed axes are not as close to orthonormal as the bound requires.
+    pub fn fit(frame: &Frame, sample: &[f32], queries: &[LinearQuery]) -> Option<Self> {
         let dimension = frame.dimension();
         if !(MIN_AXIS_COUNT..=MAX_DIMENSION).contains(&dimension) {
             return None;
         }
-        // A longer prefix, with its terms and order, would take more memory than 4-bit codes.
-        let axis_count =
-            (dimension * 13 / 32 / GROUP_DIMENSIONS * GROUP_DIMENSIONS).max(MIN_AXIS_COUNT);
+        let axis_count = dimension / GROUP_DIMENSIONS * GROUP_DIMENSIONS;
         let (residuals, _) = transform_rows(frame, sample);
-        let moments = &residuals * residuals.transpose();
+        let mut moments = &residuals * residuals.transpose();
+        let mut directions = collect_directions(dimension, queries);
+        for mut direction in directions.column_iter_mut() {
+            direction.try_normalize_mut(0.0);
+        }
+        // The moments of fewer queries than dimensions are mostly noise.
+        let query_weight = QUERY_WEIGHT * moments.trace() / queries.len().max(dimension) as f64;
+        moments += &directions * directions.transpose() * query_weight;
+
         let eigen = moments.try_symmetric_eigen(f64::EPSILON, 100 * dimension)?;
         let mut order: Vec<usize> = (0..dimension).collect();
         order.sort_by(|&left, &right| eigen.eigenvalues[right].total_cmp(&eigen.eigenvalues[left]));
@@ -53,27 +64,33 @@ impl Basis {
         self.axes.nrows()
     }
 
+    /// Keeps the first `axis_count` axes.
+    pub fn truncate_axes(&mut self, axis_count: usize) {
+        self.axes = self.axes.rows(0, axis_count).into_owned();
+    }
+
     pub fn memory_bytes(&self) -> usize {
         size_of_val(self.axes.as_slice())
     }
 
-    /// Returns the components of `vector`.
+    /// Returns the components of each query's direction, one query after another.
     #[inline(always)]
-    pub fn project_vector(&self, vector: &[f64]) -> Vec<f64> {
-        let mut components = vec![0.0; self.axis_count()];
-        let weights = self.axes.as_slice();
-        for start in (0..components.len()).step_by(MIN_AXIS_COUNT) {
-            // The last run of axes may overlap the one before.
-            let start = start.min(components.len() - MIN_AXIS_COUNT);
-            let mut sums = [0.0; MIN_AXIS_COUNT];
-            for (column, value) in weights.chunks_exact(components.len()).zip(vector) {
-                for (sum, weight) in sums.iter_mut().zip(&column[start..][..MIN_AXIS_COUNT]) {
-                    *sum += weight * value;
-                }
-            }
-            components[start..][..MIN_AXIS_COUNT].copy_from_slice(&sums);
+    pub fn project_queries(&self, queries: &[LinearQuery]) -> Vec<f64> {
+        if queries.len() >= MIN_MATRIX_VECTORS {
+            return (&self.axes * collect_directions(self.axes.ncols(), queries)).data.into();
+        }
+        let mut components = vec![0.0; queries.len() * self.axis_count()];
+        for (query, components) in queries.iter().zip(components.chunks_mut(self.axis_count())) {
+            self.project_vector(&query.direction, components);
         }
         components
+    }
+
+    #[inline(always)]
+    fn project_vector(&self, vector: &[f64], components: &mut [f64]) {
+        for (column, value) in self.axes.as_slice().chunks_exact(components.len()).zip(vector) {
+            components.iter_mut().zip(column).for_each(|(sum, weight)| *sum += weight * value);
+        }
     }
 
     /// Calls `visit_row` with the projected residual and the bias of each of `rows`.
@@ -97,14 +114,10 @@ impl Basis {
     }
 }
 
-impl Projection<'_> {
-    /// Bounds the squared norm of the part of the vector that is orthogonal to `axis_count` axes.
-    #[inline(always)]
-    pub fn bound_squared_tail(self, axis_count: usize) -> f64 {
-        let components = &self.components[..axis_count];
-        (self.squared_norm * (1.0 + power_of_two(-26)) - compute_dot(components, components))
-            .max(0.0)
-    }
+/// Returns the directions of `queries` as columns.
+fn collect_directions(dimension: usize, queries: &[LinearQuery]) -> DMatrix<f64> {
+    let directions: Vec<&[f64]> = queries.iter().map(|query| &query.direction[..]).collect();
+    DMatrix::from_vec(dimension, queries.len(), directions.concat())
 }
 
 /// Returns the residuals of `rows` as columns, and their biases.

@@ -7,11 +7,11 @@ use std::array;
 
 use bytemuck::{cast, cast_slice_mut};
 
-pub use self::scan::{scan_prefix, scan_tile, select_members};
+pub use self::scan::{scan_prefix, scan_tile};
 pub use super::avx2::deposit_bits;
 use super::{
     CodeMatrix, ExactQuery, FINE_QUERY_BITS, GROUP_LINES, InstructionSet, Kernel, PAIR_LANES,
-    SCORE_LANES, TILE_ROWS, avx2,
+    SCORE_LANES, TILE_ROWS, avx2, portable,
 };
 use crate::memory::Line;
 
@@ -154,10 +154,9 @@ fn compress_bit_indexes(
 /// Returns one bit for each of up to 64 `words`.
 #[target_feature(enable = "avx512f")]
 #[inline]
-fn find_nonzero_words(words: &[u64]) -> u64 {
+pub fn find_nonzero_words(words: &[u64]) -> u64 {
     let (registers, rest) = words.as_chunks::<8>();
-    let rest_bits = rest.iter().rfold(0, |bits, &word| bits << 1 | u64::from(word != 0));
-    registers.iter().rfold(rest_bits, |bits, &words| {
+    registers.iter().rfold(portable::find_nonzero_words(rest), |bits, &words| {
         bits << 8 | u64::from(_mm512_test_epi64_mask(cast(words), cast(words)))
     })
 }

@@ -1,0 +1,112 @@
+//! Chooses a segment's prefilter by measuring how each option prunes a sample of its rows.
+
+mod probe;
+
+use std::sync::Arc;
+
+use self::probe::Probe;
+#[cfg(test)]
+pub use self::probe::list_survivors;
+use crate::SegmentIndex;
+use crate::codes::{
+    FeatureWeights, NibbleCodes, Prefilter, PrefixCodes, PrefixQuantizer, RowCodes, RunCodes,
+    Stage, sample_rows,
+};
+use crate::kernel::TILE_ROWS;
+use crate::query_sample::QueryProfile;
+
+/// Below this, encoding a second form of each query costs about as much as a prefilter saves.
+pub const MIN_OPTIMIZED_ROWS: usize = 8192;
+const SAMPLE_ROWS: usize = 4096;
+const RUN_PROBE_TILES: usize = 1024;
+/// The number of rows that stand in for queries until the table has had some.
+const ASSUMED_QUERIES: usize = 500;
+const PROBE_QUERIES: usize = 60;
+/// A prefilter must reduce the estimated cost to at most this fraction.
+const MAX_RELATIVE_COST: f64 = 0.97;
+
+/// New scan structures for a segment.
+pub struct Optimization {
+    pub codes: Arc<RowCodes>,
+    pub prefilter: Option<Prefilter>,
+    /// The mean of the queries to which they were fitted.
+    pub query_mean: Arc<[f64]>,
+}
+
+/// Returns the structures with the lowest estimated cost for queries like those of `profile`, or
+/// like the rows if there is none. `codes` are those of `index`.
+pub fn optimize_structures(
+    index: &SegmentIndex,
+    codes: &Arc<RowCodes>,
+    profile: Option<&QueryProfile>,
+) -> Optimization {
+    let (metric, dimension) = (index.metric, index.dimension);
+    let rows = sample_rows(&index.vectors, dimension, ASSUMED_QUERIES).map(Arc::from).collect();
+    let row_profile = QueryProfile::new(metric, rows);
+    let profile = profile.unwrap_or(&row_profile);
+    let axis = (!profile.has_similar_mean(&row_profile.mean)).then_some(&*profile.mean);
+    let codes = match (axis, &index.query_mean) {
+        (None, None) => codes.clone(),
+        _ => Arc::new(RowCodes::build(metric, dimension, &index.vectors, axis)),
+    };
+    let (codes, prefilter) = build_prefilter(index, codes, &profile.vectors, axis);
+    Optimization { codes, prefilter, query_mean: profile.mean.clone() }
+}
+
+/// Returns the prefilter with the lowest estimated cost if one pays, and `codes` in its order.
+fn build_prefilter(
+    index: &SegmentIndex,
+    codes: Arc<RowCodes>,
+    queries: &[Arc<[f32]>],
+    axis: Option<&[f64]>,
+) -> (Arc<RowCodes>, Option<Prefilter>) {
+    let (dimension, frame) = (index.dimension, &codes.frame);
+    let sample = sample_rows(&index.vectors, dimension, SAMPLE_ROWS).collect::<Vec<_>>().concat();
+    let tile_count = sample.len() / dimension / TILE_ROWS;
+    // The basis would fit its own queries better than future ones, so the probe uses others.
+    let step = queries.len().div_ceil(PROBE_QUERIES);
+    let probe = Probe::new(index, queries.iter().step_by(step));
+    let queries = queries.chunks(step).flat_map(|queries| &queries[1..]);
+    let queries: Vec<_> = queries.map(|query| frame.transform_query(query)).collect();
+
+    let sample_codes = Arc::new(RowCodes::build(index.metric, dimension, &sample, axis));
+    let nibbles = Prefilter::Nibbles(NibbleCodes::build(sample_codes.clone()));
+    let mut options =
+        vec![(probe.estimate_cost(&sample_codes.frame, &nibbles, tile_count), nibbles)];
+    if let Some(quantizer) = PrefixQuantizer::fit(frame, &sample, &queries) {
+        let weights = FeatureWeights::fit(frame, &quantizer, &sample, &queries);
+        let (prefix, _) = PrefixCodes::build(frame, quantizer, &sample, Some(&weights));
+        let (cost, stage_index) = probe.estimate_prefix_cost(frame, &prefix, tile_count);
+        options.push((cost, Prefilter::Prefix(prefix.with_typical_stage(stage_index))));
+    }
+    // The sample has no consecutive rows, so this option is built for all rows.
+    if let Some(runs) = RunCodes::build(frame, &index.vectors).map(Prefilter::Runs) {
+        let tile_count = (index.row_count() / TILE_ROWS).min(RUN_PROBE_TILES);
+        options.push((probe.estimate_cost(frame, &runs, tile_count), runs));
+    }
+
+    options.retain(|&(cost, _)| cost <= MAX_RELATIVE_COST);
+    match options.into_iter().min_by(|left, right| left.0.total_cmp(&right.0)) {
+        Some((_, Prefilter::Nibbles(_))) => {
+            (codes.clone(), Some(Prefilter::Nibbles(NibbleCodes::build(codes))))
+        }
+        Some((_, Prefilter::Prefix(PrefixCodes { mut quantizer, typical_stage_index, .. }))) => {
+            // If tiles need all axes in any order, a cluster order only makes masks cost more.
+            let weights = (typical_stage_index + 1 < quantizer.stages.len())
+                .then(|| FeatureWeights::fit(frame, &quantizer, &sample, &queries));
+            let stage_count = count_affordable_stages(dimension, &quantizer.stages);
+            quantizer.truncate_stages(stage_count.max(typical_stage_index + 2));
+            let (prefix, order) =
+                PrefixCodes::build(frame, quantizer, &index.vectors, weights.as_ref());
+            let codes = order.map_or(codes.clone(), |order| Arc::new(codes.reorder_rows(order)));
+            (codes, Some(Prefilter::Prefix(prefix.with_typical_stage(typical_stage_index))))
+        }
+        best => (codes, best.map(|(_, runs)| runs)),
+    }
+}
+
+/// Returns how many of `stages` are stored even if typical queries do not need them.
+fn count_affordable_stages(dimension: usize, stages: &[Stage]) -> usize {
+    let max_bytes = (dimension * 3 / 8).max(dimension.min(160) * 5 / 8);
+    stages.partition_point(|stage| stage.code_bytes() <= max_bytes)
+}

@@ -1,0 +1,156 @@
+//! Measures how well a prefilter prunes for typical queries.
+
+use std::sync::Arc;
+
+use crate::codes::{Frame, LinearQuery, Prefilter, PrefixCodes, RunCodes};
+use crate::kernel::{TILE_ROWS, TileBuffer, convert_to_tiles};
+use crate::scan::cost::{TileCost, estimate_relative_cost};
+use crate::{Kernel, ScanQuery, ScanTarget, Scanner, SegmentIndex};
+
+/// A probe query asks for one row in this many.
+const PROBE_SELECTIVITY: usize = 16_384;
+/// The batch sizes whose costs count equally.
+const BATCH_SIZES: [usize; 3] = [1, 16, 256];
+
+/// Returns, for each of the first `tile_count` tiles, the rows that survive `prefilter`. A PCA prefix
+/// is evaluated at its typical stage.
+pub fn list_survivors(
+    kernel: Kernel,
+    (frame, prefilter): (&Frame, &Prefilter),
+    tile_count: usize,
+    (query, threshold): (&LinearQuery, f64),
+) -> Vec<u64> {
+    let mut words = vec![0; tile_count];
+    let tiles = words.chunks_mut(1).enumerate();
+    match prefilter {
+        Prefilter::Nibbles(nibbles) => {
+            let (code, mut buffer) = (nibbles.encode_query(kernel, query), TileBuffer::default());
+            for (tile_index, words) in tiles {
+                let tile = nibbles.load_tile(kernel, tile_index, &mut buffer);
+                kernel.scan_tile(tile, &[code.with_threshold(threshold)], words, &[]);
+            }
+        }
+        Prefilter::Runs(runs) => {
+            let code = RunCodes::encode_query(kernel, frame, query);
+            let (queries, mut kept_runs) = ([code.with_threshold(threshold)], Vec::new());
+            for (row_tile, words) in tiles {
+                for tile_index in convert_to_tiles(&runs.get_runs(row_tile..row_tile + 1)) {
+                    if tile_index == kept_runs.len() {
+                        kept_runs.push(0);
+                        kernel.scan_tile(
+                            runs.get_tile(tile_index),
+                            &queries,
+                            &mut kept_runs[tile_index..],
+                            &[],
+                        );
+                    }
+                    words[0] |=
+                        runs.expand_runs(kernel, tile_index, kept_runs[tile_index], row_tile);
+                }
+            }
+        }
+        Prefilter::Prefix(prefix) => {
+            let (stage_index, mut lines) = (prefix.typical_stage_index, Vec::new());
+            let codes = kernel.vectorize(
+                #[inline(always)]
+                |kernel| prefix.quantizer.encode_queries(kernel, std::slice::from_ref(query)),
+            );
+            let queries = prefix.quantizer.pack_queries(&codes, &[threshold], stage_index);
+            for (tile_index, words) in tiles {
+                let buffer = (!kernel.reads_packed_tiles()).then_some(&mut lines);
+                let tile = prefix.load_tile(tile_index, stage_index, buffer);
+                kernel.scan_prefix(&tile, &queries, &[0], words, [&[]; 2]);
+                words[0] |= prefix.get_unbounded_rows(tile_index);
+            }
+        }
+    }
+    words
+}
+
+/// Typical queries, each with the threshold at which its search of a segment ends.
+pub struct Probe {
+    queries: Vec<(Vec<f32>, f64)>,
+}
+
+impl Probe {
+    pub fn new<'a>(index: &SegmentIndex, vectors: impl Iterator<Item = &'a Arc<[f32]>>) -> Self {
+        let index = Arc::new(SegmentIndex { query_sample: None, ..index.clone() });
+        // The best hit of a row that stands in for a query is the row itself.
+        let k = 2 + index.row_count() / PROBE_SELECTIVITY;
+        let targets: Arc<[ScanTarget]> = Arc::new([ScanTarget { index, filter: None, live: None }]);
+        let create_query = |vector: &Arc<[f32]>| ScanQuery {
+            vector: vector.to_vec(),
+            k,
+            min_score: None,
+            targets: targets.clone(),
+        };
+        let queries: Vec<_> = vectors.map(create_query).collect();
+        let results = Scanner::new(1).rank(&queries);
+        let queries = queries.into_iter().zip(results);
+        Self {
+            queries: queries
+                .filter_map(|(query, hits)| Some((query.vector, hits.last()?.score)))
+                .collect(),
+        }
+    }
+
+    /// Returns the cost of scans with `prefilter` over that without it, from its first tiles.
+    pub fn estimate_cost(&self, frame: &Frame, prefilter: &Prefilter, tile_count: usize) -> f64 {
+        let rates = self.measure_survival(frame, prefilter, tile_count);
+        let tile_cost = TileCost::for_prefilter(prefilter, frame.dimension());
+        average_batch_costs(frame, tile_cost, rates.iter().sum::<f64>() / tile_count as f64)
+    }
+
+    /// Returns the relative cost of scans that use the best stage of `prefix` for each tile, and the
+    /// mean index of those stages.
+    pub fn estimate_prefix_cost(
+        &self,
+        frame: &Frame,
+        prefix: &PrefixCodes,
+        tile_count: usize,
+    ) -> (f64, usize) {
+        let mut best_stages = vec![(f64::INFINITY, 0); tile_count];
+        for (stage_index, &stage) in prefix.quantizer.stages.iter().enumerate() {
+            let prefilter = Prefilter::Prefix(prefix.clone().with_typical_stage(stage_index));
+            let rates = self.measure_survival(frame, &prefilter, tile_count);
+            for (best, rate) in best_stages.iter_mut().zip(rates) {
+                let cost = average_batch_costs(frame, TileCost::for_stage(stage), rate);
+                if cost <= best.0 {
+                    *best = (cost, stage_index);
+                }
+            }
+        }
+        let (costs, indexes): (Vec<f64>, Vec<usize>) = best_stages.into_iter().unzip();
+        let mean_index = (indexes.iter().sum::<usize>() + tile_count / 2) / tile_count;
+        (costs.iter().sum::<f64>() / tile_count as f64, mean_index)
+    }
+
+    /// Returns, for each of the first tiles, the fraction of the row-query pairs that survive.
+    fn measure_survival(
+        &self,
+        frame: &Frame,
+        prefilter: &Prefilter,
+        tile_count: usize,
+    ) -> Vec<f64> {
+        let (mut rates, pair_count) = (vec![0.0; tile_count], self.queries.len() * TILE_ROWS);
+        for (vector, threshold) in &self.queries {
+            let query = (&frame.transform_query(vector), *threshold);
+            let words =
+                list_survivors(Kernel::get_default(), (frame, prefilter), tile_count, query);
+            for (rate, word) in rates.iter_mut().zip(words) {
+                *rate += f64::from(word.count_ones()) / pair_count as f64;
+            }
+        }
+        rates
+    }
+}
+
+/// Returns the mean relative cost over [`BATCH_SIZES`] of tiles with this cost and `survival_rate`.
+fn average_batch_costs(frame: &Frame, tile_cost: TileCost, survival_rate: f64) -> f64 {
+    let costs = BATCH_SIZES.map(|query_count| {
+        let pairs_per_row = survival_rate * query_count as f64;
+        // A scan bypasses a prefilter that does not pay for its batch.
+        estimate_relative_cost(tile_cost, frame.dimension(), query_count, pairs_per_row).min(1.0)
+    });
+    costs.iter().sum::<f64>() / costs.len() as f64
+}
