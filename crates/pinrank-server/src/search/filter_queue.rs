@@ -8,9 +8,8 @@ use std::time::{Duration, Instant};
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use pinrank_core::blocking::run_blocking;
 use pinrank_core::{Error, Result};
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::oneshot;
 
 use super::loaded_segment::create_background_pool;
 
@@ -39,27 +38,26 @@ pub(super) enum CostClass {
 type WaitingSlices = BTreeMap<(Duration, Instant, usize), Box<dyn FnOnce() + Send>>;
 
 pub(super) struct FilterQueue {
-    first_slice_permits: Arc<Semaphore>,
-    thread_count: u32,
-    /// The mean duration of a first slice. Each waiting or running one holds a reference.
+    first_slices: Lane,
+    later_slices: Lane,
+}
+
+/// Threads that run slices. They take the next one by themselves, because handing a permit from
+/// task to task costs more than a quick evaluation when all cores are busy.
+struct Lane {
+    thread_count: usize,
+    niceness: i32,
+    /// It starts with the first slice.
+    pool: OnceLock<Result<rayon::ThreadPool>>,
+    slices: Arc<Mutex<WaitingSlices>>,
     mean_duration: Arc<Mutex<Duration>>,
-    core_count: usize,
-    /// It starts with the first slow evaluation.
-    slow_pool: OnceLock<Result<rayon::ThreadPool>>,
-    slow_slices: Arc<Mutex<WaitingSlices>>,
 }
 
 impl FilterQueue {
     pub fn new(core_count: usize) -> Self {
-        // The second thread lets a cheap predicate overtake an expensive one on a one-core node.
-        let thread_count = core_count.max(2);
         Self {
-            first_slice_permits: Arc::new(Semaphore::new(thread_count)),
-            thread_count: thread_count as u32,
-            mean_duration: Arc::default(),
-            core_count,
-            slow_pool: OnceLock::new(),
-            slow_slices: Arc::default(),
+            first_slices: Lane::new(core_count, 0),
+            later_slices: Lane::new(core_count, SLOW_THREAD_NICENESS),
         }
     }
 
@@ -76,67 +74,60 @@ impl FilterQueue {
         {
             return result;
         }
-        let mut state = Poll::Pending;
-        if cost_class != CostClass::Slow {
-            if self.estimate_backlog() > max_backlog {
-                return Err(Error::overloaded(format!(
-                    "the uncached filters of a search node exceed its queue budget of \
-                     {max_backlog:?}"
-                )));
-            }
-            (state, evaluation) = self.run_first_slice(evaluation).await?;
+        // A slow evaluation counts as one that has used up a slice of each lane.
+        let mut slice_count = if cost_class == CostClass::Slow { 2 } else { 0 };
+        if slice_count == 0 && self.estimate_backlog() > max_backlog {
+            return Err(Error::overloaded(format!(
+                "the uncached filters of a search node exceed its queue budget of {max_backlog:?}"
+            )));
         }
-        let mut run_time = if cost_class == CostClass::Slow { TIME_SLICE } else { Duration::ZERO };
         loop {
-            if let Poll::Ready(result) = state {
-                return result;
+            let lane = if slice_count == 0 { &self.first_slices } else { &self.later_slices };
+            match lane.run_slice(evaluation, TIME_SLICE * slice_count).await? {
+                (Poll::Ready(result), _) => return result,
+                (Poll::Pending, suspended) => evaluation = suspended,
             }
-            (state, evaluation) = self.run_slow_slice(evaluation, run_time).await?;
-            run_time += TIME_SLICE;
+            slice_count += 1;
         }
     }
 
-    fn estimate_backlog(&self) -> Duration {
-        let evaluation_count = Arc::strong_count(&self.mean_duration) as u32 - 1;
-        *self.mean_duration.lock() * evaluation_count / self.thread_count
+    /// Estimates how long a new evaluation would wait for its first slice.
+    pub fn estimate_backlog(&self) -> Duration {
+        let Lane { slices, mean_duration, thread_count, .. } = &self.first_slices;
+        let slice_count = slices.lock().len() as u32;
+        *mean_duration.lock() * slice_count / *thread_count as u32
+    }
+}
+
+impl Lane {
+    fn new(thread_count: usize, niceness: i32) -> Self {
+        let (slices, mean_duration) = Default::default();
+        Self { thread_count, niceness, pool: OnceLock::new(), slices, mean_duration }
     }
 
-    async fn run_first_slice<T: Send + 'static>(
-        &self,
-        mut evaluation: Evaluation<T>,
-    ) -> Result<(Poll<Result<T>>, Evaluation<T>)> {
-        let mean_duration = self.mean_duration.clone();
-        let permit = self.first_slice_permits.clone().acquire_owned().await;
-        run_blocking(move || {
-            let (_permit, start_time) = (permit, Instant::now());
-            let state = run_slice(&mut evaluation, TIME_SLICE);
-            let mut mean_duration = mean_duration.lock();
-            *mean_duration = (*mean_duration * 7 + start_time.elapsed()) / 8;
-            Ok((state, evaluation))
-        })
-        .await
-    }
-
-    /// The evaluation that has run least goes first, so a short one overtakes any number of long
-    /// ones.
-    async fn run_slow_slice<T: Send + 'static>(
+    /// The evaluation with the least `run_time` goes first, so a short one overtakes any number of
+    /// long ones.
+    async fn run_slice<T: Send + 'static>(
         &self,
         mut evaluation: Evaluation<T>,
         run_time: Duration,
     ) -> Result<(Poll<Result<T>>, Evaluation<T>)> {
-        let create_pool =
-            || create_background_pool("filter", self.core_count, SLOW_THREAD_NICENESS);
-        let pool = self.slow_pool.get_or_init(create_pool).as_ref().map_err(Error::clone)?;
-        let (sender, receiver) = oneshot::channel();
+        let create_pool = || create_background_pool("filter", self.thread_count, self.niceness);
+        let pool = self.pool.get_or_init(create_pool).as_ref().map_err(Error::clone)?;
+        let ((sender, receiver), mean_duration) = (oneshot::channel(), self.mean_duration.clone());
         // The address tells apart evaluations that arrive at the same time.
         let key = (run_time, Instant::now(), std::ptr::from_ref(&*evaluation).addr());
         let slice = move || {
-            if !sender.is_closed() {
-                let _ = sender.send((run_slice(&mut evaluation, TIME_SLICE), evaluation));
+            if sender.is_closed() {
+                return;
             }
+            let start_time = Instant::now();
+            let _ = sender.send((run_slice(&mut evaluation, TIME_SLICE), evaluation));
+            let mut mean_duration = mean_duration.lock();
+            *mean_duration = (*mean_duration * 63 + start_time.elapsed()) / 64;
         };
-        self.slow_slices.lock().insert(key, Box::new(slice));
-        let slices = self.slow_slices.clone();
+        self.slices.lock().insert(key, Box::new(slice));
+        let slices = self.slices.clone();
         pool.spawn(move || {
             let first = slices.lock().pop_first();
             first.into_iter().for_each(|(_, slice)| slice());
@@ -196,22 +187,23 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn backlog_counts_waiting_first_slices_and_cancelled_ones_that_still_run() {
-        let (queue, gate) = (FilterQueue::new(2), Arc::new(tokio::sync::Mutex::new(())));
-        *queue.mean_duration.lock() = Duration::from_secs(1);
-        let _closed_gate = gate.lock().await;
+    async fn backlog_counts_waiting_first_slices_and_cancelled_ones_never_run() {
+        let (queue, gate) = (FilterQueue::new(1), Arc::new(tokio::sync::Mutex::new(0)));
+        *queue.first_slices.mean_duration.lock() = Duration::from_secs(1);
+        let closed_gate = gate.lock().await;
         let run_evaluation = |max_backlog| {
             let gate = gate.clone();
-            let evaluation = async move { drop(gate.blocking_lock()) }.map(Ok).boxed();
+            let evaluation = async move { *gate.blocking_lock() += 1 }.map(Ok).boxed();
             queue.run_evaluation(evaluation, CostClass::Normal, max_backlog)
         };
         let mut evaluations = join_all((0..10).map(|_| run_evaluation(Duration::MAX)));
         assert!(poll!(&mut evaluations).is_pending());
-        assert_eq!(queue.estimate_backlog(), Duration::from_secs(5));
-        let refusal = run_evaluation(Duration::from_secs(4)).await.unwrap_err();
+        // The thread may have started the first one.
+        assert!((9..=10).contains(&queue.estimate_backlog().as_secs()));
+        let refusal = run_evaluation(Duration::from_secs(8)).await.unwrap_err();
         assert_eq!(refusal.code, ErrorCode::Overloaded);
-        drop(evaluations);
-        assert_eq!(queue.estimate_backlog(), Duration::from_secs(1));
-        assert_eq!(queue.first_slice_permits.available_permits(), 0);
+        drop((evaluations, closed_gate));
+        run_evaluation(Duration::MAX).await.unwrap();
+        assert!(*gate.lock().await <= 2);
     }
 }
