@@ -188,6 +188,8 @@ fn judge_overload(traffic: &Traffic) -> Option<Target> {
     let (window, total) =
         bursts.iter().max_by_key(|(_, total)| total.lateness.count_successes())?;
     let answered_share = 100.0 * total.latencies.count_successes() as f64 / capacity;
+    let saturated_count =
+        bursts.iter().filter(|(_, total)| total.latencies.count_failures() > 0).count();
     let end = window.seconds.end;
     let later_p99 = traffic.get_p99(Editor, end + BURST_RECOVERY_SECONDS..end + WINDOW_SECONDS);
     Some(Target::new(
@@ -200,7 +202,7 @@ fn judge_overload(traffic: &Traffic) -> Option<Target> {
             ),
             (
                 "% of capacity answered",
-                if bursts.len() > 1 { answered_share } else { f64::NAN },
+                if saturated_count > 1 { answered_share } else { f64::NAN },
                 AtLeast(90.0),
             ),
             (
