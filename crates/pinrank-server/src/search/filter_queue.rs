@@ -112,7 +112,8 @@ impl Lane {
         mut evaluation: Evaluation<T>,
         run_time: Duration,
     ) -> Result<(Poll<Result<T>>, Evaluation<T>)> {
-        let create_pool = || create_background_pool("filter", self.thread_count, self.niceness);
+        let niceness = self.niceness;
+        let create_pool = || create_background_pool("filter", self.thread_count, move |_| niceness);
         let pool = self.pool.get_or_init(create_pool).as_ref().map_err(Error::clone)?;
         let ((sender, receiver), mean_duration) = (oneshot::channel(), self.mean_duration.clone());
         // The address tells apart evaluations that arrive at the same time.

@@ -1,12 +1,12 @@
 //! A segment in memory with its scan index, and the loader that builds both.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use pinrank_core::blocking::run_blocking;
 use pinrank_core::{Error, EvaluationCache, FileId, Result, TableSchema};
-use pinrank_index::{RowMask, SegmentIndex};
+use pinrank_index::{QuerySample, RowMask, SegmentIndex};
 use pinrank_storage::Storage;
 use pinrank_table::{Segment, SegmentRef};
 use roaring::RoaringBitmap;
@@ -17,7 +17,8 @@ use super::{SearchConfig, metrics};
 /// Files that are read but not yet decoded take at most this part of the memory budget, in addition
 /// to it. A larger file is loaded alone. See journal/search-memory.md.
 const LOAD_BUDGET_DIVISOR: usize = 10;
-/// Leaves index optimization about a tenth of a busy core.
+/// Leaves a thread about a tenth of a busy core. The first optimizer has normal priority, because a
+/// saturated node needs faster indexes most.
 const OPTIMIZER_NICENESS: i32 = 10;
 
 /// Returns whether `segment` loads within a few milliseconds.
@@ -62,6 +63,8 @@ impl LoadedSegment {
 
 pub(super) struct SegmentLoader {
     storage: Storage,
+    /// Tables with equal schemas share a sample, which affects only speed.
+    query_samples: Mutex<Vec<(TableSchema, Weak<QuerySample>)>>,
     load_permits: Semaphore,
     permit_count: u64,
     bytes_per_permit: u64,
@@ -71,13 +74,16 @@ pub(super) struct SegmentLoader {
 impl SegmentLoader {
     pub fn new(storage: Storage, config: &SearchConfig) -> Result<Self> {
         let create_pool = || {
-            create_background_pool("optimize", config.thread_count.div_ceil(2), OPTIMIZER_NICENESS)
+            create_background_pool("optimize", config.thread_count.div_ceil(2), |index| {
+                if index == 0 { 0 } else { OPTIMIZER_NICENESS }
+            })
         };
         let optimizer_pool = config.optimizes_indexes.then(create_pool).transpose()?;
         let permit_count = config.get_load_concurrency();
         let bytes_per_permit = config.memory_budget_bytes / LOAD_BUDGET_DIVISOR / permit_count;
         Ok(Self {
             storage,
+            query_samples: Mutex::default(),
             load_permits: Semaphore::new(permit_count),
             permit_count: permit_count as u64,
             bytes_per_permit: bytes_per_permit.max(1) as u64,
@@ -95,7 +101,10 @@ impl SegmentLoader {
         let rows = Segment::load(&self.storage, segment).await?;
         let (metric, dimension) = (schema.metric(), schema.dimension());
         let (vectors, ids) = (rows.vectors().clone(), rows.ids().clone());
-        let build_index = move || Ok(SegmentIndex::build(metric, dimension, vectors, ids));
+        let sample = self.get_query_sample(schema);
+        let build_index = move || {
+            Ok(SegmentIndex::build(metric, dimension, vectors, ids).with_query_sample(sample))
+        };
         let index = Mutex::new(Arc::new(run_blocking(build_index).await?));
         let loaded = Arc::new(LoadedSegment {
             id: segment.file.id,
@@ -118,9 +127,25 @@ impl SegmentLoader {
         self.load_permits.acquire_many(count as u32).await.ok()
     }
 
-    fn schedule_optimization(&self, segment: &Arc<LoadedSegment>) {
+    fn get_query_sample(&self, schema: &TableSchema) -> Arc<QuerySample> {
+        let mut samples = self.query_samples.lock();
+        samples.retain(|(_, sample)| sample.strong_count() > 0);
+        let found = samples.iter().find(|(other, _)| other == schema);
+        found.and_then(|(_, sample)| sample.upgrade()).unwrap_or_else(|| {
+            let sample = Arc::default();
+            samples.push((schema.clone(), Arc::downgrade(&sample)));
+            sample
+        })
+    }
+
+    /// Optimizes the index of `segment` in the background, if it is flat or its queries have changed.
+    pub fn schedule_optimization(&self, segment: &Arc<LoadedSegment>) {
         let Some(pool) = &self.optimizer_pool else { return };
-        segment.is_optimizing.store(true, Ordering::Relaxed);
+        if !segment.get_index().needs_optimization()
+            || segment.is_optimizing.swap(true, Ordering::Relaxed)
+        {
+            return;
+        }
         // A weak reference lets the cache evict the segment meanwhile.
         let segment = Arc::downgrade(segment);
         pool.spawn_fifo(move || {
@@ -135,15 +160,16 @@ impl SegmentLoader {
     }
 }
 
-/// Returns a pool whose threads have `niceness` on Linux, where each thread has its own.
+/// Returns a pool whose threads have the niceness that `get_niceness` gives for their index. Only
+/// Linux has per-thread niceness.
 pub(super) fn create_background_pool(
     name: &'static str,
     thread_count: usize,
-    niceness: i32,
+    get_niceness: impl Fn(usize) -> i32 + Send + Sync + 'static,
 ) -> Result<rayon::ThreadPool> {
-    let lower_priority = move |_| {
+    let lower_priority = move |index| {
         if cfg!(target_os = "linux")
-            && let Err(error) = rustix::process::nice(niceness)
+            && let Err(error) = rustix::process::nice(get_niceness(index))
         {
             tracing::warn!(%error, pool = name, "a background thread runs at normal priority");
         }

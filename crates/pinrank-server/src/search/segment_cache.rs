@@ -259,6 +259,9 @@ impl SegmentCache {
                 && entry.last_use_time.elapsed() >= SEGMENT_IDLE_TIMEOUT
         };
         let idle_entries: Vec<_> = entries.extract_if(is_idle).collect();
+        for segment in owned.iter().filter_map(|id| entries.get(id)?.get_loaded()) {
+            self.loader.schedule_optimization(segment);
+        }
         metrics::SEGMENT_BYTES.set(state.count_bytes() as i64);
         if !idle_entries.is_empty() {
             // Unmapping a large segment takes milliseconds.
