@@ -12,7 +12,7 @@ use crate::{Client, ResultStream};
 impl Snapshot {
     /// Divides a search or a scan of this snapshot into at most `partition_count` partitions.
     /// Reading them in order gives the whole result. A search is divided between queries, so that
-    /// each query is ranked for only one partition.
+    /// each query is ranked for only one partition, unless it has a `min_score`.
     pub async fn plan_search(
         &self,
         search: Query,
@@ -32,12 +32,17 @@ impl Snapshot {
         }
         let header =
             self.client.read_rows(ReadRequest { limit: Some(0), ..request.clone() }).await?;
-        // Queries share one filter and one k, so all have the same row count.
         let (query_count, rows_per_query) = (header.row_counts().len(), header.row_counts()[0]);
-        let ranges = match request.scan {
-            true => split_rows(rows_per_query, 1, partition_count),
-            false => split_rows(query_count as u64, rows_per_query, partition_count),
+        let mut query_starts = vec![0];
+        for row_count in header.row_counts() {
+            query_starts.push(query_starts[query_starts.len() - 1] + row_count);
+        }
+        let get_rows = |units: Range<u64>| match request.scan {
+            true => units,
+            false => query_starts[units.start as usize]..query_starts[units.end as usize],
         };
+        let unit_count = if request.scan { rows_per_query } else { query_count as u64 };
+        let ranges = split_units(unit_count, partition_count).map(get_rows);
         let create_partition = |row_range: Range<u64>| Partition {
             request: request.select_rows(row_range.clone(), rows_per_query),
             row_range,
@@ -46,15 +51,11 @@ impl Snapshot {
     }
 }
 
-/// Divides `unit_count` units of `unit_row_count` rows each into consecutive ranges of whole units,
-/// whose sizes differ by at most one unit. There is always one range, which gives the schema.
-fn split_rows(
-    unit_count: u64,
-    unit_row_count: u64,
-    partition_count: usize,
-) -> impl Iterator<Item = Range<u64>> {
+/// Divides `unit_count` rows or queries into consecutive ranges whose sizes differ by at most one.
+/// There is always one range, which gives the schema.
+fn split_units(unit_count: u64, partition_count: usize) -> impl Iterator<Item = Range<u64>> {
     let partition_count = unit_count.clamp(1, partition_count as u64);
-    let get_boundary = move |index: u64| index * unit_count / partition_count * unit_row_count;
+    let get_boundary = move |index: u64| index * unit_count / partition_count;
     (0..partition_count).map(move |index| get_boundary(index)..get_boundary(index + 1))
 }
 
@@ -86,8 +87,8 @@ mod tests {
 
     #[test]
     fn partitions_cover_the_result_and_keep_queries_whole() {
-        let split = |count| split_rows(5, 10, count).collect::<Vec<_>>();
-        assert_eq!(split(3), [0..10, 10..30, 30..50]);
-        assert_eq!(split(usize::MAX), [0..10, 10..20, 20..30, 30..40, 40..50]);
+        let split = |count| split_units(5, count).collect::<Vec<_>>();
+        assert_eq!(split(3), [0..1, 1..3, 3..5]);
+        assert_eq!(split(usize::MAX), [0..1, 1..2, 2..3, 3..4, 4..5]);
     }
 }

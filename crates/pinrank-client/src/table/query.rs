@@ -62,6 +62,17 @@ impl Query {
         self
     }
 
+    /// Keeps only the rows of a search whose score is at least `min_score`.
+    pub fn min_score(mut self, min_score: f64) -> Self {
+        self.request.min_score = Some(min_score);
+        self
+    }
+
+    /// Returns the number of rows in the whole result, without reading any.
+    pub async fn count_rows(self) -> Result<u64> {
+        Ok(self.limit(0).await?.row_counts().iter().sum())
+    }
+
     /// Selects the columns. The default omits the vector and blob columns; `["*"]` selects all.
     pub fn columns(mut self, columns: impl IntoIterator<Item = impl Into<String>>) -> Self {
         self.request.columns = Some(columns.into_iter().map(Into::into).collect());

@@ -34,6 +34,9 @@ pub struct ReadRequest {
     pub vector_ids: Option<Vec<i64>>,
     /// The number of rows to return for each query vector.
     pub k: Option<usize>,
+    /// Omits the rows with a lower score, so that queries may have different row counts.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub min_score: Option<f64>,
     /// Returns these rows in this order, omitting those that do not exist.
     #[serde(deserialize_with = "deserialize_read_ids")]
     pub ids: Option<Vec<i64>>,
@@ -103,9 +106,10 @@ impl ReadRequest {
 
     /// Returns a request for `rows` of a result with `rows_per_query` rows for each query. It
     /// carries only the query vectors that those rows need, so that many partitions stay small.
+    /// With `min_score` the position of a row depends on all queries, so it carries all of them.
     pub fn select_rows(&self, rows: Range<u64>, rows_per_query: u64) -> Self {
         let (vectors, omitted_queries) = match &self.vectors {
-            Some(vectors) if !rows.is_empty() && self.omitted_queries == [0, 0] => {
+            Some(vectors) if !rows.is_empty() && self.can_omit_queries() => {
                 let start = (rows.start / rows_per_query) as usize;
                 let end = rows.end.div_ceil(rows_per_query) as usize;
                 (Some(vectors[start..end].to_vec()), [start as u16, (vectors.len() - end) as u16])
@@ -129,9 +133,13 @@ impl ReadRequest {
         }
     }
 
+    fn can_omit_queries(&self) -> bool {
+        self.omitted_queries == [0, 0] && self.min_score.is_none()
+    }
+
     /// Estimates the JSON that [`Self::select_rows`] repeats in every partition.
     fn estimate_repeated_bytes(&self) -> usize {
-        let vector_count = if self.omitted_queries == [0, 0] { 1 } else { usize::MAX };
+        let vector_count = if self.can_omit_queries() { 1 } else { usize::MAX };
         let vector_lengths = self.vectors.iter().flatten().take(vector_count).map(Vec::len);
         let id_counts = self.ids.iter().chain(&self.vector_ids).map(Vec::len);
         let strings = self.columns.iter().flatten().chain(&self.filter);
@@ -180,6 +188,17 @@ impl ReadRequest {
                  the limit is {MAX_REQUEST_BYTES} bytes in total",
                 self.estimate_repeated_bytes()
             ));
+        }
+        match self.min_score {
+            Some(score) if !score.is_finite() => {
+                return Some(format!("min_score is {score}; it must be finite"));
+            }
+            Some(_) if self.query_count().is_none() || self.omitted_queries != [0, 0] => {
+                return Some(
+                    "min_score requires vectors or vector_ids, and no omitted_queries".into(),
+                );
+            }
+            _ => {}
         }
         match (self.query_count(), self.k) {
             (None, None) => None,
@@ -257,6 +276,7 @@ mod tests {
             (r#""vectors": [[1]], "k": 1, "scan": true"#, "exactly one of"),
             (r#""scan": true, "version": 1, "tag": "a""#, "at most one of"),
             (r#""scan": true, "filter": "a = 1""#, "unknown field `filter`"),
+            (r#""scan": true, "min_score": 0.5"#, "min_score requires"),
             (r#""ids": [1.5]"#, "row ID 1.5"),
         ] {
             let error = parse_request(fields).unwrap_err();

@@ -74,7 +74,8 @@ pub(super) struct MergedHits {
 impl MergedHits {
     pub fn merge(replies: Vec<NodeHits>, request: &RankRequest) -> Self {
         let (query_count, k) = (request.vectors.len(), request.k);
-        let capacity = query_count * k.min(request.snapshot.summary.row_count as usize);
+        let count_hits = |reply: &NodeHits| reply.output.hit_lists.count_hits();
+        let capacity = (query_count * k).min(replies.iter().map(count_hits).sum());
         let mut merged = Self {
             replies,
             k,
@@ -178,7 +179,8 @@ impl MergedHits {
 
     /// Removes the result, once no shortfall remains. It has no columns yet.
     pub fn take_ranking(&mut self, request: &RankRequest) -> Result<Ranking> {
-        if !self.row_ranges.iter().map(Range::len).all_equal() {
+        let row_counts = self.row_ranges.iter().map(|range| range.len() as u64).collect_vec();
+        if request.min_score.is_none() && !row_counts.iter().all_equal() {
             return Err(Error::internal(
                 "queries with one filter matched different numbers of rows",
             ));
@@ -191,6 +193,6 @@ impl MergedHits {
         let addresses =
             self.origins.as_deref().unwrap_or_default().iter().map(get_address).collect();
         let (scores, ids) = (std::mem::take(&mut self.scores), std::mem::take(&mut self.ids));
-        Ok(Ranking { scores: scores.into(), ids: ids.into(), addresses, rows: None })
+        Ok(Ranking { row_counts, scores: scores.into(), ids: ids.into(), addresses, rows: None })
     }
 }

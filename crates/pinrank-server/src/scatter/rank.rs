@@ -50,6 +50,8 @@ pub struct RankRequest {
     pub vectors: Vec<Vec<f32>>,
     /// The number of rows for each query, at least 1.
     pub k: usize,
+    /// Rows with a lower score do not match.
+    pub min_score: Option<f64>,
     /// A SQL predicate that is applied before ranking.
     pub filter: Option<String>,
     /// Requests of more than 16 vectors or 16,384 rows always have batch priority.
@@ -62,6 +64,8 @@ pub struct RankRequest {
 /// in rank order.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Ranking {
+    /// The number of rows of each query.
+    pub row_counts: Vec<u64>,
     /// The score of each row for its query.
     pub scores: ScalarBuffer<f64>,
     /// The ID of each row.
@@ -78,6 +82,7 @@ impl Ranking {
             Vec::from_iter(rankings.iter().map(get_field)).concat()
         }
         Self {
+            row_counts: concat_field(rankings, |ranking| &ranking.row_counts),
             scores: concat_field(rankings, |ranking| &ranking.scores).into(),
             ids: concat_field(rankings, |ranking| &ranking.ids).into(),
             addresses: concat_field(rankings, |ranking| &ranking.addresses),
@@ -145,7 +150,8 @@ impl SearchCluster {
             (policy.compute_quota(k, share), bound_top_row_count(k, share, 1.0))
         };
         let all_queries = (0..query_count).collect();
-        let replies = self.run_round(request, shards, all_queries, |_| None, plan_part).await?;
+        let replies =
+            self.run_round(request, shards, all_queries, |_| request.min_score, plan_part).await?;
         let mut merged =
             process_hits(request, |request| Ok(MergedHits::merge(replies, request))).await?;
         let shortfalls = merged.find_shortfalls();
@@ -208,7 +214,9 @@ impl SearchCluster {
         shortfalls: Vec<Shortfall>,
     ) -> Result<MergedHits> {
         // K rows are known to reach this score, so no row below it is in the result.
-        let get_min_score = |query_index| merged.find_kth_row(query_index).map(|(score, _)| score);
+        let get_min_score = |query_index| {
+            merged.find_kth_row(query_index).map(|(score, _)| score).or(request.min_score)
+        };
         let rounds =
             shortfalls.into_iter().map(|Shortfall { shard_indexes, query_indexes }| async move {
                 let shards = shard_indexes.iter().map(|&index| shards[index].clone()).collect_vec();

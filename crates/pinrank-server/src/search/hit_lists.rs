@@ -36,6 +36,10 @@ impl HitLists {
         Self { offsets, bytes: hits.into_flattened().into_flattened().into() }
     }
 
+    pub fn count_hits(&self) -> usize {
+        self.bytes.len() / size_of::<EncodedHit>()
+    }
+
     /// Returns the indexes of the hits of one list.
     pub fn get_range(&self, list_index: usize) -> Range<usize> {
         self.offsets[list_index]..self.offsets[list_index + 1]

@@ -6,10 +6,11 @@ use anyhow::{Context, Result};
 use clap::{ArgGroup, Args};
 use pinrank_core::LeaseId;
 use pinrank_core::api::ReadRequest;
+use serde_json::json;
 
 use super::connection::CommonOptions;
 use super::input::read_query_vectors;
-use super::output::print_rows;
+use super::output::{print_result, print_rows};
 
 #[derive(Args)]
 #[command(group = ArgGroup::new("query").required(true))]
@@ -32,6 +33,9 @@ pub struct SearchCommand {
     /// The number of rows for each query vector
     #[arg(short, long, default_value_t = 10)]
     k: usize,
+    /// Omit the rows with a lower score
+    #[arg(long, value_name = "SCORE", allow_hyphen_values = true)]
+    min_score: Option<f64>,
     #[command(flatten)]
     read: ReadOptions,
 }
@@ -55,6 +59,9 @@ pub struct GetCommand {
 
 #[derive(Args)]
 pub struct ScanCommand {
+    /// Print only the number of matching rows
+    #[arg(long, conflicts_with_all = ["columns", "offset", "limit"])]
+    count: bool,
     #[command(flatten)]
     read: ReadOptions,
 }
@@ -101,6 +108,7 @@ impl SearchCommand {
             vectors,
             vector_ids: self.vector_ids,
             k: Some(self.k),
+            min_score: self.min_score,
             ..self.read.into()
         };
         run_read(request, options).await
@@ -116,7 +124,13 @@ impl GetCommand {
 
 impl ScanCommand {
     pub async fn run(self, options: &CommonOptions) -> Result<()> {
-        run_read(ReadRequest { scan: true, ..self.read.into() }, options).await
+        let request = ReadRequest { scan: true, ..self.read.into() };
+        if !self.count {
+            return run_read(request, options).await;
+        }
+        let request = ReadRequest { limit: Some(0), ..request };
+        let row_count = options.connect().await?.read_rows(request).await?.row_counts()[0];
+        print_result(&json!({ "row_count": row_count }), options.is_json)
     }
 }
 

@@ -68,7 +68,10 @@ impl BlockRows {
 impl Cursor {
     /// Returns the memory to reserve for a cursor on `request`.
     pub fn estimate_bytes(request: &ReadRequest) -> usize {
-        let resident_row_count = request.max_row_count().min(ranked::MAX_RESIDENT_ROW_COUNT);
+        let resident_row_count = match request.min_score {
+            Some(_) => request.max_row_count(),
+            None => request.max_row_count().min(ranked::MAX_RESIDENT_ROW_COUNT),
+        };
         let order_bytes = if request.scan { 0 } else { resident_row_count * RANKED_ROW_BYTES };
         let block_bytes =
             if resident_row_count > FIRST_BLOCK_ROW_COUNT { RESIDENT_BLOCK_BYTES } else { 0 };
@@ -100,10 +103,10 @@ impl Cursor {
             request.vectors = Some(read_vectors(&search, &snapshot, &ids).await?);
         }
         let (requested_range, returns_records) = (request.row_range(), request.references);
-        let (row_counts, order) = if let Some(query_count) = request.query_count() {
+        let (row_counts, order) = if request.query_count().is_some() {
             let rows =
                 RankedRows::open(search.clone(), snapshot.clone(), request, &columns[1..]).await?;
-            (vec![rows.rows_per_query() as u64; query_count], RowOrder::Ranked(rows))
+            (rows.row_counts().to_vec(), RowOrder::Ranked(rows))
         } else {
             let rows = SelectedRows::open(&search, &snapshot, request).await?;
             (vec![rows.row_count()], RowOrder::Selected(rows))

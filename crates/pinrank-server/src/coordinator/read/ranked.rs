@@ -40,7 +40,9 @@ pub(super) const MAX_RESIDENT_ROW_COUNT: usize = RESIDENT_SLICE_COUNT * MAX_SLIC
 pub(super) struct RankedRows {
     slices: Mutex<Slices>,
     /// `min(k, matching rows)`, which is equal for all queries because they share one filter.
-    rows_per_query: usize,
+    /// With a `min_score` it is `None`, and one slice has all queries, whose counts the header needs.
+    rows_per_query: Option<usize>,
+    row_counts: Vec<u64>,
     /// The end of the rows that the request selects.
     end_offset: usize,
 }
@@ -53,6 +55,7 @@ struct Slices {
     queries: Range<usize>,
     vectors: Vec<Vec<f32>>,
     k: usize,
+    min_score: Option<f64>,
     filter: Option<String>,
     columns: Arc<[usize]>,
     /// That of the whole request, so that batches that start together delay no interactive search.
@@ -73,7 +76,7 @@ struct Slice {
 /// Consecutive rows of a slice that may still be being ranked.
 pub(super) struct SliceRows {
     slice: Slice,
-    rows_per_query: usize,
+    rows_per_query: Option<usize>,
     /// Indexes into the slice's ranking.
     pub range: Range<usize>,
 }
@@ -81,11 +84,10 @@ pub(super) struct SliceRows {
 impl SliceRows {
     pub async fn wait_for_ranking(&self) -> Result<Arc<Ranking>> {
         let ranking = self.slice.ranking.clone().await?;
-        let rows_per_query = ranking.ids.len() / self.slice.queries.len();
-        if rows_per_query != self.rows_per_query {
+        let row_count = ranking.row_counts[0] as usize;
+        if let Some(expected) = self.rows_per_query.filter(|&expected| expected != row_count) {
             return Err(Error::internal(format!(
-                "queries with one filter matched {} and {rows_per_query} rows",
-                self.rows_per_query
+                "queries with one filter matched {expected} and {row_count} rows"
             )));
         }
         Ok(ranking)
@@ -95,11 +97,13 @@ impl SliceRows {
     pub fn create_arrays(&self, ranking: &Ranking) -> Vec<ArrayRef> {
         let (start, row_count) = (self.range.start, self.range.len());
         let [mut query_indexes, mut ranks] = [(); 2].map(|()| Vec::with_capacity(row_count));
-        while ranks.len() < row_count {
-            let index = start + ranks.len();
-            let (query, rank) = (index / self.rows_per_query, index % self.rows_per_query);
-            ranks.extend((rank as u32..self.rows_per_query as u32).take(self.range.end - index));
-            query_indexes.resize(ranks.len(), (self.slice.queries.start + query) as u32);
+        let mut query_start = 0;
+        for (query, &count) in (self.slice.queries.start as u32..).zip(&ranking.row_counts) {
+            let query_end = query_start + count as usize;
+            let indexes = start.max(query_start)..self.range.end.min(query_end);
+            ranks.extend(indexes.map(|index| (index - query_start) as u32));
+            query_indexes.resize(ranks.len(), query);
+            query_start = query_end;
         }
         vec![
             Arc::new(UInt32Array::from(query_indexes)),
@@ -120,7 +124,8 @@ impl RankedRows {
     ) -> Result<Self> {
         let is_wide = columns.contains(&snapshot.schema.vector_column())
             || columns.iter().any(|column| snapshot.schema.blob_columns().contains(column));
-        let range = request.row_range();
+        let (range, min_score) = (request.row_range(), request.min_score);
+        let total_query_count = request.query_count().unwrap_or_default();
         let (start_offset, end_offset) = (range.start as usize, range.end as usize);
         let ReadRequest { vectors: Some(vectors), k: Some(k), filter, omitted_queries, .. } =
             request
@@ -131,7 +136,10 @@ impl RankedRows {
         let queries = preceding_count..preceding_count + vectors.len();
         // Assumes k rows for each query. If there are fewer, `select_rows` ranks another slice.
         let first_query = (start_offset / k).clamp(queries.start, queries.end - 1);
-        let end_query = end_offset.div_ceil(k).max(first_query + 1);
+        let Range { start: first_query, end: end_query } = match min_score {
+            Some(_) => queries.clone(),
+            None => first_query..end_offset.div_ceil(k).max(first_query + 1),
+        };
         let query_count = end_query.min(queries.end) - first_query;
         let priority = if is_interactive_size(query_count, k) {
             Priority::Interactive
@@ -146,6 +154,7 @@ impl RankedRows {
             queries,
             vectors,
             k,
+            min_score,
             filter,
             columns: columns.into(),
             priority,
@@ -156,22 +165,34 @@ impl RankedRows {
         if !starts_short {
             slices.start_following_slices(end_query);
         }
-        let rows_per_query = first_slice.ranking.await?.ids.len() / first_slice.queries.len();
-        Ok(Self { slices: Mutex::new(slices), rows_per_query, end_offset })
+        let ranking = first_slice.ranking.await?;
+        let (rows_per_query, row_counts) = match (min_score, ranking.row_counts[0]) {
+            (Some(_), _) => (None, ranking.row_counts.clone()),
+            (None, count) => (Some(count as usize), vec![count; total_query_count]),
+        };
+        Ok(Self { slices: Mutex::new(slices), rows_per_query, row_counts, end_offset })
     }
 
-    pub fn rows_per_query(&self) -> usize {
-        self.rows_per_query
+    /// Returns the row count of each query of the whole result.
+    pub fn row_counts(&self) -> &[u64] {
+        &self.row_counts
     }
 
-    /// Selects from 1 to `max_row_count` rows, starting at the existing row `offset`.
+    /// Selects from 1 to `max_row_count` rows, all of which exist, starting at row `offset`.
     pub fn select_rows(&self, offset: usize, max_row_count: usize) -> Result<SliceRows> {
-        let rows_per_query = self.rows_per_query;
+        let Some(rows_per_query) = self.rows_per_query else {
+            let slice = self.slices.lock().resident[0].clone();
+            return Ok(SliceRows {
+                slice,
+                rows_per_query: None,
+                range: offset..offset + max_row_count,
+            });
+        };
         let remaining_queries = offset / rows_per_query..self.end_offset.div_ceil(rows_per_query);
         let slice = self.slices.lock().seek_queries(remaining_queries)?;
         let start = offset - slice.queries.start * rows_per_query;
         let end = (start + max_row_count).min(slice.queries.len() * rows_per_query);
-        Ok(SliceRows { slice, rows_per_query, range: start..end })
+        Ok(SliceRows { slice, rows_per_query: Some(rows_per_query), range: start..end })
     }
 }
 
@@ -208,6 +229,9 @@ impl Slices {
 
     /// Returns how many of `query_count` remaining queries the next slice has, at least one.
     fn choose_slice_length(&mut self, query_count: usize) -> usize {
+        if self.min_score.is_some() {
+            return query_count;
+        }
         let length = match &mut self.next_growing_slice_length {
             Some(length) => {
                 let next_length = (*length * SLICE_GROWTH_FACTOR).min(MAX_GROWING_SLICE_LENGTH);
@@ -229,6 +253,7 @@ impl Slices {
             snapshot: self.snapshot.clone(),
             vectors: self.vectors[queries.start - self.queries.start..][..queries.len()].to_vec(),
             k: self.k,
+            min_score: self.min_score,
             filter: self.filter.clone(),
             columns: self.columns.clone(),
             priority: self.priority,

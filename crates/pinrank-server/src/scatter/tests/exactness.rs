@@ -62,6 +62,13 @@ async fn bursts_and_ties_beyond_the_quota_are_complete() {
         table.verify_request(request).await;
     }
 
+    for (k, min_score) in [(100, 0.0), (400, 0.0), (900, -1e-4), (900, -12.0), (20, 1.0)] {
+        let mut request =
+            RankRequest { min_score: Some(min_score), ..table.create_request(3, k, 100) };
+        request.vectors[1].clone_from(&query);
+        table.verify_request(request).await;
+    }
+
     // The burst's node attaches only some of its rows, so the others are taken.
     let request = RankRequest { vectors: vec![query], ..table.create_request(1, 100, 100) };
     table.verify_request(request).await;

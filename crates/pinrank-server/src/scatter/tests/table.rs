@@ -131,6 +131,7 @@ impl TestTable {
             snapshot: self.snapshot.clone(),
             vectors: self.generate_vectors(query_count),
             k,
+            min_score: None,
             filter: (percent < 100).then(|| format!("bucket < {percent}")),
             priority: Priority::Interactive,
             columns: [3, 0].into(),
@@ -141,9 +142,12 @@ impl TestTable {
     pub async fn verify_request(&self, request: RankRequest) {
         let ranking =
             timeout(TEST_TIMEOUT, self.search.rank(request.clone())).await.unwrap().unwrap();
-        let Ranking { scores, ids, addresses, rows } = ranking;
-        let expected =
-            request.vectors.iter().flat_map(|vector| self.rank_by_brute_force(&request, vector));
+        let Ranking { row_counts, scores, ids, addresses, rows } = ranking;
+        let expected = Vec::from_iter(
+            request.vectors.iter().map(|vector| self.rank_by_brute_force(&request, vector)),
+        );
+        itertools::assert_equal(row_counts, expected.iter().map(|rows| rows.len() as u64));
+        let expected = expected.into_iter().flatten();
         itertools::assert_equal(
             (0..ids.len()).map(|index| (scores[index].to_bits(), ids[index], addresses[index])),
             expected.map(|(score, id, address)| (score.to_bits(), id, address)),
@@ -182,6 +186,7 @@ impl TestTable {
             .collect();
         rows.sort_unstable_by(|left, right| compare_ranks((left.0, left.1), (right.0, right.1)));
         rows.truncate(request.k);
+        rows.retain(|row| request.min_score.is_none_or(|min_score| row.0 >= min_score));
         rows
     }
 }

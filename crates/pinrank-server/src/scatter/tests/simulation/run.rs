@@ -146,6 +146,7 @@ pub async fn simulate_cluster(
         snapshot: snapshot.clone(),
         vectors: vec![vec![1.0]],
         k: 50,
+        min_score: None,
         filter: None,
         priority: Priority::Interactive,
         columns: Arc::default(),
