@@ -30,6 +30,8 @@ from .records import (
     Retention,
     TableDescription,
     TagInfo,
+    TakedownInfo,
+    TakedownList,
     TokenInfo,
     VersionInfo,
 )
@@ -64,6 +66,8 @@ __all__ = [
     "Table",
     "TableDescription",
     "TagInfo",
+    "TakedownInfo",
+    "TakedownList",
     "TokenInfo",
     "UnauthenticatedError",
     "UnavailableError",

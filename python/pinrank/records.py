@@ -1,6 +1,6 @@
 """The results of writes and actions."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Literal, TypedDict
 
 Metric = Literal["cosine", "dot", "l2"]
@@ -17,6 +17,34 @@ class Commit:
     """The order of the write among those that share `version`."""
     row_count: int
     """The number of rows affected."""
+    absent_count: int = 0
+    """The number of a merge's IDs that have no row and are not barred."""
+    absent_ids: list[int] = field(default_factory=list, repr=False, hash=False)
+    """The smallest 50,000 of those IDs, ascending."""
+    barred_count: int = 0
+    """The number of rows that were not written, because their IDs are taken down."""
+    barred_ids: list[int] = field(default_factory=list, repr=False, hash=False)
+    """The smallest 50,000 of those IDs, ascending."""
+
+    def __post_init__(self) -> None:
+        # JSON has the IDs beyond 2**53 as strings.
+        for ids in (self.absent_ids, self.barred_ids):
+            ids[:] = map(int, ids)
+
+
+class TakedownInfo(TypedDict):
+    """Barred `ids`, and the `version` and `reason` of their takedown."""
+
+    version: int
+    reason: str
+    ids: list[int]
+
+
+class TakedownList(TypedDict):
+    """The number of barred IDs, and the takedowns of the 50,000 most recent, newest first."""
+
+    id_count: int
+    takedowns: list[TakedownInfo]
 
 
 class Retention(TypedDict):

@@ -18,6 +18,7 @@ from .records import (
     Retention,
     TableDescription,
     TagInfo,
+    TakedownList,
     VersionInfo,
 )
 from .snapshot import Snapshot
@@ -32,20 +33,38 @@ class Table(Reader):
     Each write is one atomic commit, and is applied once however often the client retries it. To
     extend that to retries of your own, pass a `request_id`: repeating it within an hour returns the
     first acknowledgment and changes nothing.
+
+    With `base_version`, a write raises `ConflictError` if one of its rows has changed since that
+    version. Pass the version of the result that the write was derived from.
     """
 
     def __init__(self, client: Client, name: str) -> None:
         super().__init__(client, {"table": name})
         self.name = name
 
-    def upsert(self, data: ArrowData, *, request_id: str | None = None) -> Commit:
-        """Insert whole rows, replacing those with equal IDs.
+    def upsert(
+        self, data: ArrowData, *, base_version: int | None = None, request_id: str | None = None
+    ) -> Commit:
+        """Insert rows, replacing those with equal IDs.
+
+        A nullable column that `data` lacks is null in a new row and unchanged in a replaced one.
+        Rows whose IDs are taken down are skipped, and listed in `barred_ids`.
 
         `data` is an Arrow stream (pyarrow, Polars, pandas), a Lance or pyarrow scanner or dataset,
         a mapping of columns, an iterable of these, or a list of rows as dictionaries. If reading it
         raises an exception, that exception propagates and nothing is committed.
         """
-        return self._client._write_rows(data, mode="upsert", table=self.name, request_id=request_id)
+        return self._commit_rows("upsert", data, base_version, request_id)
+
+    def merge(
+        self, data: ArrowData, *, base_version: int | None = None, request_id: str | None = None
+    ) -> Commit:
+        """Set the columns of `data` in the rows with its IDs, and leave other columns unchanged.
+
+        `data` has the ID column and any others except blobs. IDs without a row are listed in
+        `absent_ids`, or in `barred_ids` if they are taken down.
+        """
+        return self._commit_rows("merge", data, base_version, request_id)
 
     def update(
         self,
@@ -54,16 +73,15 @@ class Table(Reader):
         ids: RowIds | None = None,
         where: str | None = None,
         dry_run: bool = False,
+        base_version: int | None = None,
         request_id: str | None = None,
     ) -> Commit:
-        """Set columns to constant `values` in the rows that `ids` or `where` selects.
+        """Set columns to constant `values` in the rows that `ids`, `where` or both select.
 
         With `dry_run`, count those rows and change nothing.
         """
-        values = convert_update_values(values)
-        return self._commit_action(
-            "update", request_id, values=values, ids=ids, where=where, dry_run=dry_run
-        )
+        body = {"values": convert_update_values(values), "ids": ids, "where": where}
+        return self._commit_action("update", base_version, request_id, dry_run=dry_run, **body)
 
     def delete(
         self,
@@ -71,22 +89,52 @@ class Table(Reader):
         *,
         where: str | None = None,
         dry_run: bool = False,
+        base_version: int | None = None,
         request_id: str | None = None,
     ) -> Commit:
-        """Delete the rows that `ids` or `where` selects. With `dry_run`, only count them."""
-        return self._commit_action("delete", request_id, ids=ids, where=where, dry_run=dry_run)
+        """Delete the rows that `ids`, `where` or both select. With `dry_run`, only count them."""
+        body = {"ids": ids, "where": where, "dry_run": dry_run}
+        return self._commit_action("delete", base_version, request_id, **body)
+
+    def take_down(
+        self,
+        ids: RowIds,
+        *,
+        reason: str = "",
+        base_version: int | None = None,
+        request_id: str | None = None,
+    ) -> Commit:
+        """Delete rows, and bar their IDs from every write until `lift_takedown`."""
+        return self._commit_action("take_down", base_version, request_id, ids=ids, reason=reason)
+
+    def lift_takedown(self, ids: RowIds, *, request_id: str | None = None) -> Commit:
+        """Let barred IDs have rows again, without restoring any. It needs the admin role."""
+        return self._commit_action("lift_takedown", None, request_id, ids=ids)
+
+    def list_takedowns(self, ids: RowIds | None = None) -> TakedownList:
+        """List the barred IDs, or those among `ids`, with their reasons."""
+        listing = cast(TakedownList, self._call_action("list_takedowns", ids=ids))
+        for takedown in listing["takedowns"]:
+            takedown["ids"] = [int(row_id) for row_id in takedown["ids"]]
+        return listing
 
     def add_columns(
-        self, columns: pa.Schema | Mapping[str, pa.DataType], *, request_id: str | None = None
+        self,
+        columns: pa.Schema | Mapping[str, pa.DataType],
+        *,
+        base_version: int | None = None,
+        request_id: str | None = None,
     ) -> Commit:
         """Append nullable columns without rewriting any file. Old versions keep their schema."""
         column_types = _native.list_column_types(pa.schema(columns))
         definitions = [{"name": name, "type": type_name} for name, type_name in column_types]
-        return self._commit_action("add_columns", request_id, columns=definitions)
+        return self._commit_action("add_columns", base_version, request_id, columns=definitions)
 
-    def restore_version(self, version: int, *, request_id: str | None = None) -> Commit:
-        """Commit a new version with the rows of the retained `version`."""
-        return self._commit_action("restore_version", request_id, version=version)
+    def restore_version(
+        self, version: int, *, base_version: int | None = None, request_id: str | None = None
+    ) -> Commit:
+        """Commit a new version with the rows of the retained `version`, except barred ones."""
+        return self._commit_action("restore_version", base_version, request_id, version=version)
 
     def pin(
         self, version: int | None = None, *, tag: str | None = None, ttl_seconds: int | None = None
@@ -147,8 +195,19 @@ class Table(Reader):
     def _call_action(self, action: str, **body: object) -> Any:
         return self._client._call_action(action, table=self.name, **body)
 
-    def _commit_action(self, action: str, request_id: str | None, **body: object) -> Commit:
+    def _commit_action(
+        self, action: str, base_version: int | None, request_id: str | None, **body: object
+    ) -> Commit:
+        if base_version is not None:
+            body["base_version"] = base_version
         return Commit(**self._call_action(action, request_id=request_id, **body))
+
+    def _commit_rows(
+        self, mode: str, data: ArrowData, base_version: int | None, request_id: str | None
+    ) -> Commit:
+        return self._client._write_rows(
+            data, mode=mode, table=self.name, base_version=base_version, request_id=request_id
+        )
 
     def __repr__(self) -> str:
         return f"Table({self.name!r})"

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use clap::Parser;
 use futures::{StreamExt, TryStreamExt, stream};
-use pinrank_client::api::{Acknowledgment, CreateTable, WriteCommand};
+use pinrank_client::api::{Acknowledgment, CreateTable, WriteCommand, WriteRows};
 use pinrank_client::{Client, ErrorCode};
 
 use crate::clock::parse_seconds;
@@ -100,8 +100,11 @@ pub(crate) async fn upsert_rows(
     rows: impl Iterator<Item = Row> + Send + 'static,
     request_id: String,
 ) -> pinrank_client::Result<Acknowledgment> {
-    let command =
-        WriteCommand::Upsert { table: dataset.options.table.clone(), request_id: Some(request_id) };
+    let command = WriteCommand::Upsert(WriteRows {
+        table: dataset.options.table.clone(),
+        request_id: Some(request_id),
+        base_version: None,
+    });
     client.write_rows(command, dataset.stream_rows(rows)).await
 }
 

@@ -53,6 +53,7 @@ pub struct FaultInjector {
     is_partitioned: watch::Sender<bool>,
     /// Watches that were opened in an earlier generation are stalled.
     watch_generation: Arc<AtomicUsize>,
+    call_count: Arc<AtomicUsize>,
 }
 
 /// The faults drawn for one call or watch update.
@@ -70,6 +71,7 @@ impl FaultInjector {
             generator,
             is_partitioned: watch::Sender::new(false),
             watch_generation: Arc::default(),
+            call_count: Arc::default(),
         }
     }
 
@@ -86,6 +88,11 @@ impl FaultInjector {
     /// Stalls the open watches forever, as a paused endpoint does. Calls and new watches succeed.
     pub fn stall_open_watches(&self) {
         self.watch_generation.fetch_add(1, Ordering::Relaxed);
+    }
+
+    /// Returns the number of requests that the handle has sent, apart from watches.
+    pub fn count_calls(&self) -> usize {
+        self.call_count.load(Ordering::Relaxed)
     }
 
     pub(crate) fn wrap_backend(&self, inner: Arc<dyn Backend>) -> Arc<dyn Backend> {
@@ -134,6 +141,7 @@ struct FaultyBackend {
 #[async_trait]
 impl Backend for FaultyBackend {
     async fn call(&self, request: &Request) -> CallResult<Response> {
+        self.injector.call_count.fetch_add(1, Ordering::Relaxed);
         let faults = self.injector.draw_faults();
         self.injector.stall_if_lost(faults.is_request_lost).await;
         // As on a network, a request in flight is applied even if its caller is dropped.

@@ -4,12 +4,15 @@
 
 use std::ops::{AddAssign, Range};
 
-use arrow::array::{Array, ArrayRef, AsArray, OffsetSizeTrait};
+use arrow::array::{Array, ArrayRef, AsArray, OffsetSizeTrait, RecordBatch};
 use arrow::buffer::OffsetBuffer;
 use arrow::datatypes::{DataType, ToByteSlice};
 use crc_fast::CrcAlgorithm;
+use pinrank_core::{BlobHandle, TableSchema};
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
+
+use crate::decode_handles;
 
 /// From this length on, the hardware's CRC is faster than the portable XXH3.
 const MIN_CRC_BYTES: usize = 1024;
@@ -40,6 +43,31 @@ impl AddAssign for Fingerprint {
     fn add_assign(&mut self, other: Self) {
         self.0 = self.0.wrapping_add(other.0);
     }
+}
+
+/// Hashes each of `rows`, which have all columns of `schema` in stored form. A row keeps its hash
+/// when its blobs move, and when a column is added.
+pub(crate) fn hash_stored_rows(schema: &TableSchema, rows: &RecordBatch) -> Vec<u64> {
+    let mut row_hashes = vec![0u64; rows.num_rows()];
+    for (index, (field, values)) in
+        schema.stored_schema().fields().iter().zip(rows.columns()).enumerate()
+    {
+        let hash_blob = |blob: BlobHandle| hash_bytes([blob.length, blob.checksum].to_byte_slice());
+        let value_hashes = match schema.blob_columns().contains(&index) {
+            true => {
+                decode_handles(values).map(|handle| handle.map_or(NULL_HASH, hash_blob)).collect()
+            }
+            false => hash_values(values),
+        };
+        let name_hash = hash_bytes(field.name());
+        for (row_hash, value_hash) in row_hashes.iter_mut().zip(value_hashes) {
+            if value_hash != NULL_HASH {
+                *row_hash =
+                    row_hash.wrapping_add(hash_bytes([name_hash, value_hash].to_byte_slice()));
+            }
+        }
+    }
+    row_hashes
 }
 
 fn hash_bytes(bytes: impl AsRef<[u8]>) -> u64 {

@@ -21,7 +21,7 @@ mod tests;
 
 pub use bars::{Bar, BarChange, BarEdit, Bars, LoadedBars};
 pub use commit::{LocalRowSource, Preloader, RowAddress, RowSource, TableWriter, WriterContext};
-use ingest::{PACK_HEADER_BYTES, TARGET_PACK_BYTES, fingerprint_rows, stage_rows, write_packs};
+use ingest::{PACK_HEADER_BYTES, TARGET_PACK_BYTES, write_packs};
 pub use keys::validate_name;
 pub use lease::{
     LeaseApplicant, MAX_LEASE_TTL, MIN_LEASE_TTL, Pin, REVOKED_TOKEN_PREFIX, SnapshotSelector,

@@ -59,7 +59,7 @@ def test_write_that_matches_no_row_creates_no_version(call_action):
         ("truncate", {}, "INVALID_ARGUMENT"),
         ("delete", {}, "INVALID_ARGUMENT"),
         ("delete", {"where": ""}, "INVALID_ARGUMENT"),
-        ("delete", {"ids": [1], "where": "id = 1"}, "INVALID_ARGUMENT"),
+        ("delete", {"ids": [1], "where": "id ="}, "INVALID_ARGUMENT"),
         ("delete", {"ids": [1, 1.5]}, "INVALID_ARGUMENT"),
         ("delete", {"ids": [1, 2**63]}, "INVALID_ARGUMENT"),
         ("delete", {"ids": [1], "dryrun": True}, "INVALID_ARGUMENT"),

@@ -88,9 +88,9 @@ def test_bad_row_is_named_and_refuses_the_whole_write(stock_client, table_name, 
     assert_unchanged(stock_client, table_name)
 
 
-def test_upsert_needs_exactly_the_tables_columns(stock_client, photos):
-    with expect_error("INVALID_ARGUMENT", "caption"):
-        stock_client.upsert_rows(photos, NEW_ROWS.drop_columns("caption"))
+def test_upsert_needs_the_required_columns_and_no_others(stock_client, photos):
+    with expect_error("INVALID_ARGUMENT", "embedding"):
+        stock_client.upsert_rows(photos, NEW_ROWS.drop_columns("embedding"))
     with expect_error("INVALID_ARGUMENT", "extra"):
         stock_client.upsert_rows(photos, NEW_ROWS.append_column("extra", NEW_ROWS["id"]))
     with expect_error("NOT_FOUND", "missing"):

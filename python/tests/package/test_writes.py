@@ -92,9 +92,9 @@ def test_source_is_not_materialized(table):
 def test_refused_write_stops_reading_its_source(table):
     def generate_batches():
         while True:
-            yield generate_photos(4, blob_bytes=1 << 20).drop_columns("caption")
+            yield generate_photos(4, blob_bytes=1 << 20).drop_columns("embedding")
 
-    with pytest.raises(pinrank.InvalidArgumentError, match="caption"):
+    with pytest.raises(pinrank.InvalidArgumentError, match="embedding"):
         table.upsert(generate_batches())
 
 

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use pinrank_client::api::{
-    Acknowledgment, CollectGarbage, Compact, CreateTable, Delete, Update, WriteCommand,
+    Acknowledgment, CollectGarbage, Compact, CreateTable, Delete, Update, WriteCommand, WriteRows,
 };
 use pinrank_client::{ErrorCode, Result};
 use rand::Rng;
@@ -156,7 +156,7 @@ async fn record_write(
     let describe_call = |reply: Option<&_>| Call::Write {
         request_id,
         mutation: mutation.clone(),
-        acknowledgment: reply.copied(),
+        acknowledgment: reply.cloned(),
     };
     let acknowledgment = context.record_call(request, describe_call).await?;
     context.newest_version.fetch_max(acknowledgment.version, Ordering::Relaxed);
@@ -177,7 +177,7 @@ async fn resolve_outcome(context: &RecorderContext, request_id: u64, mutation: &
 async fn probe_outcome(context: &RecorderContext, request_id: u64) -> bool {
     let empty_delete = Mutation::Delete(Selector::Ids(vec![ID_COUNT]));
     let describe_call =
-        |reply: Option<&_>| Call::Probe { request_id, acknowledgment: reply.copied() };
+        |reply: Option<&_>| Call::Probe { request_id, acknowledgment: reply.cloned() };
     loop {
         match context
             .record_call(send_mutation(context, request_id, &empty_delete), describe_call)
@@ -205,7 +205,10 @@ async fn send_mutation(
     match mutation {
         Mutation::Upsert(rows) => {
             client
-                .write_rows(WriteCommand::Upsert { table, request_id }, encode_rows(rows)?.into())
+                .write_rows(
+                    WriteCommand::Upsert(WriteRows { table, request_id, base_version: None }),
+                    encode_rows(rows)?.into(),
+                )
                 .await
         }
         Mutation::Update { selector, category } => {
@@ -215,12 +218,29 @@ async fn send_mutation(
                 ("written_by".into(), written_by),
             ]);
             client
-                .call_action(&Update { table, ids, filter, values, request_id, dry_run: false })
+                .call_action(&Update {
+                    table,
+                    ids,
+                    filter,
+                    values,
+                    request_id,
+                    base_version: None,
+                    dry_run: false,
+                })
                 .await
         }
         Mutation::Delete(selector) => {
             let (ids, filter) = split_selector(selector);
-            client.call_action(&Delete { table, ids, filter, request_id, dry_run: false }).await
+            client
+                .call_action(&Delete {
+                    table,
+                    ids,
+                    filter,
+                    request_id,
+                    base_version: None,
+                    dry_run: false,
+                })
+                .await
         }
     }
 }

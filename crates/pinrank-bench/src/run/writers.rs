@@ -129,6 +129,7 @@ impl LoadDriver {
                         ids,
                         filter,
                         request_id: Some(request_id),
+                        base_version: None,
                         dry_run: false,
                     })
                     .await
@@ -137,7 +138,15 @@ impl LoadDriver {
                 let ((ids, filter), request_id) = (selector.into_fields(), Some(request_id));
                 let values = [("rights_status".to_owned(), "revoked".into())].into_iter().collect();
                 client
-                    .call_action(&Update { table, ids, filter, values, request_id, dry_run: false })
+                    .call_action(&Update {
+                        table,
+                        ids,
+                        filter,
+                        values,
+                        request_id,
+                        base_version: None,
+                        dry_run: false,
+                    })
                     .await
             }
         }

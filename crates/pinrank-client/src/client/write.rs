@@ -85,7 +85,7 @@ impl From<RecordBatch> for WriteData {
 }
 
 impl Client {
-    /// Creates a table or upserts rows, in one commit. A missing `request_id` gets a random value.
+    /// Creates a table, upserts or merges rows, in one commit. A missing `request_id` gets a random value.
     pub async fn write_rows(
         &self,
         mut command: WriteCommand,
@@ -93,7 +93,7 @@ impl Client {
     ) -> Result<Acknowledgment> {
         let request_id = match &mut command {
             WriteCommand::Create(definition) => &mut definition.request_id,
-            WriteCommand::Upsert { request_id, .. } => request_id,
+            WriteCommand::Upsert(write) | WriteCommand::Merge(write) => &mut write.request_id,
         };
         request_id.get_or_insert_with(generate_request_id);
         data.buffer_prefix().await?;

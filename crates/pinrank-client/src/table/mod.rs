@@ -8,7 +8,7 @@ use arrow::datatypes::SchemaRef;
 use pinrank_core::Result;
 use pinrank_core::api::{
     Acknowledgment, CreateTable, Delete, DescribeTable, PinSnapshot, ReadRequest, RowSelector,
-    TableDescription, Update, WriteCommand,
+    TableDescription, Update, WriteCommand, WriteRows,
 };
 use serde_json::{Map, Value};
 
@@ -80,8 +80,14 @@ impl Table {
 
     /// Inserts rows, replacing those with equal IDs, in one commit.
     pub async fn upsert(&self, data: impl Into<WriteData>) -> Result<Acknowledgment> {
-        let command = WriteCommand::Upsert { table: self.name().to_owned(), request_id: None };
-        self.client.write_rows(command, data.into()).await
+        let write = WriteRows { table: self.name().to_owned(), ..WriteRows::default() };
+        self.client.write_rows(WriteCommand::Upsert(write), data.into()).await
+    }
+
+    /// Sets the columns of `data` in the rows with its IDs, in one commit.
+    pub async fn merge(&self, data: impl Into<WriteData>) -> Result<Acknowledgment> {
+        let write = WriteRows { table: self.name().to_owned(), ..WriteRows::default() };
+        self.client.write_rows(WriteCommand::Merge(write), data.into()).await
     }
 
     /// Sets columns of the selected rows to constant `values`.
@@ -92,7 +98,15 @@ impl Table {
     ) -> Result<Acknowledgment> {
         let ((ids, filter), table) = (rows.into_fields(), self.name().to_owned());
         self.client
-            .call_action(&Update { table, ids, filter, values, request_id: None, dry_run: false })
+            .call_action(&Update {
+                table,
+                ids,
+                filter,
+                values,
+                request_id: None,
+                base_version: None,
+                dry_run: false,
+            })
             .await
     }
 
@@ -100,7 +114,14 @@ impl Table {
     pub async fn delete(&self, rows: RowSelector) -> Result<Acknowledgment> {
         let ((ids, filter), table) = (rows.into_fields(), self.name().to_owned());
         self.client
-            .call_action(&Delete { table, ids, filter, request_id: None, dry_run: false })
+            .call_action(&Delete {
+                table,
+                ids,
+                filter,
+                request_id: None,
+                base_version: None,
+                dry_run: false,
+            })
             .await
     }
 

@@ -4,7 +4,10 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
-use super::encoding::{deserialize_update_values, deserialize_write_ids};
+use super::acknowledgment::{Acknowledgment, TakedownList};
+use super::encoding::{
+    deserialize_ids, deserialize_rows, deserialize_update_values, deserialize_write_ids,
+};
 use super::results::*;
 use crate::{Error, LeaseId, Metric, NodeId, Result, TokenId};
 
@@ -100,11 +103,14 @@ define_actions! {
         /// Selects rows by ID.
         #[serde(default, deserialize_with = "deserialize_write_ids")]
         pub ids: Option<Vec<i64>>,
-        /// Selects rows by SQL predicate.
+        /// Selects rows by SQL predicate. With `ids`, a row must satisfy both.
         #[serde(rename = "where")]
         pub filter: Option<String>,
         /// Makes a repeat return the first acknowledgment.
         pub request_id: Option<String>,
+        /// Refuses the write with `CONFLICT` if one of its rows has changed since this version.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        pub base_version: Option<u64>,
         /// Counts the rows and changes nothing.
         #[serde(default)]
         pub dry_run: bool,
@@ -117,7 +123,7 @@ define_actions! {
         /// Selects rows by ID.
         #[serde(default, deserialize_with = "deserialize_write_ids")]
         pub ids: Option<Vec<i64>>,
-        /// Selects rows by SQL predicate.
+        /// Selects rows by SQL predicate. With `ids`, a row must satisfy both.
         #[serde(rename = "where")]
         pub filter: Option<String>,
         /// The new value of each column.
@@ -125,10 +131,64 @@ define_actions! {
         pub values: Map<String, Value>,
         /// Makes a repeat return the first acknowledgment.
         pub request_id: Option<String>,
+        /// Refuses the write with `CONFLICT` if one of its rows has changed since this version.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        pub base_version: Option<u64>,
         /// Counts the rows and changes nothing.
         #[serde(default)]
         pub dry_run: bool,
     } -> Acknowledgment;
+
+    /// Sets columns to different values in each row, and reports the absent IDs.
+    "merge", Write, Deduplicated: Merge {
+        /// The table's name.
+        pub table: String,
+        /// Maps from column names to values. All have the ID column and the same other columns.
+        #[serde(deserialize_with = "deserialize_rows")]
+        pub rows: Vec<Map<String, Value>>,
+        /// Makes a repeat return the first acknowledgment.
+        pub request_id: Option<String>,
+        /// Refuses the write with `CONFLICT` if one of its rows has changed since this version.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        pub base_version: Option<u64>,
+    } -> Acknowledgment;
+
+    /// Deletes rows, and bars their IDs until an admin lifts the takedown.
+    "take_down", Write, Deduplicated: TakeDown {
+        /// The table's name.
+        pub table: String,
+        /// The IDs.
+        #[serde(deserialize_with = "deserialize_ids")]
+        pub ids: Vec<i64>,
+        /// Why, for `list_takedowns`.
+        #[serde(default)]
+        pub reason: String,
+        /// Makes a repeat return the first acknowledgment.
+        pub request_id: Option<String>,
+        /// Refuses the write with `CONFLICT` if one of its rows has changed since this version.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        pub base_version: Option<u64>,
+    } -> Acknowledgment;
+
+    /// Lets barred IDs have rows again.
+    "lift_takedown", Admin, Deduplicated: LiftTakedown {
+        /// The table's name.
+        pub table: String,
+        /// The IDs.
+        #[serde(deserialize_with = "deserialize_ids")]
+        pub ids: Vec<i64>,
+        /// Makes a repeat return the first acknowledgment.
+        pub request_id: Option<String>,
+    } -> Acknowledgment;
+
+    /// Lists barred IDs with their reasons.
+    "list_takedowns", Write, Idempotent: ListTakedowns {
+        /// The table's name.
+        pub table: String,
+        /// Lists only these IDs.
+        #[serde(default, deserialize_with = "deserialize_write_ids")]
+        pub ids: Option<Vec<i64>>,
+    } -> TakedownList;
 
     /// Leases a version.
     "pin", Read, Idempotent: PinSnapshot {
@@ -234,6 +294,9 @@ define_actions! {
         pub version: u64,
         /// Makes a repeat return the first acknowledgment.
         pub request_id: Option<String>,
+        /// Refuses the write with `CONFLICT` if any row has changed since this version.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        pub base_version: Option<u64>,
     } -> Acknowledgment;
 
     /// Appends nullable columns without rewriting any file.
@@ -244,6 +307,9 @@ define_actions! {
         pub columns: Vec<ColumnDefinition>,
         /// Makes a repeat return the first acknowledgment.
         pub request_id: Option<String>,
+        /// Refuses the write with `CONFLICT` if the schema has changed since this version.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        pub base_version: Option<u64>,
     } -> Acknowledgment;
 
     /// Merges small segments and drops deleted rows.
@@ -338,19 +404,31 @@ pub enum WriteCommand {
     /// Creates a table with the stream's schema and rows.
     Create(CreateTable),
     /// Inserts the stream's rows, replacing those with equal IDs.
-    Upsert {
-        /// The table's name.
-        table: String,
-        /// Makes a repeat return the first acknowledgment.
-        request_id: Option<String>,
-    },
+    Upsert(WriteRows),
+    /// Sets the stream's columns in the rows with its IDs.
+    Merge(WriteRows),
+}
+
+/// The parameters of an upsert or a merge.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct WriteRows {
+    /// The table's name.
+    pub table: String,
+    /// Makes a repeat return the first acknowledgment.
+    pub request_id: Option<String>,
+    /// Refuses the write with `CONFLICT` if one of its rows has changed since this version.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub base_version: Option<u64>,
 }
 
 impl WriteCommand {
     /// Returns the name of the table that the stream writes.
     pub fn table(&self) -> &str {
         match self {
-            Self::Create(CreateTable { table, .. }) | Self::Upsert { table, .. } => table,
+            Self::Create(CreateTable { table, .. })
+            | Self::Upsert(WriteRows { table, .. })
+            | Self::Merge(WriteRows { table, .. }) => table,
         }
     }
 }

@@ -51,6 +51,22 @@ pub(super) fn deserialize_update_values<'de, D: Deserializer<'de>>(
     }
 }
 
+pub(super) fn deserialize_rows<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Vec<Map<String, Value>>, D::Error> {
+    let json = Box::<RawValue>::deserialize(deserializer)?;
+    let rows =
+        parse_exact_json("rows", json.get()).map_err(|error| de::Error::custom(error.message))?;
+    let into_object = |row| if let Value::Object(row) = row { Some(row) } else { None };
+    let objects = if let Value::Array(rows) = rows {
+        rows.into_iter().map(into_object).collect()
+    } else {
+        None
+    };
+    objects
+        .ok_or_else(|| de::Error::custom("rows must be a list of maps from column names to values"))
+}
+
 pub(super) fn deserialize_columns<'de, D: Deserializer<'de>>(
     deserializer: D,
 ) -> Result<Option<Vec<String>>, D::Error> {
@@ -67,6 +83,16 @@ pub(super) fn deserialize_write_ids<'de, D: Deserializer<'de>>(
     deserializer: D,
 ) -> Result<Option<Vec<i64>>, D::Error> {
     Deserialize::deserialize(deserializer).map(unwrap_ids)
+}
+
+pub(super) fn deserialize_ids<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Vec<i64>, D::Error> {
+    Ok(Vec::<RowId>::deserialize(deserializer)?.into_iter().map(|id| id.0).collect())
+}
+
+pub(super) fn serialize_ids<S: Serializer>(ids: &[i64], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_seq(ids.iter().copied().map(RowId))
 }
 
 pub(super) fn deserialize_vectors<'de, D: Deserializer<'de>>(
@@ -106,6 +132,15 @@ impl<'de> Deserialize<'de> for Component {
 
 /// In JSON a row ID is a number or a string, because JavaScript rounds large integers.
 struct RowId(i64);
+
+impl Serialize for RowId {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() && self.0.unsigned_abs() >= 1 << f64::MANTISSA_DIGITS {
+            return serializer.collect_str(&self.0);
+        }
+        serializer.serialize_i64(self.0)
+    }
+}
 
 impl<'de> Deserialize<'de> for RowId {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {

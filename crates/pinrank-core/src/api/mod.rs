@@ -1,10 +1,12 @@
 //! The bodies and results of every public call. Their JSON form is the public interface.
 
+mod acknowledgment;
 mod actions;
 mod encoding;
 mod read;
 mod results;
 
+pub use acknowledgment::*;
 pub use actions::*;
 pub use encoding::{MAX_JSON_TREE_BYTES, parse_json, parse_json_with_limit};
 pub use read::{MAX_K, MAX_QUERY_COUNT, MAX_REQUEST_BYTES, MAX_RESULT_ROWS, ReadRequest};

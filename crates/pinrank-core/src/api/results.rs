@@ -9,17 +9,6 @@ use crate::{CommitId, LeaseId, Metric, TableId, TokenId};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Empty {}
 
-/// Confirms that a write is durable and visible.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Acknowledgment {
-    /// The first version that includes the write.
-    pub version: u64,
-    /// The order of the write among those that share `version`.
-    pub sequence: u32,
-    /// The number of rows affected.
-    pub row_count: u64,
-}
-
 /// Which versions a table retains, besides those that are leased or tagged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Retention {

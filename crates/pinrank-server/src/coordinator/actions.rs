@@ -47,6 +47,10 @@ impl Coordinator {
         dispatch! {
             Delete(action) => writer.delete(action).await,
             Update(action) => writer.update(action).await,
+            Merge(action) => self.merge_json_rows(action).await,
+            TakeDown(action) => writer.take_down(action).await,
+            LiftTakedown(action) => writer.lift_takedown(action).await,
+            ListTakedowns(action) => self.list_takedowns(action).await,
             RestoreVersion(action) => writer.restore_version(action).await,
             AddColumns(action) => writer.add_columns(action).await,
             Compact(action) => Ok(Compacted { version: writer.compact(&action.table, action.purge).await? }),

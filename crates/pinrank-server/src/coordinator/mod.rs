@@ -2,6 +2,7 @@
 
 mod actions;
 mod admission;
+mod feeds;
 mod metrics;
 mod read;
 mod tokens;
@@ -109,9 +110,11 @@ impl Coordinator {
                 metrics::observe_request("create", self.create_table(definition, schema, batches))
                     .await
             }
-            WriteCommand::Upsert { table, request_id } => {
-                metrics::observe_request("upsert", self.writer.upsert(&table, batches, request_id))
-                    .await
+            WriteCommand::Upsert(write) => {
+                metrics::observe_request("upsert", self.writer.upsert(write, batches)).await
+            }
+            WriteCommand::Merge(write) => {
+                metrics::observe_request("merge", self.writer.merge(write, batches)).await
             }
         }
     }

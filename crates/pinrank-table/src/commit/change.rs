@@ -1,239 +1,321 @@
 //! The state of one write between its first evaluation and its commit.
 
-use std::collections::HashSet;
-use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use arrow::datatypes::{DataType, Field};
-use pinrank_catalog::{Compare, Operation, encode_value};
-use pinrank_core::api::{ColumnDefinition, RowSelector, parse_json};
-use pinrank_core::{Assignments, Error, FileId, Predicate, Result, TableSchema};
-use pinrank_storage::UploadTicket;
+use pinrank_catalog::{Compare, Operation};
+use pinrank_core::{Error, Result, TableSchema};
+use pinrank_storage::{Upload, UploadTicket};
 
-use super::copies::RowCopies;
+use super::barred::BarredIds;
+use super::base_version::{BaseVersion, RowSet};
 use super::matches::RowMatches;
-use super::queue::{Proposal, check_table_id};
+use super::part::{Part, WriteFiles};
+use super::proposal::Proposal;
 use super::request::WriteRequest;
-use super::rewrite::Transform;
+use super::restoration::Restoration;
+use super::validation::{check_table_id, extend_schema};
 use super::{Mutation, TableWriter};
-use crate::keys::TableKeys;
-use crate::{LogEntry, Pin, SegmentRef, Snapshot, SnapshotSelector};
+use crate::compaction::{BarCompaction, PatchCompaction};
+use crate::{Bar, BarChange, BarEdit, LogEntry, Pin, Snapshot, SnapshotSelector};
 
-/// Bounds the recursion of Arrow's type parser.
-const MAX_TYPE_BYTES: usize = 1024;
-
-/// A write, resolved against the snapshot of its last [`Self::rebase`]. Its proposal has exactly
-/// the effect of executing the write on that snapshot, whatever earlier snapshots it has seen.
-pub(super) struct Change<'a> {
-    writer: &'a TableWriter,
-    mutation: &'a Mutation,
-    /// The schema at the last rebase.
-    schema: Option<Arc<TableSchema>>,
-    matches: RowMatches,
-    copies: RowCopies,
-    /// The version that a restore returns to.
-    restored: Option<Pin>,
-    /// Holds while the files of `restored` exist.
-    restored_guard: Option<Compare>,
-    /// The result of `add_columns`.
-    extended_schema: Option<Arc<TableSchema>>,
-    preloaded_segments: HashSet<FileId>,
+/// A write that has been prepared on a committed snapshot. After a successful [`Self::rebase`], its
+/// proposal has exactly the effect of executing it on that snapshot, whatever it has seen before.
+pub(super) struct Change {
+    writer: TableWriter,
+    pub request: Arc<WriteRequest>,
+    /// The schema that everything below was derived from.
+    schema: Arc<TableSchema>,
+    files: WriteFiles,
+    parts: Vec<Part>,
+    barred: BarredIds,
+    base: Option<BaseVersion>,
+    edit: TableEdit,
 }
 
-impl<'a> Change<'a> {
-    pub async fn new(writer: &'a TableWriter, request: &'a WriteRequest) -> Result<Self> {
-        let mut restored = None;
-        if let Mutation::Restore { version } = request.mutation {
-            let pin = writer
-                .context
-                .tables
-                .pin(&request.table_name, SnapshotSelector::Version(version))
-                .await?;
-            check_table_id(pin.snapshot(), &request.table_name, request.table_id)?;
-            restored = Some(pin);
-        }
-        Ok(Self {
-            writer,
-            mutation: &request.mutation,
-            schema: None,
-            matches: RowMatches::default(),
-            copies: RowCopies::default(),
-            restored,
-            restored_guard: None,
-            extended_schema: None,
-            preloaded_segments: HashSet::new(),
-        })
-    }
+/// The effect of a write that selects no rows.
+enum TableEdit {
+    None,
+    Schema(Arc<TableSchema>),
+    Restore(Box<Restoration>),
+    Patches(Vec<PatchCompaction>),
+    Bars(BarCompaction),
+}
 
-    /// Resolves the write against `snapshot`. The I/O is in proportion to what differs from the
-    /// snapshot of the previous call.
-    pub async fn rebase(&mut self, snapshot: &Snapshot) -> Result<()> {
-        self.set_schema(&snapshot.schema)?;
-        if let Some(pin) = &self.restored {
-            let id = pin.snapshot().id;
-            self.restored_guard = Some(
-                self.writer.context.tables.create_version_guard(id.table_id, id.version).await?,
-            );
-        }
-        self.matches.rebase(self.mutation, snapshot, &*self.writer.context.row_source).await?;
-        let transform = match self.mutation {
-            Mutation::Update { values_json, .. } => Transform::Assign {
-                assignments: parse_assignments(values_json, &snapshot.schema)?,
-                value_bytes: values_json.len() as u64,
-            },
-            Mutation::Compact { packs, .. } => Transform::MoveBlobs { packs },
-            _ => return Ok(()),
+impl Change {
+    /// Validates and prepares `request` on the committed `snapshot`.
+    pub async fn new(
+        writer: &TableWriter,
+        request: &Arc<WriteRequest>,
+        snapshot: &Arc<Snapshot>,
+    ) -> Result<Self> {
+        let (context, schema) = (&writer.context, &snapshot.schema);
+        let files = WriteFiles::new(context.tables.storage());
+        let parts = Part::create_all(&request.mutation, schema, &files).await?;
+        let edit = match &*request.mutation {
+            Mutation::AddColumns { columns } => TableEdit::Schema(extend_schema(schema, columns)?),
+            Mutation::CompactPatches { segments } => TableEdit::Patches(
+                PatchCompaction::write_all(context, &files, snapshot, segments).await?,
+            ),
+            Mutation::CompactBars => {
+                TableEdit::Bars(BarCompaction::write(&context.tables, &files, snapshot).await?)
+            }
+            _ => TableEdit::None,
         };
-        // After a failure the upload may hold files that nothing lists, so all of it is dropped.
-        let mut copies = std::mem::take(&mut self.copies);
-        copies.rebase(self.writer, snapshot, &self.matches, &transform).await?;
-        self.copies = copies;
-        Ok(())
+        let mut id_lists = Vec::from_iter(get_unstaged_ids(&request.mutation).cloned());
+        match &*request.mutation {
+            Mutation::Upsert(_) | Mutation::Merge(_) => {
+                id_lists.extend(parts.iter().filter_map(|part| part.matches.share_ids()))
+            }
+            Mutation::LiftTakedown { ids } => id_lists.push(ids.clone()),
+            _ => {}
+        }
+        let (writer, request, schema) = (writer.clone(), request.clone(), schema.clone());
+        let mut change = Self {
+            writer,
+            request,
+            schema,
+            files,
+            parts,
+            barred: BarredIds::new(id_lists),
+            base: None,
+            edit,
+        };
+        if let Some(version) = change.request.base_version {
+            change.base = Some(Box::pin(change.read_base(version)).await?);
+        }
+        change.prepare_rows(snapshot).await?;
+        Ok(change)
     }
 
-    /// Returns whether a rebase onto `snapshot` would search a segment.
-    pub fn needs_rows(&self, snapshot: &Snapshot) -> bool {
-        self.matches.has_unsearched_segment(self.mutation, snapshot)
-    }
-
-    fn set_schema(&mut self, schema: &Arc<TableSchema>) -> Result<()> {
-        if self.schema.as_ref() == Some(schema) {
+    /// Does the I/O after which a rebase onto the committed `snapshot` succeeds. It is in proportion
+    /// to what differs from the last snapshot. After an error the change must be dropped.
+    pub async fn prepare(&mut self, snapshot: &Arc<Snapshot>) -> Result<()> {
+        if self.schema != snapshot.schema {
+            *self = Self::new(&self.writer, &self.request, snapshot).await?;
             return Ok(());
         }
-        validate_mutation(self.mutation, schema)?;
-        if let Mutation::AddColumns { columns } = self.mutation {
-            let fields: Vec<Field> = columns.iter().map(parse_field).collect::<Result<_>>()?;
-            self.extended_schema =
-                Some(Arc::new(schema.add_columns(&fields)?)).filter(|extended| extended != schema);
+        self.prepare_rows(snapshot).await
+    }
+
+    async fn prepare_rows(&mut self, snapshot: &Arc<Snapshot>) -> Result<()> {
+        let (writer, context) = (&self.writer, &self.writer.context);
+        self.barred.prepare(&snapshot.bars, &context.tables).await?;
+        if let Some(id) = self.find_lifted_id() {
+            return Err(Error::conflict(format!(
+                "the takedown of ID {id} was lifted during the write; repeat the write"
+            )));
         }
-        // A restore can remove columns, and their indexes can then be used for other columns.
-        if self.schema.replace(schema.clone()).is_some_and(|previous| !is_prefix(&previous, schema))
-        {
-            (self.matches, self.copies) = Default::default();
+        for part in &mut self.parts {
+            part.matches.prepare(snapshot, writer).await?;
+        }
+        if let Some(mut base) = self.base.take() {
+            if matches!(self.edit, TableEdit::Schema(_))
+                && base.pin.snapshot().schema != self.schema
+            {
+                return Err(base.create_conflict("the schema", snapshot.id.version));
+            }
+            Box::pin(base.verify_rows(self.list_rows(snapshot), &*context.row_source)).await?;
+            self.base = Some(base);
+        }
+        for part in &mut self.parts {
+            Box::pin(part.prepare_copies(writer, &self.files, snapshot)).await?;
+        }
+        if let Mutation::Restore { version } = *self.request.mutation {
+            let pin = match &self.edit {
+                TableEdit::Restore(restoration) => restoration.pin.clone(),
+                _ => self.pin_version(version).await?,
+            };
+            self.edit = TableEdit::Restore(Box::new(
+                Box::pin(Restoration::prepare(writer, pin, snapshot)).await?,
+            ));
         }
         Ok(())
     }
 
-    /// Returns the effect on `snapshot`, which must be that of the last rebase.
-    pub fn create_proposal(&self, snapshot: &Snapshot) -> Proposal {
-        let mut entry = LogEntry::new(self.mutation.get_name());
-        entry.schema = self.extended_schema.clone();
-        entry.added_segments = self.list_added_segments();
-        entry.deleted_rows = self.copies.list_obsolete_rows(&self.matches);
-        for matches in self.matches.iter() {
-            let segment_id = matches.entry.segment.file.id;
-            if self.is_compaction() {
-                entry.removed_segments.push(segment_id);
-            } else if !matches.positions.is_empty() {
-                entry.deleted_rows.push((segment_id, matches.positions.clone()));
+    /// Moves to `snapshot`, which may be a draft, without I/O. Returns false if the change is stale
+    /// and must be prepared again.
+    pub fn rebase(&mut self, snapshot: &Arc<Snapshot>) -> bool {
+        let recent = &self.writer.recent_segments;
+        self.schema == snapshot.schema
+            && self.barred.rebase(&snapshot.bars)
+            && self.find_lifted_id().is_none()
+            && self
+                .parts
+                .iter_mut()
+                .all(|part| part.matches.rebase(snapshot, recent) && part.has_copies())
+            && self.base.as_ref().is_none_or(|base| base.is_verified(&self.list_rows(snapshot)))
+            && !matches!(&self.edit, TableEdit::Restore(restoration) if !Arc::ptr_eq(&restoration.bars, &snapshot.bars))
+    }
+
+    /// Returns the effect on `snapshot`, that of the last rebase, if `version` commits it.
+    pub fn create_proposal(&self, snapshot: &Snapshot, version: u64) -> Proposal {
+        let mutation = &*self.request.mutation;
+        let mut proposal = Proposal::new(LogEntry::new(mutation.get_name()));
+        let entry = &mut proposal.entry;
+        match &self.edit {
+            TableEdit::None => {}
+            TableEdit::Schema(schema) => entry.schema = Some(schema.clone()),
+            TableEdit::Restore(restoration) => return restoration.create_proposal(snapshot),
+            TableEdit::Patches(compactions) => {
+                entry.patch_edits.extend(
+                    compactions.iter().filter_map(|compaction| compaction.create_edit(snapshot)),
+                );
+                proposal
+                    .auxiliary_files
+                    .extend(compactions.iter().filter_map(PatchCompaction::get_file));
+            }
+            TableEdit::Bars(compaction) => {
+                entry.bar_edits.extend(compaction.create_edit(snapshot));
+                proposal.auxiliary_files.push(compaction.file);
             }
         }
-        let mut row_count = self.matches.count_rows();
-        if let Mutation::Upsert { segments, .. } = self.mutation {
-            row_count = segments.iter().map(|segment| u64::from(segment.row_count)).sum();
+        let barred_ids = Vec::from_iter(self.barred.ids.iter().copied());
+        self.parts.iter().for_each(|part| part.propose(&barred_ids, &mut proposal));
+        let Proposal { entry, acknowledgment, auxiliary_files, .. } = &mut proposal;
+        let mut change_bars = |ids: &[i64], bar| {
+            entry.bar_edits.extend(
+                (!ids.is_empty())
+                    .then(|| BarEdit::Append(Arc::new(BarChange { ids: ids.to_vec(), bar }))),
+            );
+        };
+        match mutation {
+            Mutation::Upsert(_) => acknowledgment.set_barred_ids(&barred_ids),
+            Mutation::Merge(input) => {
+                acknowledgment.set_absent_ids(&self.list_absent_ids());
+                acknowledgment.set_barred_ids(&barred_ids);
+                auxiliary_files
+                    .extend(input.chunks.iter().filter_map(|chunk| chunk.values.get_file()));
+            }
+            Mutation::TakeDown { ids, reason } => {
+                change_bars(ids, Some(Bar { version, reason: reason.clone() }))
+            }
+            Mutation::LiftTakedown { .. } => {
+                acknowledgment.row_count = barred_ids.len() as u64;
+                change_bars(&barred_ids, None);
+            }
+            _ => {}
         }
-        let mut operations = self.copies.create_tombstones(self.writer.context.tables.storage());
-        if let Some(pin) = &self.restored {
-            // A restore starts its group, so `snapshot` is a committed version.
-            let key = TableKeys(snapshot.id.table_id).restore_key(snapshot.id.version);
-            operations.push(Operation::put(key, encode_value(&pin.snapshot().id.version)));
-            entry = LogEntry::restore(snapshot, pin.snapshot());
-            row_count = pin.snapshot().summary.row_count;
-        }
-        operations.extend(self.get_ticket().iter().flat_map(UploadTicket::operations));
-        let mut preconditions = self.list_upload_compares();
-        preconditions.extend(self.restored_guard.clone());
-        Proposal { entry, row_count, preconditions, operations }
+        proposal.finish_entry(snapshot)
     }
 
-    /// Returns the conditions that hold while the write's upload, if it has one, is open.
+    /// Returns what the write requires of the catalog, besides the head.
+    pub fn list_preconditions(&self) -> Vec<Compare> {
+        let mut compares = self.list_upload_compares();
+        if let TableEdit::Restore(restoration) = &self.edit {
+            compares.push(restoration.guard.clone());
+        }
+        compares
+    }
+
+    /// Returns the conditions that hold while the write's uploads are open.
     pub fn list_upload_compares(&self) -> Vec<Compare> {
-        self.get_ticket().iter().flat_map(UploadTicket::compares).collect()
+        self.list_tickets().iter().flat_map(UploadTicket::compares).collect()
     }
 
-    /// Confirms the replicas of the write's upload, unless that was done within `max_age`.
+    /// Returns the operations that close the write's uploads.
+    pub fn list_upload_operations(&self) -> Vec<Operation> {
+        self.list_tickets().iter().flat_map(UploadTicket::operations).collect()
+    }
+
+    /// Confirms the replicas of the write's uploads, unless that was done within `max_age`.
     pub async fn confirm_replicas(&self, max_age: Duration) -> Result<()> {
-        let Some(ticket) = self.get_ticket() else { return Ok(()) };
-        self.writer.context.tables.storage().confirm_replicas(&ticket, max_age).await
+        for ticket in self.list_tickets() {
+            self.writer.context.tables.storage().confirm_replicas(&ticket, max_age).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns false if no proposal names a file that the head lacks, as for a takedown.
+    pub fn may_add_files(&self) -> bool {
+        matches!(self.edit, TableEdit::Restore(_))
+            || self.request.mutation.get_ticket().is_some()
+            || self.files.find_upload().is_some()
     }
 
     /// Records that the last proposal was committed.
     pub fn mark_committed(&self) {
-        self.copies.mark_committed();
+        self.files.find_upload().inspect(|upload| upload.mark_committed());
     }
 
-    /// Returns the new segments that no earlier call returned.
-    pub fn take_segments_to_preload(&mut self, snapshot: &Snapshot) -> Vec<SegmentRef> {
-        let mut segments = self.list_added_segments();
-        let restored_entries = self.restored.iter().flat_map(|pin| &pin.snapshot().segments);
-        segments.extend(restored_entries.map(|entry| entry.segment));
-        segments.retain(|segment| {
-            snapshot.find_segment(segment.file.id).is_none()
-                && self.preloaded_segments.insert(segment.file.id)
-        });
-        segments
+    fn list_tickets(&self) -> Vec<UploadTicket> {
+        let own_ticket = self.files.find_upload().map(Upload::create_ticket);
+        self.request.mutation.get_ticket().cloned().into_iter().chain(own_ticket).collect()
     }
 
-    /// Returns the segments of `snapshot` that the write does not remove.
-    pub fn list_retained_segments(&self, snapshot: &Snapshot) -> Vec<SegmentRef> {
-        let is_retained = |segment: &SegmentRef| match &self.restored {
-            Some(pin) => pin.snapshot().find_segment(segment.file.id).is_some(),
-            None => !self.is_compaction() || self.matches.get_positions(segment.file.id).is_none(),
-        };
-        snapshot.segments.iter().map(|entry| entry.segment).filter(is_retained).collect()
+    /// Returns an ID whose row was dropped from the input as barred, but is not barred any more.
+    fn find_lifted_id(&self) -> Option<i64> {
+        get_unstaged_ids(&self.request.mutation)?
+            .iter()
+            .copied()
+            .find(|id| !self.barred.ids.contains(id))
     }
 
-    fn is_compaction(&self) -> bool {
-        matches!(self.mutation, Mutation::Compact { .. })
-    }
-
-    fn list_added_segments(&self) -> Vec<SegmentRef> {
-        match self.mutation {
-            Mutation::Upsert { segments, .. } => segments.clone(),
-            _ => self.copies.list_segments(),
+    fn list_absent_ids(&self) -> Vec<i64> {
+        let mut absent_ids = Vec::new();
+        for Part { matches, .. } in &self.parts {
+            if matches.count_rows() < matches.get_ids().len() as u64 {
+                let ids = matches.get_ids().iter().zip(matches.list_id_presence());
+                absent_ids.extend(
+                    ids.filter(|&(id, is_present)| !is_present && !self.barred.ids.contains(id))
+                        .map(|(id, _)| id),
+                );
+            }
         }
+        absent_ids.sort();
+        absent_ids
     }
 
-    fn get_ticket(&self) -> Option<UploadTicket> {
-        match self.mutation {
-            Mutation::Upsert { ticket, .. } => Some(ticket.clone()),
-            _ => self.copies.create_ticket(),
+    async fn pin_version(&self, version: u64) -> Result<Pin> {
+        let WriteRequest { table_name, table_id, .. } = &*self.request;
+        let pin =
+            self.writer.context.tables.pin(table_name, SnapshotSelector::Version(version)).await?;
+        check_table_id(pin.snapshot(), table_name, *table_id).and(Ok(pin))
+    }
+
+    /// Finds the write's rows in its base version.
+    async fn read_base(&self, version: u64) -> Result<BaseVersion> {
+        let pin =
+            self.pin_version(version).await.map_err(|error| error.with_context("base_version"))?;
+        let (snapshot, mut all_matches) = (pin.snapshot().clone(), Vec::new());
+        for part in &self.parts {
+            let matches = part.matches.repeat_selection(&snapshot.schema);
+            all_matches.push(
+                matches
+                    .map_err(|error| error.with_context(format_args!("base_version {version}")))?,
+            );
+        }
+        // A takedown since the base version is a change of its row too.
+        all_matches
+            .extend(get_unstaged_ids(&self.request.mutation).cloned().map(RowMatches::select_ids));
+        for matches in &mut all_matches {
+            matches.prepare(&snapshot, &self.writer).await?;
+        }
+        Ok(BaseVersion::new(pin, self.collect_rows(&snapshot, all_matches.iter())))
+    }
+
+    fn list_rows(&self, snapshot: &Arc<Snapshot>) -> RowSet {
+        self.collect_rows(snapshot, self.parts.iter().map(|part| &part.matches))
+    }
+
+    /// A restore replaces every row.
+    fn collect_rows<'a>(
+        &self,
+        snapshot: &Arc<Snapshot>,
+        matches: impl Iterator<Item = &'a RowMatches>,
+    ) -> RowSet {
+        match *self.request.mutation {
+            Mutation::Restore { .. } => RowSet::from_snapshot(snapshot),
+            _ => RowSet::from_matches(snapshot, matches),
         }
     }
 }
 
-/// Checks a write against `schema`, so that it is refused even if it matches no row.
-pub(super) fn validate_mutation(mutation: &Mutation, schema: &TableSchema) -> Result<()> {
-    if let Some(RowSelector::Predicate(text)) = mutation.get_selector() {
-        Predicate::parse(text, schema)?;
-    }
+/// Returns the IDs that were dropped from the input of an upsert or a merge as barred.
+fn get_unstaged_ids(mutation: &Mutation) -> Option<&Arc<[i64]>> {
     match mutation {
-        Mutation::Update { values_json, .. } => parse_assignments(values_json, schema).map(drop),
-        Mutation::Upsert { schema: staged_schema, .. } if !is_prefix(staged_schema, schema) => {
-            Err(Error::conflict("a concurrent restore_version removed columns of the upsert"))
-        }
-        _ => Ok(()),
+        Mutation::Upsert(input) => Some(&input.barred_ids),
+        Mutation::Merge(input) => Some(&input.barred_ids),
+        _ => None,
     }
-}
-
-fn parse_assignments(values_json: &str, schema: &TableSchema) -> Result<Assignments> {
-    Assignments::parse(&parse_json("values", values_json.as_bytes())?, schema)
-}
-
-fn parse_field(column: &ColumnDefinition) -> Result<Field> {
-    let create_error = |cause: String| {
-        Error::invalid_argument(format!("type of column '{:.64}': {cause}", column.name))
-    };
-    if column.data_type.len() > MAX_TYPE_BYTES {
-        return Err(create_error(format!("the text is longer than {MAX_TYPE_BYTES} bytes")));
-    }
-    let data_type =
-        DataType::from_str(&column.data_type).map_err(|error| create_error(error.to_string()))?;
-    Ok(Field::new(&column.name, data_type, true))
-}
-
-/// Returns whether segments written with `earlier` can be read with `later`.
-fn is_prefix(earlier: &TableSchema, later: &TableSchema) -> bool {
-    later.stored_schema().fields().starts_with(earlier.stored_schema().fields())
 }

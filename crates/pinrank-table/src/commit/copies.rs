@@ -1,125 +1,130 @@
-//! The new segments of an update or a compaction, kept current as other writes commit.
+//! The new segments of a write that copies rows, kept current as other writes commit.
 
 use std::collections::HashMap;
 
-use pinrank_catalog::Operation;
 use pinrank_core::{FileId, FileRef, Result};
-use pinrank_storage::{Storage, Upload, UploadKind, UploadTicket};
 use roaring::RoaringBitmap;
 
 use super::TableWriter;
-use super::matches::{RowMatches, SegmentMatches};
-use super::rewrite::{CopiedSegment, Transform, rewrite_rows};
-use crate::{SegmentRef, Snapshot};
+use super::matches::RowMatches;
+use super::part::WriteFiles;
+use super::proposal::Proposal;
+use super::rewrite::{CopiedSegment, SourceRows, Transform, rewrite_rows};
+use crate::{Patch, Snapshot};
 
 /// Uncommitted segments that hold exactly one copy of each matched row.
 ///
-/// They may also hold obsolete copies, of rows that were deleted or replaced after being copied.
-/// The commit marks those as deleted.
-#[derive(Default)]
+/// A row that is deleted, replaced or patched after being copied costs no I/O: the commit marks its
+/// copy as deleted, or gives the copy the same patch.
 pub(super) struct RowCopies {
-    upload: Option<Upload>,
+    transform: Transform,
     segments: Vec<CopiedSegment>,
-    /// Files of `upload` that the commit will not reference.
+    /// Files that the commit will not reference.
     discarded_files: Vec<FileRef>,
 }
 
 impl RowCopies {
-    /// Copies the rows of `matches` that have no copy yet.
-    pub async fn rebase(
+    pub fn new(transform: Transform) -> Self {
+        Self { transform, segments: Vec::new(), discarded_files: Vec::new() }
+    }
+
+    /// Returns whether every row of `matches` has a usable copy.
+    pub fn is_complete(&self, matches: &RowMatches) -> bool {
+        self.list_missing_rows(matches).is_empty()
+    }
+
+    /// Copies the rows of `matches` that have no usable copy.
+    pub async fn prepare(
         &mut self,
         writer: &TableWriter,
+        files: &WriteFiles,
         snapshot: &Snapshot,
         matches: &RowMatches,
-        transform: &Transform<'_>,
     ) -> Result<()> {
-        for copy in self.segments.extract_if(.., |copy| !is_usable(copy, matches)) {
-            self.discarded_files.push(copy.segment.file);
-            self.discarded_files.extend(copy.segment.pack_list.into_iter().chain(copy.new_packs));
-        }
+        let unusable = self.segments.extract_if(.., |copy| !is_usable(copy, matches));
+        self.discarded_files
+            .extend(Vec::from_iter(unusable).iter().flat_map(CopiedSegment::list_files));
         let missing = self.list_missing_rows(matches);
-        if missing.is_empty() {
-            return Ok(());
+        if !missing.is_empty() {
+            let upload = files.get_upload().await?;
+            self.segments
+                .extend(rewrite_rows(writer, upload, snapshot, &self.transform, missing).await?);
         }
-        let upload = match &self.upload {
-            Some(upload) => upload,
-            None => self.upload.insert(
-                writer
-                    .context
-                    .tables
-                    .storage()
-                    .begin_upload()
-                    .await?
-                    .with_kind(UploadKind::Rewrite),
-            ),
-        };
-        self.segments.extend(rewrite_rows(writer, upload, snapshot, transform, missing).await?);
         Ok(())
     }
 
-    fn list_missing_rows(&self, matches: &RowMatches) -> Vec<SegmentMatches> {
-        let mut missing: HashMap<FileId, SegmentMatches> = matches
-            .iter()
-            .filter(|matches| !matches.positions.is_empty())
-            .map(|matches| (matches.entry.segment.file.id, matches.clone()))
-            .collect();
-        for (source_id, copied) in self.segments.iter().flat_map(|copy| &copy.sources) {
-            missing.entry(*source_id).and_modify(|matches| matches.positions -= copied);
-        }
-        missing.into_values().filter(|matches| !matches.positions.is_empty()).collect()
-    }
-
-    pub fn list_segments(&self) -> Vec<SegmentRef> {
-        self.segments.iter().map(|copy| copy.segment).collect()
-    }
-
-    /// Maps the copied rows that are no longer in `matches` to their positions in the copies.
-    pub fn list_obsolete_rows(&self, matches: &RowMatches) -> Vec<(FileId, RoaringBitmap)> {
-        let mut obsolete_rows = Vec::new();
+    /// Adds the copies to `proposal`. They must be complete.
+    pub fn propose_segments(&self, matches: &RowMatches, proposal: &mut Proposal) {
+        proposal.discarded_files.extend(&self.discarded_files);
         for copy in &self.segments {
-            let mut positions = RoaringBitmap::new();
-            let mut first_position = 0;
-            for (source_id, copied) in &copy.sources {
-                let matched = matches
-                    .get_positions(*source_id)
-                    .expect("a rebase discards copies of removed segments");
-                let obsolete = copied - matched;
-                positions.extend(
-                    obsolete
-                        .iter()
-                        .map(|position| (first_position + copied.rank(position) - 1) as u32),
-                );
-                first_position += copied.len();
-            }
-            if !positions.is_empty() {
-                obsolete_rows.push((copy.segment.file.id, positions));
+            if is_usable(copy, matches) {
+                self.propose_segment(copy, matches, proposal);
+            } else {
+                proposal.discarded_files.extend(copy.list_files());
             }
         }
-        obsolete_rows
     }
 
-    pub fn create_ticket(&self) -> Option<UploadTicket> {
-        self.upload.as_ref().map(Upload::create_ticket)
+    fn propose_segment(&self, copy: &CopiedSegment, matches: &RowMatches, proposal: &mut Proposal) {
+        proposal.add_segment(copy.segment, &copy.ids);
+        let (segment_id, mut first_position) = (copy.segment.file.id, 0);
+        for SourceRows { entry, positions: copied } in &copy.sources {
+            let source = matches.get_segment(entry.segment.file.id).expect("the copy is usable");
+            let map_positions = |positions: RoaringBitmap| -> RoaringBitmap {
+                positions
+                    .iter()
+                    .map(|position| (first_position + copied.rank(position) - 1) as u32)
+                    .collect()
+            };
+            proposal.delete_rows(segment_id, map_positions(copied - source.list_positions()));
+            for patch in &source.entry.patches[entry.patches.len()..] {
+                let mut columns = patch.columns.clone();
+                columns.retain(|column| !self.transform.get_assigned_columns().contains(column));
+                let positions = map_positions(copied & &patch.positions);
+                proposal
+                    .append_patch(segment_id, Patch::new(positions, columns, patch.values.clone()));
+            }
+            first_position += copied.len();
+        }
     }
 
-    pub fn create_tombstones(&self, storage: &Storage) -> Vec<Operation> {
-        storage.create_tombstones(&self.discarded_files)
-    }
-
-    pub fn mark_committed(&self) {
-        self.upload.iter().for_each(Upload::mark_committed);
+    fn list_missing_rows(&self, matches: &RowMatches) -> Vec<SourceRows> {
+        let mut missing: HashMap<FileId, SourceRows> = matches
+            .iter()
+            .map(|matches| {
+                (
+                    matches.get_segment_id(),
+                    SourceRows {
+                        entry: matches.entry.clone(),
+                        positions: matches.list_positions(),
+                    },
+                )
+            })
+            .collect();
+        let copies = self.segments.iter().filter(|copy| is_usable(copy, matches));
+        for copied in copies.flat_map(|copy| &copy.sources) {
+            missing
+                .entry(copied.entry.segment.file.id)
+                .and_modify(|rows| rows.positions -= &copied.positions);
+        }
+        missing.into_values().filter(|rows| !rows.positions.is_empty()).collect()
     }
 }
 
-/// A copy is usable if it has a live row and all its source segments are in the snapshot.
+/// A copy is usable if it has a live row, and all its source segments are in the snapshot with the
+/// patches that were copied.
 ///
-/// The second condition keeps the copy's packs live without relying on a lease, and prevents a
+/// Requiring the sources keeps the copy's packs live without relying on a lease, and prevents a
 /// slow write from bringing back bytes that a completed purge removed.
 fn is_usable(copy: &CopiedSegment, matches: &RowMatches) -> bool {
     let mut has_live_row = false;
-    for (source_id, copied) in &copy.sources {
-        let Some(matched) = matches.get_positions(*source_id) else { return false };
-        has_live_row |= !matched.is_disjoint(copied);
+    for SourceRows { entry, positions } in &copy.sources {
+        let source = matches.get_segment(entry.segment.file.id);
+        let Some(source) = source.filter(|source| source.entry.patches.starts_with(&entry.patches))
+        else {
+            return false;
+        };
+        has_live_row |= !source.list_positions().is_disjoint(positions);
     }
     has_live_row
 }

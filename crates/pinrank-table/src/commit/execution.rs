@@ -1,27 +1,28 @@
-//! Executes one write on this node: prepare, preload, then rebase and propose until it commits.
+//! Executes one write on this node: prepare, preload and submit, until it commits.
+//!
+//! A takedown takes two round trips: the lookup of its IDs, and the transaction.
 
+use std::collections::HashSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use pinrank_core::api::Acknowledgment;
-use pinrank_core::{Error, ErrorCode, Result};
-use tokio::time::{sleep, timeout};
+use pinrank_core::{Error, ErrorCode, FileId, Result};
+use pinrank_rpc::trace::{continue_request, measure_phase};
+use tokio::time::timeout;
 
 use super::change::Change;
-use super::queue::{Outcome, check_table_id};
+use super::queue::Outcome;
 use super::request::WriteRequest;
 use super::request_log::{RequestState, mark_outcome_unknown};
+use super::validation::check_table_id;
 use super::{Mutation, TableWriter, metrics};
-use crate::{SegmentRef, Snapshot, SnapshotSelector};
+use crate::{LogEntry, Pin, SegmentRef, Snapshot, SnapshotSelector};
 
-/// The length of a write's first turn. Each timeout adds as much, so no write starves.
-const TURN_TIMEOUT_STEP: Duration = Duration::from_millis(25);
-/// How often a write is retried after failing on a draft, which may never be committed.
-const MAX_SPECULATIVE_FAILURES: u32 = 8;
-
-/// Replicas that were written or confirmed this recently, as a takedown's are, need no confirmation.
+/// Replicas that were written or confirmed this recently need no confirmation.
 pub(super) const MAX_CONFIRMATION_AGE: Duration = Duration::from_millis(250);
-/// The limit during a turn is longer, because a confirmation there delays other writes.
-const MAX_CONFIRMATION_AGE_IN_TURN: Duration = Duration::from_secs(60);
+/// The limit is longer once a write is admitted, because a confirmation then delays other writes.
+const MAX_ADMITTED_CONFIRMATION_AGE: Duration = Duration::from_secs(60);
 
 const MIN_PRELOAD_TIMEOUT: Duration = Duration::from_millis(20);
 const MAX_PRELOAD_TIMEOUT: Duration = Duration::from_secs(20);
@@ -30,126 +31,216 @@ const PRELOAD_BYTES_PER_MS: u64 = 8 << 10;
 
 impl TableWriter {
     /// Commits `request` through this node's queue, unless it is committed already.
-    pub(super) async fn execute_request(&self, request: &WriteRequest) -> Result<Acknowledgment> {
-        let (catalog, key) = (self.context.tables.catalog(), request.get_key());
-        let pin = self.context.tables.pin(&request.table_name, SnapshotSelector::Latest);
-        let (recorded, pin) = tokio::join!(key.read_record(catalog), pin);
-        if let Some(record) = recorded? {
-            return record.acknowledge_repeat(request.fingerprint);
+    pub(super) async fn execute_request(
+        &self,
+        request: &Arc<WriteRequest>,
+    ) -> Result<Acknowledgment> {
+        let (tables, key) = (&self.context.tables, request.get_key());
+        // A repeat waits for the running execution and then finds its record, so no work is doubled.
+        let execution = self.executions.get_or_create(key.clone());
+        let (_guard, is_repeat) = match execution.try_lock() {
+            Ok(guard) => (guard, false),
+            Err(_) => (execution.lock().await, true),
+        };
+        // The transaction tests the head and the request ID, so a takedown reads neither. But only
+        // a snapshot that is known to be current can justify a refusal.
+        if request.mutation.get_class().is_takedown()
+            && !is_repeat
+            && request.base_version.is_none()
+            && let Some(pin) = tables.pin_newest_seen(&request.table_name, request.table_id)
+        {
+            match self.commit_request(request, &pin).await {
+                Err(error) if !error.is_retryable() => {}
+                result => return result,
+            }
         }
-        // The pin protects the files of this and all later versions while the write reads them.
-        let pin = pin?;
-        check_table_id(pin.snapshot(), &request.table_name, request.table_id)?;
+        loop {
+            let pin = tables.pin(&request.table_name, SnapshotSelector::Latest);
+            let (record, pin) = measure_phase("pin", async {
+                tokio::join!(key.read_record(tables.catalog()), pin)
+            })
+            .await;
+            let pin = pin?;
+            check_table_id(pin.snapshot(), &request.table_name, request.table_id)?;
+            if let Some(record) = record? {
+                return record.acknowledge_repeat(request.fingerprint);
+            }
+            let error = match self.commit_request(request, &pin).await {
+                Err(error) if !error.is_retryable() => error,
+                result => return result,
+            };
+            // Another execution of the request may have caused the refusal by committing.
+            if let Some(record) = key.read_record(tables.catalog()).await? {
+                return record.acknowledge_repeat(request.fingerprint);
+            }
+            // A node that was paused may have lost its lease, and with it the files that it read.
+            if !pin.confirm().await.is_err_and(|error| error.code == ErrorCode::LeaseLost) {
+                return Err(error);
+            }
+        }
+    }
+
+    /// `pin` protects the files of its version and of all later ones while the write reads them.
+    async fn commit_request(
+        &self,
+        request: &Arc<WriteRequest>,
+        pin: &Pin,
+    ) -> Result<Acknowledgment> {
         let mut may_commit_late = false;
-        match self.commit_request(request, pin.snapshot(), &mut may_commit_late).await {
-            // No transaction can restore a version that has expired.
-            Err(error) if may_commit_late && error.code != ErrorCode::SnapshotExpired => {
+        let result =
+            Box::pin(self.retry_until_committed(request, pin.snapshot(), &mut may_commit_late))
+                .await;
+        match result {
+            // No transaction can restore a version that has expired, or take a taken request ID.
+            Err(error)
+                if may_commit_late
+                    && !matches!(
+                        error.code,
+                        ErrorCode::SnapshotExpired | ErrorCode::AlreadyExists
+                    ) =>
+            {
                 Err(mark_outcome_unknown(error))
             }
-            // Another execution of the request may have caused the refusal by committing.
-            Err(error) if !error.is_retryable() => key
-                .read_record(catalog)
-                .await?
-                .ok_or(error)?
-                .acknowledge_repeat(request.fingerprint),
             result => result,
         }
     }
 
-    async fn commit_request(
+    async fn retry_until_committed(
         &self,
-        request: &WriteRequest,
-        base: &Snapshot,
+        request: &Arc<WriteRequest>,
+        first_snapshot: &Arc<Snapshot>,
         may_commit_late: &mut bool,
     ) -> Result<Acknowledgment> {
-        let mut change = Change::new(self, request).await?;
-        change.rebase(base).await?;
-        self.preload_change(&mut change, base).await;
-        change.confirm_replicas(MAX_CONFIRMATION_AGE).await?;
-
-        let mut turn_timeout = TURN_TIMEOUT_STEP;
-        let mut speculative_failure_count = 0;
+        let (tables, class) = (&self.context.tables, request.mutation.get_class());
+        let admission = self.admissions.get_or_create(request.table_id);
+        let mut change =
+            Box::new(measure_phase("prepare", Change::new(self, request, first_snapshot)).await?);
+        let (mut snapshot, mut preloaded_files, mut stale_count) =
+            (first_snapshot.clone(), HashSet::new(), 0);
         loop {
-            let turn = self
-                .queues
-                .request_turn(&self.context, request, base.id.version, turn_timeout)
-                .await?;
-            let snapshot = turn.snapshot.clone();
-            // Search nodes cannot read a draft, so a rebase that needs them waits for the commit.
-            if turn.is_speculative && change.needs_rows(&snapshot) {
-                drop(turn);
-                sleep(TURN_TIMEOUT_STEP / 5).await;
-                continue;
+            self.preload_change(&change, &snapshot, &mut preloaded_files).await;
+            change.confirm_replicas(MAX_CONFIRMATION_AGE).await?;
+            let permit =
+                measure_phase("admission", admission.admit_write(class, stale_count)).await;
+            snapshot = tables.get_newest_seen(request.table_id).await?;
+            if permit.is_exclusive {
+                measure_phase("prepare", change.prepare(&snapshot)).await?;
             }
-            if let Err(error) = change.rebase(&snapshot).await {
-                speculative_failure_count += 1;
-                if !turn.is_speculative || speculative_failure_count > MAX_SPECULATIVE_FAILURES {
-                    return Err(error);
+            change.confirm_replicas(MAX_ADMITTED_CONFIRMATION_AGE).await?;
+            // This rebase leaves little for the one in the queue, which other writes wait for.
+            let outcome;
+            (change, outcome) = match change.rebase(&snapshot) {
+                true => measure_phase("commit", self.submit_change(change)).await?,
+                false => (change, Outcome::Stale),
+            };
+            drop(permit);
+            match outcome {
+                Outcome::Committed(acknowledgment) => return Ok(acknowledgment),
+                Outcome::Recorded(record) => return record.acknowledge_repeat(request.fingerprint),
+                Outcome::Stale => {
+                    metrics::count_retry("stale");
+                    stale_count += 1;
                 }
-                metrics::count_retry("rebase_failed");
-                continue;
-            }
-            change.confirm_replicas(MAX_CONFIRMATION_AGE_IN_TURN).await?;
-            match turn.submit_proposal(change.create_proposal(&snapshot)).await? {
-                Outcome::Committed(acknowledgment) => {
-                    change.mark_committed();
-                    return Ok(acknowledgment);
-                }
-                Outcome::TimedOut => {
-                    metrics::count_retry("turn_timeout");
-                    turn_timeout += TURN_TIMEOUT_STEP;
-                    self.preload_change(&mut change, &snapshot).await;
-                }
-                Outcome::CompareFailed => {
-                    let key = request.get_key();
-                    let state = key
-                        .read_state(self.context.tables.catalog(), change.list_upload_compares());
-                    match state.await.map_err(mark_outcome_unknown)? {
-                        RequestState::Recorded(record) => {
-                            return record.acknowledge_repeat(request.fingerprint);
-                        }
-                        RequestState::Pending => {
-                            // The catalog client may have left an attempt of the transaction in
-                            // flight. Only a restore has a comparison that can hold again.
-                            *may_commit_late = matches!(request.mutation, Mutation::Restore { .. });
-                            metrics::count_retry("compare_failed");
-                        }
-                        RequestState::Refused => {
-                            return Err(Error::conflict(
-                                "the upload expired and nothing was committed; repeat the write",
-                            ));
-                        }
+                Outcome::CompareFailed { is_head_unchanged } => {
+                    metrics::count_retry("compare_failed");
+                    // The catalog client may have left an attempt of the transaction in flight.
+                    // Only a restore has a comparison that can hold again.
+                    *may_commit_late = matches!(*request.mutation, Mutation::Restore { .. });
+                    if is_head_unchanged
+                        && let Some(acknowledgment) = self.check_uploads(&change).await?
+                    {
+                        return Ok(acknowledgment);
                     }
                 }
             }
+            snapshot = tables.get_newest_seen(request.table_id).await?;
+            measure_phase("prepare", change.prepare(&snapshot)).await?;
         }
     }
 
-    async fn preload_change(&self, change: &mut Change<'_>, snapshot: &Snapshot) {
-        let added = change.take_segments_to_preload(snapshot);
-        if !added.is_empty() {
-            self.preload_segments(snapshot, change.list_retained_segments(snapshot), added).await;
+    /// Fails if an upload of `change` is closed, unless a commit of the same write closed it.
+    async fn check_uploads(&self, change: &Change) -> Result<Option<Acknowledgment>> {
+        let (request, compares) = (&change.request, change.list_upload_compares());
+        if compares.is_empty() {
+            return Ok(None);
+        }
+        match request.get_key().read_state(self.context.tables.catalog(), compares).await? {
+            RequestState::Recorded(record) => {
+                record.acknowledge_repeat(request.fingerprint).map(Some)
+            }
+            RequestState::Pending => Ok(None),
+            RequestState::Refused => Err(Error::conflict(
+                "the upload expired and nothing was committed; repeat the write",
+            )),
         }
     }
 
-    /// Waits for the `added` segments of `snapshot`'s table to load, for a time in proportion to
-    /// their size. Loading continues after the timeout.
+    /// Has search nodes load the files that `change` would add to `snapshot`, except `preloaded_files`.
+    async fn preload_change(
+        &self,
+        change: &Change,
+        snapshot: &Arc<Snapshot>,
+        preloaded_files: &mut HashSet<FileId>,
+    ) {
+        if !change.may_add_files() {
+            return;
+        }
+        let LogEntry { mut added_segments, mut removed_segments, patch_edits, .. } =
+            change.create_proposal(snapshot, 0).entry;
+        // A restore removes and adds a segment to reset its deleted rows.
+        removed_segments.retain(|id| added_segments.iter().all(|segment| segment.file.id != *id));
+        added_segments.retain(|segment| {
+            snapshot.find_segment(segment.file.id).is_none()
+                && preloaded_files.insert(segment.file.id)
+        });
+        let mut patch_files = Vec::new();
+        for edit in &patch_edits {
+            let files = edit.added.iter().filter_map(|patch| patch.values.get_file());
+            patch_files.extend(
+                files
+                    .filter(|file| !preloaded_files.contains(&file.id))
+                    .map(|file| (edit.segment_id, file)),
+            );
+        }
+        let new_patch_files =
+            patch_files.iter().filter(|(_, file)| preloaded_files.insert(file.id));
+        let patch_bytes: u64 = new_patch_files.map(|(_, file)| file.length).sum();
+        if patch_bytes > 0 {
+            let (preloader, snapshot) = (self.context.preloader.clone(), snapshot.clone());
+            wait_for_preload(patch_bytes, async move {
+                preloader.preload_patch_files(&snapshot, &patch_files).await
+            })
+            .await;
+        }
+        if !added_segments.is_empty() {
+            let mut retained = snapshot.list_segments();
+            retained.retain(|segment| !removed_segments.contains(&segment.file.id));
+            self.preload_segments(snapshot, retained, added_segments).await;
+        }
+    }
+
+    /// Waits for the `added` segments of `snapshot`'s table to load.
     pub(super) async fn preload_segments(
         &self,
         snapshot: &Snapshot,
         retained: Vec<SegmentRef>,
         added: Vec<SegmentRef>,
     ) {
-        let byte_count: u64 = added.iter().map(|segment| segment.memory_bytes).sum();
-        let preload_timeout =
-            MIN_PRELOAD_TIMEOUT + Duration::from_millis(byte_count / PRELOAD_BYTES_PER_MS);
+        let byte_count = added.iter().map(|segment| segment.memory_bytes).sum();
         let preloader = self.context.preloader.clone();
         let (table_id, schema) = (snapshot.id.table_id, snapshot.schema.clone());
-        let preload = tokio::spawn(async move {
+        wait_for_preload(byte_count, async move {
             preloader.preload_segments(table_id, &schema, &retained, &added).await
-        });
-        if timeout(preload_timeout.min(MAX_PRELOAD_TIMEOUT), preload).await.is_err() {
-            metrics::PRELOAD_TIMEOUTS.inc();
-        }
+        })
+        .await;
+    }
+}
+
+/// Waits for a time in proportion to `byte_count`. Loading continues after the timeout.
+async fn wait_for_preload(byte_count: u64, preload: impl Future<Output = ()> + Send + 'static) {
+    let limit = MIN_PRELOAD_TIMEOUT + Duration::from_millis(byte_count / PRELOAD_BYTES_PER_MS);
+    let preload = timeout(limit.min(MAX_PRELOAD_TIMEOUT), tokio::spawn(continue_request(preload)));
+    if measure_phase("preload", preload).await.is_err() {
+        metrics::PRELOAD_TIMEOUTS.inc();
     }
 }

@@ -67,6 +67,7 @@ impl TableWriter {
         let mut maintained: HashMap<TableId, MaintainedTable> = HashMap::new();
         loop {
             sleep(POLL_INTERVAL).await;
+            self.recent_segments.evict_old_segments();
             if !self.may_coordinate_tables() {
                 maintained.clear();
                 continue;
@@ -100,6 +101,7 @@ impl TableWriter {
                 writer.repeat_compaction(&name, Policy::SmallSegments, changes.clone()),
                 writer.repeat_compaction(&name, Policy::LargeSegments, changes.clone()),
                 writer.repeat_compaction(&name, Policy::SparsePacks, changes.clone()),
+                writer.repeat_metadata_compaction(&name, changes.clone()),
                 writer.repeat_checkpoints(&name, changes),
                 writer.repeat_collection(&name),
             );
@@ -124,6 +126,21 @@ impl TableWriter {
             if policy == Policy::SparsePacks {
                 // It reads every pack list, so it runs less often on a larger table.
                 sleep(PACK_SCAN_INTERVAL.max(20 * start_time.elapsed())).await;
+            }
+        }
+    }
+
+    async fn repeat_metadata_compaction(&self, name: &str, mut changes: watch::Receiver<u64>) {
+        while changes.changed().await.is_ok() {
+            if log_failure(
+                "compaction of patches and bars",
+                Some(name),
+                self.compact_metadata(name).await,
+            )
+            .is_none()
+            {
+                changes.mark_changed();
+                sleep(POLL_INTERVAL).await;
             }
         }
     }

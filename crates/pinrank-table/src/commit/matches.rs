@@ -1,162 +1,336 @@
-//! The rows that a write removes, kept current as other writes commit.
+//! The rows that a write selects, kept current as other writes commit.
+//!
+//! Segments are immutable, so each is searched once. A deletion only hides matches. A row that a
+//! compaction or an upsert moves is found again in its new segment, and a row whose filtered
+//! columns are patched is evaluated again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use pinrank_core::api::RowSelector;
-use pinrank_core::{Error, FileId, Result};
+use pinrank_core::{Error, FileId, Predicate, Result, TableSchema};
 use roaring::RoaringBitmap;
 
-use super::{Mutation, RowSource};
+use super::id_lookup::{RecentSegments, SegmentIds};
+use super::request::Selection;
+use super::{RowAddress, TableWriter};
+use crate::segment::run_cpu_task;
 use crate::{SegmentEntry, SegmentRef, Snapshot};
 
-/// Bounds the size of one request to a [`RowSource`].
+/// Bounds the size of one request to a [`RowSource`](super::RowSource).
 const MAX_IDS_PER_LOOKUP: usize = 1 << 18;
+/// Above this many patched rows, searching a segment again is cheaper than taking those rows.
+const MAX_STALE_ROW_COUNT: u64 = 4096;
 
-/// The live rows of one segment that a write selects.
+/// The rows of one segment that a write selects.
 #[derive(Clone)]
 pub(super) struct SegmentMatches {
     /// The segment in the snapshot of the last rebase.
     pub entry: Arc<SegmentEntry>,
-    pub positions: RoaringBitmap,
+    /// The rows that satisfy the selection, including some that are deleted.
+    found: RoaringBitmap,
+    /// The position of each row with one of the IDs, and the index of that ID.
+    id_rows: Vec<(u32, u32)>,
+    /// The rows on which the filter has yet to be evaluated.
+    stale: RoaringBitmap,
 }
 
-/// The live rows that a write selects in the snapshot of the last rebase.
-///
-/// Segments are immutable, so each is evaluated once. A row that moves, by an update or a
-/// compaction, leaves its old segment's matches and is found again in its new segment.
+impl SegmentMatches {
+    fn new(entry: &Arc<SegmentEntry>, found: RoaringBitmap) -> Self {
+        Self { entry: entry.clone(), found, id_rows: Vec::new(), stale: RoaringBitmap::new() }
+    }
+
+    pub fn get_segment_id(&self) -> FileId {
+        self.entry.segment.file.id
+    }
+
+    /// Returns the live rows that are selected.
+    pub fn list_positions(&self) -> RoaringBitmap {
+        &self.found - &*self.entry.deleted
+    }
+
+    fn list_id_positions(&self) -> RoaringBitmap {
+        self.id_rows.iter().map(|row| row.0).collect()
+    }
+}
+
+/// The rows that a write selects in the snapshot of the last rebase.
 #[derive(Default)]
 pub(super) struct RowMatches {
+    ids: Option<Arc<[i64]>>,
+    filter: Option<(String, Predicate)>,
+    /// Selects every row of these segments, in place of `ids` and `filter`.
+    whole_segments: Option<BTreeSet<FileId>>,
+    snapshot: Option<Arc<Snapshot>>,
+    /// The snapshot of the last search. Its deleted rows may be missing from the matches.
+    searched_snapshot: Option<Arc<Snapshot>>,
+    /// A segment without a match may be absent, unless it is selected whole.
     segments: BTreeMap<FileId, SegmentMatches>,
+    unsearched_segments: BTreeSet<FileId>,
 }
 
 impl RowMatches {
-    /// Makes the matches those of `mutation` in `snapshot`, which may be any state of the table.
-    pub async fn rebase(
-        &mut self,
-        mutation: &Mutation,
-        snapshot: &Snapshot,
-        row_source: &dyn RowSource,
-    ) -> Result<()> {
-        self.segments.retain(|&segment_id, matches| {
-            snapshot.find_segment(segment_id).is_some_and(|entry| matches.apply_deletions(entry))
-        });
-        let new_entries: Vec<&Arc<SegmentEntry>> = snapshot
-            .segments
-            .iter()
-            .filter(|entry| {
-                may_match(mutation, &entry.segment)
-                    && !self.segments.contains_key(&entry.segment.file.id)
-            })
-            .collect();
-        let segments: Vec<SegmentRef> = new_entries.iter().map(|entry| entry.segment).collect();
-        let found = match mutation.get_selector() {
-            Some(RowSelector::Ids(ids)) => find_ids(row_source, snapshot, &segments, ids).await?,
-            Some(selector) => find_rows(row_source, snapshot, &segments, selector).await?,
-            None => new_entries.iter().map(|entry| entry.list_live_positions()).collect(),
-        };
-        for (entry, positions) in new_entries.into_iter().zip(found) {
-            self.segments
-                .insert(entry.segment.file.id, SegmentMatches { entry: entry.clone(), positions });
+    /// Parses the filter of `selection`. All later snapshots must have `schema`.
+    pub fn select_rows(selection: &Selection, schema: &TableSchema) -> Result<Self> {
+        let parse = |text: &String| Ok::<_, Error>((text.clone(), Predicate::parse(text, schema)?));
+        let filter = selection.filter.as_ref().map(parse).transpose()?;
+        Ok(Self { ids: selection.ids.clone(), filter, ..Self::default() })
+    }
+
+    pub fn select_ids(sorted_ids: Arc<[i64]>) -> Self {
+        Self { ids: Some(sorted_ids), ..Self::default() }
+    }
+
+    pub fn select_segments(segment_ids: BTreeSet<FileId>) -> Self {
+        Self { whole_segments: Some(segment_ids), ..Self::default() }
+    }
+
+    /// Returns the same selection, for snapshots with `schema`.
+    pub fn repeat_selection(&self, schema: &TableSchema) -> Result<Self> {
+        let filter = self.filter.as_ref().map(|(text, _)| text.clone());
+        Self::select_rows(&Selection { ids: self.ids.clone(), filter }, schema)
+    }
+
+    pub fn share_ids(&self) -> Option<Arc<[i64]>> {
+        self.ids.clone()
+    }
+
+    /// Returns the IDs of the selection, or none if it has only a filter.
+    pub fn get_ids(&self) -> &[i64] {
+        self.ids.as_deref().unwrap_or_default()
+    }
+
+    /// Moves to `snapshot`, which may be any state of the table, without I/O. Returns whether the
+    /// matches are complete. If they are not, only [`Self::prepare`] may follow.
+    pub fn rebase(&mut self, snapshot: &Arc<Snapshot>, recent: &RecentSegments) -> bool {
+        let previous = self.snapshot.replace(snapshot.clone());
+        if let Some(segment_ids) = &self.whole_segments {
+            let entries =
+                segment_ids.iter().filter_map(|&id| Some((id, snapshot.find_segment(id)?)));
+            let select_all =
+                |entry: &Arc<SegmentEntry>| SegmentMatches::new(entry, entry.list_live_positions());
+            self.segments = entries.map(|(id, entry)| (id, select_all(entry))).collect();
+            return true;
         }
-        Ok(())
+        let (Some(previous), Some(searched)) = (previous, self.searched_snapshot.clone()) else {
+            return false;
+        };
+        for (old, new) in previous.diff_segments(snapshot) {
+            let segment_id = old.or(new).expect("one snapshot has the segment").segment.file.id;
+            // A restore brings back rows that the search did not return.
+            let is_searched = |new| {
+                searched.find_segment(segment_id).is_none_or(|entry| entry.is_deleted_subset(new))
+            };
+            match (old, new) {
+                (Some(old), Some(new)) if is_searched(new) => self.follow_segment(old, new),
+                _ => {
+                    self.segments.remove(&segment_id);
+                    self.unsearched_segments.remove(&segment_id);
+                    new.inspect(|entry| self.add_segment(entry, recent));
+                }
+            }
+        }
+        self.unsearched_segments.is_empty() && self.iter().all(|matches| matches.stale.is_empty())
     }
 
-    pub fn has_unsearched_segment(&self, mutation: &Mutation, snapshot: &Snapshot) -> bool {
-        snapshot.segments.iter().any(|entry| {
-            may_match(mutation, &entry.segment)
-                && !self.segments.contains_key(&entry.segment.file.id)
-        })
+    /// Moves to the committed `snapshot`, and reads what is needed to complete the matches.
+    pub async fn prepare(&mut self, snapshot: &Arc<Snapshot>, writer: &TableWriter) -> Result<()> {
+        if self.rebase(snapshot, &writer.recent_segments) {
+            return Ok(());
+        }
+        let is_first = self.searched_snapshot.is_none();
+        match self.ids.clone() {
+            Some(ids) if is_first || !self.unsearched_segments.is_empty() => {
+                self.find_ids(ids, snapshot, writer).await?
+            }
+            Some(_) => {}
+            None => self.search_segments(is_first, snapshot, writer).await?,
+        }
+        self.unsearched_segments.clear();
+        self.searched_snapshot = Some(snapshot.clone());
+        self.evaluate_stale_rows(snapshot, writer).await
     }
 
-    /// Returns the matches in a segment, or `None` if the snapshot lacks the segment or the write
-    /// cannot match in it.
-    pub fn get_positions(&self, segment_id: FileId) -> Option<&RoaringBitmap> {
-        self.segments.get(&segment_id).map(|matches| &matches.positions)
+    pub fn get_segment(&self, segment_id: FileId) -> Option<&SegmentMatches> {
+        self.segments.get(&segment_id)
     }
 
-    /// Iterates over the evaluated segments, some of which have no match.
     pub fn iter(&self) -> impl Iterator<Item = &SegmentMatches> {
         self.segments.values()
     }
 
     pub fn count_rows(&self) -> u64 {
-        self.iter().map(|matches| matches.positions.len()).sum()
+        self.iter().map(|matches| matches.found.difference_len(&matches.entry.deleted)).sum()
     }
-}
 
-impl SegmentMatches {
-    /// Removes the rows that `entry` deletes. Returns false if `entry` has rows that were deleted
-    /// at the last rebase, as after a restore; the segment must then be evaluated again.
-    fn apply_deletions(&mut self, entry: &Arc<SegmentEntry>) -> bool {
-        if Arc::ptr_eq(&self.entry.deleted, &entry.deleted) {
-            return true;
+    /// Returns, for each ID of a selection without a filter, whether it has a live row.
+    pub fn list_id_presence(&self) -> Vec<bool> {
+        let mut is_present = vec![false; self.get_ids().len()];
+        for matches in self.iter() {
+            for &(position, id_index) in &matches.id_rows {
+                is_present[id_index as usize] |= !matches.entry.deleted.contains(position);
+            }
         }
-        let previous = std::mem::replace(&mut self.entry, entry.clone());
-        self.positions -= &*entry.deleted;
-        previous.deleted.is_subset(&entry.deleted)
+        is_present
     }
-}
 
-fn may_match(mutation: &Mutation, segment: &SegmentRef) -> bool {
-    match (mutation, mutation.get_selector()) {
-        (Mutation::Compact { segments, .. }, _) => segments.contains(&segment.file.id),
-        (_, Some(RowSelector::Ids(ids))) => {
-            !select_ids_in_range(ids, segment.min_id, segment.max_id).is_empty()
+    fn follow_segment(&mut self, old: &SegmentEntry, new: &Arc<SegmentEntry>) {
+        let segment_id = new.segment.file.id;
+        let columns = self.filter.as_ref().map_or(&[][..], |(_, predicate)| predicate.columns());
+        let mut patched = new.patches.list_differing_rows(&old.patches, columns);
+        if self.ids.is_none() && !patched.is_empty() {
+            self.segments
+                .entry(segment_id)
+                .or_insert_with(|| SegmentMatches::new(new, RoaringBitmap::new()));
         }
-        (_, selector) => selector.is_some(),
+        let Some(matches) = self.segments.get_mut(&segment_id) else { return };
+        if self.ids.is_some() && !patched.is_empty() {
+            patched &= matches.list_id_positions();
+        }
+        matches.entry = new.clone();
+        matches.stale |= patched;
+    }
+
+    fn add_segment(&mut self, entry: &Arc<SegmentEntry>, recent: &RecentSegments) {
+        let segment_id = entry.segment.file.id;
+        match self.ids.clone() {
+            Some(ids) if !overlaps_ids(&entry.segment, &ids) => {}
+            Some(ids) if let Some(segment_ids) = recent.find_segment(segment_id) => {
+                self.insert_id_rows(entry, segment_ids.find_ids(&ids).collect());
+            }
+            _ => drop(self.unsearched_segments.insert(segment_id)),
+        }
+    }
+
+    fn insert_id_rows(&mut self, entry: &Arc<SegmentEntry>, mut id_rows: Vec<(u32, u32)>) {
+        if id_rows.is_empty() {
+            return;
+        }
+        id_rows.sort_unstable();
+        let mut matches =
+            SegmentMatches { id_rows, ..SegmentMatches::new(entry, RoaringBitmap::new()) };
+        let positions = matches.list_id_positions();
+        *if self.filter.is_some() { &mut matches.stale } else { &mut matches.found } = positions;
+        self.segments.insert(entry.segment.file.id, matches);
+    }
+
+    /// Looks up `ids` in all segments, in one round trip or none.
+    async fn find_ids(
+        &mut self,
+        ids: Arc<[i64]>,
+        snapshot: &Snapshot,
+        writer: &TableWriter,
+    ) -> Result<()> {
+        let recent = writer.recent_segments.list_segments(snapshot);
+        let excluded = Vec::from_iter(recent.iter().map(|(entry, _)| entry.segment.file.id));
+        let mut id_rows = find_recent_ids(recent, ids.clone()).await?;
+        for chunk in ids.chunks(MAX_IDS_PER_LOOKUP) {
+            let is_candidate = |segment: &SegmentRef| {
+                overlaps_ids(segment, chunk) && !excluded.contains(&segment.file.id)
+            };
+            if !snapshot.segments.iter().any(|entry| is_candidate(&entry.segment)) {
+                continue;
+            }
+            for (id, address) in
+                writer.context.row_source.find_ids(snapshot, &excluded, chunk).await?
+            {
+                let id_index = ids
+                    .binary_search(&id)
+                    .map_err(|_| Error::internal(format!("a lookup returned the other ID {id}")))?;
+                id_rows
+                    .entry(address.segment)
+                    .or_default()
+                    .push((address.position, id_index as u32));
+            }
+        }
+        self.segments.clear();
+        for (segment_id, id_rows) in id_rows {
+            self.insert_id_rows(snapshot.get_segment(segment_id)?, id_rows);
+        }
+        Ok(())
+    }
+
+    /// Evaluates the filter of a selection without IDs on the segments that need it.
+    async fn search_segments(
+        &mut self,
+        is_first: bool,
+        snapshot: &Snapshot,
+        writer: &TableWriter,
+    ) -> Result<()> {
+        let needs_search = |segment_id| {
+            is_first
+                || self.unsearched_segments.contains(&segment_id)
+                || self
+                    .get_segment(segment_id)
+                    .is_some_and(|matches| matches.stale.len() > MAX_STALE_ROW_COUNT)
+        };
+        let entries = Vec::from_iter(
+            snapshot.segments.iter().filter(|entry| needs_search(entry.segment.file.id)),
+        );
+        let Some((text, _)) = self.filter.as_ref().filter(|_| !entries.is_empty()) else {
+            return Ok(());
+        };
+        let segments = Vec::from_iter(entries.iter().map(|entry| entry.segment));
+        let found = writer
+            .context
+            .row_source
+            .find_rows(snapshot, &segments, &RowSelector::Predicate(text.clone()))
+            .await?;
+        if found.len() != segments.len() {
+            return Err(Error::internal(format!(
+                "find_rows covered {} of {} segments",
+                found.len(),
+                segments.len()
+            )));
+        }
+        for (entry, found) in entries.into_iter().zip(found) {
+            self.segments.insert(entry.segment.file.id, SegmentMatches::new(entry, found));
+        }
+        self.segments.retain(|_, matches| !matches.found.is_empty() || !matches.stale.is_empty());
+        Ok(())
+    }
+
+    async fn evaluate_stale_rows(
+        &mut self,
+        snapshot: &Snapshot,
+        writer: &TableWriter,
+    ) -> Result<()> {
+        let addresses =
+            Vec::from_iter(self.iter().flat_map(|matches| {
+                RowAddress::list_rows(matches.get_segment_id(), &matches.stale)
+            }));
+        let Some((_, predicate)) = self.filter.as_ref().filter(|_| !addresses.is_empty()) else {
+            return Ok(());
+        };
+        let rows =
+            writer.context.row_source.take_rows(snapshot, &addresses, predicate.columns()).await?;
+        let selection = predicate.evaluate(&predicate.expand_projection(&rows)?)?;
+        let mut is_match = selection.iter();
+        for matches in self.segments.values_mut() {
+            let stale = std::mem::take(&mut matches.stale);
+            matches.found -= &stale;
+            matches.found.extend(stale.iter().filter(|_| is_match.next() == Some(true)));
+        }
+        Ok(())
     }
 }
 
-fn select_ids_in_range(ids: &[i64], min_id: i64, max_id: i64) -> &[i64] {
-    let ids = &ids[ids.partition_point(|&id| id < min_id)..];
-    &ids[..ids.partition_point(|&id| id <= max_id)]
+fn overlaps_ids(segment: &SegmentRef, sorted_ids: &[i64]) -> bool {
+    let first_index = sorted_ids.partition_point(|&id| id < segment.min_id);
+    sorted_ids.get(first_index).is_some_and(|&id| id <= segment.max_id)
 }
 
-/// Looks up `ids` in pieces, each in only the segments whose ID range it overlaps.
-async fn find_ids(
-    row_source: &dyn RowSource,
-    snapshot: &Snapshot,
-    segments: &[SegmentRef],
-    ids: &[i64],
-) -> Result<Vec<RoaringBitmap>> {
-    let mut matches = vec![RoaringBitmap::new(); segments.len()];
-    let min_id = segments.iter().map(|segment| segment.min_id).fold(i64::MAX, i64::min);
-    let max_id = segments.iter().map(|segment| segment.max_id).fold(i64::MIN, i64::max);
-    for ids in select_ids_in_range(ids, min_id, max_id).chunks(MAX_IDS_PER_LOOKUP) {
-        let (candidates, totals): (Vec<SegmentRef>, Vec<&mut RoaringBitmap>) = segments
+async fn find_recent_ids(
+    segments: Vec<(Arc<SegmentEntry>, Arc<SegmentIds>)>,
+    ids: Arc<[i64]>,
+) -> Result<BTreeMap<FileId, Vec<(u32, u32)>>> {
+    let comparison_count: usize =
+        segments.iter().map(|(_, own)| own.ids.len().min(ids.len())).sum();
+    run_cpu_task((comparison_count * size_of::<i64>()) as u64, move || {
+        Ok(segments
             .iter()
-            .copied()
-            .zip(&mut matches)
-            .filter(|(segment, _)| {
-                !select_ids_in_range(ids, segment.min_id, segment.max_id).is_empty()
-            })
-            .unzip();
-        let found =
-            find_rows(row_source, snapshot, &candidates, &RowSelector::Ids(ids.to_vec())).await?;
-        for (total, positions) in totals.into_iter().zip(found) {
-            *total |= positions;
-        }
-    }
-    Ok(matches)
-}
-
-async fn find_rows(
-    row_source: &dyn RowSource,
-    snapshot: &Snapshot,
-    segments: &[SegmentRef],
-    selector: &RowSelector,
-) -> Result<Vec<RoaringBitmap>> {
-    if segments.is_empty() {
-        return Ok(Vec::new());
-    }
-    let found = row_source.find_rows(snapshot, segments, selector).await?;
-    if found.len() != segments.len() {
-        return Err(Error::internal(format!(
-            "find_rows covered {} of {} segments",
-            found.len(),
-            segments.len()
-        )));
-    }
-    Ok(found)
+            .map(|(entry, own)| (entry.segment.file.id, own.find_ids(&ids).collect()))
+            .collect())
+    })
+    .await
 }

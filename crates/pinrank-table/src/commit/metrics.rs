@@ -5,8 +5,8 @@ pinrank_core::define_metrics! {
         "Time from the end of a write's input to its acknowledgment", &["operation"];
     GROUP_WRITES: Histogram = "pinrank_commit_group_writes",
         "Writes in one commit", vec![1.0, 2.0, 4.0, 8.0, 16.0, 32.0, 64.0];
-    FORWARD_FALLBACKS: IntCounter = "pinrank_commit_fallbacks_total",
-        "Writes executed locally because the table's coordinator failed or was slow";
+    FAILOVERS: IntCounter = "pinrank_commit_failovers_total",
+        "Writes sent to another coordinator because one failed, or failed a probe";
     PRELOAD_TIMEOUTS: IntCounter = "pinrank_commit_preload_timeouts_total",
         "Writes that continued before their new segments were loaded";
     RETRIES: IntCounterVec = "pinrank_commit_retries_total",

@@ -1,30 +1,41 @@
-//! The one path by which a table changes.
+//! The one path by which a table changes. See journal/commit-queue.md.
 //!
-//! 1. [`TableWriter`] validates a write and uploads its new rows. `routing` forwards it to the
-//!    table's coordinator, or runs it here if that node is slow.
-//! 2. `execution` pins the head, finds the affected rows (`matches`) and rewrites those that an
-//!    update or a compaction keeps (`copies`). Writes do this concurrently.
-//! 3. `queue` gives each write a short turn to rebase onto a `draft` of the next version, and
-//!    commits the draft with the acknowledgments (`request_log`) in one catalog transaction.
+//! 1. [`TableWriter`] validates a write and uploads its new values. `routing` sends it to the
+//!    table's coordinator.
+//! 2. `execution` prepares a `change` on a committed version. All of a write's I/O happens here,
+//!    concurrently with other writes: it finds its rows (`matches`), and may rewrite them (`copies`).
+//! 3. `queue` rebases each waiting change onto a `draft` of the next version, without I/O, and
+//!    commits the draft with the acknowledgments (`request_log`) in one catalog transaction. A
+//!    change that would need I/O goes back to step 2, and `admission` keeps it from starving.
 //!
 //! That transaction compares the head, so correctness does not depend on routing: any number of
 //! nodes may commit to one table.
 
+mod admission;
+mod barred;
+mod base_version;
 mod change;
 mod copies;
+mod creation;
 mod draft;
 mod execution;
+mod id_lookup;
 mod maintenance;
 mod matches;
 mod metrics;
+mod part;
+mod proposal;
 mod queue;
 mod request;
 mod request_log;
+mod restoration;
 mod rewrite;
 mod routing;
 mod row_source;
+mod validation;
 mod writer;
 
+pub(crate) use part::WriteFiles;
 pub(crate) use request::Mutation;
 pub use row_source::{LocalRowSource, Preloader, RowAddress, RowSource};
 pub use writer::{TableWriter, WriterContext};

@@ -1,219 +1,173 @@
 //! Group commit: one task for each table orders the waiting writes and commits them together.
 //!
-//! The task does no work for a write. It offers the draft, and the write's own task rebases and
-//! answers within a timeout. A write that misses it finishes its rebase outside the queue and
-//! asks again, so a slow write delays the others by no more than its timeout.
+//! The task waits for nothing but its own transaction. It starts from the newest version that this
+//! node has seen, and the transaction's comparison proves that to be the head.
 
-use std::collections::HashMap;
-use std::sync::Arc;
+use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use pinrank_catalog::{Compare, MAX_TRANSACTION_OPERATIONS, Operation, Transaction};
+use pinrank_catalog::{MAX_TRANSACTION_BYTES, MAX_TRANSACTION_OPERATIONS, Operation, Transaction};
 use pinrank_core::api::Acknowledgment;
-use pinrank_core::{Error, Result, TableId};
+use pinrank_core::{Error, Result, SnapshotId, TableId};
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::sleep;
 
+use super::change::Change;
 use super::draft::Draft;
-use super::request::WriteRequest;
-use super::request_log::{RequestKey, RequestRecord};
-use super::{Mutation, WriterContext, metrics};
-use crate::fingerprint::Fingerprint;
-use crate::{LogEntry, Snapshot, compare_head};
+use super::proposal::Proposal;
+use super::request_log::RequestRecord;
+use super::validation::create_dropped_error;
+use super::{Mutation, TableWriter, metrics};
+use crate::keys::format_head_key;
+use crate::{PreparedAppend, compare_head};
 
-/// A group stops admitting writes after this long, which bounds the wait of its first write.
-const MAX_GROUP_DURATION: Duration = Duration::from_millis(20);
 /// The part of a transaction that is reserved for the log entry and for one more write.
-const RESERVED_OPERATION_COUNT: usize = 16;
+const RESERVED_OPERATION_COUNT: usize = 24;
+/// A group whose acknowledgments list this many IDs is full. One more write can list 100,000.
+const MAX_LISTED_ID_COUNT: usize = MAX_TRANSACTION_BYTES / 256;
 const MAX_CONTENTION_BACKOFF_MS: u64 = 50;
 
-/// The effect of one write on the draft that it was offered.
-pub(super) struct Proposal {
-    pub entry: LogEntry,
-    pub row_count: u64,
-    /// What the write requires of the catalog, besides the head.
-    pub preconditions: Vec<Compare>,
-    /// What the commit must also do for the write.
-    pub operations: Vec<Operation>,
-}
-
-/// What became of a [`Proposal`].
+/// What became of a change in the queue.
 pub(super) enum Outcome {
     Committed(Acknowledgment),
-    /// It arrived after the turn's timeout and was not submitted.
-    TimedOut,
-    /// A comparison failed, possibly because an earlier attempt of the same transaction succeeded.
-    CompareFailed,
+    /// Its rebase needs I/O. The writes that caused this are in the node's newest version by now.
+    Stale,
+    /// Its request ID is taken, possibly by an earlier attempt of the same transaction.
+    Recorded(RequestRecord),
+    /// The transaction failed, and the request ID is free.
+    CompareFailed {
+        is_head_unchanged: bool,
+    },
 }
 
-type OutcomeSender = oneshot::Sender<Result<Outcome>>;
-
-/// A write's exclusive access to the draft.
-pub(super) struct Turn {
-    pub snapshot: Arc<Snapshot>,
-    /// Whether `snapshot` includes writes that are not committed yet.
-    pub is_speculative: bool,
-    reply: oneshot::Sender<(Proposal, OutcomeSender)>,
+struct Submission {
+    change: Box<Change>,
+    reply: oneshot::Sender<(Box<Change>, Result<Outcome>)>,
 }
 
-impl Turn {
-    /// Adds `proposal` to the group and waits for the group's transaction.
-    pub async fn submit_proposal(self, proposal: Proposal) -> Result<Outcome> {
-        let (sender, receiver) = oneshot::channel();
-        if self.reply.send((proposal, sender)).is_err() {
-            return Ok(Outcome::TimedOut);
-        }
-        receiver.await.map_err(|_| Error::commit_unknown("the commit queue stopped"))?
+impl Submission {
+    fn send_outcome(self, outcome: Result<Outcome>) {
+        // The write may have been cancelled.
+        let _ = self.reply.send((self.change, outcome));
     }
-}
 
-struct TurnRequest {
-    key: RequestKey,
-    fingerprint: Fingerprint,
-    timeout: Duration,
-    /// The version that the write pinned. A group that began earlier may have an older base.
-    min_version: u64,
     /// A restore could remove a segment of its own group, which no log entry would then name. Its
     /// precondition can also fail and then hold again, which no other write must depend on.
-    is_exclusive: bool,
-    reply: oneshot::Sender<Result<Turn>>,
+    fn needs_own_group(&self) -> bool {
+        matches!(*self.change.request.mutation, Mutation::Restore { .. })
+    }
 }
 
 /// The commit queues of this node. A table has one only while writes are waiting.
-#[derive(Clone, Default)]
-pub(super) struct CommitQueues {
-    senders: Arc<Mutex<HashMap<TableId, mpsc::UnboundedSender<TurnRequest>>>>,
-}
+#[derive(Default)]
+pub(super) struct CommitQueues(Mutex<HashMap<TableId, mpsc::UnboundedSender<Submission>>>);
 
-impl CommitQueues {
-    /// Waits for a turn that lasts `timeout`, on a draft based on `min_version` or a later version.
-    pub async fn request_turn(
+impl TableWriter {
+    /// Offers `change` to the next group of its table, and returns it with the outcome.
+    pub(super) async fn submit_change(
         &self,
-        context: &Arc<WriterContext>,
-        request: &WriteRequest,
-        min_version: u64,
-        timeout: Duration,
-    ) -> Result<Turn> {
-        let (reply, turn) = oneshot::channel();
-        let is_exclusive = matches!(request.mutation, Mutation::Restore { .. });
-        let turn_request = TurnRequest {
-            key: request.get_key(),
-            fingerprint: request.fingerprint,
-            timeout,
-            min_version,
-            is_exclusive,
-            reply,
-        };
+        change: Box<Change>,
+    ) -> Result<(Box<Change>, Outcome)> {
+        let (reply, outcome) = oneshot::channel();
         {
-            let mut senders = self.senders.lock();
-            if senders.get(&request.table_id).is_none_or(|sender| sender.is_closed()) {
+            let (table_id, mut senders) = (change.request.table_id, self.queues.0.lock());
+            if senders.get(&table_id).is_none_or(|sender| sender.is_closed()) {
                 let (sender, receiver) = mpsc::unbounded_channel();
+                let table_name = change.request.table_name.clone();
                 let queue = TableQueue {
-                    context: context.clone(),
-                    table_name: request.table_name.clone(),
-                    table_id: request.table_id,
+                    writer: self.clone(),
+                    table_name,
+                    table_id,
                     receiver,
                     deferred: None,
                 };
-                tokio::spawn(queue.commit_until_idle(self.clone()));
-                senders.insert(request.table_id, sender);
+                tokio::spawn(queue.commit_until_idle());
+                senders.insert(table_id, sender);
             }
-            senders[&request.table_id].send(turn_request).ok();
+            senders[&table_id].send(Submission { change, reply }).ok();
         }
-        turn.await.map_err(|_| Error::unavailable("the commit queue stopped"))?
+        let (change, outcome) =
+            outcome.await.map_err(|_| Error::commit_unknown("the commit queue stopped"))?;
+        Ok((change, outcome?))
     }
-}
-
-struct Member {
-    key: RequestKey,
-    fingerprint: Fingerprint,
-    is_exclusive: bool,
-    row_count: u64,
-    reply: OutcomeSender,
 }
 
 struct Group {
     draft: Draft,
-    members: Vec<Member>,
+    members: Vec<(Submission, Proposal)>,
+    stale: Vec<Submission>,
+    /// The members' own comparisons and operations.
     transaction: Transaction,
 }
 
 impl Group {
-    fn can_admit(&self, request: &TurnRequest) -> bool {
-        let operation_count = self.transaction.compares.len().max(self.transaction.success.len())
-            + self.members.len();
+    fn can_admit(&self, submission: &Submission) -> bool {
+        let Transaction { compares, success, .. } = &self.transaction;
+        let operation_count = compares.len().max(success.len()) + self.members.len();
+        let acknowledgments = self.members.iter().map(|(_, proposal)| &proposal.acknowledgment);
+        let listed_id_count: usize =
+            acknowledgments.map(|listed| listed.absent_ids.len() + listed.barred_ids.len()).sum();
+        let request_id = &submission.change.request.request_id;
         operation_count + RESERVED_OPERATION_COUNT <= MAX_TRANSACTION_OPERATIONS
-            && request.min_version <= self.draft.base().id.version
-            && self.members.iter().all(|member| {
-                member.key != request.key && !member.is_exclusive && !request.is_exclusive
+            && listed_id_count < MAX_LISTED_ID_COUNT
+            && self.members.iter().all(|(member, _)| {
+                member.change.request.request_id != *request_id
+                    && !member.needs_own_group()
+                    && !submission.needs_own_group()
             })
     }
 
-    async fn offer_turn(&mut self, request: TurnRequest) {
-        let (reply, mut receiver) = oneshot::channel();
-        let turn = Turn {
-            snapshot: self.draft.current().clone(),
-            is_speculative: self.draft.has_changes(),
-            reply,
-        };
-        request.reply.send(Ok(turn)).ok();
-        let answer = match timeout(request.timeout, &mut receiver).await {
-            Ok(answer) => answer.ok(),
-            Err(_) => {
-                // After `close`, a proposal is either received here or refused to its sender.
-                receiver.close();
-                receiver.try_recv().ok()
-            }
-        };
-        let Some((proposal, reply)) = answer else { return };
-        if let Err(error) = self.draft.apply_entry(&proposal.entry) {
-            reply.send(Err(error)).ok();
-            return;
+    fn add_submission(&mut self, mut submission: Submission, writer: &TableWriter) {
+        let (change, snapshot) = (&mut submission.change, self.draft.current().clone());
+        if !change.rebase(&snapshot) {
+            return self.stale.push(submission);
         }
-        self.transaction.compares.extend(proposal.preconditions);
-        self.transaction.success.extend(proposal.operations);
-        self.members.push(Member {
-            key: request.key,
-            fingerprint: request.fingerprint,
-            is_exclusive: request.is_exclusive,
-            row_count: proposal.row_count,
-            reply,
-        });
+        let mut proposal = change.create_proposal(&snapshot, self.draft.base().id.version + 1);
+        if let Err(error) = self.draft.apply_entry(&proposal.entry) {
+            return submission.send_outcome(Err(error));
+        }
+        for (segment_id, ids) in proposal.segment_ids.drain(..) {
+            writer.recent_segments.insert_segment(segment_id, ids);
+        }
+        self.transaction.compares.extend(change.list_preconditions());
+        self.transaction.success.extend(change.list_upload_operations());
+        self.transaction.success.append(&mut proposal.operations);
+        self.members.push((submission, proposal));
     }
 }
 
 struct TableQueue {
-    context: Arc<WriterContext>,
+    writer: TableWriter,
     table_name: String,
     table_id: TableId,
-    receiver: mpsc::UnboundedReceiver<TurnRequest>,
-    /// The request that the previous group could not admit.
-    deferred: Option<TurnRequest>,
+    receiver: mpsc::UnboundedReceiver<Submission>,
+    /// The submission that the previous group could not admit.
+    deferred: Option<Submission>,
 }
 
 impl TableQueue {
-    async fn commit_until_idle(mut self, queues: CommitQueues) {
-        let mut failure_count = 0;
+    async fn commit_until_idle(mut self) {
+        let mut conflict_count = 0;
         loop {
-            match self.read_head().await {
-                Ok(head) => {
-                    let group = self.collect_group(head).await;
-                    failure_count =
-                        if self.commit_group(group).await { 0 } else { failure_count + 1 };
+            match self.collect_group().await {
+                Ok(group) => {
+                    conflict_count =
+                        if self.commit_group(group).await { 0 } else { conflict_count + 1 }
                 }
                 Err(error) => {
-                    while let Some(request) = self.take_request() {
-                        request.reply.send(Err(error.clone())).ok();
+                    while let Some(submission) = self.take_submission() {
+                        submission.send_outcome(Err(error.clone()));
                     }
                 }
             }
-            if failure_count > 0 {
-                let max_backoff_ms = MAX_CONTENTION_BACKOFF_MS.min(4 * failure_count);
+            // One conflict may only mean that this node's newest version was behind.
+            if conflict_count > 1 {
+                let max_backoff_ms = MAX_CONTENTION_BACKOFF_MS.min(4 * conflict_count);
                 sleep(Duration::from_millis(rand::random_range(0..=max_backoff_ms))).await;
             }
-            // Requests are sent under this lock, so none can arrive after the check.
-            let mut senders = queues.senders.lock();
+            // Submissions are sent under this lock, so none can arrive after the check.
+            let mut senders = self.writer.queues.0.lock();
             if self.deferred.is_none() && self.receiver.is_empty() {
                 senders.remove(&self.table_id);
                 return;
@@ -221,103 +175,133 @@ impl TableQueue {
         }
     }
 
-    fn take_request(&mut self) -> Option<TurnRequest> {
+    fn take_submission(&mut self) -> Option<Submission> {
         self.deferred.take().or_else(|| self.receiver.try_recv().ok())
     }
 
-    async fn read_head(&self) -> Result<Arc<Snapshot>> {
-        let head = self.context.tables.get_head(&self.table_name).await?;
-        check_table_id(&head, &self.table_name, self.table_id)?;
-        Ok(head)
-    }
-
-    async fn collect_group(&mut self, head: Arc<Snapshot>) -> Group {
-        let deadline = Instant::now() + MAX_GROUP_DURATION;
+    async fn collect_group(&mut self) -> Result<Group> {
+        let draft = Draft::new(self.writer.context.tables.get_newest_seen(self.table_id).await?);
         let mut group = Group {
-            draft: Draft::new(head),
+            draft,
             members: Vec::new(),
+            stale: Vec::new(),
             transaction: Transaction::default(),
         };
-        while let Some(request) = self.take_request() {
-            if Instant::now() >= deadline || !group.can_admit(&request) {
-                self.deferred = Some(request);
+        while let Some(submission) = self.take_submission() {
+            if !group.can_admit(&submission) {
+                self.deferred = Some(submission);
                 break;
             }
-            group.offer_turn(request).await;
+            if !submission.reply.is_closed() {
+                group.add_submission(submission, &self.writer);
+            }
         }
-        group
+        Ok(group)
     }
 
-    /// Sends each member its outcome. Returns false if a comparison failed.
+    /// Sends each submission its outcome. Returns false if another node committed first.
     async fn commit_group(&self, mut group: Group) -> bool {
-        if group.members.is_empty() {
-            return true;
+        let outcomes = match group.members.is_empty() {
+            true => Vec::new(),
+            false => self
+                .submit_transaction(&mut group)
+                .await
+                .unwrap_or_else(|error| group.members.iter().map(|_| Err(error.clone())).collect()),
+        };
+        let has_conflict = outcomes.iter().any(|outcome| {
+            matches!(outcome, Ok(Outcome::CompareFailed { is_head_unchanged: false }))
+        });
+        for ((submission, _), outcome) in group.members.into_iter().zip(outcomes) {
+            if let Ok(Outcome::Committed(_)) = outcome {
+                submission.change.mark_committed();
+            }
+            submission.send_outcome(outcome);
         }
-        let result = self.submit_transaction(&mut group).await;
-        for (index, member) in group.members.into_iter().enumerate() {
-            let outcome = match &result {
-                Ok(Some(acknowledgments)) => Ok(Outcome::Committed(acknowledgments[index])),
-                Ok(None) => Ok(Outcome::CompareFailed),
-                Err(error) => Err(error.clone()),
-            };
-            member.reply.send(outcome).ok();
-        }
-        result != Ok(None)
+        group.stale.into_iter().for_each(|submission| submission.send_outcome(Ok(Outcome::Stale)));
+        !has_conflict
     }
 
-    /// Returns the members' acknowledgments, or `None` if a comparison failed.
-    async fn submit_transaction(&self, group: &mut Group) -> Result<Option<Vec<Acknowledgment>>> {
-        let tables = &self.context.tables;
-        let base = group.draft.base();
-        let mut transaction = std::mem::take(&mut group.transaction);
-        let (append, version, first_sequence) =
-            match group.draft.create_entry(group.members.len() as u32) {
-                Some(entry) => {
-                    let append = tables.prepare_append(&self.table_name, base, entry).await?;
-                    transaction.compares.extend(append.compares());
-                    transaction.success.extend(append.operations());
-                    (Some(append), base.id.version + 1, 0)
-                }
-                // Writes that change nothing are ordered after the writes that created the head.
-                None => {
-                    transaction.compares.push(compare_head(&self.table_name, base.id));
-                    (None, base.id.version, base.summary.write_count)
-                }
-            };
-        let mut acknowledgments = Vec::with_capacity(group.members.len());
-        for (member, sequence) in group.members.iter().zip(first_sequence..) {
-            let acknowledgment = Acknowledgment { version, sequence, row_count: member.row_count };
-            transaction.compares.push(member.key.compare_absent());
-            let record = RequestRecord {
-                acknowledgment,
-                cluster_time_ms: tables.clock().now_ms(),
-                fingerprint: Some(member.fingerprint),
-            };
-            transaction.success.push(member.key.put_record(&record));
-            acknowledgments.push(acknowledgment);
-        }
+    /// Returns the outcome of each member.
+    async fn submit_transaction(&self, group: &mut Group) -> Result<Vec<Result<Outcome>>> {
+        let tables = &self.writer.context.tables;
+        let append = self.complete_transaction(group).await?;
         // The request records make the transaction idempotent.
-        if !tables.catalog().transact_idempotent(transaction).await?.succeeded {
-            return Ok(None);
+        let result =
+            tables.catalog().transact_idempotent(std::mem::take(&mut group.transaction)).await?;
+        if result.succeeded {
+            append.map(|append| tables.publish(append));
+            metrics::GROUP_WRITES.observe(group.members.len() as f64);
+            let acknowledge = |(_, proposal): &(_, Proposal)| {
+                Ok(Outcome::Committed(proposal.acknowledgment.clone()))
+            };
+            return Ok(group.members.iter().map(acknowledge).collect());
         }
-        if let Some(append) = append {
-            tables.publish(append);
-        }
-        metrics::GROUP_WRITES.observe(acknowledgments.len() as f64);
-        Ok(Some(acknowledgments))
+        let head: Option<SnapshotId> =
+            result.get_entry(0).map(|entry| entry.decode()).transpose()?;
+        let Some(head) = head.filter(|head| head.table_id == self.table_id) else {
+            return Err(create_dropped_error(&self.table_name, self.table_id));
+        };
+        // The next group starts from there. A head that cannot be loaded may be superseded already.
+        let load = match tables.get_snapshot(head).await {
+            Err(_) => tables.get_head(&self.table_name).await.map(drop),
+            Ok(_) => Ok(()),
+        };
+        let is_head_unchanged = head == group.draft.base().id;
+        let get_outcome = |index| match result.get_entry(index) {
+            Some(entry) => RequestRecord::decode(entry).map(Outcome::Recorded),
+            None => load.clone().and(Ok(Outcome::CompareFailed { is_head_unchanged })),
+        };
+        Ok((1..=group.members.len()).map(get_outcome).collect())
     }
-}
 
-/// Refuses a snapshot of another table that has taken the name.
-pub(super) fn check_table_id(
-    snapshot: &Snapshot,
-    table_name: &str,
-    table_id: TableId,
-) -> Result<()> {
-    if snapshot.id.table_id != table_id {
-        return Err(Error::not_found(format!(
-            "table '{table_name}' with ID {table_id} was dropped"
-        )));
+    /// Adds the log entry, the request records and the reads that explain a failure.
+    async fn complete_transaction(&self, group: &mut Group) -> Result<Option<PreparedAppend>> {
+        let Group { draft, members, transaction, .. } = group;
+        let (tables, base) = (&self.writer.context.tables, draft.base());
+        let entry = draft.create_entry(members.len() as u32);
+
+        let named_files =
+            HashSet::<_>::from_iter(entry.iter().flat_map(|entry| entry.list_auxiliary_files()));
+        let mut garbage = HashSet::new();
+        for (_, proposal) in &*members {
+            garbage.extend(
+                proposal
+                    .auxiliary_files
+                    .iter()
+                    .filter(|file| !named_files.contains(file))
+                    .chain(&proposal.discarded_files),
+            );
+        }
+        transaction.success.extend(tables.storage().create_tombstones(&Vec::from_iter(garbage)));
+
+        let (append, version, first_sequence) = match entry {
+            Some(entry) => {
+                let append = tables.prepare_append(&self.table_name, base, entry).await?;
+                transaction.compares.extend(append.compares());
+                transaction.success.extend(append.operations());
+                (Some(append), base.id.version + 1, 0)
+            }
+            // Writes that change nothing are ordered after the writes that created the head.
+            None => {
+                transaction.compares.push(compare_head(&self.table_name, base.id));
+                (None, base.id.version, base.summary.write_count)
+            }
+        };
+        transaction.failure.push(Operation::get(format_head_key(&self.table_name)?));
+        for ((submission, Proposal { acknowledgment, .. }), sequence) in
+            members.iter_mut().zip(first_sequence..)
+        {
+            (acknowledgment.version, acknowledgment.sequence) = (version, sequence);
+            let (key, fingerprint) =
+                (submission.change.request.get_key(), submission.change.request.fingerprint);
+            transaction.compares.push(key.compare_absent());
+            transaction.success.push(key.put_record(
+                acknowledgment,
+                fingerprint,
+                tables.clock().now_ms(),
+            ));
+            transaction.failure.push(key.get_record());
+        }
+        Ok(append)
     }
-    Ok(())
 }

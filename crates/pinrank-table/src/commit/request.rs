@@ -3,23 +3,29 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use pinrank_core::api::{ColumnDefinition, RowSelector};
-use pinrank_core::{FileId, TableId, TableSchema};
+use pinrank_core::api::ColumnDefinition;
+use pinrank_core::{Error, FileId, Result, TableId, TableSchema};
 use pinrank_storage::UploadTicket;
 use serde::{Deserialize, Serialize};
 
 use super::request_log::{RequestId, RequestKey};
-use crate::SegmentRef;
 use crate::fingerprint::Fingerprint;
+use crate::ingest::{StagedSegment, StagedValues};
+
+/// A write of at most this many IDs takes about a millisecond of CPU time.
+const MAX_SMALL_WRITE_IDS: usize = 1024;
 
 /// One write. Executing it any number of times, on any nodes, applies it at most once.
 #[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub(super) struct WriteRequest {
     pub table_name: String,
     pub table_id: TableId,
     pub request_id: RequestId,
     pub fingerprint: Fingerprint,
-    pub mutation: Mutation,
+    /// The write is refused if one of its rows differs from what it was in this version.
+    pub base_version: Option<u64>,
+    pub mutation: Arc<Mutation>,
 }
 
 impl WriteRequest {
@@ -28,29 +34,77 @@ impl WriteRequest {
     }
 }
 
+/// The rows that have one of `ids` and satisfy `filter`. At least one of the two is set.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Selection {
+    /// Ascending and unique.
+    pub ids: Option<Arc<[i64]>>,
+    pub filter: Option<String>,
+}
+
+impl Selection {
+    pub fn new(ids: Option<Vec<i64>>, filter: Option<String>) -> Result<Self> {
+        if ids.is_none() && filter.is_none() {
+            return Err(Error::invalid_argument("at least one of ids and where is required"));
+        }
+        Ok(Self { ids: ids.map(sort_ids), filter })
+    }
+}
+
+/// Sorts `ids` and removes repetitions.
+pub(super) fn sort_ids(mut ids: Vec<i64>) -> Arc<[i64]> {
+    ids.sort_unstable();
+    ids.dedup();
+    ids.into()
+}
+
+/// The uploaded input of an upsert or a merge.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Input<T> {
+    /// The schema that the input was converted to.
+    pub schema: Arc<TableSchema>,
+    /// The columns that the caller supplied, ascending.
+    pub columns: Vec<usize>,
+    pub chunks: Vec<T>,
+    /// The IDs whose rows were not uploaded because they were barred, ascending.
+    pub barred_ids: Arc<[i64]>,
+    pub ticket: UploadTicket,
+}
+
 /// What a write does to the version that it is applied to.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Mutation {
-    /// Deletes the rows with `ids` and adds `segments`, which were written with `schema`.
-    Upsert {
-        ids: RowSelector,
-        schema: Arc<TableSchema>,
-        segments: Vec<SegmentRef>,
-        ticket: UploadTicket,
-    },
-    /// Replaces rows by copies with new values.
+    /// Adds the segments, and deletes the rows with their IDs. A replaced row keeps its values in
+    /// the columns that the input lacks.
+    Upsert(Input<StagedSegment>),
+    /// Sets the input's columns in the rows with its IDs.
+    Merge(Input<StagedValues>),
     Update {
-        selector: RowSelector,
+        selection: Selection,
         values_json: String,
     },
     Delete {
-        selector: RowSelector,
+        selection: Selection,
+    },
+    /// Deletes the rows with `ids`, and bars those IDs.
+    TakeDown {
+        ids: Arc<[i64]>,
+        reason: String,
+    },
+    LiftTakedown {
+        ids: Arc<[i64]>,
     },
     /// Replaces `segments` by copies of their live rows, and moves their blobs out of `packs`.
     Compact {
         segments: BTreeSet<FileId>,
         packs: BTreeSet<FileId>,
     },
+    /// Replaces the patches of each of `segments` by one.
+    CompactPatches {
+        segments: Vec<FileId>,
+    },
+    /// Moves the changes of the bars into their file.
+    CompactBars,
     Restore {
         version: u64,
     },
@@ -59,44 +113,86 @@ pub(crate) enum Mutation {
     },
 }
 
+/// How a write is scheduled.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum WriteClass {
+    /// A delete of a few IDs. It makes no other write stale.
+    SmallDelete,
+    /// Another change of a few IDs that adds no segment.
+    SmallUpdate,
+    /// An upsert or a merge of a few rows.
+    SmallInput,
+    Bulk,
+}
+
+impl WriteClass {
+    pub fn is_takedown(self) -> bool {
+        matches!(self, Self::SmallDelete | Self::SmallUpdate)
+    }
+}
+
 impl Mutation {
     /// Returns the name that the version list and the metrics show.
     pub(super) fn get_name(&self) -> &'static str {
         match self {
-            Self::Upsert { .. } => "upsert",
+            Self::Upsert(_) => "upsert",
+            Self::Merge(_) => "merge",
             Self::Update { .. } => "update",
             Self::Delete { .. } => "delete",
-            Self::Compact { .. } => "compact",
+            Self::TakeDown { .. } => "take_down",
+            Self::LiftTakedown { .. } => "lift_takedown",
+            Self::Compact { .. } | Self::CompactPatches { .. } | Self::CompactBars => "compact",
             Self::Restore { .. } => "restore",
             Self::AddColumns { .. } => "add_columns",
         }
     }
 
-    /// Hashes the parameters that the caller supplied. The rows of an upsert are hashed separately.
-    pub(super) fn hash_parameters(&self) -> Fingerprint {
-        let mut fingerprint = Fingerprint::default();
+    /// Returns the number of IDs, if the write lists its rows.
+    pub(super) fn count_ids(&self) -> Option<usize> {
         match self {
-            Self::Upsert { .. } => return fingerprint,
-            Self::Update { values_json, .. } => fingerprint.add_parameter("values", values_json),
-            Self::Restore { version } => fingerprint.add_parameter("version", version),
-            Self::AddColumns { columns } => fingerprint.add_parameter("columns", columns),
-            Self::Delete { .. } | Self::Compact { .. } => {}
-        }
-        match self.get_selector() {
-            Some(RowSelector::Ids(ids)) => fingerprint.add_parameter("ids", ids),
-            Some(RowSelector::Predicate(text)) => fingerprint.add_parameter("where", text),
-            None => {}
-        }
-        fingerprint.add_parameter("operation", &self.get_name());
-        fingerprint
-    }
-
-    pub(super) fn get_selector(&self) -> Option<&RowSelector> {
-        match self {
-            Self::Upsert { ids: selector, .. }
-            | Self::Update { selector, .. }
-            | Self::Delete { selector } => Some(selector),
+            Self::Upsert(input) => Some(input.chunks.iter().map(|chunk| chunk.ids.len()).sum()),
+            Self::Merge(input) => Some(input.chunks.iter().map(|chunk| chunk.ids.len()).sum()),
+            Self::Update { selection, .. } | Self::Delete { selection } => {
+                Some(selection.ids.as_ref()?.len())
+            }
+            Self::TakeDown { ids, .. } | Self::LiftTakedown { ids } => Some(ids.len()),
             _ => None,
         }
+    }
+
+    pub(super) fn get_class(&self) -> WriteClass {
+        match self {
+            _ if self.count_ids().is_none_or(|count| count > MAX_SMALL_WRITE_IDS) => {
+                WriteClass::Bulk
+            }
+            Self::Delete { .. } => WriteClass::SmallDelete,
+            Self::Upsert(_) | Self::Merge(_) => WriteClass::SmallInput,
+            _ => WriteClass::SmallUpdate,
+        }
+    }
+
+    /// Returns the ticket of the upload that holds the write's input.
+    pub(super) fn get_ticket(&self) -> Option<&UploadTicket> {
+        match self {
+            Self::Upsert(Input { ticket, .. }) | Self::Merge(Input { ticket, .. }) => Some(ticket),
+            _ => None,
+        }
+    }
+
+    /// Hashes the parameters that the caller supplied. Rows are hashed as they are staged.
+    pub(super) fn hash_parameters(&self) -> Fingerprint {
+        let mut fingerprint = Fingerprint::default();
+        if let Self::Update { selection, .. } | Self::Delete { selection } = self {
+            fingerprint.add_parameter("rows", &(&selection.ids, &selection.filter));
+        }
+        match self {
+            Self::Update { values_json, .. } => fingerprint.add_parameter("values", values_json),
+            Self::TakeDown { ids, reason } => fingerprint.add_parameter("bars", &(ids, reason)),
+            Self::LiftTakedown { ids } => fingerprint.add_parameter("ids", ids),
+            Self::Restore { version } => fingerprint.add_parameter("version", version),
+            Self::AddColumns { columns } => fingerprint.add_parameter("columns", columns),
+            _ => {}
+        }
+        fingerprint
     }
 }

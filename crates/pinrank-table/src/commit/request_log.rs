@@ -18,7 +18,7 @@ const RETENTION_MS: u64 = 65 * 60 * 1000;
 const EXPIRY_PAGE_LENGTH: usize = 2048;
 
 /// Identifies a write among the writes to one table.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(super) struct RequestId(String);
 
 impl RequestId {
@@ -35,44 +35,62 @@ impl RequestId {
     }
 }
 
+/// The fields of an [`Acknowledgment`], whose own serialization omits empty ones.
+type StoredAcknowledgment = ((u64, u32, u64), [(u64, Vec<i64>); 2]);
+
 #[derive(Serialize, Deserialize)]
 pub(super) struct RequestRecord {
-    pub acknowledgment: Acknowledgment,
-    pub cluster_time_ms: u64,
+    acknowledgment: StoredAcknowledgment,
+    cluster_time_ms: u64,
     /// Absent in format version 1, whose records accept any repeat.
-    pub fingerprint: Option<Fingerprint>,
+    fingerprint: Option<Fingerprint>,
 }
 
 impl RequestRecord {
-    fn decode(entry: &KeyValue) -> Result<Self> {
+    pub fn decode(entry: &KeyValue) -> Result<Self> {
         if entry.value.starts_with(&[1]) {
-            let ((version, sequence, row_count), cluster_time_ms) = entry.decode()?;
-            let acknowledgment = Acknowledgment { version, sequence, row_count };
-            return Ok(Self { acknowledgment, cluster_time_ms, fingerprint: None });
+            let (position, cluster_time_ms) = entry.decode()?;
+            return Ok(Self {
+                acknowledgment: (position, Default::default()),
+                cluster_time_ms,
+                fingerprint: None,
+            });
         }
         decode_versioned_value(RECORD_FORMAT_VERSION, &entry.value)
             .map_err(|error| error.with_context(format_args!("catalog key '{}'", entry.key)))
     }
 
+    pub fn get_version(&self) -> u64 {
+        self.acknowledgment.0.0
+    }
+
     /// Returns the acknowledgment if the write with `fingerprint` is the recorded one.
     pub fn acknowledge_repeat(self, fingerprint: Fingerprint) -> Result<Acknowledgment> {
         if self.fingerprint.is_some_and(|recorded| recorded != fingerprint) {
-            return Err(self.create_reuse_error());
+            return Err(Error::already_exists(format!(
+                "the request_id belongs to a different write, which was acknowledged at version {}; \
+                 this write was not applied and needs a new request_id",
+                self.get_version()
+            )));
         }
-        Ok(self.acknowledgment)
-    }
-
-    fn create_reuse_error(&self) -> Error {
-        Error::already_exists(format!(
-            "the request_id belongs to a different write, which was acknowledged at version {}; \
-             this write was not applied and needs a new request_id",
-            self.acknowledgment.version
-        ))
+        let (
+            (version, sequence, row_count),
+            [(absent_count, absent_ids), (barred_count, barred_ids)],
+        ) = self.acknowledgment;
+        Ok(Acknowledgment {
+            version,
+            sequence,
+            row_count,
+            absent_count,
+            absent_ids,
+            barred_count,
+            barred_ids,
+        })
     }
 }
 
 /// The catalog key of a write's record.
-#[derive(Clone, PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq, Hash)]
 pub(super) struct RequestKey(String);
 
 /// The state of a write, at one catalog revision.
@@ -96,8 +114,33 @@ impl RequestKey {
     }
 
     /// Returns the operation that records the write's acknowledgment.
-    pub fn put_record(&self, record: &RequestRecord) -> Operation {
-        Operation::put(&self.0, encode_versioned_value(RECORD_FORMAT_VERSION, record))
+    pub fn put_record(
+        &self,
+        acknowledgment: &Acknowledgment,
+        fingerprint: Fingerprint,
+        cluster_time_ms: u64,
+    ) -> Operation {
+        let Acknowledgment {
+            version,
+            sequence,
+            row_count,
+            absent_count,
+            absent_ids,
+            barred_count,
+            barred_ids,
+        } = acknowledgment.clone();
+        let acknowledgment = (
+            (version, sequence, row_count),
+            [(absent_count, absent_ids), (barred_count, barred_ids)],
+        );
+        let record =
+            RequestRecord { acknowledgment, cluster_time_ms, fingerprint: Some(fingerprint) };
+        Operation::put(&self.0, encode_versioned_value(RECORD_FORMAT_VERSION, &record))
+    }
+
+    /// Returns the operation that reads the record.
+    pub fn get_record(&self) -> Operation {
+        Operation::get(&self.0)
     }
 
     /// Returns the record of the write that was committed under this key, if any.
@@ -112,7 +155,7 @@ impl RequestKey {
         catalog: &Catalog,
         preconditions: Vec<Compare>,
     ) -> Result<RequestState> {
-        let read = || [Operation::get(&self.0)];
+        let read = || [self.get_record()];
         let result =
             catalog.transact(Transaction::new(preconditions, read()).with_failure(read())).await?;
         Ok(match result.get_entry(0) {

@@ -1,30 +1,36 @@
 //! Sends a table's writes to one coordinator, so that they share commits instead of competing.
+//!
+//! A write goes to the next coordinator only if the first fails, or fails a probe. Its own duration
+//! says nothing about the coordinator, so a slow write is not executed twice.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::TryFutureExt;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt, TryFutureExt};
 use pinrank_catalog::NodeInfo;
-use pinrank_core::api::{Acknowledgment, RowSelector};
+use pinrank_core::api::Acknowledgment;
 use pinrank_core::{Error, ErrorCode, Result, TableId};
+use pinrank_rpc::policy::PeerState;
+use pinrank_rpc::trace::continue_request;
 use pinrank_rpc::{Request, Router};
 use serde::{Deserialize, Serialize};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, timeout};
 
-use super::request::WriteRequest;
+use super::request::{WriteClass, WriteRequest};
 use super::request_log::mark_outcome_unknown;
 use super::{Mutation, TableWriter, metrics};
 
 /// Probes normally detect a failed coordinator long before this timeout.
 const FORWARD_TIMEOUT: Duration = Duration::from_secs(1800);
-/// Executing a write of at most this many IDs twice costs almost nothing.
-const MAX_SMALL_WRITE_IDS: usize = 1000;
-const SMALL_WRITE_HEDGE_DELAY: Duration = Duration::from_millis(100);
-const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(50);
-const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(1500);
-/// A bulk loader's own link is saturated, so a late reply says little about the coordinator.
-const BULK_UPSERT_PROBE_TIMEOUT: Duration = Duration::from_secs(10);
-const MIN_BULK_UPSERT_IDS: usize = 10_000;
+/// Besides these, a write tries the node that received it.
+const MAX_COORDINATOR_COUNT: usize = 2;
+/// A write that takes longer starts to probe its coordinator.
+const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(100);
+const MIN_PROBE_TIMEOUT: Duration = Duration::from_millis(150);
+/// Also the timeout for large input: a loader's own link is saturated, so a late reply says little.
+const MAX_PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Both instantiations reach the same handler, over different connections.
 #[derive(Serialize, Deserialize)]
@@ -37,22 +43,37 @@ impl<const IS_BULK: bool> Request for ExecuteWrite<IS_BULK> {
     type Response = Result<Acknowledgment>;
 }
 
+/// Succeeds once the node has read the catalog. Unlike a ping, it fails as soon as a commit would.
+#[derive(Serialize, Deserialize)]
+struct ProbeWriter {}
+
+impl Request for ProbeWriter {
+    const METHOD: &'static str = "table.probe_writer";
+    type Response = ();
+}
+
 impl TableWriter {
-    /// Registers the handler of forwarded writes. Every coordinator must serve it.
+    /// Registers the handlers of forwarded writes. Every coordinator must serve them.
     pub fn add_routes(&self, router: &mut Router) {
         let writer = self.clone();
         router.add(move |ExecuteWrite::<false>(request)| {
             let writer = writer.clone();
-            // The write continues if its caller disconnects, so that its work is not lost.
-            tokio::spawn(async move { writer.execute_request(&request).await })
-                .map_err(Error::internal)
+            // The write continues if its caller disconnects, so that a repeat finds it done.
+            let execution = continue_request(async move { writer.execute_request(&request).await });
+            tokio::spawn(execution).map_err(Error::internal)
+        });
+        let catalog = self.context.tables.catalog().clone();
+        router.add(move |ProbeWriter {}| {
+            let catalog = catalog.clone();
+            async move { catalog.get_revision().await.map(drop) }
         });
     }
 
     /// Returns whether this node maintains the table.
     pub(super) fn is_table_coordinator(&self, table_id: TableId) -> bool {
         let membership = &self.context.membership;
-        select_coordinator(membership.get_nodes().iter(), table_id)
+        rank_coordinators(&membership.get_nodes(), table_id)
+            .first()
             .is_some_and(|node| node.id == membership.local_node().id)
     }
 
@@ -63,103 +84,136 @@ impl TableWriter {
         membership.get_nodes().iter().all(|node| node.roles.get_duty_priority() <= local_priority)
     }
 
-    /// Executes `request` on the table's coordinator, and also here if that node fails or is slow.
+    /// Executes `request` on the first of its candidates that works. A refusal is returned only if
+    /// no other execution can still commit.
     pub(super) async fn route_request(&self, request: WriteRequest) -> Result<Acknowledgment> {
         let _timer =
             metrics::COMMIT_SECONDS.with_label_values(&[request.mutation.get_name()]).start_timer();
-        let request = Arc::new(request);
-        let (membership, rpc_client) = (&self.context.membership, &self.context.rpc_client);
-        let nodes = membership.get_nodes();
-        let responsive_nodes = nodes.iter().filter(|node| !rpc_client.is_suspect(&node.address));
-        let address = match select_coordinator(responsive_nodes, request.table_id) {
-            Some(node) if node.id != membership.local_node().id => &node.address,
-            _ => return self.execute_request(&request).await,
-        };
-
-        // A refusal is returned only when no other execution can still commit.
-        let mut remote = Box::pin(self.forward_request(address, request.clone()));
-        let mut local = Box::pin(async {
-            metrics::FORWARD_FALLBACKS.inc();
-            self.execute_request(&request).await
-        });
-        let mut is_hedged = false;
-        let hedge = async {
-            self.wait_until_slow(address, &request.mutation).await;
-            is_hedged = true;
-            local.as_mut().await
-        };
-        let remote_result = tokio::select! {
-            result = &mut remote => result.map_err(mark_outcome_unknown).flatten(),
-            result = hedge => return result.map_err(describe_concurrent_failure),
-        };
-        match remote_result {
-            Err(error) if error.code == ErrorCode::CommitUnknown => {
-                local.await.map_err(describe_concurrent_failure)
+        let (request, mut is_outcome_unknown) = (Arc::new(request), false);
+        let candidates = self.list_candidates(request.table_id);
+        let mut executions = FuturesUnordered::new();
+        let mut last_error = Error::internal("a write has no candidate");
+        for (index, address) in candidates.iter().map(Option::as_deref).enumerate() {
+            metrics::FAILOVERS.inc_by((index > 0).into());
+            executions.push(self.execute_on(address, &request).map(move |result| (index, result)));
+            let mut failed_probe = Box::pin(self.wait_for_failed_probe(address, &request.mutation));
+            let error = loop {
+                let (execution_index, result) = tokio::select! {
+                    biased;
+                    Some(completion) = executions.next() => completion,
+                    () = &mut failed_probe, if index + 1 < candidates.len() => break None,
+                };
+                let error = match result {
+                    // A request ID that another write has taken refuses every execution.
+                    Err(error) if error.code != ErrorCode::AlreadyExists => error,
+                    result => return result,
+                };
+                is_outcome_unknown |= error.code == ErrorCode::CommitUnknown;
+                if execution_index == index {
+                    break Some(error);
+                }
+            };
+            last_error = error.unwrap_or_else(|| Error::unavailable("a probe failed"));
+            if !last_error.is_retryable() {
+                break;
             }
-            Err(error) if error.is_retryable() || is_hedged => local.await,
-            result => result,
         }
+        Err(if is_outcome_unknown || !executions.is_empty() {
+            mark_outcome_unknown(last_error)
+        } else {
+            last_error
+        })
     }
 
-    async fn forward_request(
+    /// Returns the addresses to try, in order. `None` is this node.
+    fn list_candidates(&self, table_id: TableId) -> Vec<Option<String>> {
+        let (membership, rpc_client) = (&self.context.membership, &self.context.rpc_client);
+        // One late ping does not disqualify a node, because two committers slow each other down.
+        let is_usable = |address: &str| {
+            !rpc_client.is_suspect(address)
+                && matches!(
+                    rpc_client.get_peer_state(address),
+                    PeerState::Responsive | PeerState::Late
+                )
+        };
+        let nodes = membership.get_nodes();
+        let addresses = rank_coordinators(&nodes, table_id)
+            .into_iter()
+            .map(|node| (node.id != membership.local_node().id).then(|| node.address.clone()));
+        let mut candidates = Vec::from_iter(
+            addresses
+                .filter(|address| address.as_deref().is_none_or(is_usable))
+                .take(MAX_COORDINATOR_COUNT),
+        );
+        if !candidates.contains(&None) {
+            candidates.push(None);
+        }
+        candidates
+    }
+
+    async fn execute_on(
         &self,
-        address: &str,
-        request: Arc<WriteRequest>,
-    ) -> Result<Result<Acknowledgment>> {
-        let rpc_client = &self.context.rpc_client;
-        if count_ids(&request.mutation).is_some_and(|id_count| id_count > MAX_SMALL_WRITE_IDS) {
-            return rpc_client.call(address, &ExecuteWrite::<true>(request), FORWARD_TIMEOUT).await;
-        }
-        rpc_client.call(address, &ExecuteWrite::<false>(request), FORWARD_TIMEOUT).await
+        address: Option<&str>,
+        request: &Arc<WriteRequest>,
+    ) -> Result<Acknowledgment> {
+        let Some(address) = address else { return Box::pin(self.execute_request(request)).await };
+        let (rpc_client, is_bulk) = (&self.context.rpc_client, has_many_ids(&request.mutation));
+        let reply = match is_bulk {
+            true => {
+                rpc_client
+                    .call(address, &ExecuteWrite::<true>(request.clone()), FORWARD_TIMEOUT)
+                    .await
+            }
+            false => {
+                rpc_client
+                    .call(address, &ExecuteWrite::<false>(request.clone()), FORWARD_TIMEOUT)
+                    .await
+            }
+        };
+        reply.map_err(mark_outcome_unknown).flatten()
     }
 
-    /// Returns when a forwarded write should also be executed here. A write that may be large is
-    /// repeated only if the coordinator stops answering probes.
-    async fn wait_until_slow(&self, address: &str, mutation: &Mutation) {
-        let rpc_client = &self.context.rpc_client;
-        let is_urgent = matches!(mutation, Mutation::Update { .. } | Mutation::Delete { .. });
-        if is_urgent && count_ids(mutation).is_some_and(|id_count| id_count <= MAX_SMALL_WRITE_IDS)
-        {
-            sleep(SMALL_WRITE_HEDGE_DELAY).await;
-            return rpc_client.mark_suspect(address);
-        }
-        let mut probe_interval = if is_urgent { MIN_PROBE_INTERVAL } else { MAX_PROBE_INTERVAL };
-        let is_bulk = !is_urgent && count_ids(mutation) >= Some(MIN_BULK_UPSERT_IDS);
+    /// The longer a write has run, the more work a failover loses, so the longer a probe may take.
+    async fn wait_for_failed_probe(&self, address: Option<&str>, mutation: &Mutation) {
+        let min_timeout = if has_many_ids(mutation) && mutation.get_ticket().is_some() {
+            MAX_PROBE_TIMEOUT
+        } else {
+            MIN_PROBE_TIMEOUT
+        };
+        let (context, start_time) = (&self.context, Instant::now());
         loop {
-            sleep(probe_interval).await;
-            let probe_timeout = if is_bulk { BULK_UPSERT_PROBE_TIMEOUT } else { probe_interval };
-            if rpc_client.ping(address, probe_timeout).await.is_err() {
+            sleep((start_time.elapsed() / 4).max(MIN_PROBE_INTERVAL)).await;
+            let limit = start_time.elapsed().clamp(min_timeout, MAX_PROBE_TIMEOUT);
+            let has_succeeded = match address {
+                Some(address) => {
+                    context.rpc_client.call(address, &ProbeWriter {}, limit).await.is_ok()
+                }
+                None => matches!(
+                    timeout(limit, context.tables.catalog().get_revision()).await,
+                    Ok(Ok(_))
+                ),
+            };
+            if !has_succeeded {
                 return;
             }
-            probe_interval = MAX_PROBE_INTERVAL.min(2 * probe_interval);
         }
     }
 }
 
-/// Classifies the failure of one execution while another may be running. Only a request ID that
-/// another write has taken refuses them all.
-fn describe_concurrent_failure(error: Error) -> Error {
-    if error.code == ErrorCode::AlreadyExists { error } else { mark_outcome_unknown(error) }
+fn has_many_ids(mutation: &Mutation) -> bool {
+    mutation.get_class() == WriteClass::Bulk && mutation.count_ids().is_some()
 }
 
-fn count_ids(mutation: &Mutation) -> Option<usize> {
-    match mutation.get_selector()? {
-        RowSelector::Ids(ids) => Some(ids.len()),
-        RowSelector::Predicate(_) => None,
-    }
-}
-
-/// Selects by rendezvous hashing among the coordinators of the highest priority.
-fn select_coordinator<'a>(
-    nodes: impl Iterator<Item = &'a NodeInfo>,
-    table_id: TableId,
-) -> Option<&'a NodeInfo> {
+/// Orders the coordinators by their priority, and then by rendezvous hashing.
+fn rank_coordinators(nodes: &[NodeInfo], table_id: TableId) -> Vec<&NodeInfo> {
     // Both IDs are uniformly random, so one multiplication by an odd constant mixes them enough.
     const MULTIPLIER: u128 = 0x9e37_79b9_7f4a_7c15_f39c_c060_5ced_c835;
-    nodes.filter(|node| node.roles.coordinator).max_by_key(|node| {
+    let mut coordinators = Vec::from_iter(nodes.iter().filter(|node| node.roles.coordinator));
+    coordinators.sort_by_key(|node| {
         let combined = u128::from_le_bytes(node.id.0) ^ u128::from_le_bytes(table_id.0);
-        (node.roles.get_duty_priority(), combined.wrapping_mul(MULTIPLIER))
-    })
+        Reverse((node.roles.get_duty_priority(), combined.wrapping_mul(MULTIPLIER)))
+    });
+    coordinators
 }
 
 #[cfg(test)]
@@ -180,9 +234,8 @@ mod tests {
             roles: Roles { coordinator: index > 0, search: false, fetch: index > 3 },
             search_group: None,
         }));
-        let select_index =
-            |seed| select_coordinator(nodes.iter(), TableId([seed; 16])).unwrap().id.0[0];
+        let select_index = |seed| rank_coordinators(&nodes, TableId([seed; 16]))[0].id.0[0];
         assert_eq!(BTreeSet::from_iter((0..100).map(select_index)), BTreeSet::from([1, 2, 3]));
-        assert!(select_coordinator(nodes[4..].iter(), TableId([0; 16])).is_some());
+        assert!(!rank_coordinators(&nodes[4..], TableId([0; 16])).is_empty());
     }
 }

@@ -27,6 +27,13 @@ pub struct RowAddress {
     pub position: u32,
 }
 
+impl RowAddress {
+    /// Iterates over the rows at `positions` of `segment`.
+    pub fn list_rows(segment: FileId, positions: &RoaringBitmap) -> impl Iterator<Item = Self> {
+        positions.iter().map(move |position| Self { segment, position })
+    }
+}
+
 /// Reads rows of a committed snapshot, with its patches applied.
 #[async_trait]
 pub trait RowSource: Send + Sync + 'static {

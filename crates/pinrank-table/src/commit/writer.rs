@@ -1,30 +1,36 @@
 //! The public write operations.
 
+use std::ops::Deref;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use futures::Stream;
-use pinrank_catalog::{Membership, Transaction};
+use moka::sync::Cache;
+use pinrank_catalog::Membership;
 use pinrank_core::api::{
-    Acknowledgment, AddColumns, Delete, RestoreVersion, Retention, RowSelector, Update,
+    Acknowledgment, AddColumns, Delete, LiftTakedown, RestoreVersion, TakeDown, Update, WriteRows,
 };
-use pinrank_core::{Error, ErrorCode, Result, TableSchema};
+use pinrank_core::{Error, ErrorCode, Result, TableId};
 use pinrank_rpc::RpcClient;
 use serde_json::Value;
-use tokio::sync::Semaphore;
+use tokio::sync::{Mutex, Semaphore};
 
-use super::change::validate_mutation;
-use super::execution::MAX_CONFIRMATION_AGE;
-use super::matches::RowMatches;
+use super::admission::{SharedValues, TableAdmission};
+use super::change::Change;
+use super::id_lookup::RecentSegments;
 use super::queue::CommitQueues;
-use super::request::WriteRequest;
-use super::request_log::{RequestId, RequestKey, RequestRecord, mark_outcome_unknown};
-use super::{Mutation, Preloader, RowSource, metrics};
+use super::request::{Input, Selection, WriteRequest, sort_ids};
+use super::request_log::{RequestId, RequestKey};
+use super::validation::parse_assignments;
+use super::{Mutation, Preloader, RowSource};
 use crate::fingerprint::Fingerprint;
-use crate::{LogEntry, SnapshotSelector, Tables, fingerprint_rows, stage_rows};
+use crate::ingest::{InputReader, InputSummary, stage_rows, stage_values};
+use crate::{SnapshotSelector, Tables};
 
 /// Bounds the memory of updates and compactions: each rewrite holds its output segment.
 const MAX_LARGE_REWRITES: usize = 2;
+const MAX_TABLE_ID_COUNT: u64 = 10_000;
+const MAX_REASON_BYTES: usize = 1024;
 
 /// The parts of a node that a [`TableWriter`] uses.
 pub struct WriterContext {
@@ -45,177 +51,140 @@ pub struct WriterContext {
 /// A write whose future is dropped, or that fails with `COMMIT_UNKNOWN`, may have been committed.
 /// Repeating it with the same request ID applies it at most once.
 #[derive(Clone)]
-pub struct TableWriter {
-    pub(crate) context: Arc<WriterContext>,
+pub struct TableWriter(Arc<WriterState>);
+
+/// What the clones of a [`TableWriter`] share.
+pub struct WriterState {
+    pub(crate) context: WriterContext,
     pub(super) queues: CommitQueues,
-    pub(super) rewrite_permits: Arc<Semaphore>,
+    pub(super) admissions: SharedValues<TableId, TableAdmission>,
+    /// Held while a request executes on this node.
+    pub(super) executions: SharedValues<RequestKey, Mutex<()>>,
+    pub(super) recent_segments: RecentSegments,
+    pub(super) rewrite_permits: Semaphore,
+    /// The ID that each table name had when it was last written to.
+    table_ids: Cache<String, TableId>,
+}
+
+impl Deref for TableWriter {
+    type Target = WriterState;
+
+    fn deref(&self) -> &WriterState {
+        &self.0
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum InputKind {
+    Upsert,
+    Merge,
 }
 
 impl TableWriter {
     /// Creates a writer, without I/O.
     pub fn new(context: WriterContext) -> Self {
-        Self {
-            context: Arc::new(context),
+        Self(Arc::new(WriterState {
+            context,
             queues: CommitQueues::default(),
-            rewrite_permits: Arc::new(Semaphore::new(MAX_LARGE_REWRITES)),
-        }
+            admissions: SharedValues::default(),
+            executions: SharedValues::default(),
+            recent_segments: RecentSegments::default(),
+            rewrite_permits: Semaphore::new(MAX_LARGE_REWRITES),
+            table_ids: Cache::new(MAX_TABLE_ID_COUNT),
+        }))
     }
 
-    /// Creates table `name`, with the rows of `batches` as version 1.
-    pub async fn create_table(
-        &self,
-        name: &str,
-        schema: Arc<TableSchema>,
-        retention: Retention,
-        batches: impl Stream<Item = Result<RecordBatch>> + Send,
-        request_id: Option<String>,
-    ) -> Result<Acknowledgment> {
-        let tables = &self.context.tables;
-        let request_id = RequestId::new(request_id)?;
-        let mut fingerprint = hash_definition(&schema);
-        if let Some(record) = self.find_creation(name, &request_id).await? {
-            fingerprint += fingerprint_rows(&schema, batches).await?;
-            return record.acknowledge_repeat(fingerprint);
-        }
-        let upload = tables.storage().begin_upload().await?;
-        let staged = stage_rows(&upload, &schema, batches).await?;
-        fingerprint += staged.fingerprint;
-        let _timer = metrics::COMMIT_SECONDS.with_label_values(&["create"]).start_timer();
-        let entry = LogEntry {
-            schema: Some(schema),
-            added_segments: staged.segments,
-            ..LogEntry::new("create")
-        };
-        let creation = tables.prepare_create(name, retention, entry).await?;
-        let snapshot = creation.snapshot();
-        let segments = snapshot.list_segments();
-        self.preload_segments(snapshot, Vec::new(), segments).await;
-
-        let acknowledgment =
-            Acknowledgment { version: 1, sequence: 0, row_count: snapshot.summary.row_count };
-        let record = RequestRecord {
-            acknowledgment,
-            cluster_time_ms: tables.clock().now_ms(),
-            fingerprint: Some(fingerprint),
-        };
-        let record = RequestKey::new(snapshot.id.table_id, &request_id).put_record(&record);
-        let ticket = upload.create_ticket();
-        for ticket in creation.create_ticket().iter().chain([&ticket]) {
-            tables.storage().confirm_replicas(ticket, MAX_CONFIRMATION_AGE).await?;
-        }
-        let transaction = Transaction::new(
-            [creation.compares(), ticket.compares()].concat(),
-            [creation.operations(), ticket.operations(), vec![record]].concat(),
-        );
-        if tables.catalog().transact_idempotent(transaction).await?.succeeded {
-            upload.mark_committed();
-            tables.publish(creation);
-            return Ok(acknowledgment);
-        }
-        // An earlier attempt of the transaction may have succeeded.
-        match self.find_creation(name, &request_id).await {
-            Ok(Some(record)) => record.acknowledge_repeat(fingerprint),
-            Err(error) if error.code == ErrorCode::AlreadyExists => Err(error),
-            Err(error) => Err(mark_outcome_unknown(error)),
-            Ok(None) => Err(Error::commit_unknown(format!(
-                "table '{name}' was dropped concurrently, or the upload expired; repeat the write"
-            ))),
-        }
-    }
-
-    /// Returns the record of `request_id` in table `name`, `None` if there is no such
-    /// table, and otherwise `ALREADY_EXISTS`.
-    async fn find_creation(
-        &self,
-        name: &str,
-        request_id: &RequestId,
-    ) -> Result<Option<RequestRecord>> {
-        let tables = &self.context.tables;
-        let head = match tables.read_head(name).await {
-            Err(error) if error.code == ErrorCode::NotFound => return Ok(None),
-            result => result?,
-        };
-        let recorded =
-            RequestKey::new(head.table_id, request_id).read_record(tables.catalog()).await?;
-        recorded
-            .map(Some)
-            .ok_or_else(|| Error::already_exists(format!("table '{name}' already exists")))
-    }
-
-    /// Inserts the rows of `batches`, replacing rows with equal IDs. If the stream yields an
-    /// error, nothing is committed.
+    /// Inserts the rows of `batches`, replacing rows with equal IDs. A nullable column that they
+    /// lack is null in a new row and unchanged in a replaced one. If the stream yields an error,
+    /// nothing is committed.
     pub async fn upsert(
         &self,
-        name: &str,
+        write: WriteRows,
         batches: impl Stream<Item = Result<RecordBatch>> + Send,
-        request_id: Option<String>,
     ) -> Result<Acknowledgment> {
-        let tables = &self.context.tables;
-        let request_id = RequestId::new(request_id)?;
-        let head = tables.get_head(name).await?;
-        let (table_id, schema) = (head.id.table_id, head.schema.clone());
-        if let Some(record) =
-            RequestKey::new(table_id, &request_id).read_record(tables.catalog()).await?
-        {
-            // A restore may have removed columns since the first write.
-            let first_pin =
-                tables.pin(name, SnapshotSelector::Version(record.acknowledgment.version)).await;
-            let schema = first_pin.map_or(schema, |pin| pin.snapshot().schema.clone());
-            return record.acknowledge_repeat(fingerprint_rows(&schema, batches).await?);
-        }
-        // The acknowledgment may be that of a concurrent repeat with another upload. So this upload
-        // is not marked as committed, and dropping it lets the catalog decide.
-        let upload = tables.storage().begin_upload().await?;
-        let staged = stage_rows(&upload, &schema, batches).await?;
-        let mutation = Mutation::Upsert {
-            ids: RowSelector::Ids(staged.ids),
-            schema,
-            segments: staged.segments,
-            ticket: upload.create_ticket(),
-        };
-        self.route_request(WriteRequest {
-            table_name: name.to_owned(),
-            table_id,
-            request_id,
-            fingerprint: staged.fingerprint,
-            mutation,
-        })
-        .await
+        self.commit_input(InputKind::Upsert, write, batches).await
     }
 
-    /// Sets columns of the selected rows. Blobs are not copied.
-    pub async fn update(&self, mut update: Update) -> Result<Acknowledgment> {
+    /// Sets the columns of `batches` in the rows with their IDs, and reports the absent IDs.
+    pub async fn merge(
+        &self,
+        write: WriteRows,
+        batches: impl Stream<Item = Result<RecordBatch>> + Send,
+    ) -> Result<Acknowledgment> {
+        self.commit_input(InputKind::Merge, write, batches).await
+    }
+
+    /// Sets columns of the selected rows to constants.
+    pub async fn update(&self, update: Update) -> Result<Acknowledgment> {
+        let Update { table, ids, filter, mut values, request_id, base_version, dry_run } = update;
         // A repeat may list the columns in another order.
-        update.values.sort_keys();
-        let selector = RowSelector::from_fields(update.ids, update.filter)?;
-        let mutation =
-            Mutation::Update { selector, values_json: Value::Object(update.values).to_string() };
-        if update.dry_run {
-            return self.count_matches(&update.table, &mutation).await;
+        values.sort_keys();
+        let (selection, values_json) =
+            (Selection::new(ids, filter)?, Value::Object(values).to_string());
+        if dry_run {
+            return self.count_matches(&table, selection, Some(&values_json), base_version).await;
         }
-        self.commit_mutation(&update.table, mutation, update.request_id).await
+        self.commit_mutation(
+            &table,
+            Mutation::Update { selection, values_json },
+            request_id,
+            base_version,
+        )
+        .await
     }
 
     /// Deletes the selected rows.
     pub async fn delete(&self, delete: Delete) -> Result<Acknowledgment> {
-        let mutation =
-            Mutation::Delete { selector: RowSelector::from_fields(delete.ids, delete.filter)? };
-        if delete.dry_run {
-            return self.count_matches(&delete.table, &mutation).await;
+        let Delete { table, ids, filter, request_id, base_version, dry_run } = delete;
+        let selection = Selection::new(ids, filter)?;
+        if dry_run {
+            return self.count_matches(&table, selection, None, base_version).await;
         }
-        self.commit_mutation(&delete.table, mutation, delete.request_id).await
+        self.commit_mutation(&table, Mutation::Delete { selection }, request_id, base_version).await
+    }
+
+    /// Deletes rows and bars their IDs, also those that have no row.
+    pub async fn take_down(&self, takedown: TakeDown) -> Result<Acknowledgment> {
+        let TakeDown { table, ids, reason, request_id, base_version } = takedown;
+        if reason.len() > MAX_REASON_BYTES {
+            return Err(Error::invalid_argument(format!(
+                "reason has {} bytes; the limit is {MAX_REASON_BYTES}",
+                reason.len()
+            )));
+        }
+        self.commit_mutation(
+            &table,
+            Mutation::TakeDown { ids: sort_ids(ids), reason },
+            request_id,
+            base_version,
+        )
+        .await
+    }
+
+    /// Lets barred IDs have rows again. It restores no row.
+    pub async fn lift_takedown(&self, lifting: LiftTakedown) -> Result<Acknowledgment> {
+        let LiftTakedown { table, ids, request_id } = lifting;
+        self.commit_mutation(
+            &table,
+            Mutation::LiftTakedown { ids: sort_ids(ids) },
+            request_id,
+            None,
+        )
+        .await
     }
 
     /// Commits a version with the rows and the schema of a retained version, without copying files.
+    /// It leaves out the rows whose IDs are barred.
     pub async fn restore_version(&self, restore: RestoreVersion) -> Result<Acknowledgment> {
-        let mutation = Mutation::Restore { version: restore.version };
-        self.commit_mutation(&restore.table, mutation, restore.request_id).await
+        let RestoreVersion { table, version, request_id, base_version } = restore;
+        self.commit_mutation(&table, Mutation::Restore { version }, request_id, base_version).await
     }
 
     /// Appends columns, which are null in existing rows.
     pub async fn add_columns(&self, addition: AddColumns) -> Result<Acknowledgment> {
-        let mutation = Mutation::AddColumns { columns: addition.columns };
-        self.commit_mutation(&addition.table, mutation, addition.request_id).await
+        let AddColumns { table, columns, request_id, base_version } = addition;
+        self.commit_mutation(&table, Mutation::AddColumns { columns }, request_id, base_version)
+            .await
     }
 
     pub(crate) async fn commit_mutation(
@@ -223,45 +192,141 @@ impl TableWriter {
         name: &str,
         mutation: Mutation,
         request_id: Option<String>,
+        base_version: Option<u64>,
     ) -> Result<Acknowledgment> {
-        let request_id = RequestId::new(request_id)?;
+        let fingerprint =
+            complete_fingerprint(mutation.hash_parameters(), mutation.get_name(), base_version);
+        let (request_id, mutation) = (RequestId::new(request_id)?, Arc::new(mutation));
+        let route_to_table = |table_id| {
+            let (table_name, request_id, mutation) =
+                (name.to_owned(), request_id.clone(), mutation.clone());
+            self.route_request(WriteRequest {
+                table_name,
+                table_id,
+                request_id,
+                fingerprint,
+                base_version,
+                mutation,
+            })
+        };
+        let mut refusal = None;
+        if let Some(table_id) = self.table_ids.get(name) {
+            match route_to_table(table_id).await {
+                Err(error) if error.code == ErrorCode::NotFound => {
+                    refusal = Some((table_id, error))
+                }
+                result => return result,
+            }
+        }
         let table_id = self.context.tables.read_head(name).await?.table_id;
+        self.table_ids.insert(name.to_owned(), table_id);
+        match refusal {
+            Some((refused_id, error)) if refused_id == table_id => Err(error),
+            _ => route_to_table(table_id).await,
+        }
+    }
+
+    async fn commit_input(
+        &self,
+        kind: InputKind,
+        write: WriteRows,
+        batches: impl Stream<Item = Result<RecordBatch>> + Send,
+    ) -> Result<Acknowledgment> {
+        let (tables, WriteRows { table, request_id, base_version }) = (&self.context.tables, write);
+        let request_id = RequestId::new(request_id)?;
+        let complete = |rows| {
+            complete_fingerprint(
+                rows,
+                if kind == InputKind::Merge { "merge" } else { "upsert" },
+                base_version,
+            )
+        };
+        let pin = tables.pin(&table, SnapshotSelector::Latest).await?;
+        let (table_id, schema) = (pin.snapshot().id.table_id, pin.snapshot().schema.clone());
+        if let Some(record) =
+            RequestKey::new(table_id, &request_id).read_record(tables.catalog()).await?
+        {
+            // A restore may have removed columns since the first write.
+            let first_pin =
+                tables.pin(&table, SnapshotSelector::Version(record.get_version())).await;
+            let schema = first_pin.map_or(schema, |pin| pin.snapshot().schema.clone());
+            drop(pin);
+            return record.acknowledge_repeat(complete(
+                InputReader::new(schema, None, batches).hash_remaining_rows().await?,
+            ));
+        }
+        let mut reader = InputReader::new(
+            schema.clone(),
+            Some(tables.load_bars(&pin.snapshot().bars).await?),
+            batches,
+        );
+        drop(pin);
+        // The acknowledgment may be that of a concurrent repeat with another upload. So this upload
+        // is not marked as committed, and dropping it lets the catalog decide.
+        let upload = tables.storage().begin_upload().await?;
+        let (mut segments, mut values) = Default::default();
+        match kind {
+            InputKind::Upsert => segments = stage_rows(&upload, &mut reader).await?,
+            InputKind::Merge => values = stage_values(&upload, &mut reader).await?,
+        }
+        let InputSummary { columns, barred_ids, fingerprint } = reader.finish().await?;
+        let ticket = upload.create_ticket();
+        let mutation = Arc::new(match kind {
+            InputKind::Upsert => {
+                Mutation::Upsert(Input { schema, columns, chunks: segments, barred_ids, ticket })
+            }
+            InputKind::Merge => {
+                Mutation::Merge(Input { schema, columns, chunks: values, barred_ids, ticket })
+            }
+        });
         self.route_request(WriteRequest {
-            table_name: name.to_owned(),
+            table_name: table,
             table_id,
             request_id,
-            fingerprint: mutation.hash_parameters(),
+            fingerprint: complete(fingerprint),
+            base_version,
             mutation,
         })
         .await
     }
 
-    /// Executes a dry run.
-    async fn count_matches(&self, name: &str, mutation: &Mutation) -> Result<Acknowledgment> {
+    /// Executes a dry run of a delete, or of an update to `values_json`.
+    async fn count_matches(
+        &self,
+        name: &str,
+        selection: Selection,
+        values_json: Option<&str>,
+        base_version: Option<u64>,
+    ) -> Result<Acknowledgment> {
         let pin = self.context.tables.pin(name, SnapshotSelector::Latest).await?;
         let snapshot = pin.snapshot();
-        validate_mutation(mutation, &snapshot.schema)?;
-        let mut matches = RowMatches::default();
-        matches.rebase(mutation, snapshot, &*self.context.row_source).await?;
+        values_json.map(|json| parse_assignments(json, &snapshot.schema)).transpose()?;
+        let request = Arc::new(WriteRequest {
+            table_name: name.to_owned(),
+            table_id: snapshot.id.table_id,
+            request_id: RequestId::new(None)?,
+            fingerprint: Fingerprint::default(),
+            base_version,
+            mutation: Arc::new(Mutation::Delete { selection }),
+        });
+        let acknowledgment = Change::new(self, &request, snapshot)
+            .await?
+            .create_proposal(snapshot, 0)
+            .acknowledgment;
         Ok(Acknowledgment {
             version: snapshot.id.version,
             sequence: snapshot.summary.write_count,
-            row_count: matches.count_rows(),
+            ..acknowledgment
         })
     }
 }
 
-/// Hashes what `create_table` declares.
-fn hash_definition(schema: &TableSchema) -> Fingerprint {
-    let mut fingerprint = Fingerprint::default();
-    fingerprint.add_parameter("metric", &schema.metric());
-    for (index, field) in schema.arrow_schema().fields().iter().enumerate() {
-        let roles = [
-            schema.id_column() == index,
-            schema.vector_column() == index,
-            schema.blob_columns().contains(&index),
-        ];
-        fingerprint.add_parameter("column", &(field.name(), field.data_type().to_string(), roles));
-    }
+/// Adds the parameters that every write has.
+fn complete_fingerprint(
+    mut fingerprint: Fingerprint,
+    operation: &str,
+    base_version: Option<u64>,
+) -> Fingerprint {
+    fingerprint.add_parameter("operation", &(operation, base_version));
     fingerprint
 }

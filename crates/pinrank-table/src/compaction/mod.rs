@@ -1,14 +1,18 @@
 //! Decides which segments and packs to rewrite. Each rewrite is an ordinary write.
 
+mod bars;
 mod packs;
+mod patches;
 mod policy;
 
 use std::collections::BTreeSet;
 
 use pinrank_core::{Error, FileId, Result};
 
+pub(crate) use self::bars::BarCompaction;
 use self::packs::{find_referencing_segments, find_sparse_packs};
 pub(crate) use self::packs::{move_blobs, read_pack_lists};
+pub(crate) use self::patches::PatchCompaction;
 #[cfg(test)]
 pub(crate) use self::policy::tests::create_entry;
 pub(crate) use self::policy::{Policy, get_size_tier};
@@ -17,6 +21,7 @@ use crate::{SnapshotSelector, TableWriter};
 
 /// Bounds the rounds that follow rows which concurrent updates move out of the selected segments.
 const MAX_ROUND_COUNT: usize = 100;
+const SEGMENTS_PER_PATCH_COMPACTION: usize = 16;
 
 impl TableWriter {
     /// Merges the small segments of table `name`, rewrites segments and packs with many deleted
@@ -34,7 +39,28 @@ impl TableWriter {
         for &policy in passes {
             self.run_compaction(name, policy).await?;
         }
+        self.compact_metadata(name).await?;
         Ok(self.context.tables.read_head(name).await?.version)
+    }
+
+    /// Compacts the patch lists and the bars that have grown too long.
+    pub(crate) async fn compact_metadata(&self, name: &str) -> Result<()> {
+        let head = self.context.tables.get_head(name).await?;
+        for segments in
+            patches::list_overpatched_segments(&head).chunks(SEGMENTS_PER_PATCH_COMPACTION)
+        {
+            self.commit_mutation(
+                name,
+                Mutation::CompactPatches { segments: segments.to_vec() },
+                None,
+                None,
+            )
+            .await?;
+        }
+        if bars::needs_compaction(&head.bars) {
+            self.commit_mutation(name, Mutation::CompactBars, None, None).await?;
+        }
+        Ok(())
     }
 
     /// Returns when the segments and packs that `policy` selects in the head are no longer in it.
@@ -61,7 +87,8 @@ impl TableWriter {
                     .flatten()
                     .copied()
                     .collect();
-                self.commit_mutation(name, Mutation::Compact { segments, packs }, None).await?;
+                self.commit_mutation(name, Mutation::Compact { segments, packs }, None, None)
+                    .await?;
             }
             if referencing.is_empty() {
                 return Ok(());

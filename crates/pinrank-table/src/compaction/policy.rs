@@ -32,7 +32,8 @@ pub(crate) enum Policy {
     AllSegments,
     /// The packs of which segments reference less than half.
     SparsePacks,
-    /// What `AllSegments` does, and every segment and pack that holds a deleted row or blob.
+    /// What `AllSegments` does, and every segment and pack that holds a deleted row, a
+    /// replaced value or a dead blob.
     Purge,
 }
 
@@ -45,7 +46,9 @@ impl Policy {
         references_sparse_pack: impl Fn(FileId) -> bool,
     ) -> Vec<BTreeSet<FileId>> {
         let needs_rewrite = |entry: &SegmentEntry| {
-            self.drops_deleted_rows(entry) || references_sparse_pack(entry.segment.file.id)
+            self.drops_deleted_rows(entry)
+                || self == Self::Purge && !entry.patches.is_empty()
+                || references_sparse_pack(entry.segment.file.id)
         };
         let mut tiers: [Vec<&SegmentEntry>; FULL_TIER + 1] = Default::default();
         for entry in segments {
@@ -77,6 +80,7 @@ impl Policy {
         let has_many = deleted_count * DELETED_ROW_DIVISOR >= row_count;
         deleted_count > 0
             && match self {
+                Self::SmallSegments if deleted_count == row_count => true,
                 Self::SmallSegments | Self::SparsePacks => false,
                 Self::LargeSegments => {
                     has_many

@@ -4,144 +4,80 @@
 //! blobs are uploaded as a pack, and the remaining columns are collected into segments.
 
 mod chunk;
+mod input;
 mod pack;
 #[cfg(test)]
 mod tests;
+mod values;
 
 use std::mem;
-use std::pin::pin;
 use std::sync::Arc;
 
-use arrow::array::{RecordBatch, RecordBatchOptions, new_null_array};
-use arrow::datatypes::{DataType, Schema};
+use arrow::array::{RecordBatch, new_null_array};
 use futures::channel::mpsc::{Receiver, Sender, channel};
 use futures::stream::FuturesOrdered;
-use futures::{SinkExt, Stream, StreamExt, TryStreamExt};
+use futures::{SinkExt, StreamExt};
 use pinrank_core::{Error, Result, TableSchema};
 use pinrank_storage::Upload;
+use serde::{Deserialize, Serialize};
 
 use self::chunk::{Chunk, StoredChunk};
+pub(crate) use self::input::{InputReader, InputSummary};
 pub use self::pack::{PACK_HEADER_BYTES, TARGET_PACK_BYTES, write_packs, write_references};
-use crate::fingerprint::Fingerprint;
+pub(crate) use self::values::{StagedValues, stage_values};
 use crate::segment::{
-    MAX_SEGMENT_BYTES, MAX_SEGMENT_ROWS, SegmentRef, count_array_bytes, get_ids, run_cpu_task,
-    write_segment,
+    MAX_SEGMENT_BYTES, MAX_SEGMENT_ROWS, SegmentRef, count_array_bytes, get_ids, write_segment,
 };
 
 /// The number of packs that one stream uploads at a time.
 const MAX_CONCURRENT_PACKS: usize = 3;
 
-/// Rows that are uploaded but not committed.
-#[derive(Debug)]
-pub(crate) struct StagedRows {
-    /// The segments that hold the rows, in stream order. No two share a pack.
-    pub segments: Vec<SegmentRef>,
-    /// The IDs of the rows, ascending and unique.
-    pub ids: Vec<i64>,
-    /// The hash of the values.
-    pub fingerprint: Fingerprint,
+/// A segment that is uploaded but not committed. It shares no pack with another.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct StagedSegment {
+    pub segment: SegmentRef,
+    /// The IDs of its rows, by position.
+    pub ids: Arc<[i64]>,
 }
 
-/// Validates `batches` against `schema` and writes their rows into `upload`.
+/// Writes all rows of `input` into `upload`, with nulls in the columns that it lacks.
 pub(crate) async fn stage_rows(
     upload: &Upload,
-    schema: &Arc<TableSchema>,
-    batches: impl Stream<Item = Result<RecordBatch>> + Send,
-) -> Result<StagedRows> {
+    input: &mut InputReader<'_>,
+) -> Result<Vec<StagedSegment>> {
     // Without a buffer, `send` returns only once the receiver has taken the chunk.
-    let (sender, receiver) = channel(0);
-    let ((ids, fingerprint), segments) = tokio::try_join!(
-        read_chunks(schema, batches, sender),
-        write_chunks(upload, schema, receiver)
-    )?;
-    Ok(StagedRows { segments, ids, fingerprint })
+    let ((sender, receiver), schema) = (channel(0), input.schema.clone());
+    let ((), segments) =
+        tokio::try_join!(read_chunks(input, sender), write_chunks(upload, &schema, receiver))?;
+    Ok(segments)
 }
 
-/// Returns the fingerprint that [`stage_rows`] gave `batches`, and stores nothing. `schema` may
-/// have gained columns since.
-pub(crate) async fn fingerprint_rows(
-    schema: &Arc<TableSchema>,
-    batches: impl Stream<Item = Result<RecordBatch>>,
-) -> Result<Fingerprint> {
-    let mut batches = pin!(batches);
-    let (mut fingerprint, mut row_count) = (Fingerprint::default(), 0);
-    while let Some(batch) = batches.try_next().await? {
-        let (batch, batch_fingerprint) = normalize_rows(schema, batch, row_count, true).await?;
-        fingerprint += batch_fingerprint;
-        row_count += batch.num_rows();
-    }
-    Ok(fingerprint)
-}
-
-/// Converts `batch` to `schema`, and hashes the columns that it supplies.
-async fn normalize_rows(
-    schema: &Arc<TableSchema>,
-    batch: RecordBatch,
-    first_row_index: usize,
-    may_omit_columns: bool,
-) -> Result<(RecordBatch, Fingerprint)> {
-    let (schema, byte_count) = (schema.clone(), estimate_normalized_bytes(schema, &batch)?);
-    let normalize = move || {
-        let padded =
-            if may_omit_columns { append_null_columns(&schema, &batch)? } else { batch.clone() };
-        let rows = schema.normalize_batch(&padded, first_row_index)?;
-        let mut fingerprint = Fingerprint::default();
-        for field in batch.schema_ref().fields() {
-            fingerprint.add_column(field.name(), get_ids(&schema, &rows), &rows[field.name()]);
-        }
-        Ok((rows, fingerprint))
-    };
-    run_cpu_task(byte_count, normalize).await
-}
-
-/// Appends the nullable columns of `schema` that `batch` lacks.
-fn append_null_columns(schema: &TableSchema, batch: &RecordBatch) -> Result<RecordBatch> {
-    let (mut fields, mut columns) =
-        (batch.schema_ref().fields().to_vec(), batch.columns().to_vec());
-    for field in schema.arrow_schema().fields() {
-        if field.is_nullable() && batch.column_by_name(field.name()).is_none() {
-            fields.push(field.clone());
-            columns.push(new_null_array(field.data_type(), batch.num_rows()));
-        }
-    }
-    let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
-    Ok(RecordBatch::try_new_with_options(Schema::new(fields).into(), columns, &options)?)
-}
-
-/// Sends the rows of `batches` as chunks, and returns their sorted IDs and their fingerprint.
-async fn read_chunks(
-    schema: &Arc<TableSchema>,
-    batches: impl Stream<Item = Result<RecordBatch>>,
-    mut chunks: Sender<Chunk>,
-) -> Result<(Vec<i64>, Fingerprint)> {
-    let mut batches = pin!(batches);
+async fn read_chunks(input: &mut InputReader<'_>, mut chunks: Sender<Chunk>) -> Result<()> {
     let mut chunk = Chunk::default();
-    let (mut ids, mut fingerprint) = (Vec::new(), Fingerprint::default());
-    while let Some(batch) = batches.try_next().await? {
-        let (batch, batch_fingerprint) = normalize_rows(schema, batch, ids.len(), false).await?;
-        fingerprint += batch_fingerprint;
-        ids.extend_from_slice(get_ids(schema, &batch));
-        for full_chunk in chunk.append_batch(schema, &batch)? {
+    while let Some(batch) = input.read_batch().await? {
+        for full_chunk in
+            chunk.append_batch(&input.schema, &fill_columns(&input.schema, &batch)?)?
+        {
             chunks.send(full_chunk).await.map_err(Error::internal)?;
         }
     }
     if !chunk.is_empty() {
         chunks.send(chunk).await.map_err(Error::internal)?;
     }
-    let schema = schema.clone();
-    let byte_count = size_of_val(ids.as_slice()) as u64;
-    Ok((run_cpu_task(byte_count, move || schema.sort_unique_ids(&ids, 0)).await?, fingerprint))
+    Ok(())
 }
 
-/// Estimates the bytes that normalizing `batch` reads. Binary blobs are left out: they are
-/// only hashed, at the speed of memory.
-fn estimate_normalized_bytes(schema: &TableSchema, batch: &RecordBatch) -> Result<u64> {
-    let columns = batch.schema_ref().fields().iter().zip(batch.columns()).filter(|(field, _)| {
-        let index = schema.find_column(field.name());
-        !(matches!(field.data_type(), DataType::Binary | DataType::LargeBinary)
-            && index.is_ok_and(|index| schema.blob_columns().contains(&index)))
+/// Adds the nullable columns that `batch` lacks.
+fn fill_columns(schema: &TableSchema, batch: &RecordBatch) -> Result<RecordBatch> {
+    let columns = schema.arrow_schema().fields().iter().map(|field| match batch.column_by_name(field.name()) {
+        Some(column) => Ok(column.clone()),
+        None if field.is_nullable() => Ok(new_null_array(field.data_type(), batch.num_rows())),
+        None => Err(Error::invalid_argument(format!(
+            "column '{}' is missing and not nullable; to set other columns of existing rows, use merge",
+            field.name()
+        ))),
     });
-    count_array_bytes(columns.map(|(_, column)| column))
+    Ok(RecordBatch::try_new(schema.arrow_schema().clone(), columns.collect::<Result<_>>()?)?)
 }
 
 /// Uploads the packs and segments of `chunks`. One loop polls all uploads, so that none of them
@@ -150,7 +86,7 @@ async fn write_chunks(
     upload: &Upload,
     schema: &Arc<TableSchema>,
     mut chunks: Receiver<Chunk>,
-) -> Result<Vec<SegmentRef>> {
+) -> Result<Vec<StagedSegment>> {
     let mut pack_writes = FuturesOrdered::new();
     let mut segment_writes = FuturesOrdered::new();
     let mut builder = SegmentBuilder::default();
@@ -207,9 +143,13 @@ impl SegmentBuilder {
         Ok(full_builder)
     }
 
-    async fn write_segment(self, upload: &Upload, schema: &TableSchema) -> Result<SegmentRef> {
-        let (batches, packs): (_, Vec<_>) =
+    async fn write_segment(self, upload: &Upload, schema: &TableSchema) -> Result<StagedSegment> {
+        let (batches, packs): (Vec<_>, Vec<_>) =
             self.chunks.into_iter().map(|chunk| (chunk.rows, chunk.packs)).unzip();
-        write_segment(upload, schema, batches, &packs.concat()).await
+        let ids = batches.iter().flat_map(|batch| get_ids(schema, batch)).copied().collect();
+        Ok(StagedSegment {
+            segment: write_segment(upload, schema, batches, &packs.concat()).await?,
+            ids,
+        })
     }
 }

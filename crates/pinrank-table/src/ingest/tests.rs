@@ -39,8 +39,10 @@ fn create_schema() -> Arc<TableSchema> {
 async fn stage_batches(
     upload: &Upload,
     batches: impl IntoIterator<Item = RecordBatch, IntoIter: Send>,
-) -> Result<StagedRows> {
-    stage_rows(upload, &create_schema(), stream::iter(batches).map(Ok)).await
+) -> Result<Vec<StagedSegment>> {
+    let mut input = InputReader::new(create_schema(), None, stream::iter(batches).map(Ok));
+    let segments = stage_rows(upload, &mut input).await?;
+    input.finish().await.and(Ok(segments))
 }
 
 #[tokio::test]
@@ -49,15 +51,15 @@ async fn null_empty_and_large_blobs_round_trip_across_packs() {
     let (storage, upload) = begin_upload().await;
     let batches = [0..3, 3..3, 3..99, 99..100].map(|ids| create_batch(ids, create_blob));
     let staged = stage_batches(&upload, batches).await.unwrap();
-    assert_eq!(staged.ids, Vec::from_iter(0..100));
+    assert_eq!(*staged[0].ids, Vec::from_iter(0..100));
 
-    let packs = read_pack_list(&storage, &staged.segments[0]).await.unwrap();
+    let packs = read_pack_list(&storage, &staged[0].segment).await.unwrap();
     assert_eq!(packs.len(), 3);
     assert!(
         packs.iter().all(|usage| usage.pack.length == usage.referenced_bytes + PACK_HEADER_BYTES)
     );
     let rows =
-        Segment::load(&storage, &staged.segments[0]).await.unwrap().get_rows(&create_schema());
+        Segment::load(&storage, &staged[0].segment).await.unwrap().get_rows(&create_schema());
     for (name, first_id) in [("image", 0), ("thumbnail", 1)] {
         for (id, handle) in (first_id..).zip(decode_handles(&rows[name])) {
             let blobs = storage.read_blobs(handle.as_slice()).await.unwrap();
@@ -82,11 +84,9 @@ async fn blob_above_the_pack_limit_gets_its_own_pack() {
 async fn segments_are_cut_at_the_row_limit() {
     let (_storage, upload) = begin_upload().await;
     let staged = stage_batches(&upload, [create_batch(0..600_000, |_| None)]).await.unwrap();
-    let row_counts = Vec::from_iter(staged.segments.iter().map(|segment| segment.row_count));
+    let row_counts = Vec::from_iter(staged.iter().map(|staged| staged.segment.row_count));
     assert_eq!(row_counts, [262_144, 262_144, 75_712]);
-    assert!(
-        stage_batches(&upload, [create_batch(0..0, |_| None)]).await.unwrap().segments.is_empty()
-    );
+    assert!(stage_batches(&upload, [create_batch(0..0, |_| None)]).await.unwrap().is_empty());
 }
 
 #[tokio::test]
@@ -112,5 +112,5 @@ async fn received_messages_are_released_while_the_stream_continues() {
         messages.push(message.clone());
         decode_batch(message).unwrap()
     });
-    assert_eq!(stage_batches(&upload, batches).await.unwrap().segments.len(), 1);
+    assert_eq!(stage_batches(&upload, batches).await.unwrap().len(), 1);
 }

@@ -94,6 +94,22 @@ impl Tables {
         }
     }
 
+    /// Pins the newest version that this node has seen, if that takes no I/O. It may be stale.
+    pub(crate) fn pin_newest_seen(&self, name: &str, table_id: TableId) -> Option<Pin> {
+        let snapshot = self.find_cached_head(table_id)?;
+        let registration = self.inner.range_leases.try_register(table_id, snapshot.id.version)?;
+        let protection =
+            Some(registration).filter(|registration| registration.version == snapshot.id.version);
+        let protection = Arc::new(Protection::Range(protection?));
+        Some(Pin {
+            tables: self.clone(),
+            table_name: name.into(),
+            snapshot,
+            protection,
+            relies_on_hold: false,
+        })
+    }
+
     async fn pin_head(&self, name: &str) -> Result<Pin> {
         let mut head = self.read_head(name).await?;
         let mut registration = self.register_pin(head.table_id, head.version).await?;

@@ -101,7 +101,7 @@ impl Drop for Registration {
 }
 
 impl RangeLeases {
-    fn try_register(&self, table_id: TableId, version: u64) -> Option<Registration> {
+    pub(super) fn try_register(&self, table_id: TableId, version: u64) -> Option<Registration> {
         self.leases.lock().get(&table_id)?.try_register(version)
     }
 

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::{LogEntry, Patch, PatchEdit, PatchValues, Snapshot};
 
 const FORMAT_VERSION: u8 = 2;
+const MAX_QUICK_CHANGE_COUNT: usize = 64;
 
 /// A value that is stored as a payload.
 pub trait PayloadFormat: Sized + Send + 'static {
@@ -24,6 +25,11 @@ pub trait PayloadFormat: Sized + Send + 'static {
 
     /// Decodes any format version.
     fn decode(bytes: &[u8]) -> Result<Self>;
+
+    /// Returns whether encoding takes less time than a thread switch on a busy node.
+    fn is_quick_to_encode(&self) -> bool {
+        false
+    }
 }
 
 impl PayloadFormat for Vec<FileRef> {
@@ -37,6 +43,10 @@ impl PayloadFormat for Vec<FileRef> {
 }
 
 impl PayloadFormat for LogEntry {
+    fn is_quick_to_encode(&self) -> bool {
+        self.count_changes() <= MAX_QUICK_CHANGE_COUNT
+    }
+
     fn encode(&self) -> Bytes {
         let patches = StoredEdits::new(
             self.patch_edits.iter().map(|edit| (edit.segment_id, edit.kept_count, &edit.added[..])),

@@ -4,14 +4,15 @@ use std::marker::PhantomData;
 
 use bytes::Bytes;
 use pinrank_catalog::{Catalog, Transaction};
-use pinrank_core::blocking::run_blocking;
+use pinrank_core::blocking::{run_blocking, run_computation};
 use pinrank_core::{FileRef, Result};
 use pinrank_storage::{Storage, Upload, UploadKind, UploadTicket};
 use serde::{Deserialize, Serialize};
 
 use super::PayloadFormat;
 
-/// The size limit of a value that is stored in the catalog itself.
+/// The size limit of a value that is stored in the catalog itself. A commit with a larger log
+/// entry delays the next one by an upload.
 const MAX_INLINE_BYTES: usize = 16 << 10;
 
 /// An encoded `T`.
@@ -34,7 +35,8 @@ pub(crate) struct PayloadUpload(Option<Upload>);
 impl<T: PayloadFormat> Payload<T> {
     /// Encodes `value`, and uploads it if it is large.
     pub async fn write(storage: &Storage, value: T) -> Result<(Self, PayloadUpload)> {
-        let bytes = run_blocking(move || Ok(value.encode())).await?;
+        let bytes =
+            run_computation(!value.is_quick_to_encode(), move || Ok(value.encode())).await?;
         let (location, upload) = if bytes.len() <= MAX_INLINE_BYTES {
             (Location::Inline(bytes), None)
         } else {

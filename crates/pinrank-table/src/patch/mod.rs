@@ -15,6 +15,7 @@ use roaring::RoaringBitmap;
 
 pub use self::apply::gather_patched_rows;
 pub use self::values::{PatchFiles, PatchValues};
+pub(crate) use self::values::{select_values, sort_by_id};
 use crate::Segment;
 
 /// Sets narrow columns of some rows of one segment.

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use arrow::array::{ArrayRef, AsArray, RecordBatch, UInt32Array};
 use arrow::buffer::ScalarBuffer;
-use arrow::compute::take;
+use arrow::compute::{sort_to_indices, take, take_record_batch};
 use arrow::datatypes::Int64Type;
 use bytes::Bytes;
 use moka::future::Cache;
@@ -41,7 +41,7 @@ pub enum PatchValues {
 
 impl PatchValues {
     /// Encodes `batch`. Only if it is too large to be inline, `get_upload` is awaited.
-    pub async fn write(
+    pub(crate) async fn write(
         batch: RecordBatch,
         get_upload: impl Future<Output = Result<&Upload>>,
     ) -> Result<Self> {
@@ -118,6 +118,12 @@ impl PatchFiles {
         })
         .await
     }
+}
+
+/// Orders `rows`, which have the ID column, as stored values must be.
+pub(crate) fn sort_by_id(schema: &TableSchema, rows: &RecordBatch) -> Result<RecordBatch> {
+    let ids = &rows[schema.stored_schema().field(schema.id_column()).name()];
+    Ok(take_record_batch(rows, &sort_to_indices(ids, None, None)?)?)
 }
 
 fn decode_values(bytes: Bytes) -> Result<RecordBatch> {

@@ -12,7 +12,7 @@ use pinrank_core::{ErrorCode, Result, SnapshotId, TableId};
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep};
 
-use super::SnapshotCache;
+use super::{Snapshot, SnapshotCache};
 use crate::Tables;
 use crate::keys::format_head_key;
 use crate::log::{LogRecord, TableLog, TableState};
@@ -97,6 +97,11 @@ impl Tables {
             !table.cache.initialized() && Arc::strong_count(&table.cache) == 1
         });
         result
+    }
+
+    /// Returns the newest version of `table_id` that this node has seen. It may be stale.
+    pub(crate) async fn get_newest_seen(&self, table_id: TableId) -> Result<Arc<Snapshot>> {
+        Ok(self.open_cache(table_id).await?.head.borrow().clone())
     }
 
     async fn start_follower(&self, table_id: TableId) -> Result<Arc<SnapshotCache>> {

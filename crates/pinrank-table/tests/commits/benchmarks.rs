@@ -99,7 +99,7 @@ async fn measure_takedowns_during_large_writes() {
         let large_write = spawn_timed_write(&node, write.clone());
         let mut takedowns = Vec::new();
         while !large_write.is_finished() && takedowns.len() < 1500 {
-            // Each takedown moves a row that the large write matches to a new segment.
+            // Each takedown patches the filtered column of a row that the large write matches.
             let id = 10 * takedowns.len() as i64 + label;
             takedowns.push(spawn_timed_write(&node, Write::SetLabel(select_ids([id]), label)));
             sleep(Duration::from_millis(20)).await;

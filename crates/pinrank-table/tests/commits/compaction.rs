@@ -19,7 +19,7 @@ async fn purge_removes_blobs_whose_rows_an_earlier_compaction_dropped() {
     assert!(cluster.stores_blob(&rows[&3]).await, "ordinary compaction rewrote a dense pack");
 
     // Two blobs are now referenced twice, so the referenced bytes equal the pack's length.
-    node.commit(Write::SetLabel(select_ids([5, 6]), 1)).await;
+    node.commit(Write::SetComponent(select_ids([5, 6]), 1)).await;
     let expected = cluster.read_head_rows().await;
     let version = node.writer.compact(TABLE, true).await.unwrap();
     cluster.collect_old_versions().await;
@@ -52,15 +52,21 @@ async fn full_segments_are_rewritten_only_for_their_deleted_rows() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn maintenance_bounds_the_segment_and_file_counts() {
+async fn maintenance_bounds_the_patch_and_file_counts() {
     let cluster = Cluster::start().await;
     let node = cluster.add_node_with_roles(0, COORDINATOR_ROLE, "").await;
     node.create_table(&create_rows(0..10_000, 0), None).await.unwrap();
     let run_takedowns = async {
         for index in 0..1000 {
             node.commit(Write::SetLabel(select_ids(4 * index..4 * index + 4), 1)).await;
-            let segment_count = cluster.get_head().await.segments.len();
-            assert!(segment_count <= 36, "{segment_count} segments after {index} takedowns");
+            let [entry] = &cluster.get_head().await.segments[..] else {
+                panic!("takedown {index} added a segment")
+            };
+            assert!(
+                entry.patches.len() <= 80,
+                "{} patches after {index} takedowns",
+                entry.patches.len()
+            );
             sleep(Duration::from_millis(200)).await;
         }
         sleep(Duration::from_secs(30)).await;

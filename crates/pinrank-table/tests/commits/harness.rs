@@ -1,13 +1,13 @@
 //! In-process nodes that share an in-memory catalog and storage.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
 use std::time::Duration;
 
 use arrow::array::{
-    ArrayRef, AsArray, FixedSizeListArray, Int64Array, LargeBinaryArray, RecordBatch,
+    Array, ArrayRef, AsArray, FixedSizeListArray, Int64Array, LargeBinaryArray, RecordBatch,
 };
 use arrow::datatypes::{Float32Type, Int64Type};
 use async_trait::async_trait;
@@ -16,23 +16,27 @@ use pinrank_catalog::{
     Catalog, ClusterClock, FaultConfig, FaultInjector, Membership, NodeInfo, Roles,
 };
 use pinrank_core::api::{
-    Acknowledgment, AddColumns, ColumnDefinition, Delete, RestoreVersion, Retention, RowSelector,
-    Update,
+    Acknowledgment, AddColumns, ColumnDefinition, Delete, LiftTakedown, RestoreVersion, Retention,
+    RowSelector, TakeDown, Update, WriteRows,
 };
-use pinrank_core::{BlobHandle, Error, FileRef, Metric, NodeId, Result, TableId, TableSchema};
-use pinrank_rpc::RpcClient;
+use pinrank_core::{
+    BlobHandle, Error, FileId, FileRef, Metric, NodeId, Result, TableId, TableSchema,
+};
+use pinrank_rpc::{Router, RpcClient};
 use pinrank_storage::{LiveFiles, Storage};
 use pinrank_table::{
-    LocalRowSource, Preloader, RowAddress, RowSource, Segment, SegmentRef, Snapshot, TableWriter,
-    Tables, WriterContext,
+    LocalRowSource, Preloader, RowAddress, RowSource, SegmentRef, Snapshot, TableWriter, Tables,
+    WriterContext,
 };
 use roaring::RoaringBitmap;
+use serde_json::json;
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
-use crate::model::{Row, Rows, Selector, Write};
+use crate::model::{NO_LABEL, Row, Rows, Selector, Write};
 
 pub const TABLE: &str = "photos";
+const COORDINATOR_ADDRESS: &str = "coordinator";
 pub const COORDINATOR_ROLE: Roles = Roles { coordinator: true, search: false, fetch: false };
 
 pub struct Cluster {
@@ -78,6 +82,7 @@ impl Cluster {
             delay_ms: AtomicU64::new(0),
             failure_interval: AtomicU64::new(0),
             call_count: AtomicU64::new(0),
+            bulk_delay_ms: AtomicU64::new(0),
             searched_segment_count: AtomicU64::new(0),
             taken_row_count: AtomicU64::new(0),
             preload_started: Notify::new(),
@@ -94,6 +99,15 @@ impl Cluster {
         Node { writer, tables, source, faults, rpc_client }
     }
 
+    /// Adds the coordinator of every table. Nodes that `route_to` it call its routes in this process.
+    pub async fn add_coordinator(&self, fault_seed: u64) -> (Node, Arc<Router>) {
+        let node =
+            self.add_node_with_roles(fault_seed, COORDINATOR_ROLE, COORDINATOR_ADDRESS).await;
+        let mut router = Router::new();
+        node.writer.add_routes(&mut router);
+        (node, Arc::new(router))
+    }
+
     pub async fn get_head(&self) -> Arc<Snapshot> {
         self.tables.get_head(TABLE).await.unwrap()
     }
@@ -102,21 +116,28 @@ impl Cluster {
         self.read_rows(&*self.get_head().await).await
     }
 
-    /// Reads every live row from storage, and checks its uniqueness, its vector and its blob.
+    /// Reads every live row from storage, and checks its uniqueness and its blob.
     pub async fn read_rows(&self, snapshot: &Snapshot) -> Rows {
         let mut rows = Rows::new();
+        let (source, columns) = (LocalRowSource::new(self.storage.clone()), Vec::from_iter(0..5));
         for entry in &snapshot.segments {
-            let batch = Segment::load(&self.storage, &entry.segment)
-                .await
-                .unwrap()
-                .get_rows(&snapshot.schema);
-            for index in
-                (0..batch.num_rows()).filter(|&index| !entry.deleted.contains(index as u32))
-            {
+            let addresses = Vec::from_iter(RowAddress::list_rows(
+                entry.segment.file.id,
+                &entry.list_live_positions(),
+            ));
+            let batch = source.take_rows(snapshot, &addresses, &columns).await.unwrap();
+            for index in 0..batch.num_rows() {
                 let get_integer = |name: &str| batch[name].as_primitive::<Int64Type>().value(index);
-                let row = Row { label: get_integer("label"), token: get_integer("token") };
                 let vector = batch["vector"].as_fixed_size_list().value(index);
-                assert_eq!(vector.as_primitive::<Float32Type>().value(0), row.token as f32);
+                let row = Row {
+                    label: if batch["label"].is_null(index) {
+                        NO_LABEL
+                    } else {
+                        get_integer("label")
+                    },
+                    token: get_integer("token"),
+                    component: vector.as_primitive::<Float32Type>().value(0) as i64,
+                };
                 let handle =
                     BlobHandle::from_bytes(batch["image"].as_fixed_size_binary().value(index));
                 assert_eq!(
@@ -166,10 +187,14 @@ pub struct Node {
     pub tables: Tables,
     pub source: Arc<InstrumentedSource>,
     pub faults: FaultInjector,
-    pub rpc_client: RpcClient,
+    rpc_client: RpcClient,
 }
 
 impl Node {
+    pub fn route_to(&self, coordinator: &Arc<Router>) {
+        self.rpc_client.set_local_router(COORDINATOR_ADDRESS, coordinator);
+    }
+
     pub async fn create_table(
         &self,
         rows: &Rows,
@@ -206,29 +231,82 @@ impl Node {
         write: &Write,
         request_id: Option<&str>,
     ) -> Result<Acknowledgment> {
-        let (table, request_id) = (TABLE.to_owned(), request_id.map(str::to_owned));
-        let split_selector = |selector: &Selector| match selector {
-            Selector::Ids(ids) => (Some(ids.clone()), None),
-            Selector::Label(label) => (None, Some(format!("label = {label}"))),
+        let (base_version, write) = match write {
+            Write::BasedOn(version, write) => (Some(*version), &**write),
+            _ => (None, write),
+        };
+        let (writer, table, request_id) =
+            (&self.writer, TABLE.to_owned(), request_id.map(str::to_owned));
+        let command =
+            WriteRows { table: table.clone(), request_id: request_id.clone(), base_version };
+        let select_columns = |rows: &Rows, columns: &[usize]| {
+            stream::iter([Ok(create_batch(rows).project(columns).unwrap())])
+        };
+        let create_feed = |values: &BTreeMap<i64, i64>| {
+            Rows::from_iter(
+                values
+                    .iter()
+                    .map(|(&id, &value)| (id, Row { label: value, token: 0, component: value })),
+            )
+        };
+        let create_update = |selector, column: &str, value| {
+            let ((ids, filter), values) =
+                (split_selector(selector), [(column.to_owned(), value)].into_iter().collect());
+            Update {
+                table: table.clone(),
+                ids,
+                filter,
+                values,
+                request_id: request_id.clone(),
+                base_version,
+                dry_run: false,
+            }
         };
         match write {
             Write::Upsert(rows) => {
-                self.writer.upsert(TABLE, stream::iter([Ok(create_batch(rows))]), request_id).await
+                writer.upsert(command, select_columns(rows, &[0, 1, 2, 3, 4])).await
+            }
+            Write::UpsertWithoutLabel(rows) => {
+                writer.upsert(command, select_columns(rows, &[0, 1, 3, 4])).await
+            }
+            Write::MergeLabels(values) => {
+                writer.merge(command, select_columns(&create_feed(values), &[0, 2])).await
+            }
+            Write::MergeComponents(values) => {
+                writer.merge(command, select_columns(&create_feed(values), &[1, 0])).await
             }
             Write::SetLabel(selector, label) => {
-                let (ids, filter) = split_selector(selector);
-                let values = [("label".to_owned(), (*label).into())].into_iter().collect();
-                self.writer
-                    .update(Update { table, ids, filter, values, request_id, dry_run: false })
-                    .await
+                writer.update(create_update(selector, "label", json!(label))).await
+            }
+            Write::SetComponent(selector, value) => {
+                writer.update(create_update(selector, "vector", json!([value, 1]))).await
             }
             Write::Delete(selector) => {
                 let (ids, filter) = split_selector(selector);
-                self.writer.delete(Delete { table, ids, filter, request_id, dry_run: false }).await
+                writer
+                    .delete(Delete { table, ids, filter, request_id, base_version, dry_run: false })
+                    .await
+            }
+            Write::TakeDown(ids) => {
+                writer
+                    .take_down(TakeDown {
+                        table,
+                        ids: ids.clone(),
+                        reason: "court order".to_owned(),
+                        request_id,
+                        base_version,
+                    })
+                    .await
+            }
+            Write::LiftTakedown(ids) => {
+                writer.lift_takedown(LiftTakedown { table, ids: ids.clone(), request_id }).await
             }
             &Write::Restore(version) => {
-                self.writer.restore_version(RestoreVersion { table, version, request_id }).await
+                writer
+                    .restore_version(RestoreVersion { table, version, request_id, base_version })
+                    .await
             }
+            Write::BasedOn(..) => panic!("a write has one base version"),
         }
     }
 
@@ -245,6 +323,7 @@ impl Node {
                 table: TABLE.to_owned(),
                 columns,
                 request_id: request_id.map(str::to_owned),
+                base_version: None,
             })
             .await
     }
@@ -258,6 +337,23 @@ impl Node {
     pub async fn pause_in_rebase<F: Future>(&self, write: F) -> Pin<Box<F>> {
         self.source.delay_ms.fetch_max(1, Ordering::Relaxed);
         run_until_notified(write, &self.source.read_started).await
+    }
+}
+
+fn split_selector(selector: &Selector) -> (Option<Vec<i64>>, Option<String>) {
+    match selector {
+        Selector::Ids(ids) => (Some(ids.clone()), None),
+        Selector::Label(label) => (None, Some(format!("label = {label}"))),
+        Selector::IdsAndLabel(ids, label) => (Some(ids.clone()), Some(format!("label = {label}"))),
+    }
+}
+
+/// Returns the command of an upsert or a merge.
+pub fn create_command(request_id: Option<&str>) -> WriteRows {
+    WriteRows {
+        table: TABLE.to_owned(),
+        request_id: request_id.map(str::to_owned),
+        base_version: None,
     }
 }
 
@@ -276,7 +372,9 @@ pub struct InstrumentedSource {
     pub delay_ms: AtomicU64,
     /// One call in this many fails with an error that is not retryable. With 0, none does.
     pub failure_interval: AtomicU64,
-    call_count: AtomicU64,
+    pub call_count: AtomicU64,
+    /// Added to the delay of predicates and preloads, which are slow on a busy search node.
+    pub bulk_delay_ms: AtomicU64,
     pub searched_segment_count: AtomicU64,
     pub taken_row_count: AtomicU64,
     preload_started: Notify,
@@ -284,6 +382,13 @@ pub struct InstrumentedSource {
 }
 
 impl InstrumentedSource {
+    async fn delay_bulk_call(&self) {
+        let delay_ms = self.bulk_delay_ms.load(Ordering::Relaxed);
+        if delay_ms > 0 {
+            sleep(Duration::from_millis(delay_ms)).await;
+        }
+    }
+
     async fn record_call(&self, counter: &AtomicU64, count: usize) -> Result<()> {
         counter.fetch_add(count as u64, Ordering::Relaxed);
         self.read_started.notify_waiters();
@@ -308,7 +413,19 @@ impl RowSource for InstrumentedSource {
         selector: &RowSelector,
     ) -> Result<Vec<RoaringBitmap>> {
         self.record_call(&self.searched_segment_count, segments.len()).await?;
+        self.delay_bulk_call().await;
         self.inner.find_rows(snapshot, segments, selector).await
+    }
+
+    async fn find_ids(
+        &self,
+        snapshot: &Snapshot,
+        excluded: &[FileId],
+        ids: &[i64],
+    ) -> Result<Vec<(i64, RowAddress)>> {
+        self.record_call(&self.searched_segment_count, snapshot.segments.len() - excluded.len())
+            .await?;
+        self.inner.find_ids(snapshot, excluded, ids).await
     }
 
     async fn take_rows(
@@ -332,14 +449,17 @@ impl Preloader for InstrumentedSource {
         _: &[SegmentRef],
     ) {
         self.preload_started.notify_waiters();
+        self.delay_bulk_call().await;
     }
 }
 
 /// Returns rows with new tokens.
 pub fn create_rows(ids: impl IntoIterator<Item = i64>, label: i64) -> Rows {
     static NEXT_TOKEN: AtomicI64 = AtomicI64::new(0);
+    let tokens = std::iter::repeat_with(|| NEXT_TOKEN.fetch_add(1, Ordering::Relaxed));
     ids.into_iter()
-        .map(|id| (id, Row { label, token: NEXT_TOKEN.fetch_add(1, Ordering::Relaxed) }))
+        .zip(tokens)
+        .map(|(id, token)| (id, Row { label, token, component: token % 1000 }))
         .collect()
 }
 
@@ -352,7 +472,7 @@ fn create_blob(token: i64) -> Vec<u8> {
 }
 
 pub fn create_batch(rows: &Rows) -> RecordBatch {
-    let vectors = rows.values().map(|row| Some([Some(row.token as f32), Some(1.0)]));
+    let vectors = rows.values().map(|row| Some([Some(row.component as f32), Some(1.0)]));
     let columns: [(&str, ArrayRef); 5] = [
         ("id", Arc::new(Int64Array::from_iter_values(rows.keys().copied()))),
         (
@@ -368,5 +488,8 @@ pub fn create_batch(rows: &Rows) -> RecordBatch {
             )),
         ),
     ];
-    RecordBatch::try_from_iter(columns).unwrap()
+    RecordBatch::try_from_iter_with_nullable(
+        columns.map(|(name, array)| (name, array, name == "label")),
+    )
+    .unwrap()
 }

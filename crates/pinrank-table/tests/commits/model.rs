@@ -1,14 +1,19 @@
 //! A sequential model of a table, which shares no code with the commit path.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use pinrank_core::api::Acknowledgment;
 
-/// A row. `token` is unique to the upsert that wrote it, and determines its vector and its blob.
+/// Stands for a null label.
+pub const NO_LABEL: i64 = -1;
+
+/// A row. `token` is unique to the upsert that wrote it, and determines its blob.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Row {
     pub label: i64,
     pub token: i64,
+    /// The first component of the vector.
+    pub component: i64,
 }
 
 pub type Rows = BTreeMap<i64, Row>;
@@ -17,6 +22,7 @@ pub type Rows = BTreeMap<i64, Row>;
 pub enum Selector {
     Ids(Vec<i64>),
     Label(i64),
+    IdsAndLabel(Vec<i64>, i64),
 }
 
 impl Selector {
@@ -24,6 +30,7 @@ impl Selector {
         match self {
             Self::Ids(ids) => ids.contains(&id),
             Self::Label(label) => row.label == *label,
+            Self::IdsAndLabel(ids, label) => ids.contains(&id) && row.label == *label,
         }
     }
 }
@@ -31,41 +38,133 @@ impl Selector {
 #[derive(Clone, Debug)]
 pub enum Write {
     Upsert(Rows),
+    UpsertWithoutLabel(Rows),
     SetLabel(Selector, i64),
+    SetComponent(Selector, i64),
+    MergeLabels(BTreeMap<i64, i64>),
+    MergeComponents(BTreeMap<i64, i64>),
     Delete(Selector),
+    TakeDown(Vec<i64>),
+    LiftTakedown(Vec<i64>),
     Restore(u64),
+    /// A write with a `base_version`.
+    BasedOn(u64, Box<Write>),
 }
 
-/// Applies acknowledged writes in `(version, sequence)` order to an empty table, checks their row
-/// counts, and returns the rows at each version that a write names.
-pub fn replay_history(mut history: Vec<(Acknowledgment, Write)>) -> BTreeMap<u64, Rows> {
-    history.sort_by_key(|(acknowledgment, _)| (acknowledgment.version, acknowledgment.sequence));
-    let mut rows = Rows::new();
-    let mut versions = BTreeMap::from([(1, Rows::new())]);
-    for (acknowledgment, write) in history {
-        let row_count = match &write {
-            Write::Upsert(new_rows) => {
-                rows.extend(new_rows);
-                new_rows.len()
+impl Write {
+    /// Returns those of `rows` that the write would replace, change or delete.
+    pub fn select_rows(&self, rows: &Rows) -> Rows {
+        let is_selected = |id: i64, row: &Row| match self {
+            Self::Upsert(new_rows) | Self::UpsertWithoutLabel(new_rows) => {
+                new_rows.contains_key(&id)
             }
-            Write::SetLabel(selector, label) => {
-                let selected =
-                    Vec::from_iter(rows.extract_if(.., |&id, row| selector.matches(id, row)));
-                rows.extend(selected.iter().map(|&(id, row)| (id, Row { label: *label, ..row })));
-                selected.len()
+            Self::SetLabel(selector, _)
+            | Self::SetComponent(selector, _)
+            | Self::Delete(selector) => selector.matches(id, row),
+            Self::MergeLabels(values) | Self::MergeComponents(values) => values.contains_key(&id),
+            Self::TakeDown(ids) => ids.contains(&id),
+            _ => matches!(self, Self::Restore(_)),
+        };
+        rows.iter()
+            .filter(|&(&id, row)| is_selected(id, row))
+            .map(|(&id, &row)| (id, row))
+            .collect()
+    }
+}
+
+struct Table {
+    rows: Rows,
+    bars: BTreeSet<i64>,
+    versions: BTreeMap<u64, Rows>,
+}
+
+impl Table {
+    /// Returns the row count, the absent IDs and the barred IDs.
+    fn apply_write(&mut self, write: &Write) -> (usize, Vec<i64>, Vec<i64>) {
+        let mut changed = write.select_rows(&self.rows);
+        let (mut absent_ids, mut barred_ids) = (Vec::new(), Vec::new());
+        match write {
+            Write::BasedOn(version, write) => {
+                let base_rows = write.select_rows(get_rows_at(&self.versions, *version));
+                assert_eq!(
+                    write.select_rows(&self.rows),
+                    base_rows,
+                    "{write:?} missed a conflict with version {version}"
+                );
+                return self.apply_write(write);
             }
-            Write::Delete(selector) => {
-                rows.extract_if(.., |&id, row| selector.matches(id, row)).count()
+            Write::Upsert(rows) => changed = rows.clone(),
+            Write::UpsertWithoutLabel(rows) => {
+                let get_label = |id| self.rows.get(id).map_or(NO_LABEL, |row| row.label);
+                changed = rows
+                    .iter()
+                    .map(|(id, &row)| (*id, Row { label: get_label(id), ..row }))
+                    .collect();
+            }
+            Write::SetLabel(_, label) => changed.values_mut().for_each(|row| row.label = *label),
+            Write::SetComponent(_, value) => {
+                changed.values_mut().for_each(|row| row.component = *value)
+            }
+            Write::MergeLabels(values) | Write::MergeComponents(values) => {
+                for (id, &value) in values {
+                    match changed.get_mut(id) {
+                        Some(row) if matches!(write, Write::MergeLabels(_)) => row.label = value,
+                        Some(row) => row.component = value,
+                        None if self.bars.contains(id) => barred_ids.push(*id),
+                        None => absent_ids.push(*id),
+                    }
+                }
+            }
+            Write::Delete(_) | Write::TakeDown(_) => {
+                if let Write::TakeDown(ids) = write {
+                    self.bars.extend(ids);
+                }
+                self.rows.retain(|id, _| !changed.contains_key(id));
+                return (changed.len(), absent_ids, barred_ids);
+            }
+            Write::LiftTakedown(ids) => {
+                return (
+                    ids.iter().filter(|id| self.bars.remove(id)).count(),
+                    absent_ids,
+                    barred_ids,
+                );
             }
             Write::Restore(version) => {
-                rows = get_rows_at(&versions, *version).clone();
-                rows.len()
+                self.rows.clear();
+                changed = get_rows_at(&self.versions, *version).clone();
             }
-        };
-        assert_eq!(acknowledgment.row_count, row_count as u64, "{acknowledgment:?} of {write:?}");
-        versions.insert(acknowledgment.version, rows.clone());
+        }
+        barred_ids.extend(changed.extract_if(.., |id, _| self.bars.contains(id)).map(|(id, _)| id));
+        self.rows.extend(&changed);
+        (changed.len(), absent_ids, barred_ids)
     }
-    versions
+}
+
+/// Applies acknowledged writes in `(version, sequence)` order to an empty table, checks their
+/// acknowledgments, and returns the rows at each version that a write names.
+pub fn replay_history(mut history: Vec<(Acknowledgment, Write)>) -> BTreeMap<u64, Rows> {
+    history.sort_by_key(|(acknowledgment, _)| (acknowledgment.version, acknowledgment.sequence));
+    let mut table = Table {
+        rows: Rows::new(),
+        bars: BTreeSet::new(),
+        versions: BTreeMap::from([(1, Rows::new())]),
+    };
+    for (actual, write) in history {
+        let (row_count, absent_ids, barred_ids) = table.apply_write(&write);
+        let (row_count, absent_count, barred_count) =
+            (row_count as u64, absent_ids.len() as u64, barred_ids.len() as u64);
+        let expected = Acknowledgment {
+            row_count,
+            absent_count,
+            absent_ids,
+            barred_count,
+            barred_ids,
+            ..actual
+        };
+        assert_eq!(actual, expected, "{write:?}");
+        table.versions.insert(actual.version, table.rows.clone());
+    }
+    table.versions
 }
 
 /// Versions that no write names are compactions, which change no row.

@@ -9,7 +9,7 @@ use pinrank_catalog::FaultConfig;
 use pinrank_core::ErrorCode;
 use tokio::time::sleep;
 
-use crate::harness::{Cluster, TABLE, create_batch, create_rows, select_ids};
+use crate::harness::{Cluster, TABLE, create_batch, create_command, create_rows, select_ids};
 use crate::model::{Rows, Selector, Write, get_rows_at, replay_history};
 
 #[tokio::test(start_paused = true)]
@@ -40,11 +40,19 @@ async fn paused_writes_rebase_over_every_kind_of_commit() {
         Write::Delete(Selector::Label(0)),
         Write::Upsert(create_rows([3, 20], 0)),
         Write::SetLabel(select_ids([4]), 5),
+        Write::SetLabel(select_ids([4]), 0),
+        Write::MergeLabels((2..400).map(|id| (id, id % 2)).collect()),
+        Write::TakeDown(vec![1, 3]),
         Write::Restore(2),
     ];
-    for paused_write in
-        [Write::SetLabel(Selector::Label(0), 1), Write::Upsert(create_rows(0..5, 1))]
-    {
+    for paused_write in [
+        Write::SetLabel(Selector::Label(0), 1),
+        Write::SetLabel(Selector::IdsAndLabel(vec![1, 2, 3, 4], 0), 1),
+        Write::SetComponent(Selector::Label(0), 1),
+        Write::MergeLabels((0..400).map(|id| (id, 7)).collect()),
+        Write::Upsert(create_rows(0..5, 1)),
+        Write::UpsertWithoutLabel(create_rows(0..5, 1)),
+    ] {
         for (concurrent_write, purge) in
             concurrent_writes.iter().flat_map(|write| [(write, false), (write, true)])
         {
@@ -53,8 +61,13 @@ async fn paused_writes_rebase_over_every_kind_of_commit() {
             for write in [Write::Upsert(create_rows(0..10, 0)), Write::Delete(select_ids([1]))] {
                 history.push((node.commit(write.clone()).await, write));
             }
-            let paused = node.pause_before_commit(node.commit(paused_write.clone())).await;
-            let other_node = cluster.add_node(0).await;
+            let (node, other_node) = (cluster.add_node(0).await, node);
+            let paused = match paused_write {
+                Write::SetLabel(..) | Write::MergeLabels(_) => {
+                    node.pause_in_rebase(node.commit(paused_write.clone())).await
+                }
+                _ => node.pause_before_commit(node.commit(paused_write.clone())).await,
+            };
             history.push((
                 other_node.commit(concurrent_write.clone()).await,
                 concurrent_write.clone(),
@@ -81,7 +94,7 @@ async fn a_paused_update_does_not_undo_a_purge() {
     let rows = create_rows(0..10, 0);
     let (cluster, node) = Cluster::start_with_table(&rows).await;
     let update =
-        node.pause_before_commit(node.commit(Write::SetLabel(Selector::Label(0), 1))).await;
+        node.pause_before_commit(node.commit(Write::SetComponent(Selector::Label(0), 1))).await;
     node.commit(Write::Delete(select_ids([3]))).await;
     node.writer.compact(TABLE, true).await.unwrap();
     assert_eq!(update.await.row_count, 9);
@@ -105,7 +118,7 @@ async fn a_paused_upsert_is_refused_after_its_table_or_column_is_replaced() {
     let columns = names
         .map(|name| (name, ArrayRef::clone(batch.column_by_name(name).unwrap_or(&batch["id"]))));
     let batches = stream::iter([Ok(RecordBatch::try_from_iter(columns).unwrap())]);
-    let upsert = node.pause_before_commit(node.writer.upsert(TABLE, batches, None)).await;
+    let upsert = node.pause_before_commit(node.writer.upsert(create_command(None), batches)).await;
     node.commit(Write::Restore(1)).await;
     node.add_column("note", "Utf8", None).await.unwrap();
     assert_eq!(upsert.await.unwrap_err().code, ErrorCode::Conflict);
@@ -120,7 +133,7 @@ async fn a_transaction_applied_after_its_timeout_commits_once_with_its_files() {
         let rows = create_rows(0..3, 0);
         let write = Write::Upsert(rows.clone());
         let upsert = node.pause_before_commit(node.try_commit(&write, Some("late"))).await;
-        // This commit makes the upsert read rows in its turn, when only its transaction remains.
+        // This commit makes the upsert read rows again, when only its transaction remains.
         other_node.commit(Write::Upsert(create_rows([1], 1))).await;
         let upsert = node.pause_in_rebase(upsert).await;
         let max_late_delay = Duration::from_secs(max_late_seconds);
@@ -145,7 +158,7 @@ async fn a_large_update_and_continuous_takedowns_both_progress() {
     let (cluster, node) = Cluster::start_with_table(&Rows::new()).await;
     let initial = Write::Upsert(create_rows(0..ROW_COUNT, 0));
     let mut history = vec![(node.commit(initial.clone()).await, initial)];
-    // Every rebase of the update has new rows to copy, and takes longer than its first turn.
+    // While the update evaluates its filter on the last takedown's row, more takedowns commit.
     node.source.delay_ms.store(30, Ordering::Relaxed);
     let large_write = Write::SetLabel(Selector::Label(0), 1);
     let update = tokio::spawn({
@@ -171,8 +184,8 @@ async fn a_large_update_and_continuous_takedowns_both_progress() {
     );
     history.push(update);
     assert!(
-        node.source.taken_row_count.load(Ordering::Relaxed) < ROW_COUNT as u64 + 2000,
-        "rows were copied twice"
+        node.source.taken_row_count.load(Ordering::Relaxed) < 2000,
+        "the update read more than the rows of takedowns"
     );
     assert_eq!(&cluster.read_head_rows().await, get_rows_at(&replay_history(history), u64::MAX));
 }
@@ -183,7 +196,7 @@ async fn a_write_is_not_validated_against_a_version_older_than_its_start() {
     let other_node = cluster.add_node(0).await;
     let upsert = node.pause_before_commit(node.commit(Write::Upsert(create_rows([1], 0)))).await;
     other_node.commit(Write::Upsert(create_rows(0..3, 0))).await;
-    // The upsert keeps a group open whose base version lacks the new column.
+    // The upsert is still running on a version that lacks the new column.
     let upsert = node.pause_in_rebase(upsert).await;
     node.source.delay_ms.store(0, Ordering::Relaxed);
     other_node.add_column("note", "Utf8", None).await.unwrap();

@@ -5,12 +5,15 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
+use pinrank_catalog::FaultConfig;
 use pinrank_core::api::{Acknowledgment, Delete, Update};
 use pinrank_core::{Error, ErrorCode};
 use serde_json::{from_value, json};
 use tokio::time::timeout;
 
-use crate::harness::{COORDINATOR_ROLE, Cluster, TABLE, create_batch, create_rows, select_ids};
+use crate::harness::{
+    COORDINATOR_ROLE, Cluster, TABLE, create_batch, create_command, create_rows, select_ids,
+};
 use crate::model::{Rows, Selector, Write, get_rows_at, replay_history};
 
 #[tokio::test(start_paused = true)]
@@ -47,7 +50,7 @@ async fn writes_that_change_nothing_create_no_version() {
     ] {
         assert_eq!(
             node.commit(write).await,
-            Acknowledgment { version: 1, sequence: 1, row_count: 0 }
+            Acknowledgment { version: 1, sequence: 1, ..Acknowledgment::default() }
         );
     }
     assert_eq!(node.commit(Write::Restore(1)).await.version, 1);
@@ -76,11 +79,11 @@ async fn repeated_request_ids_return_the_first_acknowledgment() {
     let extended = node.add_column("note", "Utf8", Some("extend")).await.unwrap();
 
     assert_eq!(other_node.create_table(&rows, Some("create")).await, Ok(created));
-    assert_eq!(other_node.add_column("note", "Utf8", Some("extend")).await, Ok(extended));
+    assert_eq!(other_node.add_column("note", "Utf8", Some("extend")).await, Ok(extended.clone()));
     for (index, write) in writes.iter().enumerate() {
         assert_eq!(
             other_node.try_commit(write, Some(&index.to_string())).await,
-            Ok(acknowledgments[index])
+            Ok(acknowledgments[index].clone())
         );
     }
     assert_eq!(cluster.get_head().await.id.version, extended.version);
@@ -106,6 +109,14 @@ async fn a_request_id_is_refused_for_every_other_write() {
         Write::Delete(Selector::Label(2)),
         Write::Restore(1),
         Write::Restore(2),
+        Write::UpsertWithoutLabel(rows.clone()),
+        Write::MergeLabels([(1, 1)].into()),
+        Write::MergeLabels([(1, 2)].into()),
+        Write::BasedOn(1, Box::new(Write::Delete(select_ids([9])))),
+        Write::Delete(select_ids([9])),
+        Write::Delete(Selector::IdsAndLabel(vec![9], 1)),
+        Write::TakeDown(vec![9]),
+        Write::LiftTakedown(vec![9]),
     ];
     cluster.tables.set_retention(TABLE, Some(100), None).await.unwrap();
     for (index, write) in writes.iter().enumerate() {
@@ -135,7 +146,7 @@ async fn a_repeat_may_order_and_batch_its_rows_and_columns_differently() {
     let (_cluster, node) = Cluster::start_with_table(&Rows::new()).await;
     let batch = create_batch(&create_rows(0..10, 0));
     let upsert = |batches: Vec<_>| {
-        node.writer.upsert(TABLE, stream::iter(batches).map(Ok), Some("load".to_owned()))
+        node.writer.upsert(create_command(Some("load")), stream::iter(batches).map(Ok))
     };
     let first = upsert(vec![batch.clone()]).await.unwrap();
     let reordered = batch.project(&[4, 3, 2, 1, 0]).unwrap();
@@ -162,7 +173,10 @@ async fn concurrent_repeats_apply_once() {
     let nodes = [node.clone(), node, cluster.add_node(0).await];
     let write = Write::Upsert(create_rows(0..4, 0));
     for result in join_all(nodes.iter().map(|node| node.try_commit(&write, Some("same")))).await {
-        assert_eq!(result, Ok(Acknowledgment { version: 2, sequence: 0, row_count: 4 }));
+        assert_eq!(
+            result,
+            Ok(Acknowledgment { version: 2, row_count: 4, ..Acknowledgment::default() })
+        );
     }
     cluster.collect_old_versions().await;
     cluster.list_live_files().await;
@@ -202,7 +216,7 @@ async fn invalid_writes_commit_nothing() {
         node.add_column("label", "Utf8", None).await,
         node.add_column("note", "NoSuchType", None).await,
         node.add_column("note", &"List(".repeat(100_000), None).await,
-        node.writer.upsert(TABLE, aborted_stream, None).await,
+        node.writer.upsert(create_command(None), aborted_stream).await,
     ] {
         assert_eq!(result.unwrap_err().code, ErrorCode::InvalidArgument);
     }
@@ -226,6 +240,9 @@ async fn concurrent_writes_share_versions_and_see_their_group() {
     let (cluster, node) = Cluster::start_with_table(&Rows::new()).await;
     let initial = Write::Upsert(create_rows(0..200, 0));
     let mut history = vec![(node.commit(initial.clone()).await, initial)];
+    // Writes share a commit if they arrive during the previous one.
+    node.faults
+        .set_config(FaultConfig { max_delay: Duration::from_millis(2), ..FaultConfig::default() });
     let writes = (0..300).map(|index| match index % 30 {
         0 => Write::SetLabel(select_ids([199]), index),
         _ => Write::Delete(select_ids([index / 2])),

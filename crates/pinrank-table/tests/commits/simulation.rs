@@ -2,8 +2,7 @@
 //! failed reads and reused request IDs, checked against the sequential model. With odd seeds, the
 //! nodes forward their writes to one that stalls at times.
 
-use std::cell::Cell;
-use std::sync::Arc;
+use std::cell::{Cell, RefCell};
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -11,36 +10,44 @@ use futures::future::join_all;
 use pinrank_catalog::FaultConfig;
 use pinrank_core::api::Acknowledgment;
 use pinrank_core::{Error, ErrorCode, Result};
-use pinrank_rpc::Router;
 use pinrank_table::SnapshotSelector;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use tokio::time::sleep;
 
-use crate::harness::{COORDINATOR_ROLE, Cluster, Node, TABLE, create_rows};
+use crate::harness::{Cluster, Node, TABLE, create_rows};
 use crate::model::{Rows, Selector, Write, get_rows_at, replay_history};
 
 const NODE_COUNT: u64 = 3;
 const CLIENT_COUNT: u64 = 10;
 const WRITES_PER_CLIENT: usize = 20;
 const MAX_LATE_DELAY: Duration = Duration::from_secs(5);
-const COORDINATOR_ADDRESS: &str = "coordinator";
 
 fn generate_write(rng: &mut StdRng, recent_version: u64) -> Write {
     let ids = Vec::from_iter((0..rng.random_range(1..12)).map(|_| rng.random_range(0..40)));
     let label = rng.random_range(0..4);
-    let selector = if rng.random() {
-        Selector::Ids(ids.clone())
-    } else {
-        Selector::Label(rng.random_range(0..4))
+    let selector = match rng.random_range(0..5) {
+        0 | 1 => Selector::Ids(ids.clone()),
+        2 | 3 => Selector::Label(rng.random_range(0..4)),
+        _ => Selector::IdsAndLabel(ids.clone(), rng.random_range(0..4)),
     };
-    match rng.random_range(0..20) {
-        0 => Write::Restore(recent_version),
-        1..5 => Write::Delete(selector),
-        5..12 => Write::SetLabel(selector, label),
+    // A large feed is stored in a file. Most of its IDs are absent.
+    let feed_ids = ids.iter().copied().chain(if rng.random() { 40..300 } else { 0..0 });
+    let feed = feed_ids.map(|id| (id, rng.random_range(0..4))).collect();
+    let write = match rng.random_range(0..40) {
+        0 | 1 => Write::Restore(recent_version),
+        2..6 => Write::Delete(selector),
+        6..8 => Write::TakeDown(ids[..ids.len().min(3)].to_vec()),
+        8..10 => return Write::LiftTakedown(ids),
+        10..19 => Write::SetLabel(selector, label),
+        19..21 => Write::SetComponent(selector, label),
+        21..25 => Write::MergeLabels(feed),
+        25..27 => Write::MergeComponents(feed),
+        27..33 => Write::UpsertWithoutLabel(create_rows(ids, label)),
         _ => Write::Upsert(create_rows(ids, label)),
-    }
+    };
+    if rng.random_ratio(1, 8) { Write::BasedOn(recent_version, Box::new(write)) } else { write }
 }
 
 /// Sends `write` to one node or, as a hedged forward does, to two at once.
@@ -76,19 +83,12 @@ async fn reuse_request_id(nodes: &[Node], rng: &mut StdRng, request_id: &str) {
     assert!(error.code == ErrorCode::AlreadyExists || error.is_retryable(), "{error}");
 }
 
-/// Adds the table's coordinator. The other nodes call its routes in this process.
-async fn add_coordinator(cluster: &Cluster, seed: u64) -> (Node, Arc<Router>) {
-    let node = cluster.add_node_with_roles(seed, COORDINATOR_ROLE, COORDINATOR_ADDRESS).await;
-    let mut router = Router::new();
-    node.writer.add_routes(&mut router);
-    (node, Arc::new(router))
-}
-
 /// Repeats each write until its outcome is known. `last_version` is the newest version that any
 /// client has seen acknowledged.
 async fn run_client(
     nodes: &[Node],
     last_version: &Cell<u64>,
+    conflicts: &RefCell<Vec<(u64, Write)>>,
     seed: u64,
 ) -> Vec<(Acknowledgment, Write)> {
     let mut rng = StdRng::seed_from_u64(seed);
@@ -114,12 +114,18 @@ async fn run_client(
                 Err(error) if is_transient(&error) && is_outcome_unknown => {}
                 // Any other error promises that nothing was committed, so the model omits the write.
                 Err(error) => {
-                    let has_expired = matches!(write, Write::Restore(_))
-                        && error.code == ErrorCode::SnapshotExpired;
-                    break assert!(
-                        is_transient(&error) || has_expired,
-                        "{write:?} failed with {error}"
-                    );
+                    let is_expected = match (&write, error.code) {
+                        (Write::Restore(_) | Write::BasedOn(..), ErrorCode::SnapshotExpired) => {
+                            true
+                        }
+                        (_, ErrorCode::Conflict) if error.message.contains("was lifted") => true,
+                        (Write::BasedOn(version, write), ErrorCode::Conflict) => {
+                            conflicts.borrow_mut().push((*version, Write::clone(write)));
+                            true
+                        }
+                        _ => is_transient(&error),
+                    };
+                    break assert!(is_expected, "{write:?} failed with {error}");
                 }
             }
         }
@@ -131,7 +137,7 @@ async fn run_client(
 async fn run_simulation(seed: u64, fault_probability: f64) {
     let (cluster, _) = Cluster::start_with_table(&Rows::new()).await;
     let coordinator = match seed % 2 {
-        1 => Some(add_coordinator(&cluster, seed).await),
+        1 => Some(cluster.add_coordinator(seed).await),
         _ => None,
     };
     let nodes =
@@ -142,7 +148,7 @@ async fn run_simulation(seed: u64, fault_probability: f64) {
         if let Some((_, router)) = &coordinator {
             // This node reads rows only when it also executes a forwarded write.
             node.source.failure_interval.store(3, Ordering::Relaxed);
-            node.rpc_client.set_local_router(COORDINATOR_ADDRESS, router);
+            node.route_to(router);
         }
         node.faults.set_config(FaultConfig {
             max_delay: Duration::from_millis(4),
@@ -152,12 +158,11 @@ async fn run_simulation(seed: u64, fault_probability: f64) {
             max_late_delay: MAX_LATE_DELAY,
         });
     }
-    let (is_running, last_version) = (Cell::new(true), Cell::new(1));
+    let (is_running, last_version, conflicts) = (Cell::new(true), Cell::new(1), RefCell::default());
     let run_clients = async {
-        let histories = join_all(
-            (0..CLIENT_COUNT)
-                .map(|index| run_client(&nodes, &last_version, seed * CLIENT_COUNT + index)),
-        )
+        let histories = join_all((0..CLIENT_COUNT).map(|index| {
+            run_client(&nodes, &last_version, &conflicts, seed * CLIENT_COUNT + index)
+        }))
         .await;
         is_running.set(false);
         histories.concat()
@@ -176,8 +181,10 @@ async fn run_simulation(seed: u64, fault_probability: f64) {
     let stall_coordinator = async {
         let mut rng = StdRng::seed_from_u64(seed);
         while let Some((node, _)) = &coordinator {
-            let delay_ms = if is_running.get() && rng.random() { 300 } else { 0 };
-            node.source.delay_ms.store(delay_ms, Ordering::Relaxed);
+            // Its probes time out, while its writes still make progress.
+            let max_delay =
+                Duration::from_millis(if is_running.get() && rng.random() { 300 } else { 4 });
+            node.faults.set_config(FaultConfig { max_delay, ..FaultConfig::default() });
             if !is_running.get() {
                 break;
             }
@@ -204,10 +211,17 @@ async fn run_simulation(seed: u64, fault_probability: f64) {
     );
 
     assert!(
-        history.len() > CLIENT_COUNT as usize * WRITES_PER_CLIENT * 3 / 4,
+        history.len() + conflicts.borrow().len()
+            > CLIENT_COUNT as usize * WRITES_PER_CLIENT * 3 / 4,
         "too many writes failed"
     );
     let versions = replay_history(history);
+    for (base_version, write) in conflicts.take() {
+        let base_rows = write.select_rows(get_rows_at(&versions, base_version));
+        let has_changed =
+            versions.range(base_version..).any(|(_, rows)| write.select_rows(rows) != base_rows);
+        assert!(has_changed, "{write:?} had no conflict with version {base_version}");
+    }
     for (version, rows) in &observations {
         assert_eq!(rows, get_rows_at(&versions, *version), "version {version}");
     }

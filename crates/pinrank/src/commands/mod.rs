@@ -9,6 +9,7 @@ mod read;
 mod snapshot;
 mod status;
 mod table;
+mod takedown;
 mod token;
 mod write;
 
@@ -34,6 +35,14 @@ pub enum ClientCommand {
     Delete(Invocation<write::DeleteCommand>),
     /// Set columns of rows to constant values.
     Update(Invocation<write::UpdateCommand>),
+    /// Set columns to different values for each ID, from CSV, JSON Lines or Parquet, in one commit.
+    Merge(Invocation<import::MergeCommand>),
+    /// Delete rows, and bar their IDs until an admin lifts the takedown.
+    TakeDown(Invocation<takedown::TakeDownCommand>),
+    /// Let barred IDs have rows again.
+    LiftTakedown(Invocation<takedown::LiftTakedownCommand>),
+    /// List barred IDs with their reasons.
+    ListTakedowns(Invocation<takedown::ListTakedownsCommand>),
     /// Create, inspect, change and drop tables.
     Table(Invocation<Group<table::TableCommand>>),
     /// Retain a version for a limited time.
@@ -77,6 +86,10 @@ impl ClientCommand {
             Self::Scan(call) => call.command.run(&call.options).await,
             Self::Delete(call) => call.command.run(&call.options).await,
             Self::Update(call) => call.command.run(&call.options).await,
+            Self::Merge(call) => call.command.run(&call.options).await,
+            Self::TakeDown(call) => call.command.run(&call.options).await,
+            Self::LiftTakedown(call) => call.command.run(&call.options).await,
+            Self::ListTakedowns(call) => call.command.run(&call.options).await,
             Self::Table(call) => call.command.subcommand.run(&call.options).await,
             Self::Lease(call) => call.command.subcommand.run(&call.options).await,
             Self::Tag(call) => call.command.subcommand.run(&call.options).await,

@@ -15,6 +15,7 @@ use pinrank_core::api::{
 use super::connection::CommonOptions;
 use super::output::print_result;
 use super::parse_pair;
+use super::write::WriteConditions;
 
 pub(super) const DEFAULT_ID_COLUMN: &str = "id";
 pub(super) const DEFAULT_VECTOR_COLUMN: &str = "embedding";
@@ -40,6 +41,8 @@ pub enum TableCommand {
         /// Columns with Arrow types, such as credit=Utf8 or 'tags=List(Utf8)'
         #[arg(required = true, value_name = "NAME=TYPE", value_parser = parse_column)]
         columns: Vec<ColumnDefinition>,
+        #[command(flatten)]
+        conditions: WriteConditions,
     },
     /// Change which versions are retained.
     #[command(group = ArgGroup::new("retention").required(true).multiple(true))]
@@ -53,7 +56,12 @@ pub enum TableCommand {
         seconds: Option<u64>,
     },
     /// Commit a new version with the rows of a retained one.
-    Restore { table: String, version: u64 },
+    Restore {
+        table: String,
+        version: u64,
+        #[command(flatten)]
+        conditions: WriteConditions,
+    },
     /// Drop a table with all its versions.
     Drop {
         table: String,
@@ -113,14 +121,22 @@ impl TableCommand {
                 options.run_action(DescribeTable { table, version }).await
             }
             Self::Versions { table } => options.run_action(ListVersions { table }).await,
-            Self::AddColumns { table, columns } => {
-                options.run_action(AddColumns { table, columns, request_id: None }).await
-            }
+            Self::AddColumns {
+                table,
+                columns,
+                conditions: WriteConditions { request_id, base_version },
+            } => options.run_action(AddColumns { table, columns, request_id, base_version }).await,
             Self::SetRetention { table, versions, seconds } => {
                 options.run_action(SetRetention { table, versions, seconds }).await
             }
-            Self::Restore { table, version } => {
-                options.run_action(RestoreVersion { table, version, request_id: None }).await
+            Self::Restore {
+                table,
+                version,
+                conditions: WriteConditions { request_id, base_version },
+            } => {
+                options
+                    .run_action(RestoreVersion { table, version, request_id, base_version })
+                    .await
             }
             Self::Drop { table, is_confirmed, drop_tags } => {
                 ensure!(

@@ -35,46 +35,58 @@ pub struct UpdateCommand {
 }
 
 #[derive(Args)]
-#[command(group = ArgGroup::new("rows").required(true))]
+#[command(group = ArgGroup::new("rows").required(true).multiple(true).args(["ids", "ids_file", "filter"]))]
 struct WriteOptions {
     /// The table's name
     table: String,
-    /// Select rows by ID
-    #[arg(
-        long,
-        group = "rows",
-        value_name = "ID,...",
-        value_delimiter = ',',
-        allow_hyphen_values = true
-    )]
-    ids: Option<Vec<i64>>,
-    /// Select rows by the IDs in a file, one on each line
-    #[arg(long, group = "rows", value_name = "FILE")]
-    ids_file: Option<PathBuf>,
-    /// Select rows by a SQL predicate
-    #[arg(long = "where", group = "rows", value_name = "PREDICATE")]
+    #[command(flatten)]
+    id_options: IdOptions,
+    /// Select rows by a SQL predicate; with IDs, a row must satisfy both
+    #[arg(long = "where", value_name = "PREDICATE")]
     filter: Option<String>,
     /// Count the selected rows and change nothing
     #[arg(long)]
     dry_run: bool,
+    #[command(flatten)]
+    conditions: WriteConditions,
+}
+
+#[derive(Args)]
+#[group(id = "id_list", multiple = false)]
+pub(super) struct IdOptions {
+    /// Select rows by ID
+    #[arg(long, value_name = "ID,...", value_delimiter = ',', allow_hyphen_values = true)]
+    ids: Option<Vec<i64>>,
+    /// Select rows by the IDs in a file, one on each line
+    #[arg(long, value_name = "FILE")]
+    ids_file: Option<PathBuf>,
+}
+
+#[derive(Args)]
+pub struct WriteConditions {
     /// Makes a repeat within an hour return the first result and change nothing
     #[arg(long, value_name = "TEXT")]
-    request_id: Option<String>,
+    pub request_id: Option<String>,
+    /// Fail if something that the write replaces has changed since this version
+    #[arg(long, value_name = "VERSION")]
+    pub base_version: Option<u64>,
 }
 
 impl DeleteCommand {
     pub async fn run(self, options: &CommonOptions) -> Result<()> {
-        let ids = self.write.load_ids()?;
-        let WriteOptions { table, filter, dry_run, request_id, .. } = self.write;
-        let action = Delete { table, ids, filter, request_id, dry_run };
+        let WriteOptions { table, id_options, filter, dry_run, conditions } = self.write;
+        let (ids, WriteConditions { request_id, base_version }) =
+            (id_options.load_ids()?, conditions);
+        let action = Delete { table, ids, filter, request_id, base_version, dry_run };
         print_acknowledgment(options.connect().await?.call_action(&action).await?, dry_run, options)
     }
 }
 
 impl UpdateCommand {
     pub async fn run(self, options: &CommonOptions) -> Result<()> {
-        let ids = self.write.load_ids()?;
-        let WriteOptions { table, filter, dry_run, request_id, .. } = self.write;
+        let WriteOptions { table, id_options, filter, dry_run, conditions } = self.write;
+        let (ids, WriteConditions { request_id, base_version }) =
+            (id_options.load_ids()?, conditions);
         let client = options.connect().await?;
         let schema = Table::new(client.clone(), &table).get_schema().await?;
         let mut values = Map::from_iter(self.set_null.into_iter().map(|name| (name, Value::Null)));
@@ -91,14 +103,14 @@ impl UpdateCommand {
             };
             values.insert(name, value);
         }
-        let action = Update { table, ids, filter, values, request_id, dry_run };
+        let action = Update { table, ids, filter, values, request_id, base_version, dry_run };
         print_acknowledgment(client.call_action(&action).await?, dry_run, options)
     }
 }
 
-impl WriteOptions {
-    fn load_ids(&self) -> Result<Option<Vec<i64>>> {
-        Ok(self.ids_file.as_deref().map(read_ids).transpose()?.or_else(|| self.ids.clone()))
+impl IdOptions {
+    pub fn load_ids(self) -> Result<Option<Vec<i64>>> {
+        Ok(self.ids_file.as_deref().map(read_ids).transpose()?.or(self.ids))
     }
 }
 

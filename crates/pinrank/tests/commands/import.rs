@@ -106,8 +106,8 @@ async fn json_is_decoded_exactly_with_the_types_of_the_table() {
         shell.write_json_lines("rows.jsonl", [row.clone(), invalid_row]);
         shell.assert_failure("import photos rows.jsonl", "rows.jsonl: line 2");
     }
-    shell.write_json_lines("rows.jsonl", [json!({"id": 1, "embedding": [1]})]);
-    shell.assert_failure("import photos rows.jsonl", "column 'day' is missing");
+    shell.write_json_lines("rows.jsonl", [json!({"id": 1, "count": 1})]);
+    shell.assert_failure("import photos rows.jsonl", "column 'embedding' is missing");
     assert_eq!(shell.read_result("table describe photos")["version"], 2);
 }
 

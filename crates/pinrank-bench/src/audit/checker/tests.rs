@@ -42,6 +42,7 @@ fn create_valid_history() -> Vec<Operation> {
             version: index as u64 + 1,
             sequence: 0,
             row_count: row_counts[index],
+            ..Acknowledgment::default()
         })
     };
     let write = |index: usize, acknowledgment| Call::Write {
@@ -261,7 +262,7 @@ fn detects_a_request_id_that_acknowledges_two_different_writes() {
 
 /// Gives the probe the acknowledgment of the write whose request ID it uses.
 fn acknowledge_probe(history: &mut [Operation]) {
-    let acknowledgment = Some(*get_acknowledgment(&mut history[RESOLVED_WRITE]));
+    let acknowledgment = Some(get_acknowledgment(&mut history[RESOLVED_WRITE]).clone());
     (history[PROBE].call, history[PROBE].error) =
         (Call::Probe { request_id: 3, acknowledgment }, None);
 }

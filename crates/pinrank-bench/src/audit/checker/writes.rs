@@ -10,7 +10,7 @@ use crate::audit::model::{Model, Mutation};
 use crate::audit::operation::{Call, Operation};
 
 pub(super) struct Commit<'a> {
-    pub acknowledgment: Acknowledgment,
+    pub acknowledgment: &'a Acknowledgment,
     request_id: u64,
     mutation: &'a Mutation,
     first_attempt: &'a Operation,
@@ -26,7 +26,7 @@ impl Commit<'_> {
 struct Attempt<'a> {
     operation: &'a Operation,
     mutation: Option<&'a Mutation>,
-    acknowledgment: Option<Acknowledgment>,
+    acknowledgment: Option<&'a Acknowledgment>,
 }
 
 impl<'a> Checker<'a> {
@@ -35,7 +35,7 @@ impl<'a> Checker<'a> {
         let attempts =
             self.operations.iter().sorted_by_key(|operation| operation.start_time).filter_map(
                 |operation| {
-                    let (request_id, mutation, &acknowledgment) = match &operation.call {
+                    let (request_id, mutation, acknowledgment) = match &operation.call {
                         Call::Write { request_id, mutation, acknowledgment } => {
                             (request_id, Some(mutation), acknowledgment)
                         }
@@ -44,7 +44,10 @@ impl<'a> Checker<'a> {
                         }
                         _ => return None,
                     };
-                    Some((*request_id, Attempt { operation, mutation, acknowledgment }))
+                    Some((
+                        *request_id,
+                        Attempt { operation, mutation, acknowledgment: acknowledgment.as_ref() },
+                    ))
                 },
             );
         let requests = attempts.into_group_map().into_iter();

@@ -19,7 +19,7 @@ use crate::commands::parse_pair;
 /// The number of rows whose files one job reads at a time.
 const CONCURRENT_ROW_COUNT: usize = 16;
 
-#[derive(Args)]
+#[derive(Args, Default)]
 #[command(next_help_heading = "Options for referenced files")]
 pub(super) struct BlobOptions {
     /// Fill a blob column with the files that a column of relative paths names; may be repeated

@@ -1,4 +1,4 @@
-//! Cuts the uncommitted rows of a split into chunks that have the table's schema.
+//! Cuts the uncommitted rows of a split into chunks that have the table's types.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -52,7 +52,7 @@ impl RowConverter {
         let fields = batch.schema_ref().fields().iter();
         let batch =
             batch.project(&fields.positions(|field| is_stored(field.name())).collect_vec())?;
-        Ok(self.schema.normalize_batch(&batch, first_row as usize)?)
+        Ok(self.schema.normalize_columns(&batch, first_row as usize)?)
     }
 }
 

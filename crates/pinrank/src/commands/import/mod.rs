@@ -8,6 +8,7 @@ mod blobs;
 mod chunks;
 mod columns;
 mod duplicates;
+mod merge;
 mod progress;
 mod schema;
 mod survey;
@@ -27,6 +28,7 @@ use tokio::task::block_in_place;
 
 use self::blobs::{BlobLoader, BlobOptions};
 use self::chunks::RowConverter;
+pub use self::merge::MergeCommand;
 use self::progress::ProgressFile;
 use self::schema::{check_files, list_file_schemas};
 use self::survey::Survey;
@@ -135,6 +137,7 @@ impl ImportCommand {
             progress_bar: create_progress_bar("Importing rows", row_count),
             repeat_unconfirmed: self.repeat_unconfirmed,
             first_error: Mutex::default(),
+            barred_rows: Mutex::default(),
         });
         uploader.upload_splits(survey.splits, self.jobs.into()).await?;
         let latest = Table::new(client, &self.table).describe().await?;
@@ -149,12 +152,17 @@ impl ImportCommand {
             "a restore during the import undid {rolled_back_count} rows; repeat the command to write them again"
         );
         uploader.progress.remove_files(&files)?;
-        let summary = json!({
+        let (barred_count, barred_ids) = uploader.summarize_barred_rows();
+        let mut summary = json!({
             "table": self.table,
             "version": latest.version,
-            "row_count": row_count,
+            "row_count": row_count - barred_count,
             "skipped_row_count": skipped_row_count,
         });
+        if barred_count > 0 {
+            (summary["barred_count"], summary["barred_ids"]) =
+                (barred_count.into(), barred_ids.into());
+        }
         print_result(&summary, options.is_json)
     }
 }

@@ -73,8 +73,17 @@ impl FileSchema<'_> {
     /// Converts the first rows, and the first value of each column whose type looks unsuitable.
     fn check(&self, converter: &RowConverter) -> Result<()> {
         let (source, batch) = self.read_first_batch(&converter.assembler)?;
-        converter.convert_prefix(source, &batch, source.rows.start, BATCH_BYTES as usize)?;
+        let rows =
+            converter.convert_prefix(source, &batch, source.rows.start, BATCH_BYTES as usize)?;
         let table_fields = converter.schema.arrow_schema().fields();
+        for name in
+            table_fields.iter().filter(|field| !field.is_nullable()).map(|field| field.name())
+        {
+            ensure!(
+                rows.column_by_name(name).is_some(),
+                "column '{name}' is missing and not nullable"
+            );
+        }
         let is_unsuitable = |field: &&FieldRef| {
             table_fields
                 .find(field.name())

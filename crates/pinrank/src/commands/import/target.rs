@@ -20,7 +20,7 @@ use crate::commands::input::{ColumnHints, Inspection, Split};
 use crate::commands::parse_pair;
 use crate::commands::table::{DEFAULT_ID_COLUMN, DEFAULT_VECTOR_COLUMN};
 
-#[derive(Args, Clone)]
+#[derive(Args, Clone, Default)]
 #[command(next_help_heading = "Options for a new table")]
 pub(super) struct TableOptions {
     /// The ID column [default: id]

@@ -9,7 +9,8 @@ use indicatif::ProgressBar;
 use parking_lot::Mutex;
 use pinrank_client::{Client, WriteData};
 use pinrank_core::ErrorCode;
-use pinrank_core::api::{TableDescription, WriteCommand};
+use pinrank_core::api::MAX_LISTED_IDS;
+use pinrank_core::api::{TableDescription, WriteCommand, WriteRows};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::task::{block_in_place, spawn_blocking};
 use tokio::time::sleep;
@@ -34,6 +35,8 @@ pub(super) struct Uploader {
     pub repeat_unconfirmed: bool,
     /// Once this is set, no more chunks are read.
     pub first_error: Mutex<Option<Error>>,
+    /// The number of rows that were skipped because their IDs are barred, and the first of those IDs.
+    pub barred_rows: Mutex<(u64, Vec<i64>)>,
 }
 
 impl Uploader {
@@ -67,6 +70,13 @@ impl Uploader {
             "This run committed {row_count} rows. Repeat the command to resume."
         ));
         Err(error)
+    }
+
+    /// Returns the number of barred rows, and some of their IDs, ascending.
+    pub fn summarize_barred_rows(&self) -> (u64, Vec<i64>) {
+        let (count, mut ids) = self.barred_rows.lock().clone();
+        ids.sort_unstable();
+        (count, ids)
     }
 
     /// Stops the import on the first signal, and exits on the second.
@@ -140,23 +150,28 @@ impl Uploader {
     }
 
     async fn send_chunk(&self, chunk: &Chunk, request_id: String) -> pinrank_core::Result<u64> {
-        let command = WriteCommand::Upsert {
+        let command = WriteCommand::Upsert(WriteRows {
             table: self.description.table.clone(),
             request_id: Some(request_id),
-        };
+            base_version: None,
+        });
         let mut delays = RETRY_DELAYS_MS.into_iter().map(Duration::from_millis);
         loop {
-            let data = WriteData::from_batches(
-                self.converter.schema.arrow_schema().clone(),
-                chunk.batches.clone(),
-            );
+            let data = WriteData::from_batches(chunk.batches[0].schema(), chunk.batches.clone());
             match (self.client.write_rows(command.clone(), data).await, delays.next()) {
                 (Err(error), Some(delay))
                     if matches!(error.code, ErrorCode::Overloaded | ErrorCode::Conflict) =>
                 {
                     sleep(delay).await
                 }
-                (outcome, _) => return outcome.map(|acknowledgment| acknowledgment.version),
+                (outcome, _) => {
+                    let (acknowledgment, (count, ids)) = (outcome?, &mut *self.barred_rows.lock());
+                    *count += acknowledgment.barred_count;
+                    ids.extend(
+                        acknowledgment.barred_ids.into_iter().take(MAX_LISTED_IDS - ids.len()),
+                    );
+                    return Ok(acknowledgment.version);
+                }
             }
         }
     }

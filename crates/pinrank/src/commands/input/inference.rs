@@ -77,11 +77,20 @@ pub struct ValueStatistics {
     members: Vec<(String, Self)>,
     /// Whether the values are untyped text, so that a string column holds any mixture of them.
     is_untyped: bool,
+    /// The number of JSON rows that have the column as a key.
+    pub(super) key_count: u64,
 }
 
 impl ValueStatistics {
     pub fn list_members(&self) -> impl Iterator<Item = (&str, &Self)> {
         self.members.iter().map(|(name, member)| (name.as_str(), member))
+    }
+
+    /// Returns a key that some JSON rows have and others lack.
+    pub fn find_sparse_member(&self) -> Option<&str> {
+        let row_count = self.list_members().map(|(_, member)| member.key_count).max()?;
+        let mut members = self.list_members();
+        members.find(|(_, member)| (1..row_count).contains(&member.key_count)).map(|(name, _)| name)
     }
 
     pub fn has_values(&self) -> bool {
@@ -210,6 +219,7 @@ impl ValueStatistics {
             own.0 += count;
         }
         self.is_untyped |= other.is_untyped;
+        self.key_count += other.key_count;
         if let Some(items) = &other.items {
             self.items.get_or_insert_default().merge(items)?;
         }

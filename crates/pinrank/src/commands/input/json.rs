@@ -150,6 +150,7 @@ fn inspect_object(
     }
     for (name, value) in members {
         let column = summary.columns.add_member(&name)?;
+        column.key_count += 1;
         if !inspection.typed_columns.contains(&name) {
             column.add_json(value.get(), 0).with_context(|| format!("'{name}'"))?;
         }

@@ -1,0 +1,74 @@
+//! The result of a write.
+
+use serde::{Deserialize, Serialize};
+
+use super::encoding::{deserialize_ids, serialize_ids};
+
+/// The length limit of each list in an [`Acknowledgment`], which the catalog stores for repeats.
+pub const MAX_LISTED_IDS: usize = 50_000;
+
+/// Confirms that a write is durable and visible.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Acknowledgment {
+    /// The first version that includes the write.
+    pub version: u64,
+    /// The order of the write among those that share `version`.
+    pub sequence: u32,
+    /// The number of rows affected.
+    pub row_count: u64,
+    /// The number of a merge's IDs that have no row and are not barred.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub absent_count: u64,
+    /// The smallest of those IDs, ascending.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[serde(serialize_with = "serialize_ids", deserialize_with = "deserialize_ids")]
+    pub absent_ids: Vec<i64>,
+    /// The number of rows that were not written, because their IDs are taken down.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub barred_count: u64,
+    /// The smallest of those IDs, ascending.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[serde(serialize_with = "serialize_ids", deserialize_with = "deserialize_ids")]
+    pub barred_ids: Vec<i64>,
+}
+
+impl Acknowledgment {
+    /// Counts and lists the absent `ids`, which are ascending.
+    pub fn set_absent_ids(&mut self, ids: &[i64]) {
+        (self.absent_count, self.absent_ids) = summarize_ids(ids);
+    }
+
+    /// Counts and lists the barred `ids`, which are ascending.
+    pub fn set_barred_ids(&mut self, ids: &[i64]) {
+        (self.barred_count, self.barred_ids) = summarize_ids(ids);
+    }
+}
+
+fn summarize_ids(ids: &[i64]) -> (u64, Vec<i64>) {
+    (ids.len() as u64, ids[..ids.len().min(MAX_LISTED_IDS)].to_vec())
+}
+
+fn is_zero(count: &u64) -> bool {
+    *count == 0
+}
+
+/// Barred IDs that one takedown barred.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TakedownInfo {
+    /// The first version that bars them.
+    pub version: u64,
+    /// The reason that the takedown gave.
+    pub reason: String,
+    /// The IDs, ascending.
+    #[serde(serialize_with = "serialize_ids", deserialize_with = "deserialize_ids")]
+    pub ids: Vec<i64>,
+}
+
+/// The result of `list_takedowns`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TakedownList {
+    /// The number of barred IDs that the request selects. At most [`MAX_LISTED_IDS`] are listed.
+    pub id_count: u64,
+    /// The takedowns of the most recently barred of those IDs, newest first.
+    pub takedowns: Vec<TakedownInfo>,
+}

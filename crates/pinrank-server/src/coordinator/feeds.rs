@@ -1,0 +1,81 @@
+//! The actions about rights feeds and takedowns that are more than a call of the writer.
+
+use std::cmp::Reverse;
+
+use arrow::array::RecordBatch;
+use arrow::compute::concat;
+use futures::stream;
+use itertools::Itertools;
+use pinrank_core::api::{
+    Acknowledgment, ListTakedowns, MAX_LISTED_IDS, Merge, TakedownInfo, TakedownList, WriteRows,
+};
+use pinrank_core::blocking::run_blocking;
+use pinrank_core::{Error, Result, TableSchema, convert_value};
+use pinrank_table::SnapshotSelector;
+use serde_json::{Map, Value};
+
+use super::Coordinator;
+
+impl Coordinator {
+    /// Merges rows that arrive as JSON.
+    pub(super) async fn merge_json_rows(&self, merge: Merge) -> Result<Acknowledgment> {
+        let Merge { table, rows, request_id, base_version } = merge;
+        let schema = self.context.tables.get_head(&table).await?.schema.clone();
+        let batch = run_blocking(move || convert_rows(&rows, &schema)).await?;
+        self.writer
+            .merge(WriteRows { table, request_id, base_version }, stream::iter(batch.map(Ok)))
+            .await
+    }
+
+    pub(super) async fn list_takedowns(&self, action: ListTakedowns) -> Result<TakedownList> {
+        let tables = &self.context.tables;
+        let pin = tables.pin(&action.table, SnapshotSelector::Latest).await?;
+        let loaded = tables.load_bars(&pin.snapshot().bars).await?;
+        run_blocking(move || {
+            let mut bars = match action.ids {
+                Some(ids) => ids
+                    .into_iter()
+                    .sorted()
+                    .dedup()
+                    .filter_map(|id| Some((id, loaded.find_bar(id)?)))
+                    .collect(),
+                None => loaded.list_bars(),
+            };
+            bars.sort_by_key(|(_, bar)| (Reverse(bar.version), &bar.reason));
+            let groups =
+                bars[..bars.len().min(MAX_LISTED_IDS)].chunk_by(|left, right| left.1 == right.1);
+            let takedowns = groups.map(|group| TakedownInfo {
+                version: group[0].1.version,
+                reason: group[0].1.reason.clone(),
+                ids: group.iter().map(|&(id, _)| id).collect(),
+            });
+            Ok(TakedownList { id_count: bars.len() as u64, takedowns: takedowns.collect() })
+        })
+        .await
+    }
+}
+
+/// Every row must have the same keys, because a missing one would otherwise set a column to null.
+fn convert_rows(rows: &[Map<String, Value>], schema: &TableSchema) -> Result<Option<RecordBatch>> {
+    let Some(first_row) = rows.first() else { return Ok(None) };
+    let has_other_keys = |row: &Map<_, _>| {
+        row.len() != first_row.len() || !row.keys().all(|key| first_row.contains_key(key))
+    };
+    if let Some(index) = rows.iter().position(has_other_keys) {
+        return Err(Error::invalid_argument(format!(
+            "rows[{index}] has other columns than rows[0]"
+        )));
+    }
+    let columns = first_row.keys().map(|name| {
+        let data_type = schema.arrow_schema().field(schema.find_column(name)?).data_type();
+        let convert_cell = |(index, row): (usize, &Map<_, _>)| {
+            convert_value(&row[name], data_type)
+                .map_err(|error| error.with_context(format_args!("rows[{index}], column '{name}'")))
+        };
+        let cells: Vec<_> = rows.iter().enumerate().map(convert_cell).try_collect()?;
+        Ok((name, concat(&cells.iter().map(AsRef::as_ref).collect_vec())?))
+    });
+    RecordBatch::try_from_iter(columns.collect::<Result<Vec<_>>>()?)
+        .map(Some)
+        .map_err(Error::invalid_argument)
+}

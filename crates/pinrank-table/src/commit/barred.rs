@@ -1,0 +1,59 @@
+//! The IDs of a write that are barred, kept current as other writes commit.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use pinrank_core::Result;
+
+use super::id_lookup::intersect_ids;
+use crate::segment::run_cpu_task;
+use crate::{Bars, Tables};
+
+#[derive(Default)]
+pub(super) struct BarredIds {
+    /// The write's IDs. Each list is ascending.
+    id_lists: Vec<Arc<[i64]>>,
+    /// The bars of the last rebase.
+    bars: Arc<Bars>,
+    pub ids: BTreeSet<i64>,
+}
+
+impl BarredIds {
+    pub fn new(id_lists: Vec<Arc<[i64]>>) -> Self {
+        Self { id_lists, ..Self::default() }
+    }
+
+    /// Moves to `bars` and returns true, unless that needs their file.
+    pub fn rebase(&mut self, bars: &Arc<Bars>) -> bool {
+        if self.id_lists.is_empty() || Arc::ptr_eq(&self.bars, bars) {
+            return true;
+        }
+        let Some(changes) = bars.list_changes_since(&self.bars) else { return false };
+        for change in changes {
+            let shared = self.id_lists.iter().flat_map(|ids| intersect_ids(&change.ids, ids));
+            for id in shared.map(|(index, _)| change.ids[index]) {
+                match change.bar {
+                    Some(_) => self.ids.insert(id),
+                    None => self.ids.remove(&id),
+                };
+            }
+        }
+        self.bars = bars.clone();
+        true
+    }
+
+    /// Moves to `bars`, which belong to a committed snapshot.
+    pub async fn prepare(&mut self, bars: &Arc<Bars>, tables: &Tables) -> Result<()> {
+        if self.rebase(bars) {
+            return Ok(());
+        }
+        let (loaded, id_lists) = (tables.load_bars(bars).await?, self.id_lists.clone());
+        let byte_count = id_lists.iter().map(|ids| size_of_val(&**ids) as u64).sum();
+        let find_barred = move || {
+            let ids = id_lists.iter().flat_map(|ids| ids.iter().copied());
+            Ok(ids.filter(|&id| loaded.find_bar(id).is_some()).collect())
+        };
+        (self.ids, self.bars) = (run_cpu_task(byte_count, find_barred).await?, bars.clone());
+        Ok(())
+    }
+}

@@ -1,0 +1,135 @@
+//! Checks that the rows of a write are as they were in its `base_version`.
+//!
+//! Rows are compared by value, so a compaction is no conflict. Only rows that have moved or been
+//! patched are read.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+
+use pinrank_core::{Error, FileId, Result};
+use roaring::RoaringBitmap;
+
+use super::matches::RowMatches;
+use super::{RowAddress, RowSource};
+use crate::fingerprint::hash_stored_rows;
+use crate::segment::get_ids;
+use crate::{Pin, Snapshot};
+
+const ROWS_PER_READ: usize = 4096;
+
+/// Live rows of one snapshot.
+pub(super) struct RowSet {
+    snapshot: Arc<Snapshot>,
+    positions: BTreeMap<FileId, RoaringBitmap>,
+}
+
+impl RowSet {
+    /// Returns the rows of all `matches`, which are complete for `snapshot`.
+    pub fn from_matches<'a>(
+        snapshot: &Arc<Snapshot>,
+        matches: impl Iterator<Item = &'a RowMatches>,
+    ) -> Self {
+        let mut positions = BTreeMap::<_, RoaringBitmap>::new();
+        for matches in matches.flat_map(RowMatches::iter) {
+            *positions.entry(matches.get_segment_id()).or_default() |= matches.list_positions();
+        }
+        Self { snapshot: snapshot.clone(), positions }
+    }
+
+    pub fn from_snapshot(snapshot: &Arc<Snapshot>) -> Self {
+        let positions = snapshot
+            .segments
+            .iter()
+            .map(|entry| (entry.segment.file.id, entry.list_live_positions()));
+        Self { snapshot: snapshot.clone(), positions: positions.collect() }
+    }
+
+    /// Iterates over the rows that `other` lacks at the same address, or has with other patches.
+    fn list_changed_rows(&self, other: &Self) -> impl Iterator<Item = (FileId, RoaringBitmap)> {
+        let column_count = self
+            .snapshot
+            .schema
+            .stored_schema()
+            .fields()
+            .len()
+            .max(other.snapshot.schema.stored_schema().fields().len());
+        let columns = Vec::from_iter(0..column_count);
+        let changes = self.positions.iter().map(move |(&id, positions)| {
+            let entries = self.snapshot.find_segment(id).zip(other.snapshot.find_segment(id));
+            let Some(((entry, other_entry), kept)) = entries.zip(other.positions.get(&id)) else {
+                return (id, positions.clone());
+            };
+            (
+                id,
+                positions
+                    - (kept - entry.patches.list_differing_rows(&other_entry.patches, &columns)),
+            )
+        });
+        changes.filter(|(_, positions)| !positions.is_empty())
+    }
+
+    /// Returns the hash of the values of each changed row, by ID.
+    async fn hash_changed_rows(
+        &self,
+        other: &Self,
+        row_source: &dyn RowSource,
+    ) -> Result<HashMap<i64, u64>> {
+        let (schema, mut addresses) = (&self.snapshot.schema, Vec::new());
+        for (segment_id, positions) in self.list_changed_rows(other) {
+            addresses.extend(RowAddress::list_rows(segment_id, &positions));
+        }
+        let columns = Vec::from_iter(0..schema.stored_schema().fields().len());
+        let mut hashes = HashMap::new();
+        for addresses in addresses.chunks(ROWS_PER_READ) {
+            let rows = row_source.take_rows(&self.snapshot, addresses, &columns).await?;
+            hashes.extend(
+                get_ids(schema, &rows).iter().copied().zip(hash_stored_rows(schema, &rows)),
+            );
+        }
+        Ok(hashes)
+    }
+}
+
+pub(super) struct BaseVersion {
+    /// Protects the base version, and with it all later ones unless only a lease or tag holds it.
+    pub pin: Pin,
+    /// The write's rows in the last snapshot in which they were found equal to those of the base.
+    verified: RowSet,
+}
+
+impl BaseVersion {
+    /// `rows` are the write's rows in the snapshot of `pin`.
+    pub fn new(pin: Pin, rows: RowSet) -> Self {
+        Self { pin, verified: rows }
+    }
+
+    /// Returns whether `rows` are known to equal those of the base, without I/O.
+    pub fn is_verified(&self, rows: &RowSet) -> bool {
+        rows.list_changed_rows(&self.verified)
+            .chain(self.verified.list_changed_rows(rows))
+            .next()
+            .is_none()
+    }
+
+    /// Fails with `CONFLICT` unless `rows`, which are committed, equal those of the base.
+    pub async fn verify_rows(&mut self, rows: RowSet, row_source: &dyn RowSource) -> Result<()> {
+        let (old, new) = tokio::try_join!(
+            self.verified.hash_changed_rows(&rows, row_source),
+            rows.hash_changed_rows(&self.verified, row_source),
+        )?;
+        let changed_ids = old.keys().chain(new.keys()).filter(|id| old.get(id) != new.get(id));
+        if let Some(id) = changed_ids.min() {
+            return Err(self
+                .create_conflict(format_args!("the row with ID {id}"), rows.snapshot.id.version));
+        }
+        self.verified = rows;
+        Ok(())
+    }
+
+    pub fn create_conflict(&self, subject: impl std::fmt::Display, version: u64) -> Error {
+        Error::conflict(format!(
+            "{subject} changed between base_version {} and version {version}; nothing was committed",
+            self.pin.snapshot().id.version
+        ))
+    }
+}

@@ -1,0 +1,206 @@
+//! Parts: what a write does to one selection of rows. An upsert or a merge has one for each chunk of
+//! its input, and any other write has at most one.
+
+use std::sync::Arc;
+
+use pinrank_core::{Result, TableSchema};
+use pinrank_storage::{Storage, Upload, UploadKind};
+use tokio::sync::OnceCell;
+
+use super::copies::RowCopies;
+use super::id_lookup::SegmentIds;
+use super::matches::RowMatches;
+use super::proposal::Proposal;
+use super::rewrite::{Transform, ValueSource};
+use super::validation::{check_staged_schema, parse_assignments};
+use super::{Mutation, TableWriter};
+use crate::patch::is_patchable;
+use crate::segment::run_cpu_task;
+use crate::{Patch, PatchValues, SegmentRef, Snapshot};
+
+/// The upload of the files that a write produces as it executes. A takedown produces none, so the
+/// upload begins on demand.
+pub(crate) struct WriteFiles {
+    storage: Storage,
+    upload: OnceCell<Upload>,
+}
+
+impl WriteFiles {
+    pub fn new(storage: &Storage) -> Self {
+        Self { storage: storage.clone(), upload: OnceCell::new() }
+    }
+
+    pub async fn get_upload(&self) -> Result<&Upload> {
+        let begin = async || Ok(self.storage.begin_upload().await?.with_kind(UploadKind::Rewrite));
+        self.upload.get_or_try_init(begin).await
+    }
+
+    /// Returns the upload if it has begun.
+    pub fn find_upload(&self) -> Option<&Upload> {
+        self.upload.get()
+    }
+}
+
+pub(super) struct Part {
+    pub matches: RowMatches,
+    effect: Effect,
+    /// The segment that an upsert adds. Its IDs are those of `matches`.
+    staged: Option<(SegmentRef, Arc<SegmentIds>)>,
+}
+
+/// What becomes of the matched rows.
+enum Effect {
+    Delete,
+    Patch {
+        columns: Vec<usize>,
+        values: PatchValues,
+    },
+    /// They are deleted in favor of their copies.
+    Replace(RowCopies),
+    /// Their segments are removed in favor of the copies.
+    Compact(RowCopies),
+}
+
+impl Part {
+    /// Validates `mutation` against `schema`, and returns its parts.
+    pub async fn create_all(
+        mutation: &Arc<Mutation>,
+        schema: &TableSchema,
+        files: &WriteFiles,
+    ) -> Result<Vec<Self>> {
+        let can_patch =
+            |columns: &[usize]| columns.iter().all(|&column| is_patchable(schema, column));
+        let replace = |columns, source| {
+            Effect::Replace(RowCopies::new(Transform::Assign { columns, source }))
+        };
+        let mut parts = Vec::new();
+        let mut add_part = |matches, effect, staged| parts.push(Self { matches, effect, staged });
+        match &**mutation {
+            Mutation::Upsert(input) => {
+                check_staged_schema(&input.schema, schema)?;
+                for chunk in &input.chunks {
+                    let ids = chunk.ids.clone();
+                    let ids = run_cpu_task(size_of_val(&*ids) as u64, move || {
+                        Ok(Arc::new(SegmentIds::new(ids.iter().copied())))
+                    })
+                    .await?;
+                    let effect = match input.columns.len() == schema.stored_schema().fields().len()
+                    {
+                        true => Effect::Delete,
+                        false => replace(
+                            input.columns.clone(),
+                            ValueSource::Segment(chunk.segment, ids.clone()),
+                        ),
+                    };
+                    add_part(
+                        RowMatches::select_ids(ids.ids.clone()),
+                        effect,
+                        Some((chunk.segment, ids)),
+                    );
+                }
+            }
+            Mutation::Merge(input) => {
+                check_staged_schema(&input.schema, schema)?;
+                let mut columns = input.columns.clone();
+                columns.retain(|&column| column != schema.id_column());
+                for chunk in &input.chunks {
+                    let effect = match can_patch(&columns) {
+                        true => {
+                            Effect::Patch { columns: columns.clone(), values: chunk.values.clone() }
+                        }
+                        false => replace(
+                            columns.clone(),
+                            ValueSource::Chunk(chunk.values.clone(), chunk.ids.len()),
+                        ),
+                    };
+                    add_part(RowMatches::select_ids(chunk.ids.clone()), effect, None);
+                }
+            }
+            Mutation::Update { selection, values_json } => {
+                let matches = RowMatches::select_rows(selection, schema)?;
+                let (columns, row) = parse_assignments(values_json, schema)?;
+                let effect = match can_patch(&columns) {
+                    true => Effect::Patch {
+                        columns,
+                        values: PatchValues::write(row, files.get_upload()).await?,
+                    },
+                    false => replace(columns, ValueSource::Constant(row)),
+                };
+                add_part(matches, effect, None);
+            }
+            Mutation::Delete { selection } => {
+                add_part(RowMatches::select_rows(selection, schema)?, Effect::Delete, None)
+            }
+            Mutation::TakeDown { ids, .. } => {
+                add_part(RowMatches::select_ids(ids.clone()), Effect::Delete, None)
+            }
+            Mutation::Compact { segments, packs } => {
+                let copies = RowCopies::new(Transform::MoveBlobs { packs: packs.clone() });
+                add_part(
+                    RowMatches::select_segments(segments.clone()),
+                    Effect::Compact(copies),
+                    None,
+                );
+            }
+            _ => {}
+        }
+        Ok(parts)
+    }
+
+    /// Returns whether every matched row that needs a copy has one.
+    pub fn has_copies(&self) -> bool {
+        match &self.effect {
+            Effect::Replace(copies) | Effect::Compact(copies) => copies.is_complete(&self.matches),
+            _ => true,
+        }
+    }
+
+    /// Writes the missing copies. The matches must be prepared for `snapshot`.
+    pub async fn prepare_copies(
+        &mut self,
+        writer: &TableWriter,
+        files: &WriteFiles,
+        snapshot: &Snapshot,
+    ) -> Result<()> {
+        match &mut self.effect {
+            Effect::Replace(copies) | Effect::Compact(copies) => {
+                copies.prepare(writer, files, snapshot, &self.matches).await
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Adds the part's effect and row count to `proposal`. `barred_ids` are ascending.
+    pub fn propose(&self, barred_ids: &[i64], proposal: &mut Proposal) {
+        for matches in self.matches.iter() {
+            let (segment_id, positions) = (matches.get_segment_id(), matches.list_positions());
+            match &self.effect {
+                Effect::Delete | Effect::Replace(_) => proposal.delete_rows(segment_id, positions),
+                Effect::Patch { columns, values } => proposal.append_patch(
+                    segment_id,
+                    Patch::new(positions, columns.clone(), values.clone()),
+                ),
+                Effect::Compact(_) => proposal.entry.removed_segments.push(segment_id),
+            }
+        }
+        match &self.effect {
+            Effect::Replace(copies) | Effect::Compact(copies) => {
+                copies.propose_segments(&self.matches, proposal)
+            }
+            Effect::Patch { values, .. } => proposal.auxiliary_files.extend(values.get_file()),
+            Effect::Delete => {}
+        }
+        let Some((segment, ids)) = &self.staged else {
+            proposal.acknowledgment.row_count += self.matches.count_rows();
+            return;
+        };
+        proposal.add_segment(*segment, ids);
+        let mut unused = Vec::from_iter(ids.find_ids(barred_ids).map(|(position, _)| position));
+        proposal.acknowledgment.row_count += u64::from(segment.row_count) - unused.len() as u64;
+        if matches!(self.effect, Effect::Replace(_)) && self.matches.count_rows() > 0 {
+            let rows = ids.positions.iter().zip(self.matches.list_id_presence());
+            unused.extend(rows.filter(|&(_, has_copy)| has_copy).map(|(position, _)| position));
+        }
+        proposal.delete_rows(segment.file.id, unused.into_iter().collect());
+    }
+}

@@ -1,0 +1,67 @@
+//! The state that `restore_version` returns to: a retained version without the rows now barred.
+
+use std::sync::Arc;
+
+use pinrank_catalog::{Compare, Operation, encode_value};
+use pinrank_core::Result;
+use pinrank_core::blocking::run_blocking;
+
+use super::TableWriter;
+use super::matches::RowMatches;
+use super::proposal::Proposal;
+use crate::keys::TableKeys;
+use crate::{Bars, LogEntry, Pin, Snapshot};
+
+pub(super) struct Restoration {
+    pub pin: Pin,
+    /// Holds while the files of the pinned version exist.
+    pub guard: Compare,
+    /// The bars that `target` obeys.
+    pub bars: Arc<Bars>,
+    target: Snapshot,
+    /// The IDs whose rows `target` lacks, ascending.
+    barred_ids: Vec<i64>,
+}
+
+impl Restoration {
+    /// Prepares the return of `head` to the version of `pin`.
+    pub async fn prepare(writer: &TableWriter, pin: Pin, head: &Snapshot) -> Result<Self> {
+        let (tables, source) = (&writer.context.tables, pin.snapshot());
+        let guard = tables.create_version_guard(source.id.table_id, source.id.version).await?;
+        let mut ids = Arc::default();
+        if head.bars.last_version > source.id.version {
+            let (bars, version) = (tables.load_bars(&head.bars).await?, source.id.version);
+            let list_later_ids = move || {
+                Ok(bars
+                    .list_bars()
+                    .into_iter()
+                    .filter(|(_, bar)| bar.version > version)
+                    .map(|(id, _)| id)
+                    .collect())
+            };
+            ids = run_blocking(list_later_ids).await?;
+        }
+        let mut matches = RowMatches::select_ids(ids);
+        matches.prepare(source, writer).await?;
+        let deleted_rows = matches
+            .iter()
+            .map(|matches| (matches.get_segment_id(), matches.list_positions()))
+            .collect();
+        let target = source.apply(&LogEntry { deleted_rows, ..LogEntry::new("restore") })?;
+        let ids = matches.get_ids().iter().zip(matches.list_id_presence());
+        let barred_ids = ids.filter(|&(_, is_present)| is_present).map(|(&id, _)| id).collect();
+        Ok(Self { pin, guard, bars: head.bars.clone(), target, barred_ids })
+    }
+
+    pub fn create_proposal(&self, head: &Snapshot) -> Proposal {
+        let mut proposal = Proposal::new(LogEntry::restore(head, &self.target));
+        proposal.acknowledgment.row_count = self.target.summary.row_count;
+        proposal.acknowledgment.set_barred_ids(&self.barred_ids);
+        // A restore has its own group, so `head` is a committed version.
+        let key = TableKeys(head.id.table_id).restore_key(head.id.version);
+        proposal
+            .operations
+            .push(Operation::put(key, encode_value(&self.pin.snapshot().id.version)));
+        proposal
+    }
+}

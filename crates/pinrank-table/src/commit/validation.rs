@@ -1,0 +1,70 @@
+//! Checks a write against a schema, so that it is refused even if it matches no row.
+
+use std::str::FromStr;
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::{DataType, Field};
+use pinrank_core::api::{ColumnDefinition, parse_json};
+use pinrank_core::{Assignments, Error, Result, TableId, TableSchema};
+
+use crate::Snapshot;
+
+/// Bounds the recursion of Arrow's type parser.
+const MAX_TYPE_BYTES: usize = 1024;
+
+/// Returns the columns that an update sets, and their values as one row in stored form.
+pub(super) fn parse_assignments(
+    values_json: &str,
+    schema: &TableSchema,
+) -> Result<(Vec<usize>, RecordBatch)> {
+    let assignments = Assignments::parse(&parse_json("values", values_json.as_bytes())?, schema)?;
+    let (columns, arrays): (Vec<_>, Vec<_>) = assignments.values().iter().cloned().unzip();
+    let row = RecordBatch::try_new(schema.stored_schema().project(&columns)?.into(), arrays)?;
+    Ok((columns, row))
+}
+
+/// Returns the schema after `add_columns`.
+pub(super) fn extend_schema(
+    schema: &TableSchema,
+    columns: &[ColumnDefinition],
+) -> Result<Arc<TableSchema>> {
+    let fields: Vec<Field> = columns.iter().map(parse_field).collect::<Result<_>>()?;
+    Ok(Arc::new(schema.add_columns(&fields)?))
+}
+
+fn parse_field(column: &ColumnDefinition) -> Result<Field> {
+    let create_error = |cause: String| {
+        Error::invalid_argument(format!("type of column '{:.64}': {cause}", column.name))
+    };
+    if column.data_type.len() > MAX_TYPE_BYTES {
+        return Err(create_error(format!("the text is longer than {MAX_TYPE_BYTES} bytes")));
+    }
+    let data_type =
+        DataType::from_str(&column.data_type).map_err(|error| create_error(error.to_string()))?;
+    Ok(Field::new(&column.name, data_type, true))
+}
+
+/// Refuses input that was converted to `staged`, unless it can be read with `current`.
+pub(super) fn check_staged_schema(staged: &TableSchema, current: &TableSchema) -> Result<()> {
+    if !current.stored_schema().fields().starts_with(staged.stored_schema().fields()) {
+        return Err(Error::conflict("a concurrent restore_version removed columns of the write"));
+    }
+    Ok(())
+}
+
+/// Refuses a snapshot of another table that has taken the name.
+pub(super) fn check_table_id(
+    snapshot: &Snapshot,
+    table_name: &str,
+    table_id: TableId,
+) -> Result<()> {
+    if snapshot.id.table_id != table_id {
+        return Err(create_dropped_error(table_name, table_id));
+    }
+    Ok(())
+}
+
+pub(super) fn create_dropped_error(table_name: &str, table_id: TableId) -> Error {
+    Error::not_found(format!("table '{table_name}' with ID {table_id} was dropped"))
+}

@@ -1,0 +1,73 @@
+//! Turns the input of a merge into uploaded patch values.
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::compute::concat_batches;
+use pinrank_core::{Error, Result, TableSchema};
+use pinrank_storage::Upload;
+use serde::{Deserialize, Serialize};
+
+use super::input::{InputReader, get_supplied_ids};
+use crate::PatchValues;
+use crate::patch::sort_by_id;
+use crate::segment::{MAX_SEGMENT_ROWS, count_array_bytes, run_cpu_task};
+
+/// Every search node with one of a chunk's rows reads the whole chunk.
+const TARGET_CHUNK_BYTES: u64 = 16 << 20;
+
+/// A chunk of a merge.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct StagedValues {
+    pub values: PatchValues,
+    /// Ascending and unique.
+    pub ids: Arc<[i64]>,
+}
+
+/// Writes all rows of `input` into `upload`.
+pub(crate) async fn stage_values(
+    upload: &Upload,
+    input: &mut InputReader<'_>,
+) -> Result<Vec<StagedValues>> {
+    let (mut chunks, mut batches) = (Vec::new(), Vec::new());
+    let (mut row_count, mut byte_count) = (0, 0);
+    loop {
+        let batch = input.read_batch().await?;
+        if let Some(batch) = &batch {
+            validate_columns(&input.schema, batch)?;
+            row_count += batch.num_rows() as u64;
+            byte_count += count_array_bytes(batch.columns())?;
+            batches.push(batch.clone());
+        }
+        let is_full = row_count >= MAX_SEGMENT_ROWS || byte_count >= TARGET_CHUNK_BYTES;
+        if row_count > 0 && (is_full || batch.is_none()) {
+            let (schema, batches) = (input.schema.clone(), std::mem::take(&mut batches));
+            let sort =
+                move || sort_by_id(&schema, &concat_batches(batches[0].schema_ref(), &batches)?);
+            let rows = run_cpu_task(byte_count, sort).await?;
+            let ids = get_supplied_ids(&input.schema, &rows).into();
+            chunks.push(StagedValues {
+                values: PatchValues::write(rows, async { Ok(upload) }).await?,
+                ids,
+            });
+            (row_count, byte_count) = (0, 0);
+        }
+        if batch.is_none() {
+            return Ok(chunks);
+        }
+    }
+}
+
+fn validate_columns(schema: &TableSchema, batch: &RecordBatch) -> Result<()> {
+    if batch.num_columns() < 2 {
+        return Err(Error::invalid_argument("a merge needs a column besides the ID column"));
+    }
+    let mut blob_names =
+        schema.blob_columns().iter().map(|&index| schema.arrow_schema().field(index).name());
+    match blob_names.find(|name| batch.column_by_name(name).is_some()) {
+        Some(name) => Err(Error::invalid_argument(format!(
+            "column '{name}' is a blob column, which only an upsert can set"
+        ))),
+        None => Ok(()),
+    }
+}

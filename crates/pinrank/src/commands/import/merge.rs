@@ -1,0 +1,104 @@
+//! `pinrank merge`: reads files as `import` does, and sends all their rows as one commit.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use arrow::array::RecordBatch;
+use clap::Args;
+use futures::{StreamExt, stream};
+use pinrank_client::WriteData;
+use pinrank_core::Error;
+use pinrank_core::api::{WriteCommand, WriteRows};
+use tokio::sync::mpsc;
+use tokio::task::{block_in_place, spawn_blocking};
+
+use super::chunks::RowConverter;
+use super::survey::{CountedSplit, Survey};
+use super::target::Target;
+use crate::commands::connection::CommonOptions;
+use crate::commands::input::open_splits;
+use crate::commands::output::print_result;
+use crate::commands::write::WriteConditions;
+
+const SURVEY_JOB_COUNT: usize = 8;
+
+#[derive(Args)]
+pub struct MergeCommand {
+    /// The table's name
+    table: String,
+    /// Files with the ID column and the columns to set, or directories to search for them
+    #[arg(required = true, value_name = "PATH")]
+    paths: Vec<PathBuf>,
+    #[command(flatten)]
+    conditions: WriteConditions,
+}
+
+impl MergeCommand {
+    pub async fn run(self, options: &CommonOptions) -> Result<()> {
+        let splits = block_in_place(|| open_splits(&self.paths, 0))?;
+        ensure!(
+            !splits.iter().any(|split| split.file.is_matrix()),
+            "a .npy file has no IDs, so it cannot be merged"
+        );
+        let client = options.connect().await?;
+        let target =
+            Target::find(&client, &self.table, &Default::default(), &Default::default(), &splits)
+                .await?;
+        ensure!(
+            target.has_table(),
+            Error::not_found(format!("table '{}' does not exist", self.table))
+        );
+        let inspection = target.create_inspection(&splits);
+        let survey =
+            Survey::run(splits, inspection, target.get_matrix_column(), SURVEY_JOB_COUNT).await?;
+        // A key that a line lacks would be read as null, and would erase the row's value.
+        if let Some(name) = survey.text_columns.find_sparse_member() {
+            anyhow::bail!(
+                "some rows lack column '{name}'; every row of a merge must have the same columns"
+            );
+        }
+        let assembler = target.create_assembler(&survey, None, 0)?;
+        let schema = target.choose_schema(&[], &survey, &assembler)?;
+        let table_schema = schema.arrow_schema().clone();
+        let converter = RowConverter { schema, assembler, chunk_bytes: usize::MAX };
+
+        let (sender, mut receiver) = mpsc::channel(1);
+        let reader = spawn_blocking(move || {
+            survey.splits.iter().try_for_each(|split| send_rows(&converter, split, &sender))
+        });
+        let first_batch = receiver.recv().await;
+        let schema = first_batch.as_ref().map_or(table_schema, RecordBatch::schema);
+        // The stream ends with the reader's error, if there is one, and then commits nothing.
+        let failure = stream::once(reader).filter_map(async |outcome| {
+            let error = outcome.map_err(anyhow::Error::from).flatten().err()?;
+            Some(Err(Error::invalid_argument(format!("{error:#}"))))
+        });
+        let batches = stream::iter(first_batch)
+            .chain(stream::poll_fn(move |context| receiver.poll_recv(context)));
+        let WriteConditions { request_id, base_version } = self.conditions;
+        let command =
+            WriteCommand::Merge(WriteRows { table: self.table, request_id, base_version });
+        let data = WriteData::from_stream(schema, batches.map(Ok).chain(failure));
+        print_result(&client.write_rows(command, data).await?, options.is_json)
+    }
+}
+
+/// Blocks.
+fn send_rows(
+    converter: &RowConverter,
+    source: &CountedSplit,
+    sender: &mpsc::Sender<RecordBatch>,
+) -> Result<()> {
+    let mut first_row = source.rows.start;
+    let mut send_batches = || {
+        for batch in source.split.read_batches(&converter.assembler.hints)? {
+            let rows = converter.convert_prefix(source, &batch?, first_row, usize::MAX)?;
+            first_row += rows.num_rows() as u64;
+            if rows.num_rows() > 0 {
+                sender.blocking_send(rows)?;
+            }
+        }
+        anyhow::Ok(())
+    };
+    send_batches().map_err(|error| source.split.file.locate_error(error))
+}

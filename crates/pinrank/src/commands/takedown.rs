@@ -1,0 +1,67 @@
+//! `pinrank take-down`, `lift-takedown` and `list-takedowns`.
+
+use anyhow::Result;
+use clap::Args;
+use pinrank_core::api::{LiftTakedown, ListTakedowns, TakeDown};
+
+use super::connection::CommonOptions;
+use super::write::{IdOptions, WriteConditions};
+
+#[derive(Args)]
+#[command(mut_group("id_list", |group| group.required(true)))]
+pub struct TakeDownCommand {
+    /// The table's name
+    table: String,
+    #[command(flatten)]
+    id_options: IdOptions,
+    /// Why, for list-takedowns
+    #[arg(long, value_name = "TEXT", default_value = "")]
+    reason: String,
+    #[command(flatten)]
+    conditions: WriteConditions,
+}
+
+#[derive(Args)]
+#[command(mut_group("id_list", |group| group.required(true)))]
+pub struct LiftTakedownCommand {
+    /// The table's name
+    table: String,
+    #[command(flatten)]
+    id_options: IdOptions,
+}
+
+#[derive(Args)]
+pub struct ListTakedownsCommand {
+    /// The table's name
+    table: String,
+    #[command(flatten)]
+    id_options: IdOptions,
+}
+
+impl TakeDownCommand {
+    pub async fn run(self, options: &CommonOptions) -> Result<()> {
+        let Self {
+            table,
+            id_options,
+            reason,
+            conditions: WriteConditions { request_id, base_version },
+        } = self;
+        let ids = id_options.load_ids()?.unwrap_or_default();
+        options.run_action(TakeDown { table, ids, reason, request_id, base_version }).await
+    }
+}
+
+impl LiftTakedownCommand {
+    pub async fn run(self, options: &CommonOptions) -> Result<()> {
+        let ids = self.id_options.load_ids()?.unwrap_or_default();
+        options.run_action(LiftTakedown { table: self.table, ids, request_id: None }).await
+    }
+}
+
+impl ListTakedownsCommand {
+    pub async fn run(self, options: &CommonOptions) -> Result<()> {
+        options
+            .run_action(ListTakedowns { table: self.table, ids: self.id_options.load_ids()? })
+            .await
+    }
+}
