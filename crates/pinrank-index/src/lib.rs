@@ -13,6 +13,8 @@ mod query;
 mod query_sample;
 mod scan;
 mod segment;
+mod stored;
+mod vectors;
 
 pub use kernel::Kernel;
 pub use mask::RowMask;
@@ -20,3 +22,4 @@ pub use query::{Hit, ScanQuery, ScanTarget};
 pub use query_sample::QuerySample;
 pub use scan::Scanner;
 pub use segment::SegmentIndex;
+pub use vectors::{VectorReader, VectorSource};

@@ -7,9 +7,10 @@ use arrow::buffer::{BooleanBuffer, ScalarBuffer};
 use pinrank_core::Metric;
 
 use crate::codes::{Prefilter, RowCodes, Stage};
+use crate::memory::LINE_BYTES;
 use crate::optimize::{MIN_OPTIMIZED_ROWS, Optimization, optimize_structures};
 use crate::query_sample::QueryProfile;
-use crate::{QuerySample, RowMask};
+use crate::{QuerySample, RowMask, VectorSource};
 
 /// The rounding margins of the bounds hold up to this dimension.
 const MAX_PROVED_DIMENSION: usize = 4096;
@@ -22,7 +23,7 @@ const MIN_ENCODED_ROWS: usize = 16;
 pub struct SegmentIndex {
     pub(crate) metric: Metric,
     pub(crate) dimension: usize,
-    pub(crate) vectors: ScalarBuffer<f32>,
+    pub(crate) vectors: VectorSource,
     pub(crate) ids: ScalarBuffer<i64>,
     /// `None` below [`MIN_ENCODED_ROWS`]: every matching row is then scored exactly.
     pub(crate) codes: Option<Arc<RowCodes>>,
@@ -53,7 +54,7 @@ impl SegmentIndex {
         Self {
             metric,
             dimension,
-            vectors,
+            vectors: VectorSource::Memory(vectors),
             ids,
             codes,
             prefilter: None,
@@ -68,6 +69,23 @@ impl SegmentIndex {
         Self { query_sample: Some(sample), ..self }
     }
 
+    /// Returns this index, which then reads the same vectors from `vectors`.
+    pub fn with_vector_source(self, vectors: VectorSource) -> Self {
+        Self { vectors, ..self }
+    }
+
+    /// Returns whether a scan has failed to read vectors. Its hits are then incomplete, so every
+    /// scan of an index with a [`crate::VectorReader`] must be followed by this check.
+    pub fn has_failed_read(&self) -> bool {
+        matches!(&self.vectors, VectorSource::Reader(reader) if reader.has_failed())
+    }
+
+    /// Estimates the most memory that the scan structures of a large segment take for a row.
+    pub fn estimate_row_bytes(dimension: usize) -> usize {
+        // The row codes and their terms, 4-bit prefilter codes, and a prefix's terms and order.
+        dimension.next_multiple_of(LINE_BYTES) + 8 + dimension / 2 + 44
+    }
+
     /// Returns whether [`Self::optimize`] has work to do: it has not run yet, or the queries have
     /// changed much since. It reads one value for each dimension.
     pub fn needs_optimization(&self) -> bool {
@@ -79,11 +97,13 @@ impl SegmentIndex {
 
     /// Returns this index with the structures that suit its rows and queries best, or `None` unless
     /// [`Self::needs_optimization`]. It blocks and uses one core. The result accepts the masks of
-    /// this index.
+    /// this index. It reads all vectors into memory meanwhile, and returns `None` if that fails.
     pub fn optimize(&self) -> Option<Self> {
         let codes = self.codes.as_ref().filter(|_| self.needs_optimization())?;
+        let vectors = self.vectors.read_components(self.row_count(), self.dimension).ok()?;
+        let index = self.clone().with_vector_source(VectorSource::Memory(vectors));
         let Optimization { codes, prefilter, query_mean } =
-            optimize_structures(self, codes, self.get_query_profile().as_deref());
+            optimize_structures(&index, codes, self.get_query_profile().as_deref());
         let (prefilter, query_mean) = (prefilter.map(Arc::new), Some(query_mean));
         Some(Self { codes: Some(codes), prefilter, query_mean, ..self.clone() })
     }
@@ -141,7 +161,7 @@ impl SegmentIndex {
     }
 
     pub(crate) fn get_vector(&self, position: usize) -> &[f32] {
-        &self.vectors[position * self.dimension..][..self.dimension]
+        &self.vectors.components()[position * self.dimension..][..self.dimension]
     }
 }
 

@@ -4,7 +4,10 @@ use std::sync::Arc;
 
 use arrow::buffer::BooleanBuffer;
 use pinrank_core::{Metric, compare_ranks, compute_score};
-use pinrank_index::{Hit, Kernel, QuerySample, ScanQuery, ScanTarget, Scanner, SegmentIndex};
+use pinrank_index::{
+    Hit, Kernel, QuerySample, ScanQuery, ScanTarget, Scanner, SegmentIndex, VectorReader,
+    VectorSource,
+};
 use rand::prelude::*;
 use rayon::prelude::*;
 
@@ -16,6 +19,40 @@ struct Segment {
     vectors: Vec<Vec<f32>>,
     ids: Vec<i64>,
     index: Arc<SegmentIndex>,
+}
+
+struct RowReader(Vec<Vec<f32>>);
+
+impl VectorReader for RowReader {
+    fn read_vectors(&self, positions: &[u32], output: &mut [f32]) -> pinrank_core::Result<()> {
+        let rows = positions.iter().flat_map(|&position| &self.0[position as usize]);
+        output.iter_mut().zip(rows).for_each(|(output, &component)| *output = component);
+        Ok(())
+    }
+
+    fn has_failed(&self) -> bool {
+        false
+    }
+}
+
+/// Returns `index` as a restarted node with little memory has it.
+fn restore_index(
+    index: &SegmentIndex,
+    metric: Metric,
+    vectors: &[Vec<f32>],
+    ids: &[i64],
+) -> SegmentIndex {
+    let mut bytes = Vec::new();
+    index.write_structures(&mut |part| std::io::Write::write_all(&mut bytes, part)).unwrap();
+    let read_index = |bytes| {
+        let source = VectorSource::Reader(Arc::new(RowReader(vectors.to_vec())));
+        SegmentIndex::from_structures(metric, vectors[0].len(), source, ids.to_vec().into(), bytes)
+    };
+    assert!(read_index(&bytes[..bytes.len() - 1]).is_err());
+    let restored = read_index(&bytes).unwrap();
+    assert_eq!(format!("{restored:?}"), format!("{index:?}"));
+    assert!(!restored.needs_optimization());
+    restored
 }
 
 /// The targets of a query, and for each of them which positions match.
@@ -40,7 +77,11 @@ impl Table {
             let ids: Vec<i64> = (0..row_count).map(|_| rng.random()).collect();
             let index =
                 SegmentIndex::build(metric, dimension, vectors.concat().into(), ids.clone().into());
-            Segment { vectors, ids, index: Arc::new(index.optimize().unwrap_or(index)) }
+            let mut index = index.optimize().unwrap_or(index);
+            if ids.first().is_some_and(|id| id % 2 == 0) {
+                index = restore_index(&index, metric, &vectors, &ids);
+            }
+            Segment { vectors, ids, index: Arc::new(index) }
         };
         let segments = row_counts.iter().map(generate_segment).collect();
         Self { metric, dimension, distribution, segments }

@@ -6,6 +6,7 @@
 use pinrank_core::Metric;
 
 use super::{compute_dot, power_of_two};
+use crate::stored::implement_stored;
 
 const CENTER_SAMPLE_ROWS: usize = 1024;
 
@@ -32,6 +33,8 @@ pub struct LinearQuery {
     /// Covers the rounding errors that do not depend on the row.
     pub margin: f64,
 }
+
+implement_stored!(Frame { metric, center, axis, unit });
 
 impl Frame {
     /// Chooses a frame for `vectors`, which holds at least one row. `axis` is the direction that

@@ -3,6 +3,7 @@
 use std::array;
 
 use crate::kernel::{Kernel, TILE_ROWS};
+use crate::stored::implement_stored;
 
 /// The number of coordinates by which rows are clustered. More of them prune no better.
 pub const CLUSTER_DIMENSIONS: usize = 16;
@@ -27,6 +28,8 @@ struct Point {
     /// The component along the axis of the current split.
     component: i32,
 }
+
+implement_stored!(RowOrder { positions, slots });
 
 impl RowOrder {
     /// Orders rows by their `features`: it splits them along their principal axis, between two tiles

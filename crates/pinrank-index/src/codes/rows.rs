@@ -9,6 +9,7 @@ use super::terms::{Precision, RowTerms, TERM_LINES_PER_TILE, unpack_terms};
 use super::{Frame, LinearQuery, QueryCode, RowOrder};
 use crate::kernel::{CodeMatrix, Kernel, TILE_ROWS, Tile, TileBuffer, TileSlots, is_whole_tile};
 use crate::memory::{LINE_BYTES, Line, allocate_zeroed, prefetch_element, prefetch_elements};
+use crate::stored::implement_stored;
 
 const FINE_FORMAT: CodeFormat = CodeFormat {
     zero_point: ZERO_POINT,
@@ -30,6 +31,8 @@ pub struct RowCodes {
     /// One [`RowTerms`] for each row, padded to whole tiles.
     term_lines: Vec<Line>,
 }
+
+implement_stored!(RowCodes { frame, order, fine_error, lines_per_row, lines, term_lines });
 
 impl RowCodes {
     /// Encodes `vectors` in the frame that [`Frame::fit`] chooses for them and `axis`.
@@ -87,7 +90,7 @@ impl RowCodes {
     pub fn memory_bytes(&self) -> usize {
         (self.lines.len() + self.term_lines.len()) * LINE_BYTES
             + 2 * self.frame.dimension() * size_of::<f64>()
-            + self.order.as_ref().map_or(0, |order| size_of_val(order.positions.as_slice()))
+            + self.order.as_ref().map_or(0, |order| 2 * size_of_val(order.positions.as_slice()))
     }
 
     #[inline(always)]

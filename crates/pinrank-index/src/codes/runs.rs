@@ -11,6 +11,7 @@ use crate::kernel::{
     GROUP_DIMENSIONS, Kernel, TILE_ROWS, Tile, TileTerms, count_tile_lines, write_tile_row,
 };
 use crate::memory::{LINE_BYTES, Line, allocate_zeroed, prefetch_elements};
+use crate::stored::implement_stored;
 
 const FORMAT: CodeFormat =
     CodeFormat { zero_point: ZERO_POINT, relative_error: 0.25, is_fine: false, error_unit: 1.0 };
@@ -30,6 +31,8 @@ pub struct RunCodes {
     lines: Vec<Line>,
     terms: Vec<TileTerms>,
 }
+
+implement_stored!(RunCodes { start_rows, first_runs, dimension, lines, terms });
 
 impl RunCodes {
     /// Returns the codes of `vectors`, or `None` if their runs are too short.

@@ -41,13 +41,15 @@ pub fn optimize_structures(
     profile: Option<&QueryProfile>,
 ) -> Optimization {
     let (metric, dimension) = (index.metric, index.dimension);
-    let rows = sample_rows(&index.vectors, dimension, ASSUMED_QUERIES).map(Arc::from).collect();
+    let rows = sample_rows(index.vectors.components(), dimension, ASSUMED_QUERIES)
+        .map(Arc::from)
+        .collect();
     let row_profile = QueryProfile::new(metric, rows);
     let profile = profile.unwrap_or(&row_profile);
     let axis = (!profile.has_similar_mean(&row_profile.mean)).then_some(&*profile.mean);
     let codes = match (axis, &index.query_mean) {
         (None, None) => codes.clone(),
-        _ => Arc::new(RowCodes::build(metric, dimension, &index.vectors, axis)),
+        _ => Arc::new(RowCodes::build(metric, dimension, index.vectors.components(), axis)),
     };
     let (codes, prefilter) = build_prefilter(index, codes, &profile.vectors, axis);
     Optimization { codes, prefilter, query_mean: profile.mean.clone() }
@@ -61,7 +63,9 @@ fn build_prefilter(
     axis: Option<&[f64]>,
 ) -> (Arc<RowCodes>, Option<Prefilter>) {
     let (dimension, frame) = (index.dimension, &codes.frame);
-    let sample = sample_rows(&index.vectors, dimension, SAMPLE_ROWS).collect::<Vec<_>>().concat();
+    let sample = sample_rows(index.vectors.components(), dimension, SAMPLE_ROWS)
+        .collect::<Vec<_>>()
+        .concat();
     let tile_count = sample.len() / dimension / TILE_ROWS;
     // The basis would fit its own queries better than future ones, so the probe uses others.
     let step = queries.len().div_ceil(PROBE_QUERIES);
@@ -80,7 +84,7 @@ fn build_prefilter(
         options.push((cost, Prefilter::Prefix(prefix.with_typical_stage(stage_index))));
     }
     // The sample has no consecutive rows, so this option is built for all rows.
-    if let Some(runs) = RunCodes::build(frame, &index.vectors).map(Prefilter::Runs) {
+    if let Some(runs) = RunCodes::build(frame, index.vectors.components()).map(Prefilter::Runs) {
         let tile_count = (index.row_count() / TILE_ROWS).min(RUN_PROBE_TILES);
         options.push((probe.estimate_cost(frame, &runs, tile_count), runs));
     }
@@ -97,7 +101,7 @@ fn build_prefilter(
             let stage_count = count_affordable_stages(dimension, &quantizer.stages);
             quantizer.truncate_stages(stage_count.max(typical_stage_index + 2));
             let (prefix, order) =
-                PrefixCodes::build(frame, quantizer, &index.vectors, weights.as_ref());
+                PrefixCodes::build(frame, quantizer, index.vectors.components(), weights.as_ref());
             let codes = order.map_or(codes.clone(), |order| Arc::new(codes.reorder_rows(order)));
             (codes, Some(Prefilter::Prefix(prefix.with_typical_stage(typical_stage_index))))
         }

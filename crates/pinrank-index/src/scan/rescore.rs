@@ -8,10 +8,12 @@ use super::collector::Candidate;
 use super::metrics::RESCORED_ROWS;
 use crate::kernel::{ExactQuery, SCORE_LANES};
 use crate::memory::prefetch_element;
-use crate::{Hit, Kernel, ScanQuery};
+use crate::{Hit, Kernel, ScanQuery, VectorSource};
 
 /// The number of groups of rows by which prefetching runs ahead.
 const PREFETCH_DISTANCE: usize = 2;
+/// The most vectors that are read from outside memory at once.
+const MAX_READ_ROW_COUNT: usize = 1024;
 const MIN_PARALLEL_SORT_HITS: usize = 16_384;
 
 /// Returns the hits of the `candidates` that score at least `threshold`.
@@ -21,18 +23,67 @@ pub fn rescore_candidates(
     candidates: &[Candidate],
     threshold: f64,
 ) -> Vec<Hit> {
-    let Some(last) = candidates.last() else { return Vec::new() };
+    let Some(first) = candidates.first() else { return Vec::new() };
     RESCORED_ROWS.inc_by(candidates.len() as u64);
-    let exact_query = ExactQuery::new(query.targets[0].index.metric, &query.vector);
+    let get_index = |candidate: &Candidate| &query.targets[candidate.target_index as usize].index;
+    let exact_query = &ExactQuery::new(get_index(first).metric, &query.vector);
+    let get_vector =
+        |candidate: &Candidate| get_index(candidate).get_vector(candidate.position as usize);
+    let is_in_memory =
+        |candidate: &Candidate| matches!(get_index(candidate).vectors, VectorSource::Memory(_));
+    if candidates.iter().all(is_in_memory) {
+        let get_vector = |index| get_vector(&candidates[index]);
+        return score_candidates(kernel, (query, exact_query), candidates, get_vector, threshold);
+    }
+    let mut candidates = candidates.to_vec();
+    candidates.sort_unstable_by_key(|candidate| (candidate.target_index, candidate.position));
+    let (dimension, mut components, mut hits) = (query.vector.len(), Vec::new(), Vec::new());
+    let targets = candidates.chunk_by(|left, right| left.target_index == right.target_index);
+    for candidates in targets.flat_map(|target| target.chunks(MAX_READ_ROW_COUNT)) {
+        let reader = match &get_index(&candidates[0]).vectors {
+            VectorSource::Reader(reader) => Some(reader),
+            VectorSource::Memory(_) => None,
+        };
+        if let Some(reader) = reader {
+            let positions = Vec::from_iter(candidates.iter().map(|candidate| candidate.position));
+            components.resize(positions.len() * dimension, 0.0);
+            // The caller of the scan learns of a failure from `SegmentIndex::has_failed_read`.
+            if reader.read_vectors(&positions, &mut components).is_err() {
+                continue;
+            }
+        }
+        let get_vector = |index: usize| match reader {
+            Some(_) => &components[index * dimension..][..dimension],
+            None => get_vector(&candidates[index]),
+        };
+        hits.extend(score_candidates(
+            kernel,
+            (query, exact_query),
+            candidates,
+            get_vector,
+            threshold,
+        ));
+    }
+    hits
+}
+
+/// Like [`rescore_candidates`], given the vector of the candidate at each index.
+fn score_candidates<'a>(
+    kernel: Kernel,
+    (query, exact_query): (&ScanQuery, &ExactQuery),
+    candidates: &[Candidate],
+    get_vector: impl Fn(usize) -> &'a [f32],
+    threshold: f64,
+) -> Vec<Hit> {
     let get_index = |candidate: &Candidate| &query.targets[candidate.target_index as usize].index;
     // Touching the rows of a group together overlaps their page table walks.
     let start_loading = |group_index: usize| {
         array::from_fn(|lane| {
-            let candidate = candidates.get(group_index * SCORE_LANES + lane).unwrap_or(last);
-            let (index, position) = (get_index(candidate), candidate.position as usize);
-            prefetch_element(&index.ids, position);
-            prefetch_element(index.get_vector(position), 0);
-            index.get_vector(position)
+            let index = (group_index * SCORE_LANES + lane).min(candidates.len() - 1);
+            let (candidate, vector) = (&candidates[index], get_vector(index));
+            prefetch_element(&get_index(candidate).ids, candidate.position as usize);
+            prefetch_element(vector, 0);
+            vector
         })
     };
     let mut loading_groups: [_; PREFETCH_DISTANCE] = array::from_fn(start_loading);
@@ -41,7 +92,7 @@ pub fn rescore_candidates(
         let upcoming = start_loading(group_index + PREFETCH_DISTANCE);
         let vectors = mem::replace(&mut loading_groups[group_index % PREFETCH_DISTANCE], upcoming);
         for (candidate, score) in group.iter().zip(kernel.score_rows(
-            &exact_query,
+            exact_query,
             vectors,
             &loading_groups[(group_index + 1) % PREFETCH_DISTANCE],
         )) {

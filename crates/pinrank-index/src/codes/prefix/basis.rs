@@ -4,6 +4,7 @@ use nalgebra::DMatrix;
 
 use crate::codes::{Frame, LinearQuery, compute_dot, power_of_two};
 use crate::kernel::GROUP_DIMENSIONS;
+use crate::stored::{Sink, Stored};
 
 /// Fitting a basis takes time cubic in the dimension, and the proof assumes this limit.
 const MAX_DIMENSION: usize = 1024;
@@ -30,6 +31,20 @@ pub struct Projection<'a> {
     pub components: &'a [f64],
     /// The squared norm of the whole vector.
     pub squared_norm: f64,
+}
+
+impl Stored for Basis {
+    fn write_to(&self, sink: &mut Sink) -> std::io::Result<()> {
+        self.axes.nrows().write_to(sink)?;
+        self.axes.as_slice().to_vec().write_to(sink)
+    }
+
+    fn read_from(bytes: &mut &[u8]) -> Option<Self> {
+        let (axis_count, weights) = (usize::read_from(bytes)?, Vec::<f64>::read_from(bytes)?);
+        let dimension = weights.len().checked_div(axis_count)?;
+        (axis_count * dimension == weights.len())
+            .then(|| Self { axes: DMatrix::from_vec(axis_count, dimension, weights) })
+    }
 }
 
 impl Basis {

@@ -16,6 +16,7 @@ use crate::kernel::{
     write_tile_row,
 };
 use crate::memory::{LINE_BYTES, Line, allocate_zeroed, prefetch_element, prefetch_elements};
+use crate::stored::implement_stored;
 
 /// Tiles of similar rows. A scan reads only as many components of a tile as it takes to discard
 /// nearly all of its rows.
@@ -34,6 +35,15 @@ pub struct PrefixCodes {
     /// For each tile, the rows whose terms are out of range.
     unbounded_rows: Vec<u64>,
 }
+
+implement_stored!(PrefixCodes {
+    quantizer,
+    typical_stage_index,
+    wide_lines,
+    narrow_lines,
+    terms,
+    unbounded_rows
+});
 
 impl PrefixCodes {
     /// Returns the codes of `vectors`. With `feature_weights`, they are in the returned cluster order.

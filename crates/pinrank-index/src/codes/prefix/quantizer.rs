@@ -6,6 +6,7 @@ use super::stages::{MAX_STAGE_COUNT, Stage};
 use crate::codes::quantize::{INT8_RELATIVE_ERROR, round_values};
 use crate::codes::{Frame, LinearQuery, compute_dot, power_of_two};
 use crate::kernel::{GROUP_DIMENSIONS, Kernel, PrefixQueries, PrefixTerms, TERM_FRACTION_BITS};
+use crate::stored::implement_stored;
 
 /// The largest magnitude of a row's stored bias and error norms.
 const MAX_TERM: f64 = power_of_two(12);
@@ -60,6 +61,8 @@ pub struct PrefixQuery {
 
 /// A row's bias, and then its error norm for each stage.
 pub type PrefixRowTerms = [i16; 1 + MAX_STAGE_COUNT];
+
+implement_stored!(PrefixQuantizer { basis, stages, scales, bias_unit, error_unit, code_weights });
 
 impl PrefixQuantizer {
     /// Chooses axes and scales for the rows in `sample` and for `queries`, or returns `None` if no

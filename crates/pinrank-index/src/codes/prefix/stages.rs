@@ -1,5 +1,7 @@
 //! The lengths at which a prefix can be evaluated.
 
+use bytemuck::{Pod, Zeroable};
+
 use super::basis::MIN_AXIS_COUNT;
 use crate::kernel::GROUP_DIMENSIONS;
 
@@ -11,7 +13,8 @@ const MAX_WIDE_AXES: usize = 64;
 
 /// The leading axes that one bound uses. The first axes hold most of a row's norm, so their codes
 /// are wide (8 bits). The later ones are narrow (4 bits).
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Pod, Zeroable)]
+#[repr(C)]
 pub struct Stage {
     pub wide_axes: usize,
     pub narrow_axes: usize,
