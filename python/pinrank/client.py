@@ -74,7 +74,7 @@ class Client:
         return Snapshot(self, self._get_connection().open_snapshot(lease))
 
     def get_status(self) -> dict[str, Any]:
-        """Report the nodes and the health of the replicas."""
+        """Report the cluster's `state` and `problems`, its nodes and its replicas."""
         return dict(self._call_action("get_cluster_status"))
 
     def drain_node(self, node_id: str) -> None:
@@ -84,6 +84,10 @@ class Client:
     def cancel_drain(self, node_id: str) -> None:
         """Let a draining or drained fetch worker hold files again."""
         self._call_action("cancel_drain", node_id=node_id)
+
+    def remove_node(self, node_id: str) -> None:
+        """Stop listing a node that is down and will not return."""
+        self._call_action("remove_node", node_id=node_id)
 
     def create_token(
         self,

@@ -38,6 +38,7 @@ def test_a_killed_node_is_listed_until_it_is_removed(tmp_path):
         assert get_path(cluster, "/readyz?strict=true").text == "ok\n"
         address = cluster.urls[2].removeprefix("grpc://")
         (node_id,) = [node["id"] for node in status["nodes"] if node["address"] == address]
+        assert "is running" in run_command(cluster, "remove-node", node_id).stderr
 
         cluster.kill_node(2)
         # No client asks for the status here, so the cluster must notice by itself.
@@ -57,6 +58,12 @@ def test_a_killed_node_is_listed_until_it_is_removed(tmp_path):
             node_id in line and "down" in line.split() for line in outcome.stdout.splitlines()
         )
 
+        assert run_command(cluster, "remove-node", node_id).returncode == 0
+        assert wait_for_causes(cluster, "healthy", set())["down_nodes"] == []
+        wait_until(
+            lambda: 'pinrank_problem{cause="node_down"} 0' in get_path(cluster, "/metrics").text
+        )
+
 
 def test_a_node_with_an_empty_disk_replaces_the_one_at_its_address(tmp_path):
     with Cluster(tmp_path / "cluster") as cluster:
@@ -65,6 +72,14 @@ def test_a_node_with_an_empty_disk_replaces_the_one_at_its_address(tmp_path):
         cluster.start_node(2)
         wait_until(lambda: len(cluster.connect_client().get_status()["nodes"]) == 3)
         assert wait_for_causes(cluster, "healthy", set())["down_nodes"] == []
+
+
+def test_a_coordinator_without_the_catalog_is_not_ready(tmp_path):
+    with Cluster(tmp_path / "cluster", node_count=1) as cluster:
+        with cluster.pause_catalog():
+            wait_until(lambda: get_path(cluster, "/readyz").status_code == 503)
+            assert "catalog_unreachable" in get_path(cluster, "/readyz").json()["message"]
+        wait_until(lambda: get_path(cluster, "/readyz").text == "ok\n")
 
 
 def test_full_disks_are_failing(tmp_path):

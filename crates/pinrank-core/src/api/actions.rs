@@ -327,7 +327,7 @@ define_actions! {
         pub table: String,
     } -> GarbageReport;
 
-    /// Reports the nodes and the health of the replicas.
+    /// Reports the cluster's state with its causes, the nodes and the replicas.
     "get_cluster_status", Read, Idempotent: GetClusterStatus {} -> Value;
 
     /// Moves a fetch worker's files to the other workers.
@@ -338,6 +338,12 @@ define_actions! {
 
     /// Lets a draining or drained fetch worker hold files again.
     "cancel_drain", Admin, Idempotent: CancelDrain {
+        /// The node.
+        pub node_id: NodeId,
+    } -> Empty;
+
+    /// Stops listing a node that is down.
+    "remove_node", Admin, AtMostOnce: RemoveNode {
         /// The node.
         pub node_id: NodeId,
     } -> Empty;

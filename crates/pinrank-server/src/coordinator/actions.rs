@@ -75,6 +75,7 @@ impl Coordinator {
             GetClusterStatus(_) => status::get_cluster_status(context).await,
             DrainNode(action) => tables.storage().drain_node(action.node_id).await.map(|()| Empty {}),
             CancelDrain(action) => tables.storage().cancel_drain(action.node_id).await.map(|()| Empty {}),
+            RemoveNode(action) => status::remove_node(context, action.node_id).await.map(|()| Empty {}),
             CreateToken(action, caller) => self.create_token(action, caller).await,
             ListTokens(_) => self.list_tokens().await,
             RevokeToken(action) => self.revoke_token(action.token_id).await.map(|()| Empty {}),

@@ -11,7 +11,7 @@ use pinrank_core::{Error, Result};
 use pinrank_rpc::{Request, Router};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::problems::{Problem, State};
@@ -19,7 +19,9 @@ use super::{SUMMARY_KEY, Summary, metrics};
 use crate::context::NodeContext;
 use crate::search::{SearchNode, SearchStatus};
 
-const CHECK_INTERVAL: Duration = Duration::from_secs(5);
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// Longer than an etcd election, which would otherwise make every coordinator unready at once.
+const CATALOG_TIMEOUT: Duration = Duration::from_secs(2);
 /// Repair hides a failing disk within seconds, so its corruption is reported for this long.
 const CORRUPTION_REPORT_DURATION: Duration = Duration::from_secs(3600);
 const MAX_RSS_UNIT_BYTES: u64 = if cfg!(target_os = "macos") { 1 } else { 1024 };
@@ -101,8 +103,16 @@ impl NodeMonitor {
         loop {
             self.check_disk().await;
             if self.context.membership.local_node().roles.coordinator {
-                let outcome = self.context.tables.catalog().get_revision().await;
-                self.observations.lock().catalog_error = outcome.err();
+                let outcome =
+                    timeout(CATALOG_TIMEOUT, self.context.tables.catalog().get_revision()).await;
+                self.observations.lock().catalog_error = outcome.map_or_else(
+                    |_| {
+                        Some(Error::unavailable(format!(
+                            "no reply of the catalog within {CATALOG_TIMEOUT:?}"
+                        )))
+                    },
+                    Result::err,
+                );
             }
             let summary = self.get_summary();
             // A cause that has ended is exported as healthy.

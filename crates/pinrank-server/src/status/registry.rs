@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use pinrank_catalog::{Catalog, Compare, NodeInfo, Operation, Transaction, encode_value};
-use pinrank_core::Result;
+use pinrank_core::{Error, NodeId, Result};
 
 use crate::context::NodeContext;
 
@@ -13,6 +13,21 @@ const NODE_PREFIX: &str = "cluster/nodes/";
 pub(crate) async fn register_node(catalog: &Catalog, node: &NodeInfo) -> Result<()> {
     let put = Operation::put(format!("{NODE_PREFIX}{}", node.id), encode_value(node));
     catalog.transact_idempotent(Transaction::new([], [put])).await.map(drop)
+}
+
+/// Forgets a node that is down. It registers again if it restarts.
+pub(crate) async fn remove_node(context: &NodeContext, node_id: NodeId) -> Result<()> {
+    let (catalog, key) = (context.tables.catalog(), format!("{NODE_PREFIX}{node_id}"));
+    let entry = catalog.get(&key).await?;
+    let entry = entry.ok_or_else(|| Error::not_found(format!("node {node_id} is not listed")))?;
+    if context.membership.refresh().await?.iter().any(|node| node.id == node_id) {
+        return Err(Error::conflict(format!("node {node_id} is running; stop it first")));
+    }
+    let compare = Compare::mod_revision(&key, entry.mod_revision);
+    catalog
+        .transact_idempotent(Transaction::new([compare], [Operation::delete(key)]))
+        .await
+        .map(drop)
 }
 
 /// Returns the members and the nodes that are down. A node whose address now belongs to a member

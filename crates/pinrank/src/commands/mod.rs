@@ -55,10 +55,12 @@ pub enum ClientCommand {
     Compact(Invocation<table::CompactCommand>),
     /// Delete the files that no retained version needs.
     Gc(Invocation<table::GcCommand>),
-    /// Print the nodes and the health of the replicas.
+    /// Print the cluster's state, problems and nodes. Exits with 3 if degraded, and 4 if failing.
     Status(Invocation<status::StatusCommand>),
     /// Move a fetch worker's files to the other workers.
     Drain(Invocation<status::DrainCommand>),
+    /// Stop listing a node that is down and will not return.
+    RemoveNode(Invocation<status::RemoveNodeCommand>),
 }
 
 // A command with the common options. A doc comment here would replace the command's help text.
@@ -97,6 +99,7 @@ impl ClientCommand {
             Self::Compact(call) => call.command.run(&call.options).await,
             Self::Gc(call) => call.command.run(&call.options).await,
             Self::Status(call) => call.command.run(&call.options).await,
+            Self::RemoveNode(call) => call.command.run(&call.options).await,
             Self::Drain(call) => call.command.run(&call.options).await,
         }
     }

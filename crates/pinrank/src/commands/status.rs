@@ -1,4 +1,4 @@
-//! `pinrank status` and `drain`.
+//! `pinrank status`, `drain` and `remove-node`.
 
 use std::time::Duration;
 
@@ -7,7 +7,7 @@ use bytesize::ByteSize;
 use clap::Args;
 use pinrank_client::Client;
 use pinrank_core::NodeId;
-use pinrank_core::api::{CancelDrain, DrainNode, GetClusterStatus};
+use pinrank_core::api::{CancelDrain, DrainNode, GetClusterStatus, RemoveNode};
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
@@ -39,6 +39,12 @@ pub struct DrainCommand {
     /// Let the worker hold files again
     #[arg(long)]
     cancel: bool,
+}
+
+#[derive(Args)]
+pub struct RemoveNodeCommand {
+    /// The node's ID, as `status` prints it
+    node_id: NodeId,
 }
 
 impl StatusCommand {
@@ -76,6 +82,12 @@ impl DrainCommand {
         } else {
             options.run_action(DrainNode { node_id }).await
         }
+    }
+}
+
+impl RemoveNodeCommand {
+    pub async fn run(self, options: &CommonOptions) -> Result<()> {
+        options.run_action(RemoveNode { node_id: self.node_id }).await
     }
 }
 
