@@ -6,7 +6,9 @@
 //! messages, and a silent node delays nothing by more than that interval.
 
 use std::collections::BTreeMap;
+use std::future::poll_fn;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -167,13 +169,15 @@ fn send_message<O: Operation>(lane: Lane, parts: Vec<OutgoingPart<O>>) -> impl F
                 }
             }
         };
-        let cancellation = std::future::poll_fn(|context| {
-            let mut senders = senders.lock();
-            match senders.iter_mut().flatten().all(|sender| sender.poll_closed(context).is_ready())
-            {
-                true => std::task::Poll::Ready(()),
-                false => std::task::Poll::Pending,
+        let cancellation = poll_fn(|context| {
+            for slot in senders.lock().iter_mut() {
+                // Closed senders are removed: tokio lets a task poll only so many before it yields.
+                slot.take_if(|sender| sender.poll_closed(context).is_ready());
+                if slot.is_some() {
+                    return Poll::Pending;
+                }
             }
+            Poll::Ready(())
         });
         let message = PartMessage { parts, is_bulk: lane.is_bulk() };
         let call = async {

@@ -207,11 +207,11 @@ async fn concurrent_requests_share_a_message_that_is_cancelled_with_them() {
     cluster.add_mock_node(0, router).await;
     let mut table = TestTable::create_random(&cluster, &[10; 3]).await;
     let requests =
-        join_all((0..20).map(|percent| cluster.search.rank(table.create_request(1, 5, percent))));
+        join_all((0..200).map(|percent| cluster.search.rank(table.create_request(1, 5, percent))));
     tokio::select! {
         _ = requests => unreachable!("the node never answers"),
         () = wait_until(|| !part_counts.lock().is_empty()) => {}
     }
     wait_until(|| Arc::strong_count(&part_counts.lock()[0]) == 1).await;
-    assert_eq!(*part_counts.lock(), [Arc::new(20)]);
+    assert_eq!(*part_counts.lock(), [Arc::new(200)]);
 }
