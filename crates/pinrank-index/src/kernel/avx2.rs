@@ -79,8 +79,8 @@ pub fn scan_prefix(
 
 #[target_feature(enable = "avx2")]
 #[inline]
-pub fn find_nonzero_words(words: &[u64]) -> u64 {
-    portable::find_nonzero_words(words)
+pub fn list_nonzero_words(words: &[u64], output: &mut [u32]) -> usize {
+    portable::list_nonzero_words(words, output)
 }
 
 #[target_feature(enable = "avx2")]

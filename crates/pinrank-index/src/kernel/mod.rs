@@ -1,10 +1,13 @@
 //! The inner loops, with one implementation for each instruction set.
 
 #[cfg(target_arch = "x86_64")]
+mod amx;
+#[cfg(target_arch = "x86_64")]
 mod avx2;
 #[cfg(target_arch = "x86_64")]
 mod avx512;
 mod exact;
+mod matrix;
 mod portable;
 mod prefix;
 mod tile;
@@ -14,14 +17,24 @@ use std::str::FromStr;
 use std::sync::LazyLock;
 
 pub(crate) use exact::{ExactQuery, SCORE_LANES};
+pub(crate) use matrix::*;
 use pinrank_core::{Error, Result};
 pub(crate) use prefix::*;
 pub(crate) use tile::*;
 
 use crate::memory::Line;
 
-/// [`Kernel::scan_tile`] is fastest for multiples of this many queries.
-pub(crate) const QUERY_GROUP: usize = 4;
+/// The number of queries that vector instructions multiply at once.
+const QUERY_GROUP: usize = 4;
+
+/// A tile of more 8-bit codes than this would not fit the L1 cache.
+const MAX_UNPACKED_AXES: usize = 384;
+
+/// The part of a bound that follows the inner product costs as much as this many more dimensions.
+const KEY_DIMENSIONS: usize = 16;
+
+/// [`Kernel::list_nonzero_words`] may write this many indexes past its result.
+pub(crate) const SPARE_INDEXES: usize = 16;
 
 /// The number of row-query pairs that [`Kernel::multiply_pairs`] multiplies at once.
 pub(crate) const PAIR_LANES: usize = 16;
@@ -40,6 +53,8 @@ enum InstructionSet {
     Avx2,
     #[cfg(target_arch = "x86_64")]
     Avx512,
+    #[cfg(target_arch = "x86_64")]
+    Amx,
 }
 
 /// Calls the function of this name in the module of `$kernel`.
@@ -52,7 +67,7 @@ macro_rules! dispatch {
             InstructionSet::Avx2 => unsafe { avx2::$function($($argument),*) },
             #[cfg(target_arch = "x86_64")]
             // SAFETY: As above.
-            InstructionSet::Avx512 => unsafe { avx512::$function($($argument),*) },
+            InstructionSet::Avx512 | InstructionSet::Amx => unsafe { avx512::$function($($argument),*) },
         }
     };
 }
@@ -62,6 +77,8 @@ impl Kernel {
     pub fn list_supported() -> Vec<Self> {
         let instruction_sets = [
             #[cfg(target_arch = "x86_64")]
+            amx::is_supported().then_some(InstructionSet::Amx),
+            #[cfg(target_arch = "x86_64")]
             avx512::is_supported().then_some(InstructionSet::Avx512),
             #[cfg(target_arch = "x86_64")]
             avx2::is_supported().then_some(InstructionSet::Avx2),
@@ -70,7 +87,7 @@ impl Kernel {
         instruction_sets.into_iter().flatten().map(Self).collect()
     }
 
-    /// Returns the kernel that `PINRANK_KERNEL` names (`avx512`, `avx2` or `portable`), or the
+    /// Returns the kernel that `PINRANK_KERNEL` names (`amx`, `avx512`, `avx2` or `portable`), or the
     /// fastest one if the variable is not set.
     pub fn from_environment() -> Result<Self> {
         match std::env::var_os("PINRANK_KERNEL") {
@@ -94,25 +111,45 @@ impl Kernel {
     /// Returns the largest magnitude of a query code that the kernel multiplies exactly.
     pub(crate) fn max_query_code(self) -> i8 {
         #[cfg(target_arch = "x86_64")]
-        if self.0 == InstructionSet::Avx512 {
+        if matches!(self.0, InstructionSet::Avx512 | InstructionSet::Amx) {
             return i8::MAX;
         }
         // The other kernels add two products in 16 bits, and 2 * 255 * 64 is 32,640.
         64
     }
 
-    /// Returns the approximate number of codes that the kernel multiplies in one CPU cycle.
-    pub(crate) fn products_per_cycle(self) -> f64 {
-        match self.0 {
+    /// Returns the approximate CPU cycles of bounding one row of a tile for one query with vector
+    /// instructions.
+    pub(crate) fn estimate_vector_cycles(self, dimension: usize) -> f64 {
+        let products_per_cycle = match self.0 {
             InstructionSet::Portable => 8.0,
             #[cfg(target_arch = "x86_64")]
             InstructionSet::Avx2 => 32.0,
             #[cfg(target_arch = "x86_64")]
-            InstructionSet::Avx512 => 128.0,
-        }
+            InstructionSet::Avx512 | InstructionSet::Amx => 128.0,
+        };
+        (dimension + KEY_DIMENSIONS) as f64 / products_per_cycle
     }
 
-    /// Calls `function` with this kernel as a compile-time constant. Code that is inlined into
+    fn has_matrix_registers(self) -> bool {
+        #[cfg(target_arch = "x86_64")]
+        if self.0 == InstructionSet::Amx {
+            return true;
+        }
+        false
+    }
+
+    /// Returns whether the 4-bit codes of a [`PrefixTile`] should be unpacked before bounding them
+    /// for `query_count` queries.
+    #[inline(always)]
+    pub(crate) fn prefers_unpacked_prefix(self, query_count: usize, axis_count: usize) -> bool {
+        let fits_cache = axis_count <= MAX_UNPACKED_AXES;
+        // The kernel unpacks them again for every four queries, but they then take half as much cache.
+        !self.reads_packed_tiles() || query_count > 2 * QUERY_GROUP && fits_cache
+    }
+
+    /// Calls `function` with the kernel of this one's vector instructions as a compile-time constant.
+    /// Code that is inlined into
     /// `function` is compiled for the kernel's instruction set.
     #[inline(always)]
     pub(crate) fn vectorize<T>(self, function: impl FnOnce(Self) -> T) -> T {
@@ -123,7 +160,7 @@ impl Kernel {
     #[inline(always)]
     pub(crate) fn reads_packed_tiles(self) -> bool {
         #[cfg(target_arch = "x86_64")]
-        if self.0 == InstructionSet::Avx512 {
+        if matches!(self.0, InstructionSet::Avx512 | InstructionSet::Amx) {
             return true;
         }
         false
@@ -157,10 +194,11 @@ impl Kernel {
         dispatch!(self, scan_prefix(tile, queries, members, words, upcoming))
     }
 
-    /// Returns one bit for each of up to 64 `words`, which is set unless the word is zero.
+    /// Writes the indexes of the nonzero `words` to `output`, which has room for [`SPARE_INDEXES`] more
+    /// than all of them, and returns their number.
     #[inline(always)]
-    pub(crate) fn find_nonzero_words(self, words: &[u64]) -> u64 {
-        dispatch!(self, find_nonzero_words(words))
+    pub(crate) fn list_nonzero_words(self, words: &[u64], output: &mut [u32]) -> usize {
+        dispatch!(self, list_nonzero_words(words, output))
     }
 
     /// Writes the rows at `slots` to `output` in tile order.
@@ -219,6 +257,8 @@ impl fmt::Display for Kernel {
             InstructionSet::Avx2 => "avx2",
             #[cfg(target_arch = "x86_64")]
             InstructionSet::Avx512 => "avx512",
+            #[cfg(target_arch = "x86_64")]
+            InstructionSet::Amx => "amx",
         })
     }
 }

@@ -43,8 +43,11 @@ pub fn scan_prefix(
 }
 
 #[inline(always)]
-pub fn find_nonzero_words(words: &[u64]) -> u64 {
-    words.iter().rfold(0, |bits, &word| bits << 1 | u64::from(word != 0))
+pub fn list_nonzero_words(words: &[u64], output: &mut [u32]) -> usize {
+    (0..).zip(words).fold(0, |count, (index, &word)| {
+        output[count] = index;
+        count + usize::from(word != 0)
+    })
 }
 
 fn bound_prefix(tile: &PrefixTile, (terms, mut codes): (&PrefixTerms, &[i32])) -> u64 {

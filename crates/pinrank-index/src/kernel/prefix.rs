@@ -64,7 +64,7 @@ impl PrefixQueries {
 
     /// Returns the terms and the codes of a query.
     #[inline(always)]
-    pub(super) fn get_query(&self, index: u32) -> (&PrefixTerms, &[i32]) {
+    pub fn get_query(&self, index: u32) -> (&PrefixTerms, &[i32]) {
         let start = index as usize * self.words_per_query();
         let (terms, codes) = self.words[start..start + self.words_per_query()].split_at(TERM_WORDS);
         (&bytemuck::cast_slice(terms)[0], codes)

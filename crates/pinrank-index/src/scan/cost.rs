@@ -8,8 +8,6 @@ use crate::codes::{Prefilter, Stage};
 const BYTES_PER_CYCLE: f64 = 4.5;
 /// An isolated row costs this many times more memory time than a row of a sequential read.
 pub const RANDOM_ACCESS_PENALTY: f64 = 2.5;
-/// The floating-point part of a bound costs as much as this many more dimensions.
-const KEY_DIMENSIONS: f64 = 16.0;
 
 /// The cost of scanning one row from a particular kind of tile.
 #[derive(Clone, Copy)]
@@ -17,6 +15,8 @@ pub struct TileCost {
     pub memory_cycles: f64,
     decode_cycles: f64,
     pub query_cycles: f64,
+    /// The dimensions that matrix registers would multiply, or zero if they are not used.
+    dimension: usize,
 }
 
 impl TileCost {
@@ -35,7 +35,7 @@ impl TileCost {
                     Self::new(dimension, dimension + 16, 0.0);
                 let [memory_cycles, query_cycles] =
                     [memory_cycles, query_cycles].map(|cycles| cycles * runs.runs_per_row());
-                Self { memory_cycles, decode_cycles: 0.0, query_cycles }
+                Self { memory_cycles, decode_cycles: 0.0, query_cycles, dimension: 0 }
             }
             Prefilter::Prefix(prefix) => Self::for_stage(prefix.get_typical_stage()),
         }
@@ -50,14 +50,17 @@ impl TileCost {
         Self {
             memory_cycles: row_bytes as f64 / BYTES_PER_CYCLE,
             decode_cycles,
-            query_cycles: (dimension as f64 + KEY_DIMENSIONS)
-                / Kernel::get_default().products_per_cycle(),
+            query_cycles: Kernel::get_default().estimate_vector_cycles(dimension),
+            dimension,
         }
     }
 
     /// Returns the cycles of scanning the fraction `density` of the rows for `query_count` queries.
     pub fn estimate_cycles(self, query_count: usize, density: f64) -> f64 {
-        let compute_cycles = self.decode_cycles + query_count as f64 * self.query_cycles;
+        let matrix_cycles =
+            Kernel::get_default().estimate_matrix_cycles(self.dimension, query_count);
+        let compute_cycles =
+            self.decode_cycles + query_count as f64 * matrix_cycles.unwrap_or(self.query_cycles);
         self.add_memory_cycles(density, density * compute_cycles)
     }
 
@@ -68,10 +71,12 @@ impl TileCost {
     }
 }
 
-/// Returns the cycles of loading one row's codes and bounding it for one query.
-pub fn estimate_pair_cycles(dimension: usize) -> f64 {
-    estimate_pair_arithmetic(dimension)
-        + RANDOM_ACCESS_PENALTY * TileCost::for_rows(dimension).memory_cycles
+/// Returns the cycles that loading one row's codes and bounding it for one query add to a scan with
+/// this `cost`. The more the scan is bound by arithmetic, the more of the load is hidden.
+pub fn estimate_pair_cycles(dimension: usize, cost: TileCost, query_count: usize) -> f64 {
+    let exposed_fraction = (cost.memory_cycles / cost.estimate_cycles(query_count, 1.0)).min(1.0);
+    let load_cycles = RANDOM_ACCESS_PENALTY * TileCost::for_rows(dimension).memory_cycles;
+    estimate_pair_arithmetic(dimension) + exposed_fraction * load_cycles
 }
 
 fn estimate_pair_arithmetic(dimension: usize) -> f64 {

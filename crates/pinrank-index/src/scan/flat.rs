@@ -7,7 +7,7 @@ use super::source::{Block, BlockRows};
 use super::survivors::Survivors;
 use crate::Kernel;
 use crate::codes::NibbleCodes;
-use crate::kernel::{QUERY_GROUP, TILE_ROWS, TileBuffer, TileQuery};
+use crate::kernel::{GROUP_DIMENSIONS, QueryMatrices, TILE_ROWS, TileBuffer, TileQuery};
 use crate::memory::{Line, prefetch_elements};
 
 /// Long bursts of prefetches stall, so a tile's are spread between up to this many kernel calls.
@@ -19,6 +19,7 @@ pub struct FlatFilter<'a> {
     /// If set, the block's tiles are consecutive.
     nibbles: Option<&'a NibbleCodes>,
     queries: &'a [TileQuery<'a>],
+    matrices: QueryMatrices,
     parts: Vec<Part>,
     buffer: TileBuffer,
 }
@@ -30,12 +31,16 @@ impl<'a> FlatFilter<'a> {
         nibbles: Option<&'a NibbleCodes>,
         queries: &'a [TileQuery<'a>],
     ) -> Self {
+        let group_count = block.codes.frame.dimension().div_ceil(GROUP_DIMENSIONS);
+        let codes = queries.iter().map(|query| bytemuck::cast_slice(query.codes));
+        let matrices = QueryMatrices::new(kernel, group_count, codes);
         Self {
             kernel,
             block,
             nibbles,
             queries,
-            parts: Part::split_queries(queries.len()),
+            parts: Part::split_queries(queries.len(), matrices.get_group_size()),
+            matrices,
             buffer: TileBuffer::default(),
         }
     }
@@ -106,7 +111,12 @@ impl TileFilter for FlatFilter<'_> {
             start_step();
             let (queries, words) =
                 (&self.queries[part.queries.clone()], &mut words[part.queries.clone()]);
-            kernel.scan_tile(tile, queries, words, upcoming.unwrap_or_default());
+            self.matrices.scan_tile(
+                tile,
+                (part.queries.start, queries),
+                words,
+                upcoming.unwrap_or_default(),
+            );
         }
     }
 }
@@ -121,12 +131,12 @@ impl Part {
     const WHOLE_TILE: Self = Self { queries: 0..0, lanes: 0..TILE_ROWS };
 
     /// Divides `query_count` queries into at most [`MAX_PARTS`] parts of whole query groups.
-    fn split_queries(query_count: usize) -> Vec<Self> {
-        let group_count = query_count.div_ceil(QUERY_GROUP);
+    fn split_queries(query_count: usize, group_size: usize) -> Vec<Self> {
+        let group_count = query_count.div_ceil(group_size);
         let part_count = group_count.min(MAX_PARTS);
         let create_part = |index: usize| {
             let [start, end] = [index, index + 1]
-                .map(|index| query_count.min(index * group_count / part_count * QUERY_GROUP));
+                .map(|index| query_count.min(index * group_count / part_count * group_size));
             let lanes = start * TILE_ROWS / query_count..end * TILE_ROWS / query_count;
             Self { queries: start..end, lanes }
         };

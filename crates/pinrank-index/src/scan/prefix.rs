@@ -8,8 +8,7 @@ use super::source::Block;
 use super::survivors::Survivors;
 use crate::Kernel;
 use crate::codes::{PrefixCodes, PrefixQuery};
-use crate::kernel::{PrefixQueries, TILE_ROWS};
-use crate::mask::iter_set_bits;
+use crate::kernel::{PrefixQueries, QueryMatrices, SPARE_INDEXES, TILE_ROWS};
 use crate::memory::{Line, prefetch_elements};
 
 /// The most members of one kernel call. Survivors' row codes are prefetched between calls.
@@ -18,10 +17,6 @@ const STEP_MEMBERS: usize = 128;
 const NEXT_STAGE_DISTANCE: usize = 3;
 /// The typical number of rows that such a member keeps after the longer stage.
 const REMAINING_PAIRS: f64 = 1.0;
-/// For this many members, unpacking 4-bit codes once is faster than unpacking them in the kernel.
-const MIN_UNPACKING_MEMBERS: usize = 9;
-/// More unpacked axes than this would not fit the L1 cache.
-const MAX_UNPACKED_AXES: usize = 384;
 
 /// What a thread keeps from one block to the next.
 #[derive(Default)]
@@ -30,6 +25,7 @@ pub struct PrefixState {
     /// The members that a stage bounds, and their surviving rows.
     members: Vec<u32>,
     words: Vec<u64>,
+    kept_indexes: Vec<u32>,
     /// The members that keep a matching row, and those rows.
     kept_words: Vec<(u32, u64)>,
     unpacked_lines: Vec<Line>,
@@ -68,7 +64,7 @@ pub struct PrefixFilter<'a> {
     queries: &'a [PrefixQuery],
     thresholds: &'a [f64],
     /// For each stage that was used, the members with their thresholds.
-    packed_queries: Vec<Option<PrefixQueries>>,
+    packed_queries: Vec<Option<(PrefixQueries, QueryMatrices)>>,
     all_members: Vec<u32>,
     costs: Vec<StageCost>,
     /// For each stage, the cycles of bounding a tile for all members.
@@ -89,8 +85,13 @@ impl<'a> PrefixFilter<'a> {
         let costs: Vec<_> = stages.iter().map(|&stage| TileCost::for_stage(stage)).collect();
         let estimate_cycles =
             |cost: &TileCost| TILE_ROWS as f64 * cost.estimate_cycles(queries.len(), 1.0);
-        let pair_cycles = estimate_pair_cycles(block.codes.frame.dimension());
+        let pair_cycles = estimate_pair_cycles(
+            block.codes.frame.dimension(),
+            costs[prefix.typical_stage_index],
+            queries.len(),
+        );
         state.words.resize(queries.len(), 0);
+        state.kept_indexes.resize(queries.len() + SPARE_INDEXES, 0);
         Self {
             kernel,
             block,
@@ -124,32 +125,37 @@ impl<'a> PrefixFilter<'a> {
         mut start_step: impl FnMut(),
     ) {
         let Self { kernel, block, prefix, queries, thresholds, .. } = *self;
-        let PrefixState { members, words, kept_words, unpacked_lines, .. } = &mut *self.state;
+        let PrefixState { members, words, kept_indexes, kept_words, unpacked_lines, .. } =
+            &mut *self.state;
         let members = if is_first { &self.all_members } else { &*members };
-        let queries = self.packed_queries[stage_index]
-            .get_or_insert_with(|| prefix.quantizer.pack_queries(queries, thresholds, stage_index));
-        let unpacks_codes = !kernel.reads_packed_tiles()
-            || members.len() >= MIN_UNPACKING_MEMBERS
-                && prefix.quantizer.stages[stage_index].axis_count() <= MAX_UNPACKED_AXES;
+        let (queries, matrices) = self.packed_queries[stage_index].get_or_insert_with(|| {
+            let packed = prefix.quantizer.pack_queries(queries, thresholds, stage_index);
+            let codes = (0..queries.len() as u32).map(|member| packed.get_query(member).1);
+            let matrices = QueryMatrices::new(kernel, packed.group_count(), codes);
+            (packed, matrices)
+        });
+        let unpacks_codes = kernel.prefers_unpacked_prefix(
+            members.len(),
+            prefix.quantizer.stages[stage_index].axis_count(),
+        );
         let segment_tile = block.locate_tile(tile_index);
         let tile =
             prefix.load_tile(segment_tile, stage_index, unpacks_codes.then_some(unpacked_lines));
         let words = &mut words[..members.len()];
         for (members, words) in members.chunks(STEP_MEMBERS).zip(words.chunks_mut(STEP_MEMBERS)) {
             start_step();
-            kernel.scan_prefix(&tile, queries, members, words, std::mem::take(&mut upcoming));
+            matrices.scan_prefix(&tile, queries, members, words, std::mem::take(&mut upcoming));
         }
         let unbounded_rows = prefix.get_unbounded_rows(segment_tile);
         if unbounded_rows != 0 {
             words.iter_mut().for_each(|word| *word |= unbounded_rows);
         }
+        let kept_count = kernel.list_nonzero_words(words, kept_indexes);
         kept_words.clear();
-        for (members, words) in members.chunks(64).zip(words.chunks(64)) {
-            for index in iter_set_bits(kernel.find_nonzero_words(words)) {
-                let word = words[index] & block.get_selection(members[index] as usize, tile_index);
-                kept_words.push((members[index], word));
-            }
-        }
+        kept_words.extend(kept_indexes[..kept_count].iter().map(|&index| {
+            let member = members[index as usize];
+            (member, words[index as usize] & block.get_selection(member as usize, tile_index))
+        }));
     }
 
     /// Returns the cycles of the cheaper way to bound the rows that `stage_index` kept, and whether
@@ -171,12 +177,16 @@ impl<'a> PrefixFilter<'a> {
     fn take_dense_members(&mut self, word_cycles: u64) {
         let (PrefixState { members, kept_words, .. }, mut member_count) = (&mut *self.state, 0);
         members.resize(kept_words.len(), 0);
-        for (member, word) in kept_words {
-            let is_dense = u64::from(word.count_ones()) * self.pair_cycles > word_cycles;
-            members[member_count] = *member;
+        let (outputs, pair_cycles, mut sparse_count) =
+            (members.as_mut_slice(), self.pair_cycles, 0);
+        for index in 0..kept_words.len() {
+            let (member, word) = kept_words[index];
+            let is_dense = u64::from(word.count_ones()) * pair_cycles > word_cycles;
+            (outputs[member_count], kept_words[sparse_count]) = (member, (member, word));
             member_count += usize::from(is_dense);
-            *word = if is_dense { 0 } else { *word };
+            sparse_count += usize::from(!is_dense);
         }
+        kept_words.truncate(sparse_count);
         members.truncate(member_count);
     }
 }

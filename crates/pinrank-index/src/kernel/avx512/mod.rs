@@ -7,11 +7,11 @@ use std::array;
 
 use bytemuck::{cast, cast_slice_mut};
 
-pub use self::scan::{scan_prefix, scan_tile};
+pub use self::scan::*;
 pub use super::avx2::deposit_bits;
 use super::{
     CodeMatrix, ExactQuery, FINE_QUERY_BITS, GROUP_LINES, InstructionSet, Kernel, PAIR_LANES,
-    SCORE_LANES, TILE_ROWS, avx2, portable,
+    SCORE_LANES, TILE_ROWS, avx2,
 };
 use crate::memory::Line;
 
@@ -151,12 +151,31 @@ fn compress_bit_indexes(
     unsafe { output.set_len(output.len() + length) };
 }
 
+#[target_feature(enable = "avx512f,popcnt")]
+#[inline]
+pub fn list_nonzero_words(words: &[u64], output: &mut [u32]) -> usize {
+    let lane_indexes: __m512i = cast(array::from_fn::<u32, LANES, _>(|lane| lane as u32));
+    let ((chunks, rest), mut count) = (words.as_chunks::<LANES>(), 0);
+    let mut append_indexes = |chunk_index: usize, words: &[u64]| {
+        let selected = find_nonzero_words(words) as u16;
+        let indexes =
+            _mm512_add_epi32(lane_indexes, _mm512_set1_epi32((chunk_index * LANES) as i32));
+        let indexes: [u32; LANES] = cast(_mm512_mask_compress_epi32(indexes, selected, indexes));
+        output[count..count + LANES].copy_from_slice(&indexes);
+        count += selected.count_ones() as usize;
+    };
+    chunks.iter().enumerate().for_each(|(index, chunk)| append_indexes(index, chunk));
+    append_indexes(chunks.len(), rest);
+    count
+}
+
 /// Returns one bit for each of up to 64 `words`.
 #[target_feature(enable = "avx512f")]
 #[inline]
-pub fn find_nonzero_words(words: &[u64]) -> u64 {
+fn find_nonzero_words(words: &[u64]) -> u64 {
     let (registers, rest) = words.as_chunks::<8>();
-    registers.iter().rfold(portable::find_nonzero_words(rest), |bits, &words| {
+    let rest_bits = rest.iter().rfold(0, |bits, &word| bits << 1 | u64::from(word != 0));
+    registers.iter().rfold(rest_bits, |bits, &words| {
         bits << 8 | u64::from(_mm512_test_epi64_mask(cast(words), cast(words)))
     })
 }

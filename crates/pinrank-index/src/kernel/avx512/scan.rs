@@ -3,49 +3,51 @@
 use std::arch::x86_64::*;
 use std::{array, ptr};
 
-use bytemuck::{cast, cast_mut, cast_ref, cast_slice, cast_slice_mut};
+use bytemuck::{cast, cast_mut, cast_ref, cast_slice};
 
 use crate::kernel::{
-    GROUP_LINES, PrefixQueries, PrefixTile, QUERY_GROUP, TERM_FRACTION_BITS, Tile, TileQuery,
+    GROUP_LINES, PrefixQueries, PrefixTerms, PrefixTile, QUERY_GROUP, QueryTerms,
+    TERM_FRACTION_BITS, Tile, TileQuery, TileTerms,
 };
 use crate::memory::{Line, prefetch_element};
 
 /// One 32-bit lane for each row of a tile.
-type TileLanes = [__m512i; GROUP_LINES];
+pub type TileLanes = [__m512i; GROUP_LINES];
 
 /// Up to this many groups of queries share the prefetching of a tile.
 const MAX_PREFETCHING_GROUPS: usize = 8;
 
 /// Evaluates `$body` for each group of `$query_count` queries, with the index of its first query,
-/// their number `COUNT`, and the number of `PREFETCHES` for each group of dimensions.
+/// their number `COUNT`, and the number of `PREFETCHES` for each group of dimensions, which is
+/// zero for whole groups unless `$prefetches_lines`.
 ///
 /// Four queries take 16 accumulators. More would spill registers while computing the keys.
 macro_rules! for_each_query_group {
-    ($query_count:expr, |$start:ident| $body:expr) => {{
+    (@$count:expr, $prefetches:expr, $body:expr) => {{
+        const COUNT: usize = $count;
+        const PREFETCHES: usize = $prefetches;
+        $body
+    }};
+    ($query_count:expr, $prefetches_lines:expr, |$start:ident| $body:expr) => {{
         let (query_count, mut $start): (usize, _) = ($query_count, 0);
         let (whole_count, prefetching_count) =
-            (query_count / QUERY_GROUP, count_prefetching_groups(query_count));
+            (query_count / QUERY_GROUP, count_prefetching_groups(query_count) * usize::from($prefetches_lines));
         while $start < whole_count * QUERY_GROUP {
             match $start / QUERY_GROUP {
-                index if index >= prefetching_count => for_each_query_group!(QUERY_GROUP, 0, $body),
+                index if index >= prefetching_count => for_each_query_group!(@QUERY_GROUP, 0, $body),
                 _ if prefetching_count >= GROUP_LINES => {
-                    for_each_query_group!(QUERY_GROUP, 1, $body)
+                    for_each_query_group!(@QUERY_GROUP, 1, $body)
                 }
-                _ => for_each_query_group!(QUERY_GROUP, GROUP_LINES, $body),
+                _ => for_each_query_group!(@QUERY_GROUP, GROUP_LINES, $body),
             }
             $start += QUERY_GROUP;
         }
         match query_count % QUERY_GROUP {
-            1 => for_each_query_group!(1, GROUP_LINES, $body),
-            2 => for_each_query_group!(2, GROUP_LINES, $body),
-            3 => for_each_query_group!(3, GROUP_LINES, $body),
+            1 => for_each_query_group!(@1, GROUP_LINES, $body),
+            2 => for_each_query_group!(@2, GROUP_LINES, $body),
+            3 => for_each_query_group!(@3, GROUP_LINES, $body),
             _ => {}
         }
-    }};
-    ($count:expr, $prefetches:expr, $body:expr) => {{
-        const COUNT: usize = $count;
-        const PREFETCHES: usize = $prefetches;
-        $body
     }};
 }
 
@@ -103,11 +105,9 @@ fn scan_lines<const LINES: usize>(
     words: &mut [u64],
     upcoming: &[Line],
 ) {
-    let [scales, biases, errors]: &[[__m512; GROUP_LINES]; 3] = cast_ref(tile.terms);
-    let masks: &mut [[u16; GROUP_LINES]] = cast_slice_mut(&mut words[..queries.len()]);
     let groups = cast_slice(tile.codes);
     let prefetcher = &mut Prefetcher::new(upcoming, groups, queries.len());
-    for_each_query_group!(queries.len(), |start| {
+    for_each_query_group!(queries.len(), !upcoming.is_empty(), |start| {
         let queries = &queries[start..][..COUNT];
         let mut codes = [ptr::null(); COUNT];
         let mut dots = [[_mm512_setzero_si512(); GROUP_LINES]; COUNT];
@@ -124,17 +124,24 @@ fn scan_lines<const LINES: usize>(
                 prefetcher,
             )
         };
-        for ((query, dots), masks) in queries.iter().zip(&dots).zip(&mut masks[start..][..COUNT]) {
-            for line in 0..GROUP_LINES {
-                let key = _mm512_mul_ps(biases[line], _mm512_set1_ps(query.terms.bias_weight));
-                let key =
-                    _mm512_fmadd_ps(errors[line], _mm512_set1_ps(query.terms.error_weight), key);
-                let key = _mm512_fmadd_ps(scales[line], _mm512_cvtepi32_ps(dots[line]), key);
-                masks[line] =
-                    _mm512_cmp_ps_mask::<_CMP_GE_OQ>(key, _mm512_set1_ps(query.terms.min_key));
-            }
+        for ((query, dots), word) in queries.iter().zip(dots).zip(&mut words[start..][..COUNT]) {
+            compare_keys(tile.terms, &query.terms, dots, word);
         }
     });
+}
+
+/// Sets `word` to the rows whose key, from their inner products `dots`, reaches the query's minimum.
+#[target_feature(enable = "avx512f")]
+#[inline]
+pub fn compare_keys(rows: &TileTerms, query: &QueryTerms, dots: TileLanes, word: &mut u64) {
+    let [scales, biases, errors]: &[[__m512; GROUP_LINES]; 3] = cast_ref(rows);
+    let QueryTerms { bias_weight, error_weight, min_key, .. } = *query;
+    for (line, mask) in cast_mut::<_, [u16; GROUP_LINES]>(word).iter_mut().enumerate() {
+        let key = _mm512_mul_ps(biases[line], _mm512_set1_ps(bias_weight));
+        let key = _mm512_fmadd_ps(errors[line], _mm512_set1_ps(error_weight), key);
+        let key = _mm512_fmadd_ps(scales[line], _mm512_cvtepi32_ps(dots[line]), key);
+        *mask = _mm512_cmp_ps_mask::<_CMP_GE_OQ>(key, _mm512_set1_ps(min_key));
+    }
 }
 
 #[target_feature(enable = "avx512bw,avx512vnni")]
@@ -160,48 +167,74 @@ fn scan_prefix_lines<const LINES: usize>(
     words: &mut [u64],
     upcoming: [&[Line]; 2],
 ) {
-    let [biases, errors]: [[__m256i; GROUP_LINES]; 2] = cast([*tile.biases, *tile.errors]);
-    let row_terms: TileLanes = array::from_fn(|line| {
-        let errors = _mm512_slli_epi32::<16>(_mm512_cvtepu16_epi32(errors[line]));
-        _mm512_or_si512(_mm512_cvtepu16_epi32(biases[line]), errors)
-    });
+    let row_terms = interleave_terms(tile);
     let (first_run, second_run) = (cast_slice(tile.codes[0]), cast_slice(tile.codes[1]));
     assert_eq!(first_run.len() + second_run.len(), queries.group_count());
     let first_prefetcher = &mut Prefetcher::new(upcoming[0], first_run, members.len());
     let second_prefetcher = &mut Prefetcher::new(upcoming[1], second_run, members.len());
     let words = &mut words[..members.len()];
-    for_each_query_group!(members.len(), |start| {
-        let mut codes = [ptr::null(); COUNT];
-        let (mut keys, mut min_keys) = ([row_terms; COUNT], [&0; COUNT]);
-        for (index, &member) in members[start..start + COUNT].iter().enumerate() {
-            let (terms, query_codes) = queries.get_query(member);
-            (codes[index], min_keys[index]) = (query_codes.as_ptr(), &terms.min_key);
-            let weights = _mm512_set1_epi32(cast(terms.weights));
-            for key in &mut keys[index] {
-                *key = _mm512_srai_epi32::<TERM_FRACTION_BITS>(_mm512_madd_epi16(*key, weights));
+    for_each_query_group!(
+        members.len(),
+        !upcoming[0].is_empty() || !upcoming[1].is_empty(),
+        |start| {
+            let mut codes = [ptr::null(); COUNT];
+            let (mut keys, mut min_keys) = ([row_terms; COUNT], [&0; COUNT]);
+            for (index, &member) in members[start..start + COUNT].iter().enumerate() {
+                let (terms, query_codes) = queries.get_query(member);
+                (codes[index], min_keys[index]) = (query_codes.as_ptr(), &terms.min_key);
+                keys[index] = weigh_terms(row_terms, terms);
+            }
+            // SAFETY: Each query has one word for each group of both runs, as asserted above.
+            unsafe {
+                add_products::<GROUP_LINES, COUNT, PREFETCHES, true>(
+                    &mut keys,
+                    first_run,
+                    (codes, 0),
+                    first_prefetcher,
+                );
+                add_products::<LINES, COUNT, PREFETCHES, true>(
+                    &mut keys,
+                    second_run,
+                    (codes, first_run.len()),
+                    second_prefetcher,
+                );
+            }
+            for (index, word) in words[start..start + COUNT].iter_mut().enumerate() {
+                compare_prefix_keys(keys[index], min_keys[index], word);
             }
         }
-        // SAFETY: Each query has one word for each group of both runs, as asserted above.
-        unsafe {
-            add_products::<GROUP_LINES, COUNT, PREFETCHES, true>(
-                &mut keys,
-                first_run,
-                (codes, 0),
-                first_prefetcher,
-            );
-            add_products::<LINES, COUNT, PREFETCHES, true>(
-                &mut keys,
-                second_run,
-                (codes, first_run.len()),
-                second_prefetcher,
-            );
-        }
-        for (index, word) in words[start..start + COUNT].iter_mut().enumerate() {
-            for (mask, key) in cast_mut::<_, [u16; GROUP_LINES]>(word).iter_mut().zip(keys[index]) {
-                *mask = _mm512_cmpge_epi32_mask(key, _mm512_set1_epi32(*min_keys[index]));
-            }
-        }
-    });
+    );
+}
+
+/// Returns each row's bias and error norm in one lane.
+#[target_feature(enable = "avx512f")]
+#[inline]
+pub fn interleave_terms(tile: &PrefixTile) -> TileLanes {
+    let [biases, errors]: [[__m256i; GROUP_LINES]; 2] = cast([*tile.biases, *tile.errors]);
+    array::from_fn(|line| {
+        let errors = _mm512_slli_epi32::<16>(_mm512_cvtepu16_epi32(errors[line]));
+        _mm512_or_si512(_mm512_cvtepu16_epi32(biases[line]), errors)
+    })
+}
+
+/// Returns the part of each row's key that comes from its interleaved terms.
+#[target_feature(enable = "avx512bw")]
+#[inline]
+pub fn weigh_terms(mut row_terms: TileLanes, query: &PrefixTerms) -> TileLanes {
+    let weights = _mm512_set1_epi32(cast(query.weights));
+    for terms in &mut row_terms {
+        *terms = _mm512_srai_epi32::<TERM_FRACTION_BITS>(_mm512_madd_epi16(*terms, weights));
+    }
+    row_terms
+}
+
+#[target_feature(enable = "avx512f")]
+#[inline]
+pub fn compare_prefix_keys(keys: TileLanes, min_key: &i32, word: &mut u64) {
+    let min_key = _mm512_set1_epi32(*min_key);
+    for (mask, key) in cast_mut::<_, [u16; GROUP_LINES]>(word).iter_mut().zip(keys) {
+        *mask = _mm512_cmpge_epi32_mask(key, min_key);
+    }
 }
 
 /// Adds the products of `groups` and of each query's `codes`, from the word `start`, to its `sums`.
@@ -238,7 +271,7 @@ unsafe fn add_products<
 /// A packed code is a low nibble in a prefix, and otherwise a high one.
 #[target_feature(enable = "avx512f")]
 #[inline]
-fn unpack_group<const LINES: usize, const IS_PREFIX: bool>(
+pub fn unpack_group<const LINES: usize, const IS_PREFIX: bool>(
     lines: &[__m512i; LINES],
 ) -> [__m512i; GROUP_LINES] {
     if LINES == GROUP_LINES {
