@@ -12,6 +12,7 @@ from .workload import CORE_COUNT
 
 SUITES = {
     "peers": sequential.compare_with_peers,
+    "load": sequential.measure_after_load,
     "filters": sequential.measure_filters,
     "queries": sequential.measure_queries,
     "duplicates": sequential.measure_duplicates,
@@ -20,7 +21,9 @@ SUITES = {
     "concurrent": open_loop.measure_concurrent_searches,
     "commits": open_loop.measure_commits,
 }
+DATASETS = ["random", "sift", "text", "archive", "clip", "resnet"]
 HEADERS = {
+    "load": sequential.LOAD_COLUMNS,
     "columns": columns.COLUMNS,
     "concurrent": open_loop.RATE_COLUMNS,
     "commits": open_loop.COMMIT_COLUMNS,
@@ -35,7 +38,8 @@ def main() -> None:
         formatter_class=argparse.RawDescriptionHelpFormatter,
     )
     parser.add_argument("suite", choices=SUITES)
-    parser.add_argument("--dataset", choices=["random", "sift", "text"], default="random")
+    parser.add_argument("--dataset", choices=DATASETS, default="random")
+    parser.add_argument("--text-queries", action="store_true", help="for archive and clip")
     parser.add_argument("--data-directory", type=Path, default=Path(), help="holds the .npy files")
     parser.add_argument("--rows", type=int, default=4_000_000)
     parser.add_argument("--dimension", type=int, default=128, help="for the shape suite")

@@ -16,10 +16,18 @@ class Cluster(LocalCluster):
         super().__init__(directory)
         self.name = f"pinrank --nodes {len(self.urls)}"
 
-    def load_dataset(self, dataset: Dataset) -> None:
+    def create_table(self, dataset: Dataset) -> None:
         self.table = self.client.create_table(
             "vectors", dataset.create_batches(), vector_column="vector", metric=dataset.metric
         )
+
+    def load_dataset(self, dataset: Dataset) -> None:
+        """Create the table, and wait until its scan structures suit the queries of `dataset`."""
+        self.create_table(dataset)
+        self.wait_until_optimized()
+        # The first search shows the nodes the queries, and the second starts refitting to them.
+        for _ in range(2):
+            self.send_request(Search(dataset.queries, len(dataset.queries), k=1), dataset.queries)
         self.wait_until_optimized()
 
     def send_request(self, search: Search, queries: Vectors) -> pa.Table:

@@ -11,7 +11,7 @@ import numpy as np
 from .cluster import start_cluster
 from .oracle import search_by_brute_force
 from .peers import FlatPeer, PanoramaPeer
-from .timing import Comparison
+from .timing import Comparison, format_range, print_row, time_requests
 from .workload import (
     BUCKET_COUNT,
     Dataset,
@@ -22,10 +22,13 @@ from .workload import (
 )
 
 DUPLICATE_GROUP_COUNT = 100
+LOAD_COLUMNS = ["Engine", "First batch, ms", "Second batch, ms", "Once optimized, ms"]
 
 
 def load_dataset(options: Namespace) -> Dataset:
-    return Dataset.load_by_name(options.dataset, options.data_directory, options.rows)
+    return Dataset.load_by_name(
+        options.dataset, options.data_directory, options.rows, options.text_queries
+    )
 
 
 @contextmanager
@@ -53,6 +56,24 @@ def compare_with_peers(options: Namespace) -> None:
         comparison.measure_search(options.dataset, create_batch_search(dataset.queries), [flat])
         searches = create_single_searches(dataset.queries)
         comparison.measure_search(options.dataset, searches, [flat, panorama])
+
+
+def measure_after_load(options: Namespace) -> None:
+    """Batches right after a table is loaded, and once its scan structures are complete."""
+    dataset = load_dataset(options)
+    search = create_batch_search(dataset.queries)
+    for node_count in options.nodes:
+        runs = []
+        for _ in range(options.runs):
+            with start_cluster(node_count) as cluster:
+                cluster.create_table(dataset)
+                early_runs = [time_requests(cluster, search) for _ in range(2)]
+                cluster.wait_until_optimized()
+                runs.append([*early_runs, time_requests(cluster, search)])
+        columns = (
+            [1e3 * run.seconds_per_request for run in column] for column in zip(*runs, strict=True)
+        )
+        print_row(cluster.name, *map(format_range, columns))
 
 
 def measure_filters(options: Namespace) -> None:

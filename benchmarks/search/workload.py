@@ -54,11 +54,15 @@ class Dataset:
         return cls(generate_unit_vectors(row_count, dimension, seed=0), queries, "dot")
 
     @classmethod
-    def load_by_name(cls, name: str, data_directory: Path, max_row_count: int) -> "Dataset":
+    def load_by_name(
+        cls, name: str, data_directory: Path, max_row_count: int, has_text_queries: bool
+    ) -> "Dataset":
         if name == "random":
             return cls.generate_random(max_row_count)
         vectors = np.load(data_directory / f"{name}.npy", mmap_mode="r")[:max_row_count]
-        queries = np.load(data_directory / f"{name}_queries.npy")
+        queries = np.load(
+            data_directory / f"{name}{'_text' if has_text_queries else ''}_queries.npy"
+        )
         return cls(vectors, queries, "l2" if name == "sift" else "dot")
 
     def create_batches(self) -> Iterator[pa.RecordBatch]:
