@@ -12,6 +12,7 @@ mod frame;
 pub mod grpc;
 mod handshake;
 mod hedge;
+pub mod load;
 pub mod plan;
 pub mod policy;
 mod server;

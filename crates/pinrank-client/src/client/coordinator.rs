@@ -52,6 +52,11 @@ impl Coordinator {
         })
     }
 
+    /// Returns the connections to the node at `address`, with the same token and TLS settings.
+    pub fn create_peer(&self, address: String) -> Result<Self> {
+        Self::new(address, self.rpc_client.clone(), self.ping_client.clone())
+    }
+
     pub fn get_health(&self) -> Health {
         if self.rpc_client.get_peer_state(&self.address) != PeerState::Responsive {
             Health::Unresponsive

@@ -79,6 +79,11 @@ impl CoordinatorSet {
         }
     }
 
+    /// Returns these coordinators together with `worker`, for one write.
+    pub fn add_worker(&self, worker: Arc<Coordinator>) -> Self {
+        Self::new([&self.coordinators[..], &[worker]].concat(), self.retry_timeout)
+    }
+
     /// Orders the coordinators by health. The healthiest start with `preferred`, or else with the
     /// less busy of the next two in rotation, so that a slow one gets fewer calls.
     fn order_coordinators(

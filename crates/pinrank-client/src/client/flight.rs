@@ -52,7 +52,7 @@ impl Client {
                 |call| (name == PinSnapshot::NAME).then(|| self.release_abandoned_pin(call));
             await_with_cleanup(Box::pin(call), clean_up).await
         };
-        decode_result(&self.call_flight(kind, attempt).await?.body)
+        decode_result(&self.call_flight(kind, None, attempt).await?.body)
     }
 
     fn release_abandoned_pin(&self, call: Call<Result<arrow_flight::Result, Status>>) -> Call<()> {
@@ -72,19 +72,28 @@ impl Client {
         let attempt = |channel| async move {
             create_flight_client(channel).get_schema(self.create_request(descriptor.clone())).await
         };
-        let result = self.call_flight(CallKind::Idempotent, attempt).await?.into_inner();
+        let result = self.call_flight(CallKind::Idempotent, None, attempt).await?.into_inner();
         Ok(Arc::new(Schema::try_from(result)?))
     }
 
+    /// Makes a Flight call on any coordinator, after `worker` if there is one.
     pub(super) async fn call_flight<T, F: Future<Output = Result<T, Status>>>(
         &self,
         kind: CallKind<'_>,
+        worker: Option<Arc<Coordinator>>,
         attempt: impl Fn(Channel) -> F,
     ) -> Result<T> {
         let attempt = |coordinator: Arc<Coordinator>| {
             let call = attempt(coordinator.get_channel());
             async move { call.await.map_err(|status| convert_failure(status, &coordinator, kind)) }
         };
+        if let Some(worker) = worker {
+            return self
+                .coordinators
+                .add_worker(worker.clone())
+                .call_any(kind, Some(&worker), attempt)
+                .await;
+        }
         let preferred = match kind {
             CallKind::AtMostOnce => Some(self.find_serving_coordinator().await?),
             _ => None,

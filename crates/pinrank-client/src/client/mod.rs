@@ -4,6 +4,7 @@ mod abandonment;
 mod coordinator;
 mod failover;
 mod flight;
+mod load_target;
 mod remote_plan;
 mod write;
 

@@ -34,6 +34,8 @@ use crate::batch_size::{measure_rows, split_batch};
 const MESSAGE_BYTES: usize = 1 << 20;
 /// A stream's first bytes are kept, so that a refused or small write can be sent again.
 const REPLAY_BYTES: usize = 32 << 20;
+/// A write of this size goes straight to a fetch worker. Finding one takes two round trips.
+const MIN_DIRECT_BYTES: usize = 8 << 20;
 
 type BatchStream = BoxStream<'static, Result<RecordBatch>>;
 
@@ -97,6 +99,10 @@ impl Client {
         };
         request_id.get_or_insert_with(generate_request_id);
         data.buffer_prefix().await?;
+        let byte_count: usize =
+            data.batches.iter().map(|batch| measure_rows(batch, 0..batch.num_rows())).sum();
+        let worker =
+            if byte_count >= MIN_DIRECT_BYTES { self.choose_load_target().await } else { None };
         let source = &Arc::new(MessageSource {
             descriptor: FlightDescriptor::new_cmd(encode_json(&command)?),
             schema: data.schema,
@@ -110,8 +116,9 @@ impl Client {
             let body = source.clone().create_body(input_error.lock().clone());
             send_body(channel, self.create_request(stream::empty()), body)
         };
-        let outcome =
-            self.call_flight(CallKind::StreamedWrite(&|| source.can_replay()), attempt).await;
+        let outcome = self
+            .call_flight(CallKind::StreamedWrite(&|| source.can_replay()), worker, attempt)
+            .await;
         match (outcome, input_error.into_inner().get()) {
             (_, Some(error)) => Err(error.clone()),
             (outcome, None) => decode_result(&outcome?.app_metadata),

@@ -17,6 +17,11 @@ use serde_json::{Map, Value};
 use super::Coordinator;
 
 impl Coordinator {
+    /// Registers what a fetch worker serves of the write path.
+    pub fn add_worker_routes(&self, router: &mut pinrank_rpc::Router) {
+        self.writer.add_worker_routes(router);
+    }
+
     /// Merges rows that arrive as JSON.
     pub(super) async fn merge_json_rows(&self, merge: Merge) -> Result<Acknowledgment> {
         let Merge { table, rows, request_id, base_version } = merge;

@@ -47,9 +47,11 @@ const MAX_QUEUED_CANCELLED_CALLS: usize = 4096;
 /// connection, a refusal tells the client that its call had no effect.
 const REFUSAL_DURATION: Duration = Duration::from_millis(250);
 
-/// Serves `connections` until `shutdown` is cancelled and the open calls have ended.
+/// Serves `connections` until `shutdown` is cancelled and the open calls have ended. A node without
+/// the coordinator role serves only `DoPut`, so that large writes can bypass the coordinators.
 pub(crate) async fn serve_flight(
     coordinator: Arc<Coordinator>,
+    has_coordinator_role: bool,
     authenticator: Authenticator,
     connections: mpsc::Receiver<Stream>,
     shutdown: CancellationToken,
@@ -57,14 +59,20 @@ pub(crate) async fn serve_flight(
     let get_route = post(get::serve_get).with_state(coordinator.clone());
     let service =
         FlightServiceServer::new(Service { coordinator, authenticator: authenticator.clone() });
-    let routes = axum::Router::new()
-        .route("/arrow.flight.protocol.FlightService/DoGet", get_route)
-        .route_service(
-            "/arrow.flight.protocol.FlightService/DoPut",
-            service.clone().max_decoding_message_size(MAX_PUT_MESSAGE_BYTES),
-        )
-        .fallback_service(service.max_decoding_message_size(MAX_MESSAGE_BYTES))
-        .layer(from_fn_with_state((authenticator, shutdown.clone()), guard_call));
+    let routes = axum::Router::new().route_service(
+        "/arrow.flight.protocol.FlightService/DoPut",
+        service.clone().max_decoding_message_size(MAX_PUT_MESSAGE_BYTES),
+    );
+    let routes = match has_coordinator_role {
+        true => routes
+            .route("/arrow.flight.protocol.FlightService/DoGet", get_route)
+            .fallback_service(service.max_decoding_message_size(MAX_MESSAGE_BYTES)),
+        false => routes.fallback(async || -> Response {
+            grpc::convert_to_status(Error::unavailable("this node is not a coordinator"))
+                .into_http()
+        }),
+    };
+    let routes = routes.layer(from_fn_with_state((authenticator, shutdown.clone()), guard_call));
     let connections =
         ReceiverStream::new(connections).map(|stream| io::Result::Ok(Connection(stream)));
     let outcome = Server::builder()

@@ -3,6 +3,7 @@
 mod admission;
 mod config;
 mod revocations;
+mod worker_sample;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -114,7 +115,8 @@ impl Node {
 
         let mut client_servers = JoinSet::new();
         let (grpc_connections, accepted_connections) = mpsc::channel(GRPC_ACCEPT_QUEUE_LENGTH);
-        let coordinator = config.roles.coordinator.then(|| {
+        // A worker uses only the write path, which is idle until a large write or a rewrite arrives.
+        let service = (config.roles.coordinator || config.roles.fetch).then(|| {
             Coordinator::new(
                 context.clone(),
                 config.retention,
@@ -122,12 +124,20 @@ impl Node {
                 &config.search,
             )
         });
-        if let Some(coordinator) = coordinator.clone() {
+        let coordinator = service.clone().filter(|_| config.roles.coordinator);
+        if let Some(coordinator) = &coordinator {
             coordinator.add_routes(&mut router);
+            worker_sample::add_routes(&mut router, membership.clone());
             background_tasks.spawn(status::run_evaluations(context.clone()));
             background_tasks.spawn(coordinator.clone().run_maintenance());
+        }
+        if let Some(service) = service {
+            if config.roles.fetch {
+                service.add_worker_routes(&mut router);
+            }
             client_servers.spawn(flight::serve_flight(
-                coordinator,
+                service,
+                config.roles.coordinator,
                 authenticator.clone(),
                 accepted_connections,
                 shutdown.clone(),

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use pinrank_catalog::{Compare, Operation};
 use pinrank_core::{Error, Result, TableSchema};
-use pinrank_storage::{Upload, UploadTicket};
+use pinrank_storage::UploadTicket;
 
 use super::barred::BarredIds;
 use super::base_version::{BaseVersion, RowSet};
@@ -228,9 +228,7 @@ impl Change {
 
     /// Returns false if no proposal names a file that the head lacks, as for a takedown.
     pub fn may_add_files(&self) -> bool {
-        matches!(self.edit, TableEdit::Restore(_))
-            || self.request.mutation.get_ticket().is_some()
-            || self.files.find_upload().is_some()
+        matches!(self.edit, TableEdit::Restore(_)) || !self.list_tickets().is_empty()
     }
 
     /// Records that the last proposal was committed.
@@ -239,8 +237,13 @@ impl Change {
     }
 
     fn list_tickets(&self) -> Vec<UploadTicket> {
-        let own_ticket = self.files.find_upload().map(Upload::create_ticket);
-        self.request.mutation.get_ticket().cloned().into_iter().chain(own_ticket).collect()
+        self.request
+            .mutation
+            .get_ticket()
+            .cloned()
+            .into_iter()
+            .chain(self.files.list_tickets())
+            .collect()
     }
 
     /// Returns an ID whose row was dropped from the input as barred, but is not barred any more.

@@ -45,11 +45,19 @@ impl RowCopies {
         self.discarded_files
             .extend(Vec::from_iter(unusable).iter().flat_map(CopiedSegment::list_files));
         let missing = self.list_missing_rows(matches);
-        if !missing.is_empty() {
-            let upload = files.get_upload().await?;
-            self.segments
-                .extend(rewrite_rows(writer, upload, snapshot, &self.transform, missing).await?);
+        if missing.is_empty() {
+            return Ok(());
         }
+        let transform = &self.transform;
+        self.segments.extend(
+            match writer.delegate_rewrite(files, snapshot, transform, &missing).await {
+                Some(copies) => copies,
+                None => {
+                    rewrite_rows(writer, files.get_upload().await?, snapshot, transform, missing)
+                        .await?
+                }
+            },
+        );
         Ok(())
     }
 

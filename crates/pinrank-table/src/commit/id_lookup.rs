@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use pinrank_core::FileId;
+use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::{SegmentEntry, Snapshot};
@@ -21,6 +22,7 @@ const MAX_ROW_COUNT: usize = 8 << 20;
 const RETENTION: Duration = Duration::from_secs(120);
 
 /// The IDs of one segment.
+#[derive(Serialize, Deserialize)]
 pub(super) struct SegmentIds {
     /// Ascending and unique.
     pub ids: Arc<[i64]>,

@@ -7,6 +7,8 @@ pinrank_core::define_metrics! {
         "Writes in one commit", vec![1.0, 2.0, 4.0, 8.0, 16.0, 32.0, 64.0];
     FAILOVERS: IntCounter = "pinrank_commit_failovers_total",
         "Writes sent to another coordinator because one failed, or failed a probe";
+    DELEGATED_REWRITES: IntCounter = "pinrank_compaction_delegated_rewrites_total",
+        "Rewrites of this node's compactions that a fetch worker did";
     PRELOAD_TIMEOUTS: IntCounter = "pinrank_commit_preload_timeouts_total",
         "Writes that continued before their new segments were loaded";
     RETRIES: IntCounterVec = "pinrank_commit_retries_total",

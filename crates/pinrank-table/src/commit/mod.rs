@@ -17,6 +17,7 @@ mod base_version;
 mod change;
 mod copies;
 mod creation;
+mod delegation;
 mod draft;
 mod execution;
 mod id_lookup;

@@ -3,11 +3,13 @@
 
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use pinrank_core::{Result, TableSchema};
-use pinrank_storage::{Storage, Upload, UploadKind};
+use pinrank_storage::{Storage, Upload, UploadKind, UploadTicket};
 use tokio::sync::OnceCell;
 
 use super::copies::RowCopies;
+use super::delegation::DelegatedUpload;
 use super::id_lookup::SegmentIds;
 use super::matches::RowMatches;
 use super::proposal::Proposal;
@@ -23,11 +25,16 @@ use crate::{Patch, PatchValues, SegmentRef, Snapshot};
 pub(crate) struct WriteFiles {
     storage: Storage,
     upload: OnceCell<Upload>,
+    delegated_uploads: Mutex<Vec<DelegatedUpload>>,
 }
 
 impl WriteFiles {
     pub fn new(storage: &Storage) -> Self {
-        Self { storage: storage.clone(), upload: OnceCell::new() }
+        Self {
+            storage: storage.clone(),
+            upload: OnceCell::new(),
+            delegated_uploads: Mutex::default(),
+        }
     }
 
     pub async fn get_upload(&self) -> Result<&Upload> {
@@ -38,6 +45,17 @@ impl WriteFiles {
     /// Returns the upload if it has begun.
     pub fn find_upload(&self) -> Option<&Upload> {
         self.upload.get()
+    }
+
+    pub(super) fn add_delegated_upload(&self, upload: DelegatedUpload) {
+        self.delegated_uploads.lock().push(upload);
+    }
+
+    /// Returns the ticket of every upload that has begun, on this node or on a worker.
+    pub fn list_tickets(&self) -> Vec<UploadTicket> {
+        let delegated_uploads = self.delegated_uploads.lock();
+        let delegated = delegated_uploads.iter().map(|upload| upload.ticket.clone());
+        self.find_upload().map(Upload::create_ticket).into_iter().chain(delegated).collect()
     }
 }
 

@@ -101,7 +101,7 @@ pub(super) struct CopiedSegment {
     pub ids: Arc<SegmentIds>,
     pub sources: Vec<SourceRows>,
     /// The packs that only this segment references.
-    new_packs: Vec<FileRef>,
+    pub new_packs: Vec<FileRef>,
 }
 
 impl CopiedSegment {

@@ -2,6 +2,7 @@
 
 use std::ops::Deref;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 
 use arrow::array::RecordBatch;
 use futures::Stream;
@@ -62,6 +63,8 @@ pub struct WriterState {
     pub(super) executions: SharedValues<RequestKey, Mutex<()>>,
     pub(super) recent_segments: RecentSegments,
     pub(super) rewrite_permits: Semaphore,
+    /// Rotates delegated rewrites over the workers.
+    pub(super) next_rewriter_index: AtomicUsize,
     /// The ID that each table name had when it was last written to.
     table_ids: Cache<String, TableId>,
 }
@@ -90,6 +93,7 @@ impl TableWriter {
             executions: SharedValues::default(),
             recent_segments: RecentSegments::default(),
             rewrite_permits: Semaphore::new(MAX_LARGE_REWRITES),
+            next_rewriter_index: rand::random_range(0..1 << 30).into(),
             table_ids: Cache::new(MAX_TABLE_ID_COUNT),
         }))
     }
@@ -241,6 +245,11 @@ impl TableWriter {
                 base_version,
             )
         };
+        // The upload precedes the read of the bars, so that an erasure waits for every write that
+        // has not seen its takedown.
+        // The acknowledgment may be that of a concurrent repeat with another upload. So this upload
+        // is not marked as committed, and dropping it lets the catalog decide.
+        let upload = tables.storage().begin_upload().await?;
         let pin = tables.pin(&table, SnapshotSelector::Latest).await?;
         let (table_id, schema) = (pin.snapshot().id.table_id, pin.snapshot().schema.clone());
         if let Some(record) =
@@ -261,9 +270,6 @@ impl TableWriter {
             batches,
         );
         drop(pin);
-        // The acknowledgment may be that of a concurrent repeat with another upload. So this upload
-        // is not marked as committed, and dropping it lets the catalog decide.
-        let upload = tables.storage().begin_upload().await?;
         let (mut segments, mut values) = Default::default();
         match kind {
             InputKind::Upsert => segments = stage_rows(&upload, &mut reader).await?,

@@ -7,6 +7,7 @@ mod policy;
 
 use std::collections::BTreeSet;
 
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use pinrank_core::{Error, FileId, Result};
 
 pub(crate) use self::bars::BarCompaction;
@@ -63,6 +64,16 @@ impl TableWriter {
         Ok(())
     }
 
+    /// A job occupies one worker, and then the search nodes that index its output. So the number of
+    /// search nodes bounds the share of their time that searches lose. A requested compaction takes more.
+    fn count_concurrent_jobs(&self, policy: Policy) -> usize {
+        let search_nodes_per_job =
+            if matches!(policy, Policy::AllSegments | Policy::Purge) { 2 } else { 4 };
+        let search_node_count =
+            self.context.membership.get_nodes().iter().filter(|node| node.roles.search).count();
+        (search_node_count / search_nodes_per_job).min(self.list_rewriters().len()).max(1)
+    }
+
     /// Returns when the segments and packs that `policy` selects in the head are no longer in it.
     pub(crate) async fn run_compaction(&self, name: &str, policy: Policy) -> Result<()> {
         let tables = &self.context.tables;
@@ -80,16 +91,20 @@ impl TableWriter {
             });
             // Each job pins for itself, so that replaced files can be collected between jobs.
             drop(pin);
-            for segments in jobs {
-                let packs: BTreeSet<FileId> = segments
+            let run_job = |segments: BTreeSet<FileId>| {
+                let packs = segments
                     .iter()
                     .filter_map(|id| referencing.get(id))
                     .flatten()
                     .copied()
                     .collect();
                 self.commit_mutation(name, Mutation::Compact { segments, packs }, None, None)
-                    .await?;
-            }
+                    .map_ok(drop)
+            };
+            stream::iter(jobs)
+                .map(Ok)
+                .try_for_each_concurrent(self.count_concurrent_jobs(policy), run_job)
+                .await?;
             if referencing.is_empty() {
                 return Ok(());
             }

@@ -1,0 +1,185 @@
+//! Has fetch workers write the segments of large compactions. See journal/bulk-work.md.
+//!
+//! Only the rewrite moves. Its commit goes through the table's own queue, so it never competes with
+//! a takedown for the head, and the IDs of the new segments stay known there.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use bytes::Bytes;
+use pinrank_catalog::NodeInfo;
+use pinrank_core::{Error, FileId, FileRef, Result, SnapshotId};
+use pinrank_rpc::{ReplySender, Request, Router};
+use pinrank_storage::UploadTicket;
+use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::id_lookup::SegmentIds;
+use super::part::WriteFiles;
+use super::rewrite::{CopiedSegment, SourceRows, Transform, rewrite_rows};
+use super::{TableWriter, metrics};
+use crate::{SegmentRef, Snapshot};
+
+/// A smaller rewrite takes less time than a worker needs to start following the table.
+const MIN_DELEGATED_BYTES: u64 = 8 << 20;
+/// Covers the rewrite and its commit. Pings detect a failed worker long before.
+const CALL_TIMEOUT: Duration = Duration::from_secs(3600);
+
+/// Positions in each of some segments.
+type Positions = Vec<(FileId, RoaringBitmap)>;
+
+/// The worker replies once, and then keeps its upload open until the caller cancels the call.
+#[derive(Serialize, Deserialize)]
+struct RewriteRows {
+    /// The caller's pin protects its files.
+    snapshot: SnapshotId,
+    rows: Positions,
+    /// The packs whose blobs move.
+    packs: BTreeSet<FileId>,
+}
+
+impl Request for RewriteRows {
+    const METHOD: &'static str = "table.rewrite_rows";
+    const IS_BULK: bool = true;
+    type Response = (UploadTicket, Vec<WrittenSegment>);
+}
+
+/// A [`CopiedSegment`] whose sources are named by their IDs.
+#[derive(Serialize, Deserialize)]
+struct WrittenSegment {
+    segment: SegmentRef,
+    ids: Arc<SegmentIds>,
+    sources: Positions,
+    new_packs: Vec<FileRef>,
+}
+
+/// An upload of a worker. Dropping this makes the worker fence it, unless it has committed.
+pub(super) struct DelegatedUpload {
+    pub ticket: UploadTicket,
+    _call: AbortOnDropHandle<Result<()>>,
+}
+
+impl TableWriter {
+    /// Registers the handler of delegated rewrites. Every fetch worker must serve it.
+    pub fn add_worker_routes(&self, router: &mut Router) {
+        let writer = self.clone();
+        router.add_streaming(move |request, _, replies| {
+            writer.clone().serve_rewrite(request, replies)
+        });
+    }
+
+    async fn serve_rewrite<T>(
+        self,
+        request: RewriteRows,
+        replies: ReplySender<RewriteRows>,
+    ) -> Result<T> {
+        let tables = &self.context.tables;
+        let snapshot = tables.get_snapshot(request.snapshot).await?;
+        let (rows, upload) =
+            (resolve_rows(&snapshot, request.rows)?, WriteFiles::new(tables.storage()));
+        let (upload, transform) =
+            (upload.get_upload().await?, Transform::MoveBlobs { packs: request.packs });
+        let copies = rewrite_rows(&self, upload, &snapshot, &transform, rows).await?;
+        let segments =
+            copies.into_iter().map(|CopiedSegment { segment, ids, sources, new_packs }| {
+                WrittenSegment { segment, ids, sources: list_positions(&sources), new_packs }
+            });
+        replies.send_reply((upload.create_ticket(), segments.collect()), Bytes::new()).await?;
+        std::future::pending().await
+    }
+
+    /// Returns the other fetch workers that answer, without those that serve searches if any remain.
+    pub(crate) fn list_rewriters(&self) -> Vec<NodeInfo> {
+        let (membership, rpc_client) = (&self.context.membership, &self.context.rpc_client);
+        let mut nodes = membership.get_nodes().to_vec();
+        nodes.retain(|node| {
+            node.roles.fetch
+                && node.id != membership.local_node().id
+                && !rpc_client.is_suspect(&node.address)
+        });
+        let is_dedicated = |node: &NodeInfo| !node.roles.search && !node.roles.coordinator;
+        if nodes.iter().any(is_dedicated) {
+            nodes.retain(is_dedicated);
+        }
+        nodes
+    }
+
+    /// Returns copies of `rows` that a worker wrote, or `None` if this node must write them itself.
+    pub(super) async fn delegate_rewrite(
+        &self,
+        files: &WriteFiles,
+        snapshot: &Snapshot,
+        transform: &Transform,
+        rows: &[SourceRows],
+    ) -> Option<Vec<CopiedSegment>> {
+        let Transform::MoveBlobs { packs } = transform else { return None };
+        let byte_count: u64 = rows.iter().map(|rows| rows.entry.segment.memory_bytes).sum();
+        let workers = self.list_rewriters();
+        if workers.is_empty() || byte_count < MIN_DELEGATED_BYTES && packs.is_empty() {
+            return None;
+        }
+        let worker =
+            &workers[self.next_rewriter_index.fetch_add(1, Ordering::Relaxed) % workers.len()];
+        let request =
+            RewriteRows { snapshot: snapshot.id, rows: list_positions(rows), packs: packs.clone() };
+        match self.call_rewriter(&worker.address, snapshot, request).await {
+            Ok((upload, copies)) => {
+                metrics::DELEGATED_REWRITES.inc();
+                files.add_delegated_upload(upload);
+                Some(copies)
+            }
+            Err(error) => {
+                tracing::warn!(worker = worker.address, %error, "a delegated rewrite failed, and runs on this node");
+                None
+            }
+        }
+    }
+
+    async fn call_rewriter(
+        &self,
+        address: &str,
+        snapshot: &Snapshot,
+        request: RewriteRows,
+    ) -> Result<(DelegatedUpload, Vec<CopiedSegment>)> {
+        let (sender, receiver) = oneshot::channel();
+        let (rpc_client, worker_address, mut sender) =
+            (self.context.rpc_client.clone(), address.to_owned(), Some(sender));
+        let mut call = AbortOnDropHandle::new(tokio::spawn(async move {
+            let forward_reply = |reply, _| drop(sender.take().map(|sender| sender.send(reply)));
+            rpc_client.call_streaming(&worker_address, &request, CALL_TIMEOUT, forward_reply).await
+        }));
+        let (ticket, segments) = tokio::select! {
+            Ok(reply) = receiver => reply,
+            outcome = &mut call => {
+                outcome.map_err(Error::internal)??;
+                return Err(Error::internal("the worker closed its upload before the commit"));
+            }
+            error = self.context.rpc_client.wait_for_failed_ping(address) => return Err(error),
+        };
+        let copies =
+            segments.into_iter().map(|WrittenSegment { segment, ids, sources, new_packs }| {
+                Ok(CopiedSegment {
+                    segment,
+                    ids,
+                    sources: resolve_rows(snapshot, sources)?,
+                    new_packs,
+                })
+            });
+        Ok((DelegatedUpload { ticket, _call: call }, copies.collect::<Result<_>>()?))
+    }
+}
+
+fn list_positions(rows: &[SourceRows]) -> Positions {
+    rows.iter().map(|rows| (rows.entry.segment.file.id, rows.positions.clone())).collect()
+}
+
+fn resolve_rows(snapshot: &Snapshot, rows: Positions) -> Result<Vec<SourceRows>> {
+    let resolve_segment = |(segment_id, positions)| {
+        Ok(SourceRows { entry: snapshot.get_segment(segment_id)?.clone(), positions })
+    };
+    rows.into_iter().map(resolve_segment).collect()
+}

@@ -1,0 +1,66 @@
+"""Large writes and compactions run on fetch workers, and need none."""
+
+import re
+
+import pytest
+import requests
+
+from support.cluster import Cluster, wait_until
+from support.data import create_table, generate_photos
+from support.oracle import assert_rows_equal
+
+COORDINATOR, WORKER = 0, 1
+ROWS = generate_photos(300, blob_bytes=64 << 10)
+BLOB_BYTES = 300 << 16
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    """One node that coordinates and searches, and one that is only a fetch worker."""
+    with Cluster(tmp_path / "cluster", node_count=2) as cluster:
+        for index, roles in enumerate(["coordinator,search", "fetch"]):
+            cluster.kill_node(index)
+            cluster.nodes[index]["command"].append(f"--roles={roles}")
+            cluster.start_node(index)
+        cluster.urls = cluster.urls[:1]
+        yield cluster
+
+
+@pytest.fixture
+def client(cluster):
+    client = cluster.connect_client()
+    wait_until(lambda: client.get_status()["state"] == "healthy")
+    return client
+
+
+def get_uploaded_bytes(cluster, index):
+    text = requests.get(f"{cluster.nodes[index]['http']}/metrics", timeout=60).text
+    match = re.search(r"^pinrank_storage_uploaded_bytes_total (\d+)$", text, re.MULTILINE)
+    return int(match[1]) if match else 0
+
+
+def read_rows(table):
+    return table.scan(columns=["*"]).to_arrow().sort_by("id")
+
+
+def test_the_coordinator_uploads_neither_a_load_nor_its_purge(cluster, client):
+    table = create_table(client, "photos", ROWS)
+    first = table.upsert(ROWS, request_id="load")
+    loaded_bytes = get_uploaded_bytes(cluster, WORKER)
+    assert loaded_bytes > 2 * BLOB_BYTES
+    assert table.upsert(ROWS, request_id="load") == first
+
+    table.delete([0])
+    table.compact(purge=True)
+    assert get_uploaded_bytes(cluster, WORKER) > loaded_bytes + BLOB_BYTES * 0.99
+    assert get_uploaded_bytes(cluster, COORDINATOR) < 1 << 20
+    assert_rows_equal(read_rows(table), ROWS[1:])
+
+
+def test_a_paused_worker_fails_neither_a_load_nor_a_purge(cluster, client):
+    with cluster.pause_nodes(WORKER):
+        table = create_table(client, "photos", ROWS)
+        table.delete([0])
+        table.compact(purge=True)
+    assert get_uploaded_bytes(cluster, COORDINATOR) > BLOB_BYTES * 1.99
+    assert_rows_equal(read_rows(table), ROWS[1:])
