@@ -3,11 +3,12 @@
 use std::io::IoSlice;
 
 use pinrank_catalog::{decode_value, encode_value};
-use pinrank_core::{BlobHandle, Error, FileId, FileRef, NodeId, Result, UploadId};
+use pinrank_core::{BlobHandle, Error, FileId, FileRef, GroupId, NodeId, Result, UploadId};
 use pinrank_rpc::{Request, Stream};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use twox_hash::XxHash3_64;
 
 use crate::disk::{DiskUsage, UploadKind};
 use crate::placement::Epoch;
@@ -109,17 +110,34 @@ impl Request for ReadObject {
     type Response = ();
 }
 
+/// An order-independent hash of the files of one group.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct GroupDigest(u64);
+
+impl GroupDigest {
+    /// A damaged copy gives another digest than an intact or a missing one.
+    pub fn add_file(&mut self, file_id: FileId, is_intact: bool) {
+        self.0 = self.0.wrapping_add(XxHash3_64::oneshot_with_seed(is_intact.into(), &file_id.0));
+    }
+}
+
 /// Tells a worker which files it must hold.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Reconcile {
     pub node_id: NodeId,
     /// The epoch of the placement map from which `files` was derived.
     pub epoch: Epoch,
+    /// The groups that are described only by the digest of their live files.
+    pub digests: Vec<(GroupId, GroupDigest)>,
+    /// The live files of the worker's other groups.
     pub files: Vec<FileRef>,
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ReconcileReport {
+    /// The groups in `digests` whose files on the disk have another digest. The lists below omit
+    /// all groups in `digests`.
+    pub differing_groups: Vec<GroupId>,
     /// The requested files of which the worker has no intact, durable copy.
     pub missing_files: Vec<FileRef>,
     /// The worker's files that the request did not list.

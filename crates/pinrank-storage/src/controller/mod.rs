@@ -5,6 +5,7 @@
 //! because each change is a CAS or rests on evidence that stays true.
 
 mod fencing;
+mod live_index;
 mod orphans;
 mod round;
 mod survey;
@@ -40,8 +41,9 @@ const INTERVALS_BETWEEN_TOMBSTONE_CHECKS: u32 = 5;
 /// The result of [`LiveFiles::list_live_files`].
 #[derive(Default)]
 pub struct LiveFileListing {
-    /// Includes the unreadable files, so that they are repaired. Duplicates are allowed.
-    pub files: Vec<FileRef>,
+    /// Includes the unreadable files, so that they are repaired. Duplicates are allowed. A list
+    /// costs the controller nothing if the previous listing had a clone of it.
+    pub file_lists: Vec<Arc<[FileRef]>>,
     /// The listing is complete only if this is empty.
     pub unreadable_files: Vec<UnreadableFile>,
 }

@@ -11,6 +11,7 @@ use pinrank_core::{FileRef, NodeId, Result, UploadId};
 use tokio::time::{Instant, sleep};
 
 use super::LiveFiles;
+use super::live_index::LiveIndex;
 use super::orphans::{DeletionRequests, OrphanCollector};
 use super::survey::Survey;
 use crate::context::Context;
@@ -34,6 +35,7 @@ struct Controller<'a> {
     offline_times: HashMap<NodeId, Instant>,
     previous_uploads: HashSet<UploadId>,
     orphan_collector: OrphanCollector,
+    live_index: Arc<LiveIndex>,
 }
 
 /// Runs a round on request, on a change of membership, and periodically.
@@ -44,6 +46,7 @@ pub(super) async fn run_rounds(context: &Context, live_files: &dyn LiveFiles) {
         offline_times: HashMap::new(),
         previous_uploads: HashSet::new(),
         orphan_collector: OrphanCollector::new(),
+        live_index: Arc::default(),
     };
     let mut node_updates = context.nodes.clone();
     let mut previous_listing_duration = Duration::ZERO;
@@ -78,7 +81,7 @@ impl Controller<'_> {
     async fn run_round(&mut self, live_files: &dyn LiveFiles) -> Result<RoundOutcome> {
         let context = self.context;
         let requests = DeletionRequests::read(&context.catalog).await?;
-        let survey = Arc::new(Survey::collect(context, live_files).await?);
+        let survey = Arc::new(Survey::collect(context, live_files, &mut self.live_index).await?);
         self.log_unreadable_files(&survey);
         let lost_workers = self.find_lost_workers(&survey.map);
 
@@ -173,10 +176,12 @@ fn plan_successor(
     let mut inputs = MoveInputs {
         group_bytes: survey
             .live_files
+            .groups
             .iter()
-            .map(|(&group_id, files)| (group_id, sum_bytes(files)))
+            .map(|(&group_id, group)| (group_id, group.byte_count))
             .collect(),
         rebalance_threshold_bytes,
+        lost_workers: lost_workers.clone(),
         ..MoveInputs::default()
     };
     for &worker in map.workers.keys() {

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, future, stream};
-use pinrank_core::blocking::run_blocking;
+use pinrank_catalog::NodeInfo;
 use pinrank_core::{FileId, FileRef, GroupId, NodeId, Result};
 use tokio::time::Instant;
 
+use super::live_index::LiveIndex;
 use super::{LiveFileListing, LiveFiles};
 use crate::context::{Context, FAN_OUT_CONCURRENCY};
 use crate::placement::{Epoch, Group, PlacementMap};
@@ -24,10 +25,8 @@ pub(super) struct Survey {
     /// Every upload from before this epoch was closed before the live files were listed. A group
     /// that has been moving since this epoch therefore gains no file that the listing lacks.
     drained_epoch: Epoch,
-    /// Sorted.
-    live_file_ids: Vec<FileId>,
     /// The files to replicate. With an incomplete listing, it includes those that may be live.
-    pub live_files: HashMap<GroupId, Vec<FileRef>>,
+    pub live_files: Arc<LiveIndex>,
     pub unreadable_files: Vec<UnreadableFile>,
     /// The workers with a file that an incomplete listing cannot prove live or dead.
     pub undecided_workers: HashSet<NodeId>,
@@ -39,22 +38,26 @@ pub(super) struct Survey {
 
 impl Survey {
     /// The order of the reads is essential: the epoch, then the uploads, then the live files.
-    pub async fn collect(context: &Context, source: &dyn LiveFiles) -> Result<Self> {
+    /// `index` is that of the previous survey, and is updated.
+    pub async fn collect(
+        context: &Context,
+        source: &dyn LiveFiles,
+        index: &mut Arc<LiveIndex>,
+    ) -> Result<Self> {
         let initial_epoch = context.placement.get_map().epoch;
         let uploads = UploadListing::read(&context.catalog).await?;
         let drained_epoch =
             uploads.records.values().map(|record| record.epoch).fold(initial_epoch, Epoch::min);
         let start_time = Instant::now();
-        let LiveFileListing { files, unreadable_files } = source.list_live_files().await?;
-        let (live_file_ids, live_files) = run_blocking(move || Ok(index_files(files))).await?;
+        let LiveFileListing { file_lists, unreadable_files } = source.list_live_files().await?;
+        LiveIndex::update(index, file_lists.clone()).await?;
         let listing_duration = start_time.elapsed();
         let map = context.placement.refresh_map().await?;
-        let reports = reconcile_workers(context, &map, &live_files).await;
+        let reports = reconcile_workers(context, &map, index).await;
         let mut survey = Self {
             uploads,
             drained_epoch,
-            live_file_ids,
-            live_files,
+            live_files: index.clone(),
             unreadable_files,
             undecided_workers: HashSet::new(),
             listing_duration,
@@ -62,7 +65,7 @@ impl Survey {
             reports,
         };
         if !survey.is_complete() {
-            survey.include_undecided_files(context).await;
+            survey.include_undecided_files(context, index, file_lists).await?;
         }
         Ok(survey)
     }
@@ -74,7 +77,12 @@ impl Survey {
 
     /// Treats each committed file on a disk as live, because an unreadable file may reference it.
     /// Such files are thus repaired and moved like the listed ones.
-    async fn include_undecided_files(&mut self, context: &Context) {
+    async fn include_undecided_files(
+        &mut self,
+        context: &Context,
+        index: &mut Arc<LiveIndex>,
+        mut file_lists: Vec<Arc<[FileRef]>>,
+    ) -> Result<()> {
         let mut undecided_files = HashSet::new();
         for (&worker, report) in &self.reports {
             for file in &report.unlisted_files {
@@ -85,15 +93,18 @@ impl Survey {
             }
         }
         if context.store.is_some() || undecided_files.is_empty() {
-            return;
+            return Ok(());
         }
-        for file in undecided_files {
-            self.live_files.entry(file.group).or_default().push(file);
-        }
+        file_lists.push(undecided_files.into_iter().collect());
+        // An update of a shared index would copy it.
+        self.live_files = Arc::default();
+        LiveIndex::update(index, file_lists).await?;
+        self.live_files = index.clone();
         let mut reports = reconcile_workers(context, &self.map, &self.live_files).await;
         // A worker that missed the first request has not contributed its files.
         reports.retain(|worker, _| self.reports.contains_key(worker));
         self.reports = reports;
+        Ok(())
     }
 
     /// Returns whether the file can never be referenced again: its upload was closed, and
@@ -112,8 +123,7 @@ impl Survey {
     }
 
     fn is_unreferenced(&self, file_id: FileId) -> bool {
-        self.uploads.is_closed(file_id.upload_id())
-            && self.live_file_ids.binary_search(&file_id).is_err()
+        self.uploads.is_closed(file_id.upload_id()) && !self.live_files.contains_file(file_id)
     }
 
     /// Completes the moves whose joiners hold every file that the group can ever contain, and
@@ -137,7 +147,7 @@ impl Survey {
                 group.target = None;
                 group.epoch = map.epoch;
             }
-            self.live_files.contains_key(&group_id)
+            self.live_files.groups.contains_key(&group_id)
         });
     }
 
@@ -146,9 +156,9 @@ impl Survey {
     pub fn summarize_status(&self, replica_count: usize) -> ReplicationStatus {
         let get_members =
             |group_id| self.map.groups.get(group_id).map_or(&[][..], |group| &group.members);
-        let mut missing_counts = HashMap::<FileId, usize>::new();
+        let mut missing_counts = HashMap::<GroupId, HashMap<FileId, usize>>::new();
         for (worker, file) in self.iter_missing_files() {
-            *missing_counts.entry(file.id).or_default() +=
+            *missing_counts.entry(file.group).or_default().entry(file.id).or_default() +=
                 usize::from(get_members(&file.group).contains(&worker));
         }
         let mut status = ReplicationStatus {
@@ -170,13 +180,18 @@ impl Survey {
         let mut min_copy_count = upload_groups
             .map(count_online_members)
             .fold(replica_count.min(self.reports.len()), usize::min);
-        for (group_id, files) in &self.live_files {
-            let online_count = count_online_members(group_id);
-            for file in files {
-                let copy_count = online_count - missing_counts.get(&file.id).unwrap_or(&0);
+        for (group_id, group) in &self.live_files.groups {
+            status.file_count += group.files.len() as u64;
+            status.file_bytes += group.byte_count;
+            let (online_count, missing_counts) =
+                (count_online_members(group_id), missing_counts.get(group_id));
+            if online_count >= replica_count && missing_counts.is_none() {
+                continue;
+            }
+            for file in &group.files {
+                let missing_count = missing_counts.and_then(|counts| counts.get(&file.id));
+                let copy_count = online_count - missing_count.unwrap_or(&0);
                 min_copy_count = min_copy_count.min(copy_count);
-                status.file_count += 1;
-                status.file_bytes += file.length;
                 status.under_replicated_file_count += u64::from(copy_count < replica_count);
                 status.unavailable_file_count += u64::from(copy_count == 0);
                 if copy_count == 0 && status.unavailable_file_ids.len() < MAX_UNAVAILABLE_FILE_IDS {
@@ -213,20 +228,12 @@ impl Survey {
     }
 }
 
-fn index_files(mut files: Vec<FileRef>) -> (Vec<FileId>, HashMap<GroupId, Vec<FileRef>>) {
-    files.sort_unstable();
-    files.dedup_by_key(|file| file.id);
-    let mut files_by_group = HashMap::<_, Vec<_>>::new();
-    files.iter().for_each(|&file| files_by_group.entry(file.group).or_default().push(file));
-    (files.iter().map(|file| file.id).collect(), files_by_group)
-}
-
-/// Sends each online worker the live files of its groups. Workers of a directory store have no
+/// Compares each online worker with the live files of its groups. Workers of a directory store have no
 /// files of their own.
 async fn reconcile_workers(
     context: &Context,
     map: &PlacementMap,
-    live_files: &HashMap<GroupId, Vec<FileRef>>,
+    live_files: &LiveIndex,
 ) -> HashMap<NodeId, ReconcileReport> {
     if !context.config.store.has_worker_copies() {
         return HashMap::new();
@@ -235,16 +242,35 @@ async fn reconcile_workers(
     let workers: Vec<_> =
         context.get_nodes().iter().filter(|node| node.roles.fetch).cloned().collect();
     let calls = stream::iter(workers).map(|node| {
-        let groups = groups_by_holder.get(&node.id).into_iter().flatten();
-        let files =
-            groups.filter_map(|group_id| live_files.get(group_id)).flatten().copied().collect();
-        let request = Reconcile { node_id: node.id, epoch: map.epoch, files };
+        let group_ids = groups_by_holder.get(&node.id).map_or(&[][..], Vec::as_slice);
         async move {
             Some((
                 node.id,
-                context.call_node(&node.address, &request, RECONCILE_TIMEOUT).await.ok()?,
+                reconcile_worker(context, &node, map.epoch, group_ids, live_files).await.ok()?,
             ))
         }
     });
     calls.buffer_unordered(FAN_OUT_CONCURRENCY).filter_map(future::ready).collect().await
+}
+
+/// Sends the digest of each group, and then the files of only those groups that differ. A group
+/// that has matched once needs no more evidence, whatever the second reply says of it.
+async fn reconcile_worker(
+    context: &Context,
+    node: &NodeInfo,
+    epoch: Epoch,
+    group_ids: &[GroupId],
+    live_files: &LiveIndex,
+) -> Result<ReconcileReport> {
+    let get_digest = |id: &GroupId| Some((*id, live_files.groups.get(id)?.digest));
+    let digests = group_ids.iter().filter_map(get_digest).collect();
+    let mut request = Reconcile { node_id: node.id, epoch, digests, files: Vec::new() };
+    let report = context.call_node(&node.address, &request, RECONCILE_TIMEOUT).await?;
+    if report.differing_groups.is_empty() {
+        return Ok(report);
+    }
+    request.digests.retain(|(group_id, _)| !report.differing_groups.contains(group_id));
+    let groups = report.differing_groups.iter().filter_map(|id| live_files.groups.get(id));
+    request.files = groups.flat_map(|group| &group.files).copied().collect();
+    context.call_node(&node.address, &request, RECONCILE_TIMEOUT).await
 }

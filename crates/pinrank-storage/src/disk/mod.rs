@@ -85,6 +85,15 @@ impl Disk {
         self.inventory.lock().entries.values().map(|entry| entry.file).collect()
     }
 
+    /// Calls `visit` with each file and whether it is intact.
+    pub fn visit_files(&self, mut visit: impl FnMut(&FileRef, bool)) {
+        self.inventory
+            .lock()
+            .entries
+            .values()
+            .for_each(|entry| visit(&entry.file, !entry.is_damaged));
+    }
+
     /// Lists the files that were not opened for `min_idle_time`, least recently used first.
     pub fn list_idle_files(&self, min_idle_time: Duration) -> Vec<FileRef> {
         let mut files: Vec<_> = self

@@ -11,11 +11,15 @@ use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::{Group, PlacementMap};
 
-/// The least number of groups that a worker belongs to. It bounds the parallelism of the worker's
-/// repair and the granularity of rebalancing.
-pub(super) const GROUPS_PER_WORKER: usize = 16;
+/// The least number of groups that a worker belongs to. It bounds the granularity of rebalancing.
+pub(super) const MIN_GROUPS_PER_WORKER: usize = 16;
 
-/// Adds groups until each of the registered `workers` belongs to [`GROUPS_PER_WORKER`].
+/// Up to this many groups exist in order to spread rebuilds. Each adds about 12 bytes to the map,
+/// which every node receives at each change.
+pub(super) const MAX_SPREAD_GROUP_COUNT: usize = 16_384;
+
+/// Adds groups until each of the registered `workers` belongs to one for each other worker, within
+/// the two limits. Each group of a lost worker can be rebuilt from and onto a different worker.
 pub(crate) fn add_missing_groups(
     map: &mut PlacementMap,
     mut workers: Vec<NodeId>,
@@ -31,25 +35,31 @@ pub(crate) fn add_missing_groups(
     let members = map.groups.values().flat_map(Group::get_planned_members);
     members.filter_map(|member| indexes.get(member)).for_each(|&index| group_counts[index] += 1);
 
-    // The limit keeps the map from growing as workers are replaced. Past it, a new worker gets its
+    // The limits keep the map from growing as workers are replaced. Past them, a new worker gets its
     // groups through repair and rebalancing.
-    let max_group_count = GROUPS_PER_WORKER * workers.len();
-    for worker_index in 0..workers.len() {
-        let mut shared_group_counts = vec![0_usize; workers.len()];
-        while group_counts[worker_index] < GROUPS_PER_WORKER && map.groups.len() < max_group_count {
-            let mut members = vec![worker_index];
-            while members.len() < replica_count {
-                let candidates = (0..workers.len()).filter(|index| !members.contains(index));
-                members.extend(
-                    candidates
-                        .min_by_key(|&index| (shared_group_counts[index], group_counts[index])),
-                );
+    let spread_count =
+        (MAX_SPREAD_GROUP_COUNT * replica_count / workers.len()).min(workers.len() - 1);
+    let spread_limit = MAX_SPREAD_GROUP_COUNT.min(spread_count * workers.len());
+    let total_limit = MIN_GROUPS_PER_WORKER * workers.len()
+        + if spread_count > MIN_GROUPS_PER_WORKER { spread_limit } else { 0 };
+    for (count, limit) in [(MIN_GROUPS_PER_WORKER, total_limit), (spread_count, spread_limit)] {
+        for worker_index in 0..workers.len() {
+            let mut shared_group_counts = vec![0_usize; workers.len()];
+            while group_counts[worker_index] < count && map.groups.len() < limit {
+                let mut members = vec![worker_index];
+                while members.len() < replica_count {
+                    let candidates = (0..workers.len()).filter(|index| !members.contains(index));
+                    members
+                        .extend(candidates.min_by_key(|&index| {
+                            (shared_group_counts[index], group_counts[index])
+                        }));
+                }
+                for &index in &members {
+                    group_counts[index] += 1;
+                    shared_group_counts[index] += 1;
+                }
+                map.add_group(members.iter().map(|&index| workers[index]).collect());
             }
-            for &index in &members {
-                group_counts[index] += 1;
-                shared_group_counts[index] += 1;
-            }
-            map.add_group(members.iter().map(|&index| workers[index]).collect());
         }
     }
 }

@@ -20,6 +20,8 @@ pub(crate) struct MoveInputs {
     pub available_bytes: BTreeMap<NodeId, u64>,
     /// The workers that must leave all groups.
     pub leaving_workers: HashSet<NodeId>,
+    /// The leaving workers that are offline. Their groups lack a copy until they have moved.
+    pub lost_workers: HashSet<NodeId>,
     /// The workers that have no space for the groups that they are joining.
     pub full_workers: HashSet<NodeId>,
     /// The leaving workers that still complete their moves, because the members may be lost.
@@ -53,6 +55,9 @@ struct Planner {
 
 impl Planner {
     fn replace_leaving_workers(&mut self, map: &mut PlacementMap) {
+        // A rebuild ends when its busiest destination has finished. So it is spread evenly, even if
+        // one worker is much emptier than the others. Rebalancing fills that one later.
+        let mut rebuilt_bytes = HashMap::<NodeId, u64>::new();
         for (&group_id, group) in &mut map.groups {
             let bytes = self.get_group_bytes(group_id);
             for index in 0..group.members.len() {
@@ -69,12 +74,18 @@ impl Planner {
                     .planned_bytes
                     .iter()
                     .filter(|(worker, _)| self.can_join(**worker, group, bytes));
-                let replacement = match candidates.min_by_key(|(_, planned_bytes)| **planned_bytes)
-                {
+                let is_rebuild = self.inputs.lost_workers.contains(&member);
+                let get_cost = |&(worker, &planned_bytes): &(&NodeId, &u64)| {
+                    (rebuilt_bytes.get(worker).copied().filter(|_| is_rebuild), planned_bytes)
+                };
+                let replacement = match candidates.min_by_key(get_cost) {
                     Some((&worker, _)) if self.inputs.leaving_workers.contains(&member) => worker,
                     _ => member,
                 };
                 if replacement != planned {
+                    if is_rebuild {
+                        *rebuilt_bytes.entry(replacement).or_default() += bytes;
+                    }
                     self.replace_member(group, planned, replacement, bytes);
                     group.epoch = map.epoch;
                 }

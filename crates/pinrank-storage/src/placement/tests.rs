@@ -5,7 +5,7 @@ use pinrank_core::{GroupId, NodeId};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use super::growth::GROUPS_PER_WORKER;
+use super::growth::MIN_GROUPS_PER_WORKER;
 use super::*;
 
 /// Builds the map of a cluster whose workers join `batch_size` at a time.
@@ -80,13 +80,15 @@ fn map_of_1000_workers_is_small_and_round_trips() {
     let map = grow_map(1000, 20, 3, &mut StdRng::seed_from_u64(1));
     let bytes = encode_value(&map);
     println!("{} groups, {} bytes", map.groups.len(), bytes.len());
-    assert!(bytes.len() < 128 << 10);
+    assert!(bytes.len() < 320 << 10);
     assert_eq!(decode_value(&bytes).as_ref(), Ok(&map));
     assert!(
         map.groups.values().all(|group| group.members.iter().collect::<HashSet<_>>().len() == 3)
     );
     let groups_by_holder = map.index_groups_by_holder();
-    assert!(map.workers.keys().all(|worker| groups_by_holder[worker].len() >= GROUPS_PER_WORKER));
+    assert!(
+        map.workers.keys().all(|worker| groups_by_holder[worker].len() >= MIN_GROUPS_PER_WORKER)
+    );
 }
 
 #[test]
@@ -115,6 +117,31 @@ fn leaving_workers_are_replaced_by_many_distinct_workers() {
         assert_eq!(group.target.is_some(), group.epoch == map.epoch);
     }
     assert!(map.groups.values().flat_map(Group::iter_joiners).collect::<HashSet<_>>().len() >= 8);
+}
+
+#[test]
+fn lost_worker_is_rebuilt_from_and_onto_all_workers_that_the_map_allows() {
+    for (worker_count, replica_count, expected) in
+        [(64, 2, 63), (200, 3, 199), (370, 2, 88), (1000, 3, 49)]
+    {
+        let mut rng = StdRng::seed_from_u64(3);
+        let mut map =
+            grow_map(worker_count, worker_count, replica_count, &mut rng).create_successor();
+        let lost_worker = *map.workers.keys().next().unwrap();
+        // The emptiest worker must not take more than its share.
+        map.register_worker(NodeId(rng.random()), "empty");
+        let mut inputs = create_inputs(&map, &mut rng);
+        inputs.available_bytes.remove(&lost_worker);
+        inputs.leaving_workers.insert(lost_worker);
+        inputs.lost_workers.insert(lost_worker);
+        plan_moves(&mut map, inputs);
+        let groups = map.groups.values().filter(|group| group.target.is_some());
+        let destinations = HashSet::<_>::from_iter(groups.clone().flat_map(Group::iter_joiners));
+        let sources = HashSet::<_>::from_iter(groups.flat_map(|group| &group.members));
+        let counts = [sources.len() - 1, destinations.len()];
+        println!("{worker_count} workers: {counts:?}; {} bytes", encode_value(&map).len());
+        assert!(counts[0] >= expected / 2 && counts[1] >= expected - 1);
+    }
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! The one loop that covers joining, rebalancing, corruption, and old or empty disks: compare the
 //! disk with the live files of the worker's groups, and copy what is missing.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -14,7 +14,7 @@ use super::reconstruct::Reconstructor;
 use super::{Worker, limit_rate};
 use crate::context::Context;
 use crate::disk::{IncomingFile, WritePurpose};
-use crate::protocol::ReconcileReport;
+use crate::protocol::{GroupDigest, Reconcile, ReconcileReport};
 use crate::{metrics, read};
 
 const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
@@ -23,11 +23,11 @@ const MAX_BATCH_FILE_COUNT: usize = 16;
 /// Bounds the memory of a batch of several files.
 const MAX_BATCH_BYTES: u64 = 64 << 20;
 
-/// Compares the disk with `expected_files` and queues the missing ones for repair. Blocks.
+/// Compares the disk with the request and queues the missing files for repair. Blocks.
 pub(super) fn reconcile_disk(
     context: &Context,
     worker: &Worker,
-    expected_files: Vec<FileRef>,
+    Reconcile { digests, files: expected_files, .. }: Reconcile,
 ) -> Result<ReconcileReport> {
     let guard = worker.reconcile_lock.try_lock_for(LOCK_TIMEOUT);
     let _guard = guard.ok_or_else(|| Error::overloaded("an earlier reconciliation is running"))?;
@@ -35,13 +35,28 @@ pub(super) fn reconcile_disk(
         remove_former_groups(context, worker)?;
     }
     let expected_ids: HashSet<_> = expected_files.iter().map(|file| file.id).collect();
-    let mut unlisted_files = worker.disk.list_files();
-    unlisted_files.retain(|file| !expected_ids.contains(&file.id));
+    let mut local_digests: HashMap<_, _> =
+        digests.iter().map(|&(group_id, _)| (group_id, GroupDigest::default())).collect();
+    let mut unlisted_files = Vec::new();
+    worker.disk.visit_files(|file, is_intact| match local_digests.get_mut(&file.group) {
+        Some(digest) => digest.add_file(file.id, is_intact),
+        None => unlisted_files.extend((!expected_ids.contains(&file.id)).then_some(*file)),
+    });
+    let differing = digests.iter().filter(|(group_id, digest)| local_digests[group_id] != *digest);
+    let differing_groups = Vec::from_iter(differing.map(|&(group_id, _)| group_id));
     let mut missing_files = expected_files;
     missing_files
         .retain(|file| !worker.disk.is_intact(file.id) && !worker.disk.has_tombstone(file.id));
-    worker.repair_queue.replace_items(missing_files.clone());
-    Ok(ReconcileReport { missing_files, unlisted_files, usage: worker.disk.measure_usage()? })
+    // Otherwise the next request lists the files of the differing groups.
+    if differing_groups.is_empty() || !expected_ids.is_empty() {
+        worker.repair_queue.replace_items(missing_files.clone());
+    }
+    Ok(ReconcileReport {
+        differing_groups,
+        missing_files,
+        unlisted_files,
+        usage: worker.disk.measure_usage()?,
+    })
 }
 
 /// Returns the IDs of the `files` that the disk has, and queues the others for repair. Fails if
@@ -60,9 +75,16 @@ pub(super) fn confirm_files(worker: &Worker, files: Vec<FileRef>) -> Result<Vec<
 
 /// Deletes the files of the groups from which the catalog has removed this worker.
 fn remove_former_groups(context: &Context, worker: &Worker) -> Result<()> {
-    // The files must be listed first. A worker accepts a file only when its map has reached the
-    // sender's epoch, so a map that is read afterwards cannot predate the worker's membership.
-    let files = worker.disk.list_files();
+    let map = context.placement.get_map();
+    let held_groups: HashSet<_> = (map.groups.iter())
+        .filter_map(|(&group_id, group)| group.has_holder(context.node_id).then_some(group_id))
+        .collect();
+    let mut files = Vec::new();
+    worker
+        .disk
+        .visit_files(|file, _| files.extend((!held_groups.contains(&file.group)).then_some(*file)));
+    // The map that decides is read after the files. A worker accepts a file only when its map has
+    // reached the sender's epoch, so that map cannot predate the worker's membership.
     let map = context.placement.get_map();
     let is_holder = |file: &FileRef| {
         map.groups.get(&file.group).is_some_and(|group| group.has_holder(context.node_id))

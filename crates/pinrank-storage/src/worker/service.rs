@@ -81,8 +81,7 @@ async fn delete_files(context: Arc<Context>, request: DeleteFiles) -> Result<()>
 async fn reconcile_disk(context: Arc<Context>, request: Reconcile) -> Result<ReconcileReport> {
     check_node_id(&context, request.node_id)?;
     context.placement.wait_for_epoch(request.epoch).await?;
-    run_blocking(move || repair::reconcile_disk(&context, get_worker(&context)?, request.files))
-        .await
+    run_blocking(move || repair::reconcile_disk(&context, get_worker(&context)?, request)).await
 }
 
 async fn confirm_files(context: Arc<Context>, request: ConfirmFiles) -> Result<Vec<FileId>> {

@@ -19,7 +19,7 @@ const PACK_COUNT: usize = 16;
 const CONCURRENT_PACK_COUNT: usize = 2;
 const REPLICA_COUNT: usize = 2;
 
-fn read_cpu_seconds() -> f64 {
+pub fn read_cpu_seconds() -> f64 {
     let time = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
     time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
 }

@@ -4,11 +4,13 @@ use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::Write;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use parking_lot::Mutex;
 use pinrank_catalog::{
     Catalog, KeyValue, Membership, NodeInfo, Operation, Roles, Transaction, decode_value,
     encode_value,
@@ -31,6 +33,11 @@ pub const LARGE_BYTES: usize = 2_500_000;
 pub const BLOB_BYTES: usize = 10_000;
 const LIVE_PREFIX: &str = "live/";
 const PACK_LIST_PREFIX: &str = "pack_lists/";
+
+/// Live files that no catalog key names, for a measurement that runs alone in its process.
+pub static SYNTHETIC_LISTS: Mutex<Vec<Arc<[FileRef]>>> = Mutex::new(Vec::new());
+/// The listings of live files in this process.
+pub static LISTING_COUNT: AtomicUsize = AtomicUsize::new(0);
 
 /// A minimal table layer: one catalog key for each live file, unless a pack list references it.
 #[derive(Clone)]
@@ -77,7 +84,9 @@ impl LiveFiles for TableReader {
                 }),
             }
         }
-        Ok(LiveFileListing { files, unreadable_files })
+        LISTING_COUNT.fetch_add(1, Ordering::Relaxed);
+        let file_lists = [SYNTHETIC_LISTS.lock().clone(), vec![files.into()]].concat();
+        Ok(LiveFileListing { file_lists, unreadable_files })
     }
 
     /// A file consists of blobs of [`BLOB_BYTES`], and an unreferenced remainder.

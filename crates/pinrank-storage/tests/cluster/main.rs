@@ -10,4 +10,5 @@ mod harness;
 mod minio;
 mod reconstruction;
 mod replication;
+mod scale;
 mod simulation;

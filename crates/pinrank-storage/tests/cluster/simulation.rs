@@ -75,7 +75,7 @@ async fn find_difference(cluster: &Cluster, replica_count: usize) -> Option<Stri
     if let Some(file) = listing.unreadable_files.first() {
         return Some(format!("unreadable file {}", file.file_id));
     }
-    let live_files = listing.files;
+    let live_files = listing.file_lists.concat();
     for file in &live_files {
         let copy_count = cluster.find_holders(file).len();
         if copy_count != replica_count {

@@ -25,12 +25,6 @@ struct TableFiles {
     pack_lists: HashMap<FileId, (SegmentRef, Arc<[FileRef]>)>,
 }
 
-#[derive(Default)]
-struct TableListing {
-    file_lists: Vec<Arc<[FileRef]>>,
-    unreadable_files: Vec<UnreadableFile>,
-}
-
 #[async_trait]
 impl LiveFiles for Tables {
     /// Garbage is listed until a collector commits a plan for it, because planning reads it.
@@ -40,14 +34,14 @@ impl LiveFiles for Tables {
         let table_ids = entries.iter().map(|entry| parse_key_suffix(&entry.key));
         let table_ids: Vec<TableId> = table_ids.collect::<Result<_>>()?;
         cache.0.retain(|table_id, _| table_ids.binary_search(table_id).is_ok());
-        let (mut lists, mut unreadable_files) = (Vec::new(), Vec::new());
+        let mut all_files = LiveFileListing::default();
         for table_id in table_ids {
             let table = cache.0.entry(table_id).or_default();
             let listing = table.list_files(&self.open_log(table_id)).await?;
-            lists.extend(listing.file_lists);
-            unreadable_files.extend(listing.unreadable_files);
+            all_files.file_lists.extend(listing.file_lists);
+            all_files.unreadable_files.extend(listing.unreadable_files);
         }
-        run_blocking(move || Ok(LiveFileListing { files: lists.concat(), unreadable_files })).await
+        Ok(all_files)
     }
 
     /// Searches the segments of the last listing.
@@ -73,12 +67,12 @@ impl LiveFiles for Tables {
 }
 
 impl TableFiles {
-    async fn list_files(&mut self, log: &TableLog) -> Result<TableListing> {
+    async fn list_files(&mut self, log: &TableLog) -> Result<LiveFileListing> {
         let mut failed_attempt = None;
         loop {
             let view = match log.read_view().await {
                 Err(error) if error.code == ErrorCode::NotFound => {
-                    return Ok(TableListing::default());
+                    return Ok(LiveFileListing::default());
                 }
                 view => view?,
             };
@@ -99,7 +93,7 @@ impl TableFiles {
         &mut self,
         log: &TableLog,
         view: &TableView,
-    ) -> Result<TableListing> {
+    ) -> Result<LiveFileListing> {
         // A checkpoint after the base version has no segment that the base and the log lack.
         self.inventory.refresh(log, view, view.collector.base_version).await?;
         let Inventory { checkpoints, records, .. } = &self.inventory;
@@ -133,7 +127,7 @@ impl TableFiles {
             .chain(view.checkpoints.values().filter_map(|record| record.payload.get_file()))
             .chain(view.collector.sweep.as_ref().and_then(|sweep| sweep.files.get_file()));
         let packs = self.pack_lists.values().map(|(_, packs)| packs.clone());
-        Ok(TableListing {
+        Ok(LiveFileListing {
             file_lists: packs.chain([other_files.collect()]).collect(),
             unreadable_files,
         })

@@ -119,7 +119,7 @@ impl Cluster {
 
     /// Asserts that the stored files are exactly the live ones, and returns their number.
     pub async fn assert_no_orphans(&self) -> Result<usize> {
-        let live_files = self.node.list_live_files().await?.files;
+        let live_files = self.node.list_live_files().await?.file_lists.concat();
         let live_ids: BTreeSet<_> = live_files.iter().map(|file| file.id).collect();
         assert_eq!(self.list_stored_files().await?, live_ids);
         Ok(live_ids.len())

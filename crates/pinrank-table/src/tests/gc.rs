@@ -202,7 +202,8 @@ async fn lost_pack_list_is_named_and_protects_the_packs_that_it_may_share() -> R
     let listing = cluster.start_node().list_live_files().await?;
     let [unreadable_file] = &listing.unreadable_files[..] else { panic!("expected one file") };
     assert_eq!((&unreadable_file.table[..], unreadable_file.file_id), (TABLE, pack_list.id));
-    assert!(listing.files.contains(&pack_list) && listing.files.contains(&packs[1]));
+    let files = listing.file_lists.concat();
+    assert!(files.contains(&pack_list) && files.contains(&packs[1]));
     let report = cluster.node.collect_garbage(TABLE).await?;
     assert_eq!(report.deleted_file_count, 2);
     assert!(report.blockers.concat().contains("unreadable"), "{:?}", report.blockers);
@@ -219,7 +220,7 @@ async fn table_with_lost_metadata_files_can_be_dropped() -> Result<()> {
     cluster.node.collect_garbage(TABLE).await?;
     cluster.delete_rows(0, create_scattered_positions().map(|position| position + 1)).await?;
     cluster.append_segment(1).await?;
-    for file in cluster.node.list_live_files().await?.files {
+    for file in cluster.node.list_live_files().await?.file_lists.concat() {
         lose_file(&cluster, file).await?;
     }
     let node = cluster.start_node();

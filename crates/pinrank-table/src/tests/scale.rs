@@ -47,7 +47,11 @@ async fn measure_six_million_packs() -> Result<()> {
     for label in ["first list of live files", "next list of live files"] {
         merge_two_segments(&cluster, 0).await?;
         measure(label, 1, async || {
-            assert!(node.list_live_files().await?.files.len() > SEGMENT_COUNT * PACKS_PER_SEGMENT);
+            let lists = node.list_live_files().await?.file_lists;
+            assert!(
+                lists.iter().map(|list| list.len()).sum::<usize>()
+                    > SEGMENT_COUNT * PACKS_PER_SEGMENT
+            );
             Ok(())
         })
         .await?;

@@ -225,11 +225,11 @@ impl Actor {
         let live_files =
             self.cluster.node.list_live_files().await.expect("the catalog is readable");
         assert_eq!(live_files.unreadable_files, []);
-        let mut is_listed = true;
+        let (live_files, mut is_listed) = (live_files.file_lists.concat(), true);
         for entry in &snapshot.segments {
             let mut files = list_packs(&self.node, &entry.segment).await.unwrap_or_default();
             files.extend(entry.segment.pack_list.into_iter().chain([entry.segment.file]));
-            is_listed &= files.iter().all(|file| live_files.files.contains(file));
+            is_listed &= files.iter().all(|file| live_files.contains(file));
         }
         let is_stored = self.cluster.has_all_files(snapshot).await?;
         confirm.await?;

@@ -174,7 +174,7 @@ impl Cluster {
 
     /// Lists the live files, and checks that storage holds exactly those.
     pub async fn list_live_files(&self) -> Vec<FileRef> {
-        let files = self.tables.list_live_files().await.unwrap().files;
+        let files = self.tables.list_live_files().await.unwrap().file_lists.concat();
         let stored_ids = BTreeSet::from_iter(self.storage.list_stored_files().await.unwrap());
         assert_eq!(stored_ids, files.iter().map(|file| file.id).collect());
         files

@@ -1,0 +1,55 @@
+# Images by reference
+
+## Problem
+
+The archive's 400 TB of images already lie in its own bucket. Copying them into packs would store them two or three more times. A
+row must instead name its object, and a read must still give exactly the committed bytes, in the same stream, or an error.
+
+## Where the URI is
+
+| Option | Result |
+| --- | --- |
+| A text column in the segment | Rejected: segments are in the search nodes' memory, and 2 billion records of 150 bytes are 300 GB. Plans and signatures would need handles of varying length |
+| A record in a pack, and an ordinary 32-byte handle | Chosen. Replication, repair, compaction, purge and erasure apply unchanged |
+
+The handle's length must be the object's, because the assembler budgets with it. So the offset field holds a flag, the record's
+length (11 bits) and its offset (20 bits). A pack of records is thus at most 1 MiB, which is wanted anyway: the pack's workers serve
+all its objects, and 32 MiB of records would put 40 GB of images on three workers.
+
+## What a commit reads
+
+My first plan read every object at commit, to put its CRC-32C into the handle and leave the client unchanged. That transfers the whole
+archive through the coordinators. Now a commit sends one `HEAD`, and a worker compares the ETag and size of the reply to its `GET`. It
+computes the checksum then, and sends it before the object, so the transfer and the cache are still verified by the client.
+
+A file has no ETag. Size and modification time survive `cp -p`, and the inode and change time differ between the workers' mounts or
+copies. So a file is hashed at commit and at each cache miss.
+
+In a versioned bucket the read names the version, so an overwrite or a delete does not affect committed rows.
+
+## The cache
+
+A copy is named after its record's pack and offset. Keying by URI would share copies between rows and keep them through a
+compaction, but erasure would then need the URIs of rows that no longer exist. With the pack as the key, the pack's tombstone is all
+it needs. The price is that a purge drops the copies of up to 2,048 neighbours. The cache starts empty, which avoids an index on disk
+and any question about old disks.
+
+## Prefixes
+
+Each node enforces its own `--reference-prefix`, at commit and at each cache miss. A path with an empty, `.` or `..` segment is refused
+instead of normalized, so a text comparison decides what it is under. `cap-std` confines symlinks at each open. A directory that
+overlaps the node's own is refused at start. For S3 only the store's own keys are refused, because keeping the store in the archive's
+bucket is natural.
+
+## Export
+
+An export holds the records, and its import checks each against the object. Exporting bytes by default would turn a backup of
+megabytes into one of terabytes; `--copy-objects` does that on request.
+
+## Throttling
+
+The S3 client gave up after 5 retries, which its backoff reaches in a few seconds. Only its 40 s timeout ends the retries now. Every
+store error used to be `UNAVAILABLE`; a missing object and refused credentials are no longer retryable. A read whose file was
+collected still reports its lost lease, because the assembler checks the lease after any error.
+
+Tested on MinIO only. Read throughput by reference has not been measured on a cluster.
