@@ -70,7 +70,8 @@ groups.
 
 The map is one catalog value, in which members are indexes into its list of workers. For 1,000
 workers and 3 replicas it had 6,827 groups and 102,244 bytes, where 16-byte IDs would take 328 kB for the
-members alone. With the groups for rebuilds it has MAPSIZE. The controller admits workers at most once a second, so a node receives one watch
+members alone. With the groups for rebuilds it has 21,727 groups and 265,488 bytes. Their cost to etcd at each
+change has not been measured on a cluster. The controller admits workers at most once a second, so a node receives one watch
 event a second while a cluster starts, and none when it is stable. Fetch-only nodes take peers' and
 the controller's addresses from the map and do not watch the members.
 

@@ -24,6 +24,7 @@ from .errors import (
 from .records import (
     Commit,
     CreatedToken,
+    ErasureStatus,
     GarbageReport,
     LeaseInfo,
     RestoreInfo,
@@ -48,6 +49,7 @@ __all__ = [
     "CreatedToken",
     "DataCorruptedError",
     "DeadlineExceededError",
+    "ErasureStatus",
     "GarbageReport",
     "InternalError",
     "InvalidArgumentError",

@@ -35,12 +35,15 @@ class Client:
         id_column: str = "id",
         metric: Metric = "cosine",
         blob_columns: Sequence[str] = (),
+        reference_columns: Sequence[str] = (),
         dimension: int | None = None,
         request_id: str | None = None,
     ) -> Table:
         """Create a table from a `pyarrow.Schema`, or from any rows that `Table.upsert` accepts.
 
         `dimension` is needed only if the vector column is not a fixed-size list and has no rows.
+        `reference_columns` are written as `s3://` URIs or absolute paths, and read as the bytes of
+        those objects.
         """
         self._write_rows(
             data,
@@ -50,6 +53,7 @@ class Client:
             vector_column=vector_column,
             metric=metric,
             blob_columns=blob_columns,
+            reference_columns=reference_columns,
             dimension=dimension,
             request_id=request_id,
         )

@@ -82,9 +82,27 @@ class TableDescription(TypedDict):
     dimension: int
     metric: Metric
     blob_columns: list[str]
+    reference_columns: list[str]
     columns: list[ColumnDefinition]
     retention: Retention
     restores: list[RestoreInfo]
+
+
+class ErasureStatus(TypedDict):
+    """An erasure. `blockers` names what kept it in `state` at its last attempt."""
+
+    erasure_id: str
+    table: str
+    table_id: str
+    version: int
+    sequence: int
+    row_count: int
+    id_count: int
+    ids_digest: str
+    state: Literal["purging", "expiring", "deleting", "finished"]
+    blockers: list[str]
+    started_at: str
+    finished_at: str | None
 
 
 class VersionInfo(TypedDict):

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import time
 from collections.abc import Mapping
 from typing import TYPE_CHECKING, Any, cast
 
@@ -10,9 +11,11 @@ import pyarrow as pa
 from . import _native
 from ._encoding import RowIds, convert_update_values, encode_json
 from ._sources import ArrowData
+from .errors import DeadlineExceededError, PinrankError
 from .reader import Reader
 from .records import (
     Commit,
+    ErasureStatus,
     GarbageReport,
     LeaseInfo,
     Retention,
@@ -25,6 +28,8 @@ from .snapshot import Snapshot
 
 if TYPE_CHECKING:
     from .client import Client
+
+_ERASURE_POLL_SECONDS = 0.5
 
 
 class Table(Reader):
@@ -117,6 +122,55 @@ class Table(Reader):
         for takedown in listing["takedowns"]:
             takedown["ids"] = [int(row_id) for row_id in takedown["ids"]]
         return listing
+
+    def erase(
+        self,
+        ids: RowIds,
+        *,
+        reason: str = "erased",
+        wait: bool = False,
+        request_id: str | None = None,
+    ) -> ErasureStatus:
+        """Take rows down, and start to remove their bytes from every disk and cache.
+
+        This expires all earlier versions that no lease or tag holds, whatever the retention is.
+        With `wait`, return once the erasure has finished.
+        """
+        status = self._call_action("erase", ids=ids, reason=reason, request_id=request_id)
+        return self.wait_for_erasure(status["erasure_id"]) if wait else cast(ErasureStatus, status)
+
+    def describe_erasure(self, erasure_id: str) -> ErasureStatus:
+        """Return the state of an erasure and what blocks it."""
+        return cast(ErasureStatus, self._call_action("describe_erasure", erasure_id=erasure_id))
+
+    def list_erasures(self) -> list[ErasureStatus]:
+        """List the unfinished erasures and then the finished ones, each newest first."""
+        return list(self._call_action("list_erasures")["erasures"])
+
+    def wait_for_erasure(
+        self, erasure_id: str, *, timeout_seconds: float | None = None
+    ) -> ErasureStatus:
+        """Return once an erasure has finished, also across an outage of the cluster.
+
+        After `timeout_seconds`, raise a `DeadlineExceededError` that names the blockers. The
+        erasure continues.
+        """
+        start_time = time.monotonic()
+        while True:
+            try:
+                status = self.describe_erasure(erasure_id)
+                if status["state"] == "finished":
+                    return status
+                progress = "; ".join([f"is {status['state']}", *status["blockers"]])
+            except PinrankError as error:
+                if not error.is_retryable:
+                    raise
+                progress = f"has an unknown state: {error}"
+            if timeout_seconds is not None and time.monotonic() - start_time >= timeout_seconds:
+                raise DeadlineExceededError(
+                    f"after timeout_seconds={timeout_seconds}, erasure {erasure_id} {progress}"
+                )
+            time.sleep(_ERASURE_POLL_SECONDS)
 
     def add_columns(
         self,

@@ -7,7 +7,7 @@ use pinrank_core::Result;
 use tokio::time::{Instant, sleep};
 
 use crate::context::Context;
-use crate::upload::{FencedUpload, UploadListing};
+use crate::upload::{FencedUpload, UploadListing, get_start_revision};
 use crate::{OfflineNode, caches, controller, tombstone};
 
 /// How long a report waits for the uploads that were open when it began.
@@ -78,11 +78,14 @@ pub(crate) async fn remove_key_if_unchanged(
 ///
 /// The order of the reads is essential. An upload turns into tombstones or a pending deletion, and
 /// those turn into markers, so reading in that order misses nothing that changes its form.
-pub(crate) async fn list_blockers(context: &Context) -> Result<Vec<String>> {
-    let mut blockers = wait_for_uploads(context).await?;
-    for FencedUpload { upload_id, owner, .. } in
-        FencedUpload::list_records(&context.catalog).await?
-    {
+pub(crate) async fn list_blockers(
+    context: &Context,
+    max_revision: Revision,
+) -> Result<Vec<String>> {
+    let mut blockers = wait_for_uploads(context, max_revision).await?;
+    let mut fenced_uploads = FencedUpload::list_records(&context.catalog).await?;
+    fenced_uploads.retain(|upload| get_start_revision(upload.upload_id) <= max_revision);
+    for FencedUpload { upload_id, owner, .. } in fenced_uploads {
         blockers.push(match context.get_address(owner) {
             Some(_) => format!("node {owner} may still write files of fenced upload {upload_id}"),
             None => format!(
@@ -125,10 +128,15 @@ async fn list_pending_causes(context: &Context) -> Result<Vec<String>> {
     Ok(causes)
 }
 
-/// Describes the uploads that were open at the call and still are after [`UPLOAD_TIMEOUT`].
-async fn wait_for_uploads(context: &Context) -> Result<Vec<String>> {
+/// Describes the uploads from up to `max_revision` that were open at the call and still are after
+/// [`UPLOAD_TIMEOUT`].
+pub(crate) async fn wait_for_uploads(
+    context: &Context,
+    max_revision: Revision,
+) -> Result<Vec<String>> {
     let deadline = Instant::now() + UPLOAD_TIMEOUT;
     let mut records = UploadListing::read(&context.catalog).await?.records;
+    records.retain(|&upload_id, _| get_start_revision(upload_id) <= max_revision);
     while !records.is_empty() && Instant::now() < deadline {
         sleep(UPLOAD_POLL_INTERVAL).await;
         let listing = UploadListing::read(&context.catalog).await?;

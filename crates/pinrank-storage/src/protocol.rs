@@ -2,8 +2,8 @@
 
 use std::io::IoSlice;
 
-use pinrank_catalog::{decode_value, encode_value};
 use pinrank_core::{BlobHandle, Error, FileId, FileRef, GroupId, NodeId, Result, UploadId};
+use pinrank_rpc::codec::{decode_message, encode_message};
 use pinrank_rpc::{Request, Stream};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -175,7 +175,7 @@ pub(crate) struct GetLastRound;
 
 /// Sends one length-prefixed message of [`WRITE_SERVICE`].
 pub(crate) async fn send_message(stream: &mut Stream, message: &impl Serialize) -> Result<()> {
-    let body = encode_value(message);
+    let body = encode_message(message)?;
     let length = u16::try_from(body.len()).map_err(Error::internal)?;
     send_slices(stream, &mut [IoSlice::new(&length.to_be_bytes()), IoSlice::new(&body)]).await
 }
@@ -193,5 +193,5 @@ pub(crate) async fn send_slices(stream: &mut Stream, mut slices: &mut [IoSlice<'
 pub(crate) async fn receive_message<T: DeserializeOwned>(stream: &mut Stream) -> Result<T> {
     let mut body = vec![0; stream.read_u16().await.map_err(Error::unavailable)?.into()];
     stream.read_exact(&mut body).await.map_err(Error::unavailable)?;
-    decode_value(&body)
+    decode_message(&body)
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::TryStreamExt;
-use pinrank_catalog::{Catalog, Membership, NodeInfo, Operation, Roles};
+use pinrank_catalog::{Catalog, Membership, NodeInfo, Operation, Revision, Roles};
 use pinrank_core::{BlobHandle, ClusterId, FileId, FileRef, GroupId, NodeId, Result};
 use pinrank_rpc::{Router, RpcClient};
 use tokio::sync::watch;
@@ -217,9 +217,15 @@ impl Storage {
     }
 
     /// Applies all tombstones, and describes what may still keep bytes that are not live: open
-    /// uploads, orphans, noncurrent object versions and offline disks.
-    pub async fn list_deletion_blockers(&self) -> Result<Vec<String>> {
-        pending::list_blockers(&self.context).await
+    /// uploads, orphans, noncurrent object versions, caches and offline disks. Uploads that began
+    /// after catalog revision `max_revision` do not count.
+    pub async fn list_deletion_blockers(&self, max_revision: Revision) -> Result<Vec<String>> {
+        pending::list_blockers(&self.context, max_revision).await
+    }
+
+    /// Describes the uploads that began by catalog revision `max_revision` and can still commit.
+    pub async fn list_upload_blockers(&self, max_revision: Revision) -> Result<Vec<String>> {
+        pending::wait_for_uploads(&self.context, max_revision).await
     }
 
     /// Has the controller compare every disk with the live files, and returns the result.

@@ -36,7 +36,7 @@ pub(crate) struct TablesInner {
     storage: Storage,
     clock: ClusterClock,
     shutdown: CancellationToken,
-    patch_files: PatchFiles,
+    pub patch_files: PatchFiles,
     pub bar_files: BarFileCache,
     pub reader: SharedReader,
     pub open_tables: OpenTables,

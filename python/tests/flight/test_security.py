@@ -13,6 +13,7 @@ from support.oracle import assert_rows_equal, search_rows
 WRITE_ACTIONS = ["delete", "update", "create_tag", "add_columns"]
 ADMIN_ACTIONS = [
     *["drop_table", "delete_tag", "set_retention", "restore_version", "compact", "collect_garbage"],
+    *["erase", "describe_erasure", "list_erasures"],
     *["drain_node", "create_token", "list_tokens", "revoke_token"],
 ]
 

@@ -6,7 +6,7 @@ import signal
 import socket
 import subprocess
 import time
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -25,6 +25,17 @@ def wait_until(condition, timeout=60):
         assert time.monotonic() < deadline, f"the condition was still false after {timeout} s"
         time.sleep(0.05)
     return value
+
+
+def find_files(directories, value):
+    """Return the files under `directories` that contain the bytes `value`."""
+    paths = []
+    for directory in directories:
+        for parent, _, names in os.walk(directory):
+            for path in (Path(parent, name) for name in names):
+                with suppress(FileNotFoundError):
+                    paths += [path] if value in path.read_bytes() else []
+    return paths
 
 
 def is_listening(url):

@@ -5,6 +5,7 @@ use std::time::Duration;
 use pinrank_core::{Error, ErrorCode, Result};
 use tokio::time::sleep;
 
+use crate::backend::CallError;
 use crate::{Catalog, Revision};
 
 /// A revision stays readable for at least this long after it was current.
@@ -41,11 +42,14 @@ impl Catalog {
     async fn compact_after_retention(&self) -> Result<()> {
         let revision = self.get_revision().await;
         sleep(HISTORY_RETENTION).await;
-        let revision = revision?;
-        // Without a later write, the next round would compact the same revision, which fails.
-        if self.get_revision().await? == revision {
-            return Ok(());
+        self.discard_history(revision?).await
+    }
+
+    /// Returns once the values that were overwritten or deleted up to `revision` are unreadable.
+    pub async fn discard_history(&self, revision: Revision) -> Result<()> {
+        match self.compact_history(revision).await {
+            Err(error) if error == CallError::Compacted.into() => Ok(()),
+            outcome => outcome,
         }
-        self.compact_history(revision).await
     }
 }

@@ -26,11 +26,13 @@ const SCHEMA: &str = "
     INSERT INTO counters VALUES (1, 0);";
 
 /// In exclusive locking mode the connection keeps its file lock until it is closed.
-/// `synchronous = FULL` makes each commit fsync the write-ahead log.
+/// `synchronous = FULL` makes each commit fsync the write-ahead log. `secure_delete` overwrites
+/// deleted values, which can belong to erased rows.
 const SETTINGS: &str = "
     PRAGMA locking_mode = EXCLUSIVE;
     PRAGMA journal_mode = WAL;
     PRAGMA synchronous = FULL;
+    PRAGMA secure_delete = ON;
     PRAGMA fullfsync = ON;";
 
 pub(super) struct Database {
@@ -63,7 +65,13 @@ impl Database {
             write_change(&transaction, change)?;
         }
         transaction.execute("UPDATE counters SET revision = ?", [last_commit.revision])?;
-        transaction.commit()
+        transaction.commit()?;
+        let mut changes = commits.iter().flat_map(|commit| &commit.changes);
+        if changes.any(|change| matches!(change, Change::Compact)) {
+            // The write-ahead log holds the earlier versions of pages.
+            self.connection.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)")?;
+        }
+        Ok(())
     }
 
     /// Creates the tables in an empty file, and returns the file's format version.
@@ -128,6 +136,7 @@ fn write_change(connection: &Connection, change: &Change) -> rusqlite::Result<()
             execute("REPLACE INTO leases VALUES (?, ?)", params![id.0, ttl_seconds])
         }
         Change::RevokeLease(id) => execute("DELETE FROM leases WHERE id = ?", params![id.0]),
+        Change::Compact => Ok(()),
     }
 }
 

@@ -15,8 +15,13 @@ use crate::{
 /// A change to the state that survives a restart.
 pub(crate) enum Change {
     Key(Event),
-    GrantLease { id: CatalogLeaseId, ttl_seconds: u32 },
+    GrantLease {
+        id: CatalogLeaseId,
+        ttl_seconds: u32,
+    },
     RevokeLease(CatalogLeaseId),
+    /// No file may keep an overwritten or deleted value any longer.
+    Compact,
 }
 
 /// The state that survives a restart. It excludes the history and the lease deadlines.
@@ -84,6 +89,7 @@ impl Store {
                 self.check_retained(Some(revision.saturating_sub(1)), durable_revision - 1)?;
                 self.history.compact(revision);
                 self.compacted_revision = revision;
+                self.changes.push(Change::Compact);
                 Ok(Response::Empty)
             }
         }

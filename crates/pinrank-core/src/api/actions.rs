@@ -8,6 +8,7 @@ use super::acknowledgment::{Acknowledgment, TakedownList};
 use super::encoding::{
     deserialize_ids, deserialize_rows, deserialize_update_values, deserialize_write_ids,
 };
+use super::erasure::{ErasureList, ErasureStatus};
 use super::results::*;
 use crate::{Error, LeaseId, Metric, NodeId, Result, TokenId};
 
@@ -169,6 +170,34 @@ define_actions! {
         #[serde(skip_serializing_if = "Option::is_none")]
         pub base_version: Option<u64>,
     } -> Acknowledgment;
+
+    /// Takes rows down, and starts to remove their bytes from every disk and cache.
+    "erase", Admin, Deduplicated: Erase {
+        /// The table's name.
+        pub table: String,
+        /// The IDs.
+        #[serde(deserialize_with = "deserialize_ids")]
+        pub ids: Vec<i64>,
+        /// The reason of the takedown, which outlives the erasure.
+        #[serde(default)]
+        pub reason: String,
+        /// Makes a repeat return the first erasure.
+        pub request_id: Option<String>,
+    } -> ErasureStatus;
+
+    /// Reports the state of an erasure and what blocks it.
+    "describe_erasure", Admin, Idempotent: DescribeErasure {
+        /// The table's name.
+        pub table: String,
+        /// The erasure.
+        pub erasure_id: String,
+    } -> ErasureStatus;
+
+    /// Lists a table's erasures.
+    "list_erasures", Admin, Idempotent: ListErasures {
+        /// The table's name.
+        pub table: String,
+    } -> ErasureList;
 
     /// Lets barred IDs have rows again.
     "lift_takedown", Admin, Deduplicated: LiftTakedown {
@@ -457,6 +486,9 @@ pub struct CreateTable {
     /// The binary columns to store in packs.
     #[serde(default)]
     pub blob_columns: Vec<String>,
+    /// The text columns that name objects outside the cluster. A read returns the objects.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub reference_columns: Vec<String>,
     /// Makes a repeat return the first acknowledgment.
     pub request_id: Option<String>,
 }

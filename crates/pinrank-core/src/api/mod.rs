@@ -3,11 +3,13 @@
 mod acknowledgment;
 mod actions;
 mod encoding;
+mod erasure;
 mod read;
 mod results;
 
 pub use acknowledgment::*;
 pub use actions::*;
 pub use encoding::{MAX_JSON_TREE_BYTES, parse_json, parse_json_with_limit};
+pub use erasure::*;
 pub use read::{MAX_K, MAX_QUERY_COUNT, MAX_REQUEST_BYTES, MAX_RESULT_ROWS, ReadRequest};
 pub use results::*;

@@ -114,6 +114,9 @@ pub struct TableDescription {
     pub metric: Metric,
     /// The columns stored in packs.
     pub blob_columns: Vec<String>,
+    /// Those of `blob_columns` that hold references to objects outside the cluster.
+    #[serde(default)]
+    pub reference_columns: Vec<String>,
     /// All columns.
     pub columns: Vec<ColumnDefinition>,
     /// The table's present retention rule.

@@ -54,6 +54,9 @@ impl Coordinator {
             RestoreVersion(action) => writer.restore_version(action).await,
             AddColumns(action) => writer.add_columns(action).await,
             Compact(action) => Ok(Compacted { version: writer.compact(&action.table, action.purge).await? }),
+            Erase(action) => writer.start_erasure(action).await,
+            DescribeErasure(action) => tables.describe_erasure(&action.table, &action.erasure_id).await,
+            ListErasures(action) => Ok(ErasureList { erasures: tables.list_erasures(&action.table).await? }),
             CollectGarbage(action) => tables.collect_garbage(&action.table).await,
 
             PinSnapshot(action, caller) => self.pin_snapshot(action, caller).await,
@@ -146,6 +149,7 @@ impl Coordinator {
             dimension: schema.dimension(),
             metric: schema.metric(),
             blob_columns: schema.blob_columns().iter().map(get_name).collect(),
+            reference_columns: schema.list_reference_columns(),
             columns: schema
                 .arrow_schema()
                 .fields()

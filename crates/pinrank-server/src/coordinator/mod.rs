@@ -132,6 +132,7 @@ impl Coordinator {
             dimension,
             metric,
             blob_columns,
+            reference_columns,
             request_id,
         } = definition;
         let mut batches =
@@ -140,8 +141,15 @@ impl Coordinator {
         let dimension = dimension
             .or_else(|| TableSchema::infer_dimension(first_batch.as_ref()?, &vector_column));
         let id_column = id_column.as_deref().unwrap_or(DEFAULT_ID_COLUMN);
-        let schema =
-            TableSchema::new(schema, id_column, &vector_column, dimension, metric, &blob_columns)?;
+        let schema = TableSchema::with_references(
+            schema,
+            id_column,
+            &vector_column,
+            dimension,
+            metric,
+            &blob_columns,
+            &reference_columns,
+        )?;
         let batches = stream::iter(first_batch.map(Ok)).chain(batches);
         self.writer
             .create_table(&table, Arc::new(schema), self.default_retention, batches, request_id)

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use pinrank_core::blocking::run_computation;
 use pinrank_core::{Error, ErrorCode, FileId, FileRef, GroupId, Result, UploadId, extend_checksum};
 pub use record::UploadTicket;
-pub(crate) use record::{FencedUpload, UploadListing, close_uploads};
+pub(crate) use record::{FencedUpload, UploadListing, close_uploads, get_start_revision};
 
 use self::confirm::ReplicatedFiles;
 use self::replicate::HedgeDelays;

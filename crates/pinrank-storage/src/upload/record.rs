@@ -58,6 +58,11 @@ fn split_id(upload_id: UploadId) -> (u64, Revision) {
     ((bits >> FIELD_BITS) as u64, (bits as u64 & FIELD_MASK) as Revision)
 }
 
+/// Returns the catalog revision that registered the upload.
+pub(crate) fn get_start_revision(upload_id: UploadId) -> Revision {
+    split_id(upload_id).1
+}
+
 fn get_key(nonce: u64) -> String {
     format!("{UPLOADS_PREFIX}{nonce:012x}")
 }
@@ -103,7 +108,7 @@ impl UploadListing {
 
     /// Returns whether the upload was committed or fenced before this listing.
     pub fn is_closed(&self, upload_id: UploadId) -> bool {
-        split_id(upload_id).1 <= self.revision && !self.records.contains_key(&upload_id)
+        get_start_revision(upload_id) <= self.revision && !self.records.contains_key(&upload_id)
     }
 }
 

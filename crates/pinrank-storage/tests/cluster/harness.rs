@@ -12,7 +12,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use pinrank_catalog::{
-    Catalog, KeyValue, Membership, NodeInfo, Operation, Roles, Transaction, decode_value,
+    Catalog, KeyValue, Membership, NodeInfo, Operation, Revision, Roles, Transaction, decode_value,
     encode_value,
 };
 use pinrank_core::{BlobHandle, ClusterId, FileId, FileRef, NodeId, Result, compute_checksum};
@@ -361,7 +361,7 @@ impl Cluster {
     }
 
     pub async fn list_blockers(&self) -> Vec<String> {
-        self.get_storage().list_deletion_blockers().await.unwrap()
+        self.get_storage().list_deletion_blockers(Revision::MAX).await.unwrap()
     }
 
     pub async fn delete_file(&self, file: FileRef) -> DeletionReport {

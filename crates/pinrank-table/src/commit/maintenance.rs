@@ -19,6 +19,7 @@ const POLL_INTERVAL: Duration = Duration::from_secs(2);
 const COLLECTION_INTERVAL: Duration = Duration::from_secs(30);
 const PACK_SCAN_INTERVAL: Duration = Duration::from_secs(60);
 const REQUEST_EXPIRY_INTERVAL: Duration = Duration::from_secs(300);
+const ERASURE_EXPIRY_INTERVAL: Duration = Duration::from_secs(3600);
 /// Several nodes end expired leases, so that the failure of one delays no expiry.
 const LEASE_EXPIRY_NODE_COUNT: usize = 3;
 /// The coordinator of this ID does the work that belongs to no existing table.
@@ -31,12 +32,15 @@ struct MaintainedTable {
 }
 
 impl TableWriter {
-    /// Runs compaction, checkpoints, garbage collection, and the expiry of leases and request IDs.
-    /// Never returns. Every coordinator runs it.
+    /// Runs compaction, checkpoints, garbage collection, erasures, and the expiry of leases and
+    /// request IDs. Never returns. Every coordinator runs it.
     pub async fn run_maintenance(&self) {
         let tables = &self.context.tables;
         tokio::join!(
             self.supervise_tables(),
+            self.run_erasures(),
+            self.repeat_cluster_task("expiring erasures", ERASURE_EXPIRY_INTERVAL, || tables
+                .delete_old_erasures()),
             self.context.membership.run_duty(LEASE_EXPIRY_NODE_COUNT, || tables.run_lease_expiry()),
             self.repeat_cluster_task("collecting dropped tables", COLLECTION_INTERVAL, || {
                 tables.collect_dropped_tables()

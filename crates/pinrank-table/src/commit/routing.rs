@@ -70,7 +70,7 @@ impl TableWriter {
     }
 
     /// Returns whether this node maintains the table.
-    pub(super) fn is_table_coordinator(&self, table_id: TableId) -> bool {
+    pub(crate) fn is_table_coordinator(&self, table_id: TableId) -> bool {
         let membership = &self.context.membership;
         rank_coordinators(&membership.get_nodes(), table_id)
             .first()
@@ -78,7 +78,7 @@ impl TableWriter {
     }
 
     /// Returns false if this node maintains no table, whatever tables exist.
-    pub(super) fn may_coordinate_tables(&self) -> bool {
+    pub(crate) fn may_coordinate_tables(&self) -> bool {
         let membership = &self.context.membership;
         let local_priority = membership.local_node().roles.get_duty_priority();
         membership.get_nodes().iter().all(|node| node.roles.get_duty_priority() <= local_priority)

@@ -4,6 +4,9 @@
 //! protected versions that the trimmed log could no longer build. Then it reads the table at one
 //! revision, plans, and sweeps. A stale plan is safe because protection is never regained.
 
+mod caches;
+mod erasure;
+mod erasure_record;
 mod inventory;
 mod live_files;
 mod packs;
@@ -16,8 +19,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryStreamExt;
+use pinrank_catalog::Revision;
 use pinrank_core::api::{GarbageReport, Retention};
-use pinrank_core::{ErrorCode, Result, TableId};
+use pinrank_core::{Error, ErrorCode, Result, TableId};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -52,7 +56,7 @@ impl Tables {
     /// The report counts the files deleted since the previous one, also by background collections.
     pub async fn collect_garbage(&self, name: &str) -> Result<GarbageReport> {
         let (log, mut blockers) = self.run_collection(name).await?;
-        blockers.extend(self.storage().list_deletion_blockers().await?);
+        blockers.extend(self.storage().list_deletion_blockers(Revision::MAX).await?);
         let DeletionTotals { file_count, byte_count } = log.take_unreported_deletions().await?;
         Ok(GarbageReport { deleted_file_count: file_count, deleted_bytes: byte_count, blockers })
     }
@@ -61,9 +65,7 @@ impl Tables {
     pub(crate) async fn run_collection(&self, name: &str) -> Result<(TableLog, Vec<String>)> {
         let head = self.read_head(name).await?;
         let log = self.open_log(head.table_id);
-        let floor = self.raise_floor(&log, head.version).await?;
-        wait_for_range_leases(&log, floor).await?;
-        let view = Box::pin(self.collect_below(&log, floor)).await?;
+        let (view, floor) = self.expire_versions(&log, head.version, 0).await?;
         let blockers = list_blockers(&log, &view, floor).await?;
         let leases = view.holds.iter().filter_map(|hold| self.describe_lease(hold));
         let oldest_age = leases.map(|lease| lease.age_seconds).max().unwrap_or(0);
@@ -72,35 +74,57 @@ impl Tables {
         Ok((log, blockers))
     }
 
+    /// Collects the versions that the retention rule does not keep, and those below `min_floor`.
+    /// Returns the last view and the floor.
+    async fn expire_versions(
+        &self,
+        log: &TableLog,
+        head_version: u64,
+        min_floor: u64,
+    ) -> Result<(TableView, u64)> {
+        let floor = self.raise_floor(log, head_version, min_floor).await?;
+        wait_for_range_leases(log, floor).await?;
+        Ok((Box::pin(self.collect_below(log, floor)).await?, floor))
+    }
+
     /// Deletes the files and the catalog keys of every dropped table.
     pub async fn collect_dropped_tables(&self) -> Result<()> {
         let mut outcome = Ok(());
         for entry in self.catalog().list(REGISTRY_PREFIX).await?.entries {
             let is_dropped: bool = entry.decode()?;
-            if !is_dropped {
-                continue;
+            if is_dropped {
+                outcome =
+                    self.collect_dropped_table(parse_key_suffix(&entry.key)?).await.and(outcome);
             }
-            let log = self.open_log(parse_key_suffix(&entry.key)?);
-            match Box::pin(self.collect_below(&log, TableState::DROPPED_FLOOR)).await {
-                Ok(view) => {
-                    log.delete_keys().await?;
-                    self.storage().apply_tombstones().await?;
-                    // The label is absent unless this node collected the table before its drop.
-                    let _ = metrics::OLDEST_LEASE_AGE.remove_label_values(&[&view.state.name]);
-                }
-                Err(error) if error.code == ErrorCode::NotFound => {}
-                Err(error) => outcome = Err(error),
-            }
-            self.inner.collectors.0.invalidate(&log.table_id());
         }
         outcome
     }
 
-    /// Raises the floor to the oldest version that the retention rule keeps, and returns it.
-    async fn raise_floor(&self, log: &TableLog, head_version: u64) -> Result<u64> {
+    async fn collect_dropped_table(&self, table_id: TableId) -> Result<()> {
+        let log = self.open_log(table_id);
+        let outcome = Box::pin(self.collect_below(&log, TableState::DROPPED_FLOOR)).await;
+        self.inner.collectors.0.invalidate(&table_id);
+        let view = match outcome {
+            Err(error) if error.code == ErrorCode::NotFound => return Ok(()),
+            outcome => outcome?,
+        };
+        if !view.state.is_dropped() {
+            return Err(Error::internal(format!("table {table_id} is not dropped")));
+        }
+        log.delete_keys().await?;
+        self.storage().apply_tombstones().await?;
+        // The label is absent unless this node collected the table before its drop.
+        let _ = metrics::OLDEST_LEASE_AGE.remove_label_values(&[&view.state.name]);
+        Ok(())
+    }
+
+    /// Raises the floor to the oldest version that the retention rule keeps, or to `min_floor` if
+    /// that is higher, and returns it.
+    async fn raise_floor(&self, log: &TableLog, head_version: u64, min_floor: u64) -> Result<u64> {
         loop {
             let (state, revision) = log.read_state().await?;
-            let floor = self.find_first_retained_version(log, &state, head_version).await?;
+            let floor =
+                self.find_first_retained_version(log, &state, head_version).await?.max(min_floor);
             if floor == state.floor {
                 return Ok(floor);
             }
@@ -177,7 +201,7 @@ async fn wait_for_range_leases(log: &TableLog, floor: u64) -> Result<()> {
 
 /// Describes what protects a version that has a segment which a later commit removed.
 async fn list_blockers(log: &TableLog, view: &TableView, floor: u64) -> Result<Vec<String>> {
-    let TableView { head_version, first_protected_version, .. } = *view;
+    let head_version = view.head_version;
     let head_summary = match view.checkpoints.get(&head_version) {
         Some(checkpoint) => Some(checkpoint.summary.clone()),
         None => {
@@ -186,8 +210,7 @@ async fn list_blockers(log: &TableLog, view: &TableView, floor: u64) -> Result<V
         }
     };
     let removal_version = head_summary.map_or(0, |summary| summary.last_removal_version);
-    let holds = view.holds.iter().filter(|hold| hold.snapshot.version < removal_version);
-    let mut blockers: Vec<_> = holds.map(ToString::to_string).collect();
+    let mut blockers = list_protections(view, removal_version, floor);
     let Retention { versions, seconds } = view.state.retention;
     if floor < removal_version {
         blockers.push(format!(
@@ -196,10 +219,18 @@ async fn list_blockers(log: &TableLog, view: &TableView, floor: u64) -> Result<V
             removal_version - 1
         ));
     }
-    if first_protected_version < floor.min(removal_version) {
-        blockers.push(format!(
-            "a node's lease for running requests holds the versions from {first_protected_version}"
+    Ok(blockers)
+}
+
+/// Describes the leases, tags and running requests that protect a version below `version`.
+fn list_protections(view: &TableView, version: u64, floor: u64) -> Vec<String> {
+    let holds = view.holds.iter().filter(|hold| hold.snapshot.version < version);
+    let mut protections: Vec<_> = holds.map(ToString::to_string).collect();
+    if view.first_protected_version < floor.min(version) {
+        protections.push(format!(
+            "a node's lease for running requests holds the versions from {}",
+            view.first_protected_version
         ));
     }
-    Ok(blockers)
+    protections
 }

@@ -103,6 +103,17 @@ impl PatchFiles {
         self.batches.run_pending_tasks().await;
     }
 
+    pub(crate) fn list_files(&self) -> Vec<FileId> {
+        self.batches.iter().map(|(file_id, _)| *file_id).collect()
+    }
+
+    pub(crate) async fn evict_files(&self, file_ids: &[FileId]) {
+        for file_id in file_ids {
+            self.batches.invalidate(file_id).await;
+        }
+        self.batches.run_pending_tasks().await;
+    }
+
     /// Returns the value of [`Patch::arrays`] for a segment with the row IDs `ids`.
     pub(super) async fn read_arrays(
         &self,

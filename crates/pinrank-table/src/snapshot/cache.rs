@@ -1,6 +1,6 @@
 //! The recently used versions of one table.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use parking_lot::Mutex;
 use pinrank_core::blocking::run_blocking;
-use pinrank_core::{Result, SnapshotId};
+use pinrank_core::{FileId, Result, SnapshotId};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -128,6 +128,32 @@ impl SnapshotCache {
         self.versions.lock().retain(|&version, cached| {
             version >= head_version || cached.last_used.elapsed() < idle_timeout
         });
+    }
+
+    /// Lists the segments of which a cached version holds patch values.
+    pub fn list_patched_segments(&self) -> HashSet<FileId> {
+        let snapshots = self.list_snapshots();
+        let entries = snapshots.iter().flat_map(|snapshot| &snapshot.segments);
+        entries
+            .filter(|entry| !entry.patches.is_empty())
+            .map(|entry| entry.segment.file.id)
+            .collect()
+    }
+
+    /// Evicts the superseded versions that have one of the segments `file_ids`.
+    pub fn evict_segments(&self, file_ids: &[FileId]) {
+        let head_version = self.head.borrow().id.version;
+        for snapshot in self.list_snapshots() {
+            if snapshot.id.version < head_version
+                && file_ids.iter().any(|&file_id| snapshot.find_segment(file_id).is_some())
+            {
+                self.versions.lock().remove(&snapshot.id.version);
+            }
+        }
+    }
+
+    fn list_snapshots(&self) -> Vec<Arc<Snapshot>> {
+        self.versions.lock().values().map(|cached| cached.snapshot.clone()).collect()
     }
 
     /// Returns when the watch has not delivered a version that has been cached for `max_lag`.

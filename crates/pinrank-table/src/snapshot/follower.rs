@@ -42,6 +42,10 @@ impl OpenTables {
         table.cache.get().cloned()
     }
 
+    pub fn list_caches(&self) -> Vec<Arc<SnapshotCache>> {
+        self.0.lock().values().filter_map(|table| table.cache.get().cloned()).collect()
+    }
+
     /// Closes the table if `predicate` holds. Returns whether the table is now closed.
     fn close_if(&self, table_id: TableId, predicate: impl Fn(&OpenTable) -> bool) -> bool {
         let mut tables = self.0.lock();

@@ -1,6 +1,7 @@
 //! The client commands: thin layers over `pinrank-client`.
 
 mod connection;
+mod erase;
 mod export;
 mod import;
 mod input;
@@ -43,6 +44,10 @@ pub enum ClientCommand {
     LiftTakedown(Invocation<takedown::LiftTakedownCommand>),
     /// List barred IDs with their reasons.
     ListTakedowns(Invocation<takedown::ListTakedownsCommand>),
+    /// Take rows down and remove their bytes from every disk and cache.
+    Erase(Invocation<erase::EraseCommand>),
+    /// List erasures and wait for them.
+    Erasure(Invocation<Group<erase::ErasureCommand>>),
     /// Create, inspect, change and drop tables.
     Table(Invocation<Group<table::TableCommand>>),
     /// Retain a version for a limited time.
@@ -92,6 +97,8 @@ impl ClientCommand {
             Self::TakeDown(call) => call.command.run(&call.options).await,
             Self::LiftTakedown(call) => call.command.run(&call.options).await,
             Self::ListTakedowns(call) => call.command.run(&call.options).await,
+            Self::Erase(call) => call.command.run(&call.options).await,
+            Self::Erasure(call) => call.command.subcommand.run(&call.options).await,
             Self::Table(call) => call.command.subcommand.run(&call.options).await,
             Self::Lease(call) => call.command.subcommand.run(&call.options).await,
             Self::Tag(call) => call.command.subcommand.run(&call.options).await,

@@ -76,6 +76,9 @@ struct ReadOptions {
     /// The columns to print; '*' selects all [default: all but the vector and blob columns]
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     columns: Option<Vec<String>>,
+    /// Print the JSON record of each reference instead of its object
+    #[arg(long)]
+    references: bool,
     /// Read this version instead of the latest
     #[arg(long, group = "snapshot")]
     version: Option<u64>,
@@ -140,6 +143,7 @@ impl From<ReadOptions> for ReadRequest {
             table,
             filter,
             mut columns,
+            references,
             version,
             tag,
             lease,
@@ -155,6 +159,7 @@ impl From<ReadOptions> for ReadRequest {
             table,
             filter,
             columns,
+            references,
             version,
             tag,
             lease,

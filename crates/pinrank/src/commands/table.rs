@@ -95,6 +95,9 @@ pub struct CreateCommand {
     /// A blob column; may be repeated
     #[arg(long = "blob-column", value_name = "NAME")]
     blob_columns: Vec<String>,
+    /// A blob column that is written as s3:// URIs or absolute paths; may be repeated
+    #[arg(long = "reference-column", value_name = "NAME")]
+    reference_columns: Vec<String>,
 }
 
 #[derive(Args)]
@@ -151,8 +154,16 @@ impl TableCommand {
 
 impl CreateCommand {
     async fn run(self, options: &CommonOptions) -> Result<()> {
-        let Self { table, dimension, metric, id_column, vector_column, columns, blob_columns } =
-            self;
+        let Self {
+            table,
+            dimension,
+            metric,
+            id_column,
+            vector_column,
+            columns,
+            blob_columns,
+            reference_columns,
+        } = self;
         let mut fields = vec![
             Field::new(&id_column, DataType::Int64, false),
             Field::new(&vector_column, DataType::new_list(DataType::Float32, true), false),
@@ -166,6 +177,7 @@ impl CreateCommand {
         }
         fields
             .extend(blob_columns.iter().map(|name| Field::new(name, DataType::LargeBinary, true)));
+        fields.extend(reference_columns.iter().map(|name| Field::new(name, DataType::Utf8, true)));
         let (id_column, dimension) = (Some(id_column), Some(dimension));
         let definition = CreateTable {
             table,
@@ -174,6 +186,7 @@ impl CreateCommand {
             dimension,
             metric,
             blob_columns,
+            reference_columns,
             request_id: None,
         };
         let data = WriteData::from_batches(Arc::new(Schema::new(fields)), Vec::new());

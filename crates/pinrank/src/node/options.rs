@@ -31,7 +31,11 @@ pub struct NodeOptions {
     /// The age at which a lease of a token below role admin ends, even if it is renewed
     #[arg(long, value_name = "SECONDS", default_value_t = 86_400, value_parser = clap::value_parser!(u64).range(2..=u64::from(u32::MAX)))]
     pub(super) max_lease_age_seconds: u64,
-    /// The size limit of the disk cache in front of S3, such as 50GiB
+    /// An s3://BUCKET/PREFIX or an absolute directory whose objects writers may reference, and so
+    /// read; may be repeated
+    #[arg(long = "reference-prefix", value_name = "LOCATION")]
+    reference_prefixes: Vec<StoreLocation>,
+    /// The size limit of the disk cache in front of S3, and of that of referenced objects, such as 50GiB
     #[arg(long, value_name = "SIZE")]
     cache_size: Option<ByteSize>,
     /// The size limit of this worker's replicas [default: the free space]
@@ -157,6 +161,7 @@ impl NodeOptions {
             replica_count: self.replicas.map(usize::from),
             capacity_bytes: get_bytes(self.disk_capacity),
             cache_bytes: get_bytes(self.cache_size).unwrap_or(defaults.cache_bytes),
+            reference_prefixes: self.reference_prefixes.clone(),
             replacement_delay: self
                 .replace_after_seconds
                 .map_or(defaults.replacement_delay, Duration::from_secs),

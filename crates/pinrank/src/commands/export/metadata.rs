@@ -23,6 +23,9 @@ pub struct TableDefinition {
     pub vector_column: String,
     pub metric: Metric,
     pub blob_columns: Vec<String>,
+    /// Those of `blob_columns` whose values are the records of references.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub reference_columns: Vec<String>,
 }
 
 /// Equal in all files of one export.
@@ -39,9 +42,15 @@ pub struct ExportMetadata {
 
 impl From<&TableDescription> for TableDefinition {
     fn from(description: &TableDescription) -> Self {
-        let TableDescription { id_column, vector_column, metric, blob_columns, .. } =
-            description.clone();
-        Self { id_column, vector_column, metric, blob_columns }
+        let TableDescription {
+            id_column,
+            vector_column,
+            metric,
+            blob_columns,
+            reference_columns,
+            ..
+        } = description.clone();
+        Self { id_column, vector_column, metric, blob_columns, reference_columns }
     }
 }
 

@@ -38,6 +38,9 @@ pub struct ExportCommand {
     /// Export the version that this tag names
     #[arg(long, conflicts_with = "version")]
     tag: Option<String>,
+    /// Write the bytes of referenced objects instead of their records, as ordinary blob columns
+    #[arg(long)]
+    copy_objects: bool,
     /// The number of files in a directory to write at a time
     #[arg(long, value_name = "N", default_value_t = 8, value_parser = value_parser!(u64).range(1..=256))]
     jobs: u64,
@@ -64,7 +67,10 @@ impl ExportCommand {
 
     async fn write_snapshot(&self, client: &Client, snapshot: &Snapshot) -> Result<Value> {
         let action = DescribeTable { table: self.table.clone(), version: Some(snapshot.version()) };
-        let description = client.call_action(&action).await?;
+        let mut description = client.call_action(&action).await?;
+        if self.copy_objects {
+            description.reference_columns.clear();
+        }
         let destination = std::path::absolute(&self.destination)?;
         let parent = destination.parent().context("the destination has no parent directory")?;
         let staging_directory = tempfile::Builder::new()

@@ -59,7 +59,8 @@ impl<'a> PartWriter<'a> {
     }
 
     async fn write_range(&self, rows: Range<u64>) -> Result<Vec<PathBuf>> {
-        let scan = self.snapshot.scan().columns(["*"]);
+        let mut scan = self.snapshot.scan().columns(["*"]);
+        scan.request.references = !self.description.reference_columns.is_empty();
         let mut stream = scan.offset(rows.start).limit(rows.end - rows.start).await?;
         // A result has the ID column first, but a restored table must have the original order.
         let result_schema = stream.schema();

@@ -35,6 +35,10 @@ pub(super) struct TableOptions {
     /// A binary column to store on disk instead of in memory; may be repeated
     #[arg(long = "blob-column", value_name = "NAME")]
     blob_columns: Vec<String>,
+    /// A column of s3:// URIs or absolute paths whose objects are read as blobs, without being
+    /// copied; may be repeated
+    #[arg(long = "reference-column", value_name = "NAME")]
+    reference_columns: Vec<String>,
     /// The Arrow type of a column, such as code=Utf8, instead of the inferred one; may be repeated
     #[arg(long = "column", value_name = "NAME=TYPE", value_parser = parse_field)]
     columns: Vec<Field>,
@@ -64,6 +68,13 @@ impl TableOptions {
         {
             bail!("'{name}' is not a blob column of the existing table");
         }
+        let is_reference = |name| table.reference_columns.contains(name);
+        if let Some(name) = self.reference_columns.iter().find(|name| !is_reference(name)) {
+            bail!("'{name}' is not a reference column of the existing table");
+        }
+        if let Some(name) = self.blob_columns.iter().find(|name| is_reference(name)) {
+            bail!("'{name}' is a reference column of the existing table");
+        }
         check_option("--id-column", &self.id_column, &table.id_column)?;
         check_option("--vector-column", &self.vector_column, &table.vector_column)?;
         check_option("--metric", &self.metric, &table.metric)
@@ -73,7 +84,10 @@ impl TableOptions {
         self.id_column.get_or_insert(defaults.id_column);
         self.vector_column.get_or_insert(defaults.vector_column);
         self.metric.get_or_insert(defaults.metric);
-        self.blob_columns.extend(defaults.blob_columns);
+        self.reference_columns.extend(defaults.reference_columns);
+        let blob_columns = defaults.blob_columns.into_iter();
+        self.blob_columns
+            .extend(blob_columns.filter(|name| !self.reference_columns.contains(name)));
     }
 }
 
@@ -132,11 +146,13 @@ impl Target {
     /// Returns the types with which text is decoded; the first field of a name applies. They are the
     /// table's, because a write never casts text to another type.
     fn list_declared_fields(&self) -> Vec<Field> {
-        let TableOptions { vector_column, blob_columns, columns, .. } = &self.options;
+        let TableOptions { vector_column, blob_columns, reference_columns, columns, .. } =
+            &self.options;
         let mut fields = vec![Field::new(self.get_id_column(), DataType::Int64, true)];
         fields.extend(vector_column.as_deref().map(create_text_vector_field));
         fields
             .extend(blob_columns.iter().map(|name| Field::new(name, DataType::LargeBinary, true)));
+        fields.extend(reference_columns.iter().map(|name| Field::new(name, DataType::Utf8, true)));
         let table_fields =
             self.existing.iter().flat_map(|(_, schema)| schema.arrow_schema().fields());
         fields.extend(
@@ -245,13 +261,14 @@ impl Target {
             let dimension = TableSchema::infer_dimension(&batch, vector_column);
             let (metric, blob_columns) =
                 (self.options.metric.unwrap_or_default(), &self.options.blob_columns);
-            anyhow::Ok(TableSchema::new(
+            anyhow::Ok(TableSchema::with_references(
                 &Schema::new(fields),
                 id_column,
                 vector_column,
                 dimension,
                 metric,
                 blob_columns,
+                &self.options.reference_columns,
             )?)
         };
         create_schema().map_err(|error| first_file.splits[0].split.file.locate_error(error))
@@ -281,6 +298,7 @@ impl Target {
             dimension: Some(schema.dimension()),
             metric: schema.metric(),
             blob_columns: schema.blob_columns().iter().copied().map(get_name).collect(),
+            reference_columns: schema.list_reference_columns(),
             request_id: None,
         };
         match self
@@ -301,7 +319,17 @@ fn create_text_vector_field(name: &str) -> Field {
 
 async fn load_table(table: &Table) -> pinrank_core::Result<(TableDescription, TableSchema)> {
     let (description, schema) = tokio::try_join!(table.describe(), table.get_schema())?;
-    let TableDescription { id_column, vector_column, metric, blob_columns, .. } = &description;
-    let schema = TableSchema::new(&schema, id_column, vector_column, None, *metric, blob_columns)?;
+    let TableDescription {
+        id_column, vector_column, metric, blob_columns, reference_columns, ..
+    } = &description;
+    let schema = TableSchema::with_references(
+        &schema,
+        id_column,
+        vector_column,
+        None,
+        *metric,
+        blob_columns,
+        reference_columns,
+    )?;
     Ok((description, schema))
 }

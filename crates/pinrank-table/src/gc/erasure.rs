@@ -1,0 +1,223 @@
+//! Carries out erasures: a purge, the expiry of all earlier versions, and the deletion of their
+//! files. Each step is recorded by CAS, so any coordinator can resume it. See journal/erasure.md.
+
+use std::collections::{BTreeSet, HashMap};
+use std::time::Duration;
+
+use pinrank_catalog::Revision;
+use pinrank_core::{ErrorCode, Result, TableId};
+use tokio::time::sleep;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::erasure_record::{Erasure, Stage};
+use super::list_protections;
+use crate::{TableWriter, Tables};
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// The pause after an attempt that left every erasure of a table blocked.
+const RETRY_INTERVAL: Duration = Duration::from_secs(2);
+/// Lets watches and running reads pass a revision before its history is discarded.
+const HISTORY_DELAY: Duration = Duration::from_secs(2);
+
+impl TableWriter {
+    /// Keeps one task running for each table that has unfinished erasures and that this node
+    /// coordinates. Never returns.
+    pub(crate) async fn run_erasures(&self) {
+        let mut tasks = HashMap::<TableId, AbortOnDropHandle<()>>::new();
+        loop {
+            sleep(POLL_INTERVAL).await;
+            tasks.retain(|&table_id, task| {
+                !task.is_finished() && self.is_table_coordinator(table_id)
+            });
+            if !self.may_coordinate_tables() {
+                continue;
+            }
+            let listing = Erasure::list_unfinished(self.context.tables.catalog()).await;
+            let listing =
+                listing.inspect_err(|error| tracing::warn!(%error, "cannot list erasures"));
+            let mut erasures_by_table = HashMap::<_, Vec<_>>::new();
+            for erasure in listing.unwrap_or_default() {
+                erasures_by_table.entry(erasure.status.table_id).or_default().push(erasure);
+            }
+            for (table_id, erasures) in erasures_by_table {
+                if self.is_table_coordinator(table_id) {
+                    tasks.entry(table_id).or_insert_with(|| {
+                        AbortOnDropHandle::new(tokio::spawn(
+                            self.clone().advance_erasures(erasures),
+                        ))
+                    });
+                }
+            }
+        }
+    }
+
+    /// Advances the `erasures` of one table as far as possible. They share each step. A purge can
+    /// take hours, so those that are past it go first.
+    async fn advance_erasures(self, mut erasures: Vec<Erasure>) {
+        let tables = &self.context.tables;
+        tables.finish_erasures(&mut erasures).await;
+        let mut purged =
+            Vec::from_iter(erasures.extract_if(.., |erasure| erasure.stage == Stage::Purging));
+        if !purged.is_empty() {
+            let outcome = self.purge_table(&mut purged).await;
+            tables.record_failure(outcome, &mut purged).await;
+            tables.finish_erasures(&mut purged).await;
+        }
+        if erasures.iter().chain(&purged).all(|erasure| erasure.stage != Stage::Finished) {
+            sleep(RETRY_INTERVAL).await;
+        }
+    }
+
+    async fn purge_table(&self, erasures: &mut [Erasure]) -> Result<()> {
+        let (tables, name) = (&self.context.tables, erasures[0].status.table.clone());
+        // A write that began before the takedown can still commit the rows, as deleted ones.
+        let revisions = erasures.iter().map(|erasure| erasure.start_revision).collect();
+        let (ready_revision, blockers) = find_unblocked_revision(revisions, |revision| {
+            tables.storage().list_upload_blockers(revision)
+        })
+        .await?;
+        erasures.sort_by_key(|erasure| erasure.start_revision);
+        let ready_count =
+            erasures.partition_point(|erasure| Some(erasure.start_revision) <= ready_revision);
+        for (index, erasure) in erasures.iter_mut().enumerate() {
+            let blockers = if index < ready_count { Vec::new() } else { blockers.clone() };
+            erasure.update(tables.catalog(), Stage::Purging, blockers).await?;
+        }
+        let erasures @ [_, ..] = &mut erasures[..ready_count] else { return Ok(()) };
+        let Some(start_version) = tables.read_erased_head(erasures).await? else { return Ok(()) };
+        self.compact(&name, true).await?;
+        let head = tables.get_head(&name).await?;
+        if head.id.table_id != erasures[0].status.table_id {
+            return Ok(());
+        }
+        // Each version since the last removal of a segment has only segments that the head has too.
+        let clean_version = head.summary.last_removal_version;
+        for erasure in erasures {
+            let stage = Stage::Expiring { start_version, clean_version };
+            erasure.update(tables.catalog(), stage, Vec::new()).await?;
+        }
+        Ok(())
+    }
+}
+
+impl Tables {
+    /// Takes the steps that follow the purge.
+    async fn finish_erasures(&self, erasures: &mut Vec<Erasure>) {
+        let is_expiring = |erasure: &mut Erasure| matches!(erasure.stage, Stage::Expiring { .. });
+        let mut expiring = Vec::from_iter(erasures.extract_if(.., is_expiring));
+        if !expiring.is_empty() {
+            let outcome = self.expire_erased_versions(&mut expiring).await;
+            self.record_failure(outcome, &mut expiring).await;
+        }
+        erasures.extend(expiring);
+        let is_deleting = |erasure: &mut Erasure| matches!(erasure.stage, Stage::Deleting { .. });
+        let mut deleting = Vec::from_iter(erasures.extract_if(.., is_deleting));
+        let outcome = self.confirm_deletions(&mut deleting).await;
+        self.record_failure(outcome, &mut deleting).await;
+        erasures.extend(deleting);
+    }
+
+    /// Returns the newest version of the table of `erasures`. If the table is dropped, it advances
+    /// them instead: all its files are garbage then.
+    async fn read_erased_head(&self, erasures: &mut [Erasure]) -> Result<Option<u64>> {
+        let table_id = erasures[0].status.table_id;
+        match self.read_head(&erasures[0].status.table).await {
+            Ok(head) if head.table_id == table_id => return Ok(Some(head.version)),
+            Err(error) if error.code != ErrorCode::NotFound => return Err(error),
+            _ => self.collect_dropped_table(table_id).await?,
+        }
+        let revision = self.catalog().get_revision().await?;
+        for erasure in erasures {
+            erasure.update(self.catalog(), Stage::Deleting { revision }, Vec::new()).await?;
+        }
+        Ok(None)
+    }
+
+    /// Expires the versions that may hold the rows, whatever the table's retention rule is.
+    async fn expire_erased_versions(&self, erasures: &mut [Erasure]) -> Result<()> {
+        let Some(head_version) = self.read_erased_head(erasures).await? else { return Ok(()) };
+        let get_versions = |erasure: &Erasure| match erasure.stage {
+            Stage::Expiring { start_version, clean_version } => (start_version, clean_version),
+            stage => unreachable!("the stage is {stage:?}"),
+        };
+        let min_floor = erasures.iter().map(|erasure| get_versions(erasure).1).fold(0, u64::max);
+        let log = self.open_log(erasures[0].status.table_id);
+        let (view, floor) = self.expire_versions(&log, head_version, min_floor).await?;
+        // A version never regains protection. So if `view` shows none for the old versions, no
+        // restore of them can follow this listing.
+        let restores = self.list_restores(log.table_id(), u64::MAX).await?;
+        // A drop deletes the restores' keys.
+        log.read_state().await?;
+        for erasure in erasures {
+            let (start_version, clean_version) = get_versions(erasure);
+            let is_restored = restores.iter().any(|restore| {
+                restore.from_version >= start_version && restore.to_version < clean_version
+            });
+            let is_collected = view.collector.base_version >= clean_version
+                && view.checkpoints.range(..clean_version).next().is_none();
+            let (stage, blockers) = match (is_restored, is_collected) {
+                (true, _) => (Stage::Purging, Vec::new()),
+                (false, true) => (Stage::Deleting { revision: view.revision }, Vec::new()),
+                (false, false) => (erasure.stage, list_protections(&view, clean_version, floor)),
+            };
+            erasure.update(self.catalog(), stage, blockers).await?;
+        }
+        Ok(())
+    }
+
+    /// Finishes the erasures whose files are on no disk and in no cache, oldest first.
+    async fn confirm_deletions(&self, erasures: &mut [Erasure]) -> Result<()> {
+        let get_revision = |erasure: &Erasure| match erasure.stage {
+            Stage::Deleting { revision } => Some(revision),
+            _ => None,
+        };
+        let revisions = erasures.iter().filter_map(get_revision).collect();
+        let (confirmed_revision, blockers) = find_unblocked_revision(revisions, |revision| {
+            self.storage().list_deletion_blockers(revision)
+        })
+        .await?;
+        if let Some(revision) = confirmed_revision {
+            // The deleted log records and checkpoints hold the values of small updates.
+            sleep(HISTORY_DELAY).await;
+            self.catalog().discard_history(revision).await?;
+        }
+        for erasure in erasures {
+            if get_revision(erasure) <= confirmed_revision {
+                erasure.update(self.catalog(), Stage::Finished, Vec::new()).await?;
+                let status = &erasure.status;
+                tracing::info!(status.table, status.erasure_id, "an erasure has finished");
+            } else {
+                erasure.update(self.catalog(), erasure.stage, blockers.clone()).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes the error of a step the blocker of the `erasures` that it has left unfinished.
+    async fn record_failure(&self, outcome: Result<()>, erasures: &mut [Erasure]) {
+        let Err(error) = outcome else { return };
+        tracing::warn!(%error, "a step of an erasure failed and will be retried");
+        for erasure in erasures.iter_mut().filter(|erasure| erasure.stage != Stage::Finished) {
+            let blockers = vec![format!("the last attempt failed: {error}")];
+            // The next attempt reads the record again.
+            let _ = erasure.update(self.catalog(), erasure.stage, blockers).await;
+        }
+    }
+}
+
+/// Returns the last of `revisions` that has no blockers, and the blockers of the next one. So an
+/// erasure never waits for an upload that only concerns later erasures.
+async fn find_unblocked_revision<F: Future<Output = Result<Vec<String>>>>(
+    revisions: BTreeSet<Revision>,
+    list_blockers: impl Fn(Revision) -> F,
+) -> Result<(Option<Revision>, Vec<String>)> {
+    let mut unblocked_revision = None;
+    for revision in revisions {
+        let blockers = list_blockers(revision).await?;
+        if !blockers.is_empty() {
+            return Ok((unblocked_revision, blockers));
+        }
+        unblocked_revision = Some(revision);
+    }
+    Ok((unblocked_revision, Vec::new()))
+}

@@ -1,0 +1,140 @@
+"""A MinIO server on loopback, behind a proxy that records and throttles requests."""
+
+import hashlib
+import hmac
+import http.client
+import os
+import socket
+import subprocess
+import threading
+import time
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from urllib.parse import quote
+
+from support.cluster import is_listening, wait_until
+
+ACCESS_KEY, SECRET_KEY, REGION = "pinrank-test", "pinrank-test-secret", "us-east-1"
+
+
+def send_request(port, method, target, headers, body):
+    connection = http.client.HTTPConnection("127.0.0.1", port, timeout=60)
+    try:
+        connection.request(method, target, body, headers)
+        response = connection.getresponse()
+        return response, response.read()
+    finally:
+        connection.close()
+
+
+class ProxyHandler(BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+    wbufsize = -1
+
+    def forward_request(self):
+        s3, body = self.server.s3, self.rfile.read(int(self.headers.get("content-length", 0)))
+        if s3.should_throttle(self.command, self.path):
+            status, headers, body = 503, [("content-length", "0")], b""
+        else:
+            response, body = send_request(s3.port, self.command, self.path, self.headers, body)
+            status, headers = response.status, response.getheaders()
+            if self.command != "HEAD":
+                framing = ("content-length", "transfer-encoding")
+                headers = [header for header in headers if header[0].lower() not in framing]
+                headers.append(("content-length", str(len(body))))
+        s3.requests.append((self.command, self.path, status))
+        self.send_response_only(status)
+        for name, value in headers:
+            self.send_header(name, value)
+        self.end_headers()
+        self.wfile.write(body)
+
+    do_GET = do_HEAD = do_PUT = do_POST = do_DELETE = forward_request
+
+
+class ProxyServer(ThreadingHTTPServer):
+    request_queue_size = 1024
+
+
+class S3:
+    def __init__(self, directory):
+        self.directory, self.requests = directory, []
+        self.throttled_request, self.throttle_end_time = None, 0
+
+    def __enter__(self):
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            self.port = listener.getsockname()[1]
+        environment = {
+            "PATH": os.environ["PATH"],
+            "HOME": str(self.directory),
+            "MINIO_ROOT_USER": ACCESS_KEY,
+            "MINIO_ROOT_PASSWORD": SECRET_KEY,
+            "MINIO_UPDATE": "off",
+            "MINIO_CALLHOME_ENABLE": "off",
+            "MINIO_BROWSER": "off",
+            "MINIO_CI_CD": "1",
+        }
+        command = ["minio", "server", "--quiet", f"--address=127.0.0.1:{self.port}", "data"]
+        self.process = subprocess.Popen(
+            command, cwd=self.directory, env=environment, stdout=subprocess.DEVNULL
+        )
+        self.proxy = ProxyServer(("127.0.0.1", 0), ProxyHandler)
+        self.proxy.s3 = self
+        threading.Thread(target=self.proxy.serve_forever, daemon=True).start()
+        try:
+            wait_until(lambda: is_listening(f"http://127.0.0.1:{self.port}"))
+            health_request = (self.port, "GET", "/minio/health/cluster", {}, b"")
+            wait_until(lambda: send_request(*health_request)[0].status == 200)
+        except BaseException:
+            self.__exit__()
+            raise
+        return self
+
+    def __exit__(self, *exception_info):
+        self.proxy.shutdown()
+        self.proxy.server_close()
+        self.process.kill()
+        self.process.wait()
+
+    def get_environment(self):
+        """Return the variables with which pinrank reaches the server through the proxy."""
+        return {
+            "AWS_ENDPOINT": f"http://127.0.0.1:{self.proxy.server_port}",
+            "AWS_ALLOW_HTTP": "true",
+            "AWS_REGION": REGION,
+            "AWS_ACCESS_KEY_ID": ACCESS_KEY,
+            "AWS_SECRET_ACCESS_KEY": SECRET_KEY,
+        }
+
+    def throttle_from(self, method, path_prefix):
+        """Answer every request with 503 for 5 s, from the next one that matches."""
+        self.throttled_request = (method, path_prefix)
+
+    def should_throttle(self, method, path):
+        trigger = self.throttled_request
+        if trigger and method == trigger[0] and path.startswith(trigger[1]):
+            self.throttled_request, self.throttle_end_time = None, time.monotonic() + 5
+        return time.monotonic() < self.throttle_end_time
+
+    def call(self, method, path, body=b"", query=""):
+        """Send a signed request past the proxy, and return the reply's body."""
+        timestamp, target = time.strftime("%Y%m%dT%H%M%SZ", time.gmtime()), quote(path)
+        body_hash = hashlib.sha256(body).hexdigest()
+        headers = {
+            "host": f"127.0.0.1:{self.port}",
+            "x-amz-content-sha256": body_hash,
+            "x-amz-date": timestamp,
+        }
+        names, lines = ";".join(headers), [f"{name}:{value}" for name, value in headers.items()]
+        request = "\n".join([method, target, query, *lines, "", names, body_hash])
+        scope = f"{timestamp[:8]}/{REGION}/s3/aws4_request"
+        request_hash = hashlib.sha256(request.encode()).hexdigest()
+        signature = f"AWS4{SECRET_KEY}".encode()
+        for part in [*scope.split("/"), f"AWS4-HMAC-SHA256\n{timestamp}\n{scope}\n{request_hash}"]:
+            signature = hmac.digest(signature, part.encode(), "sha256")
+        headers["authorization"] = (
+            f"AWS4-HMAC-SHA256 Credential={ACCESS_KEY}/{scope}, SignedHeaders={names}, "
+            f"Signature={signature.hex()}"
+        )
+        response, body = send_request(self.port, method, f"{target}?{query}", headers, body)
+        assert response.status < 300, body
+        return body
