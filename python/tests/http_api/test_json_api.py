@@ -114,6 +114,20 @@ def test_errors_have_a_status_and_a_code(table, table_name, send_request):
     assert_error(send_request("POST", "/v1/actions/delete", token=token), 403, "PERMISSION_DENIED")
 
 
+def test_merge_and_take_down_return_large_ids_as_strings(table, send_request):
+    def call_action(action, **body):
+        return send_request("POST", f"/v1/actions/{action}", json={"table": table.name, **body})
+
+    call_action("take_down", ids=[1, str(2**60)], reason="court order")
+    rows = [{"id": row_id, "caption": "new"} for row_id in ["0", 1, 100, str(2**60)]]
+    expected = {"version": 3, "sequence": 0, "row_count": 1, "absent_count": 1, "absent_ids": [100]}
+    expected |= {"barred_count": 2, "barred_ids": [1, str(2**60)]}
+    assert call_action("merge", rows=rows, base_version=2).json() == expected
+    assert table.get([0]).to_arrow()["caption"].to_pylist() == ["new"]
+    assert_error(call_action("merge", rows=rows, base_version=2), 409, "CONFLICT")
+    assert_error(call_action("merge", rows=[*rows, {"id": 5}]), 400, "INVALID_ARGUMENT")
+
+
 def test_operational_endpoints_need_no_token(table, search_table, send_request):
     search_table(vectors=QUERIES, k=1)
     assert send_request("GET", "/healthz", token="none").status_code == 200

@@ -25,9 +25,12 @@ pub(super) struct Availability {
 
 fn get_kind(call: &Call) -> &'static str {
     match call {
-        Call::Write { mutation: Mutation::Upsert(_), .. } => "upsert",
-        Call::Write { mutation: Mutation::Update { .. }, .. } => "update",
-        Call::Write { .. } | Call::Probe { .. } => "delete",
+        Call::Write { mutation, .. } => match mutation.split_base_version().1 {
+            Mutation::Upsert(_) | Mutation::UpsertWithoutCategory(_) => "upsert",
+            Mutation::Update { .. } | Mutation::Merge(_) => "update",
+            _ => "delete",
+        },
+        Call::Probe { .. } => "delete",
         Call::Read { target: Target::Lease(_), .. } => "leased read",
         Call::Read { query, .. } if query.has_content => "blob read",
         Call::Read { .. } => "read",

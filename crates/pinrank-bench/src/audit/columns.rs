@@ -6,9 +6,10 @@ use arrow::array::{
     ArrayRef, AsArray, FixedSizeListArray, Int64Array, LargeBinaryArray, RecordBatch,
 };
 use arrow::datatypes::{Float32Type, Float64Type, Int64Type};
+use itertools::Itertools;
 use pinrank_client::Result;
 
-use super::model::{DIMENSION, ResultRow, Row, hash_content};
+use super::model::{DIMENSION, NO_CATEGORY, ResultRow, Row, hash_content};
 
 pub(super) const VECTOR_COLUMN: &str = "embedding";
 pub(super) const BLOB_COLUMN: &str = "image";
@@ -20,7 +21,7 @@ pub(super) fn encode_rows(rows: &[Row]) -> Result<RecordBatch> {
     let vectors = rows.iter().map(|row| Some(row.generate_vector().map(Some)));
     let vectors =
         FixedSizeListArray::from_iter_primitive::<Float32Type, _, _>(vectors, DIMENSION as i32);
-    Ok(RecordBatch::try_from_iter([
+    let columns = [
         ("id", encode_integers(|row| row.id)),
         ("category", encode_integers(|row| row.category)),
         ("upserted_by", encode_integers(|row| row.upserted_by)),
@@ -30,7 +31,17 @@ pub(super) fn encode_rows(rows: &[Row]) -> Result<RecordBatch> {
             BLOB_COLUMN,
             Arc::new(LargeBinaryArray::from_iter_values(rows.iter().map(Row::generate_blob))),
         ),
-    ])?)
+    ];
+    Ok(RecordBatch::try_from_iter_with_nullable(
+        columns.map(|(name, array)| (name, array, name == "category")),
+    )?)
+}
+
+/// Encodes the columns of `rows` whose names satisfy `is_selected`.
+pub(super) fn select_columns(rows: &[Row], is_selected: fn(&str) -> bool) -> Result<RecordBatch> {
+    let batch = encode_rows(rows)?;
+    let indexes = batch.schema_ref().fields().iter().positions(|field| is_selected(field.name()));
+    Ok(batch.project(&indexes.collect_vec())?)
 }
 
 /// Omits rows with a missing or mistyped column, so that the checker finds the result short.
@@ -50,7 +61,11 @@ fn decode_row(batch: &RecordBatch, index: usize) -> Option<ResultRow> {
     };
     let row = Row {
         id: get_integer("id")?,
-        category: get_integer("category")?,
+        category: if batch.column_by_name("category")?.is_null(index) {
+            NO_CATEGORY
+        } else {
+            get_integer("category")?
+        },
         upserted_by: get_integer("upserted_by")?,
         written_by: get_integer("written_by")?,
     };

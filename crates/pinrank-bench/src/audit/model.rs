@@ -1,7 +1,7 @@
 //! The sequential specification of the audited table.
 
 use std::cmp::Ordering;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use pinrank_client::Metric;
 use serde::{Deserialize, Serialize};
@@ -13,6 +13,8 @@ use crate::random::RandomKey;
 /// Few IDs and categories, so that concurrent writes conflict.
 pub(super) const ID_COUNT: i64 = 2000;
 pub(super) const CATEGORY_COUNT: i64 = 6;
+/// Stands for a null category.
+pub(super) const NO_CATEGORY: i64 = -1;
 /// With three values for each component, most scores are tied.
 pub(super) const DIMENSION: usize = 6;
 pub(super) const METRIC: Metric = Metric::Cosine;
@@ -56,6 +58,7 @@ pub(super) fn hash_content(vector: &[f32], blob: &[u8]) -> u64 {
 pub(super) enum Selector {
     Ids(Vec<i64>),
     Predicate(Predicate),
+    IdsAndPredicate(Vec<i64>, Predicate),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -79,6 +82,9 @@ impl Selector {
         match self {
             Self::Ids(ids) => ids.contains(&row.id),
             Self::Predicate(predicate) => predicate.matches_row(row),
+            Self::IdsAndPredicate(ids, predicate) => {
+                ids.contains(&row.id) && predicate.matches_row(row)
+            }
         }
     }
 }
@@ -86,8 +92,50 @@ impl Selector {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum Mutation {
     Upsert(Vec<Row>),
-    Update { selector: Selector, category: i64 },
+    Update {
+        selector: Selector,
+        category: i64,
+    },
     Delete(Selector),
+    /// Ignores the categories of the rows.
+    UpsertWithoutCategory(Vec<Row>),
+    /// The new category of each ID, ascending by ID.
+    Merge(Vec<(i64, i64)>),
+    TakeDown(Vec<i64>),
+    LiftTakedown(Vec<i64>),
+    /// A write with a `base_version`.
+    BasedOn(u64, Box<Mutation>),
+}
+
+impl Mutation {
+    /// Returns the base version, if there is one, and the write without it.
+    pub fn split_base_version(&self) -> (Option<u64>, &Self) {
+        match self {
+            Self::BasedOn(version, mutation) => (Some(*version), mutation),
+            _ => (None, self),
+        }
+    }
+
+    fn affects_row(&self, row: &Row) -> bool {
+        match self {
+            Self::Upsert(rows) | Self::UpsertWithoutCategory(rows) => {
+                rows.iter().any(|new| new.id == row.id)
+            }
+            Self::Update { selector, .. } | Self::Delete(selector) => selector.matches_row(row),
+            Self::Merge(categories) => categories.iter().any(|&(id, _)| id == row.id),
+            Self::TakeDown(ids) => ids.contains(&row.id),
+            Self::LiftTakedown(_) => false,
+            Self::BasedOn(_, mutation) => mutation.affects_row(row),
+        }
+    }
+}
+
+/// What the acknowledgment of a write must report.
+#[derive(Debug, Default, PartialEq)]
+pub(super) struct Effect {
+    pub row_count: u64,
+    pub absent_ids: Vec<i64>,
+    pub barred_ids: Vec<i64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -119,33 +167,67 @@ impl ResultRow {
 pub(super) struct Model {
     /// Each row with the hash of its content.
     rows: BTreeMap<i64, (Row, u64)>,
+    barred_ids: BTreeSet<i64>,
 }
 
 impl Model {
-    /// Returns the number of rows affected.
-    pub fn apply_mutation(&mut self, request_id: u64, mutation: &Mutation) -> u64 {
+    pub fn apply_mutation(&mut self, request_id: u64, mutation: &Mutation) -> Effect {
+        let (mut effect, (_, mutation)) = (Effect::default(), mutation.split_base_version());
         let row_count = match mutation {
-            Mutation::Upsert(rows) => {
-                for row in rows {
-                    let hash = hash_content(&row.generate_vector(), &row.generate_blob());
-                    self.rows.insert(row.id, (*row, hash));
+            Mutation::Upsert(rows) | Mutation::UpsertWithoutCategory(rows) => {
+                for &(mut row) in rows {
+                    if self.barred_ids.contains(&row.id) {
+                        effect.barred_ids.push(row.id);
+                        continue;
+                    }
+                    if matches!(mutation, Mutation::UpsertWithoutCategory(_)) {
+                        row.category =
+                            self.rows.get(&row.id).map_or(NO_CATEGORY, |(old, _)| old.category);
+                    }
+                    self.rows.insert(
+                        row.id,
+                        (row, hash_content(&row.generate_vector(), &row.generate_blob())),
+                    );
                 }
-                rows.len()
+                rows.len() - effect.barred_ids.len()
             }
-            Mutation::Update { selector, category } => {
+            Mutation::Update { category, .. } => {
                 let mut row_count = 0;
-                for (row, _) in self.rows.values_mut().filter(|(row, _)| selector.matches_row(row))
+                for (row, _) in self.rows.values_mut().filter(|(row, _)| mutation.affects_row(row))
                 {
                     (row.category, row.written_by) = (*category, request_id as i64);
                     row_count += 1;
                 }
                 row_count
             }
-            Mutation::Delete(selector) => {
-                self.rows.extract_if(.., |_, (row, _)| selector.matches_row(row)).count()
+            Mutation::Merge(categories) => {
+                for &(id, category) in categories {
+                    match self.rows.get_mut(&id) {
+                        Some((row, _)) => {
+                            (row.category, row.written_by) = (category, request_id as i64)
+                        }
+                        None if self.barred_ids.contains(&id) => effect.barred_ids.push(id),
+                        None => effect.absent_ids.push(id),
+                    }
+                }
+                categories.len() - effect.barred_ids.len() - effect.absent_ids.len()
+            }
+            Mutation::LiftTakedown(ids) => {
+                ids.iter().filter(|id| self.barred_ids.remove(id)).count()
+            }
+            _ => {
+                if let Mutation::TakeDown(ids) = mutation {
+                    self.barred_ids.extend(ids);
+                }
+                self.rows.extract_if(.., |_, (row, _)| mutation.affects_row(row)).count()
             }
         };
-        row_count as u64
+        Effect { row_count: row_count as u64, ..effect }
+    }
+
+    /// Returns the rows that `mutation` would replace, change or delete.
+    pub fn list_affected_rows(&self, mutation: &Mutation) -> Vec<Row> {
+        self.rows.values().map(|&(row, _)| row).filter(|row| mutation.affects_row(row)).collect()
     }
 
     /// Returns every row that matches the filter, in rank order, whatever `k` is.

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::model::{Mutation, Query, ResultRow};
 use crate::clock::Timestamp;
 
-const FILE_HEADER: &str = r#"{"pinrank_history_version":2}"#;
+const FILE_HEADER: &str = r#"{"pinrank_history_version":3}"#;
 
 /// All requests to one table. The times come from one monotonic clock.
 #[derive(Clone, Default)]
@@ -65,6 +65,8 @@ pub(super) enum Call {
 pub(super) enum Target {
     Latest,
     Version(u64),
+    /// A version, read with a token below role admin.
+    RestrictedVersion(u64),
     Lease(LeaseId),
     /// The latest version, after all other requests have ended.
     Final,
@@ -93,6 +95,14 @@ impl Operation {
             !matches!(
                 (&self.call, error.code),
                 (Call::Read { target: Target::Version(_), .. }, ErrorCode::SnapshotExpired)
+                    | (
+                        Call::Read { target: Target::RestrictedVersion(_), .. },
+                        ErrorCode::SnapshotExpired | ErrorCode::PermissionDenied
+                    )
+                    | (
+                        Call::Write { mutation: Mutation::BasedOn(..), .. },
+                        ErrorCode::SnapshotExpired | ErrorCode::Conflict
+                    )
                     | (Call::Forbidden, ErrorCode::PermissionDenied)
                     | (Call::Probe { .. }, ErrorCode::AlreadyExists)
                     | (
@@ -102,8 +112,14 @@ impl Operation {
                         ErrorCode::LeaseLost
                     )
             ) && !self.is_cancelled()
+                && !is_refused_by_lifting(error)
         })
     }
+}
+
+/// An upsert or a merge must be repeated if the bar of one of its IDs is lifted while it runs.
+fn is_refused_by_lifting(error: &Error) -> bool {
+    error.code == ErrorCode::Conflict && error.message.contains("was lifted during the write")
 }
 
 pub(super) fn create_cancellation_error() -> Error {

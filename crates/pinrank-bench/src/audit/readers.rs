@@ -1,7 +1,6 @@
 //! Clients that search and scan the latest version, older versions and leases.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use futures::TryStreamExt;
 use parking_lot::Mutex;
@@ -19,12 +18,8 @@ use super::writers::{generate_predicate, generate_skewed};
 
 pub(super) async fn run_reader(context: Arc<RecorderContext>, mut random: StdRng) {
     while context.wait_for_next_request(&mut random, 100).await {
-        let old_version = context
-            .newest_version
-            .load(Ordering::Relaxed)
-            .saturating_sub(random.random_range(0..10));
         let target = if random.random_ratio(1, 8) {
-            Target::Version(old_version.max(1))
+            Target::Version(context.choose_recent_version(&mut random, 10))
         } else {
             Target::Latest
         };
@@ -117,6 +112,15 @@ pub(super) async fn record_read(
     target: Target,
     query: Query,
 ) -> Result<()> {
+    record_read_with(context, &context.client, target, query).await
+}
+
+pub(super) async fn record_read_with(
+    context: &RecorderContext,
+    client: &Client,
+    target: Target,
+    query: Query,
+) -> Result<()> {
     let (vectors, k) = query.search.clone().map(|(vector, k)| (vec![vector], k)).unzip();
     let mut request = ReadRequest {
         table: context.table.clone(),
@@ -128,14 +132,16 @@ pub(super) async fn record_read(
         ..ReadRequest::default()
     };
     match target {
-        Target::Version(version) => request.version = Some(version),
+        Target::Version(version) | Target::RestrictedVersion(version) => {
+            request.version = Some(version)
+        }
         Target::Lease(lease) => request.lease = Some(lease),
         Target::Latest | Target::Final => {}
     }
     // Rows that arrive before an error are checked too.
     let answer = Mutex::new(None);
     let read_rows = async {
-        let mut result = context.client.read_rows(request).await?;
+        let mut result = client.read_rows(request).await?;
         let (version, announced_row_count) =
             (result.snapshot().version, result.row_counts().iter().sum());
         *answer.lock() = Some(Answer { version, announced_row_count, rows: Vec::new() });

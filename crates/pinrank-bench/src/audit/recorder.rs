@@ -1,7 +1,7 @@
 //! Runs concurrent clients on a new table and records their requests.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -123,6 +123,14 @@ impl RecorderContext {
     pub async fn wait_for_next_request(&self, random: &mut StdRng, max_ms: u64) -> bool {
         let delay = sleep(Duration::from_millis(random.random_range(0..=max_ms)));
         self.stop_token.run_until_cancelled(delay).await.is_some()
+    }
+
+    /// Returns one of the `count` newest acknowledged versions.
+    pub fn choose_recent_version(&self, random: &mut StdRng, count: u64) -> u64 {
+        self.newest_version
+            .load(Ordering::Relaxed)
+            .saturating_sub(random.random_range(0..count))
+            .max(1)
     }
 
     /// Runs `request`, and records the call that `describe_call` builds from its result.

@@ -8,11 +8,12 @@ use rand::Rng;
 use rand::rngs::StdRng;
 
 use super::operation::{Call, Target};
-use super::readers::{generate_query, record_pin, record_read};
+use super::readers::{generate_query, record_pin, record_read, record_read_with};
 use super::recorder::RecorderContext;
 
 /// Longer than any recording. It removes a token whose revocation fails.
 const TOKEN_TTL_SECONDS: u64 = 24 * 3600;
+const RESTRICTED_READ_COUNT: usize = 20;
 
 pub(super) async fn run_token_holder(context: Arc<RecorderContext>, mut random: StdRng) {
     while context.wait_for_next_request(&mut random, 2000).await {
@@ -26,7 +27,16 @@ pub(super) async fn run_token_holder(context: Arc<RecorderContext>, mut random: 
         if !is_in_scope {
             record_forbidden_calls(&context, &client).await;
         } else if let Some(lease) = record_pin(&context, &client, 60).await {
-            record_read(&context, Target::Lease(lease), generate_query(&mut random)).await.ok();
+            // Takedowns refuse this token's reads of older versions, but not those of its lease.
+            for _ in 0..RESTRICTED_READ_COUNT {
+                let target = match random.random() {
+                    true => {
+                        Target::RestrictedVersion(context.choose_recent_version(&mut random, 6))
+                    }
+                    false => Target::Lease(lease),
+                };
+                record_read_with(&context, &client, target, generate_query(&mut random)).await.ok();
+            }
             context.record_call(revoke, |_| Call::Release(lease)).await.ok();
             record_read(&context, Target::Lease(lease), generate_query(&mut random)).await.ok();
             continue;

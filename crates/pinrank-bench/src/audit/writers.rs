@@ -6,7 +6,8 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use pinrank_client::api::{
-    Acknowledgment, CollectGarbage, Compact, CreateTable, Delete, Update, WriteCommand, WriteRows,
+    Acknowledgment, CollectGarbage, Compact, CreateTable, Delete, LiftTakedown, TakeDown, Update,
+    WriteCommand, WriteRows,
 };
 use pinrank_client::{ErrorCode, Result};
 use rand::Rng;
@@ -14,7 +15,7 @@ use rand::rngs::StdRng;
 use serde_json::Map;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::columns::{BLOB_COLUMN, VECTOR_COLUMN, encode_rows};
+use super::columns::{BLOB_COLUMN, VECTOR_COLUMN, encode_rows, select_columns};
 use super::model::{CATEGORY_COUNT, ID_COUNT, METRIC, Mutation, Predicate, Row, Selector};
 use super::operation::{Call, create_cancellation_error};
 use super::recorder::{RETRY_DELAY, RecorderContext};
@@ -46,7 +47,13 @@ pub(super) async fn run_writer(context: Arc<RecorderContext>, mut random: StdRng
     let mut earlier_write = None;
     while context.wait_for_next_request(&mut random, 200).await {
         let request_id = context.next_request_id.fetch_add(1, Ordering::Relaxed);
-        let mutation = generate_mutation(request_id, &mut random);
+        let mut mutation = generate_mutation(request_id, &mut random);
+        if random.random_ratio(1, 10) && !matches!(mutation, Mutation::LiftTakedown(_)) {
+            mutation = Mutation::BasedOn(
+                context.choose_recent_version(&mut random, 4),
+                Box::new(mutation),
+            );
+        }
         let send_attempt = |limit| attempt_write(context, request_id, &mutation, limit);
         let short_timeout = Duration::from_millis(random.random_range(0..30));
         let result = match random.random_range(0..10) {
@@ -114,23 +121,26 @@ pub(super) fn generate_mutation(request_id: u64, random: &mut StdRng) -> Mutatio
     let mut ids = BTreeSet::from_iter(
         (0..random.random_range(1..6)).map(|_| generate_skewed(random, ID_COUNT)),
     );
-    let selector = if random.random() {
-        Selector::Ids(ids.iter().copied().collect())
-    } else {
-        Selector::Predicate(generate_predicate(random))
+    let few_ids = Vec::from_iter(ids.iter().copied());
+    let selector = match random.random_range(0..5) {
+        0 | 1 => Selector::Ids(few_ids.clone()),
+        2 | 3 => Selector::Predicate(generate_predicate(random)),
+        _ => Selector::IdsAndPredicate(few_ids.clone(), generate_predicate(random)),
     };
-    match random.random_range(0..5) {
-        0 => Mutation::Delete(selector),
-        1 | 2 => Mutation::Update { selector, category: random.random_range(0..CATEGORY_COUNT) },
-        _ => {
-            let uniform_id_count = [0, 0, 10, 100][random.random_range(0..4)];
-            ids.extend((0..uniform_id_count).map(|_| random.random_range(0..ID_COUNT)));
-            Mutation::Upsert(
-                ids.into_iter()
-                    .map(|id| create_row(request_id, id, random.random_range(0..CATEGORY_COUNT)))
-                    .collect(),
-            )
-        }
+    let uniform_id_count = [0, 0, 10, 100][random.random_range(0..4)];
+    ids.extend((0..uniform_id_count).map(|_| random.random_range(0..ID_COUNT)));
+    let rows = Vec::from_iter(
+        ids.into_iter()
+            .map(|id| create_row(request_id, id, random.random_range(0..CATEGORY_COUNT))),
+    );
+    match random.random_range(0..20) {
+        0..2 => Mutation::Delete(selector),
+        2..4 => Mutation::TakeDown(few_ids),
+        4 => Mutation::LiftTakedown((0..ID_COUNT).filter(|_| random.random_ratio(1, 4)).collect()),
+        5..10 => Mutation::Update { selector, category: random.random_range(0..CATEGORY_COUNT) },
+        10..12 => Mutation::Merge(rows.iter().map(|row| (row.id, row.category)).collect()),
+        12..14 => Mutation::UpsertWithoutCategory(rows),
+        _ => Mutation::Upsert(rows),
     }
 }
 
@@ -195,27 +205,38 @@ async fn send_mutation(
     request_id: u64,
     mutation: &Mutation,
 ) -> Result<Acknowledgment> {
-    let written_by = request_id.into();
-    let (client, table, request_id) =
-        (&context.client, context.table.clone(), Some(request_id.to_string()));
+    let (client, table, number) = (&context.client, context.table.clone(), request_id);
+    let (request_id, (base_version, mutation)) =
+        (Some(number.to_string()), mutation.split_base_version());
+    let command = WriteRows { table: table.clone(), request_id: request_id.clone(), base_version };
     let split_selector = |selector: &Selector| match selector {
         Selector::Ids(ids) => (Some(ids.clone()), None),
         Selector::Predicate(predicate) => (None, Some(predicate.format_sql())),
+        Selector::IdsAndPredicate(ids, predicate) => {
+            (Some(ids.clone()), Some(predicate.format_sql()))
+        }
     };
     match mutation {
         Mutation::Upsert(rows) => {
-            client
-                .write_rows(
-                    WriteCommand::Upsert(WriteRows { table, request_id, base_version: None }),
-                    encode_rows(rows)?.into(),
-                )
-                .await
+            client.write_rows(WriteCommand::Upsert(command), encode_rows(rows)?.into()).await
+        }
+        Mutation::UpsertWithoutCategory(rows) => {
+            let rows = select_columns(rows, |name| name != "category")?;
+            client.write_rows(WriteCommand::Upsert(command), rows.into()).await
+        }
+        Mutation::Merge(categories) => {
+            let rows = Vec::from_iter(
+                categories.iter().map(|&(id, category)| create_row(number, id, category)),
+            );
+            let rows =
+                select_columns(&rows, |name| ["id", "category", "written_by"].contains(&name))?;
+            client.write_rows(WriteCommand::Merge(command), rows.into()).await
         }
         Mutation::Update { selector, category } => {
             let (ids, filter) = split_selector(selector);
             let values = Map::from_iter([
                 ("category".into(), (*category).into()),
-                ("written_by".into(), written_by),
+                ("written_by".into(), number.into()),
             ]);
             client
                 .call_action(&Update {
@@ -224,7 +245,7 @@ async fn send_mutation(
                     filter,
                     values,
                     request_id,
-                    base_version: None,
+                    base_version,
                     dry_run: false,
                 })
                 .await
@@ -237,10 +258,18 @@ async fn send_mutation(
                     ids,
                     filter,
                     request_id,
-                    base_version: None,
+                    base_version,
                     dry_run: false,
                 })
                 .await
         }
+        Mutation::TakeDown(ids) => {
+            let (ids, reason) = (ids.clone(), format!("request {number}"));
+            client.call_action(&TakeDown { table, ids, reason, request_id, base_version }).await
+        }
+        Mutation::LiftTakedown(ids) => {
+            client.call_action(&LiftTakedown { table, ids: ids.clone(), request_id }).await
+        }
+        Mutation::BasedOn(..) => unreachable!("a write has one base version"),
     }
 }

@@ -129,7 +129,7 @@ impl Tables {
 
     /// Returns what the lease holds, or `LEASE_LOST`. The read is linearizable.
     pub async fn check_lease(&self, lease_id: LeaseId) -> Result<PinnedSnapshot> {
-        Ok(self.read_lease(lease_id).await?.into_description(lease_id))
+        Ok(self.read_lease_with_hold(lease_id).await?.0.into_description(lease_id))
     }
 
     /// Restarts the lease's TTL, or fails with `LEASE_LOST`.
@@ -227,10 +227,13 @@ impl Tables {
         Ok(hold.get_deadline_ms())
     }
 
-    pub(super) async fn read_lease(&self, lease_id: LeaseId) -> Result<LeaseRecord> {
+    pub(super) async fn read_lease_with_hold(
+        &self,
+        lease_id: LeaseId,
+    ) -> Result<(LeaseRecord, Hold)> {
         let record = self.get_lease_record(lease_id).await?;
-        self.check_hold(lease_id, &record.hold_key).await?;
-        Ok(record)
+        let hold = self.read_lease_key(lease_id, record.hold_key.clone()).await?;
+        Ok((record, hold))
     }
 
     pub(super) async fn check_hold(&self, lease_id: LeaseId, hold_key: &str) -> Result<()> {

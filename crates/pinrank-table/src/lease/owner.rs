@@ -33,6 +33,8 @@ pub(crate) struct LeaseOwner {
     pub is_server_held: bool,
     /// The cluster time at which the lease ends.
     pub deadline_ms: Option<u64>,
+    /// The head at the grant. The lease reads the rows of later takedowns.
+    start_version: u64,
 }
 
 impl Tables {
@@ -67,7 +69,7 @@ impl Tables {
         {
             *deadline_ms = inherited_ms.min(*deadline_ms);
         }
-        Ok(LeaseOwner { token_id, is_server_held, deadline_ms })
+        Ok(LeaseOwner { token_id, is_server_held, deadline_ms, start_version: pin.start_version })
     }
 
     /// Returns the last deadline of the leases on the version of `pin`, if nothing else keeps that
@@ -105,6 +107,12 @@ impl Hold {
         let is_server_held =
             matches!(self.holder, Holder::TokenLease(_, owner) if owner.is_server_held);
         self.get_token_id().filter(|_| !is_server_held)
+    }
+
+    /// Returns the head at the grant, or 0 for a lease of a release without takedowns.
+    pub(super) fn get_start_version(&self) -> u64 {
+        let Holder::TokenLease(_, owner) = self.holder else { return 0 };
+        owner.start_version
     }
 
     pub fn get_deadline_ms(&self) -> Option<u64> {

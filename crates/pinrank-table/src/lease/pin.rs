@@ -7,7 +7,7 @@ use pinrank_core::api::Retention;
 use pinrank_core::{Error, ErrorCode, LeaseId, Result, SnapshotId, TableId};
 
 use super::range::Registration;
-use crate::{Snapshot, Tables};
+use crate::{LoadedBars, Snapshot, Tables};
 
 /// The version of a table that a request reads.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -34,6 +34,8 @@ pub struct Pin {
     protection: Arc<Protection>,
     /// Whether a lease or a tag made the version readable, so that it may not be retained.
     relies_on_hold: bool,
+    /// The head when the pin began or, if it was selected by lease, when that was granted.
+    pub(super) start_version: u64,
 }
 
 enum Protection {
@@ -61,6 +63,23 @@ impl Pin {
     pub async fn confirm(&self) -> Result<()> {
         let SnapshotId { table_id, version, .. } = self.snapshot.id;
         self.tables.confirm_protection(&self.protection, table_id, version).await
+    }
+
+    /// Returns the bars that the snapshot may have rows of, if there can be any, and the last version
+    /// whose takedowns bind this reader. A later takedown does not affect a running read or a lease.
+    pub async fn load_later_bars(&self) -> Result<Option<(LoadedBars, u64)>> {
+        let SnapshotId { table_id, version, .. } = self.snapshot.id;
+        if self.start_version <= version {
+            return Ok(None);
+        }
+        let head = self.tables.pin_head(&self.table_name).await?;
+        if head.snapshot.id.table_id != table_id {
+            return Err(self.tables.open_log(table_id).create_dropped_error());
+        }
+        if head.snapshot.bars.last_version <= version {
+            return Ok(None);
+        }
+        Ok(Some((self.tables.load_bars(&head.snapshot.bars).await?, self.start_version)))
     }
 
     /// Returns whether the version is readable without any lease.
@@ -104,6 +123,7 @@ impl Tables {
         Some(Pin {
             tables: self.clone(),
             table_name: name.into(),
+            start_version: snapshot.id.version,
             snapshot,
             protection,
             relies_on_hold: false,
@@ -138,7 +158,7 @@ impl Tables {
         let relies_on_hold = !self.is_retained(&log, &state, version, head.version).await?;
         if !relies_on_hold || log.is_held(version).await? {
             let pin = self.load_pin(name, head.table_id, version, protection).await?;
-            return Ok(Pin { relies_on_hold, ..pin });
+            return Ok(Pin { relies_on_hold, start_version: head.version, ..pin });
         }
         let Retention { versions, seconds } = state.retention;
         Err(Error::snapshot_expired(format!(
@@ -149,13 +169,14 @@ impl Tables {
     }
 
     async fn pin_tag(&self, name: &str, tag: &str) -> Result<Pin> {
-        let id = self.resolve_tag(name, tag).await?;
+        let (id, head) = tokio::try_join!(self.resolve_tag(name, tag), self.read_head(name))?;
         let protection = self.protect_version(id.table_id, id.version).await?;
-        self.load_identified_pin(name, id, protection).await
+        let pin = self.load_identified_pin(name, id, protection).await?;
+        Ok(Pin { start_version: head.version, ..pin })
     }
 
     async fn pin_lease(&self, name: &str, id: LeaseId) -> Result<Pin> {
-        let record = self.read_lease(id).await?;
+        let (record, hold) = self.read_lease_with_hold(id).await?;
         if record.table_name != name {
             return Err(Error::invalid_argument(format!(
                 "lease {id} is on table '{}', not on table '{name:.255}'",
@@ -164,7 +185,7 @@ impl Tables {
         }
         let protection = Protection::Lease { id, hold_key: record.hold_key };
         let pin = self.load_identified_pin(name, record.snapshot, protection).await?;
-        Ok(Pin { relies_on_hold: true, ..pin })
+        Ok(Pin { relies_on_hold: true, start_version: hold.get_start_version(), ..pin })
     }
 
     async fn protect_version(&self, table_id: TableId, version: u64) -> Result<Protection> {
@@ -202,6 +223,7 @@ impl Tables {
             tables,
             table_name: name.into(),
             snapshot: result?,
+            start_version: version,
             protection,
             relies_on_hold: false,
         })

@@ -2,16 +2,26 @@
 //! replies are each delayed by up to 2 ms. Run them with
 //! `cargo test -p pinrank-table --test commits -- --ignored --nocapture --test-threads 1`.
 
+use std::collections::HashMap;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use arrow::array::RecordBatch;
+use async_trait::async_trait;
 use futures::future::{join_all, try_join_all};
-use pinrank_catalog::FaultConfig;
+use pinrank_catalog::{FaultConfig, Membership, NodeInfo, Roles, Transaction};
+use pinrank_core::api::RowSelector;
+use pinrank_core::{Error, FileId, NodeId, Result};
 use pinrank_rpc::testing::bind_loopback;
+use pinrank_table::{
+    LogEntry, RowAddress, RowSource, SegmentRef, Snapshot, TableWriter, WriterContext,
+};
+use roaring::RoaringBitmap;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
 
-use crate::harness::{COORDINATOR_ROLE, Cluster, Node, create_rows, select_ids};
+use crate::harness::{COORDINATOR_ROLE, Cluster, Node, TABLE, create_rows, select_ids};
 use crate::model::{Rows, Selector, Write};
 
 fn add_latency(node: &Node) {
@@ -108,4 +118,89 @@ async fn measure_takedowns_during_large_writes() {
         print_latencies(&subject, try_join_all(takedowns).await.unwrap());
     }
     assert_eq!(cluster.get_head().await.summary.row_count, 45_000_000);
+}
+
+/// Stands in for search nodes at no cost: it knows the address of every row.
+struct AddressMap(HashMap<i64, RowAddress>);
+
+#[async_trait]
+impl RowSource for AddressMap {
+    async fn find_ids(
+        &self,
+        _: &Snapshot,
+        _: &[FileId],
+        ids: &[i64],
+    ) -> Result<Vec<(i64, RowAddress)>> {
+        Ok(ids.iter().map(|&id| (id, self.0[&id])).collect())
+    }
+
+    async fn find_rows(
+        &self,
+        _: &Snapshot,
+        _: &[SegmentRef],
+        _: &RowSelector,
+    ) -> Result<Vec<RoaringBitmap>> {
+        Err(Error::internal("a takedown evaluates no predicate"))
+    }
+
+    async fn take_rows(&self, _: &Snapshot, _: &[RowAddress], _: &[usize]) -> Result<RecordBatch> {
+        Err(Error::internal("a takedown reads no row"))
+    }
+}
+
+/// The CPU time of the committing node and of the in-memory catalog. Every segment spans all IDs.
+#[tokio::test]
+#[ignore = "benchmark"]
+async fn measure_takedowns_by_segment_count() {
+    const ROWS_PER_SEGMENT: i64 = 1000;
+    for segment_count in [8, 200, 8000] {
+        let (cluster, loader) = Cluster::start_with_table(&Rows::new()).await;
+        let template = create_rows(0..ROWS_PER_SEGMENT, 0);
+        loader.commit(Write::Upsert(template)).await;
+        let head = cluster.get_head().await;
+        // No takedown reads a segment, so the files need not exist.
+        let (mut entry, mut addresses) = (LogEntry::new("upsert"), HashMap::new());
+        for index in 0..segment_count {
+            let mut segment =
+                SegmentRef { min_id: 0, max_id: i64::MAX, ..head.segments[0].segment };
+            segment.file.id = FileId::generate();
+            entry.added_segments.push(segment);
+            let address =
+                |position| RowAddress { segment: segment.file.id, position: position as u32 };
+            addresses.extend(
+                (0..ROWS_PER_SEGMENT)
+                    .map(|position| (position * segment_count + index, address(position))),
+            );
+        }
+        let append = cluster.tables.prepare_append(TABLE, &head, entry).await.unwrap();
+        cluster
+            .catalog
+            .transact(Transaction::new(append.compares(), append.operations()))
+            .await
+            .unwrap();
+        cluster.tables.publish(append);
+        drop(loader);
+        let mut node = cluster.add_node(0).await;
+        let info = NodeInfo {
+            id: NodeId::generate(),
+            address: String::new(),
+            http_url: String::new(),
+            roles: Roles::default(),
+            search_group: None,
+        };
+        node.writer = TableWriter::new(WriterContext {
+            tables: node.tables.clone(),
+            membership: Membership::join(cluster.catalog.clone(), info).await.unwrap(),
+            rpc_client: pinrank_rpc::testing::create_client(),
+            row_source: Arc::new(AddressMap(addresses)),
+            preloader: node.source.clone(),
+        });
+        let mut latencies = Vec::new();
+        for index in 0..600 {
+            let ids = select_ids(3 * index..3 * index + 3);
+            let write = if index % 2 == 0 { Write::Delete(ids) } else { Write::SetLabel(ids, 1) };
+            latencies.push(spawn_timed_write(&node, write).await.unwrap());
+        }
+        print_latencies(&format!("{segment_count} segments"), latencies);
+    }
 }

@@ -4,6 +4,7 @@ mod administration;
 mod blobs;
 mod connection;
 mod export;
+mod feeds;
 mod harness;
 mod import;
 mod resume;

@@ -2,10 +2,12 @@
 
 mod leases;
 mod reads;
+mod takedowns;
 #[cfg(test)]
 mod tests;
 mod writes;
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use anyhow::{Result, ensure};
@@ -36,6 +38,10 @@ pub enum Guarantee {
     Serializability,
     /// A request ID commits at most once, and a refused write commits nothing.
     WriteOutcome,
+    /// A write with `base_version` commits only if its rows are as they were in that version.
+    ConditionalWrite,
+    /// Only an admin or an earlier lease reads a row whose ID is taken down.
+    Takedown,
     /// A token is refused outside its tables.
     Authorization,
 }
@@ -59,6 +65,8 @@ struct Checker<'a> {
     operations: &'a [Operation],
     /// The end time of each reply that named a version, with the highest version up to then.
     version_floors: Vec<(Timestamp, u64)>,
+    /// The table at each version that a write is based on, once the replay has passed it.
+    base_models: BTreeMap<u64, Option<Model>>,
     violations: Vec<Violation>,
 }
 
@@ -71,7 +79,12 @@ impl<'a> Checker<'a> {
             *floor = version.max(*floor);
             Some((time, *floor))
         });
-        Self { operations, version_floors: version_floors.collect(), violations: Vec::new() }
+        Self {
+            operations,
+            version_floors: version_floors.collect(),
+            base_models: BTreeMap::new(),
+            violations: Vec::new(),
+        }
     }
 
     /// Returns the highest version that any client had received before `time`.
@@ -88,7 +101,13 @@ impl<'a> Checker<'a> {
 
     /// Applies the commits in order, and compares each answer with the version that it names.
     fn replay_commits(&mut self) {
-        let mut commits = self.collect_commits().into_iter().peekable();
+        let commits = self.collect_commits();
+        self.check_restricted_reads(&commits);
+        self.base_models = commits
+            .iter()
+            .filter_map(|commit| Some((commit.mutation.split_base_version().0?, None)))
+            .collect();
+        let mut commits = commits.into_iter().peekable();
         let reads = self.operations.iter().filter_map(|operation| match &operation.call {
             Call::Read { query, answer: Some(answer), .. } => Some((operation, query, answer)),
             _ => None,

@@ -25,11 +25,18 @@ impl Checker<'_> {
                     Visibility,
                     format!("pinned version {version} after version {floor} was returned"),
                 ),
-                (Target::Version(requested), Some(version)) if version != requested => (
+                (
+                    Target::Version(requested) | Target::RestrictedVersion(requested),
+                    Some(version),
+                ) if version != requested => (
                     LeaseProtection,
                     format!("requested version {requested}, received version {version}"),
                 ),
-                (Target::Version(requested), _) if requested > floor => continue,
+                (Target::Version(requested) | Target::RestrictedVersion(requested), _)
+                    if requested > floor =>
+                {
+                    continue;
+                }
                 _ if is_not_found => (
                     Visibility,
                     format!("{target:?} was not found after version {floor} was returned"),

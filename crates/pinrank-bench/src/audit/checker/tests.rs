@@ -267,6 +267,60 @@ fn acknowledge_probe(history: &mut [Operation]) {
         (Call::Probe { request_id: 3, acknowledgment }, None);
 }
 
+fn replace_mutation(
+    history: &mut [Operation],
+    request_id: u64,
+    replace: impl Fn(Mutation) -> Mutation,
+) {
+    for operation in history {
+        if let Call::Write { request_id: actual, mutation, .. } = &mut operation.call
+            && *actual == request_id
+        {
+            *mutation = replace(mutation.clone());
+        }
+    }
+}
+
+#[test]
+fn detects_a_conditional_write_whose_rows_had_changed() {
+    // The update of version 2 changed rows that the delete selects.
+    for (version, expected) in [(2, &[][..]), (1, &[ConditionalWrite])] {
+        assert_violations(expected, |history| {
+            replace_mutation(history, 2, |delete| Mutation::BasedOn(version, Box::new(delete)))
+        });
+    }
+}
+
+#[test]
+fn detects_a_wrong_report_of_absent_or_barred_ids() {
+    let plant_merge = |history: &mut Vec<Operation>, absent_ids| {
+        let categories = Vec::from_iter((0..30).step_by(3).chain([99]).map(|id| (id, 1)));
+        replace_mutation(history, 1, |_| Mutation::Merge(categories.clone()));
+        get_acknowledgment(&mut history[UPDATE]).absent_ids = absent_ids;
+    };
+    assert_violations(&[], |history| plant_merge(history, vec![99]));
+    assert_violations(&[Serializability], |history| plant_merge(history, Vec::new()));
+    assert_violations(&[Serializability], |history| {
+        get_acknowledgment(&mut history[0]).barred_ids = vec![1]
+    });
+}
+
+#[test]
+fn detects_a_barred_row_in_an_older_version_unless_an_admin_reads_it() {
+    for (new_target, expected) in
+        [(Target::Version(2), &[][..]), (Target::RestrictedVersion(2), &[Takedown])]
+    {
+        assert_violations(expected, |history| {
+            replace_mutation(history, 2, |_| {
+                Mutation::TakeDown((0..30).filter(|id| id % 3 != 2).collect())
+            });
+            if let Call::Read { target, .. } = &mut history[OLD_VERSION_SEARCH].call {
+                *target = new_target;
+            }
+        });
+    }
+}
+
 #[test]
 fn measures_an_outage_until_the_next_answer() {
     let mut history = History { operations: create_valid_history() };

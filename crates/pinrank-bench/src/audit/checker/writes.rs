@@ -5,15 +5,15 @@ use pinrank_client::ErrorCode;
 use pinrank_client::api::Acknowledgment;
 
 use super::Checker;
-use super::Guarantee::{Serializability, WriteOutcome};
-use crate::audit::model::{Model, Mutation};
+use super::Guarantee::{ConditionalWrite, Serializability, WriteOutcome};
+use crate::audit::model::{Effect, Model, Mutation};
 use crate::audit::operation::{Call, Operation};
 
 pub(super) struct Commit<'a> {
     pub acknowledgment: &'a Acknowledgment,
     request_id: u64,
-    mutation: &'a Mutation,
-    first_attempt: &'a Operation,
+    pub mutation: &'a Mutation,
+    pub first_attempt: &'a Operation,
 }
 
 impl Commit<'_> {
@@ -111,11 +111,29 @@ impl<'a> Checker<'a> {
 
     pub(super) fn apply_commit(&mut self, model: &mut Model, commit: &Commit) {
         let Commit { acknowledgment, request_id, mutation, first_attempt } = *commit;
-        let row_count = model.apply_mutation(request_id, mutation);
-        if row_count != acknowledgment.row_count {
+        // The model is at each base version that precedes this commit and follows the previous one.
+        for (_, base) in self
+            .base_models
+            .range_mut(..acknowledgment.version)
+            .rev()
+            .take_while(|(_, base)| base.is_none())
+        {
+            *base = Some(model.clone());
+        }
+        if let Mutation::BasedOn(version, _) = mutation
+            && let Some(base) = &self.base_models[version]
+            && base.list_affected_rows(mutation) != model.list_affected_rows(mutation)
+        {
             let message = format!(
-                "request {request_id} affects {row_count} rows, but returned {acknowledgment:?}"
+                "request {request_id} committed although its rows changed after version {version}"
             );
+            self.report_violation(ConditionalWrite, first_attempt, message);
+        }
+        let effect = model.apply_mutation(request_id, mutation);
+        let Acknowledgment { row_count, absent_ids, barred_ids, .. } = acknowledgment.clone();
+        if effect != (Effect { row_count, absent_ids, barred_ids }) {
+            let message =
+                format!("request {request_id} has {effect:?}, but returned {acknowledgment:?}");
             self.report_violation(Serializability, first_attempt, message);
         }
         let floor = self.get_version_floor(first_attempt.start_time);

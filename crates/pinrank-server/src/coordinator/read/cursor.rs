@@ -5,12 +5,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use arrow::array::{ArrayRef, AsArray, FixedSizeBinaryArray, RecordBatch};
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use arrow::datatypes::{DataType, Field, Int64Type, Schema, SchemaRef};
 use pinrank_core::api::ReadRequest;
 use pinrank_core::{BlobHandle, Error, Predicate, Result, TableSchema};
 use pinrank_rpc::plan::ReadHeader;
 use pinrank_table::{RowAddress, RowSource, Snapshot};
 
+use super::barred_rows::BarredRows;
 use super::ranked::{self, RankedRows, SliceRows};
 use super::selected::{SelectedRows, read_vectors};
 use crate::coordinator::admission::Reservation;
@@ -34,6 +35,7 @@ const MIN_READ_BYTES: usize = 256 << 10;
 pub(super) struct Cursor {
     search: SearchCluster,
     snapshot: Arc<Snapshot>,
+    barred_rows: BarredRows,
     header: ReadHeader,
     schema: SchemaRef,
     /// The selected columns of the table. The first is the ID column.
@@ -93,6 +95,7 @@ impl Cursor {
     pub async fn open(
         search: SearchCluster,
         snapshot: Arc<Snapshot>,
+        barred_rows: BarredRows,
         mut request: ReadRequest,
         reservation: Reservation,
     ) -> Result<(Self, RecordBatch)> {
@@ -100,6 +103,7 @@ impl Cursor {
         let columns = snapshot.schema.select_columns(request.columns.as_deref())?;
         let is_blob = |column: &usize| snapshot.schema.blob_columns().contains(column);
         if let Some(ids) = request.vector_ids.take() {
+            barred_rows.check_ids(&ids)?;
             request.vectors = Some(read_vectors(&search, &snapshot, &ids).await?);
         }
         let (requested_range, returns_records) = (request.row_range(), request.references);
@@ -132,6 +136,7 @@ impl Cursor {
         let cursor = Self {
             search,
             snapshot,
+            barred_rows,
             header,
             schema,
             columns,
@@ -187,6 +192,8 @@ impl Cursor {
             BlockRows::Ranked(rows) => self.read_ranked_arrays(rows).await?,
             BlockRows::Selected(addresses) => self.take_columns(&addresses, &self.columns).await?,
         };
+        let ids = &arrays[arrays.len() - self.columns.len()];
+        self.barred_rows.check_ids(ids.as_primitive::<Int64Type>().values())?;
         for &index in self.blob_columns().iter().filter(|_| self.returns_records) {
             let handles = arrays[index].as_fixed_size_binary();
             let records = handles

@@ -1,5 +1,6 @@
 //! The life of a read: pin a snapshot, fix the order of its rows, and hand out plan blocks.
 
+mod barred_rows;
 mod catalog_probe;
 mod cursor;
 mod cursors;
@@ -28,6 +29,7 @@ use pinrank_rpc::plan::{
 use pinrank_table::{Pin, SnapshotSelector};
 use tokio::time::timeout;
 
+use self::barred_rows::BarredRows;
 pub(crate) use self::cursor::count_batch_bytes;
 use self::cursor::{Cursor, FIRST_ID_BLOCK_ROW_COUNT};
 pub(super) use self::cursors::Cursors;
@@ -184,8 +186,15 @@ impl Coordinator {
     ) -> Result<(Pin, RecordBatch)> {
         caller.check_table(&request.table)?;
         let (pin, reservation) = self.admit_request(&request).await?;
-        let (_, rows) =
-            Cursor::open(self.search.clone(), pin.snapshot().clone(), request, reservation).await?;
+        let barred_rows = BarredRows::load(caller, &pin).await?;
+        let (_, rows) = Cursor::open(
+            self.search.clone(),
+            pin.snapshot().clone(),
+            barred_rows,
+            request,
+            reservation,
+        )
+        .await?;
         Ok((pin, rows))
     }
 
@@ -207,7 +216,7 @@ impl Coordinator {
             None => None,
         };
         let (caller_lease, limit) = (request.lease, request.limit.unwrap_or(u64::MAX));
-        let (pin, opening) = self.start_opening(request, permit).await?;
+        let (pin, opening) = self.start_opening(caller, request, permit).await?;
         let (table_id, mut opening) = (pin.snapshot().id.table_id, pin!(opening));
         let expected_row_count = search_size.map_or(0, |(query_count, k)| {
             limit.min(query_count as u64 * pin.snapshot().summary.row_count.min(k as u64))

@@ -14,8 +14,10 @@ use futures::future::{BoxFuture, MaybeDone, maybe_done};
 use moka::sync::Cache;
 use pinrank_core::api::ReadRequest;
 use pinrank_core::{Result, TableId};
+use pinrank_rpc::Caller;
 use pinrank_table::{Pin, Snapshot};
 
+use super::barred_rows::BarredRows;
 use super::cursor::Cursor;
 use crate::coordinator::Coordinator;
 use crate::scatter::SearchPermit;
@@ -38,21 +40,29 @@ impl Coordinator {
     /// Returns the pin of `request` and the cursor that is being opened on its snapshot.
     pub(super) async fn start_opening(
         &self,
+        caller: &Caller,
         request: ReadRequest,
         mut permit: Option<SearchPermit>,
     ) -> Result<(Pin, Opening)> {
-        let open_cursor = |snapshot, request, reservation, permit: Option<SearchPermit>| {
-            let opening = Cursor::open(self.search.clone(), snapshot, request, reservation);
-            maybe_done(opening.inspect(|_| drop(permit)).boxed())
-        };
+        let open_cursor =
+            |snapshot, barred_rows, request, reservation, permit: Option<SearchPermit>| {
+                let opening =
+                    Cursor::open(self.search.clone(), snapshot, barred_rows, request, reservation);
+                maybe_done(opening.inspect(|_| drop(permit)).boxed())
+            };
         let may_speculate = permit.as_ref().is_some_and(|permit| permit.has_spare_capacity)
             && (&request.version, &request.tag, &request.lease) == (&None, &None, &None);
         let head = may_speculate.then(|| self.find_watched_head(&request.table)).flatten();
         let (pin, reservation) = if let Some(head) = head {
             request.validate()?;
             let (head_id, byte_count) = (head.id, Cursor::estimate_bytes(&request));
-            let mut opening =
-                open_cursor(head, request.clone(), self.reserve_memory(byte_count)?, permit.take());
+            let mut opening = open_cursor(
+                head,
+                BarredRows::default(),
+                request.clone(),
+                self.reserve_memory(byte_count)?,
+                permit.take(),
+            );
             let mut admission = pin!(self.admit_request(&request));
             let (pin, reservation) = tokio::select! {
                 outcome = &mut admission => outcome?,
@@ -68,7 +78,9 @@ impl Coordinator {
         if may_speculate {
             self.table_id_hints.0.insert(request.table.clone(), pin.snapshot().id.table_id);
         }
-        let opening = open_cursor(pin.snapshot().clone(), request, reservation, permit);
+        let barred_rows = BarredRows::load(caller, &pin).await?;
+        let opening =
+            open_cursor(pin.snapshot().clone(), barred_rows, request, reservation, permit);
         Ok((pin, opening))
     }
 
