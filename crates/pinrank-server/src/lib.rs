@@ -11,5 +11,5 @@ pub mod search;
 mod status;
 
 pub use node::{Node, NodeConfig, TlsPaths};
-pub use search::SearchConfig;
+pub use search::{LocalDirectory, SearchConfig};
 pub use status::wait_until_ready;

@@ -28,8 +28,10 @@ pub use lease::{
 };
 use log::compare_head;
 pub use log::{LogEntry, PatchEdit, PayloadFormat, PreparedAppend};
-pub use patch::{Patch, PatchFiles, PatchList, PatchValues, WeakPatchList, gather_patched_rows};
+pub use patch::{Patch, PatchFiles, PatchList, PatchValues, apply_patches, gather_patched_rows};
+pub use segment::{
+    IdIndex, PackUsage, Segment, SegmentRef, gather_columns, read_pack_list, write_segment,
+};
 use segment::{MAX_SEGMENT_BYTES, MAX_SEGMENT_ROWS, decode_handles, encode_handles};
-pub use segment::{PackUsage, Segment, SegmentRef, gather_rows, read_pack_list, write_segment};
 pub use snapshot::{HeadSnapshots, SegmentEntry, Snapshot, VersionSummary};
 pub use tables::Tables;

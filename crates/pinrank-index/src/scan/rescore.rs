@@ -47,8 +47,17 @@ pub fn rescore_candidates(
         if let Some(reader) = reader {
             let positions = Vec::from_iter(candidates.iter().map(|candidate| candidate.position));
             components.resize(positions.len() * dimension, 0.0);
-            // The caller of the scan learns of a failure from `SegmentIndex::has_failed_read`.
             if reader.read_vectors(&positions, &mut components).is_err() {
+                // The result is invalid, as `SegmentIndex::has_failed_read` reports. It must still
+                // reach its threshold, so that the other queries of the pass get theirs.
+                hits.extend(candidates.iter().map(
+                    |&Candidate { target_index, position, .. }| Hit {
+                        score: f64::MAX,
+                        id: 0,
+                        target_index,
+                        position,
+                    },
+                ));
                 continue;
             }
         }

@@ -10,7 +10,7 @@ use pinrank_core::{Error, Result, TokenId};
 use pinrank_rpc::{ClientTls, Role, RpcClient, Secret};
 use pinrank_storage::StorageConfig;
 
-use crate::search::SearchConfig;
+use crate::search::{LocalDirectory, SearchConfig};
 
 /// The settings of [`Node::start`](crate::Node::start).
 pub struct NodeConfig {
@@ -78,6 +78,24 @@ impl NodeConfig {
             )));
         }
         Ok(())
+    }
+
+    /// Returns `search` with its files in the data directory, or `None` without the search role. The
+    /// files of an earlier search role are then deleted, because no erasure would reach them.
+    pub(super) fn prepare_search_role(&self) -> Result<Option<SearchConfig>> {
+        let path = self.storage.data_directory.join("search");
+        if self.roles.search {
+            let directory = LocalDirectory { path, reserved_bytes: self.storage.reserved_bytes };
+            return Ok(Some(SearchConfig {
+                local_directory: Some(directory),
+                ..self.search.clone()
+            }));
+        }
+        if path.exists() {
+            std::fs::remove_dir_all(&path)
+                .map_err(|error| Error::unavailable(format!("{}: {error}", path.display())))?;
+        }
+        Ok(None)
     }
 
     /// Creates a client for calls to other nodes.

@@ -94,12 +94,12 @@ impl Node {
             fetch::add_routes(&mut router, storage.clone(), secret, clock);
         }
         let (mut search, mut local_router) = (None, Router::new());
-        if config.roles.search {
+        if let Some(search_config) = config.prepare_search_role()? {
             let node = SearchNode::start(
                 tables.clone(),
                 storage.clone(),
                 membership.clone(),
-                config.search.clone(),
+                search_config,
             )
             .await?;
             node.add_routes(&mut local_router);

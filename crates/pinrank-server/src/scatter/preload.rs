@@ -2,21 +2,74 @@
 //! them on demand.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::future::join_all;
 use itertools::Itertools;
-use pinrank_core::{FileId, FileRef, TableId, TableSchema};
+use pinrank_core::{FileId, FileRef, Result, TableId, TableSchema};
 use pinrank_rpc::Request;
 use pinrank_table::{Preloader, SegmentRef, Snapshot};
 
 use super::SearchCluster;
+use super::replica_choice::Availability;
 use super::routes::NodeSet;
+use crate::search::capacity::{GetCapacity, estimate_required_bytes};
 use crate::search::placement::{Placement, ShardId};
 use crate::search::protocol::{PreloadPatchFiles, PreloadSegments};
 
+/// Capacity is checked when a table grows past a multiple of this, so most small writes skip it.
+const CAPACITY_CHECK_BYTES: usize = 1 << 20;
+const CAPACITY_TIMEOUT: Duration = Duration::from_millis(500);
+
 #[async_trait]
 impl Preloader for SearchCluster {
+    /// Accepts the write if any group can hold the table. A node that does not answer has room.
+    async fn check_capacity(
+        &self,
+        table_id: TableId,
+        schema: &TableSchema,
+        retained: &[SegmentRef],
+        added: &[SegmentRef],
+    ) -> Result<()> {
+        let count_bytes = |segments: &[SegmentRef]| -> usize {
+            segments.iter().map(|segment| estimate_required_bytes(schema, segment, true)).sum()
+        };
+        let retained_bytes = count_bytes(retained);
+        let Ok(node_set) = self.state.routes.get_node_set() else { return Ok(()) };
+        if retained_bytes % CAPACITY_CHECK_BYTES + count_bytes(added) < CAPACITY_CHECK_BYTES {
+            return Ok(());
+        }
+        let capacities = join_all(node_set.nodes.iter().map(async |node| {
+            let is_ready = node.get_availability() == Availability::Ready;
+            let (address, request) =
+                (is_ready.then_some(&node.member.address)?, GetCapacity(table_id));
+            node.rpc_client.call(address, &request, CAPACITY_TIMEOUT).await.ok()
+        }));
+        let (capacities, segments) = (capacities.await, retained.iter().chain(added));
+        let placement = Placement::compute(&node_set.topology, segments.clone(), None);
+        let mut required_bytes = vec![0; capacities.len()];
+        for segment in segments {
+            for &owner in placement.get_owner_indexes(ShardId::from_segment(segment.file.id)) {
+                let stores_rows =
+                    capacities[usize::from(owner)].is_none_or(|node| node.stores_rows);
+                required_bytes[usize::from(owner)] +=
+                    estimate_required_bytes(schema, segment, stores_rows);
+            }
+        }
+        let check_node = |index: usize| {
+            let address = &node_set.nodes[index].member.address;
+            capacities[index].map_or(Ok(()), |capacity| {
+                capacity.check_table(address, schema, required_bytes[index])
+            })
+        };
+        let groups = node_set.topology.groups.iter();
+        groups
+            .map(|group| group.clone().try_for_each(check_node))
+            .reduce(Result::or)
+            .unwrap_or(Ok(()))
+    }
+
     /// Preloads the `added` segments, and the `retained` ones that they displace to another node.
     async fn preload_segments(
         &self,
@@ -42,6 +95,7 @@ impl Preloader for SearchCluster {
             );
         }
         send_preloads(&node_set, loads, |segments| PreloadSegments {
+            table_id,
             schema: schema.clone(),
             segments,
         })

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
 
-use super::Priority;
 use super::placement::count_automatic_groups;
+use super::{LocalDirectory, Priority};
 use crate::scatter::RoutingConfig;
 
 /// The assumed memory of a machine that does not report it.
@@ -19,6 +19,9 @@ pub struct SearchConfig {
     pub thread_count: usize,
     /// The memory for segments, indexes and masks. Default: 60% of the machine or container.
     pub memory_budget_bytes: usize,
+    /// Where scan structures and the rows that exceed the memory budget are kept. A node sets it
+    /// from its data directory. Without it, all rows must fit in memory.
+    pub local_directory: Option<LocalDirectory>,
     /// The estimated scan time of waiting interactive queries above which coordinators refuse new
     /// ones. The node itself refuses them at eight times this.
     pub interactive_queue_budget: Duration,
@@ -40,6 +43,7 @@ impl Default for SearchConfig {
         Self {
             thread_count: std::thread::available_parallelism().map_or(1, usize::from),
             memory_budget_bytes: (memory_bytes / 10 * 6) as usize,
+            local_directory: None,
             interactive_queue_budget: Duration::from_millis(150),
             batch_queue_budget: Duration::from_secs(30),
             optimizes_indexes: true,

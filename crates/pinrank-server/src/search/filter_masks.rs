@@ -4,6 +4,7 @@ use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::time::Duration;
 
+use foldhash::HashSet;
 use foldhash::quality::{FixedState, RandomState};
 use futures::FutureExt;
 use futures::future::try_join_all;
@@ -12,7 +13,7 @@ use moka::sync::Cache;
 use pinrank_core::blocking::run_computation;
 use pinrank_core::{FileId, Predicate, Result, TableSchema};
 use pinrank_index::RowMask;
-use pinrank_table::{PatchList, gather_patched_rows};
+use pinrank_table::PatchList;
 use roaring::RoaringBitmap;
 use tokio::sync::Mutex;
 
@@ -20,6 +21,7 @@ use super::filter_queue::{CostClass, FilterQueue};
 use super::loaded_segment::LoadedSegment;
 use super::metrics;
 use super::segment_cache::SEGMENT_IDLE_TIMEOUT;
+use super::segment_rows::{SegmentRows, gather_rows};
 
 /// A longer text is parsed on a blocking thread.
 const MAX_INLINE_TEXT_BYTES: usize = 4096;
@@ -27,6 +29,8 @@ const MAX_INLINE_TEXT_BYTES: usize = 4096;
 const MAX_INLINE_ROW_COUNT: u64 = 4096;
 /// The `Predicate::estimate_cost` of 16 `ILIKE`s. Above it, an evaluation has low priority at once.
 const MAX_NORMAL_COST: u64 = 8192;
+/// Patched rows are read and evaluated in chunks of this many.
+const PATCHED_CHUNK_ROW_COUNT: usize = 8192;
 const ENTRY_OVERHEAD_BYTES: usize = 512;
 /// A parsed predicate takes up to about this many times the size of its text.
 const PREDICATE_BYTES_PER_TEXT_BYTE: usize = 16;
@@ -127,7 +131,7 @@ impl FilterMaskCache {
     /// Caches the masks of the frequent filters for `segment`. It evaluates one at a time, so that
     /// the evaluations of queries do not queue behind it.
     pub async fn precompute_masks(&self, segment: &Arc<LoadedSegment>, schema: &Arc<TableSchema>) {
-        if segment.rows.row_count() as u64 <= MAX_INLINE_ROW_COUNT {
+        if segment.row_count() as u64 <= MAX_INLINE_ROW_COUNT {
             return;
         }
         let schema_hash = hash_schema(schema);
@@ -140,6 +144,20 @@ impl FilterMaskCache {
             // A query that uses the filter reports its error.
             let _ = self.get_mask(&request, segment, &PatchList::default()).await;
         }
+    }
+
+    /// Estimates how long the evaluation of an uncached filter would wait.
+    pub fn estimate_backlog(&self) -> Duration {
+        self.queue.estimate_backlog()
+    }
+
+    /// Drops the masks of `segments`, and those that have expired, with the patches that they hold.
+    pub fn remove_masks(&self, segments: &[FileId]) {
+        let segments = HashSet::from_iter(segments);
+        for (key, _) in self.slots.iter().filter(|(key, _)| segments.contains(&key.0)) {
+            self.slots.invalidate(&*key);
+        }
+        self.slots.run_pending_tasks();
     }
 
     #[cfg(test)]
@@ -155,7 +173,7 @@ impl FilterMaskCache {
     ) -> Result<Arc<RowMask>> {
         let key = (segment.id, request.filter.clone());
         // A mask and its reordered copy each take one bit a row.
-        let create_slot = || (Arc::default(), segment.rows.row_count() / 4);
+        let create_slot = || (Arc::default(), segment.row_count() / 4);
         let (slot, _) = match request.is_repeated {
             true => self.slots.get_with(key, create_slot),
             false => self.slots.get(&key).unwrap_or_else(create_slot),
@@ -183,10 +201,13 @@ impl FilterMaskCache {
     ) -> Result<Arc<RowMask>> {
         metrics::FILTER_EVALUATIONS.inc();
         let (segment, predicate) = (segment.clone(), request.predicate.clone());
-        let rows = segment.rows.get_rows(request.schema);
-        let cost_class = classify_cost(&predicate, rows.num_rows() as u64);
+        segment.usage.filter_columns.lock().extend(predicate.columns());
+        if let SegmentRows::File(rows) = segment.get_rows() {
+            rows.load_filter_columns(predicate.columns()).await?;
+        }
+        let cost_class = classify_cost(&segment, &predicate, segment.row_count() as u64);
         let evaluation = async move {
-            let matches = predicate.evaluate_in_steps(&rows, Some(&segment.filter_cache)).await?;
+            let matches = segment.evaluate_filter(&predicate).await?;
             Ok(Arc::new(segment.get_index().create_mask(&matches)))
         };
         self.queue.run_evaluation(evaluation.boxed(), cost_class, request.max_backlog).await
@@ -204,25 +225,30 @@ impl FilterMaskCache {
     ) -> Result<Arc<RowMask>> {
         let (segment, patches, mask) = (segment.clone(), patches.clone(), mask.clone());
         let (predicate, schema) = (request.predicate.clone(), request.schema.clone());
-        let cost_class = classify_cost(&predicate, positions.len());
+        let cost_class = classify_cost(&segment, &predicate, positions.len());
         let evaluation = async move {
+            let (segments, patch_lists, mut bits) = ([segment], [patches], Vec::new());
             let rows = Vec::from_iter(positions.iter().map(|position| (0, position as usize)));
-            let columns = predicate.columns();
-            let rows = gather_patched_rows(&[&segment.rows], &[&patches], &schema, &rows, columns)?;
-            let rows = predicate.expand_projection(&rows)?;
-            let matches = predicate.evaluate_in_steps(&rows, None).await?;
-            let mut bits = Vec::from_iter(positions.iter().zip(&matches));
-            bits.retain(|&(position, is_match)| mask.contains(position) != is_match);
+            for rows in rows.chunks(PATCHED_CHUNK_ROW_COUNT) {
+                let batch =
+                    gather_rows(&segments, &patch_lists, &schema, rows, predicate.columns())?;
+                let batch = predicate.expand_projection(&batch)?;
+                let matches = predicate.evaluate_in_steps(&batch, None).await?;
+                let assigned = rows.iter().map(|&(_, position)| position as u32).zip(&matches);
+                bits.extend(
+                    assigned.filter(|&(position, is_match)| mask.contains(position) != is_match),
+                );
+            }
             Ok(if bits.is_empty() { mask } else { Arc::new(mask.assign_positions(bits)) })
         };
         self.queue.run_evaluation(evaluation.boxed(), cost_class, request.max_backlog).await
     }
 }
 
-fn classify_cost(predicate: &Predicate, row_count: u64) -> CostClass {
+fn classify_cost(segment: &LoadedSegment, predicate: &Predicate, row_count: u64) -> CostClass {
     if predicate.estimate_cost() > MAX_NORMAL_COST {
         CostClass::Slow
-    } else if row_count > MAX_INLINE_ROW_COUNT {
+    } else if row_count > MAX_INLINE_ROW_COUNT || !segment.is_in_memory() {
         CostClass::Normal
     } else {
         CostClass::Trivial

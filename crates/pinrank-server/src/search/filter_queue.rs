@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use pinrank_core::{Error, Result};
 use tokio::sync::oneshot;
 
-use super::loaded_segment::create_background_pool;
+use super::segment_loader::create_background_pool;
 
 /// How long an evaluation on few rows runs without a thread switch.
 const INLINE_SLICE: Duration = Duration::from_micros(100);

@@ -1,30 +1,19 @@
-//! A segment in memory with its scan index, and the loader that builds both.
+//! A segment whose IDs and scan structures are in memory. Its rows are there too, or in a file.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use pinrank_core::blocking::run_blocking;
 use pinrank_core::{Error, EvaluationCache, FileId, Result, TableSchema};
-use pinrank_index::{QuerySample, RowMask, SegmentIndex};
-use pinrank_storage::Storage;
-use pinrank_table::{Segment, SegmentRef};
+use pinrank_index::{QuerySample, RowMask, SegmentIndex, VectorSource};
+use pinrank_table::IdIndex;
 use roaring::RoaringBitmap;
-use tokio::sync::{Semaphore, SemaphorePermit};
 
-use super::{SearchConfig, metrics};
-
-/// Files that are read but not yet decoded take at most this part of the memory budget, in addition
-/// to it. A larger file is loaded alone. See journal/search-memory.md.
-const LOAD_BUDGET_DIVISOR: usize = 10;
-/// Leaves a thread about a tenth of a busy core. The first optimizer has normal priority, because a
-/// saturated node needs faster indexes most.
-const OPTIMIZER_NICENESS: i32 = 10;
-
-/// Returns whether `segment` loads within a few milliseconds.
-pub(super) fn is_quick_to_load(segment: &SegmentRef) -> bool {
-    segment.memory_bytes <= 2 << 20
-}
+use super::index_file::{read_index_file, write_index_file};
+use super::local_files::SegmentFiles;
+use super::row_file::{RowFile, get_components};
+use super::segment_rows::{FileRows, SegmentRows};
 
 /// The mask of the rows that are not in `deleted`.
 #[derive(Clone)]
@@ -33,152 +22,158 @@ pub(super) struct LiveMask {
     pub mask: Arc<RowMask>,
 }
 
+/// What the segments of a table learn from its requests. It affects only speed.
+#[derive(Default)]
+pub(super) struct TableUsage {
+    query_sample: Arc<QuerySample>,
+    pub filter_columns: Mutex<BTreeSet<usize>>,
+}
+
 pub(super) struct LoadedSegment {
     pub id: FileId,
-    pub rows: Segment,
+    pub id_index: IdIndex,
+    pub usage: Arc<TableUsage>,
     /// The base from which the next live mask is derived.
     pub last_live_mask: Mutex<Option<LiveMask>>,
-    /// What filters have computed from `rows`.
+    /// What filters have computed from the rows.
     pub filter_cache: EvaluationCache,
-    index: Mutex<Arc<SegmentIndex>>,
-    is_optimizing: AtomicBool,
+    /// Whether an optimization is scheduled or running.
+    pub is_optimizing: AtomicBool,
+    /// The size of the rows when they are in memory, without their IDs.
+    pub row_bytes: usize,
+    schema: Arc<TableSchema>,
+    files: Option<Arc<SegmentFiles>>,
+    /// The index reads its vectors from the rows.
+    state: Mutex<(SegmentRows, Arc<SegmentIndex>)>,
 }
 
 impl LoadedSegment {
+    /// Reads the stored scan structures, or else builds flat ones. It blocks.
+    pub fn new(
+        id: FileId,
+        schema: Arc<TableSchema>,
+        usage: Arc<TableUsage>,
+        files: Option<Arc<SegmentFiles>>,
+        id_index: IdIndex,
+        rows: SegmentRows,
+    ) -> Result<Self> {
+        let (vectors, ids) = (get_vector_source(&schema, &rows), id_index.ids());
+        let read_index = |files| read_index_file(files, &schema, vectors.clone(), ids.clone());
+        let index = match files.as_deref().and_then(read_index) {
+            Some(index) => index,
+            None => {
+                let components = vectors.read_components(ids.len(), schema.dimension())?;
+                SegmentIndex::build(schema.metric(), schema.dimension(), components, ids.clone())
+                    .with_vector_source(vectors)
+            }
+        };
+        let column_bytes: usize = match &rows {
+            SegmentRows::Memory(columns) => {
+                columns.iter().map(|array| array.get_array_memory_size()).sum()
+            }
+            SegmentRows::File(rows) => rows.file.column_sizes().iter().sum(),
+        };
+        Ok(Self {
+            id,
+            row_bytes: column_bytes.saturating_sub(ids.inner().len()),
+            id_index,
+            state: Mutex::new((
+                rows,
+                Arc::new(index.with_query_sample(usage.query_sample.clone())),
+            )),
+            usage,
+            last_live_mask: Mutex::default(),
+            filter_cache: EvaluationCache::default(),
+            is_optimizing: false.into(),
+            schema,
+            files,
+        })
+    }
+
+    pub fn row_count(&self) -> usize {
+        self.id_index.ids().len()
+    }
+
+    pub fn get_rows(&self) -> SegmentRows {
+        self.state.lock().0.clone()
+    }
+
     /// Returns the best index that has been built so far. All of them accept the same masks.
     pub fn get_index(&self) -> Arc<SegmentIndex> {
-        self.index.lock().clone()
+        self.state.lock().1.clone()
     }
 
     pub fn is_optimizing(&self) -> bool {
         self.is_optimizing.load(Ordering::Relaxed)
     }
 
-    pub fn memory_bytes(&self) -> usize {
-        self.rows.memory_bytes()
-            + self.get_index().memory_bytes()
-            + self.filter_cache.memory_bytes()
+    pub fn is_in_memory(&self) -> bool {
+        matches!(self.state.lock().0, SegmentRows::Memory(_))
+    }
+
+    /// Returns whether the rows are in a file that has failed a read.
+    pub fn is_damaged(&self) -> bool {
+        self.state.lock().1.has_failed_read()
+    }
+
+    /// Returns the memory that the segment takes besides rows that are in memory.
+    pub fn count_resident_bytes(&self) -> usize {
+        let (rows, index) = self.state.lock().clone();
+        let file_bytes = if let SegmentRows::File(rows) = rows { rows.memory_bytes() } else { 0 };
+        let id_bytes = self.id_index.ids().inner().len() + self.id_index.memory_bytes();
+        file_bytes + id_bytes + index.memory_bytes() + self.filter_cache.memory_bytes()
+    }
+
+    /// Frees the memory of the rows, except for columns that filters read. It blocks.
+    pub fn move_rows_to_file(&self) -> Result<()> {
+        let SegmentRows::Memory(columns) = self.get_rows() else { return Ok(()) };
+        let files = (self.files.as_ref())
+            .ok_or_else(|| Error::unavailable("the search node has no local directory"))?;
+        let mut file = RowFile::open(files, &self.schema);
+        if file.is_none() {
+            RowFile::write(files, &self.schema, &columns)?;
+            file = RowFile::open(files, &self.schema);
+        }
+        let file = file.ok_or_else(|| Error::unavailable("a new row file cannot be read"))?;
+        let get_column = |&column: &usize| Some((column, columns.get(column)?.clone()));
+        let kept = self.usage.filter_columns.lock().iter().filter_map(get_column).collect();
+        let file = file.share_ids(self.id_index.ids());
+        self.replace_state(Some(SegmentRows::File(Arc::new(FileRows::new(file, kept)))), None);
+        Ok(())
+    }
+
+    /// Reverses [`Self::move_rows_to_file`], but keeps the file. It blocks.
+    pub fn move_rows_to_memory(&self) -> Result<()> {
+        let SegmentRows::File(rows) = self.get_rows() else { return Ok(()) };
+        let columns = rows.file.read_columns(&Vec::from_iter(0..rows.file.column_sizes().len()))?;
+        self.replace_state(Some(SegmentRows::Memory(columns.into())), None);
+        Ok(())
+    }
+
+    /// Replaces the index with a faster one, and stores that. It blocks.
+    pub fn optimize_index(&self) -> Result<()> {
+        let Some(optimized) = self.get_index().optimize() else { return Ok(()) };
+        self.replace_state(None, Some(optimized));
+        self.files.as_ref().map_or(Ok(()), |files| write_index_file(files, &self.get_index()))
+    }
+
+    fn replace_state(&self, rows: Option<SegmentRows>, index: Option<SegmentIndex>) {
+        let mut state = self.state.lock();
+        let rows = rows.unwrap_or_else(|| state.0.clone());
+        let index = index.unwrap_or_else(|| SegmentIndex::clone(&state.1));
+        let index = index.with_vector_source(get_vector_source(&self.schema, &rows));
+        let previous = std::mem::replace(&mut *state, (rows, Arc::new(index)));
+        // Freeing it can take milliseconds.
+        drop(state);
+        drop(previous);
     }
 }
 
-pub(super) struct SegmentLoader {
-    storage: Storage,
-    /// Tables with equal schemas share a sample, which affects only speed.
-    query_samples: Mutex<Vec<(TableSchema, Weak<QuerySample>)>>,
-    load_permits: Semaphore,
-    permit_count: u64,
-    bytes_per_permit: u64,
-    optimizer_pool: Option<rayon::ThreadPool>,
-}
-
-impl SegmentLoader {
-    pub fn new(storage: Storage, config: &SearchConfig) -> Result<Self> {
-        let create_pool = || {
-            create_background_pool("optimize", config.thread_count.div_ceil(2), |index| {
-                if index == 0 { 0 } else { OPTIMIZER_NICENESS }
-            })
-        };
-        let optimizer_pool = config.optimizes_indexes.then(create_pool).transpose()?;
-        let permit_count = config.get_load_concurrency();
-        let bytes_per_permit = config.memory_budget_bytes / LOAD_BUDGET_DIVISOR / permit_count;
-        Ok(Self {
-            storage,
-            query_samples: Mutex::default(),
-            load_permits: Semaphore::new(permit_count),
-            permit_count: permit_count as u64,
-            bytes_per_permit: bytes_per_permit.max(1) as u64,
-            optimizer_pool,
-        })
-    }
-
-    /// Reads `segment`, builds its flat index and schedules the optimization of that index.
-    pub async fn load_segment(
-        &self,
-        schema: &TableSchema,
-        segment: &SegmentRef,
-    ) -> Result<Arc<LoadedSegment>> {
-        let _timer = metrics::LOAD_SECONDS.start_timer();
-        let rows = Segment::load(&self.storage, segment).await?;
-        let (metric, dimension) = (schema.metric(), schema.dimension());
-        let (vectors, ids) = (rows.vectors().clone(), rows.ids().clone());
-        let sample = self.get_query_sample(schema);
-        let build_index = move || {
-            Ok(SegmentIndex::build(metric, dimension, vectors, ids).with_query_sample(sample))
-        };
-        let index = Mutex::new(Arc::new(run_blocking(build_index).await?));
-        let loaded = Arc::new(LoadedSegment {
-            id: segment.file.id,
-            rows,
-            last_live_mask: Mutex::default(),
-            filter_cache: EvaluationCache::default(),
-            index,
-            is_optimizing: false.into(),
-        });
-        self.schedule_optimization(&loaded);
-        Ok(loaded)
-    }
-
-    /// Waits until `segment` may be loaded. That of a small commit never waits behind large ones.
-    pub async fn acquire_permits(&self, segment: &SegmentRef) -> Option<SemaphorePermit<'_>> {
-        if is_quick_to_load(segment) {
-            return None;
+fn get_vector_source(schema: &TableSchema, rows: &SegmentRows) -> VectorSource {
+    match rows {
+        SegmentRows::Memory(columns) => {
+            VectorSource::Memory(get_components(&columns[schema.vector_column()]).clone())
         }
-        let count = segment.file.length.div_ceil(self.bytes_per_permit).min(self.permit_count);
-        self.load_permits.acquire_many(count as u32).await.ok()
+        SegmentRows::File(rows) => VectorSource::Reader(rows.file.clone()),
     }
-
-    fn get_query_sample(&self, schema: &TableSchema) -> Arc<QuerySample> {
-        let mut samples = self.query_samples.lock();
-        samples.retain(|(_, sample)| sample.strong_count() > 0);
-        let found = samples.iter().find(|(other, _)| other == schema);
-        found.and_then(|(_, sample)| sample.upgrade()).unwrap_or_else(|| {
-            let sample = Arc::default();
-            samples.push((schema.clone(), Arc::downgrade(&sample)));
-            sample
-        })
-    }
-
-    /// Optimizes the index of `segment` in the background, if it is flat or its queries have changed.
-    pub fn schedule_optimization(&self, segment: &Arc<LoadedSegment>) {
-        let Some(pool) = &self.optimizer_pool else { return };
-        if !segment.get_index().needs_optimization()
-            || segment.is_optimizing.swap(true, Ordering::Relaxed)
-        {
-            return;
-        }
-        // A weak reference lets the cache evict the segment meanwhile.
-        let segment = Arc::downgrade(segment);
-        pool.spawn_fifo(move || {
-            let flat = segment.upgrade().map(|segment| segment.get_index());
-            let optimized = flat.and_then(|flat| flat.optimize());
-            let Some(segment) = segment.upgrade() else { return };
-            if let Some(index) = optimized {
-                *segment.index.lock() = Arc::new(index);
-            }
-            segment.is_optimizing.store(false, Ordering::Relaxed);
-        });
-    }
-}
-
-/// Returns a pool whose threads have the niceness that `get_niceness` gives for their index. Only
-/// Linux has per-thread niceness.
-pub(super) fn create_background_pool(
-    name: &'static str,
-    thread_count: usize,
-    get_niceness: impl Fn(usize) -> i32 + Send + Sync + 'static,
-) -> Result<rayon::ThreadPool> {
-    let lower_priority = move |index| {
-        if cfg!(target_os = "linux")
-            && let Err(error) = rustix::process::nice(get_niceness(index))
-        {
-            tracing::warn!(%error, pool = name, "a background thread runs at normal priority");
-        }
-    };
-    rayon::ThreadPoolBuilder::new()
-        .num_threads(thread_count)
-        .thread_name(move |index| format!("{name}-{index}"))
-        .start_handler(lower_priority)
-        .panic_handler(move |_| tracing::error!(pool = name, "a background task panicked"))
-        .build()
-        .map_err(Error::internal)
 }

@@ -1,19 +1,27 @@
 //! The search role: holds segments in memory, ranks their rows and serves their narrow columns.
 
+pub(crate) mod capacity;
 mod config;
 mod filter_masks;
 mod filter_queue;
 pub(crate) mod hit_lists;
+mod index_file;
+mod live_masks;
 mod loaded_segment;
-mod masks;
+mod local_files;
 mod metrics;
 mod ownership;
 mod part;
 pub(crate) mod part_route;
 pub(crate) mod placement;
 pub(crate) mod protocol;
+mod records;
+mod residency;
+mod row_file;
 mod scheduler;
 mod segment_cache;
+mod segment_loader;
+mod segment_rows;
 mod service;
 
 use std::sync::Arc;
@@ -22,14 +30,15 @@ use pinrank_catalog::Membership;
 use pinrank_core::Result;
 use pinrank_index::Kernel;
 use pinrank_rpc::Router;
-use pinrank_storage::Storage;
+use pinrank_storage::{CacheKind, FileCache, Storage};
 use pinrank_table::Tables;
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
 pub use self::config::SearchConfig;
-use self::loaded_segment::SegmentLoader;
-use self::masks::MaskCache;
+use self::filter_masks::FilterMaskCache;
+use self::live_masks::LiveMaskCache;
+pub use self::local_files::LocalDirectory;
 use self::ownership::OwnershipTracker;
 pub use self::protocol::Priority;
 use self::scheduler::Scheduler;
@@ -37,17 +46,19 @@ use self::scheduler::Scheduler;
 pub(crate) use self::segment_cache::SEGMENT_IDLE_TIMEOUT;
 pub use self::segment_cache::SearchStatus;
 use self::segment_cache::SegmentCache;
+use self::segment_loader::SegmentLoader;
 use self::service::SearchService;
 
 /// Masks get this part of the memory budget, and segments the rest.
 const MASK_BUDGET_DIVISOR: usize = 10;
+const MAX_LIVE_MASK_BYTES: usize = 64 << 20;
 
 /// A node's search role. Its background work stops when the last clone is dropped.
 #[derive(Clone)]
 pub struct SearchNode {
     service: Arc<SearchService>,
     is_ready: watch::Receiver<bool>,
-    _ownership_task: Arc<AbortOnDropHandle<()>>,
+    _tasks: Arc<[AbortOnDropHandle<()>; 2]>,
 }
 
 impl SearchNode {
@@ -62,7 +73,8 @@ impl SearchNode {
         Kernel::from_environment()?;
         let config = SearchConfig { thread_count: config.thread_count.max(1), ..config };
         let mask_budget_bytes = config.memory_budget_bytes / MASK_BUDGET_DIVISOR;
-        let loader = SegmentLoader::new(storage, &config)?;
+        let live_mask_bytes = (mask_budget_bytes / 8).min(MAX_LIVE_MASK_BYTES);
+        let loader = SegmentLoader::new(storage.clone(), &config)?;
         let segments = SegmentCache::new(loader, config.memory_budget_bytes - mask_budget_bytes);
         let scheduler = Scheduler::start(&config, &membership)?;
         let heads = tables.subscribe_heads().await?;
@@ -76,13 +88,25 @@ impl SearchNode {
             tables,
             segments,
             shard_maps: Default::default(),
-            masks: MaskCache::new(mask_budget_bytes, config.thread_count),
+            live_masks: LiveMaskCache::new(live_mask_bytes),
+            filter_masks: FilterMaskCache::new(
+                mask_budget_bytes - live_mask_bytes,
+                config.thread_count,
+            ),
             scheduler,
             config,
         };
+        let service = Arc::new(service);
+        let has_files = service.config.local_directory.is_some();
+        let cache: Arc<dyn FileCache> = service.clone();
+        let kind = if has_files { CacheKind::Disk } else { CacheKind::Memory };
+        storage.register_cache(Arc::downgrade(&cache), kind).await?;
         let (ready_sender, is_ready) = watch::channel(false);
-        let ownership_task = AbortOnDropHandle::new(tokio::spawn(tracker.run(ready_sender)));
-        Ok(Self { service: Arc::new(service), is_ready, _ownership_task: Arc::new(ownership_task) })
+        let tasks = [
+            tokio::spawn(tracker.run(ready_sender)),
+            tokio::spawn(service.segments.clone().run_maintenance()),
+        ];
+        Ok(Self { service, is_ready, _tasks: Arc::new(tasks.map(AbortOnDropHandle::new)) })
     }
 
     /// Adds the handlers for ranking, finding rows, taking rows and preloading.
@@ -108,6 +132,6 @@ impl SearchNode {
 
     #[cfg(test)]
     pub(crate) fn count_filter_masks(&self, segment: pinrank_core::FileId) -> usize {
-        self.service.masks.count_filter_masks(segment)
+        self.service.filter_masks.count_masks(segment)
     }
 }

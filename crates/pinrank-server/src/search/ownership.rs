@@ -6,19 +6,19 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use pinrank_catalog::Membership;
-use pinrank_core::{TableId, TableSchema};
+use pinrank_core::TableId;
 use pinrank_table::{HeadSnapshots, SegmentRef};
 use tokio::sync::watch;
 use tokio::time::{MissedTickBehavior, interval};
 
 use super::placement::{Placement, ShardId, TopologyTracker};
 use super::segment_cache::SegmentCache;
+use super::segment_loader::TableSegment;
 
 /// How often idle segments are dropped and failed loads are retried.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(5);
 
 type HeadReceiver = watch::Receiver<HeadSnapshots>;
-type OwnedSegment = (Arc<TableSchema>, SegmentRef);
 
 pub(super) struct OwnershipTracker {
     membership: Membership,
@@ -47,8 +47,7 @@ impl OwnershipTracker {
         sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             let owned = self.list_owned_segments();
-            self.segments
-                .set_owned_segments(owned.iter().map(|(_, segment)| segment.file.id).collect());
+            self.segments.set_owned_segments(&owned);
             // A change abandons the loads that have not started, so the first node of a starting
             // cluster does not go on to load the whole table.
             let loads = async {
@@ -66,7 +65,7 @@ impl OwnershipTracker {
         }
     }
 
-    fn list_owned_segments(&mut self) -> Vec<OwnedSegment> {
+    fn list_owned_segments(&mut self) -> Vec<TableSegment> {
         let (topology, local_id) = (self.topology.get_topology(), self.membership.local_node().id);
         let heads = self.heads.borrow().clone();
         let mut previous_placements = std::mem::take(&mut self.placements);
@@ -80,7 +79,10 @@ impl OwnershipTracker {
                 placement.list_owners(shard).any(|owner| owner.id == local_id)
             };
             owned.extend(
-                segments.into_iter().filter(is_owned).map(|segment| (head.schema.clone(), segment)),
+                segments
+                    .into_iter()
+                    .filter(is_owned)
+                    .map(|segment| TableSegment::new(&head, segment)),
             );
             self.placements.insert(table_id, placement);
         }
@@ -89,10 +91,10 @@ impl OwnershipTracker {
 
     /// Loads the smallest segments first. One that fails or does not fit is left to requests,
     /// which report the error.
-    async fn load_segments(&self, mut segments: Vec<OwnedSegment>) {
-        segments.sort_by_key(|(_, segment)| segment.memory_bytes);
-        let load_segment = |(schema, segment)| async move {
-            self.segments.start_preload(&schema, &segment).await.ok();
+    async fn load_segments(&self, mut segments: Vec<TableSegment>) {
+        segments.sort_by_key(|source| source.segment.memory_bytes);
+        let load_segment = |source| async move {
+            self.segments.start_preload(&source).await.ok();
         };
         stream::iter(segments).for_each_concurrent(self.load_concurrency, load_segment).await;
     }

@@ -3,29 +3,50 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use arrow::array::RecordBatch;
 use futures::future::try_join_all;
-use pinrank_core::{Error, Result, SnapshotId, TableSchema};
+use pinrank_core::{Error, Result, SnapshotId};
 use pinrank_index::ScanTarget;
 use pinrank_rpc::trace::measure_phase;
-use pinrank_table::{PatchList, SegmentEntry, SegmentRef, Snapshot, gather_patched_rows};
-use tokio::time::timeout;
+use pinrank_table::{PatchList, SegmentEntry, SegmentRef, Snapshot};
+use tokio::time::{sleep, timeout};
 
-use super::loaded_segment::{LoadedSegment, is_quick_to_load};
+use super::loaded_segment::LoadedSegment;
 use super::placement::{ShardId, compute_digest};
-use super::protocol::{EncodedRows, Part, PartOutput, RankRows, Refusal, SegmentSelection};
+use super::protocol::{Part, PartOutput, PartResult, RankRows, Refusal, SegmentSelection};
+use super::segment_loader::{TableSegment, is_quick_to_load};
+use super::segment_rows::gather_rows;
 use super::service::SearchService;
 
 /// How long a part waits for the snapshot or the small segments of a recent commit, which other
 /// groups are unlikely to have sooner.
 const QUICK_LOAD_TIMEOUT: Duration = Duration::from_millis(25);
 
-/// The segments of a part, with their snapshot.
+/// A part that does not fit in memory is served in groups of segments that each take at most this
+/// part of the budget.
+const GROUP_BUDGET_DIVISOR: usize = 4;
+const MEMORY_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// What an operation reads.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Access {
+    /// Only IDs, so it needs no patch.
+    Ids,
+    /// Columns of one segment at a time.
+    Rows,
+    /// All segments at once.
+    Scan,
+}
+
+/// All segments of a part or consecutive ones, with their snapshot.
 pub(super) struct PartSegments {
     pub snapshot: Arc<Snapshot>,
+    /// The number of the part's segments before these.
+    pub offset: usize,
     /// The index of each segment in the snapshot.
     pub indexes: Vec<u32>,
     pub segments: Vec<Arc<LoadedSegment>>,
-    /// The loaded patches of each segment. It is empty until [`SearchService::load_patches`].
+    /// The loaded patches of each segment. It is empty under [`Access::Ids`].
     pub patch_lists: Vec<PatchList>,
 }
 
@@ -34,30 +55,26 @@ impl PartSegments {
         self.indexes.iter().map(|&index| &*self.snapshot.segments[index as usize])
     }
 
-    /// Encodes `columns` of `rows`, each of which is an index into `segments` and a position.
-    pub fn encode_rows(&self, rows: &[(usize, usize)], columns: &[usize]) -> Result<EncodedRows> {
-        let segments: Vec<_> = self.segments.iter().map(|segment| &segment.rows).collect();
-        let (patch_lists, schema) = (Vec::from_iter(&self.patch_lists), &self.snapshot.schema);
-        EncodedRows::encode(&gather_patched_rows(&segments, &patch_lists, schema, rows, columns)?)
+    /// Returns whether reading rows may wait for a disk.
+    pub fn reads_files(&self) -> bool {
+        self.segments.iter().any(|segment| !segment.is_in_memory())
     }
 
-    /// Returns `output` with the proof that it comes from these segments.
-    pub fn create_output<T>(&self, output: T) -> PartOutput<T> {
-        let segment_ids = self.segments.iter().map(|segment| segment.id);
-        PartOutput { digest: compute_digest(self.indexes.iter().copied().zip(segment_ids)), output }
+    /// Returns `columns` of `rows`, each of which is an index into `segments` and a position.
+    pub fn gather_rows(&self, rows: &[(usize, usize)], columns: &[usize]) -> Result<RecordBatch> {
+        gather_rows(&self.segments, &self.patch_lists, &self.snapshot.schema, rows, columns)
     }
 }
 
 impl SearchService {
-    /// Returns the segments of `part` with their patches.
-    pub async fn load_part<O>(&self, part: &Part<O>) -> Result<PartSegments, Refusal> {
-        let mut loaded = self.load_segments(part).await?;
-        self.load_patches(&mut loaded).await?;
-        Ok(loaded)
-    }
-
-    /// Returns the segments of `part` without their patches.
-    pub async fn load_segments<O>(&self, part: &Part<O>) -> Result<PartSegments, Refusal> {
+    /// Loads the segments of `part`, and returns the outputs of `serve`. There is one, unless the
+    /// segments do not fit in memory together: takedowns and exports must work even then.
+    pub async fn serve_part<O, T, F: Future<Output = Result<T>>>(
+        &self,
+        part: &Part<O>,
+        access: Access,
+        serve: impl Fn(Arc<PartSegments>) -> F,
+    ) -> PartResult<Vec<T>> {
         let snapshot = self.get_snapshot(part.snapshot, part.waits_for_loads);
         let snapshot = measure_phase("snapshot", snapshot).await?;
         let indexes = self.select_segments(&snapshot, &part.selection);
@@ -66,9 +83,32 @@ impl SearchService {
             None => Err(Error::internal(format!("the snapshot has no segment {index}"))),
         };
         let references: Vec<_> = indexes.iter().map(get_reference).collect::<Result<_>>()?;
-        let segments = self.get_segments(&snapshot.schema, &references, part.waits_for_loads);
-        let segments = measure_phase("load", segments).await?;
-        Ok(PartSegments { snapshot, indexes, segments, patch_lists: Vec::new() })
+        let (mut outputs, mut offset) = (Vec::with_capacity(1), 0);
+        while outputs.is_empty() || offset < references.len() {
+            let waits_for_loads = part.waits_for_loads || offset > 0;
+            let segments =
+                self.get_segments(&snapshot, &references[offset..], access, waits_for_loads);
+            let segments = measure_phase("load", segments).await?;
+            let indexes = indexes[offset..][..segments.len()].to_vec();
+            let snapshot = snapshot.clone();
+            let mut loaded =
+                PartSegments { snapshot, offset, indexes, segments, patch_lists: Vec::new() };
+            if access != Access::Ids {
+                self.load_patches(&mut loaded).await?;
+            }
+            let loaded = Arc::new(loaded);
+            match serve(loaded.clone()).await {
+                // The next attempt loads those segments from the storage.
+                Err(_) if loaded.segments.iter().any(|segment| segment.is_damaged()) => continue,
+                output => outputs.push(output?),
+            }
+            offset += loaded.segments.len();
+        }
+        let segment_ids = references.iter().map(|segment| segment.file.id);
+        Ok(PartOutput {
+            digest: compute_digest(indexes.into_iter().zip(segment_ids)),
+            output: outputs,
+        })
     }
 
     /// Returns the indexes of the selected segments.
@@ -90,7 +130,7 @@ impl SearchService {
         let PartSegments { snapshot, segments, patch_lists, .. } = &*loaded;
         let unloaded = segments.iter().zip(patch_lists).filter(|(_, patches)| !patches.is_loaded());
         let loads = Vec::from_iter(unloaded.map(|(segment, patches)| {
-            patches.load_values(self.tables.patch_files(), &snapshot.schema, &segment.rows)
+            patches.load_values(self.tables.patch_files(), &snapshot.schema, segment.id_index.ids())
         }));
         try_join_all(loads).await.map(drop)
     }
@@ -105,12 +145,12 @@ impl SearchService {
         let mut targets = Vec::with_capacity(segments.len());
         for (segment, &index) in segments.iter().zip(&loaded.indexes) {
             let deleted = &snapshot.segments[index as usize].deleted;
-            let live = self.masks.get_live_mask(segment, deleted).await?;
+            let live = self.live_masks.get_mask(segment, deleted).await?;
             targets.push(ScanTarget { index: segment.get_index(), filter: None, live });
         }
         if let Some(filter) = &operation.filter {
             let max_backlog = self.config.get_max_backlog(operation.priority);
-            let masks = self.masks.get_filter_masks(
+            let masks = self.filter_masks.get_masks(
                 segments,
                 patch_lists,
                 &snapshot.schema,
@@ -141,18 +181,45 @@ impl SearchService {
         Err(Refusal::Loading(Vec::new()))
     }
 
+    /// Returns all `segments`, or the first few if they do not fit in memory together.
     async fn get_segments(
         &self,
-        schema: &Arc<TableSchema>,
-        segments: &[SegmentRef],
-        waits_for_loads: bool,
+        snapshot: &Snapshot,
+        mut segments: &[SegmentRef],
+        access: Access,
+        mut waits_for_loads: bool,
     ) -> Result<Vec<Arc<LoadedSegment>>, Refusal> {
         if let Some(loaded) = self.segments.find_loaded_segments(segments) {
             return Ok(loaded);
         }
-        let loads: Vec<_> = (segments.iter())
-            .map(|segment| self.segments.start_load(schema, segment))
-            .collect::<Result<_>>()?;
+        let estimate_bytes =
+            |segments| self.segments.estimate_required_bytes(&snapshot.schema, segments);
+        let (required_bytes, budget_bytes) = (estimate_bytes(segments), self.segments.budget_bytes);
+        if required_bytes > budget_bytes {
+            if access == Access::Scan {
+                return Err(Refusal::Failed(Error::overloaded(format!(
+                    "a search node needs {required_bytes} bytes for its segments of this table, but has \
+                     {budget_bytes}; add search nodes, raise --search-memory or delete rows"
+                ))));
+            }
+            while segments.len() > 1
+                && estimate_bytes(segments) > budget_bytes / GROUP_BUDGET_DIVISOR
+            {
+                segments = &segments[..segments.len() / 2];
+            }
+            // Waiting for all of them to be loaded would never end.
+            waits_for_loads = true;
+        }
+        let start_load = |&segment| self.segments.start_load(&TableSegment::new(snapshot, segment));
+        let loads: Vec<_> = loop {
+            match segments.iter().map(start_load).collect() {
+                Ok(loads) => break loads,
+                Err(error) if access == Access::Scan => return Err(error.into()),
+                // Other requests use the memory. This one holds none while it waits.
+                Err(_) => sleep(MEMORY_POLL_INTERVAL).await,
+            }
+            (segments, waits_for_loads) = (&segments[..segments.len().div_ceil(2)], true);
+        };
         let missing: Vec<_> = (segments.iter().zip(&loads))
             .filter_map(|(segment, load)| load.peek().is_none().then_some(*segment))
             .collect();

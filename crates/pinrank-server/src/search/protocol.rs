@@ -13,7 +13,7 @@ use arrow::ipc::writer::{DictionaryTracker, IpcDataGenerator, IpcWriteOptions};
 use arrow::ipc::{MetadataVersion, root_as_message};
 use bytes::Bytes;
 use pinrank_core::api::RowSelector;
-use pinrank_core::{Error, FileRef, Result, SnapshotId, TableSchema};
+use pinrank_core::{Error, FileRef, Result, SnapshotId, TableId, TableSchema};
 use pinrank_rpc::Request;
 use pinrank_rpc::trace::RequestId;
 use pinrank_table::SegmentRef;
@@ -274,6 +274,7 @@ impl Operation for FindIds {
 /// does not stop the loads.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PreloadSegments {
+    pub table_id: TableId,
     pub schema: Arc<TableSchema>,
     pub segments: Vec<SegmentRef>,
 }

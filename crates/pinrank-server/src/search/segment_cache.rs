@@ -1,4 +1,5 @@
-//! The segments that a search node holds, within its memory budget.
+//! The segments that a search node holds. The parts that must be in memory decide which segments
+//! fit, and `residency` gives the rest of the budget to rows.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,13 +8,15 @@ use foldhash::{HashMap, HashSet};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
-use pinrank_core::{Error, FileId, Result, TableSchema};
+use pinrank_core::{Error, FileId, Result, TableId, TableSchema};
 use pinrank_table::SegmentRef;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use super::loaded_segment::{LoadedSegment, SegmentLoader};
+use super::capacity::{Capacity, estimate_required_bytes};
+use super::loaded_segment::LoadedSegment;
 use super::metrics;
+use super::segment_loader::{SegmentLoader, TableSegment};
 
 /// A segment that the node does not own is dropped after this long without use. Until then it
 /// serves older snapshots, and queries whose new owner is still loading it.
@@ -22,25 +25,27 @@ pub(crate) const SEGMENT_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// A running or finished load. It continues when all its clones are dropped.
 pub(super) type SegmentLoad = Shared<BoxFuture<'static, Result<Arc<LoadedSegment>>>>;
 
-/// What a search node holds in memory.
+/// What a search node holds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SearchStatus {
     /// The number of segments of the tables' latest versions that the node owns.
     pub owned_segment_count: usize,
-    /// The number of segments in memory, owned or not.
+    /// The number of segments that can be searched, owned or not.
     pub loaded_segment_count: usize,
+    /// The number of loaded segments whose rows are in a local file instead of in memory.
+    pub file_segment_count: usize,
     /// The number of segments that are being read and indexed.
     pub loading_segment_count: usize,
     /// The number of loaded segments whose index may still be replaced by a faster one.
     pub optimizing_segment_count: usize,
     /// The memory of loaded segments, plus an estimate for loading ones.
     pub memory_bytes: usize,
+    /// The least memory in which the owned segments can be searched.
+    pub required_bytes: usize,
+    /// The memory for segments. Searches fail while `required_bytes` exceeds it.
+    pub budget_bytes: usize,
     /// An owned segment whose last load failed.
-    #[serde(default)]
     pub unreadable_segment: Option<FileId>,
-    /// An owned segment whose last load did not fit in the memory budget.
-    #[serde(default)]
-    pub oversized_segment: Option<FileId>,
 }
 
 /// Why a segment is loaded, which decides what it may evict.
@@ -52,77 +57,100 @@ enum LoadReason {
     Preload,
 }
 
-struct Entry {
+pub(super) struct Entry {
     load: SegmentLoad,
-    /// Zero while a preload waits for its turn.
-    memory_bytes: usize,
-    last_use_time: Instant,
+    source: TableSegment,
+    /// False while a preload waits for its turn.
+    is_charged: bool,
+    pub last_use_time: Instant,
     /// Whether the node has lost the segment's ownership since the load was last requested.
-    is_obsolete: bool,
+    pub is_obsolete: bool,
 }
 
 impl Entry {
-    fn get_loaded(&self) -> Option<&Arc<LoadedSegment>> {
+    pub fn get_loaded(&self) -> Option<&Arc<LoadedSegment>> {
         self.load.peek()?.as_ref().ok()
     }
 
     /// Returns whether dropping the entry would leave its memory allocated.
-    fn is_in_use(&self) -> bool {
+    pub fn is_in_use(&self) -> bool {
         self.load.strong_count() != Some(1)
             || self.get_loaded().is_none_or(|segment| Arc::strong_count(segment) > 1)
+    }
+
+    /// Returns the memory that only eviction frees.
+    fn count_required_bytes(&self, stores_rows: bool) -> usize {
+        let stores_rows =
+            stores_rows || self.get_loaded().is_some_and(|segment| !segment.is_in_memory());
+        usize::from(self.is_charged) * self.source.estimate_required_bytes(stores_rows)
+    }
+
+    pub fn count_memory_bytes(&self) -> usize {
+        let Some(segment) = self.get_loaded() else { return self.count_required_bytes(true) };
+        segment.count_resident_bytes() + usize::from(segment.is_in_memory()) * segment.row_bytes
     }
 }
 
 #[derive(Default)]
-struct CacheState {
-    entries: HashMap<FileId, Entry>,
-    owned: HashSet<FileId>,
-    /// Why the last load of each owned segment failed.
-    failures: HashMap<FileId, LoadFailure>,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum LoadFailure {
-    Unreadable,
-    Oversized,
+pub(super) struct CacheState {
+    pub entries: HashMap<FileId, Entry>,
+    pub owned: HashMap<FileId, TableSegment>,
+    /// The owned segments whose last load failed.
+    unreadable_ids: HashSet<FileId>,
+    /// Whether rows can move to local files. It is false while the disk is full.
+    pub stores_rows: bool,
 }
 
 impl CacheState {
-    fn count_bytes(&self) -> usize {
-        self.entries.values().map(|entry| entry.memory_bytes).sum()
+    pub fn count_memory_bytes(&self) -> usize {
+        self.entries.values().map(Entry::count_memory_bytes).sum()
     }
 
-    /// Evicts at least `required_bytes`, least useful segments first, or evicts nothing and fails.
-    fn try_evict(&mut self, required_bytes: usize, reason: LoadReason) -> bool {
+    fn count_required_bytes(&self) -> usize {
+        self.entries.values().map(|entry| entry.count_required_bytes(self.stores_rows)).sum()
+    }
+
+    /// Returns the required memory of the owned segments of all tables but `excluded_table`.
+    fn count_owned_bytes(&self, excluded_table: Option<TableId>) -> usize {
+        let counted = self.owned.values().filter(|source| Some(source.table_id) != excluded_table);
+        counted.map(|source| source.estimate_required_bytes(self.stores_rows)).sum()
+    }
+
+    /// Evicts the least useful segments until `excess_bytes` are free, and returns whether they are.
+    /// A preload evicts nothing in vain.
+    fn evict_segments(&mut self, excess_bytes: usize, reason: LoadReason) -> bool {
         let mut candidates: Vec<_> = (self.entries.iter())
             .filter(|(_, entry)| !entry.is_in_use())
-            .map(|(id, entry)| (self.owned.contains(id), entry.last_use_time, *id))
+            .map(|(id, entry)| (self.owned.contains_key(id), entry.last_use_time, *id))
             .filter(|(is_owned, ..)| !is_owned || reason == LoadReason::Request)
             .collect();
         candidates.sort_unstable();
         let mut freed_bytes = 0;
-        let Some(last_index) = candidates.iter().position(|(.., id)| {
-            freed_bytes += self.entries[id].memory_bytes;
-            freed_bytes >= required_bytes
-        }) else {
-            return false;
-        };
-        for (.., id) in &candidates[..=last_index] {
-            self.entries.remove(id);
+        let last_index = candidates.iter().position(|(.., id)| {
+            freed_bytes += self.entries[id].count_required_bytes(self.stores_rows);
+            freed_bytes >= excess_bytes
+        });
+        if last_index.is_some() || reason == LoadReason::Request {
+            candidates.truncate(last_index.map_or(usize::MAX, |index| index + 1));
+            candidates.iter().for_each(|(.., id)| drop(self.entries.remove(id)));
         }
-        true
+        last_index.is_some()
     }
 }
 
 pub(super) struct SegmentCache {
-    loader: SegmentLoader,
-    budget_bytes: usize,
-    state: Mutex<CacheState>,
+    pub loader: SegmentLoader,
+    pub budget_bytes: usize,
+    pub state: Mutex<CacheState>,
+    /// Held while rows move between memory and a file.
+    pub residency_lock: tokio::sync::Mutex<()>,
 }
 
 impl SegmentCache {
     pub fn new(loader: SegmentLoader, budget_bytes: usize) -> Arc<Self> {
-        Arc::new(Self { loader, budget_bytes, state: Mutex::default() })
+        let stores_rows = loader.local_files.is_some();
+        let state = CacheState { stores_rows, ..CacheState::default() };
+        Arc::new(Self { loader, budget_bytes, state: state.into(), residency_lock: ().into() })
     }
 
     /// Returns `segments` for a request if all of them are loaded.
@@ -131,101 +159,119 @@ impl SegmentCache {
         let use_segment = |segment: &SegmentRef| {
             let entry = entries.get_mut(&segment.file.id)?;
             entry.last_use_time = now;
-            entry.get_loaded().cloned()
+            entry.get_loaded().filter(|segment| !segment.is_damaged()).cloned()
         };
         segments.iter().map(use_segment).collect()
     }
 
-    /// Returns the load of `segment` for a request, which may evict any segment that is not in use.
-    /// Fails with `OVERLOADED` if the segment does not fit in the budget.
-    pub fn start_load(
-        self: &Arc<Self>,
-        schema: &Arc<TableSchema>,
-        segment: &SegmentRef,
-    ) -> Result<SegmentLoad> {
-        let state = &mut *self.state.lock();
-        let entry = self.get_or_create_entry(state, schema, segment);
-        entry.last_use_time = Instant::now();
-        let load = entry.load.clone();
-        self.reserve_memory(state, schema, segment, LoadReason::Request).map(|()| load)
+    /// Returns the least memory in which `segments` can be loaded together.
+    pub fn estimate_required_bytes(&self, schema: &TableSchema, segments: &[SegmentRef]) -> usize {
+        let stores_rows = self.state.lock().stores_rows;
+        segments.iter().map(|segment| estimate_required_bytes(schema, segment, stores_rows)).sum()
     }
 
-    /// Returns the load of `segment` ahead of requests. It evicts only unowned segments, and only
+    /// Returns what remains for `table_id` beside the owned segments of other tables.
+    pub fn get_capacity(&self, table_id: TableId) -> Capacity {
+        let state = self.state.lock();
+        let available_bytes =
+            self.budget_bytes.saturating_sub(state.count_owned_bytes(Some(table_id)));
+        Capacity { available_bytes, stores_rows: state.stores_rows }
+    }
+
+    /// Returns the load of a segment for a request, which may evict any segment that is not in use,
+    /// and may exceed the budget. Fails with `OVERLOADED` if the segments in use already exceed it.
+    pub fn start_load(self: &Arc<Self>, source: &TableSegment) -> Result<SegmentLoad> {
+        let state = &mut *self.state.lock();
+        let entry = self.get_or_create_entry(state, source);
+        entry.last_use_time = Instant::now();
+        let load = entry.load.clone();
+        self.reserve_memory(state, source, LoadReason::Request).map(|()| load)
+    }
+
+    /// Returns the load of a segment ahead of requests. It evicts only unowned segments, and only
     /// when its turn comes, because a placement that changes back needs those segments again.
-    pub fn start_preload(
-        self: &Arc<Self>,
-        schema: &Arc<TableSchema>,
-        segment: &SegmentRef,
-    ) -> SegmentLoad {
-        self.get_or_create_entry(&mut self.state.lock(), schema, segment).load.clone()
+    pub fn start_preload(self: &Arc<Self>, source: &TableSegment) -> SegmentLoad {
+        self.get_or_create_entry(&mut self.state.lock(), source).load.clone()
     }
 
     fn get_or_create_entry<'a>(
         self: &Arc<Self>,
         state: &'a mut CacheState,
-        schema: &Arc<TableSchema>,
-        segment: &SegmentRef,
+        source: &TableSegment,
     ) -> &'a mut Entry {
-        let id = segment.file.id;
+        let id = source.segment.file.id;
+        if state.entries.get(&id).and_then(Entry::get_loaded).is_some_and(|old| old.is_damaged()) {
+            state.entries.remove(&id);
+        }
         let entry = state.entries.entry(id).or_insert_with(|| {
-            let task = tokio::spawn(self.clone().run_load(schema.clone(), *segment));
+            let task = tokio::spawn(self.clone().run_load(source.clone()));
             let load = task.map(|result| result.map_err(Error::internal)?).boxed().shared();
             // A shared future stores its result only when it is polled.
             tokio::spawn(load.clone().map(drop));
-            Entry { load, memory_bytes: 0, last_use_time: Instant::now(), is_obsolete: false }
+            let (source, last_use_time) = (source.clone(), Instant::now());
+            Entry { load, source, is_charged: false, last_use_time, is_obsolete: false }
         });
         entry.is_obsolete = false;
         entry
     }
 
-    async fn run_load(
-        self: Arc<Self>,
-        schema: Arc<TableSchema>,
-        segment: SegmentRef,
-    ) -> Result<Arc<LoadedSegment>> {
-        let _permits = self.loader.acquire_permits(&segment).await;
-        self.reserve_memory(&mut self.state.lock(), &schema, &segment, LoadReason::Preload)?;
-        let result = self.loader.load_segment(&schema, &segment).await;
-        let (id, CacheState { entries, failures, .. }) = (segment.file.id, &mut *self.state.lock());
-        match &result {
-            Ok(loaded) => {
-                entries.entry(id).and_modify(|entry| entry.memory_bytes = loaded.memory_bytes());
-                failures.remove(&id);
-            }
-            Err(error) => {
-                tracing::warn!(segment = %id, %error, "loading a segment failed");
-                entries.remove(&id);
-                failures.insert(id, LoadFailure::Unreadable);
-            }
+    async fn run_load(self: Arc<Self>, source: TableSegment) -> Result<Arc<LoadedSegment>> {
+        let (id, permits) =
+            (source.segment.file.id, self.loader.acquire_permits(&source.segment).await);
+        self.reserve_memory(&mut self.state.lock(), &source, LoadReason::Preload)?;
+        let result = self.loader.load_segment(&source).await;
+        let mut state = self.state.lock();
+        if let Err(error) = &result {
+            tracing::warn!(segment = %id, %error, "loading a segment failed");
+            state.entries.remove(&id);
+            state.unreadable_ids.insert(id);
+            return result;
         }
+        state.unreadable_ids.remove(&id);
+        let (cache, load) = (self.clone(), state.entries.get(&id).map(|entry| entry.load.clone()));
+        // The next load waits until the rows of this one fit in the budget.
+        tokio::spawn(async move {
+            if let Some(load) = load {
+                drop(load.await);
+            }
+            cache.free_excess_memory().await;
+            drop(permits);
+        });
         result
     }
 
-    /// Charges the entry of `segment` to the budget, unless it is charged already.
+    /// Charges the entry of `source` to the budget, unless it is charged already.
     fn reserve_memory(
         &self,
         state: &mut CacheState,
-        schema: &TableSchema,
-        segment: &SegmentRef,
+        source: &TableSegment,
         reason: LoadReason,
     ) -> Result<()> {
-        let (id, memory_bytes) = (segment.file.id, estimate_memory_bytes(schema, segment));
-        if state.entries[&id].memory_bytes > 0 {
+        let id = source.segment.file.id;
+        let Some(entry) = state.entries.get(&id) else {
+            return Err(Error::conflict(format!("segment {id} was deleted before it was loaded")));
+        };
+        if entry.is_charged {
             return Ok(());
         }
-        let excess_bytes = (state.count_bytes() + memory_bytes).saturating_sub(self.budget_bytes);
-        let error = if state.entries[&id].is_obsolete {
+        let required_bytes = source.estimate_required_bytes(state.stores_rows);
+        let excess_bytes =
+            (state.count_required_bytes() + required_bytes).saturating_sub(self.budget_bytes);
+        let error = if entry.is_obsolete {
             Error::conflict(format!("segment {id} moved to another node before it was loaded"))
-        } else if excess_bytes > 0 && !state.try_evict(excess_bytes, reason) {
-            state.failures.insert(id, LoadFailure::Oversized);
+        } else if excess_bytes == 0
+            || state.evict_segments(excess_bytes, reason)
+            // A takedown must be able to load a segment however small the budget is.
+            || (reason == LoadReason::Request && state.count_required_bytes() <= self.budget_bytes)
+        {
+            state.entries.entry(id).and_modify(|entry| entry.is_charged = true);
+            return Ok(());
+        } else {
             Error::overloaded(format!(
-                "segment {id} ({memory_bytes} bytes) does not fit in a search node's memory budget \
-                 of {} bytes for segments; add search nodes or raise the budget",
+                "segment {id} ({required_bytes} bytes) does not fit in a search node's memory budget \
+                 of {} bytes for segments; add search nodes or raise --search-memory",
                 self.budget_bytes
             ))
-        } else {
-            state.entries.entry(id).and_modify(|entry| entry.memory_bytes = memory_bytes);
-            return Ok(());
         };
         if reason == LoadReason::Preload {
             // The load ends here, and a request must not join it.
@@ -235,34 +281,34 @@ impl SegmentCache {
     }
 
     /// Replaces the set of segments that stay loaded while they are idle.
-    pub fn set_owned_segments(&self, owned: HashSet<FileId>) {
+    pub fn set_owned_segments(&self, segments: &[TableSegment]) {
+        let owned: HashMap<_, _> =
+            segments.iter().map(|source| (source.segment.file.id, source.clone())).collect();
         let state = &mut *self.state.lock();
-        for id in state.owned.difference(&owned) {
+        for id in state.owned.keys().filter(|id| !owned.contains_key(id)) {
             let Some(entry) = state.entries.get_mut(id) else { continue };
             // The idle timeout of a segment starts when the node stops owning it.
             (entry.last_use_time, entry.is_obsolete) = (Instant::now(), true);
         }
-        state.failures.retain(|id, _| owned.contains(id));
+        state.unreadable_ids.retain(|id| owned.contains_key(id));
         state.owned = owned;
     }
 
-    /// Drops the segments that are neither owned nor recently used, and measures the others again,
-    /// because optimization changes their size.
+    /// Drops the segments that are neither owned nor recently used, and optimizes the indexes of
+    /// owned ones again if their queries have changed.
     pub fn drop_idle_segments(&self) {
         let mut state = self.state.lock();
         let CacheState { entries, owned, .. } = &mut *state;
         let is_idle = |id: &FileId, entry: &mut Entry| {
-            entry.memory_bytes =
-                entry.get_loaded().map_or(entry.memory_bytes, |segment| segment.memory_bytes());
-            !owned.contains(id)
+            !owned.contains_key(id)
                 && !entry.is_in_use()
                 && entry.last_use_time.elapsed() >= SEGMENT_IDLE_TIMEOUT
         };
         let idle_entries: Vec<_> = entries.extract_if(is_idle).collect();
-        for segment in owned.iter().filter_map(|id| entries.get(id)?.get_loaded()) {
+        for segment in owned.keys().filter_map(|id| entries.get(id)?.get_loaded()) {
             self.loader.schedule_optimization(segment);
         }
-        metrics::SEGMENT_BYTES.set(state.count_bytes() as i64);
+        metrics::SEGMENT_BYTES.set(state.count_memory_bytes() as i64);
         if !idle_entries.is_empty() {
             // Unmapping a large segment takes milliseconds.
             tokio::task::spawn_blocking(move || drop(idle_entries));
@@ -272,25 +318,34 @@ impl SegmentCache {
     pub fn get_status(&self) -> SearchStatus {
         let state = self.state.lock();
         let loaded: Vec<_> = state.entries.values().filter_map(Entry::get_loaded).collect();
-        let find_failure = |kind| {
-            let failures = state.failures.iter().filter(|(id, _)| state.owned.contains(id));
-            failures.filter(|(_, failure)| **failure == kind).map(|(id, _)| *id).min()
-        };
         SearchStatus {
             owned_segment_count: state.owned.len(),
             loaded_segment_count: loaded.len(),
+            file_segment_count: loaded.iter().filter(|loaded| !loaded.is_in_memory()).count(),
             loading_segment_count: state.entries.len() - loaded.len(),
             optimizing_segment_count: loaded.iter().filter(|loaded| loaded.is_optimizing()).count(),
-            memory_bytes: state.count_bytes(),
-            unreadable_segment: find_failure(LoadFailure::Unreadable),
-            oversized_segment: find_failure(LoadFailure::Oversized),
+            memory_bytes: state.count_memory_bytes(),
+            required_bytes: state.count_owned_bytes(None),
+            budget_bytes: self.budget_bytes,
+            unreadable_segment: (state.unreadable_ids.iter().copied())
+                .filter(|id| state.owned.contains_key(id))
+                .min(),
         }
     }
-}
 
-/// Estimates the decoded rows, plus scan codes and an ID index.
-fn estimate_memory_bytes(schema: &TableSchema, segment: &SegmentRef) -> usize {
-    segment.memory_bytes as usize + segment.row_count as usize * (schema.dimension() + 32)
+    /// Lists the segments of which the node holds anything, in memory or in files.
+    pub fn list_segments(&self) -> Vec<FileId> {
+        let mut ids = Vec::from_iter(self.state.lock().entries.keys().copied());
+        ids.extend(self.loader.local_files.iter().flat_map(|files| files.list_segments()));
+        ids
+    }
+
+    /// Drops dead segments, and durably deletes their files. It blocks.
+    pub fn remove_segments(&self, file_ids: &[FileId]) -> Result<()> {
+        let remove_entry = |id| self.state.lock().entries.remove(id);
+        file_ids.iter().filter_map(remove_entry).for_each(drop);
+        self.loader.local_files.as_ref().map_or(Ok(()), |files| files.remove_segments(file_ids))
+    }
 }
 
 #[cfg(test)]
@@ -318,9 +373,9 @@ mod tests {
     }
 
     /// Returns a segment whose file does not exist.
-    fn create_segment(index: u8) -> SegmentRef {
+    fn create_segment(schema: &Arc<TableSchema>, index: u8) -> TableSegment {
         let id = FileId([index; 16]);
-        SegmentRef {
+        let segment = SegmentRef {
             file: FileRef { id, group: GroupId(0), length: SEGMENT_BYTES, checksum: 0 },
             pack_list: None,
             row_count: 1,
@@ -328,21 +383,23 @@ mod tests {
             max_id: 0,
             blob_bytes: 0,
             memory_bytes: SEGMENT_BYTES,
-        }
+        };
+        TableSegment { table_id: TableId([0; 16]), schema: schema.clone(), segment }
     }
 
     #[tokio::test]
     async fn waiting_preload_takes_no_memory_and_ends_with_its_ownership() {
-        let ((cache, schema), segments) = (create_cache(), [0, 1, 2].map(create_segment));
-        let permits = cache.loader.acquire_permits(&segments[0]).await;
-        cache.set_owned_segments(segments.iter().map(|segment| segment.file.id).collect());
-        let loads = segments.map(|segment| cache.start_preload(&schema, &segment));
+        let (cache, schema) = create_cache();
+        let segments = [0, 1, 2].map(|index| create_segment(&schema, index));
+        let permits = cache.loader.acquire_permits(&segments[0].segment).await;
+        cache.set_owned_segments(&segments);
+        let loads = segments.each_ref().map(|segment| cache.start_preload(segment));
         tokio::task::yield_now().await;
         assert_eq!(cache.get_status().memory_bytes, 0);
 
-        cache.set_owned_segments(HashSet::from_iter([segments[0].file.id]));
-        let _request = cache.start_load(&schema, &segments[1]).unwrap();
-        assert_eq!(cache.get_status().memory_bytes, estimate_memory_bytes(&schema, &segments[1]));
+        cache.set_owned_segments(&segments[..1]);
+        let _request = cache.start_load(&segments[1]).unwrap();
+        assert_eq!(cache.get_status().memory_bytes, segments[1].estimate_required_bytes(true));
         drop(permits);
         for (load, is_abandoned) in loads.into_iter().zip([false, false, true]) {
             let error = load.await.err().unwrap();

@@ -3,29 +3,34 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use arrow::compute::concat_batches;
 use futures::future::try_join_all;
 use pinrank_core::api::RowSelector;
-use pinrank_core::blocking::{run_blocking, run_computation};
-use pinrank_core::{Error, Predicate, Result, TableSchema};
+use pinrank_core::blocking::run_computation;
+use pinrank_core::{Error, FileId, Result};
 use pinrank_index::{Hit, ScanQuery};
 use pinrank_rpc::Router;
 use pinrank_rpc::trace::measure_phase;
-use pinrank_table::{PatchValues, SegmentRef, Tables};
+use pinrank_storage::FileCache;
+use pinrank_table::{PatchValues, Tables};
 use roaring::RoaringBitmap;
 use tokio::time::timeout;
 
 use super::SearchConfig;
+use super::capacity::GetCapacity;
+use super::filter_masks::FilterMaskCache;
 use super::hit_lists::HitLists;
-use super::masks::MaskCache;
-use super::part::PartSegments;
+use super::live_masks::LiveMaskCache;
+use super::part::{Access, PartSegments};
 use super::part_route::{PartServer, add_part_route};
 use super::placement::ShardMapCache;
 use super::protocol::{
-    EncodedRows, FindIds, FindRows, Part, PartResult, PreloadPatchFiles, PreloadSegments,
-    PreloadShards, RankOutput, RankRows, SegmentSelection, TakeRows,
+    EncodedRows, FindIds, FindRows, Part, PartOutput, PartResult, PreloadPatchFiles,
+    PreloadSegments, PreloadShards, RankOutput, RankRows, SegmentSelection, TakeRows,
 };
 use super::scheduler::Scheduler;
 use super::segment_cache::SegmentCache;
+use super::segment_loader::TableSegment;
 
 /// How long a preload evaluates frequent filters on each of its segments.
 const MASK_PRECOMPUTATION_TIMEOUT: Duration = Duration::from_secs(1);
@@ -42,17 +47,29 @@ pub(super) struct SearchService {
     pub tables: Tables,
     pub segments: Arc<SegmentCache>,
     pub shard_maps: ShardMapCache,
-    pub masks: MaskCache,
+    pub live_masks: LiveMaskCache,
+    pub filter_masks: FilterMaskCache,
     pub scheduler: Scheduler,
 }
 
 impl PartServer for SearchService {
     fn estimate_backlog(&self) -> Duration {
-        self.scheduler.estimate_backlog()
+        self.scheduler.estimate_backlog() + self.filter_masks.estimate_backlog()
     }
 
     fn start_queued_work(&self) {
         self.scheduler.start_passes();
+    }
+}
+
+impl FileCache for SearchService {
+    fn list_files(&self) -> Vec<FileId> {
+        self.segments.list_segments()
+    }
+
+    fn remove_files(&self, file_ids: &[FileId]) -> Result<()> {
+        self.filter_masks.remove_masks(file_ids);
+        self.segments.remove_segments(file_ids)
     }
 }
 
@@ -63,8 +80,14 @@ impl SearchService {
         add_part_route(router, self, Self::find_rows);
         add_part_route(router, self, Self::find_ids);
         let service = self.clone();
-        router.add(move |PreloadSegments { schema, segments }| {
-            service.clone().preload_segments(schema, segments)
+        router.add(move |PreloadSegments { table_id, schema, segments }| {
+            let create_source =
+                |segment| TableSegment { table_id, schema: schema.clone(), segment };
+            service.clone().preload_segments(segments.into_iter().map(create_source).collect())
+        });
+        let segments = self.segments.clone();
+        router.add(move |GetCapacity(table_id)| {
+            std::future::ready(Ok(segments.get_capacity(table_id)))
         });
         let service = self.clone();
         router.add(move |request| service.clone().preload_shards(request));
@@ -79,7 +102,16 @@ impl SearchService {
     }
 
     async fn rank_rows(self: Arc<Self>, part: Part<RankRows>) -> PartResult<RankOutput> {
-        let (loaded, operation) = (self.load_part(&part).await?, &part.operation);
+        let rank = |loaded| self.rank_segments(loaded, &part.operation);
+        let PartOutput { digest, mut output } = self.serve_part(&part, Access::Scan, rank).await?;
+        Ok(PartOutput { digest, output: output.remove(0) })
+    }
+
+    async fn rank_segments(
+        &self,
+        loaded: Arc<PartSegments>,
+        operation: &RankRows,
+    ) -> Result<RankOutput> {
         let targets = measure_phase("masks", self.create_targets(&loaded, operation)).await?;
         let queries = operation.queries.iter().map(|query| ScanQuery {
             vector: query.decode_vector(),
@@ -97,68 +129,104 @@ impl SearchService {
         };
         let hit_lists = (measure_phase("scan", scan).await)
             .ok_or_else(|| Error::internal("a scan pass panicked"))?;
-        let rows = encode_attached_rows(&loaded, &hit_lists, operation)?;
-        let is_expensive = hit_lists.iter().map(Vec::len).sum::<usize>() > MAX_INLINE_HIT_COUNT;
+        if targets.iter().any(|target| target.index.has_failed_read()) {
+            return Err(Error::unavailable("a scan could not read the vectors of a segment"));
+        }
+        let (columns, attached_count) = (operation.columns.clone(), operation.attached_count);
+        let is_expensive = hit_lists.iter().map(Vec::len).sum::<usize>() > MAX_INLINE_HIT_COUNT
+            || (attached_count > 0 && loaded.reads_files());
         let encode_hits = move || {
-            let hit_lists = HitLists::encode(&hit_lists, &loaded.indexes);
-            Ok(loaded.create_output(RankOutput { hit_lists, rows }))
+            let rows = encode_attached_rows(&loaded, &hit_lists, &columns, attached_count)?;
+            Ok(RankOutput { hit_lists: HitLists::encode(&hit_lists, &loaded.indexes), rows })
         };
-        Ok(run_computation(is_expensive, encode_hits).await?)
+        run_computation(is_expensive, encode_hits).await
     }
 
     async fn take_rows(self: Arc<Self>, part: Part<TakeRows>) -> PartResult<EncodedRows> {
-        let (loaded, TakeRows { positions, columns, .. }) =
-            (self.load_part(&part).await?, part.operation);
-        let row_count: usize = positions.iter().map(Vec::len).sum();
-        let encode_rows = move || {
-            let rows: Vec<_> = (positions.iter().enumerate())
-                .flat_map(|(index, positions)| {
-                    positions.iter().map(move |&row| (index, row as usize))
-                })
-                .collect();
-            Ok(loaded.create_output(loaded.encode_rows(&rows, &columns)?))
+        let TakeRows { positions, columns, .. } = &part.operation;
+        let take = |loaded: Arc<PartSegments>| {
+            let position_lists = positions.iter().skip(loaded.offset).take(loaded.segments.len());
+            let rows = Vec::from_iter(position_lists.enumerate().flat_map(|(index, positions)| {
+                positions.iter().map(move |&position| (index, position as usize))
+            }));
+            let is_expensive = rows.len() > MAX_INLINE_TAKE_ROW_COUNT || loaded.reads_files();
+            let columns = columns.clone();
+            run_computation(is_expensive, move || {
+                let batch = loaded.gather_rows(&rows, &columns)?;
+                Ok((batch.schema(), EncodedRows::encode(&batch)?))
+            })
         };
-        Ok(run_computation(row_count > MAX_INLINE_TAKE_ROW_COUNT, encode_rows).await?)
+        let PartOutput { digest, mut output } = self.serve_part(&part, Access::Rows, take).await?;
+        if output.len() == 1 {
+            return Ok(PartOutput { digest, output: output.remove(0).1 });
+        }
+        let batches = output.iter().map(|(schema, rows)| rows.decode(schema.clone()));
+        let batches: Vec<_> = batches.collect::<Result<_>>()?;
+        let batch = concat_batches(&output[0].0, &batches).map_err(Error::from)?;
+        Ok(PartOutput { digest, output: EncodedRows::encode(&batch)? })
     }
 
     async fn find_rows(self: Arc<Self>, part: Part<FindRows>) -> PartResult<Vec<RoaringBitmap>> {
-        let loaded = self.load_part(&part).await?;
-        let match_rows = move || {
-            let PartSegments { snapshot, segments, patch_lists, .. } = &loaded;
-            let matches = match &part.operation.selector {
-                RowSelector::Ids(ids) => {
-                    segments.iter().map(|segment| segment.rows.find_ids(ids)).collect()
-                }
-                RowSelector::Predicate(text) => {
-                    let predicate = Predicate::parse(text, &snapshot.schema)?;
-                    (segments.iter().zip(patch_lists))
-                        .map(|(segment, patches)| {
-                            segment.rows.find_matches(&snapshot.schema, patches, &predicate)
-                        })
-                        .collect::<Result<_>>()?
-                }
-            };
-            Ok(loaded.create_output(matches))
-        };
-        Ok(run_blocking(match_rows).await?)
+        let find = |loaded| self.match_rows(loaded, &part.operation.selector);
+        let PartOutput { digest, output } = self.serve_part(&part, Access::Rows, find).await?;
+        Ok(PartOutput { digest, output: output.concat() })
+    }
+
+    async fn match_rows(
+        &self,
+        loaded: Arc<PartSegments>,
+        selector: &RowSelector,
+    ) -> Result<Vec<RoaringBitmap>> {
+        match selector {
+            RowSelector::Ids(ids) => {
+                let (is_expensive, ids) = (is_expensive_lookup(ids, &loaded), ids.clone());
+                let find_positions = move || {
+                    Ok(loaded
+                        .segments
+                        .iter()
+                        .map(|segment| segment.id_index.find_positions(&ids))
+                        .collect())
+                };
+                run_computation(is_expensive, find_positions).await
+            }
+            RowSelector::Predicate(text) => {
+                let (PartSegments { snapshot, segments, patch_lists, .. }, text) =
+                    (&*loaded, text.as_str().into());
+                // A takedown may wait for this, so it is never refused.
+                let masks = self
+                    .filter_masks
+                    .get_masks(segments, patch_lists, &snapshot.schema, &text, Duration::MAX)
+                    .await?;
+                let is_expensive =
+                    masks.iter().map(|mask| mask.row_count()).sum::<usize>() > MAX_INLINE_HIT_COUNT;
+                let convert_masks =
+                    move || Ok(masks.iter().map(|mask| mask.iter_positions().collect()).collect());
+                run_computation(is_expensive, convert_masks).await
+            }
+        }
     }
 
     /// A takedown waits for this, so it uses no queue, no patch and usually no other thread.
     async fn find_ids(self: Arc<Self>, part: Part<FindIds>) -> PartResult<Vec<(i64, u32, u32)>> {
-        let (loaded, ids) = (self.load_segments(&part).await?, part.operation.ids);
-        let is_expensive = ids.len() * loaded.segments.len() > MAX_INLINE_HIT_COUNT / 10;
-        let find_live_rows = move || {
-            let mut rows = Vec::new();
-            for ((segment, entry), &index) in
-                loaded.segments.iter().zip(loaded.list_entries()).zip(&loaded.indexes)
-            {
-                let positions = segment.rows.find_ids(&ids) - &*entry.deleted;
-                let get_id = |position: u32| segment.rows.ids()[position as usize];
-                rows.extend(positions.iter().map(|position| (get_id(position), index, position)));
-            }
-            Ok(loaded.create_output(rows))
+        let find_live_rows = |loaded: Arc<PartSegments>| {
+            let ids = part.operation.ids.clone();
+            run_computation(is_expensive_lookup(&ids, &loaded), move || {
+                let mut rows = Vec::new();
+                for ((segment, entry), &index) in
+                    loaded.segments.iter().zip(loaded.list_entries()).zip(&loaded.indexes)
+                {
+                    let positions = segment.id_index.find_positions(&ids) - &*entry.deleted;
+                    let get_id = |position: u32| segment.id_index.ids()[position as usize];
+                    rows.extend(
+                        positions.iter().map(|position| (get_id(position), index, position)),
+                    );
+                }
+                Ok(rows)
+            })
         };
-        Ok(run_computation(is_expensive, find_live_rows).await?)
+        let PartOutput { digest, output } =
+            self.serve_part(&part, Access::Ids, find_live_rows).await?;
+        Ok(PartOutput { digest, output: output.concat() })
     }
 
     async fn preload_shards(self: Arc<Self>, request: PreloadShards) -> Result<()> {
@@ -166,35 +234,39 @@ impl SearchService {
         let selection = SegmentSelection::Shards { ids: request.shards, excluded: Arc::default() };
         let indexes = self.select_segments(&snapshot, &selection);
         let segments = indexes.iter().map(|&index| snapshot.segments[index as usize].segment);
-        self.preload_segments(snapshot.schema.clone(), segments.collect()).await
+        self.preload_segments(
+            segments.map(|segment| TableSegment::new(&snapshot, segment)).collect(),
+        )
+        .await
     }
 
-    async fn preload_segments(
-        self: Arc<Self>,
-        schema: Arc<TableSchema>,
-        segments: Vec<SegmentRef>,
-    ) -> Result<()> {
-        let start_preload = |segment| self.segments.start_preload(&schema, segment);
-        let loads: Vec<_> = segments.iter().map(start_preload).collect();
-        for segment in try_join_all(loads).await? {
-            let precomputation = self.masks.precompute_masks(&segment, &schema);
+    async fn preload_segments(self: Arc<Self>, sources: Vec<TableSegment>) -> Result<()> {
+        let loads =
+            Vec::from_iter(sources.iter().map(|source| self.segments.start_preload(source)));
+        for (segment, source) in try_join_all(loads).await?.iter().zip(&sources) {
+            let precomputation = self.filter_masks.precompute_masks(segment, &source.schema);
             let _ = timeout(MASK_PRECOMPUTATION_TIMEOUT, precomputation).await;
         }
         Ok(())
     }
 }
 
+fn is_expensive_lookup(ids: &[i64], loaded: &PartSegments) -> bool {
+    ids.len() * loaded.segments.len() > MAX_INLINE_HIT_COUNT / 10
+}
+
 /// Returns the value of [`RankOutput::rows`].
 fn encode_attached_rows(
     loaded: &PartSegments,
     hit_lists: &[Vec<Hit>],
-    RankRows { columns, attached_count, .. }: &RankRows,
+    columns: &[usize],
+    attached_count: usize,
 ) -> Result<Option<EncodedRows>> {
-    if *attached_count == 0 {
+    if attached_count == 0 {
         return Ok(None);
     }
-    let hits = hit_lists.iter().flat_map(|hits| hits.iter().take(*attached_count));
+    let hits = hit_lists.iter().flat_map(|hits| hits.iter().take(attached_count));
     let rows = hits.map(|hit| (hit.target_index as usize, hit.position as usize));
-    let rows = loaded.encode_rows(&Vec::from_iter(rows), columns)?;
+    let rows = EncodedRows::encode(&loaded.gather_rows(&Vec::from_iter(rows), columns)?)?;
     Ok((rows.count_bytes() <= MAX_HIT_ROWS_BYTES).then_some(rows))
 }

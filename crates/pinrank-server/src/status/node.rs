@@ -163,8 +163,11 @@ impl NodeMonitor {
             let message = format!("it cannot load segment {segment}; its log has the error");
             problems.push(Problem::failing("table_unreadable", message));
         }
-        if let Some(segment) = search.oversized_segment {
-            let message = format!("segment {segment} does not fit in --search-memory");
+        if search.required_bytes > search.budget_bytes {
+            let message = format!(
+                "its segments need {} bytes, but --search-memory leaves them {}",
+                search.required_bytes, search.budget_bytes
+            );
             problems.push(Problem::degraded("search_memory_full", message));
         }
         let observations = self.observations.lock();

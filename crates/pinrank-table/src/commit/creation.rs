@@ -45,6 +45,10 @@ impl TableWriter {
         let creation = tables.prepare_create(name, retention, entry).await?;
         let snapshot = creation.snapshot();
         let segments = snapshot.list_segments();
+        self.context
+            .preloader
+            .check_capacity(snapshot.id.table_id, &snapshot.schema, &[], &segments)
+            .await?;
         self.preload_segments(snapshot, Vec::new(), segments).await;
 
         let acknowledgment = Acknowledgment {

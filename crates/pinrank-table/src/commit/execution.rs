@@ -118,7 +118,7 @@ impl TableWriter {
         let (mut snapshot, mut preloaded_files, mut stale_count) =
             (first_snapshot.clone(), HashSet::new(), 0);
         loop {
-            self.preload_change(&change, &snapshot, &mut preloaded_files).await;
+            self.preload_change(&change, &snapshot, &mut preloaded_files).await?;
             change.confirm_replicas(MAX_CONFIRMATION_AGE).await?;
             let permit =
                 measure_phase("admission", admission.admit_write(class, stale_count)).await;
@@ -176,14 +176,15 @@ impl TableWriter {
     }
 
     /// Has search nodes load the files that `change` would add to `snapshot`, except `preloaded_files`.
+    /// Fails if an upsert would not fit on them. Every other write must work on a full cluster.
     async fn preload_change(
         &self,
         change: &Change,
         snapshot: &Arc<Snapshot>,
         preloaded_files: &mut HashSet<FileId>,
-    ) {
+    ) -> Result<()> {
         if !change.may_add_files() {
-            return;
+            return Ok(());
         }
         let LogEntry { mut added_segments, mut removed_segments, patch_edits, .. } =
             change.create_proposal(snapshot, 0).entry;
@@ -215,8 +216,15 @@ impl TableWriter {
         if !added_segments.is_empty() {
             let mut retained = snapshot.list_segments();
             retained.retain(|segment| !removed_segments.contains(&segment.file.id));
+            if let Mutation::Upsert(_) = *change.request.mutation {
+                let (preloader, table_id) = (&self.context.preloader, snapshot.id.table_id);
+                preloader
+                    .check_capacity(table_id, &snapshot.schema, &retained, &added_segments)
+                    .await?;
+            }
             self.preload_segments(snapshot, retained, added_segments).await;
         }
+        Ok(())
     }
 
     /// Waits for the `added` segments of `snapshot`'s table to load.

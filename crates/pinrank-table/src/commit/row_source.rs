@@ -86,6 +86,18 @@ pub trait RowSource: Send + Sync + 'static {
 /// Loads new segments on the nodes that will serve them, before a version names them.
 #[async_trait]
 pub trait Preloader: Send + Sync + 'static {
+    /// Fails with `INVALID_ARGUMENT` if a version with `retained` and `added` could not be searched
+    /// for lack of memory.
+    async fn check_capacity(
+        &self,
+        _table_id: TableId,
+        _schema: &TableSchema,
+        _retained: &[SegmentRef],
+        _added: &[SegmentRef],
+    ) -> Result<()> {
+        Ok(())
+    }
+
     /// Returns when `added` is loaded or has failed to load. `retained` lists the other segments
     /// that the next version is expected to have. The caller bounds its own wait.
     async fn preload_segments(
@@ -126,7 +138,7 @@ impl LocalRowSource {
     ) -> Result<(Arc<Segment>, &'a SegmentEntry)> {
         let entry = snapshot.get_segment(segment_id)?;
         let segment = self.load_segment(&entry.segment).await?;
-        entry.patches.load_values(&self.patch_files, &snapshot.schema, &segment).await?;
+        entry.patches.load_values(&self.patch_files, &snapshot.schema, segment.ids()).await?;
         Ok((segment, entry))
     }
 

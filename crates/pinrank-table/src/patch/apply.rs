@@ -9,7 +9,7 @@ use pinrank_core::{Error, Predicate, Result, TableSchema};
 use roaring::RoaringBitmap;
 
 use super::PatchList;
-use crate::{Segment, gather_rows};
+use crate::{Segment, gather_columns};
 
 /// Returns `columns` of `rows`, in stored form and in the given order. Each row is an index into
 /// `segments` and `patch_lists`, and a position in that segment. The patches must be loaded.
@@ -20,7 +20,18 @@ pub fn gather_patched_rows(
     rows: &[(usize, usize)],
     columns: &[usize],
 ) -> Result<RecordBatch> {
-    let batch = gather_rows(segments, schema, rows, columns)?;
+    let sources = Vec::from_iter(segments.iter().map(|segment| segment.columns()));
+    apply_patches(gather_columns(&sources, schema, rows, columns)?, patch_lists, rows, columns)
+}
+
+/// Returns `batch`, which holds `columns` of `rows` as they were written, under their segments'
+/// loaded patches. Each row is an index into `patch_lists`, and a position in that segment.
+pub fn apply_patches(
+    batch: RecordBatch,
+    patch_lists: &[&PatchList],
+    rows: &[(usize, usize)],
+    columns: &[usize],
+) -> Result<RecordBatch> {
     let mut patched_rows = Vec::new();
     for (output_index, &(segment_index, position)) in rows.iter().enumerate() {
         let Some(shared) = &patch_lists[segment_index].0 else { continue };
@@ -95,7 +106,7 @@ impl Segment {
     }
 
     /// Returns those of `positions` that satisfy `predicate` under loaded `patches`.
-    pub fn filter_positions(
+    fn filter_positions(
         &self,
         schema: &TableSchema,
         patches: &PatchList,

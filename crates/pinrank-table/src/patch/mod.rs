@@ -6,17 +6,17 @@
 mod apply;
 mod values;
 
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, OnceLock};
 
 use arrow::array::ArrayRef;
+use arrow::buffer::ScalarBuffer;
 use futures::future::try_join_all;
 use pinrank_core::{FileRef, Result, TableSchema};
 use roaring::RoaringBitmap;
 
-pub use self::apply::gather_patched_rows;
+pub use self::apply::{apply_patches, gather_patched_rows};
 pub use self::values::{PatchFiles, PatchValues};
 pub(crate) use self::values::{select_values, sort_by_id};
-use crate::Segment;
 
 /// Sets narrow columns of some rows of one segment.
 #[derive(Debug)]
@@ -62,27 +62,7 @@ struct SharedPatches {
     loaded_positions: OnceLock<RoaringBitmap>,
 }
 
-/// A [`PatchList`] that keeps no patch in memory.
-pub struct WeakPatchList(Weak<SharedPatches>);
-
-impl WeakPatchList {
-    /// Returns the list if it is not empty and a snapshot still has it.
-    pub fn upgrade(&self) -> Option<PatchList> {
-        Some(PatchList(Some(self.0.upgrade()?)))
-    }
-
-    /// Returns whether this was made from `list`.
-    pub fn refers_to(&self, list: &PatchList) -> bool {
-        list.0.as_ref().is_some_and(|shared| Arc::as_ptr(shared) == self.0.as_ptr())
-    }
-}
-
 impl PatchList {
-    /// Returns a reference for a cache.
-    pub fn downgrade(&self) -> WeakPatchList {
-        WeakPatchList(self.0.as_ref().map(Arc::downgrade).unwrap_or_default())
-    }
-
     /// Returns the number of leading patches that both lists have.
     pub(crate) fn count_common_patches(&self, other: &Self) -> usize {
         if std::ptr::eq::<[_]>(&**self, &**other) {
@@ -110,18 +90,18 @@ impl PatchList {
         self.0.as_ref().is_none_or(|shared| shared.loaded_positions.get().is_some())
     }
 
-    /// Loads the values for `segment`, to which the list belongs. They stay in memory as long as
+    /// Loads the values for the list's segment, whose IDs are `ids`. They stay in memory as long as
     /// their patch does. Only a patch with a file that is not cached costs I/O.
     pub async fn load_values(
         &self,
         files: &PatchFiles,
         schema: &Arc<TableSchema>,
-        segment: &Segment,
+        ids: &ScalarBuffer<i64>,
     ) -> Result<()> {
         let Some(shared) = self.0.as_ref().filter(|_| !self.is_loaded()) else { return Ok(()) };
         let missing = self.iter().filter(|patch| patch.arrays.get().is_none());
         try_join_all(missing.map(async |patch| {
-            let arrays = files.read_arrays(schema, patch, segment.ids()).await?;
+            let arrays = files.read_arrays(schema, patch, ids).await?;
             patch.arrays.get_or_init(|| arrays);
             Ok::<_, pinrank_core::Error>(())
         }))

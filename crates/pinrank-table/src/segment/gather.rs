@@ -5,18 +5,17 @@ use arrow::compute::interleave;
 use arrow::datatypes::DataType;
 use pinrank_core::{Error, Result, TableSchema};
 
-use super::Segment;
-
 /// Returns `columns` of `rows`, in stored form and in the given order. Each row is an index into
-/// `segments` and a position in that segment.
-pub fn gather_rows(
-    segments: &[&Segment],
+/// `segments`, which holds each segment's stored columns, and a position in that segment.
+pub fn gather_columns(
+    segments: &[&[ArrayRef]],
     schema: &TableSchema,
     rows: &[(usize, usize)],
     columns: &[usize],
 ) -> Result<RecordBatch> {
     for &(segment_index, position) in rows {
-        let row_count = segments.get(segment_index).map_or(0, |segment| segment.row_count());
+        let row_count =
+            segments.get(segment_index).and_then(|arrays| arrays.first()).map_or(0, Array::len);
         if position >= row_count {
             return Err(Error::internal(format!(
                 "position {position} is outside a segment of {row_count} rows"
@@ -32,12 +31,12 @@ pub fn gather_rows(
 }
 
 fn gather_column(
-    segments: &[&Segment],
+    segments: &[&[ArrayRef]],
     rows: &[(usize, usize)],
     column: usize,
     data_type: &DataType,
 ) -> Result<ArrayRef> {
-    let list_arrays = || segments.iter().map(|segment| Some(&**segment.columns.get(column)?));
+    let list_arrays = || segments.iter().map(|segment| Some(&**segment.get(column)?));
     if let Some(arrays) = list_arrays().collect::<Option<Vec<&dyn Array>>>() {
         return Ok(interleave(&arrays, rows)?);
     }

@@ -18,8 +18,8 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use self::encoding::{decode_segment, encode_segment};
-pub use self::gather::gather_rows;
-use self::id_index::IdIndex;
+pub use self::gather::gather_columns;
+pub use self::id_index::IdIndex;
 use self::pack_list::build_pack_list;
 pub(crate) use self::pack_list::encode_pack_list;
 pub use self::pack_list::{PackUsage, decode_handles, encode_handles, read_pack_list};
@@ -76,6 +76,16 @@ impl Segment {
         };
         let result = run_cpu_task(memory_bytes, decode).await;
         result.map_err(|error| error.with_context(format_args!("segment {}", segment.file.id)))
+    }
+
+    /// Returns the columns that the table had when the segment was written, in stored form.
+    pub fn columns(&self) -> &[ArrayRef] {
+        &self.columns
+    }
+
+    /// Returns the ID index and [`Self::columns`].
+    pub fn into_parts(self) -> (IdIndex, Vec<ArrayRef>) {
+        (self.id_index, self.columns)
     }
 
     /// Returns the row IDs, by position.
@@ -135,7 +145,7 @@ impl Segment {
         columns: &[usize],
     ) -> Result<RecordBatch> {
         let rows: Vec<_> = positions.iter().map(|&position| (0, position as usize)).collect();
-        gather_rows(&[self], schema, &rows, columns)
+        gather_columns(&[self.columns()], schema, &rows, columns)
     }
 }
 

@@ -12,6 +12,7 @@ use pinrank_table::RowSource;
 use super::cluster::TestCluster;
 use super::table::{TestTable, list_live_rows};
 use crate::search::Priority;
+use crate::search::capacity::{Capacity, GetCapacity};
 use crate::search::hit_lists::HitLists;
 use crate::search::placement::{ShardId, compute_digest};
 use crate::search::protocol::*;
@@ -62,7 +63,12 @@ async fn search_messages_match_their_fixtures() {
 
     let (schema, segments) = (snapshot.schema.clone(), snapshot.list_segments());
     check_call_fixtures(&PreloadPatchFiles { files: vec![segments[0].file] }, &());
-    check_call_fixtures(&PreloadSegments { schema, segments }, &());
+    let table_id = SNAPSHOT.table_id;
+    check_call_fixtures(&PreloadSegments { table_id, schema, segments }, &());
+    check_call_fixtures(
+        &GetCapacity(table_id),
+        &Capacity { available_bytes: 12, stores_rows: true },
+    );
     check_call_fixtures(&PreloadShards { snapshot: SNAPSHOT, shards: vec![ShardId(5)] }, &());
     check_fixture("priorities", &[Priority::Interactive, Priority::Batch]);
 }

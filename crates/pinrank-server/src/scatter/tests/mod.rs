@@ -5,5 +5,6 @@ mod exactness;
 mod faults;
 mod fixtures;
 mod loading;
+mod memory;
 mod simulation;
 pub(crate) mod table;

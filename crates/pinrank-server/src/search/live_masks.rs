@@ -1,4 +1,4 @@
-//! Cached row masks: one for each segment and predicate, and one for each deletion bitmap.
+//! The cached masks of rows that are not deleted: one for each segment and deletion bitmap.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -6,12 +6,11 @@ use std::time::Duration;
 use moka::future::Cache;
 use moka::policy::EvictionPolicy;
 use pinrank_core::blocking::run_computation;
-use pinrank_core::{FileId, Result, TableSchema};
+use pinrank_core::{FileId, Result};
 use pinrank_index::RowMask;
-use pinrank_table::PatchList;
 use roaring::RoaringBitmap;
 
-use super::filter_masks::{FilterMaskCache, compute_weight};
+use super::filter_masks::compute_weight;
 use super::loaded_segment::{LiveMask, LoadedSegment};
 
 /// Masks that depend on at most this many rows are computed without a thread switch.
@@ -23,50 +22,25 @@ const LIVE_MASK_RETENTION: Duration = Duration::from_secs(30);
 /// allocated, so no other bitmap can have that address.
 type LiveKey = (FileId, usize);
 
-pub(super) struct MaskCache {
-    filters: FilterMaskCache,
+pub(super) struct LiveMaskCache {
     live_masks: Cache<LiveKey, LiveMask>,
 }
 
-impl MaskCache {
-    pub fn new(capacity_bytes: usize, thread_count: usize) -> Self {
-        let live_capacity_bytes = (capacity_bytes / 8).min(64 << 20);
+impl LiveMaskCache {
+    pub fn new(capacity_bytes: usize) -> Self {
         let live_masks = Cache::builder()
-            .max_capacity(live_capacity_bytes as u64)
+            .max_capacity(capacity_bytes as u64)
             .time_to_idle(LIVE_MASK_RETENTION)
             .weigher(|_, live: &LiveMask| {
                 compute_weight(live.mask.memory_bytes() + live.deleted.serialized_size())
             })
             .eviction_policy(EvictionPolicy::lru())
             .build();
-        let filters = FilterMaskCache::new(capacity_bytes - live_capacity_bytes, thread_count);
-        Self { filters, live_masks }
-    }
-
-    /// See [`FilterMaskCache::get_masks`].
-    pub async fn get_filter_masks(
-        &self,
-        segments: &[Arc<LoadedSegment>],
-        patch_lists: &[PatchList],
-        schema: &Arc<TableSchema>,
-        filter: &Arc<str>,
-        max_backlog: Duration,
-    ) -> Result<Vec<Arc<RowMask>>> {
-        self.filters.get_masks(segments, patch_lists, schema, filter, max_backlog).await
-    }
-
-    /// See [`FilterMaskCache::precompute_masks`].
-    pub async fn precompute_masks(&self, segment: &Arc<LoadedSegment>, schema: &Arc<TableSchema>) {
-        self.filters.precompute_masks(segment, schema).await;
-    }
-
-    #[cfg(test)]
-    pub fn count_filter_masks(&self, segment: FileId) -> usize {
-        self.filters.count_masks(segment)
+        Self { live_masks }
     }
 
     /// Returns the rows of `segment` that are not `deleted`, or `None` for all rows.
-    pub async fn get_live_mask(
+    pub async fn get_mask(
         &self,
         segment: &LoadedSegment,
         deleted: &Arc<RoaringBitmap>,

@@ -1,0 +1,75 @@
+//! How much memory a segment needs on a search node, and how much a node has for a table.
+
+use pinrank_core::{Error, Result, TableId, TableSchema};
+use pinrank_index::SegmentIndex;
+use pinrank_rpc::Request;
+use pinrank_table::SegmentRef;
+use serde::{Deserialize, Serialize};
+
+/// A row's ID, its entry in the ID index, its offset in the row file, and typical filter columns.
+const ROW_OVERHEAD_BYTES: usize = 8 + 4 + 4 + 16;
+/// The rest is for writes that were checked at the same time or not at all.
+const MAX_FILLED_PERCENT: usize = 95;
+
+/// Asks a search node for its [`Capacity`] for a table.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct GetCapacity(pub TableId);
+
+impl Request for GetCapacity {
+    const METHOD: &'static str = "search.get_capacity";
+    type Response = Capacity;
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Capacity {
+    /// The memory for segments, without what the node's share of other tables requires.
+    pub available_bytes: usize,
+    /// Whether the node's disk can take the rows that do not fit in memory.
+    pub stores_rows: bool,
+}
+
+impl Capacity {
+    /// Fails unless the node at `address` can hold `required_bytes` of a table with `schema`.
+    pub fn check_table(
+        self,
+        address: &str,
+        schema: &TableSchema,
+        required_bytes: usize,
+    ) -> Result<()> {
+        let available_bytes = self.available_bytes / 100 * MAX_FILLED_PERCENT;
+        if required_bytes <= available_bytes {
+            return Ok(());
+        }
+        let cause = match self.stores_rows {
+            true => format!(
+                "the scan codes of {} dimensions take up to {} bytes a row; add search nodes, raise \
+                 --search-memory or delete rows",
+                schema.dimension(),
+                estimate_row_bytes(schema)
+            ),
+            false => {
+                "its disk is full, so whole rows must fit; free disk space, add search nodes, or \
+                      declare large columns such as images as blobs"
+                    .to_owned()
+            }
+        };
+        Err(Error::invalid_argument(format!(
+            "the write was refused, because search node {address} would need {required_bytes} bytes \
+             of memory for the table and has {available_bytes}: {cause}"
+        )))
+    }
+}
+
+/// Estimates the least memory in which `segment` can be searched.
+pub(crate) fn estimate_required_bytes(
+    schema: &TableSchema,
+    segment: &SegmentRef,
+    stores_rows: bool,
+) -> usize {
+    let column_bytes = if stores_rows { 0 } else { segment.memory_bytes as usize };
+    segment.row_count as usize * estimate_row_bytes(schema) + column_bytes
+}
+
+fn estimate_row_bytes(schema: &TableSchema) -> usize {
+    SegmentIndex::estimate_row_bytes(schema.dimension()) + ROW_OVERHEAD_BYTES
+}

@@ -1,0 +1,37 @@
+//! The local file of a segment's scan structures, which saves building them again.
+
+use std::os::unix::fs::FileExt;
+
+use arrow::buffer::ScalarBuffer;
+use pinrank_core::{Error, Result, TableSchema, compute_checksum, extend_checksum};
+use pinrank_index::{SegmentIndex, VectorSource};
+
+use super::local_files::{FileKind, SegmentFiles};
+
+pub(super) fn write_index_file(files: &SegmentFiles, index: &SegmentIndex) -> Result<()> {
+    files.write_file(FileKind::Index, index.memory_bytes(), |writer| {
+        let mut checksum = compute_checksum(&[]);
+        let write = index.write_structures(&mut |bytes| {
+            checksum = extend_checksum(checksum, bytes);
+            writer.write_all(bytes)
+        });
+        write.map(|()| checksum).map_err(Error::unavailable)
+    })
+}
+
+/// Returns `None` if the file is missing or unusable.
+pub(super) fn read_index_file(
+    files: &SegmentFiles,
+    schema: &TableSchema,
+    vectors: VectorSource,
+    ids: ScalarBuffer<i64>,
+) -> Option<SegmentIndex> {
+    files.read_file(FileKind::Index, |file, length, checksum: u32| {
+        let mut bytes = vec![0; length as usize];
+        file.read_exact_at(&mut bytes, 0).map_err(Error::data_corrupted)?;
+        if compute_checksum(&bytes) != checksum {
+            return Err(Error::data_corrupted("the scan structures do not match their checksum"));
+        }
+        SegmentIndex::from_structures(schema.metric(), schema.dimension(), vectors, ids, &bytes)
+    })
+}

@@ -1,0 +1,303 @@
+//! The files in which a search node keeps what it has derived from segments.
+//!
+//! They are only a cache, so they are never synced, and every byte is verified when it is read. A
+//! file is its body, a postcard trailer, and the trailer's length and checksum.
+
+use std::fs::{self, File};
+use std::io::{BufWriter, ErrorKind, Write};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use pinrank_core::{Error, FileId, Result, compute_checksum};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// Change this with the layout of any file. A file of another version is rebuilt.
+const FORMAT_VERSION: u32 = 1;
+/// The files of a segment that is not loaded stay this long, for a restart or a move back.
+const UNUSED_FILE_RETENTION: Duration = Duration::from_secs(600);
+const FOOTER_BYTES: u64 = 8;
+const WRITE_BUFFER_BYTES: usize = 1 << 20;
+
+/// Where a search node keeps its files.
+#[derive(Clone, Debug)]
+pub struct LocalDirectory {
+    /// A directory that holds nothing else.
+    pub path: PathBuf,
+    /// The storage's reserve on the same file system. The files leave twice as much free.
+    pub reserved_bytes: u64,
+}
+
+impl LocalDirectory {
+    /// Returns the free bytes that files may use.
+    fn measure_available_bytes(&self) -> Result<u64> {
+        let statistics = rustix::fs::statvfs(&self.path).map_err(Error::unavailable)?;
+        let reserved_bytes =
+            self.reserved_bytes.min(statistics.f_blocks * statistics.f_frsize / 10);
+        Ok((statistics.f_bavail * statistics.f_frsize).saturating_sub(2 * reserved_bytes))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum FileKind {
+    /// The scan structures.
+    Index,
+    /// The vectors and the other columns.
+    Rows,
+}
+
+/// The files of all segments.
+pub(super) struct LocalFiles {
+    directory: Arc<LocalDirectory>,
+    /// Each segment's files, with the last time that it was seen loaded.
+    segments: Mutex<HashMap<FileId, (Arc<SegmentFiles>, Instant)>>,
+}
+
+impl LocalFiles {
+    /// Lists the files of an earlier process, and deletes those that it did not complete.
+    pub fn open(directory: LocalDirectory) -> Result<Self> {
+        let files = Self { directory: Arc::new(directory), segments: Mutex::default() };
+        let list_files = || {
+            fs::create_dir_all(&files.directory.path)?;
+            for entry in fs::read_dir(&files.directory.path)? {
+                let path = entry?.path();
+                let name = path.file_name().unwrap_or_default().to_string_lossy();
+                match name.split_once('.').map(|(id, extension)| (id.parse(), extension)) {
+                    Some((Ok(id), "index" | "rows")) => drop(files.get_files(id)),
+                    Some((Ok(_), _)) => fs::remove_file(&path)?,
+                    _ => {}
+                }
+            }
+            Ok(())
+        };
+        list_files().map_err(|error| convert_io_error(&files.directory.path, error))?;
+        Ok(files)
+    }
+
+    /// Returns the files of segment `id`. They are kept while the result is alive.
+    pub fn get_files(&self, id: FileId) -> Arc<SegmentFiles> {
+        let create_files = || {
+            let directory = self.directory.clone();
+            (Arc::new(SegmentFiles { id, directory, is_removed: false.into() }), Instant::now())
+        };
+        self.segments.lock().entry(id).or_insert_with(create_files).0.clone()
+    }
+
+    pub fn list_segments(&self) -> Vec<FileId> {
+        self.segments.lock().keys().copied().collect()
+    }
+
+    /// Durably deletes the files of `ids`, including those that are being written.
+    pub fn remove_segments(&self, ids: &[FileId]) -> Result<()> {
+        let find_files = |id| Some(self.segments.lock().get(id)?.0.clone());
+        let removed = Vec::from_iter(ids.iter().filter_map(find_files));
+        if removed.is_empty() {
+            return Ok(());
+        }
+        removed.iter().try_for_each(|files| files.remove_all_files())?;
+        let path = &self.directory.path;
+        File::open(path)
+            .and_then(|file| file.sync_all())
+            .or_else(ignore_absence)
+            .map_err(|error| convert_io_error(path, error))?;
+        // Until here, a failure leaves the segments listed, so the deletion is repeated.
+        removed.iter().for_each(|files| drop(self.segments.lock().remove(&files.id)));
+        Ok(())
+    }
+
+    /// Deletes the files of segments that have long been unloaded. If the disk is nearly full, it
+    /// deletes those of all unloaded segments, and all scan structures.
+    pub fn remove_unused_files(&self) -> Result<()> {
+        let is_disk_full = self.directory.measure_available_bytes()? == 0;
+        let (mut used, mut unused) = (Vec::new(), Vec::new());
+        for (&id, (files, last_use_time)) in self.segments.lock().iter_mut() {
+            if Arc::strong_count(files) > 1 {
+                *last_use_time = Instant::now();
+                used.extend(is_disk_full.then(|| files.clone()));
+            } else if is_disk_full || last_use_time.elapsed() >= UNUSED_FILE_RETENTION {
+                unused.push(id);
+            }
+        }
+        used.iter().for_each(|files| files.remove_file(FileKind::Index));
+        self.remove_segments(&unused)
+    }
+}
+
+/// The files of one segment.
+pub(super) struct SegmentFiles {
+    pub id: FileId,
+    directory: Arc<LocalDirectory>,
+    /// A file is created or renamed only under this lock, and only while it is false.
+    is_removed: Mutex<bool>,
+}
+
+impl SegmentFiles {
+    /// Writes a file of about `expected_bytes`, whose body and trailer come from `write_body`.
+    pub fn write_file<T: Serialize>(
+        &self,
+        kind: FileKind,
+        expected_bytes: usize,
+        write_body: impl FnOnce(&mut dyn Write) -> Result<T>,
+    ) -> Result<()> {
+        let available_bytes = self.directory.measure_available_bytes()?;
+        if expected_bytes as u64 > available_bytes {
+            return Err(Error::overloaded(format!(
+                "the disk is full: {expected_bytes} bytes do not fit in the {available_bytes} bytes \
+                 that {} may use",
+                self.directory.path.display()
+            )));
+        }
+        let path = self.get_path(kind, ".partial");
+        let file = self.change_directory(|| File::create_new(&path))?;
+        let write = || {
+            let mut writer = BufWriter::with_capacity(WRITE_BUFFER_BYTES, file);
+            let trailer = (self.format_identity(), write_body(&mut writer)?);
+            let trailer = postcard::to_stdvec(&trailer).map_err(Error::internal)?;
+            let footer = [trailer.len() as u32, compute_checksum(&trailer)].map(u32::to_le_bytes);
+            (writer.write_all(&trailer))
+                .and_then(|()| writer.write_all(footer.as_flattened()))
+                .and_then(|()| writer.flush())
+                .map_err(|error| convert_io_error(&path, error))?;
+            self.change_directory(|| fs::rename(&path, self.get_path(kind, "")))
+        };
+        write().inspect_err(|_| drop(fs::remove_file(&path)))
+    }
+
+    /// Passes a file, the length of its body and its trailer to `read_body`. If the file is missing
+    /// or anything fails, it is deleted and the result is `None`.
+    pub fn read_file<T: DeserializeOwned, R>(
+        &self,
+        kind: FileKind,
+        read_body: impl FnOnce(File, u64, T) -> Result<R>,
+    ) -> Option<R> {
+        let file = File::open(self.get_path(kind, "")).ok()?;
+        let read = || {
+            let (body_length, bytes) = read_trailer(&file).map_err(Error::data_corrupted)?;
+            let (identity, rest): (&str, _) =
+                postcard::take_from_bytes(&bytes).map_err(Error::data_corrupted)?;
+            if identity != self.format_identity() {
+                return Err(Error::data_corrupted(format!("it was written for '{identity}'")));
+            }
+            read_body(file, body_length, postcard::from_bytes(rest).map_err(Error::data_corrupted)?)
+        };
+        read().inspect_err(|error| self.discard_file(kind, error)).ok()
+    }
+
+    /// Deletes a file that cannot be used because of `error`.
+    pub fn discard_file(&self, kind: FileKind, error: &Error) {
+        tracing::warn!(segment = %self.id, ?kind, %error, "discarding a local search file");
+        self.remove_file(kind);
+    }
+
+    pub fn remove_file(&self, kind: FileKind) {
+        // The segment stays listed, so a file that remains is deleted with it.
+        let _ = fs::remove_file(self.get_path(kind, ""));
+    }
+
+    fn remove_all_files(&self) -> Result<()> {
+        *self.is_removed.lock() = true;
+        for (kind, suffix) in
+            itertools::iproduct!([FileKind::Index, FileKind::Rows], ["", ".partial"])
+        {
+            let path = self.get_path(kind, suffix);
+            fs::remove_file(&path)
+                .or_else(ignore_absence)
+                .map_err(|error| convert_io_error(&path, error))?;
+        }
+        Ok(())
+    }
+
+    fn change_directory<T>(&self, change: impl FnOnce() -> std::io::Result<T>) -> Result<T> {
+        let is_removed = self.is_removed.lock();
+        if *is_removed {
+            return Err(Error::conflict(format!("the files of segment {} were deleted", self.id)));
+        }
+        change().map_err(|error| convert_io_error(&self.directory.path, error))
+    }
+
+    fn get_path(&self, kind: FileKind, suffix: &str) -> PathBuf {
+        let extension = if kind == FileKind::Index { "index" } else { "rows" };
+        self.directory.path.join(format!("{}.{extension}{suffix}", self.id))
+    }
+
+    /// Arrow's row format and the meaning of scan codes may change with any release.
+    fn format_identity(&self) -> String {
+        let (release, arrow) = (env!("CARGO_PKG_VERSION"), arrow::ARROW_VERSION);
+        format!("segment {}, format {FORMAT_VERSION}, pinrank {release}, arrow {arrow}", self.id)
+    }
+}
+
+/// Returns the length of the body, and the verified trailer.
+fn read_trailer(file: &File) -> std::io::Result<(u64, Vec<u8>)> {
+    let create_error = || std::io::Error::other("the trailer is damaged");
+    let footer_offset =
+        file.metadata()?.len().checked_sub(FOOTER_BYTES).ok_or_else(create_error)?;
+    let mut footer = [[0; 4]; 2];
+    file.read_exact_at(footer.as_flattened_mut(), footer_offset)?;
+    let [length, checksum] = footer.map(u32::from_le_bytes);
+    let offset = footer_offset.checked_sub(length.into()).ok_or_else(create_error)?;
+    let mut trailer = vec![0; length as usize];
+    file.read_exact_at(&mut trailer, offset)?;
+    (compute_checksum(&trailer) == checksum).then_some((offset, trailer)).ok_or_else(create_error)
+}
+
+fn ignore_absence(error: std::io::Error) -> std::io::Result<()> {
+    if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) }
+}
+
+fn convert_io_error(path: &Path, error: std::io::Error) -> Error {
+    Error::unavailable(format!("{}: {error}", path.display()))
+}
+
+#[cfg(test)]
+pub(super) mod tests {
+    use pinrank_core::ErrorCode;
+    use tempfile::TempDir;
+
+    use super::*;
+
+    const ID: FileId = FileId([7; 16]);
+
+    pub fn open_files(directory: &TempDir) -> (LocalFiles, Arc<SegmentFiles>) {
+        let path = directory.path().to_owned();
+        let local_files = LocalFiles::open(LocalDirectory { path, reserved_bytes: 0 }).unwrap();
+        let files = local_files.get_files(ID);
+        (local_files, files)
+    }
+
+    fn count_files(directory: &TempDir) -> usize {
+        fs::read_dir(directory).unwrap().count()
+    }
+
+    #[test]
+    fn removal_covers_earlier_processes_and_writes_in_progress() {
+        let directory = TempDir::new().unwrap();
+        open_files(&directory).1.write_file(FileKind::Index, 0, |_| Ok(1)).unwrap();
+        fs::write(directory.path().join(format!("{ID}.rows.partial")), "interrupted").unwrap();
+        let (local_files, files) = open_files(&directory);
+        assert_eq!((local_files.list_segments(), count_files(&directory)), (vec![ID], 1));
+        assert_eq!(files.read_file(FileKind::Index, |_, _, value: i32| Ok(value)), Some(1));
+
+        let remove_while_writing = |_: &mut dyn Write| {
+            local_files.remove_segments(&[ID]).map(|()| assert_eq!(count_files(&directory), 0))
+        };
+        assert!(files.write_file(FileKind::Rows, 0, remove_while_writing).is_err());
+        assert!(files.write_file(FileKind::Index, 0, |_| Ok(2)).is_err());
+        assert_eq!((local_files.list_segments(), count_files(&directory)), (vec![], 0));
+    }
+
+    #[test]
+    fn failed_write_leaves_no_file() {
+        let directory = TempDir::new().unwrap();
+        let (_local_files, files) = open_files(&directory);
+        let error = files.write_file(FileKind::Rows, usize::MAX, |_| Ok(())).unwrap_err();
+        assert_eq!(error.code, ErrorCode::Overloaded);
+        let fail = |_: &mut dyn Write| Err::<(), _>(Error::unavailable("no space left on device"));
+        assert!(files.write_file(FileKind::Rows, 0, fail).is_err());
+        assert_eq!(count_files(&directory), 0);
+    }
+}

@@ -1,0 +1,294 @@
+//! The local file of a segment's rows, for segments that do not fit in memory.
+//!
+//! The body is one record for each vector, and then one record in Arrow's row format for the other
+//! columns of each row. A record ends with a checksum, so one small read gives a verified row.
+
+use std::io::Write;
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, FixedSizeListArray, Float32Array, Int64Array};
+use arrow::buffer::ScalarBuffer;
+use arrow::compute::concat;
+use arrow::datatypes::{DataType, Field, Float32Type, Int64Type};
+use arrow::row::{RowConverter, SortField};
+use pinrank_core::{Error, Result, TableSchema, advise_huge_pages};
+use pinrank_index::VectorReader;
+use serde::{Deserialize, Serialize};
+
+use super::local_files::{FileKind, SegmentFiles};
+use super::records::{CHECKSUM_BYTES, RecordReader, write_record};
+
+/// Rows are encoded and decoded in chunks of about this size.
+const CHUNK_BYTES: usize = 1 << 20;
+
+#[derive(Serialize, Deserialize)]
+struct Trailer {
+    /// The size in memory of each of the segment's columns.
+    column_sizes: Vec<usize>,
+    ids: Vec<i64>,
+    /// The start of each row's record after the vectors, and then their end.
+    record_offsets: Vec<u32>,
+}
+
+pub(super) struct RowFile {
+    records: RecordReader,
+    schema: Arc<TableSchema>,
+    converter: RowConverter,
+    ids: ScalarBuffer<i64>,
+    column_sizes: Vec<usize>,
+    record_offsets: Vec<u32>,
+}
+
+impl RowFile {
+    /// Writes all `columns` of a segment.
+    pub fn write(files: &SegmentFiles, schema: &TableSchema, columns: &[ArrayRef]) -> Result<()> {
+        let column_sizes =
+            Vec::from_iter(columns.iter().map(|array| array.get_array_memory_size()));
+        files.write_file(FileKind::Rows, column_sizes.iter().sum(), |writer| {
+            let vectors = bytemuck::cast_slice(get_components(&columns[schema.vector_column()]));
+            for (position, vector) in (0..).zip(vectors.chunks(4 * schema.dimension())) {
+                write_record(writer, files, position, vector)?;
+            }
+            let record_offsets = write_rows(writer, files, schema, columns, &column_sizes)?;
+            let ids = columns[schema.id_column()].as_primitive::<Int64Type>().values().to_vec();
+            Ok(Trailer { column_sizes, ids, record_offsets })
+        })
+    }
+
+    /// Returns `None` if the file is missing or unusable.
+    pub fn open(files: &Arc<SegmentFiles>, schema: &Arc<TableSchema>) -> Option<Self> {
+        files.read_file(FileKind::Rows, |file, _, trailer: Trailer| {
+            let Trailer { column_sizes, mut ids, mut record_offsets } = trailer;
+            ids.shrink_to_fit();
+            record_offsets.shrink_to_fit();
+            Ok(Self {
+                records: RecordReader::new(file, files.clone()),
+                schema: schema.clone(),
+                converter: create_converter(schema, column_sizes.len())?,
+                ids: ids.into(),
+                column_sizes,
+                record_offsets,
+            })
+        })
+    }
+
+    /// Replaces the file's copy of the IDs with the equal `ids`.
+    pub fn share_ids(self, ids: &ScalarBuffer<i64>) -> Self {
+        Self { ids: ids.clone(), ..self }
+    }
+
+    pub fn ids(&self) -> &ScalarBuffer<i64> {
+        &self.ids
+    }
+
+    pub fn id_column(&self) -> usize {
+        self.schema.id_column()
+    }
+
+    /// Returns the size in memory of each of the segment's columns.
+    pub fn column_sizes(&self) -> &[usize] {
+        &self.column_sizes
+    }
+
+    /// Returns how many rows with `columns` to read at once.
+    pub fn count_chunk_rows(&self, columns: &[usize]) -> usize {
+        let vector_column = self.schema.vector_column();
+        let sizes = self.column_sizes.iter().enumerate();
+        let read =
+            sizes.filter(|&(column, _)| column != vector_column || columns.contains(&column));
+        count_chunk_rows(self.ids.len(), read.map(|(_, size)| size).sum())
+    }
+
+    /// Returns `columns`, which the segment must have, of the rows at `positions`.
+    pub fn read_rows(&self, positions: &[u32], columns: &[usize]) -> Result<Vec<ArrayRef>> {
+        if let Some(position) = positions.iter().find(|&&row| row as usize >= self.ids.len()) {
+            return Err(Error::internal(format!(
+                "position {position} is outside a segment of {} rows",
+                self.ids.len()
+            )));
+        }
+        let (id_column, vector_column) = (self.schema.id_column(), self.schema.vector_column());
+        let needs_records =
+            columns.iter().any(|column| ![id_column, vector_column].contains(column));
+        let decoded = if needs_records { self.decode_records(positions)? } else { Vec::new() };
+        let get_array = |&column: &usize| -> Result<ArrayRef> {
+            Ok(if column == id_column {
+                let ids = positions.iter().map(|&position| self.ids[position as usize]);
+                Arc::new(Int64Array::from_iter_values(ids))
+            } else if column == vector_column {
+                self.read_vector_array(positions)?
+            } else {
+                decoded[column - usize::from(column > vector_column)].clone()
+            })
+        };
+        columns.iter().map(get_array).collect()
+    }
+
+    /// Returns whole `columns`, which the segment must have.
+    pub fn read_columns(&self, columns: &[usize]) -> Result<Vec<ArrayRef>> {
+        let positions = Vec::from_iter(0..self.ids.len() as u32);
+        let special_columns = [self.schema.id_column(), self.schema.vector_column()];
+        let mut others = columns.to_vec();
+        others.retain(|column| !special_columns.contains(column));
+        let chunks = positions.chunks(self.count_chunk_rows(&others));
+        let chunks: Vec<_> =
+            chunks.map(|chunk| self.read_rows(chunk, &others)).collect::<Result<_>>()?;
+        let get_array = |column: &usize| match others.iter().position(|other| other == column) {
+            Some(index) => Ok(concat(&Vec::from_iter(chunks.iter().map(|chunk| &*chunk[index])))?),
+            None if *column == self.id_column() => {
+                Ok(Arc::new(Int64Array::new(self.ids.clone(), None)) as ArrayRef)
+            }
+            None => self.read_vector_array(&positions),
+        };
+        columns.iter().map(get_array).collect()
+    }
+
+    fn decode_records(&self, positions: &[u32]) -> Result<Vec<ArrayRef>> {
+        let start = self.locate_vector(self.ids.len() as u32).start;
+        let locate_record = |position: u32| {
+            let get_offset = |index: u32| start + u64::from(self.record_offsets[index as usize]);
+            get_offset(position)..get_offset(position + 1)
+        };
+        let (mut bytes, mut ranges) = (Vec::new(), Vec::with_capacity(positions.len()));
+        self.records.read_records(positions, locate_record, |record| {
+            ranges.push(bytes.len()..bytes.len() + record.len());
+            bytes.extend_from_slice(record);
+        })?;
+        let parser = self.converter.parser();
+        Ok(self
+            .converter
+            .convert_rows(ranges.into_iter().map(|range| parser.parse(&bytes[range])))?)
+    }
+
+    fn read_vector_array(&self, positions: &[u32]) -> Result<ArrayRef> {
+        let dimension = self.schema.dimension();
+        let mut components = vec![0.0; positions.len() * dimension];
+        advise_huge_pages(&mut components);
+        self.read_vectors(positions, &mut components)?;
+        let item = Field::new_list_field(DataType::Float32, true).into();
+        let components = Arc::new(Float32Array::from(components));
+        Ok(Arc::new(FixedSizeListArray::try_new(item, dimension as i32, components, None)?))
+    }
+
+    fn locate_vector(&self, position: u32) -> Range<u64> {
+        let record_bytes = (4 * self.schema.dimension() + CHECKSUM_BYTES) as u64;
+        u64::from(position) * record_bytes..u64::from(position + 1) * record_bytes
+    }
+}
+
+impl VectorReader for RowFile {
+    fn has_failed(&self) -> bool {
+        self.records.is_damaged()
+    }
+
+    fn read_vectors(&self, positions: &[u32], output: &mut [f32]) -> Result<()> {
+        let mut vectors = output.chunks_mut(self.schema.dimension());
+        let copy_vector = |record: &[u8]| {
+            let vector = vectors.next().expect("output has space for each position");
+            bytemuck::cast_slice_mut(vector).copy_from_slice(record);
+        };
+        self.records.read_records(positions, |position| self.locate_vector(position), copy_vector)
+    }
+}
+
+/// Returns the components of a vector column, in row-major order.
+pub(super) fn get_components(vectors: &ArrayRef) -> &ScalarBuffer<f32> {
+    vectors.as_fixed_size_list().values().as_primitive::<Float32Type>().values()
+}
+
+/// Writes the records of all columns but the vector, and returns their offsets.
+fn write_rows(
+    writer: &mut dyn Write,
+    files: &SegmentFiles,
+    schema: &TableSchema,
+    columns: &[ArrayRef],
+    column_sizes: &[usize],
+) -> Result<Vec<u32>> {
+    let (converter, row_count) = (create_converter(schema, columns.len())?, columns[0].len());
+    let byte_count = column_sizes.iter().sum::<usize>() - column_sizes[schema.vector_column()];
+    let chunk_row_count = count_chunk_rows(row_count, byte_count);
+    let (mut offsets, mut offset) = (vec![0], 0);
+    for start in (0..row_count).step_by(chunk_row_count) {
+        let length = chunk_row_count.min(row_count - start);
+        let mut arrays = Vec::from_iter(columns.iter().map(|array| array.slice(start, length)));
+        arrays.remove(schema.vector_column());
+        let rows = converter.convert_columns(&arrays)?;
+        // The row format is made for sorting, so it is not assumed to preserve every nested value.
+        if converter.convert_rows(&rows)? != arrays {
+            return Err(Error::internal("Arrow's row format does not preserve the rows"));
+        }
+        for (position, row) in (start as u32..).zip(&rows) {
+            write_record(writer, files, position, row.data())?;
+            offset += row.data().len() + CHECKSUM_BYTES;
+            offsets.push(u32::try_from(offset).map_err(Error::internal)?);
+        }
+    }
+    Ok(offsets)
+}
+
+fn create_converter(schema: &TableSchema, column_count: usize) -> Result<RowConverter> {
+    let fields = schema.stored_schema().fields().iter().take(column_count).enumerate();
+    let fields = fields.filter(|&(column, _)| column != schema.vector_column());
+    Ok(RowConverter::new(
+        fields.map(|(_, field)| SortField::new(field.data_type().clone())).collect(),
+    )?)
+}
+
+fn count_chunk_rows(row_count: usize, byte_count: usize) -> usize {
+    (CHUNK_BYTES * row_count).div_ceil(byte_count.max(1))
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::UInt32Array;
+    use arrow::compute::take;
+    use arrow::datatypes::Schema;
+    use arrow::json::ReaderBuilder;
+    use pinrank_core::Metric;
+
+    use super::*;
+    use crate::search::local_files::tests::open_files;
+
+    #[test]
+    fn nested_values_and_nulls_are_read_as_they_were_written() {
+        let types = [
+            ("text", "LargeUtf8"),
+            ("vector", "FixedSizeList(2 x Float32)"),
+            ("id", "Int64"),
+            ("ratio", "Float64"),
+            ("time", r#"Timestamp(ms, "Asia/Tokyo")"#),
+            ("tags", "List(List(Boolean))"),
+            ("point", "FixedSizeList(2 x Int16)"),
+            ("exif", r#"Struct("iso": non-null Int16, "price": Decimal128(9, 2))"#),
+        ];
+        let mut fields =
+            Vec::from(types.map(|(name, text)| Field::new(name, text.parse().unwrap(), true)));
+        let [key, value] =
+            ["key", "value"].map(|name| Field::new(name, DataType::Utf8, name != "key"));
+        fields.push(Field::new_map("labels", "entries", key, value, false, true));
+        let json = r#"
+            {"id": 5, "vector": [1, 2], "text": "", "ratio": -0.0, "tags": [], "labels": {}}
+            {"id": -1, "vector": [3, 4], "time": 7, "point": [null, 1], "exif": {"iso": 8}}
+            {"id": 9, "vector": [5, 6], "text": "é", "ratio": "NaN", "tags": [[true, null], null],
+             "exif": {"iso": 1, "price": "0.25"}, "labels": {"b": null, "a": "x"}}"#;
+        let mut reader =
+            ReaderBuilder::new(Schema::new(fields).into()).build(json.as_bytes()).unwrap();
+        let batch = reader.next().unwrap().unwrap();
+        let schema = Arc::new(
+            TableSchema::new(&batch.schema(), "id", "vector", None, Metric::Dot, &[]).unwrap(),
+        );
+        let expected = schema.normalize_batch(&batch, 0).unwrap().columns().to_vec();
+
+        let directory = tempfile::TempDir::new().unwrap();
+        let (_local_files, files) = open_files(&directory);
+        RowFile::write(&files, &schema, &expected).unwrap();
+        let (file, columns) =
+            (RowFile::open(&files, &schema).unwrap(), Vec::from_iter(0..expected.len()));
+        assert_eq!(file.read_columns(&columns).unwrap(), expected);
+        let positions = UInt32Array::from(vec![2, 0, 1, 1]);
+        let rows = expected.iter().map(|array| take(array, &positions, None).unwrap());
+        assert_eq!(file.read_rows(positions.values(), &columns).unwrap(), Vec::from_iter(rows));
+        assert!(file.read_rows(&[3], &columns).is_err() && !file.has_failed());
+    }
+}

@@ -1,0 +1,176 @@
+//! Loads segments from the storage or from local files, and optimizes their indexes.
+
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, Weak};
+
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use pinrank_core::blocking::run_blocking;
+use pinrank_core::{Error, Result, TableId, TableSchema};
+use pinrank_storage::Storage;
+use pinrank_table::{IdIndex, Segment, SegmentRef, Snapshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use super::capacity::estimate_required_bytes;
+use super::loaded_segment::{LoadedSegment, TableUsage};
+use super::local_files::LocalFiles;
+use super::row_file::RowFile;
+use super::segment_rows::{FileRows, SegmentRows};
+use super::{SearchConfig, metrics};
+
+/// Files that are read but not yet decoded take at most this part of the memory budget, in addition
+/// to it. A larger file is loaded alone. See journal/search-memory.md.
+const LOAD_BUDGET_DIVISOR: usize = 10;
+/// Leaves a thread about a tenth of a busy core. The first optimizer has normal priority, because a
+/// saturated node needs faster indexes most.
+const OPTIMIZER_NICENESS: i32 = 10;
+/// An optimization keeps a segment's vectors in memory, so one runs for each this much of budget.
+const BUDGET_BYTES_PER_OPTIMIZER: usize = 1 << 30;
+
+/// Returns whether `segment` loads within a few milliseconds.
+pub(super) fn is_quick_to_load(segment: &SegmentRef) -> bool {
+    segment.memory_bytes <= 2 << 20
+}
+
+/// A segment with its table.
+#[derive(Clone)]
+pub(super) struct TableSegment {
+    pub table_id: TableId,
+    pub schema: Arc<TableSchema>,
+    pub segment: SegmentRef,
+}
+
+impl TableSegment {
+    pub fn new(snapshot: &Snapshot, segment: SegmentRef) -> Self {
+        Self { table_id: snapshot.id.table_id, schema: snapshot.schema.clone(), segment }
+    }
+
+    pub fn estimate_required_bytes(&self, stores_rows: bool) -> usize {
+        estimate_required_bytes(&self.schema, &self.segment, stores_rows)
+    }
+}
+
+pub(super) struct SegmentLoader {
+    pub local_files: Option<LocalFiles>,
+    storage: Storage,
+    usages: Mutex<HashMap<TableId, Weak<TableUsage>>>,
+    load_permits: Arc<Semaphore>,
+    permit_count: u64,
+    bytes_per_permit: u64,
+    optimizer_pool: Option<rayon::ThreadPool>,
+}
+
+impl SegmentLoader {
+    pub fn new(storage: Storage, config: &SearchConfig) -> Result<Self> {
+        let optimizer_count = (config.memory_budget_bytes / BUDGET_BYTES_PER_OPTIMIZER)
+            .clamp(1, config.thread_count.div_ceil(2));
+        let create_pool = || {
+            create_background_pool("optimize", optimizer_count, |index| {
+                if index == 0 { 0 } else { OPTIMIZER_NICENESS }
+            })
+        };
+        let permit_count = config.get_load_concurrency();
+        let bytes_per_permit = config.memory_budget_bytes / LOAD_BUDGET_DIVISOR / permit_count;
+        Ok(Self {
+            local_files: config.local_directory.clone().map(LocalFiles::open).transpose()?,
+            storage,
+            usages: Mutex::default(),
+            load_permits: Arc::new(Semaphore::new(permit_count)),
+            permit_count: permit_count as u64,
+            bytes_per_permit: bytes_per_permit.max(1) as u64,
+            optimizer_pool: config.optimizes_indexes.then(create_pool).transpose()?,
+        })
+    }
+
+    /// Loads a segment from whatever local files it has, and else from the storage.
+    pub async fn load_segment(&self, source: &TableSegment) -> Result<Arc<LoadedSegment>> {
+        let _timer = metrics::LOAD_SECONDS.start_timer();
+        let (id, usage) = (source.segment.file.id, self.get_usage(source.table_id));
+        let files = self.local_files.as_ref().map(|files| files.get_files(id));
+        let create_segment = {
+            let (schema, files) = (source.schema.clone(), files.clone());
+            move |id_index, rows| LoadedSegment::new(id, schema, usage, files, id_index, rows)
+        };
+        let (schema, create_from_file) = (source.schema.clone(), create_segment.clone());
+        let load_from_file = move || {
+            let file = RowFile::open(&files?, &schema)?;
+            let id_index = IdIndex::new(file.ids().clone());
+            let rows = SegmentRows::File(Arc::new(FileRows::new(file, Vec::new())));
+            // This fails only if the file is damaged.
+            create_from_file(id_index, rows).ok()
+        };
+        let loaded = match run_blocking(move || Ok(load_from_file())).await? {
+            Some(loaded) => loaded,
+            None => {
+                let (id_index, columns) =
+                    Segment::load(&self.storage, &source.segment).await?.into_parts();
+                run_blocking(move || create_segment(id_index, SegmentRows::Memory(columns.into())))
+                    .await?
+            }
+        };
+        let loaded = Arc::new(loaded);
+        self.schedule_optimization(&loaded);
+        Ok(loaded)
+    }
+
+    /// Waits until `segment` may be loaded. That of a small commit never waits behind large ones.
+    pub async fn acquire_permits(&self, segment: &SegmentRef) -> Option<OwnedSemaphorePermit> {
+        if is_quick_to_load(segment) {
+            return None;
+        }
+        let count = segment.file.length.div_ceil(self.bytes_per_permit).min(self.permit_count);
+        self.load_permits.clone().acquire_many_owned(count as u32).await.ok()
+    }
+
+    /// Optimizes the index of `segment` in the background, if it is flat or its queries have changed.
+    pub fn schedule_optimization(&self, segment: &Arc<LoadedSegment>) {
+        let Some(pool) = &self.optimizer_pool else { return };
+        if !segment.get_index().needs_optimization()
+            || segment.is_optimizing.swap(true, Ordering::Relaxed)
+        {
+            return;
+        }
+        // A weak reference lets the cache evict the segment meanwhile.
+        let segment = Arc::downgrade(segment);
+        pool.spawn_fifo(move || {
+            let Some(segment) = segment.upgrade() else { return };
+            if let Err(error) = segment.optimize_index() {
+                tracing::info!(segment = %segment.id, %error, "scan structures were not stored");
+            }
+            segment.is_optimizing.store(false, Ordering::Relaxed);
+        });
+    }
+
+    fn get_usage(&self, table_id: TableId) -> Arc<TableUsage> {
+        let mut usages = self.usages.lock();
+        usages.get(&table_id).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let usage = Arc::default();
+            usages.retain(|_, usage| usage.strong_count() > 0);
+            usages.insert(table_id, Arc::downgrade(&usage));
+            usage
+        })
+    }
+}
+
+/// Returns a pool whose threads have the niceness that `get_niceness` gives for their index. Only
+/// Linux has per-thread niceness.
+pub(super) fn create_background_pool(
+    name: &'static str,
+    thread_count: usize,
+    get_niceness: impl Fn(usize) -> i32 + Send + Sync + 'static,
+) -> Result<rayon::ThreadPool> {
+    let lower_priority = move |index| {
+        if cfg!(target_os = "linux")
+            && let Err(error) = rustix::process::nice(get_niceness(index))
+        {
+            tracing::warn!(%error, pool = name, "a background thread runs at normal priority");
+        }
+    };
+    rayon::ThreadPoolBuilder::new()
+        .num_threads(thread_count)
+        .thread_name(move |index| format!("{name}-{index}"))
+        .start_handler(lower_priority)
+        .panic_handler(move |_| tracing::error!(pool = name, "a background task panicked"))
+        .build()
+        .map_err(Error::internal)
+}

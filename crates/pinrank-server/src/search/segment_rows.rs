@@ -1,0 +1,195 @@
+//! A segment's rows, in memory or in a local file, and the reads that work on both.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, BooleanBufferBuilder, Int64Array, NullArray, RecordBatch};
+use arrow::buffer::BooleanBuffer;
+use parking_lot::Mutex;
+use pinrank_core::blocking::run_blocking;
+use pinrank_core::{Predicate, Result, TableSchema};
+use pinrank_table::{PatchList, apply_patches, gather_columns};
+
+use super::loaded_segment::LoadedSegment;
+use super::row_file::RowFile;
+
+/// A segment in a file keeps columns that filters read in memory up to this size. A larger column,
+/// such as a caption, is read only for the rows that the other conjuncts select.
+const MAX_FILTER_BYTES_PER_ROW: usize = 64;
+
+#[derive(Clone)]
+pub(super) enum SegmentRows {
+    Memory(Arc<[ArrayRef]>),
+    File(Arc<FileRows>),
+}
+
+pub(super) struct FileRows {
+    pub file: Arc<RowFile>,
+    /// Whole columns with their indexes, the most recently used first.
+    filter_columns: Mutex<Vec<(usize, ArrayRef)>>,
+    /// Lets concurrent filters share a read of columns.
+    column_read_lock: Arc<tokio::sync::Mutex<()>>,
+}
+
+impl FileRows {
+    /// Keeps those of `filter_columns` that fit.
+    pub fn new(file: RowFile, filter_columns: Vec<(usize, ArrayRef)>) -> Self {
+        let rows = Self {
+            file: Arc::new(file),
+            filter_columns: Mutex::default(),
+            column_read_lock: Arc::default(),
+        };
+        let kept =
+            rows.select_columns(&Vec::from_iter(filter_columns.iter().map(|(column, _)| *column)));
+        rows.add_columns(filter_columns.into_iter().filter(|(column, _)| kept.contains(column)));
+        rows
+    }
+
+    /// Returns the size of the record offsets and the filter columns.
+    pub fn memory_bytes(&self) -> usize {
+        let columns = self.filter_columns.lock();
+        let column_sizes = columns.iter().map(|&(column, _)| self.file.column_sizes()[column]);
+        size_of::<u32>() * self.file.ids().len() + column_sizes.sum::<usize>()
+    }
+
+    /// Reads as many of `columns` into memory as fit, unless they are there.
+    pub async fn load_filter_columns(self: &Arc<Self>, columns: &[usize]) -> Result<()> {
+        let list_missing = || {
+            let mut missing = self.select_columns(columns);
+            missing.retain(|&column| self.use_column(column).is_none());
+            missing
+        };
+        if list_missing().is_empty() {
+            return Ok(());
+        }
+        let guard = self.column_read_lock.clone().lock_owned().await;
+        let (rows, missing) = (self.clone(), list_missing());
+        if missing.is_empty() {
+            return Ok(());
+        }
+        run_blocking(move || {
+            let (_guard, arrays) = (guard, rows.file.read_columns(&missing)?);
+            rows.add_columns(missing.into_iter().zip(arrays));
+            Ok(())
+        })
+        .await
+    }
+
+    /// Returns the smallest of `columns` that fit in memory together. The IDs are always there.
+    fn select_columns(&self, columns: &[usize]) -> Vec<usize> {
+        let sizes = self.file.column_sizes();
+        let is_stored = |&column: &usize| column < sizes.len() && column != self.file.id_column();
+        let mut selected = Vec::from_iter(columns.iter().copied().filter(is_stored));
+        selected.sort_by_key(|&column| sizes[column]);
+        selected.truncate(self.count_fitting_columns(selected.iter().copied()));
+        selected
+    }
+
+    fn count_fitting_columns(&self, columns: impl Iterator<Item = usize>) -> usize {
+        let mut byte_count = 0;
+        let is_fitting = |&column: &usize| {
+            byte_count += self.file.column_sizes()[column];
+            byte_count <= MAX_FILTER_BYTES_PER_ROW * self.file.ids().len()
+        };
+        columns.take_while(is_fitting).count()
+    }
+
+    fn add_columns(&self, added: impl IntoIterator<Item = (usize, ArrayRef)>) {
+        let mut columns = self.filter_columns.lock();
+        columns.splice(0..0, added);
+        let count = self.count_fitting_columns(columns.iter().map(|&(column, _)| column));
+        columns.truncate(count);
+    }
+
+    /// Returns `column` if it is in memory, and marks it as used.
+    fn use_column(&self, column: usize) -> Option<ArrayRef> {
+        if column == self.file.id_column() {
+            return Some(Arc::new(Int64Array::new(self.file.ids().clone(), None)));
+        }
+        let mut columns = self.filter_columns.lock();
+        let index = columns.iter().position(|&(other, _)| other == column)?;
+        columns[..=index].rotate_right(1);
+        Some(columns[0].1.clone())
+    }
+}
+
+impl LoadedSegment {
+    /// Returns the rows that satisfy `predicate` without patches, in steps as
+    /// [`Predicate::evaluate_in_steps`] does.
+    pub async fn evaluate_filter(&self, predicate: &Predicate) -> Result<BooleanBuffer> {
+        let (rows, row_count, cache) =
+            (self.get_rows(), self.row_count(), Some(&self.filter_cache));
+        let column_count = match &rows {
+            SegmentRows::Memory(columns) => columns.len(),
+            SegmentRows::File(rows) => rows.file.column_sizes().len(),
+        };
+        // A column that was added after the segment was written is null, and needs no values.
+        let columns = predicate.columns();
+        let (stored, absent) =
+            columns.split_at(columns.partition_point(|&index| index < column_count));
+        let find_values = |&column: &usize| match &rows {
+            SegmentRows::Memory(columns) => Some((column, columns[column].clone())),
+            SegmentRows::File(rows) => Some((column, rows.use_column(column)?)),
+        };
+        let (resident, values): (Vec<_>, Vec<_>) = stored.iter().filter_map(find_values).unzip();
+        let partial = predicate.restrict_to_columns(&[&resident, absent].concat());
+        let batch = partial.create_batch(&values, row_count)?;
+        let candidates = partial.evaluate_in_steps(&batch, cache).await?;
+        let SegmentRows::File(rows) = &rows else { return Ok(candidates) };
+        if resident == stored {
+            return Ok(candidates);
+        }
+        let mut matches = BooleanBufferBuilder::new(row_count);
+        matches.append_n(row_count, false);
+        let candidates = Vec::from_iter(candidates.set_indices_u32());
+        for positions in candidates.chunks(rows.file.count_chunk_rows(stored)) {
+            let values = rows.file.read_rows(positions, stored)?;
+            let batch = predicate.create_batch(&values, positions.len())?;
+            for index in predicate.evaluate_in_steps(&batch, None).await?.set_indices() {
+                matches.set_bit(positions[index] as usize, true);
+            }
+        }
+        Ok(matches.finish())
+    }
+}
+
+/// Returns `columns` of `rows` under the loaded `patch_lists`, in stored form and in the given
+/// order. Each row is an index into `segments` and `patch_lists`, and a position in that segment.
+pub(super) fn gather_rows(
+    segments: &[Arc<LoadedSegment>],
+    patch_lists: &[PatchList],
+    schema: &TableSchema,
+    rows: &[(usize, usize)],
+    columns: &[usize],
+) -> Result<RecordBatch> {
+    let states = Vec::from_iter(segments.iter().map(|segment| segment.get_rows()));
+    // A file's source holds only the requested rows, so their positions change.
+    let mut position_lists = vec![Vec::new(); segments.len()];
+    let locate_row = |&(index, position): &(usize, usize)| match states.get(index) {
+        Some(SegmentRows::File(_)) => {
+            position_lists[index].push(position as u32);
+            (index, position_lists[index].len() - 1)
+        }
+        _ => (index, position),
+    };
+    let source_rows = Vec::from_iter(rows.iter().map(locate_row));
+    let read_source = |(state, positions): (&SegmentRows, &Vec<u32>)| match state {
+        SegmentRows::Memory(columns) => Ok(columns.clone()),
+        SegmentRows::File(rows) => read_source(&rows.file, positions, columns),
+    };
+    let sources: Vec<_> =
+        states.iter().zip(&position_lists).map(read_source).collect::<Result<_>>()?;
+    let sources = Vec::from_iter(sources.iter().map(|columns| &**columns));
+    let batch = gather_columns(&sources, schema, &source_rows, columns)?;
+    apply_patches(batch, &Vec::from_iter(patch_lists), rows, columns)
+}
+
+/// Returns one array for each of the segment's columns. Only those in `columns` have values.
+fn read_source(file: &RowFile, positions: &[u32], columns: &[usize]) -> Result<Arc<[ArrayRef]>> {
+    let column_count = if positions.is_empty() { 0 } else { file.column_sizes().len() };
+    let mut arrays = vec![Arc::new(NullArray::new(positions.len())) as ArrayRef; column_count];
+    let columns = Vec::from_iter(columns.iter().copied().filter(|&column| column < column_count));
+    for (&column, array) in columns.iter().zip(file.read_rows(positions, &columns)?) {
+        arrays[column] = array;
+    }
+    Ok(arrays.into())
+}
