@@ -28,7 +28,11 @@ VISIBLE_CATEGORIES = {"05", "06", "13", "15", "17", "18", "20"}
 
 
 def embed_crops(
-    embed_pixels: Callable[[torch.Tensor], torch.Tensor], side: int, directory: Path, count: int
+    embed_pixels: Callable[[torch.Tensor], torch.Tensor],
+    data_type: torch.dtype,
+    side: int,
+    directory: Path,
+    count: int,
 ) -> Vectors:
     """Return the embeddings of `count` crops of `side` pixels, on one thread for each core."""
     photographs = [Image.open(path).convert("RGB") for path in sorted(directory.glob("*.png"))]
@@ -45,7 +49,7 @@ def embed_crops(
             crops.append(photograph.resize((side, side), Image.Resampling.BILINEAR, box))
         pixels = (torch.from_numpy(np.stack(crops)) / 255 - PIXEL_MEAN) / PIXEL_DEVIATION
         with torch.inference_mode():
-            embeddings = embed_pixels(pixels.permute(0, 3, 1, 2).bfloat16())
+            embeddings = embed_pixels(pixels.permute(0, 3, 1, 2).to(data_type))
         return normalize_rows(embeddings.float().numpy())
 
     with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as executor:
@@ -71,11 +75,13 @@ def main() -> None:
     parser.add_argument("photograph_directory", type=Path)
     parser.add_argument("output_directory", type=Path)
     parser.add_argument("--row-count", type=int, default=100_000)
+    parser.add_argument("--bfloat16", action="store_true", help="faster on CPUs with AMX")
     arguments = parser.parse_args()
+    data_type = torch.bfloat16 if arguments.bfloat16 else torch.float32
 
     torch.set_num_threads(1)
     if arguments.model == "clip":
-        model = CLIPModel.from_pretrained(CLIP_NAME).bfloat16()
+        model = CLIPModel.from_pretrained(CLIP_NAME).to(data_type)
         tokenizer = CLIPTokenizer.from_pretrained(CLIP_NAME)
         texts = choose_texts(arguments.package_directory)
         tokens = tokenizer(texts, padding=True, truncation=True, max_length=24, return_tensors="pt")
@@ -90,9 +96,9 @@ def main() -> None:
         side = 224
     else:
         model = timm.create_model(RESNET_NAME, pretrained=True, num_classes=0).eval()
-        embed_pixels, side = model.bfloat16().to(memory_format=torch.channels_last), 64
+        embed_pixels, side = model.to(data_type, memory_format=torch.channels_last), 64
     rows, queries = (
-        embed_crops(embed_pixels, side, arguments.photograph_directory / name, count)
+        embed_crops(embed_pixels, data_type, side, arguments.photograph_directory / name, count)
         for name, count in (("base", arguments.row_count), ("held_out", QUERY_COUNT))
     )
     save_dataset(arguments.output_directory, arguments.model, rows, queries)
