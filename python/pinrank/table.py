@@ -69,6 +69,10 @@ class Table(Reader):
         `data` has the ID column and any others except blobs. IDs without a row are listed in
         `absent_ids`, or in `barred_ids` if they are taken down.
         """
+        rows = data if isinstance(data, list) else []
+        if len({frozenset(row) for row in rows if isinstance(row, dict)}) > 1:
+            # A missing key would become a null, which would erase the row's value.
+            raise ValueError("every row of a merge must have the same keys")
         return self._commit_rows("merge", data, base_version, request_id)
 
     def update(

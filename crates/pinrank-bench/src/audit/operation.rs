@@ -89,6 +89,12 @@ impl Operation {
         self.error.as_ref().is_some_and(|error| *error == create_cancellation_error())
     }
 
+    /// If such a call had been applied, the rows would show it.
+    fn is_forbidden_after_lost_reply(&self, error: &Error) -> bool {
+        matches!((&self.call, error.code), (Call::Forbidden, ErrorCode::CommitUnknown))
+            && error.message.contains(ErrorCode::PermissionDenied.as_str())
+    }
+
     /// Returns the error, unless it is a documented refusal or a deliberate cancellation.
     pub fn get_failure(&self) -> Option<&Error> {
         self.error.as_ref().filter(|error| {
@@ -113,6 +119,7 @@ impl Operation {
                     )
             ) && !self.is_cancelled()
                 && !is_refused_by_lifting(error)
+                && !self.is_forbidden_after_lost_reply(error)
         })
     }
 }
