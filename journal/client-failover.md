@@ -77,3 +77,13 @@ Lateness was a deadline on the clock, so a client whose own thread stalled for 2
 healthy coordinator. The test of long calls failed in 2 of 7 runs. Lateness is now counted in eight
 timer steps, of which a stall consumes only one, and the unchanged test passed 20 of 20 runs. Timer
 rounding can delay a real hedge by up to 8 ms; the stream gaps were not measured again.
+
+## One detector, and a coordinator without its catalog
+
+The client, the scatter code and the RPC pool each pinged in their own way. They now share one probe for each peer, whose
+states are responsive, degraded, late and unreachable. The client's hedges had no budget, and now have the common one.
+
+With one of two coordinators cut off from etcd for 15 s, up to 38% of searches failed, because it still answered pings. A
+ping now starts a catalog read if none is recent, and reports a fault once that read is 100 ms old. Probing all the time was
+rejected untried: at that interval, hundreds of idle coordinators would load etcd. During an election every coordinator is
+degraded, so a call has no hedge target and waits.

@@ -61,3 +61,30 @@ second for either.
 ## Wrong guess
 
 `FlightInfo.flight_descriptor` looked optional. pyarrow rejects a reply without it.
+
+## Tagged fields
+
+Postcard is positional, so one added field broke every peer.
+
+| Option | Verdict |
+| --- | --- |
+| Protocol Buffers | A handwritten twin of every type, because the build has no protoc |
+| A serde format of our own with numbered fields | Compact, but 400 lines, and reordering fields would still break it |
+| MessagePack with named fields (chosen) | One place changes, and the derives stay |
+
+Encoding and decoding once, by `cargo test --workspace --test fixtures -- --ignored --nocapture`. That is the test profile
+(opt-level 1), so the times are upper bounds; each is the minimum of 200:
+
+| Message | Postcard | MessagePack |
+| --- | --- | --- |
+| A search | 3.9 µs, 564 bytes | 8.9 µs, 866 bytes |
+| 500 queries | 1.1 ms, 257 kB | 2.3 ms, 322 kB |
+| 16 blob handles | 6 µs, 659 bytes | 36 µs, 1,865 bytes |
+
+A message costs 150 µs in the kernel, and 16 blobs about 2 ms. Hits, rows and the vectors for search nodes travel as bytes.
+
+Skipping an unknown field is not always safe: a coordinator that skipped `min_score` would return a wrong answer. So requests
+that define a result refuse unknown fields, and send a new field only when it is used.
+
+Release 0.1.0 closes a connection whose hello it cannot decode, without a word. It ignores a frame's payload, so the new hello
+travels there, behind three bytes that make the old node answer. Both directions were checked with the 0.1.0 binary.
