@@ -9,7 +9,7 @@ use tokio::time::Instant;
 use super::remote_node::{RemoteNode, ShardLoads};
 use super::replica_choice::{Availability, ReplicaStatus, choose_replica};
 use super::routes::Routes;
-use crate::search::placement::{Shard, ShardId, compute_weight};
+use crate::search::placement::{MIN_BALANCED_ROW_COUNT, Shard, ShardId, compute_weight};
 use crate::search::protocol::Refusal;
 
 /// After this many failures beyond its owners', a shard is presumed unreadable.
@@ -148,6 +148,10 @@ impl<'a> NodeChooser<'a> {
                 return None;
             }
             is_loading |= attempt.found_loading(shard);
+        }
+        // Moving a small shard would cost a part and relieve nobody.
+        if self.shards[shard_index].live_row_count < MIN_BALANCED_ROW_COUNT.into() {
+            status.expected_latency = None;
         }
         if is_loading {
             status.availability = status.availability.max(Availability::Loading);

@@ -7,6 +7,10 @@ use tokio::time::Instant;
 
 /// An older latency says nothing, so a node that has been avoided gets another chance.
 const MAX_SAMPLE_AGE: Duration = Duration::from_secs(1);
+/// Near capacity a node's latency swings within a few passes, and shedding that follows the swings
+/// amplifies them. So the present latency has only this weight, against its mean over about
+/// [`MAX_SAMPLE_AGE`]. See journal/search-routing.md.
+const PRESENT_LATENCY_WEIGHT: f64 = 1.0 / 3.0;
 /// Stands for the usual latency of a lane that has had no reply.
 const INITIAL_MAX_SILENCE: Duration = Duration::from_secs(1);
 
@@ -33,7 +37,7 @@ impl Lane {
         matches!(self, Self::BulkLookup | Self::BulkScan)
     }
 
-    /// Returns by how much a silence must exceed the usual latency before its node is late.
+    /// Returns the least time by which a silence must exceed the usual latency to be late.
     pub fn get_lateness_margin(self) -> Duration {
         Duration::from_millis(match self {
             Self::Search | Self::IdLookup | Self::Lookup => 10,
@@ -51,6 +55,7 @@ pub(super) struct NodeLoad {
     /// When the node last replied or, if that is later, was sent a message while none was pending.
     silence_start: Option<Instant>,
     latency: LatencyEstimate,
+    long_term_latency_seconds: f64,
     backlog: Duration,
     sample_time: Option<Instant>,
 }
@@ -71,36 +76,48 @@ impl NodeLoad {
         backlog: Duration,
         now: Instant,
     ) {
-        (self.silence_start, self.backlog) = (Some(now), backlog);
-        self.record_latency(shard_count, now - send_time, now);
-    }
-
-    /// Records a message that ended without a reply. Its age is a lower bound on its latency.
-    pub fn record_cancellation(&mut self, shard_count: usize, send_time: Instant, now: Instant) {
-        let latency = (now - send_time).max(self.latency.get_mean().unwrap_or_default());
-        self.record_latency(shard_count, latency, now);
-    }
-
-    fn record_latency(&mut self, shard_count: usize, latency: Duration, now: Instant) {
         if self.get_expected_latency(now).is_none() {
             self.latency = LatencyEstimate::default();
         }
-        self.latency.record_sample(latency);
-        self.sample_time = Some(now);
+        self.latency.record_sample(now - send_time);
+        (self.silence_start, self.backlog) = (Some(now), backlog);
         self.pending_shard_count -= shard_count;
+        self.update_long_term_latency(self.latency.get_mean().unwrap_or_default(), now);
+    }
+
+    /// Records a message that ended without a reply. Its age is evidence of a backlog, but no
+    /// latency sample: each hedge would otherwise delay the next one.
+    pub fn record_cancellation(&mut self, shard_count: usize, send_time: Instant, now: Instant) {
+        self.pending_shard_count -= shard_count;
+        let age = now - send_time;
+        if let Some(excess) = age.checked_sub(self.latency.get_mean().unwrap_or_default()) {
+            self.backlog = self.backlog.max(excess);
+            self.update_long_term_latency(age, now);
+        }
+    }
+
+    fn update_long_term_latency(&mut self, latency: Duration, now: Instant) {
+        let elapsed = self.sample_time.replace(now).map_or(MAX_SAMPLE_AGE, |time| now - time);
+        let error = latency.as_secs_f64() - self.long_term_latency_seconds;
+        self.long_term_latency_seconds += error * elapsed.div_duration_f64(MAX_SAMPLE_AGE).min(1.0);
     }
 
     /// Returns how long a new part would take. The reported backlog shows a growing queue one round
     /// trip before the measured latency does.
     pub fn get_expected_latency(&self, now: Instant) -> Option<Duration> {
         self.sample_time.filter(|&time| now - time <= MAX_SAMPLE_AGE)?;
-        Some(self.latency.get_mean()? + self.backlog)
+        let present_seconds =
+            (self.latency.get_mean().unwrap_or_default() + self.backlog).as_secs_f64();
+        Some(Duration::from_secs_f64(
+            present_seconds.powf(PRESENT_LATENCY_WEIGHT)
+                * self.long_term_latency_seconds.powf(1.0 - PRESENT_LATENCY_WEIGHT),
+        ))
     }
 
-    /// Returns whether the node has been silent for longer than a message should take. A node with
+    /// Returns whether the node has been silent for twice as long as a message takes. A node with
     /// a growing queue keeps replying, so it is not late.
     pub fn is_late(&self, lane: Lane, now: Instant) -> bool {
-        let margin = lane.get_lateness_margin();
+        let margin = lane.get_lateness_margin().max(self.latency.get_mean().unwrap_or_default());
         let max_silence = self.latency.get_upper_bound(margin);
         let max_silence = max_silence.unwrap_or(INITIAL_MAX_SILENCE.max(margin));
         self.pending_shard_count > 0
@@ -128,9 +145,22 @@ mod tests {
             load.record_reply(1, get_time(index * 10), Duration::from_millis(70), now);
             load.record_message(1, now);
         }
-        assert_eq!(load.get_expected_latency(get_time(2100)), Some(Duration::from_millis(170)));
-        assert!(!load.is_late(Lane::Search, get_time(2195)));
-        assert!(load.is_late(Lane::Search, get_time(2205)));
+        assert_eq!(load.get_expected_latency(get_time(2100)).unwrap().as_millis(), 119);
+        assert!(!load.is_late(Lane::Search, get_time(2285)));
+        assert!(load.is_late(Lane::Search, get_time(2295)));
         assert_eq!(load.get_expected_latency(get_time(3100)), None);
+    }
+
+    #[test]
+    fn cancelled_messages_do_not_postpone_lateness() {
+        let (mut load, mut now) = (NodeLoad::default(), Instant::now());
+        for _ in 0..5 {
+            let send_time = now;
+            load.record_message(1, send_time);
+            now += 2 * INITIAL_MAX_SILENCE;
+            assert!(load.is_late(Lane::Search, now));
+            load.record_cancellation(1, send_time, now);
+            assert!(load.get_expected_latency(now) > Some(INITIAL_MAX_SILENCE));
+        }
     }
 }

@@ -4,13 +4,13 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::join_all;
 use parking_lot::Mutex;
 use pinrank_core::{Error, ErrorCode};
 use pinrank_rpc::Router;
 use pinrank_rpc::testing::{bind_loopback, create_client};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::cluster::{TestCluster, add_mock_route, forward_part, wait_until};
@@ -206,12 +206,13 @@ async fn concurrent_requests_share_a_message_that_is_cancelled_with_them() {
     });
     cluster.add_mock_node(0, router).await;
     let mut table = TestTable::create_random(&cluster, &[10; 3]).await;
-    let requests =
-        join_all((0..200).map(|percent| cluster.search.rank(table.create_request(1, 5, percent))));
-    tokio::select! {
-        _ = requests => unreachable!("the node never answers"),
-        () = wait_until(|| !part_counts.lock().is_empty()) => {}
-    }
+    // This runtime has one thread and a FIFO queue, so all requests start before the batcher runs.
+    let requests = JoinSet::from_iter((0..200).map(|percent| {
+        let (search, request) = (cluster.search.clone(), table.create_request(1, 5, percent));
+        async move { search.rank(request).await }
+    }));
+    wait_until(|| !part_counts.lock().is_empty()).await;
+    drop(requests);
     wait_until(|| Arc::strong_count(&part_counts.lock()[0]) == 1).await;
     assert_eq!(*part_counts.lock(), [Arc::new(200)]);
 }

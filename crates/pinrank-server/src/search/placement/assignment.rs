@@ -14,7 +14,7 @@ use super::shards::SHARD_COUNT;
 use super::{Member, ShardId, Topology};
 
 /// Segments with fewer rows count toward no node's load, so that small commits move nothing.
-const MIN_BALANCED_ROW_COUNT: u32 = 8192;
+pub(crate) const MIN_BALANCED_ROW_COUNT: u32 = 8192;
 
 /// A node's capacity is at least this multiple of the mean load.
 const CAPACITY_SLACK: f64 = 1.04;

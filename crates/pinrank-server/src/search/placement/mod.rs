@@ -10,6 +10,6 @@ mod shards;
 mod tests;
 mod topology;
 
-pub(crate) use assignment::{Placement, compute_weight};
+pub(crate) use assignment::{MIN_BALANCED_ROW_COUNT, Placement, compute_weight};
 pub(crate) use shards::{Shard, ShardId, ShardMap, ShardMapCache, compute_digest};
 pub(crate) use topology::{Member, Topology, TopologyTracker, count_automatic_groups};

@@ -41,10 +41,11 @@ async fn simulate_tolerated_fault(
     name: &str,
     max_p99_ms: u64,
     apply_faults: impl FnMut(u64, &mut Machines),
-) {
+) -> History {
     let history = simulate_fault(name, apply_faults).await;
     assert_eq!(history.summarize(0..7).refused_count, 0);
     assert!(history.summarize(1..4).p99 <= Duration::from_millis(max_p99_ms));
+    history
 }
 
 fn get_fault_value(elapsed_ms: u64, value: f64) -> f64 {
@@ -59,12 +60,14 @@ async fn healthy_cluster_repeats_no_work() {
 
 #[tokio::test(start_paused = true)]
 async fn slow_nodes_shed_their_load() {
-    simulate_tolerated_fault("three slow nodes", 100, |elapsed_ms, machines| {
+    let history = simulate_tolerated_fault("three slow nodes", 250, |elapsed_ms, machines| {
         for (node, speed) in machines.nodes.iter().zip([0.5, 0.71, 0.85]) {
             node.machine.set_speed(get_fault_value(elapsed_ms, speed));
         }
     })
     .await;
+    // After its first second, slowness is a normal condition.
+    assert!(history.summarize(2..4).p99 <= Duration::from_millis(100));
 }
 
 #[tokio::test(start_paused = true)]
@@ -132,4 +135,24 @@ async fn overload_is_answered_at_capacity() {
     })
     .await;
     assert!(history.summarize(1..4).answered_per_second >= 0.9 * model::CAPACITY);
+}
+
+/// Near capacity, a queue reacts to shedding only after a delay, so shedding can oscillate.
+#[tokio::test(start_paused = true)]
+async fn uneven_and_noisy_nodes_stay_balanced_near_capacity() {
+    let history = simulate_cluster(1, 14, 7, |elapsed_ms, Machines { nodes, rng, rate, .. }| {
+        *rate = 1.25 * PEAK_RATE;
+        for (index, node) in nodes.iter().enumerate().filter(|_| elapsed_ms % 20 == 0) {
+            let speed = [0.72, 1.3, 0.85, 1.1].get(index).unwrap_or(&1.0);
+            node.machine.set_speed(speed * rng.random_range(0.6..1.4));
+            if rng.random_bool(0.01) {
+                node.machine.pause(Duration::from_millis(rng.random_range(10..40)));
+            }
+        }
+    })
+    .await;
+    let report = history.summarize(2..7);
+    println!("noisy nodes: {report:?}");
+    assert!(report.refused_count == 0 && report.work_ratio <= MAX_WORK_RATIO);
+    assert!(report.p99 <= Duration::from_millis(150));
 }
