@@ -90,7 +90,7 @@ async fn rows_that_are_missing_from_the_table_are_reported() -> Result<()> {
     cluster.stop().await
 }
 
-const PORTS_PER_MACHINE: u16 = 8;
+const PORTS_PER_MACHINE: u16 = 6;
 
 /// Runs `machine` for the first `running_count` lines of a hosts file with these roles.
 async fn run_machines(

@@ -19,9 +19,6 @@ pub enum Port {
     EtcdPeer = 3,
     Barrier = 4,
     RawTcp = 5,
-    /// The coordinator through which a worker loads its shard.
-    Loader = 6,
-    LoaderHttp = 7,
 }
 
 #[derive(Clone, Debug)]
@@ -67,7 +64,7 @@ impl Host {
 fn split_address(address: &str) -> Result<(&str, u16)> {
     let Some((name, port)) = address.split_once(':') else { return Ok((address, DEFAULT_PORT)) };
     let port =
-        port.parse::<u16>().ok().filter(|port| port.checked_add(Port::LoaderHttp as u16).is_some());
+        port.parse::<u16>().ok().filter(|port| port.checked_add(Port::RawTcp as u16).is_some());
     Ok((name, port.with_context(|| format!("{address} has no valid port"))?))
 }
 
@@ -122,7 +119,7 @@ impl Hosts {
         self.get_local_host().has_any_role(roles).then_some(Shard { index, count })
     }
 
-    /// Returns the file for `pinrank host`, which has only the servers and the workers' loaders.
+    /// Returns the file for `pinrank host`, which has only the servers.
     pub fn format_server_file(&self) -> String {
         let format_line = |host: &Host| {
             let server_roles = host.roles.iter().filter(|role| !Role::CLIENT_ROLES.contains(role));
@@ -131,10 +128,7 @@ impl Hosts {
                 format!("{} {roles} {}\n", host.get_address(Port::Node), host.node_options)
             })
         };
-        let workers = self.list_hosts(&[Role::Fetch]).into_iter();
-        let loaders =
-            workers.map(|host| format!("{} coordinator\n", host.get_address(Port::Loader)));
-        self.hosts.iter().filter_map(format_line).chain(loaders).collect()
+        self.hosts.iter().filter_map(format_line).collect()
     }
 }
 
@@ -155,7 +149,7 @@ mod tests {
         assert!(hosts.find_local_shard(&[Role::Writer]).is_none());
         assert_eq!(
             hosts.format_server_file(),
-            "b:7500 etcd \nc:7400 coordinator,search,fetch --replicas 1\nc:7406 coordinator\n"
+            "b:7500 etcd \nc:7400 coordinator,search,fetch --replicas 1\n"
         );
         Ok(())
     }

@@ -7,50 +7,36 @@ use pinrank_client::{Client, ClientOptions};
 use tokio::process::Command;
 
 use super::Machine;
-use super::hosts::{Host, Port};
-use super::servers::Servers;
+use super::hosts::Port;
 use crate::timeline::Role;
 use crate::{LoadOptions, load_table};
 
 impl Machine<'_> {
     /// Returns when the whole table is loaded. Client machines return their connection.
-    pub(super) async fn load_table(&self, servers: &Servers<'_>) -> Result<Option<Client>> {
+    pub(super) async fn load_table(&self) -> Result<Option<Client>> {
         let (options, host) = (self.options, self.hosts.get_local_host());
-        let mut client = None;
-        if host.has_any_role(&Role::CLIENT_ROLES) {
-            client =
-                Some(self.connect(&self.hosts.list_hosts(&[Role::Coordinator]), Port::Node).await?);
-        }
+        let loader_roles: &[_] =
+            if options.load_on_workers { &[Role::Fetch] } else { &Role::CLIENT_ROLES };
+        let (shard, is_client) =
+            (self.hosts.find_local_shard(loader_roles), host.has_any_role(&Role::CLIENT_ROLES));
+        let client = if is_client || shard.is_some() { Some(self.connect().await?) } else { None };
         if let Some(client) = client.as_ref().filter(|_| host.has_any_role(&[Role::Writer])) {
             let outcome = self.retry_until_timeout(|| self.check_readiness(client)).await;
             outcome.context("the cluster is not ready within --start-timeout")?;
         }
         self.barrier.exchange_values("ready", &()).await?;
-
-        let load_shard = async |client: &Client, shard| {
+        if let Some((client, shard)) = client.as_ref().zip(shard) {
             let load_options = LoadOptions { shard, ..options.load.clone() };
-            load_table(client, &options.dataset, &load_options)
-                .await
-                .map(|summary| println!("{summary}"))
-        };
-        if options.load_on_workers {
-            if let Some(shard) = self.hosts.find_local_shard(&[Role::Fetch]) {
-                let coordinator = servers.start_loader()?;
-                load_shard(&self.connect(&[host], Port::Loader).await?, shard).await?;
-                coordinator.stop().await?;
-            }
-        } else if let Some((client, shard)) =
-            client.as_ref().zip(self.hosts.find_local_shard(&Role::CLIENT_ROLES))
-        {
-            load_shard(client, shard).await?;
+            println!("{}", load_table(client, &options.dataset, &load_options).await?);
         }
         self.barrier.exchange_values("load", &()).await?;
-        Ok(client)
+        Ok(client.filter(|_| is_client))
     }
 
-    async fn connect(&self, hosts: &[&Host], port: Port) -> Result<Client> {
+    async fn connect(&self) -> Result<Client> {
+        let hosts = self.hosts.list_hosts(&[Role::Coordinator]).into_iter();
         let urls =
-            hosts.iter().map(|host| format!("grpc://{}", host.get_address(port))).collect_vec();
+            hosts.map(|host| format!("grpc://{}", host.get_address(Port::Node))).collect_vec();
         let stream = self.options.stream.create_stream_options();
         let options = ClientOptions { stream, ..ClientOptions::new(self.create_token().await?) };
         let connect = || async { Ok(Client::connect(&urls, options.clone()).await?) };

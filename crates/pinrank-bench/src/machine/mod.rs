@@ -111,7 +111,7 @@ impl Machine<'_> {
                 self.options.select_run_options(self.hosts),
             )
         };
-        let client = self.load_table(&servers).await?;
+        let client = self.load_table().await?;
         let driver = OptionFuture::from(client.map(prepare_driver)).await.transpose()?;
         let start_time = self.agree_on_start("run").await?;
         println!("the run started at Unix time {}", start_time.as_secs());

@@ -59,8 +59,7 @@ pub struct MachineOptions {
     /// The batch machines that read the partitions of one job
     #[arg(long, value_name = "N", default_value_t = 2, value_parser = value_parser!(u64).range(1..))]
     machines_per_job: u64,
-    /// Load on the workers, each through a coordinator of its own, instead of on the client
-    /// machines. This is faster when the blobs are large
+    /// Generate the rows on the workers instead of the client machines, if they are more numerous
     #[arg(long)]
     pub(super) load_on_workers: bool,
     /// How long to measure raw TCP from the workers to the batch machines after the run

@@ -42,26 +42,21 @@ impl<'a> Servers<'a> {
         let key = RandomKey(1).derive_key(options.dataset.seed);
         let mut servers = Self { options, hosts, key, node: None, etcd: None, directory };
         if hosts.get_local_host().has_any_role(&[Role::Etcd]) {
-            servers.etcd = Some(servers.start_service("etcd", "--only=etcd", Port::Node)?);
+            servers.etcd = Some(servers.start_service("etcd")?);
         }
         if hosts.get_local_host().has_any_role(&Role::NODE_ROLES) {
-            servers.node = Some(servers.start_service("node", "--only=node", Port::Node)?);
+            servers.node = Some(servers.start_service("node")?);
         }
         Ok(servers)
     }
 
-    /// Starts a further coordinator on a worker.
-    pub fn start_loader(&self) -> Result<Service> {
-        self.start_service("loader", "--only=node", Port::Loader)
-    }
-
-    fn start_service(&self, name: &str, selection: &str, port: Port) -> Result<Service> {
+    fn start_service(&self, name: &str) -> Result<Service> {
         let (options, directory) = (self.options, self.directory.path());
         let mut command: Vec<OsString> = vec![
             options.binary.get_path()?.into(),
             "--insecure".into(),
-            selection.into(),
-            format!("--host={}", self.hosts.get_local_host().get_address(port)).into(),
+            format!("--only={name}").into(),
+            format!("--host={}", self.hosts.get_local_host().get_address(Port::Node)).into(),
         ];
         for (option, path) in [
             ("--hosts", &directory.join(HOSTS_FILE_NAME)),

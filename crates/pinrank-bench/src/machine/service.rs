@@ -8,7 +8,6 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use futures::future::OptionFuture;
 use nix::sys::signal::{Signal, killpg};
 use nix::unistd::Pid;
 use parking_lot::Mutex;
@@ -62,14 +61,6 @@ impl Service {
             .spawn()
             .with_context(|| format!("cannot run {}", self.command[0].display()))?;
         self.state.lock().child = Some(child);
-        Ok(())
-    }
-
-    /// Lets the node leave the cluster, and waits until it has exited.
-    pub async fn stop(self) -> Result<()> {
-        self.state.lock().send_signal(Signal::SIGTERM);
-        let child = self.state.lock().child.take();
-        OptionFuture::from(child.map(Child::wait_with_output)).await.transpose()?;
         Ok(())
     }
 
