@@ -5,7 +5,7 @@
 
 import argparse
 
-from . import ingest, limits, sharing, throughput
+from . import ingest, limits, reuse, sharing, small_reads, throughput
 
 SUITES = {
     "peers": throughput.compare_with_lance,
@@ -15,6 +15,10 @@ SUITES = {
     "s3-cache": throughput.measure_cold_s3_cache,
     "cold": throughput.measure_cold_disk,
     "narrow": throughput.measure_narrow_rows,
+    "reuse": reuse.measure_reuse,
+    "thumbnails": small_reads.measure_thumbnails,
+    "links": small_reads.measure_blob_urls,
+    "rows": small_reads.compare_unranked_reads,
     "ingest": ingest.measure_ingest,
     "memory": limits.measure_memory,
     "pauses": limits.measure_pauses,
@@ -26,7 +30,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(
         prog="python -m benchmarks.fetch",
         description=__doc__,
-        epilog="suites:\n" + "\n".join(f"  {name:8}{run.__doc__}" for name, run in SUITES.items()),
+        epilog="suites:\n" + "\n".join(f"  {name:11}{run.__doc__}" for name, run in SUITES.items()),
         formatter_class=argparse.RawDescriptionHelpFormatter,
     )
     parser.add_argument("suite", choices=SUITES)

@@ -87,4 +87,8 @@ class Archive:
 
 def create_search(table: pinrank.Table, query_count: int, seed: int) -> Search:
     vectors = np.random.default_rng(seed).standard_normal((query_count, DIMENSION), np.float32)
+    return rank_queries(table, vectors)
+
+
+def rank_queries(table: pinrank.Table, vectors: NDArray[np.float32]) -> Search:
     return Search(vectors, table.search(vectors, K, columns=[]).to_arrow()["id"].to_numpy())

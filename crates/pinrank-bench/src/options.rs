@@ -34,13 +34,17 @@ pub struct StreamLimits {
     /// it so that a stream reads as few rows ahead as it would with large ones
     #[arg(long, value_name = "MIB", default_value_t = StreamOptions::default().buffer_bytes >> 20)]
     buffer_mib: usize,
+    /// Fetch a blob again for each query that returns it, so that batches measure the workers
+    #[arg(long)]
+    no_blob_reuse: bool,
 }
 
 impl StreamLimits {
     pub fn create_stream_options(&self) -> StreamOptions {
         let [max_in_flight_bytes, buffer_bytes] =
             [self.in_flight_mib, self.buffer_mib].map(|size| size.saturating_mul(1 << 20));
-        StreamOptions { max_in_flight_bytes, buffer_bytes, ..StreamOptions::default() }
+        let reuse_blobs = !self.no_blob_reuse;
+        StreamOptions { max_in_flight_bytes, buffer_bytes, reuse_blobs, ..StreamOptions::default() }
     }
 }
 

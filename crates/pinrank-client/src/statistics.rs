@@ -12,6 +12,8 @@ use crate::metrics;
 pub struct StreamStatistics {
     /// The requests sent to fetch workers.
     pub request_count: u64,
+    /// The blob bytes in those requests. Reuse lowers it, and hedges and retries raise it.
+    pub requested_bytes: u64,
     /// The late blobs that were also requested from another replica.
     pub hedged_blob_count: u64,
     /// The blobs that were requested again after a failure.
@@ -31,8 +33,10 @@ impl Recorder {
         self.0.lock().clone()
     }
 
-    pub fn record_request(&self) {
-        self.0.lock().request_count += 1;
+    pub fn record_request(&self, byte_count: usize) {
+        let mut statistics = self.0.lock();
+        statistics.request_count += 1;
+        statistics.requested_bytes += byte_count as u64;
     }
 
     pub fn record_hedge(&self) {

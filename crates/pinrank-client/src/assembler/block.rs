@@ -31,7 +31,7 @@ pub(super) fn create_result_schema(
     Ok(Arc::new(Schema::new_with_metadata(fields, plan_schema.metadata().clone())))
 }
 
-/// The rows of a plan block that are not in the window yet.
+/// The rows of a plan block that are not in a batch yet.
 pub(super) struct BlockRemainder {
     rows: RecordBatch,
     /// The blob bytes before each row, and their total. Empty without blob columns.
@@ -55,8 +55,9 @@ impl BlockRemainder {
         Self { rows, blob_offsets, next_row: 0 }
     }
 
-    /// Takes one row, and as many more as fit in `max_bytes` together with their blobs.
-    pub fn take_rows(&mut self, max_bytes: usize) -> Option<RecordBatch> {
+    /// Takes one row, and as many more as fit in `max_bytes` together with their blobs. Returns
+    /// that size too.
+    pub fn take_rows(&mut self, max_bytes: usize) -> Option<(RecordBatch, usize)> {
         let start = self.next_row;
         if start == self.rows.num_rows() {
             return None;
@@ -66,7 +67,7 @@ impl BlockRemainder {
             get_blob_offset(rows.end) - get_blob_offset(rows.start) + measure_rows(&self.rows, rows)
         };
         self.next_row = find_batch_end(start..self.rows.num_rows(), max_bytes, measure);
-        Some(self.rows.slice(start, self.next_row - start))
+        Some((self.rows.slice(start, self.next_row - start), measure(start..self.next_row)))
     }
 }
 

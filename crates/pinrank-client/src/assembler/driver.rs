@@ -38,6 +38,9 @@ pub(super) fn start_driver(
     let consumer = Consumer { batches, position_sender, urgent_error: Arc::default() };
     let budget = fetcher.add_budget(options.buffer_bytes);
     let start_row = session.header.range.start;
+    // The rows of one query or one scan are distinct.
+    let reuse_blobs = options.reuse_blobs && session.header.row_counts.len() > 1;
+    let options = StreamOptions { reuse_blobs, ..options };
     let driver = Driver {
         window: Window::new(schema, session.header.blob_columns.clone(), budget, &options),
         scheduler: Scheduler::new(fetcher, options.max_in_flight_bytes, session.recorder.clone()),
@@ -168,7 +171,7 @@ impl Driver {
         let end_row = self.session.header.range.end;
         self.accept_block(first_block)?;
         while self.emitted_row < end_row || self.window.has_unconsumed_batch() {
-            self.window.admit_batches(&mut self.scheduler);
+            self.window.advance_batches(&mut self.scheduler);
             self.scheduler
                 .start_transfers(self.window.get_dispatch_position(), self.session.get_grant());
             let needs_block = self.window.needs_rows() || self.cursor_row < self.planned_row;
@@ -177,7 +180,7 @@ impl Driver {
             }
             let awaited_position = self.window.get_awaited_position();
             tokio::select! {
-                () = self.window.wait_for_complete_batch() => self.emit_batches()?,
+                () = self.window.wait_for_blobs() => self.emit_batches()?,
                 outcome = self.scheduler.handle_next_event(awaited_position) => outcome?,
                 Some(outcome) = self.block_call.join_next() => {
                     self.accept_block(outcome.map_err(Error::internal)??)?;
@@ -207,7 +210,8 @@ impl Driver {
         self.scheduler.update_locations(locations);
         if end_row > self.planned_row {
             let new_row_count = (end_row - self.planned_row) as usize;
-            self.window.append_rows(rows.slice(rows.num_rows() - new_row_count, new_row_count));
+            let new_rows = rows.slice(rows.num_rows() - new_row_count, new_row_count);
+            self.window.append_rows(new_rows, end_row == self.session.header.range.end);
             self.planned_row = end_row;
         }
         Ok(())

@@ -3,8 +3,11 @@
 //! The plan fixes the position of every row, so nothing here sorts. A background task admits
 //! batches to a window under a byte budget, has their blobs fetched, and emits the complete prefix.
 
+mod batch;
 mod block;
 mod driver;
+mod lookahead;
+mod reuse;
 mod session;
 mod window;
 
@@ -34,13 +37,17 @@ use crate::{BlobFetcher, StreamStatistics};
 #[derive(Clone, Copy, Debug)]
 pub struct StreamOptions {
     /// The memory for rows that the consumer has not taken, whether they are being fetched or
-    /// complete, and for idle buffers. Only a single row that is larger exceeds it.
+    /// complete, for blobs that will recur, and for idle buffers.
+    /// Only a single row that is larger exceeds it.
     pub buffer_bytes: usize,
     /// The size limit of a batch with more than one row, without IPC headers and padding.
     pub max_batch_bytes: usize,
-    /// The blob bytes to request at once. While requests take over 8 ms, only a quarter is used.
-    /// Raise it if the link's bandwidth-delay product is larger than that quarter.
+    /// The blob bytes to request at once. While requests take over 8 ms, only half is used.
+    /// Raise it if the link's bandwidth-delay product is larger than that half.
     pub max_in_flight_bytes: usize,
+    /// Whether a blob that several queries return is kept, within `buffer_bytes`, instead of being
+    /// fetched again. Turn it off only to measure the workers. See journal/blob-reuse.md.
+    pub reuse_blobs: bool,
     /// How long the consumer may wait without any progress before the stream fails.
     pub progress_timeout: Duration,
     /// Whether dropping an unfinished stream releases its server-held lease. Otherwise the lease
@@ -54,6 +61,7 @@ impl Default for StreamOptions {
             buffer_bytes: 256 << 20,
             max_batch_bytes: 4 << 20,
             max_in_flight_bytes: 64 << 20,
+            reuse_blobs: true,
             progress_timeout: Duration::from_secs(60),
             release_lease_on_drop: true,
         }

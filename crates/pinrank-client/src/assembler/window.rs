@@ -1,49 +1,57 @@
 //! The batches between the plan and the consumer.
 //!
-//! A position counts the memory of all earlier batches of the stream. Batches get their memory in
+//! A position counts the size of all earlier batches of the stream. Batches get their memory in
 //! rank order and keep it until the consumer takes them. So the head never waits for a later batch,
-//! and a slow consumer stops the fetches.
+//! and a slow consumer stops the fetches. The blobs that are kept for reuse share that memory.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
+use futures::future::OptionFuture;
 use pinrank_core::Result;
 
 use super::StreamOptions;
-use super::block::{BlockRemainder, attach_blobs, list_handles};
-use crate::batch_size::measure_rows;
+use super::batch::PendingBatch;
+use super::block::{attach_blobs, list_handles};
+use super::lookahead::Lookahead;
+use super::reuse::BlobReuse;
 use crate::fetch::{BlobBuffer, Budget, Charge, Scheduler};
 
-/// Batches start at this size and double, so that the first row waits for few blobs.
-const FIRST_BATCH_BYTES: usize = 256 << 10;
 /// A result without blobs reads ahead only to overlap one call with the consumer's work.
 const NARROW_WINDOW_BYTES: usize = 8 << 20;
 /// A small budget is divided into at least this many batches, so that they overlap.
-const MIN_BATCH_COUNT: usize = 8;
-/// Bounds the CPU time of one [`Window::admit_batches`].
+const MIN_BATCH_COUNT: usize = 9;
+/// Bounds the CPU time of one [`Window::advance_batches`].
 const MAX_ADMITTED_ROWS: usize = 4096;
+/// The deferred batches that may be allocated and copied at once, and a margin for their overhead.
+const COPIED_BATCH_COUNT: f64 = 3.25;
+/// Kept blobs leave enough memory to fetch about this share of the rows that the window would
+/// otherwise hold.
+const MIN_WINDOW_SHARE: f64 = 0.3;
 
 pub(super) struct Window {
     schema: SchemaRef,
     blob_columns: Vec<usize>,
     budget: Arc<Budget>,
-    capacity: u64,
-    max_batch_bytes: usize,
-    blocks: VecDeque<BlockRemainder>,
+    buffer_bytes: usize,
+    /// The memory for the buffers of deferred batches, which are not charged for them.
+    copy_reserve_bytes: usize,
+    lookahead: Lookahead,
     /// The batch that waits for memory.
     next_batch: Option<PendingBatch>,
     admitted_batches: VecDeque<PendingBatch>,
+    /// How many of the first admitted batches have started their copies.
+    copying_batch_count: usize,
+    /// The end position and the charge of each admitted batch that the consumer has not taken.
+    charges: VecDeque<(u64, usize)>,
+    charged_bytes: usize,
     consumed_position: u64,
     emitted_position: u64,
     admitted_position: u64,
-}
-
-struct PendingBatch {
-    rows: RecordBatch,
-    blobs: Arc<BlobBuffer>,
-    end_position: u64,
+    /// The end of the last deferred batch.
+    deferred_position: u64,
 }
 
 /// A batch on its way to the consumer.
@@ -60,85 +68,121 @@ impl Window {
         budget: Arc<Budget>,
         options: &StreamOptions,
     ) -> Self {
-        // The remaining sixteenth is for the plan blocks that wait outside the window.
-        let mut capacity = options.buffer_bytes / 16 * 15;
-        let max_batch_bytes = options.max_batch_bytes.min(capacity / MIN_BATCH_COUNT);
-        if blob_columns.is_empty() {
-            capacity = capacity.min(NARROW_WINDOW_BYTES);
-        }
+        let max_batch_bytes = options.max_batch_bytes.min(options.buffer_bytes / MIN_BATCH_COUNT);
         Self {
             schema,
-            blob_columns,
             budget,
-            capacity: capacity as u64,
-            max_batch_bytes,
-            blocks: VecDeque::new(),
+            buffer_bytes: options.buffer_bytes,
+            copy_reserve_bytes: (COPIED_BATCH_COUNT * max_batch_bytes as f64) as usize,
+            lookahead: Lookahead::new(
+                blob_columns.clone(),
+                &StreamOptions { max_batch_bytes, ..*options },
+            ),
+            blob_columns,
             next_batch: None,
             admitted_batches: VecDeque::new(),
+            copying_batch_count: 0,
+            charges: VecDeque::new(),
+            charged_bytes: 0,
             consumed_position: 0,
             emitted_position: 0,
             admitted_position: 0,
+            deferred_position: 0,
         }
     }
 
-    pub fn append_rows(&mut self, rows: RecordBatch) {
-        self.blocks.push_back(BlockRemainder::new(rows, &self.blob_columns));
-        if self.next_batch.is_none() {
-            self.next_batch = self.cut_batch();
-        }
+    pub fn append_rows(&mut self, rows: RecordBatch, is_last_block: bool) {
+        self.lookahead.append_rows(rows, is_last_block);
     }
 
-    /// Returns whether admission has reached the last block. Requesting the next one only after
-    /// that block would drain the window for the duration of the call.
     pub fn needs_rows(&self) -> bool {
-        self.blocks.len() < 2
+        self.lookahead.needs_rows()
+    }
+
+    /// Returns the memory for batches and kept blobs.
+    fn get_capacity(&self) -> usize {
+        let capacity = self.buffer_bytes - self.lookahead.get_reserved_bytes();
+        if self.blob_columns.is_empty() { capacity.min(NARROW_WINDOW_BYTES) } else { capacity }
     }
 
     /// An empty window admits a batch of any size.
     pub fn can_admit_batch(&self) -> bool {
+        let has_deferred_batch = self.deferred_position > self.consumed_position;
+        let used_bytes = self.charged_bytes
+            + self.lookahead.reuse.as_ref().map_or(0, BlobReuse::get_retained_bytes)
+            + if has_deferred_batch { self.copy_reserve_bytes } else { 0 };
         self.next_batch.as_ref().is_some_and(|batch| {
-            batch.end_position - self.consumed_position <= self.capacity
-                || self.consumed_position == self.admitted_position
+            used_bytes + batch.charged_bytes <= self.get_capacity() || self.charges.is_empty()
         })
     }
 
-    /// Admits some of the batches that fit, and queues their blobs.
-    pub fn admit_batches(&mut self, scheduler: &mut Scheduler) {
+    /// Admits some of the batches that fit and queues their blobs. Starts the copies that can run.
+    pub fn advance_batches(&mut self, scheduler: &mut Scheduler) {
         let mut row_count = 0;
+        if self.next_batch.is_none() {
+            self.next_batch = self.prepare_batch();
+        }
         while row_count < MAX_ADMITTED_ROWS
             && self.can_admit_batch()
             && let Some(batch) = self.next_batch.take()
         {
             row_count += batch.rows.num_rows();
-            scheduler.queue_blobs(&batch.blobs, self.admitted_position);
+            scheduler.queue_blobs(&batch.blobs, &batch.sources, self.admitted_position);
             self.admitted_position = batch.end_position;
+            self.charged_bytes += batch.charged_bytes;
+            self.charges.push_back((batch.end_position, batch.charged_bytes));
             self.admitted_batches.push_back(batch);
-            self.next_batch = self.cut_batch();
+            self.next_batch = self.prepare_batch();
+        }
+        while self.get_next_copied_batch().is_some()
+            && self.admitted_batches[self.copying_batch_count].try_start_copies()
+        {
+            self.copying_batch_count += 1;
         }
     }
 
-    fn cut_batch(&mut self) -> Option<PendingBatch> {
-        let max_bytes =
-            self.max_batch_bytes.min(FIRST_BATCH_BYTES.max(self.admitted_position as usize));
-        let rows = loop {
-            match self.blocks.front_mut()?.take_rows(max_bytes) {
-                Some(rows) => break rows,
-                None => self.blocks.pop_front(),
-            };
-        };
+    /// Returns the first batch that has not started its copies, if it has the memory for them.
+    fn get_next_copied_batch(&self) -> Option<&PendingBatch> {
+        let max_position = self.consumed_position + self.copy_reserve_bytes as u64;
+        let batch = self.admitted_batches.get(self.copying_batch_count);
+        batch.filter(|batch| !batch.is_deferred || batch.end_position <= max_position)
+    }
+
+    fn prepare_batch(&mut self) -> Option<PendingBatch> {
+        // Reused blobs take no memory, so the window could otherwise absorb the whole lookahead.
+        let length = self.admitted_position - self.consumed_position;
+        if self.lookahead.is_short() && length > self.buffer_bytes as u64 / 2 {
+            return None;
+        }
+        let (rows, row_bytes) = self.lookahead.take_batch()?;
         let blobs = BlobBuffer::new(list_handles(&rows, &self.blob_columns), self.budget.clone());
-        let memory_bytes = measure_rows(&rows, 0..rows.num_rows()) + blobs.get_memory_bytes();
-        Some(PendingBatch {
-            rows,
-            blobs,
-            end_position: self.admitted_position + memory_bytes as u64,
-        })
+        let mut batch = PendingBatch::new(rows, row_bytes, blobs, self.admitted_position);
+        let (capacity, batch_bytes) = (self.get_capacity(), batch.charged_bytes);
+        if let Some(reuse) = &mut self.lookahead.reuse {
+            let window_bytes = MIN_WINDOW_SHARE * reuse.get_distinct_share() * capacity as f64;
+            // A batch may need its own buffer and a separate copy of each blob.
+            let window_bytes = (window_bytes as usize).max(2 * batch_bytes);
+            let max_retained_bytes =
+                capacity.saturating_sub(self.copy_reserve_bytes + window_bytes);
+            let (sources, released_bytes) =
+                reuse.choose_sources(batch.blobs.get_handles(), max_retained_bytes, &self.budget);
+            batch.charged_bytes += released_bytes;
+            batch.set_sources(sources, batch_bytes <= self.copy_reserve_bytes, &self.budget);
+        }
+        if batch.is_deferred {
+            self.deferred_position = batch.end_position;
+        }
+        Some(batch)
     }
 
     /// Returns the middle of the window. Blobs after it wait to share a request with others.
     /// The batch that the consumer needs next never waits, however large it is.
     pub fn get_dispatch_position(&self) -> u64 {
-        self.get_awaited_position().max(self.consumed_position + self.capacity / 2)
+        let mut length = self.admitted_position - self.consumed_position;
+        if self.next_batch.is_none() {
+            length = length.max(self.get_capacity() as u64);
+        }
+        self.get_awaited_position().max(self.consumed_position + length / 2)
     }
 
     /// Returns the end of the batch that the consumer needs next, or 0 if that batch is complete.
@@ -151,15 +195,18 @@ impl Window {
 
     /// Returns a position that advances whenever the first incomplete batch receives bytes.
     pub fn get_received_position(&self) -> u64 {
-        let head_bytes =
-            self.admitted_batches.front().map_or(0, |batch| batch.blobs.get_received_bytes());
+        let head_bytes = self.admitted_batches.front().map_or(0, PendingBatch::get_received_bytes);
         self.emitted_position + head_bytes as u64
     }
 
-    pub async fn wait_for_complete_batch(&self) {
-        match self.admitted_batches.front() {
-            Some(batch) => batch.blobs.wait_until_complete().await,
-            None => std::future::pending().await,
+    /// Waits until the first batch is complete, or a blob arrives that the next copy awaits.
+    pub async fn wait_for_blobs(&self) {
+        let head = self.admitted_batches.front().map(|batch| batch.blobs.wait_until_complete());
+        let blob = self.get_next_copied_batch().and_then(PendingBatch::get_awaited_blob);
+        tokio::select! {
+            Some(()) = OptionFuture::from(head) => {}
+            Some(()) = OptionFuture::from(blob.map(|blob| blob.buffer.wait_until_complete())) => {}
+            else => std::future::pending().await,
         }
     }
 
@@ -168,6 +215,8 @@ impl Window {
         else {
             return Ok(None);
         };
+        // A batch without copies can be complete before it is counted.
+        self.copying_batch_count = self.copying_batch_count.saturating_sub(1);
         let (blobs, charge) = batch.blobs.take_bytes();
         let rows = attach_blobs(&batch.rows, &self.blob_columns, blobs, self.schema.clone())?;
         self.emitted_position = batch.end_position;
@@ -176,6 +225,9 @@ impl Window {
 
     pub fn set_consumed_position(&mut self, position: u64) {
         self.consumed_position = position;
+        while let Some((_, byte_count)) = self.charges.pop_front_if(|(end, _)| *end <= position) {
+            self.charged_bytes -= byte_count;
+        }
     }
 
     /// Returns whether the consumer has yet to take a batch that was emitted.

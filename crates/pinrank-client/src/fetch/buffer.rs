@@ -70,6 +70,10 @@ impl BlobBuffer {
         compute_capacity(self.length) + self.handles.len() * Self::OVERHEAD_BYTES_PER_BLOB
     }
 
+    pub fn get_handles(&self) -> &[SignedHandle] {
+        &self.handles
+    }
+
     pub fn get_received_bytes(&self) -> usize {
         self.received_bytes.load(Ordering::Relaxed)
     }
@@ -95,6 +99,22 @@ impl BlobBuffer {
         }
         let charge = allocation.charge.lock().take().expect("a buffer is taken once");
         (charge.freeze_buffer(bytes), Some(charge))
+    }
+
+    /// Fills the blob at `index`, for which there is no transfer, with verified `bytes`.
+    pub fn copy_blob(&self, index: usize, bytes: &[u8]) {
+        assert_eq!(bytes.len(), self.handles[index].handle.length as usize);
+        let allocation = self.allocation.get_or_init(|| self.allocate_regions());
+        let mut region = allocation.regions[index].lock();
+        region.bytes.extend_from_slice(bytes);
+        region.is_verified = true;
+        self.count_verified_blob();
+    }
+
+    fn count_verified_blob(&self) {
+        if self.unverified_count.fetch_sub(1, Ordering::AcqRel) == 1 {
+            self.completion.notify_one();
+        }
     }
 
     /// Lists the blobs of a buffer that starts at `position` in its stream.
@@ -189,8 +209,8 @@ impl BlobSlot {
             region.bytes.clear();
             region.checksum = 0;
             self.buffer.received_bytes.fetch_sub(self.length(), Ordering::Relaxed);
-        } else if self.buffer.unverified_count.fetch_sub(1, Ordering::AcqRel) == 1 {
-            self.buffer.completion.notify_one();
+        } else {
+            self.buffer.count_verified_blob();
         }
         region.is_verified
     }

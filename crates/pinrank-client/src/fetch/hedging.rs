@@ -1,21 +1,21 @@
 //! Decides when a transfer is late enough to repeat on another replica.
 //!
-//! The delay follows the durations of the stream's own transfers. When the receiver's link is the
-//! bottleneck, all of them are slow, so none of them is late. They keep receiving bytes, though, so a
-//! silence can be recognized sooner than a slow transfer.
+//! The limits follow the slowest of the stream's own recent transfers. When a link or the workers
+//! are the bottleneck, many transfers wait in a queue, and repeating them would only lengthen it.
+//! See journal/fetch-scheduling.md.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 /// Shorter silences are ordinary scheduling delays on a busy machine.
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(40);
 const MAX_HEDGE_DELAY: Duration = Duration::from_secs(4);
-/// A silence shorter than the hedge delay is unusual if it exceeds both this duration and this
-/// multiple of the mean of the transfers' longest silences. See journal/fetch-scheduling.md.
-const MIN_UNUSUAL_SILENCE: Duration = Duration::from_millis(60);
-const UNUSUAL_SILENCE_FACTOR: u32 = 4;
+/// The limits are this multiple of the 95th percentile of this many recent transfers.
+const LIMIT_FACTOR: u32 = 2;
+const SAMPLE_COUNT: usize = 128;
 /// The blobs that the consumer waits for are hedged after this silence, however slow the others are.
 const MAX_AWAITED_SILENCE: Duration = Duration::from_millis(40);
-const INITIAL_MEAN_DURATION: Duration = Duration::from_millis(50);
+const INITIAL_DURATION: Duration = Duration::from_millis(50);
 /// A worker that is silent for this long has failed, and failover needs no credit.
 const MIN_FAILOVER_DELAY: Duration = Duration::from_secs(1);
 /// Hedges add at most one byte for this many received bytes, after an initial burst.
@@ -34,9 +34,35 @@ pub(super) struct TransferTiming {
     pub silence: Duration,
 }
 
+/// The limit of one measure of a transfer.
+struct TailLimit {
+    samples: VecDeque<Duration>,
+    value: Duration,
+}
+
+impl TailLimit {
+    fn new() -> Self {
+        Self { samples: VecDeque::new(), value: LIMIT_FACTOR * INITIAL_DURATION }
+    }
+
+    fn add_sample(&mut self, sample: Duration) {
+        if self.samples.len() == SAMPLE_COUNT {
+            self.samples.pop_front();
+        }
+        // The cap keeps one paused worker from raising the limit far for the others.
+        self.samples.push_back(sample.min(self.value));
+        let mut samples = Vec::from_iter(self.samples.iter().copied());
+        let index = samples.len() * 95 / 100;
+        let percentile = *samples.select_nth_unstable(index).1;
+        self.value = (LIMIT_FACTOR * percentile).clamp(MIN_HEDGE_DELAY, MAX_HEDGE_DELAY);
+    }
+}
+
 pub(super) struct HedgePolicy {
     mean_duration: Duration,
-    mean_longest_silence: Duration,
+    max_silence: TailLimit,
+    /// Applies to each MiB of a transfer.
+    max_duration: TailLimit,
     /// May be overdrawn, so that a blob of any size can be hedged.
     credit_bytes: isize,
     awaited_credit_bytes: isize,
@@ -45,24 +71,25 @@ pub(super) struct HedgePolicy {
 impl HedgePolicy {
     pub fn new() -> Self {
         Self {
-            mean_duration: INITIAL_MEAN_DURATION,
-            mean_longest_silence: INITIAL_MEAN_DURATION,
+            mean_duration: INITIAL_DURATION,
+            max_silence: TailLimit::new(),
+            max_duration: TailLimit::new(),
             credit_bytes: MAX_CREDIT_BYTES,
             awaited_credit_bytes: MAX_CREDIT_BYTES / AWAITED_CREDIT_DIVISOR,
         }
     }
 
-    pub fn record_success(
+    /// Records a transfer that completed, or that its hedges overtook. Omitting the latter would
+    /// hide the tail that the limits follow.
+    pub fn record_transfer(
         &mut self,
         byte_count: usize,
         duration: Duration,
         longest_silence: Duration,
     ) {
-        // The cap keeps one paused worker from raising the delay for the others.
-        let sample = duration.min(2 * self.get_delay());
-        self.mean_duration = (15 * self.mean_duration + sample) / 16;
-        self.mean_longest_silence =
-            (15 * self.mean_longest_silence + longest_silence.min(sample)) / 16;
+        self.mean_duration = (15 * self.mean_duration + duration.min(self.max_duration.value)) / 16;
+        self.max_silence.add_sample(longest_silence);
+        self.max_duration.add_sample(duration / count_mebibytes(byte_count));
         let earned_bytes = (byte_count / RECEIVED_BYTES_PER_CREDIT) as isize;
         self.credit_bytes = MAX_CREDIT_BYTES.min(self.credit_bytes + earned_bytes);
         self.awaited_credit_bytes = (MAX_CREDIT_BYTES / AWAITED_CREDIT_DIVISOR)
@@ -81,17 +108,13 @@ impl HedgePolicy {
         self.awaited_credit_bytes -= byte_count as isize;
     }
 
-    /// A transfer is late if it is silent for the delay, or takes twice the delay for each MiB.
-    /// An unusual silence is weaker evidence, so it may use only half of the credit.
+    /// Returns whether the transfer is late and there is credit, or its worker has failed.
     pub fn should_hedge(&self, timing: TransferTiming) -> bool {
-        let delay = self.get_delay();
-        let max_age = 2 * delay * timing.byte_count.div_ceil(1 << 20) as u32;
-        let is_late = timing.silence > delay || timing.age > max_age;
-        let is_silence_unusual = timing.silence
-            > MIN_UNUSUAL_SILENCE.max(UNUSUAL_SILENCE_FACTOR * self.mean_longest_silence);
-        (is_silence_unusual && self.credit_bytes > MAX_CREDIT_BYTES / 2)
-            || (is_late && self.credit_bytes > 0)
-            || timing.silence > MIN_FAILOVER_DELAY.max(2 * delay)
+        let max_age =
+            self.max_duration.value.max(2 * MIN_HEDGE_DELAY) * count_mebibytes(timing.byte_count);
+        let is_late = timing.silence > self.max_silence.value || timing.age > max_age;
+        (is_late && self.credit_bytes > 0)
+            || timing.silence > MIN_FAILOVER_DELAY.max(2 * self.max_silence.value)
     }
 
     /// Returns whether to hedge the few blobs of a transfer that the consumer waits for. After a
@@ -99,10 +122,10 @@ impl HedgePolicy {
     pub fn should_hedge_awaited_blobs(&self, timing: TransferTiming) -> bool {
         timing.silence > MAX_AWAITED_SILENCE && self.awaited_credit_bytes > 0
     }
+}
 
-    fn get_delay(&self) -> Duration {
-        (2 * self.mean_duration).clamp(MIN_HEDGE_DELAY, MAX_HEDGE_DELAY)
-    }
+fn count_mebibytes(byte_count: usize) -> u32 {
+    byte_count.div_ceil(1 << 20) as u32
 }
 
 #[cfg(test)]
@@ -116,7 +139,7 @@ mod tests {
     fn create_policy_with_silence(duration_ms: u64, silence_ms: u64) -> HedgePolicy {
         let mut policy = HedgePolicy::new();
         let [duration, silence] = [duration_ms, silence_ms].map(Duration::from_millis);
-        (0..200).for_each(|_| policy.record_success(1 << 20, duration, silence));
+        (0..200).for_each(|_| policy.record_transfer(1 << 20, duration, silence));
         policy
     }
 
@@ -133,14 +156,21 @@ mod tests {
     }
 
     #[test]
-    fn unusual_silence_is_hedged_early_with_half_of_the_credit() {
+    fn silence_is_hedged_sooner_than_slow_transfers_end() {
         let timing = create_timing(1, 70, 70);
-        assert!(!create_policy_with_silence(100, 30).should_hedge(timing));
-        let mut policy = create_policy_with_silence(100, 10);
-        assert!(policy.should_hedge(timing));
-        policy.record_hedge(MAX_CREDIT_BYTES as usize / 2);
-        assert!(!policy.should_hedge(timing));
-        assert!(policy.should_hedge(create_timing(1, 210, 210)));
+        assert!(!create_policy_with_silence(100, 40).should_hedge(timing));
+        assert!(create_policy_with_silence(100, 10).should_hedge(timing));
+    }
+
+    #[test]
+    fn queueing_at_busy_workers_is_not_hedged() {
+        let mut policy = HedgePolicy::new();
+        for index in 0..500 {
+            let duration = Duration::from_millis(if index % 10 == 0 { 200 } else { 20 });
+            policy.record_transfer(1 << 20, duration, duration);
+        }
+        assert!(!policy.should_hedge(create_timing(1, 200, 200)));
+        assert!(policy.should_hedge(create_timing(1, 410, 410)));
     }
 
     #[test]
@@ -166,7 +196,7 @@ mod tests {
         policy.record_hedge(MAX_CREDIT_BYTES as usize);
         assert!(!policy.should_hedge(create_timing(1, 900, 900)));
         assert!(policy.should_hedge(create_timing(1, 1100, 1100)));
-        policy.record_success(1 << 20, Duration::from_millis(2), Duration::ZERO);
+        policy.record_transfer(1 << 20, Duration::from_millis(2), Duration::ZERO);
         assert!(policy.should_hedge(create_timing(1, 900, 900)));
     }
 }

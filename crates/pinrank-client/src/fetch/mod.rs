@@ -6,6 +6,7 @@ mod hedging;
 mod pool;
 mod routing;
 mod scheduler;
+mod shared;
 mod transfer;
 
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use self::connections::ConnectionPool;
 use self::pool::BufferPool;
 pub(crate) use self::pool::{Budget, Charge};
 pub(crate) use self::scheduler::Scheduler;
+pub(crate) use self::shared::{BlobSource, SharedBlob};
 
 /// The connections to fetch workers, and the buffers, that result streams reuse. Clones share them.
 #[derive(Clone)]

@@ -1,6 +1,6 @@
 //! Recycles blob buffers, because faulting in fresh pages costs more than receiving into them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
@@ -15,32 +15,35 @@ pub(super) struct BufferPool(Arc<Mutex<PoolState>>);
 
 #[derive(Default)]
 struct PoolState {
-    /// Non-empty stacks by capacity. The top of a stack is the most likely to be in a CPU cache.
-    idle_buffers: BTreeMap<usize, Vec<BytesMut>>,
+    /// Non-empty stacks by capacity, with the `return_count` at which each buffer came back. The
+    /// top of a stack is the most likely to be in a CPU cache.
+    idle_buffers: BTreeMap<usize, VecDeque<(u64, BytesMut)>>,
+    return_count: u64,
     /// The capacity of the idle and the charged buffers.
     total_bytes: usize,
     budget_bytes: u128,
 }
 
 impl PoolState {
-    fn pop_idle_buffer(&mut self, capacity: usize) -> Option<BytesMut> {
+    fn pop_idle_buffer(&mut self, capacity: usize, is_oldest: bool) -> Option<BytesMut> {
         let stack = self.idle_buffers.get_mut(&capacity)?;
-        let buffer = stack.pop();
+        let (_, buffer) = if is_oldest { stack.pop_front() } else { stack.pop_back() }?;
         if stack.is_empty() {
             self.idle_buffers.remove(&capacity);
         }
         self.total_bytes -= capacity;
-        buffer
+        Some(buffer)
     }
 
+    /// Returns the buffer that has been idle longest, so that the sizes in use stay in the pool.
     fn pop_excess_buffer(&mut self) -> Option<BytesMut> {
         let limit = if self.budget_bytes == 0 { RETAINED_BYTES as u128 } else { self.budget_bytes };
         if self.total_bytes as u128 <= limit {
             return None;
         }
         let stacks = self.idle_buffers.iter();
-        let (&capacity, _) = stacks.max_by_key(|(capacity, stack)| *capacity * stack.len())?;
-        self.pop_idle_buffer(capacity)
+        let (&capacity, _) = stacks.min_by_key(|(_, stack)| stack[0].0)?;
+        self.pop_idle_buffer(capacity, true)
     }
 }
 
@@ -77,7 +80,7 @@ impl Budget {
         let capacity = compute_capacity(length);
         let recycled_buffer = self.pool.update_state(|state| {
             state.total_bytes += capacity;
-            state.pop_idle_buffer(capacity)
+            state.pop_idle_buffer(capacity, false)
         });
         let buffer = recycled_buffer.unwrap_or_else(|| BytesMut::with_capacity(capacity));
         (buffer, Charge { pool: self.pool.clone(), capacity })
@@ -126,7 +129,9 @@ impl Drop for RecyclableBuffer {
         buffer.clear();
         self.pool.update_state(|state| {
             state.total_bytes += buffer.capacity();
-            state.idle_buffers.entry(buffer.capacity()).or_default().push(buffer);
+            state.return_count += 1;
+            let stack = state.idle_buffers.entry(buffer.capacity()).or_default();
+            stack.push_back((state.return_count, buffer));
         });
     }
 }

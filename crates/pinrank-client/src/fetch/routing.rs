@@ -1,15 +1,15 @@
-//! Assigns a stream's blobs to replicas, and queues them by worker in rank order.
+//! Queues a stream's blobs in rank order, and chooses the replica of each when it is requested.
+//!
+//! A queued blob is offered to all its replicas. So a slow or busy worker takes fewer blobs, instead
+//! of receiving an equal share for which the whole stream waits. See journal/fetch-scheduling.md.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use pinrank_core::GroupId;
 use pinrank_rpc::blob::MAX_FETCH_BLOB_COUNT;
 use pinrank_rpc::plan::Locations;
-use rand::rngs::SmallRng;
-use rand::{Rng, SeedableRng};
 use tokio::time::Instant;
 
 use super::buffer::BlobSlot;
@@ -18,14 +18,16 @@ use super::buffer::BlobSlot;
 const AVOIDANCE_DURATION: Duration = Duration::from_secs(1);
 /// The size limit of a request for more than one blob.
 const MAX_TRANSFER_BYTES: usize = 1 << 20;
-/// A longer queue doubles that limit, which saves CPU time. Queues are this long only with few
-/// workers. Many small workers need the concurrency of smaller requests to fill a link.
+/// More queued jobs for each worker double that limit, which saves CPU time. Queues are this long
+/// only with few workers. Many small workers need the concurrency of smaller requests to fill a link.
 const LONG_QUEUE_JOB_COUNT: usize = 128;
 /// Lets one worker send on several cores, but not occupy all of a stream's transfers.
 const MAX_TRANSFERS_PER_WORKER: usize = 8;
+/// Bounds the CPU time of one request on a worker that is the worse replica of most of its blobs.
+const MAX_SKIPPED_JOB_COUNT: usize = 256;
 
-/// The obligation to fill one slot. Each unfilled slot has exactly one job: queued, running or
-/// deferred.
+/// The obligation to fill one slot. Each unfilled slot that needs a transfer has exactly one job:
+/// queued, running or deferred.
 pub(super) struct Job {
     pub slot: BlobSlot,
     /// The indexes of the workers that were late or failed since the job was last deferred.
@@ -38,34 +40,37 @@ pub(super) struct Worker {
     pub address: Arc<str>,
     pub transfer_count: usize,
     pub avoided_until: Instant,
-    /// Jobs by position.
-    queue: BTreeMap<u64, Job>,
+    /// The ascending positions of the jobs offered to this worker. Others may have taken some.
+    offers: VecDeque<u64>,
 }
 
 impl Worker {
-    /// Takes the first queued jobs that fit in one request.
-    pub fn take_jobs(&mut self) -> Vec<Job> {
-        let max_bytes =
-            MAX_TRANSFER_BYTES * if self.queue.len() > LONG_QUEUE_JOB_COUNT { 2 } else { 1 };
-        let (mut jobs, mut byte_count) = (Vec::new(), 0);
-        while let Some(entry) = self.queue.first_entry() {
-            byte_count += entry.get().slot.length();
-            if jobs.len() == MAX_FETCH_BLOB_COUNT || (byte_count > max_bytes && !jobs.is_empty()) {
-                break;
-            }
-            jobs.push(entry.remove());
+    /// Orders the replicas of a blob: a slow worker has more running transfers than the others.
+    fn get_load(&self, now: Instant) -> (Instant, usize) {
+        (self.avoided_until.max(now), self.transfer_count)
+    }
+
+    /// Offers the job at `position`. No job is queued before `first_position`.
+    fn offer_job(&mut self, position: u64, first_position: u64) {
+        while self.offers.pop_front_if(|offer| *offer < first_position).is_some() {}
+        if self.offers.back().is_none_or(|&last| last < position) {
+            self.offers.push_back(position);
+        } else if let Err(index) = self.offers.binary_search(&position) {
+            self.offers.insert(index, position);
         }
-        jobs
     }
 }
+
+type Replicas = HashMap<GroupId, Vec<usize>, foldhash::fast::RandomState>;
 
 pub(super) struct Routes {
     pub workers: Vec<Worker>,
     worker_indexes: HashMap<String, usize>,
-    replicas: HashMap<GroupId, Vec<usize>>,
+    replicas: Replicas,
+    /// The queued jobs by position.
+    jobs: BTreeMap<u64, Job>,
     /// The jobs that exclude all their replicas.
     deferred_jobs: Vec<Job>,
-    random: SmallRng,
 }
 
 impl Routes {
@@ -73,17 +78,24 @@ impl Routes {
         Self {
             workers: Vec::new(),
             worker_indexes: HashMap::new(),
-            replicas: HashMap::new(),
+            replicas: Replicas::default(),
+            jobs: BTreeMap::new(),
             deferred_jobs: Vec::new(),
-            random: SmallRng::from_rng(&mut rand::rng()),
         }
     }
 
     pub fn update_locations(&mut self, locations: Locations) {
+        let mut has_moved_group = false;
         for (group, addresses) in locations {
-            let replicas =
+            let mut replicas: Vec<_> =
                 addresses.into_iter().map(|address| self.register_worker(address)).collect();
+            replicas.sort_unstable();
+            has_moved_group |= self.replicas.get(&group).is_some_and(|old| *old != replicas);
             self.replicas.insert(group, replicas);
+        }
+        if has_moved_group {
+            self.workers.iter_mut().for_each(|worker| worker.offers.clear());
+            std::mem::take(&mut self.jobs).into_values().for_each(|job| self.queue_job(job));
         }
     }
 
@@ -93,26 +105,25 @@ impl Routes {
                 address: address.as_str().into(),
                 transfer_count: 0,
                 avoided_until: Instant::now(),
-                queue: BTreeMap::new(),
+                offers: VecDeque::new(),
             });
             self.workers.len() - 1
         })
     }
 
-    /// Queues `job` on the healthy replica whose next request is closest to full, or else on any
-    /// replica. Ties are broken at random, which spreads hot rows.
-    pub fn queue_job(&mut self, job: Job, now: Instant) {
-        let jobs_per_request =
-            (MAX_TRANSFER_BYTES / job.slot.length()).clamp(1, MAX_FETCH_BLOB_COUNT);
-        let choice = list_candidates(&self.replicas, &job).min_by_key(|&index| {
-            let worker = &self.workers[index];
-            let full_request_count = worker.queue.len() / jobs_per_request;
-            let preference = (full_request_count, Reverse(worker.queue.len()));
-            (worker.avoided_until.max(now), preference, self.random.random::<u32>())
-        });
-        match choice {
-            Some(index) => drop(self.workers[index].queue.insert(job.slot.position, job)),
-            None => self.deferred_jobs.push(job),
+    /// Offers `job` to the replicas that it does not exclude, or defers it if there are none.
+    pub fn queue_job(&mut self, job: Job) {
+        let position = job.slot.position;
+        let first_position = self.jobs.keys().next().copied().unwrap_or(position);
+        let mut is_offered = false;
+        for index in list_candidates(&self.replicas, &job) {
+            self.workers[index].offer_job(position, first_position);
+            is_offered = true;
+        }
+        if is_offered {
+            self.jobs.insert(position, job);
+        } else {
+            self.deferred_jobs.push(job);
         }
     }
 
@@ -120,23 +131,58 @@ impl Routes {
         list_candidates(&self.replicas, job).any(|index| index != worker_index)
     }
 
-    /// Moves the worker's queued jobs, and those of the near future, to other replicas.
+    /// Leaves the worker's jobs of the near future to other replicas.
     pub fn avoid_worker(&mut self, worker_index: usize, now: Instant) {
-        let worker = &mut self.workers[worker_index];
-        worker.avoided_until = now + AVOIDANCE_DURATION;
-        for job in std::mem::take(&mut worker.queue).into_values() {
-            self.queue_job(job, now);
-        }
+        self.workers[worker_index].avoided_until = now + AVOIDANCE_DURATION;
     }
 
-    /// Returns the worker with the first job that can start, unless it is after `max_position`.
-    pub fn find_next_worker(&self, max_position: u64) -> Option<usize> {
-        let workers = self.workers.iter().enumerate();
-        let (position, index) = workers
-            .filter(|(_, worker)| worker.transfer_count < MAX_TRANSFERS_PER_WORKER)
-            .filter_map(|(index, worker)| Some((*worker.queue.first_key_value()?.0, index)))
-            .min()?;
-        (position <= max_position).then_some(index)
+    /// Returns the least loaded replica of the first job, unless the job is after `max_position` or
+    /// must wait for a transfer to end. Ties are broken at random, which spreads hot rows.
+    pub fn find_next_worker(&self, max_position: u64, now: Instant) -> Option<usize> {
+        let (_, job) = self.jobs.first_key_value().filter(|(key, _)| **key <= max_position)?;
+        let candidates = list_candidates(&self.replicas, job).filter(|&index| {
+            self.workers[index].transfer_count < MAX_TRANSFERS_PER_WORKER
+                && self.is_suitable(job, index, now)
+        });
+        candidates.min_by_key(|&index| (self.workers[index].get_load(now), rand::random::<u32>()))
+    }
+
+    /// Returns whether the worker is a replica of `job`, and no other is much less loaded.
+    fn is_suitable(&self, job: &Job, worker_index: usize, now: Instant) -> bool {
+        let (avoided_until, transfer_count) = self.workers[worker_index].get_load(now);
+        let mut is_candidate = false;
+        let has_better_replica = list_candidates(&self.replicas, job).any(|index| {
+            is_candidate |= index == worker_index;
+            self.workers[index].get_load(now) < (avoided_until, transfer_count / 2)
+        });
+        is_candidate && !has_better_replica
+    }
+
+    /// Takes the first jobs that suit the worker and fit in one request.
+    pub fn take_jobs(&mut self, worker_index: usize, now: Instant) -> Vec<Job> {
+        let has_long_queues = self.jobs.len() > LONG_QUEUE_JOB_COUNT * self.workers.len();
+        let max_bytes = MAX_TRANSFER_BYTES * if has_long_queues { 2 } else { 1 };
+        let mut offers = std::mem::take(&mut self.workers[worker_index].offers);
+        let (mut jobs, mut skipped_offers, mut byte_count) = (Vec::new(), Vec::new(), 0);
+        while jobs.len() < MAX_FETCH_BLOB_COUNT
+            && skipped_offers.len() < MAX_SKIPPED_JOB_COUNT
+            && let Some(position) = offers.pop_front()
+        {
+            let Some(job) = self.jobs.get(&position) else { continue };
+            if !self.is_suitable(job, worker_index, now) {
+                skipped_offers.push(position);
+                continue;
+            }
+            byte_count += job.slot.length();
+            if byte_count > max_bytes && !jobs.is_empty() {
+                skipped_offers.push(position);
+                break;
+            }
+            jobs.extend(self.jobs.remove(&position));
+        }
+        skipped_offers.into_iter().rev().for_each(|position| offers.push_front(position));
+        self.workers[worker_index].offers = offers;
+        jobs
     }
 
     pub fn has_deferred_jobs(&self) -> bool {
@@ -144,20 +190,17 @@ impl Routes {
     }
 
     /// Lets the deferred jobs try all their replicas again.
-    pub fn queue_deferred_jobs(&mut self, now: Instant) {
+    pub fn queue_deferred_jobs(&mut self) {
         for mut job in std::mem::take(&mut self.deferred_jobs) {
             if !job.slot.is_filled() {
                 job.excluded_workers.clear();
-                self.queue_job(job, now);
+                self.queue_job(job);
             }
         }
     }
 }
 
-fn list_candidates(
-    replicas: &HashMap<GroupId, Vec<usize>>,
-    job: &Job,
-) -> impl Iterator<Item = usize> {
+fn list_candidates(replicas: &Replicas, job: &Job) -> impl Iterator<Item = usize> {
     let indexes = replicas.get(&job.slot.signed_handle().handle.group).into_iter().flatten();
     indexes.copied().filter(|index| !job.excluded_workers.contains(index))
 }

@@ -14,7 +14,7 @@ use super::buffer::BlobSlot;
 use super::hedging::{HedgePolicy, TransferTiming};
 use super::routing::{Job, Routes};
 use super::transfer::{BlobErrors, Transfer};
-use super::{BlobBuffer, BlobFetcher};
+use super::{BlobBuffer, BlobFetcher, BlobSource};
 use crate::statistics::Recorder;
 
 const INSPECTION_INTERVAL: Duration = Duration::from_millis(10);
@@ -29,7 +29,7 @@ const MAX_TRANSFER_COUNT: usize = 128;
 /// Only while transfers are this short does a stream use all of `max_in_flight_bytes`, which keeps
 /// the workers' cores busy. On a saturated link, more bytes would only delay the hedges.
 const MAX_FAST_TRANSFER_DURATION: Duration = Duration::from_millis(8);
-const SLOW_IN_FLIGHT_DIVISOR: usize = 4;
+const SLOW_IN_FLIGHT_DIVISOR: usize = 2;
 /// Leaves a worker a few seconds to replace a corrupt copy.
 const MAX_PERMANENT_FAILURE_COUNT: u32 = 16;
 
@@ -108,22 +108,30 @@ impl Scheduler {
         std::mem::take(&mut self.has_exhausted_replicas)
     }
 
-    /// Queues the blobs of a buffer that starts at `position` in the stream.
-    pub fn queue_blobs(&mut self, buffer: &Arc<BlobBuffer>, position: u64) {
-        let now = Instant::now();
-        for slot in buffer.list_slots(position) {
-            let job = Job { slot, excluded_workers: Vec::new(), permanent_failure_count: 0 };
-            self.routes.queue_job(job, now);
+    /// Queues the transfers for a buffer that starts at `position` in the stream. Without
+    /// `sources`, all its blobs are direct.
+    pub fn queue_blobs(&mut self, buffer: &Arc<BlobBuffer>, sources: &[BlobSource], position: u64) {
+        for (index, slot) in buffer.list_slots(position).enumerate() {
+            let slot = match sources.get(index) {
+                None | Some(BlobSource::Direct) => Some(slot),
+                Some(BlobSource::New(blob)) => blob.buffer.list_slots(slot.position).next(),
+                Some(BlobSource::Reused(_)) => None,
+            };
+            if let Some(slot) = slot {
+                let job = Job { slot, excluded_workers: Vec::new(), permanent_failure_count: 0 };
+                self.routes.queue_job(job);
+            }
         }
     }
 
-    /// Contacts the workers that have a blob at or before `max_position`, in rank order. Each
-    /// request also takes the worker's later blobs, which is what makes requests large.
+    /// Requests the blobs at or before `max_position`, in rank order. Each request also takes its
+    /// worker's later blobs, which is what makes requests large.
     pub fn start_transfers(&mut self, max_position: u64, grant: LeaseGrant) {
-        while let Some(worker_index) = self.routes.find_next_worker(max_position)
+        let now = Instant::now();
+        while let Some(worker_index) = self.routes.find_next_worker(max_position, now)
             && (self.has_capacity() || std::mem::take(&mut self.has_urgent_hedge))
         {
-            let (worker, now) = (&self.routes.workers[worker_index], Instant::now());
+            let worker = &self.routes.workers[worker_index];
             if worker.avoided_until <= now && self.fetcher.rpc_client.is_suspect(&worker.address) {
                 self.routes.avoid_worker(worker_index, now);
             } else {
@@ -143,14 +151,15 @@ impl Scheduler {
     }
 
     fn start_transfer(&mut self, worker_index: usize, grant: LeaseGrant, now: Instant) {
-        let worker = &mut self.routes.workers[worker_index];
-        let mut jobs = worker.take_jobs();
+        let mut jobs = self.routes.take_jobs(worker_index, now);
         jobs.retain(|job| job.excluded_workers.is_empty() || !job.slot.is_filled());
         if jobs.is_empty() {
             return;
         }
+        let worker = &mut self.routes.workers[worker_index];
+        let byte_count = jobs.iter().map(|job| job.slot.length()).sum();
         worker.transfer_count += 1;
-        self.recorder.record_request();
+        self.recorder.record_request(byte_count);
         let has_progressed = Arc::new(AtomicBool::new(false));
         let transfer = Transfer {
             fetcher: self.fetcher.clone(),
@@ -162,7 +171,7 @@ impl Scheduler {
         let transfer = RunningTransfer {
             task: self.tasks.spawn(transfer.run()),
             worker_index,
-            byte_count: jobs.iter().map(|job| job.slot.length()).sum(),
+            byte_count,
             jobs,
             hedged_slots: Vec::new(),
             is_replaced: false,
@@ -204,16 +213,13 @@ impl Scheduler {
         let (worker, now) = (&mut self.routes.workers[transfer.worker_index], Instant::now());
         let address = worker.address.clone();
         worker.transfer_count -= 1;
-        match &outcome {
-            Ok(errors) if errors.is_empty() => {
-                let duration = now - transfer.start_time;
-                self.policy.record_success(transfer.byte_count, duration, transfer.longest_silence);
-            }
-            Ok(_) => {}
-            Err(_) => {
-                self.fetcher.rpc_client.mark_suspect(&address);
-                self.routes.avoid_worker(transfer.worker_index, now);
-            }
+        if transfer.is_replaced || outcome.as_ref().is_ok_and(BlobErrors::is_empty) {
+            let duration = now - transfer.start_time;
+            self.policy.record_transfer(transfer.byte_count, duration, transfer.longest_silence);
+        }
+        if outcome.is_err() {
+            self.fetcher.rpc_client.mark_suspect(&address);
+            self.routes.avoid_worker(transfer.worker_index, now);
         }
         for mut job in transfer.jobs.into_iter().filter(|job| !job.slot.is_filled()) {
             // A job has no error if a competing transfer emptied its slot after a mismatch.
@@ -228,7 +234,7 @@ impl Scheduler {
                 self.recorder.record_error(error);
             }
             self.recorder.record_retry();
-            self.routes.queue_job(job, now);
+            self.routes.queue_job(job);
         }
         Ok(())
     }
@@ -266,7 +272,7 @@ impl Scheduler {
                 self.recorder.record_hedge();
                 transfer.hedged_slots.push(job.slot.clone());
                 job.excluded_workers.push(worker_index);
-                self.routes.queue_job(job, now);
+                self.routes.queue_job(job);
             }
             transfer.is_replaced |= is_late && !transfer.hedged_slots.is_empty();
         }
@@ -278,7 +284,7 @@ impl Scheduler {
         {
             self.retry_time = None;
             self.has_exhausted_replicas = true;
-            self.routes.queue_deferred_jobs(now);
+            self.routes.queue_deferred_jobs();
         }
     }
 }

@@ -33,7 +33,8 @@ impl Benchmark {
         };
         let cluster = Cluster::start(config).await;
         cluster.plan.lock().block_row_count = 4096;
-        let client = cluster.connect().await.with_stream_options(StreamOptions::default());
+        let options = StreamOptions { reuse_blobs: false, ..StreamOptions::default() };
+        let client = cluster.connect().await.with_stream_options(options);
         Self { cluster, client, blob_bytes: BLOB_BYTES, consumer_bytes_per_second: f64::INFINITY }
     }
 

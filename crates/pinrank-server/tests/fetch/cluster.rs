@@ -174,6 +174,12 @@ impl Cluster {
         self.connect_with(self.create_options()).await.unwrap()
     }
 
+    pub async fn connect_without_reuse(&self) -> Client {
+        let mut options = self.create_options();
+        options.stream.reuse_blobs = false;
+        self.connect_with(options).await.unwrap()
+    }
+
     /// Opens the whole result and verifies its first batch. Returns the remaining rows too.
     pub async fn start_stream(&self) -> (ResultStream, Range<usize>) {
         let mut stream = create_search(&self.connect().await).await.unwrap();

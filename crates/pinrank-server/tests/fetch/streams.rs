@@ -100,7 +100,7 @@ async fn requests_stay_large_with_a_slow_consumer() {
     let cluster = Cluster::start(config).await;
     // Blocks fill the window at once, so that the consumer is the bottleneck and not the plan.
     cluster.plan.lock().block_row_count = 1024;
-    let mut stream = create_search(&cluster.connect().await).await.unwrap();
+    let mut stream = create_search(&cluster.connect_without_reuse().await).await.unwrap();
     while stream.try_next().await.unwrap().is_some() {
         tokio::time::sleep(Duration::from_millis(20)).await;
     }
@@ -114,11 +114,63 @@ async fn hot_row_is_read_from_all_its_replicas() {
     let cluster =
         Cluster::start(ClusterConfig { get_lengths, stored_row_count: 1, ..Default::default() })
             .await;
-    cluster.verify_result(&cluster.connect().await).await.unwrap();
+    cluster.verify_result(&cluster.connect_without_reuse().await).await.unwrap();
     assert_eq!(
         cluster.workers.iter().filter(|worker| worker.get_reply_bytes() >= 64 << 10).count(),
         3
     );
+}
+
+#[tokio::test]
+async fn repeated_blobs_are_fetched_once_if_they_fit_and_less_often_if_not() {
+    const BLOB_BYTES: usize = 32 << 10;
+    // The buffer holds about 80 blobs beside the window. Keeping the most recently used 80 of 200
+    // would leave 60% to fetch.
+    for (stored_row_count, max_fetch_count) in [(20, 20), (200, 1000)] {
+        let config = ClusterConfig {
+            get_lengths: |_| [Some(BLOB_BYTES), None],
+            stored_row_count,
+            result_row_count: 2000,
+            replica_count: 1,
+            ..Default::default()
+        };
+        let cluster = Cluster::start(config).await;
+        cluster.plan.lock().block_row_count = 2000;
+        let stream = cluster.verify_result(&cluster.connect().await).await.unwrap();
+        let fetch_count = stream.get_statistics().requested_bytes as usize / BLOB_BYTES;
+        assert!((stored_row_count..=max_fetch_count).contains(&fetch_count), "{fetch_count}");
+        assert_eq!(cluster.get_worker_reply_bytes() / BLOB_BYTES, fetch_count);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn reused_blobs_of_uneven_size_are_exact_under_any_budget() {
+    let get_lengths = |row: usize| [Some(1usize << (row % 21)), (row % 3 == 0).then_some(row)];
+    let config = ClusterConfig { get_lengths, stored_row_count: 40, ..Default::default() };
+    let cluster = Cluster::start(config).await;
+    for buffer_bytes in [1, 100 << 10, 1 << 20, 3 << 20, 10 << 20, usize::MAX] {
+        let mut options = cluster.create_options();
+        options.stream.buffer_bytes = buffer_bytes;
+        cluster.verify_result(&cluster.connect_with(options).await.unwrap()).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn stalled_consumer_of_repeated_blobs_stays_within_the_budget() {
+    let config = ClusterConfig {
+        get_lengths: |_| [Some(32 << 10), None],
+        stored_row_count: 200,
+        replica_count: 1,
+        ..Default::default()
+    };
+    let cluster = Cluster::start(config).await;
+    cluster.plan.lock().block_row_count = 1000;
+    let buffer_bytes = cluster.create_options().stream.buffer_bytes;
+    let mut stream = create_search(&cluster.connect().await).await.unwrap();
+    wait_until(|| cluster.get_worker_reply_bytes() > buffer_bytes / 4).await;
+    tokio::time::sleep(Duration::from_millis(300)).await;
+    assert!(cluster.get_worker_reply_bytes() <= buffer_bytes);
+    cluster.verify_stream(&mut stream, 0..1000).await.unwrap();
 }
 
 #[tokio::test]
