@@ -57,3 +57,47 @@ On a slow link, the hedge delay grew with the transfer time. A slow transfer sti
 hedges a silence above 60 ms and four times the usual one. After congestion, the adaptive delays are long and the credit
 is spent, so 95e17b3 hedges the blobs that the consumer waits for after 40 ms, with a credit of their own. The
 separate timings of these two changes were lost. With both, a paused worker left a gap of 141 ms on 58 machines.
+
+## Workers at their limit
+
+With 44 consumers on 112 workers, streams moved 57 to 86% of what raw TCP moved. We reproduced it on 48 workers
+with 1 core and 24 consumers with 2: 300,000 rows of 64 KiB in the page cache, two copies, similar rows in the
+same packs, Zipf queries, no blob reuse. A tenth of the worker processes were stopped for 15 to 50% of the time;
+the raw TCP sources on those machines were not. Variants ran for 12 s each on one cluster, and are one run unless
+several are listed. Raw TCP gave 8.86, 8.98 and 9.02 GB/s. Stream rates include 1.4% of narrow columns.
+
+| Variant | MiB in flight | GB/s after 2 s | Whole run | Blobs hedged | Longest gap, ms |
+| --- | --- | --- | --- | --- | --- |
+| Before | 16 | 6.51, 6.65 | 5.89, 6.27 | 5.7, 6.8% | 1,397, 421 |
+| Before | 32 | 7.34 | 6.66 | 6.3% | 434 |
+| Replica chosen at the request | 16 | 7.16 | 6.70 | 5.5% | 471 |
+| The same without the latency estimate | 16 | 7.18 | 6.71 | 6.1% | 473 |
+| Replica chosen at the request | 32 | 8.20 | 7.55 | 3.2% | 508 |
+| Also no hedges | 16 | 7.87 | 7.31 | 0 | 503 |
+| Also no hedges | 32, 64 | 7.06, 6.57 | 6.39, 6.13 | 0 | 1,537, 1,028 |
+| Also hedge limits from the tail | 16 | 7.68 | 7.19 | 1.5% | 385 |
+| **Also hedge limits from the tail** | 32 | 8.16, 8.25 | 7.35, 7.57 | 2.0, 1.7% | 370, 400 |
+| The same, awaited blobs hedged later, or also by age | 32 | 8.25, 8.28 | 7.56, 7.56 | 1.6, 2.0% | 650, 500 |
+
+| Other conditions, GB/s after 2 s (longest gap, ms) | Raw TCP | Before | After, 16 MiB | After, 32 MiB |
+| --- | --- | --- | --- | --- |
+| Hot packs: all jobs send the same queries | | 6.85 (1,302) | 7.47 (332) | 8.13 (498) |
+| Links of 800 Mbit/s, and of 400 on five workers | 4.36 | 3.91 (1,204) | 3.91 (1,594) | 4.34 (943) |
+
+There were three causes:
+
+1. **A blob was bound to a replica when it entered the window**, half a second before its request. So a slow
+   worker got an equal share, and the ordered stream waited for it. Now all replicas are offered the blob, and
+   the first request takes it.
+2. **Hedges took 6% of the workers' time.** Their limits were multiples of the mean, but queueing gives
+   a long tail. They now follow the 95th percentile, in one rule instead of three. Without any hedge, gaps tripled
+   during a period in which some machines were slow.
+3. **Too few requests were in flight.** With 8 requests a worker, chance leaves about a ninth of the workers idle.
+   The raw TCP sink has 32 MiB in flight too. The cost is longer queues for interactive reads, which was not measured.
+
+**Wrong guess:** that a stream must remember each worker's latency, because it rarely has two requests at one
+worker. A decaying estimate gave 7.16 against 7.18 GB/s without it, 7.06 against 7.33, and 4.34 against 4.31 on
+the limited links. It was removed after these runs, which all had it unless stated.
+
+**Not solved:** the longest gap of 24 streams is still 0.4 to 0.9 s, and we did not find out when it occurs. The
+first second delivers a fifth of the rate, while the queries are ranked and 1,152 connections open. TLS was not run.

@@ -74,7 +74,7 @@ vector plus 30% noise, and topics follow Zipf's law.
 
 The window holds under four queries, so popularity alone gives almost no repeats. Only batches that are
 sorted by similarity gain, by 36%. It was removed, because it breaks the invariant that each unfilled slot
-has a job, and takes nested locks. Restore it if such batches are common.
+has a job, and takes nested locks. On a real network bytes are the limit, so [blob-reuse.md](blob-reuse.md) builds it again.
 
 ## Small blobs
 

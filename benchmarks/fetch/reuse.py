@@ -31,7 +31,9 @@ def count_sent_bytes(cluster: LocalCluster) -> float:
         headers = {"authorization": f"Bearer {cluster.token}"}
         with urlopen(Request(f"{node['http']}/metrics", headers=headers)) as response:
             text = response.read().decode()
-        byte_count += sum(map(float, re.findall(r"^pinrank_fetch_sent_bytes_total (.+)", text, re.M)))
+        byte_count += sum(
+            map(float, re.findall(r"^pinrank_fetch_sent_bytes_total (.+)", text, re.M))
+        )
     return byte_count
 
 
@@ -42,7 +44,9 @@ def measure_reuse(options: Namespace) -> None:
         for seed in range(options.runs):
             for name, (choose_topics, noise) in QUERY_MIXES.items():
                 random = np.random.default_rng(seed)
-                topics, indexes = np.unique(choose_topics(random, options.queries), return_inverse=True)
+                topics, indexes = np.unique(
+                    choose_topics(random, options.queries), return_inverse=True
+                )
                 vectors = random.standard_normal((len(topics), DIMENSION), np.float32)[indexes]
                 vectors += noise * random.standard_normal(vectors.shape, np.float32)
                 search = rank_queries(table, vectors)

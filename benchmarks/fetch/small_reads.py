@@ -100,7 +100,9 @@ def compare_unranked_reads(options: Namespace) -> None:
         with PeerServer(rows) as server, flight.connect(f"grpc://127.0.0.1:{server.port}") as peer:
             scans = {
                 "scan": lambda: sum(map(len, table.scan())),
-                "pyarrow Flight": lambda: sum(len(chunk.data) for chunk in peer.do_get(flight.Ticket(b""))),
+                "pyarrow Flight": lambda: sum(
+                    len(chunk.data) for chunk in peer.do_get(flight.Ticket(b""))
+                ),
             }
             if {scan() for scan in scans.values()} != {options.rows}:
                 raise ValueError(f"a scan lacks some of the {options.rows} rows")

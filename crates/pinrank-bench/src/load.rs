@@ -12,7 +12,7 @@ use pinrank_client::api::{Acknowledgment, CreateTable, WriteCommand, WriteRows};
 use pinrank_client::{Client, ErrorCode};
 
 use crate::clock::parse_seconds;
-use crate::dataset::{BLOB_COLUMN, Dataset, DatasetOptions, Row, VECTOR_COLUMN};
+use crate::dataset::{Dataset, DatasetOptions, Row, VECTOR_COLUMN};
 use crate::options::Shard;
 
 const MEAN_RETRY_DELAY: Duration = Duration::from_secs(2);
@@ -89,8 +89,7 @@ pub async fn load_table(
         .try_collect::<()>()
         .await?;
 
-    let byte_count =
-        row_count as f64 * (4.0 * dataset.dimension as f64 + f64::from(dataset.options.blob_bytes));
+    let byte_count = row_count as f64 * (4 * dataset.dimension + dataset.count_blob_bytes()) as f64;
     Ok(LoadSummary { row_count, byte_count, duration: start_time.elapsed() })
 }
 
@@ -113,9 +112,7 @@ async fn create_table(client: &Client, dataset: &Dataset) -> pinrank_client::Res
         table: dataset.options.table.clone(),
         vector_column: VECTOR_COLUMN.to_owned(),
         metric: dataset.options.metric,
-        blob_columns: Vec::from_iter(
-            (dataset.options.blob_bytes > 0).then(|| BLOB_COLUMN.to_owned()),
-        ),
+        blob_columns: dataset.list_blob_columns().map(|(name, _)| name.to_owned()).collect(),
         ..CreateTable::default()
     };
     match client.create_table(definition, dataset.build_batch(&[])).await {

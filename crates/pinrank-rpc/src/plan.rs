@@ -1,6 +1,6 @@
 //! The protocol by which an assembler pulls a ranked result from a coordinator.
 //!
-//! A result without blobs that fits in one block takes one call, [`OpenRead`]. Any other result
+//! A result that fits in one block and has few or no blobs takes one call, [`OpenRead`]. Any other
 //! has a [`ReadSession`]: the assembler pulls blocks with [`NextBlock`], sends [`KeepRead`] every
 //! [`KEEP_INTERVAL`] even while its consumer is stalled, and reports success only after
 //! [`CloseRead`]. The ranking is deterministic, so after any retryable error it opens the read
@@ -14,7 +14,7 @@ use arrow::array::RecordBatch;
 use async_trait::async_trait;
 use pinrank_core::api::ReadRequest;
 use pinrank_core::{BlobHandle, CursorId, Error, GroupId, LeaseId, Result, SnapshotId, TableId};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::{Request, Role, Secret, Signature};
 
@@ -67,6 +67,9 @@ pub struct ReadHeader {
     pub blob_columns: Vec<usize>,
     /// `None` if the first block is the complete, confirmed result.
     pub session: Option<(ReadSession, LeaseGrant)>,
+    /// Authorizes the blobs of a result without a session. They may be collected at any time.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub blob_grant: Option<LeaseGrant>,
 }
 
 impl ReadHeader {
@@ -96,9 +99,18 @@ pub struct OpenRead {
     pub request: ReadRequest,
     /// Whether `request.lease` is the server-held lease of the read that this one resumes.
     pub is_server_held: bool,
+    /// Blobs of up to this total size need no lease, because the assembler fetches all of them
+    /// before it emits a row, and otherwise starts again without this field.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_unleased_bytes: Option<u64>,
 }
 
 impl OpenRead {
+    /// Returns the request that starts a read.
+    pub fn new(request: ReadRequest) -> Self {
+        Self { request, is_server_held: false, max_unleased_bytes: None }
+    }
+
     /// Returns the request that continues, from row `offset`, the read that returned `header`.
     pub fn resume_at(
         request: &ReadRequest,
@@ -116,7 +128,7 @@ impl OpenRead {
             limit: Some(header.range.end - offset),
             ..request.clone()
         };
-        Self { request, is_server_held: session.is_server_held }
+        Self { is_server_held: session.is_server_held, ..Self::new(request) }
     }
 }
 
@@ -195,11 +207,27 @@ impl LeaseGrant {
 }
 
 /// A blob handle that a coordinator issued under one lease.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 pub struct SignedHandle {
     /// The blob.
     pub handle: BlobHandle,
     signature: Signature,
+}
+
+/// With named fields, the handles took a tenth of the CPU time of a stream of 1 KiB blobs.
+impl Serialize for SignedHandle {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&self.to_bytes())
+    }
+}
+
+impl<'de> Deserialize<'de> for SignedHandle {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        match <&[u8]>::deserialize(deserializer)? {
+            bytes if bytes.len() == Self::ENCODED_LENGTH => Ok(Self::from_bytes(bytes)),
+            bytes => Err(de::Error::invalid_length(bytes.len(), &"a signed blob handle")),
+        }
+    }
 }
 
 impl SignedHandle {

@@ -18,7 +18,7 @@ use serde::de::DeserializeOwned;
 fn create_read(vectors: Vec<Vec<f32>>) -> OpenRead {
     let json = br#"{"table": "photos", "k": 50, "where": "year > 1990", "columns": ["caption"]}"#;
     let request = ReadRequest { vectors: Some(vectors), ..parse_json("request", json).unwrap() };
-    OpenRead { request, is_server_held: false }
+    OpenRead::new(request)
 }
 
 fn create_fetch(handle_count: usize) -> FetchBlobs {
@@ -40,6 +40,7 @@ fn client_messages_match_their_fixtures() {
         range: 0..50,
         blob_columns: vec![4],
         session: Some((session, grant)),
+        blob_grant: None,
     };
     let locations = Locations::from([(GroupId(1), vec!["worker:7400".into()])]);
     check_call_fixtures(&create_read(vec![vec![0.5, -1.0]]), &(header, locations.clone()));

@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+from collections import Counter
 from functools import partial
 
 import pytest
@@ -110,13 +111,17 @@ def test_revocation_ends_leases_blob_urls_and_an_open_write(cluster, client, sto
     stock.get_flight_info(table=table.name, scan=True)
     path, body = f"/v1/tables/{table.name}/search", {"ids": [0], "columns": ["image"]}
     page = send_request(cluster, created["token"], "POST", path, json=body).json()
-    assert [lease["token_id"] for lease in table.list_leases()] == [created["token_id"]] * 3
+    other_page = send_request(cluster, cluster.token, "POST", path, json=body).json()
+    # The blob URLs of both pages share a lease of the server.
+    token_ids = Counter(lease.get("token_id") for lease in table.list_leases())
+    assert token_ids == {created["token_id"]: 2, None: 1}
     writer, _ = stock.start_write(PHOTOS.schema, mode="upsert", table=table.name)
     writer.write_table(PHOTOS[:1])
 
     stock_client.call_action("revoke_token", token_id=created["token_id"])
-    assert table.list_leases() == []
+    assert [lease.get("token_id") for lease in table.list_leases()] == [None]
     assert requests.get(page["rows"][0]["image"], timeout=60).json()["code"] == "LEASE_LOST"
+    assert requests.get(other_page["rows"][0]["image"], timeout=60).status_code == 200
     with expect_error("UNAUTHENTICATED", "revoked"), writer:
         writer.write_metadata(COMMIT_MARKER)
     assert table.describe()["version"] == 1

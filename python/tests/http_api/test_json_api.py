@@ -1,5 +1,7 @@
 """The HTTP API, through an ordinary HTTP client."""
 
+import base64
+
 import pyarrow as pa
 import pytest
 import requests
@@ -68,6 +70,23 @@ def test_blob_url_is_signed_and_bound_to_its_snapshot(table, search_table, send_
     [lease] = table.list_leases()
     send_request("POST", "/v1/actions/release_lease", json={"lease": lease["lease"]})
     assert_error(requests.get(url, timeout=60), 410, "LEASE_LOST")
+
+
+def test_blob_urls_share_a_lease_that_they_do_not_reveal(table, search_table, send_request):
+    def get_url():
+        return search_table(ids=["3"], columns=["image"])["rows"][0]["image"]
+
+    urls = [get_url() for _ in range(5)]
+    [lease] = table.list_leases()
+    reference = base64.urlsafe_b64decode(urls[0].rsplit("/", 1)[1] + "==")
+    assert bytes.fromhex(lease["lease"]) not in reference
+    send_request("POST", "/v1/actions/release_lease", json={"lease": lease["lease"]})
+    url = get_url()
+    table.set_retention(versions=1, seconds=0)
+    table.delete(where="id >= 0")
+    table.compact(purge=True)
+    table.collect_garbage()
+    assert requests.get(url, timeout=60).content == PHOTOS["image"][3].as_py()
 
 
 def test_latest_blob_is_revalidated_by_etag(table, table_name, send_request):

@@ -10,7 +10,7 @@ use foldhash::HashSet;
 
 use super::score::{Scorer, compute_norm};
 use crate::dataset::{
-    BLOB_COLUMN, Dataset, Row, RowState, VECTOR_COLUMN, get_column, read_row_states,
+    Dataset, Row, RowState, THUMBNAIL_COLUMN, VECTOR_COLUMN, get_column, read_row_states,
 };
 use crate::workload::{Columns, Filter, Search, Step, Workload};
 
@@ -69,8 +69,12 @@ pub fn check_rows(
     }
     if search.columns == Columns::All {
         check_vectors(dataset, &rows, batch)?;
-        if dataset.options.blob_bytes > 0 {
-            summary.full_blob_count = check_blobs(dataset, &rows, batch, blob_fraction)?;
+    }
+    for (column, _) in dataset.list_blob_columns() {
+        if search.columns == Columns::All
+            || (search.columns, column) == (Columns::Thumbnails, THUMBNAIL_COLUMN)
+        {
+            summary.full_blob_count += check_blobs(dataset, &rows, batch, column, blob_fraction)?;
         }
     }
     Ok(summary)
@@ -165,16 +169,21 @@ fn check_blobs(
     dataset: &Dataset,
     rows: &[Row],
     batch: &RecordBatch,
+    column: &str,
     blob_fraction: f64,
 ) -> Result<u64> {
-    let blobs = get_column::<LargeBinaryArray>(batch, BLOB_COLUMN)?;
+    let blobs = get_column::<LargeBinaryArray>(batch, column)?;
     let mut full_blob_count = 0;
     for (index, &row) in rows.iter().enumerate() {
-        let (actual, expected) = (blobs.value(index), dataset.get_blob(row));
+        let (actual, expected) = (blobs.value(index), dataset.get_blob(row, column));
         let is_sampled = rand::random::<f64>() < blob_fraction;
         let is_equal =
             if is_sampled { expected.matches_bytes(actual) } else { expected.matches_ends(actual) };
-        ensure!(is_equal, "the blob of {row:?} is wrong ({} bytes)", actual.len());
+        ensure!(
+            is_equal,
+            "the blob in column {column} of {row:?} is wrong ({} bytes)",
+            actual.len()
+        );
         full_blob_count += u64::from(is_sampled);
     }
     Ok(full_blob_count)

@@ -16,6 +16,17 @@ use super::{Attributes, Dataset, Row, RowState};
 
 pub const VECTOR_COLUMN: &str = "embedding";
 pub const BLOB_COLUMN: &str = "image";
+pub const THUMBNAIL_COLUMN: &str = "thumbnail";
+pub const NARROW_COLUMNS: [&str; 8] = [
+    "generation",
+    "shoot_id",
+    "rights_status",
+    "agency_id",
+    "license_fee",
+    "taken_on",
+    "caption",
+    "keywords",
+];
 const BATCH_BYTES: usize = 2 << 20;
 const NARROW_ROW_BYTES: usize = 128;
 /// The number of batches that are generated ahead of the upload.
@@ -27,7 +38,7 @@ impl Dataset {
         self: &Arc<Self>,
         rows: impl Iterator<Item = Row> + Send + 'static,
     ) -> WriteData {
-        let row_bytes = NARROW_ROW_BYTES + 4 * self.dimension + self.options.blob_bytes as usize;
+        let row_bytes = NARROW_ROW_BYTES + 4 * self.dimension + self.count_blob_bytes();
         let dataset = self.clone();
         let batches = stream::iter(rows)
             .chunks(BATCH_BYTES.div_ceil(row_bytes))
@@ -46,8 +57,8 @@ impl Dataset {
             Arc::new(Int64Array::from_iter_values(rows.iter().map(|row| self.get_id(row.index))));
         let mut columns = vec![("id", ids), (VECTOR_COLUMN, self.build_vectors(rows))];
         columns.extend(self.build_narrow_columns(rows));
-        if self.options.blob_bytes > 0 {
-            columns.push((BLOB_COLUMN, self.build_blobs(rows)));
+        for (name, length) in self.list_blob_columns() {
+            columns.push((name, self.build_blobs(rows, name, length)));
         }
         RecordBatch::try_from_iter_with_nullable(
             columns.into_iter().map(|(name, array)| (name, array, true)),
@@ -68,16 +79,17 @@ impl Dataset {
         let fees = Int32Array::from_iter_values(list_rows().map(Attributes::get_license_fee));
         let dates = Date32Array::from_iter_values(list_rows().map(Attributes::get_date));
         let captions = StringArray::from_iter_values(list_rows().map(Attributes::format_caption));
-        [
-            ("generation", Arc::new(generations)),
-            ("shoot_id", Arc::new(shoot_ids)),
-            ("rights_status", Arc::new(statuses)),
-            ("agency_id", Arc::new(agency_ids)),
-            ("license_fee", Arc::new(fees)),
-            ("taken_on", Arc::new(dates)),
-            ("caption", Arc::new(captions)),
-            ("keywords", Arc::new(keywords.finish())),
-        ]
+        let arrays: [ArrayRef; _] = [
+            Arc::new(generations),
+            Arc::new(shoot_ids),
+            Arc::new(statuses),
+            Arc::new(agency_ids),
+            Arc::new(fees),
+            Arc::new(dates),
+            Arc::new(captions),
+            Arc::new(keywords.finish()),
+        ];
+        std::array::from_fn(|index| (NARROW_COLUMNS[index], arrays[index].clone()))
     }
 
     fn build_vectors(&self, rows: &[Row]) -> ArrayRef {
@@ -94,11 +106,10 @@ impl Dataset {
         ))
     }
 
-    fn build_blobs(&self, rows: &[Row]) -> ArrayRef {
-        let length = self.options.blob_bytes as usize;
+    fn build_blobs(&self, rows: &[Row], column: &str, length: usize) -> ArrayRef {
         let mut bytes = vec![0u8; rows.len() * length];
         for (&row, output) in rows.iter().zip(bytes.chunks_mut(length)) {
-            self.get_blob(row).write_bytes(output);
+            self.get_blob(row, column).write_bytes(output);
         }
         let offsets = OffsetBuffer::from_lengths(std::iter::repeat_n(length, rows.len()));
         Arc::new(LargeBinaryArray::new(offsets, bytes.into(), None))

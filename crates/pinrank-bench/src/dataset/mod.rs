@@ -15,7 +15,9 @@ use serde::{Deserialize, Serialize};
 
 pub use self::attributes::{AGENCY_COUNT, Attributes, FEE_LIMIT, KEYWORDS, SHOOT_ROWS};
 pub use self::blob::Blob;
-pub use self::columns::{BLOB_COLUMN, VECTOR_COLUMN, get_column, read_row_states};
+pub use self::columns::{
+    BLOB_COLUMN, NARROW_COLUMNS, THUMBNAIL_COLUMN, VECTOR_COLUMN, get_column, read_row_states,
+};
 pub use self::npy::VectorFile;
 use self::vectors::VectorSource;
 use crate::random::{Permutation, RandomKey};
@@ -72,6 +74,10 @@ pub struct DatasetOptions {
     /// The length of each blob; 0 omits the blob column
     #[arg(long, default_value_t = 65_536)]
     pub blob_bytes: u32,
+    /// The length of each thumbnail, a second blob; 0 omits its column
+    #[arg(long, default_value_t = 0)]
+    #[serde(default)]
+    pub thumbnail_bytes: u32,
     /// The rows in each ingest commit, of which a tenth replace existing rows
     #[arg(long = "ingest-rows", default_value_t = 1000, value_parser = value_parser!(u64).range(1..1 << 24))]
     pub ingest_row_count: u64,
@@ -181,7 +187,23 @@ impl Dataset {
         Attributes { row, key: row.derive_key(self.attribute_key), profile: self.options.profile }
     }
 
-    pub fn get_blob(&self, row: Row) -> Blob {
-        Blob { key: row.derive_key(self.blob_key), length: self.options.blob_bytes as usize }
+    /// Lists the name and the length of each blob column.
+    pub fn list_blob_columns(&self) -> impl Iterator<Item = (&'static str, usize)> {
+        [(BLOB_COLUMN, self.options.blob_bytes), (THUMBNAIL_COLUMN, self.options.thumbnail_bytes)]
+            .into_iter()
+            .filter_map(|(name, length)| (length > 0).then_some((name, length as usize)))
+    }
+
+    /// Returns the total length of a row's blobs.
+    pub fn count_blob_bytes(&self) -> usize {
+        self.list_blob_columns().map(|(_, length)| length).sum()
+    }
+
+    pub fn get_blob(&self, row: Row, column: &str) -> Blob {
+        let (key, length) = match column {
+            THUMBNAIL_COLUMN => (self.blob_key.derive_key(u64::MAX), self.options.thumbnail_bytes),
+            _ => (self.blob_key, self.options.blob_bytes),
+        };
+        Blob { key: row.derive_key(key), length: length as usize }
     }
 }

@@ -56,7 +56,7 @@ fn only_archive_vectors_have_exact_duplicates() -> Result<()> {
 fn blobs_repeat_no_word_and_have_uniform_bytes() -> Result<()> {
     let (dataset, mut bytes) = (open_dataset(&[])?, vec![0; 16 << 16]);
     for (id, blob) in (0..).zip(bytes.chunks_mut(1 << 16)) {
-        dataset.get_blob(Row::new(id)).write_bytes(blob);
+        dataset.get_blob(Row::new(id), BLOB_COLUMN).write_bytes(blob);
     }
     assert_eq!(bytes.chunks(8).collect::<HashSet<_>>().len(), bytes.len() / 8);
     assert!(bytes.iter().counts().values().all(|count| (3700..4500).contains(count)));

@@ -5,7 +5,7 @@ use pinrank_client::api::ReadRequest;
 use serde::{Deserialize, Serialize};
 
 use super::{Filter, Progress, Workload, Writer};
-use crate::dataset::Row;
+use crate::dataset::{NARROW_COLUMNS, Row, THUMBNAIL_COLUMN};
 use crate::random::RandomKey;
 
 /// The noise in a query, relative to the root mean square of its row's components.
@@ -22,6 +22,8 @@ pub enum Columns {
     Ids,
     /// All but the vector and the blob
     Narrow,
+    /// Those and the thumbnail, which needs --thumbnail-bytes
+    Thumbnails,
     /// Every column
     All,
 }
@@ -55,6 +57,13 @@ impl Search {
             columns: match self.columns {
                 Columns::Ids => Some(Vec::new()),
                 Columns::Narrow => None,
+                Columns::Thumbnails => Some(
+                    NARROW_COLUMNS
+                        .into_iter()
+                        .chain([THUMBNAIL_COLUMN])
+                        .map(str::to_owned)
+                        .collect(),
+                ),
                 Columns::All => Some(vec!["*".to_owned()]),
             },
             ..ReadRequest::default()

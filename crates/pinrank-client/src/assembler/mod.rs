@@ -9,6 +9,7 @@ mod driver;
 mod lookahead;
 mod reuse;
 mod session;
+mod unleased;
 mod window;
 
 use std::ops::Range;
@@ -23,12 +24,13 @@ use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt};
 use pinrank_core::api::ReadRequest;
 use pinrank_core::{Error, Result, SnapshotId};
-use pinrank_rpc::plan::{OpenRead, PlanService, ReadHeader};
+use pinrank_rpc::plan::{OpenRead, PlanBlock, PlanService, ReadHeader};
 use tokio::time::{Instant, sleep, timeout};
 
 use self::block::create_result_schema;
 use self::driver::start_driver;
 use self::session::Session;
+use self::unleased::{fetch_unleased_blobs, get_max_unleased_bytes};
 use crate::batch_size::split_batch;
 use crate::statistics::Recorder;
 use crate::{BlobFetcher, StreamStatistics};
@@ -70,8 +72,8 @@ impl Default for StreamOptions {
 
 /// The rows of one read, in order and from one snapshot.
 ///
-/// The stream ends without an error only after all its rows, and only if its lease was still alive
-/// when the consumer had taken them. It yields nothing after an error.
+/// The stream ends without an error only after all its rows, and only if its lease, if it needs one, was
+/// still alive when the consumer had taken them. It yields nothing after an error.
 pub struct ResultStream {
     header: ReadHeader,
     schema: SchemaRef,
@@ -80,7 +82,7 @@ pub struct ResultStream {
 }
 
 impl ResultStream {
-    /// Starts a read. An error of the first call to `service` is returned; later calls are retried.
+    /// Starts a read. An error in opening it on `service` is returned; later calls are retried.
     pub async fn open(
         service: Arc<dyn PlanService>,
         fetcher: BlobFetcher,
@@ -90,19 +92,35 @@ impl ResultStream {
         request.validate()?;
         let recorder = Recorder::default();
         let deadline = Deadline { start_time: Instant::now(), timeout_ms: request.timeout_ms };
-        let opening =
-            service.open_read(OpenRead { request: request.clone(), is_server_held: false });
-        let (header, block) = tokio::select! {
-            outcome = timeout(options.progress_timeout, opening) => {
-                outcome.map_err(|_| create_stall_error(&options, &recorder))??
+        let open_read = async |max_unleased_bytes| {
+            let open = OpenRead { max_unleased_bytes, ..OpenRead::new(request.clone()) };
+            let outcome = timeout(options.progress_timeout, service.open_read(open)).await;
+            let (header, block) =
+                outcome.map_err(|_| create_stall_error(&options, &recorder))??;
+            let schema = create_result_schema(block.rows.schema_ref(), &header.blob_columns)?;
+            Ok::<_, Error>((header, block, schema))
+        };
+        let opening = async {
+            let (header, block, schema) = open_read(Some(get_max_unleased_bytes(&options))).await?;
+            let Some(grant) = header.blob_grant else { return Ok((header, block, schema)) };
+            let layout = (header.blob_columns.as_slice(), schema.clone());
+            match fetch_unleased_blobs(block, layout, grant, &fetcher, &options, &recorder).await {
+                Ok(rows) => Ok((header, PlanBlock { rows, locations: Default::default() }, schema)),
+                Err(error) => {
+                    recorder.record_error(error);
+                    recorder.record_reopen();
+                    open_read(None).await
+                }
             }
+        };
+        let (header, block, schema) = tokio::select! {
+            outcome = opening => outcome?,
             error = deadline.wait_for_expiry() => return Err(error),
         };
-        let schema = create_result_schema(block.rows.schema_ref(), &header.blob_columns)?;
         let batches = if let Some(state) = header.session {
             let session = Session::new(service, request, header.clone(), state, recorder.clone());
             start_driver(session, block, schema.clone(), fetcher, options, deadline).boxed()
-        } else if header.blob_columns.is_empty()
+        } else if block.rows.schema_ref().fields() == schema.fields()
             && header.range.start + block.rows.num_rows() as u64 == header.range.end
         {
             stream::iter(split_batch(&block.rows, options.max_batch_bytes)).map(Ok).boxed()

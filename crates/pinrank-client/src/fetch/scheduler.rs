@@ -108,6 +108,11 @@ impl Scheduler {
         std::mem::take(&mut self.has_exhausted_replicas)
     }
 
+    /// Returns whether a blob waits for a retry, because it has failed on all its known replicas.
+    pub fn has_deferred_jobs(&self) -> bool {
+        self.routes.has_deferred_jobs()
+    }
+
     /// Queues the transfers for a buffer that starts at `position` in the stream. Without
     /// `sources`, all its blobs are direct.
     pub fn queue_blobs(&mut self, buffer: &Arc<BlobBuffer>, sources: &[BlobSource], position: u64) {

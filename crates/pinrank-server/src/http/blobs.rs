@@ -12,8 +12,9 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use pinrank_core::api::ReadRequest;
-use pinrank_core::{BlobHandle, Error, LeaseId, Result};
+use pinrank_core::{BlobHandle, Error, LeaseId, Result, TokenId};
 use pinrank_rpc::{Caller, Signature};
+use pinrank_table::REVOKED_TOKEN_PREFIX;
 use serde::{Deserialize, Serialize};
 
 use super::Api;
@@ -27,34 +28,55 @@ const INLINE_TYPES: [&str; 5] =
 
 #[derive(Serialize, Deserialize)]
 struct BlobReference {
-    lease: LeaseId,
+    /// Whoever knows a lease's ID can renew and release it, and many pages may share this one.
+    masked_lease: LeaseId,
+    nonce: [u8; 8],
+    token_id: TokenId,
     handle: BlobHandle,
     expiry_ms: u64,
 }
 
 impl BlobReference {
     fn compute_signature(&self, context: &NodeContext) -> Signature {
-        let parts: [&[u8]; _] =
-            [&self.lease.0, &self.handle.to_bytes(), &self.expiry_ms.to_le_bytes()];
+        let parts: [&[u8]; _] = [
+            &self.masked_lease.0,
+            &self.nonce,
+            &self.token_id.0,
+            &self.handle.to_bytes(),
+            &self.expiry_ms.to_le_bytes(),
+        ];
         context.authenticator.secret().sign("blob URL", &parts)
     }
 }
 
-/// Creates URLs that work, without a token, until they expire or their lease ends.
+/// Masks or unmasks `lease` with a keyed hash of `nonce`.
+fn toggle_mask(context: &NodeContext, lease: LeaseId, nonce: [u8; 8]) -> LeaseId {
+    let mask = context.authenticator.secret().sign("blob URL mask", &[&nonce]);
+    LeaseId(std::array::from_fn(|index| lease.0[index] ^ mask.0[index]))
+}
+
+/// Creates URLs that work, without a token, until they expire, or their lease or the token that
+/// requested them ends.
 pub(super) struct BlobLinker {
     context: Arc<NodeContext>,
-    lease: LeaseId,
+    masked_lease: LeaseId,
+    nonce: [u8; 8],
+    token_id: TokenId,
     expiry_ms: u64,
 }
 
 impl BlobLinker {
-    pub fn new(context: Arc<NodeContext>, lease: LeaseId) -> Self {
-        let expiry_ms = context.tables.clock().now_ms() + PAGE_TTL.as_millis() as u64;
-        Self { context, lease, expiry_ms }
+    pub fn new(context: Arc<NodeContext>, caller: &Caller, lease: LeaseId) -> Self {
+        let ttl = caller.limits.get_remaining_time().map_or(PAGE_TTL, |time| time.min(PAGE_TTL));
+        let expiry_ms = context.tables.clock().now_ms() + ttl.as_millis() as u64;
+        let nonce = rand::random();
+        let masked_lease = toggle_mask(&context, lease, nonce);
+        Self { context, masked_lease, nonce, token_id: caller.token_id, expiry_ms }
     }
 
     pub fn create_url(&self, handle: BlobHandle) -> String {
-        let reference = BlobReference { lease: self.lease, handle, expiry_ms: self.expiry_ms };
+        let Self { masked_lease, nonce, token_id, expiry_ms, .. } = *self;
+        let reference = BlobReference { masked_lease, nonce, token_id, handle, expiry_ms };
         let bytes = postcard::to_stdvec(&(&reference, reference.compute_signature(&self.context)));
         let text = BASE64_URL_SAFE_NO_PAD.encode(bytes.expect("a reference consists of integers"));
         format!("{}/v1/blobs/{text}", self.context.membership.local_node().http_url)
@@ -75,7 +97,15 @@ pub(super) async fn get_signed_blob(
     if context.tables.clock().now_ms() > reference.expiry_ms {
         return Err(Error::lease_lost("the blob URL has expired").into());
     }
-    context.tables.check_lease(reference.lease).await?;
+    let BlobReference { masked_lease, nonce, token_id, .. } = reference;
+    let revocation_key = format!("{REVOKED_TOKEN_PREFIX}{token_id}");
+    let (_, revocation) = tokio::try_join!(
+        context.tables.check_lease(toggle_mask(&context, masked_lease, nonce)),
+        context.tables.catalog().get(&revocation_key),
+    )?;
+    if revocation.is_some() {
+        return Err(Error::lease_lost("the token that requested the blob URL is revoked").into());
+    }
     Ok(serve_blob(&context, reference.handle).await?)
 }
 

@@ -70,7 +70,7 @@ pub(super) async fn search_table(
 /// send that request, and renew its lease, without it.
 fn apply_page_token(request: ReadRequest) -> Result<OpenRead> {
     let Some(token) = &request.page_token else {
-        return Ok(OpenRead { request, is_server_held: false });
+        return Ok(OpenRead::new(request));
     };
     let json = BASE64_URL_SAFE_NO_PAD
         .decode(token)
@@ -89,9 +89,9 @@ fn create_page_token(request: &ReadRequest, header: &ReadHeader) -> Option<Strin
 
 async fn read_page(api: &Api, caller: &Caller, open: OpenRead) -> Result<Page> {
     let request = open.request.clone();
-    let policy = LeasePolicy { ttl: PAGE_TTL, covers_later_rows: true };
+    let policy = LeasePolicy { ttl: PAGE_TTL, is_page: true };
     let (header, first_block) = api.coordinator.start_read(caller, open, policy).await?;
-    let rows = read_rows(api, &header, first_block).await;
+    let rows = read_rows(api, caller, &header, first_block).await;
     if let Some((session, _)) = header.session {
         let needs_lease =
             rows.is_ok() && (header.has_later_rows() || !header.blob_columns.is_empty());
@@ -109,7 +109,12 @@ async fn read_page(api: &Api, caller: &Caller, open: OpenRead) -> Result<Page> {
     })
 }
 
-async fn read_rows(api: &Api, header: &ReadHeader, mut block: PlanBlock) -> Result<Box<RawValue>> {
+async fn read_rows(
+    api: &Api,
+    caller: &Caller,
+    header: &ReadHeader,
+    mut block: PlanBlock,
+) -> Result<Box<RawValue>> {
     let row_count = header.range.end - header.range.start;
     let (mut offset, mut page_bytes) = (header.range.start, 0);
     let (mut batches, mut reservations) = (Vec::new(), Vec::new());
@@ -129,8 +134,8 @@ async fn read_rows(api: &Api, header: &ReadHeader, mut block: PlanBlock) -> Resu
         };
         block = api.coordinator.next_block(NextBlock { cursor: session.cursor, offset }).await?;
     }
-    let linker =
-        header.session.map(|(session, _)| BlobLinker::new(api.context.clone(), session.lease));
+    let grant = header.blob_grant.or(header.session.unzip().1);
+    let linker = grant.map(|grant| BlobLinker::new(api.context.clone(), caller, grant.lease));
     let blob_columns = header.blob_columns.clone();
     run_computation(page_bytes > MAX_INLINE_PAGE_BYTES, move || {
         encode_rows(&batches, &blob_columns, linker.as_ref())

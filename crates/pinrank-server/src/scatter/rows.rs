@@ -154,13 +154,14 @@ impl SearchCluster {
         row_bytes: usize,
         is_bulk: bool,
     ) -> Result<RecordBatch> {
-        // For each segment: the positions to take, and the index of each in the output.
-        let mut rows_by_segment: HashMap<_, (Vec<u32>, Vec<usize>)> = HashMap::new();
-        for (output_index, address) in addresses.iter().enumerate() {
-            rows_by_segment
-                .entry(address.segment)
-                .or_default()
-                .extend([(address.position, output_index)]);
+        // For each segment: the positions to take, and their runs in the output.
+        let mut rows_by_segment: HashMap<_, (Vec<u32>, Vec<Range<usize>>)> = HashMap::new();
+        let mut start = 0;
+        for run in addresses.chunk_by(|left, right| left.segment == right.segment) {
+            let (positions, runs) = rows_by_segment.entry(run[0].segment).or_default();
+            positions.extend(run.iter().map(|address| address.position));
+            runs.push(start..start + run.len());
+            start += run.len();
         }
         let rows_by_segment: HashMap<_, _> = (rows_by_segment.into_iter())
             .map(|(id, rows)| Ok((get_segment_index(snapshot, id)?, rows)))
@@ -178,12 +179,16 @@ impl SearchCluster {
         let replies = self.state.takes.cover_shards(request, create_part).await?;
         let output_schema = Arc::new(snapshot.schema.stored_schema().project(columns)?);
         run_computation(is_bulk, move || {
+            // The rows of one segment, such as most of a scan's, arrive in the order of the output.
+            if let ([reply], 1) = (replies.as_slice(), rows_by_segment.len()) {
+                return reply.output.decode(output_schema);
+            }
             let mut sources = vec![(0, 0); row_count];
             let mut batches = Vec::with_capacity(replies.len());
             for (batch_index, reply) in replies.into_iter().enumerate() {
                 let reply_rows = list_segment_indexes(&shards, &reply.shard_indexes)
-                    .flat_map(|index| &rows_by_segment[&index].1);
-                for (row_index, &output_index) in reply_rows.enumerate() {
+                    .flat_map(|index| rows_by_segment[&index].1.iter().cloned().flatten());
+                for (row_index, output_index) in reply_rows.enumerate() {
                     sources[output_index] = (batch_index, row_index);
                 }
                 batches.push(reply.output.decode(output_schema.clone())?);
@@ -221,8 +226,12 @@ fn split_addresses(
 ) -> impl Iterator<Item = (&[RowAddress], usize)> {
     std::iter::from_fn(move || {
         let (mut row_sizes, mut byte_count) = (HashMap::new(), 0);
+        let (mut last_segment, mut row_bytes) = (None, 0);
         let last_index = addresses.iter().position(|&RowAddress { segment, .. }| {
-            byte_count += *row_sizes.entry(segment).or_insert_with(|| get_row_bytes(segment));
+            if last_segment.replace(segment) != Some(segment) {
+                row_bytes = *row_sizes.entry(segment).or_insert_with(|| get_row_bytes(segment));
+            }
+            byte_count += row_bytes;
             byte_count >= row_sizes.len().min(node_count) * REPLY_BYTES
         });
         let last_index = last_index.or(addresses.len().checked_sub(1))?;

@@ -36,6 +36,8 @@ pub struct Plan {
     /// The reply to every new read, if set.
     pub refusal: Option<Error>,
     pub open_count: usize,
+    /// If set, a read that accepts it gets no lease, and these worker addresses for every group.
+    pub unleased_replicas: Option<Vec<String>>,
 }
 
 impl Plan {
@@ -49,12 +51,13 @@ impl Plan {
             cursors: HashMap::new(),
             refusal: None,
             open_count: 0,
+            unleased_replicas: None,
         }
     }
 
     fn open_read(
         &mut self,
-        OpenRead { request, is_server_held }: OpenRead,
+        OpenRead { request, is_server_held, max_unleased_bytes }: OpenRead,
     ) -> Result<((ReadHeader, Locations), Bytes)> {
         self.open_count += 1;
         self.refusal.clone().map_or(Ok(()), Err)?;
@@ -72,7 +75,18 @@ impl Plan {
             range: start..row_count.min(start + request.limit.unwrap_or(row_count)),
             blob_columns: vec![1, 2],
             session: Some((session, self.create_grant(lease)?)),
+            blob_grant: None,
         };
+        if let Some(replicas) =
+            self.unleased_replicas.as_ref().filter(|_| max_unleased_bytes.is_some())
+        {
+            self.leases.remove(&lease);
+            let (mut locations, payload) = self.encode_block(lease, header.range.clone());
+            locations.values_mut().for_each(|addresses| addresses.clone_from(replicas));
+            let header =
+                ReadHeader { session: None, blob_grant: header.session.unzip().1, ..header };
+            return Ok(((header, locations), payload));
+        }
         self.cursors.insert(session.cursor, (lease, header.range.clone()));
         let (locations, payload) = self.encode_block(lease, start..start);
         Ok(((header, locations), payload))

@@ -107,6 +107,25 @@ async fn blobs_are_located_again_after_all_their_replicas_moved() {
 }
 
 #[tokio::test]
+async fn read_without_a_lease_starts_again_with_one_only_if_a_blob_is_unavailable() {
+    let mut cluster =
+        Cluster::start(ClusterConfig { result_row_count: 10, ..Default::default() }).await;
+    let empty_worker = cluster.start_worker(Storage::in_memory(Catalog::in_memory()));
+    let [healthy_worker, paused_worker] =
+        [0, 1].map(|index| cluster.workers[index].address.clone());
+    cluster.workers[1].set_condition(Paused);
+    for (replicas, expected_reopen_count) in [
+        (vec![empty_worker.clone(), paused_worker.clone(), healthy_worker], 0),
+        (vec![empty_worker], 1),
+        (vec![paused_worker], 1),
+    ] {
+        cluster.plan.lock().unleased_replicas = Some(replicas);
+        let stream = cluster.verify_result(&cluster.connect().await).await.unwrap();
+        assert_eq!(stream.get_statistics().reopen_count, expected_reopen_count);
+    }
+}
+
+#[tokio::test]
 async fn stream_without_progress_fails_and_names_the_cause() {
     let cluster = Cluster::start(ClusterConfig::default()).await;
     set_conditions(&cluster.workers, Killed);

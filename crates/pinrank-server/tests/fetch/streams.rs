@@ -145,7 +145,8 @@ async fn repeated_blobs_are_fetched_once_if_they_fit_and_less_often_if_not() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn reused_blobs_of_uneven_size_are_exact_under_any_budget() {
-    let get_lengths = |row: usize| [Some(1usize << (row % 21)), (row % 3 == 0).then_some(row)];
+    let get_lengths =
+        |row: usize| [Some(1usize << (row % 21)), row.is_multiple_of(3).then_some(row)];
     let config = ClusterConfig { get_lengths, stored_row_count: 40, ..Default::default() };
     let cluster = Cluster::start(config).await;
     for buffer_bytes in [1, 100 << 10, 1 << 20, 3 << 20, 10 << 20, usize::MAX] {

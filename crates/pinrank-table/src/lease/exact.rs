@@ -1,5 +1,6 @@
 //! Leases on exactly one version. They live only in the catalog, so any node can use them.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use moka::policy::EvictionPolicy;
@@ -25,6 +26,9 @@ pub const MAX_LEASE_TTL: Duration = Duration::from_secs(30 * 24 * 3600);
 /// A timer runs this much longer than its lease's TTL. So a node can skip the write of a renewal
 /// that follows its own grant or renewal within this time, as the last one of a short stream does.
 const RENEWAL_MARGIN: Duration = Duration::from_millis(400);
+/// How long a shared lease is handed out, and how much longer than a caller's `ttl` it lasts.
+const SHARING_PERIOD: Duration = Duration::from_secs(20);
+const SHARED_TTL_MARGIN: Duration = Duration::from_secs(30);
 const MAX_CACHED_LEASE_COUNT: u64 = 4096;
 
 /// What this node remembers of the leases that it used recently.
@@ -35,6 +39,8 @@ pub(crate) struct LeaseCache {
     deadlines_ms: Cache<LeaseId, Option<u64>>,
     /// When this node sent its last successful grant or renewal.
     renewal_times: Cache<LeaseId, Instant>,
+    /// The lease that [`Tables::share_lease`] hands out for each snapshot and TTL.
+    shared_leases: moka::future::Cache<(SnapshotId, Duration), LeaseId>,
 }
 
 impl LeaseCache {
@@ -43,6 +49,7 @@ impl LeaseCache {
             records: create_cache(),
             deadlines_ms: create_cache(),
             renewal_times: create_cache(),
+            shared_leases: moka::future::Cache::builder().time_to_live(SHARING_PERIOD).build(),
         }
     }
 }
@@ -125,6 +132,20 @@ impl Tables {
                 return Err(Error::unauthenticated("the token is revoked"));
             }
         }
+    }
+
+    /// Returns a live lease on the version of `pin` that lasts at least `ttl` without a renewal.
+    /// Callers on this node share it, so no client may learn its ID.
+    pub async fn share_lease(&self, pin: &Pin, ttl: Duration) -> Result<LeaseId> {
+        let (leases, key) = (&self.inner.lease_cache.shared_leases, (pin.snapshot().id, ttl));
+        if let Some(lease) = leases.get(&key).await {
+            match self.check_lease(lease).await {
+                Err(error) if error.code == ErrorCode::LeaseLost => leases.invalidate(&key).await,
+                outcome => return outcome.map(|_| lease),
+            }
+        }
+        let grant = async { Ok(self.grant_lease(pin, ttl + SHARED_TTL_MARGIN).await?.lease) };
+        leases.try_get_with(key, grant).await.map_err(Arc::unwrap_or_clone)
     }
 
     /// Returns what the lease holds, or `LEASE_LOST`. The read is linearizable.

@@ -2,9 +2,7 @@
 
 use std::fmt;
 
-use pinrank_catalog::{
-    Compare, CompareOperator, CompareTarget, KeyRange, Operation, RangeQuery, Transaction,
-};
+use pinrank_catalog::{Compare, KeyRange, Operation, RangeQuery, Transaction};
 use pinrank_core::{Error, LeaseId, Result, SnapshotId, TableId, TokenId};
 use serde::{Deserialize, Serialize};
 
@@ -84,16 +82,15 @@ impl Tables {
 impl TableLog {
     /// See [`Tables::create_version_guard`].
     pub async fn create_version_guard(&self, version: u64) -> Result<Compare> {
-        let hold_query = self.create_hold_query(version);
         let reads = [
-            Operation::Get(hold_query.clone()),
+            Operation::Get(self.create_hold_query(version)),
             Operation::get(self.keys.state_key()),
             Operation::get_prefix(self.keys.range_lease_prefix()),
         ];
         let result = self.catalog.transact(Transaction::new([], reads)).await?;
-        if result.get_entry(0).is_some() {
-            let (operator, target) = (CompareOperator::Greater, CompareTarget::CreateRevision(0));
-            return Ok(Compare { range: hold_query.range, operator, target });
+        // A comparison of the whole range would take time for each of the version's holds.
+        if let Some(entry) = result.get_entry(0) {
+            return Ok(Compare::present(&entry.key));
         }
         if let Some(entry) = result.get_entry(1)
             && entry.decode::<TableState>()?.floor <= version

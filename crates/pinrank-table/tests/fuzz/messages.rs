@@ -21,10 +21,7 @@ fn create_frame(message: &impl Serialize) -> Vec<u8> {
 }
 
 fn create_reads() -> [OpenRead; 4] {
-    READ_REQUESTS.map(|json| OpenRead {
-        request: parse_json("request", json.as_bytes()).unwrap(),
-        is_server_held: false,
-    })
+    READ_REQUESTS.map(|json| OpenRead::new(parse_json("request", json.as_bytes()).unwrap()))
 }
 
 #[test]

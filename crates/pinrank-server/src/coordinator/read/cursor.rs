@@ -127,6 +127,7 @@ impl Cursor {
             range: requested_range.start.min(row_count)..requested_range.end.min(row_count),
             blob_columns: blob_columns.map(|(index, _)| index).collect(),
             session: None,
+            blob_grant: None,
         };
         let block_row_count = AtomicUsize::new(match columns.len() {
             1 => FIRST_ID_BLOCK_ROW_COUNT,
@@ -161,10 +162,10 @@ impl Cursor {
         &self.header.blob_columns
     }
 
-    /// Returns whether nothing remains to be read or fetched after `first_rows`.
-    pub fn is_complete_result(&self, first_rows: &RecordBatch) -> bool {
+    /// Returns whether nothing remains to be read after `first_rows`.
+    pub fn is_last_block(&self, first_rows: &RecordBatch) -> bool {
         let range = &self.header.range;
-        self.blob_columns().is_empty() && range.start + first_rows.num_rows() as u64 == range.end
+        range.start + first_rows.num_rows() as u64 == range.end
     }
 
     /// Selects a block of at least one row, from row `offset` of the whole result.

@@ -9,8 +9,9 @@ use tokio::runtime::Handle;
 /// The lease that the server holds for a read that is not complete after its first block.
 pub(crate) struct LeasePolicy {
     pub ttl: Duration,
-    /// Whether rows beyond the request's `limit` also call for a lease, for the next page.
-    pub covers_later_rows: bool,
+    /// Whether the read is a page, which also needs a lease for its blob URLs and for the rows
+    /// beyond its `limit`.
+    pub is_page: bool,
 }
 
 /// Releases a new lease if its read fails or is cancelled before any caller has received it.

@@ -36,7 +36,7 @@ pub(super) use self::cursors::Cursors;
 use self::lease::LeaseGuard;
 pub(crate) use self::lease::LeasePolicy;
 pub(super) use self::opening::TableIdHints;
-use self::plan::create_plan_block;
+use self::plan::{count_blob_bytes, create_plan_block};
 use self::read_ahead::BlockReader;
 use self::service::CallerService;
 use super::Coordinator;
@@ -46,7 +46,7 @@ use super::metrics::{observe_phase, observe_request};
 /// A read that takes longer gets its own lease, because its pin holds back all later versions.
 const SHORT_READ_DURATION: Duration = Duration::from_secs(5);
 const STREAM_LEASE_POLICY: LeasePolicy =
-    LeasePolicy { ttl: Duration::from_secs(60), covers_later_rows: false };
+    LeasePolicy { ttl: Duration::from_secs(60), is_page: false };
 /// Outlasts a catalog failover, so that blobs keep flowing while leases cannot be confirmed.
 const GRANT_TTL_MS: u64 = 30_000;
 /// The buffers of a stream that this node assembles for a Flight or HTTP client.
@@ -94,7 +94,7 @@ impl Coordinator {
         } else {
             self.context.tables.check_lease(session.lease).await?;
         }
-        Ok(self.sign_grant(&session))
+        Ok(self.sign_grant(session.table_id, session.lease))
     }
 
     pub async fn close_read(&self, CloseRead { session, release_lease }: CloseRead) -> Result<()> {
@@ -207,7 +207,7 @@ impl Coordinator {
     async fn open_cursor(
         &self,
         caller: &Caller,
-        OpenRead { request, is_server_held }: OpenRead,
+        OpenRead { request, is_server_held, max_unleased_bytes }: OpenRead,
         policy: LeasePolicy,
     ) -> Result<(ReadHeader, PlanBlock)> {
         let search_size = request.query_count().zip(request.k);
@@ -216,6 +216,7 @@ impl Coordinator {
             None => None,
         };
         let (caller_lease, limit) = (request.lease, request.limit.unwrap_or(u64::MAX));
+        let reads_latest = request.version.is_none() && request.tag.is_none();
         let (pin, opening) = self.start_opening(caller, request, permit).await?;
         let (table_id, mut opening) = (pin.snapshot().id.table_id, pin!(opening));
         let expected_row_count = search_size.map_or(0, |(query_count, k)| {
@@ -228,19 +229,34 @@ impl Coordinator {
             let _ = timeout(SHORT_READ_DURATION, opening.as_mut()).await;
         }
         pin.confirm().await?;
-        match opening.as_mut().output_mut() {
-            Some(Err(error)) => return Err(error.clone()),
-            Some(Ok((cursor, rows)))
-                if cursor.is_complete_result(rows)
-                    && !(policy.covers_later_rows && cursor.header().has_later_rows()) =>
-            {
-                let block = PlanBlock { rows: rows.clone(), locations: Default::default() };
-                return Ok((cursor.header().clone(), block));
+        let outcome = opening.as_mut().output_mut().map(|outcome| outcome.as_ref());
+        if let Some((cursor, rows)) = outcome.transpose().map_err(Error::clone)?
+            && cursor.is_last_block(rows)
+            && !(policy.is_page && cursor.header().has_later_rows())
+        {
+            let (mut header, rows) = (cursor.header().clone(), rows.clone());
+            if header.blob_columns.is_empty() {
+                return Ok((header, PlanBlock { rows, locations: Default::default() }));
             }
-            _ => {}
+            let lease = if caller_lease.is_some() {
+                None
+            } else if policy.is_page && reads_latest {
+                // A shared lease on an older version would evade the token's maximum lease age.
+                Some(self.context.tables.share_lease(&pin, policy.ttl).await?)
+            } else {
+                let blob_bytes = count_blob_bytes(&rows, &header.blob_columns);
+                // The ID of no lease ties the handles to their grant just as well.
+                (!policy.is_page && Some(blob_bytes) <= max_unleased_bytes).then(LeaseId::generate)
+            };
+            if let Some(lease) = lease {
+                let block =
+                    create_plan_block(&self.context, rows, &header.blob_columns, lease).await?;
+                header.blob_grant = Some(self.sign_grant(table_id, lease));
+                return Ok((header, block));
+            }
         }
 
-        if !policy.covers_later_rows {
+        if !policy.is_page {
             // Unlike a page, a stream keeps its reservations until its consumer has finished.
             self.memory.check_headroom(0)?;
         }
@@ -256,7 +272,7 @@ impl Coordinator {
         let is_server_held = is_server_held || caller_lease.is_none();
         let session = ReadSession { cursor: CursorId::generate(), table_id, lease, is_server_held };
         let header = ReadHeader {
-            session: Some((session, self.sign_grant(&session))),
+            session: Some((session, self.sign_grant(table_id, lease))),
             ..cursor.header().clone()
         };
         self.cursors
@@ -290,13 +306,8 @@ impl Coordinator {
         }
     }
 
-    fn sign_grant(&self, session: &ReadSession) -> LeaseGrant {
+    fn sign_grant(&self, table_id: TableId, lease: LeaseId) -> LeaseGrant {
         let expiry_ms = self.context.tables.clock().now_ms() + GRANT_TTL_MS;
-        LeaseGrant::sign(
-            self.context.authenticator.secret(),
-            session.table_id,
-            session.lease,
-            expiry_ms,
-        )
+        LeaseGrant::sign(self.context.authenticator.secret(), table_id, lease, expiry_ms)
     }
 }

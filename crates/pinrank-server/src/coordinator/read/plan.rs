@@ -36,6 +36,11 @@ pub(super) async fn create_plan_block(
     Ok(block)
 }
 
+pub(super) fn count_blob_bytes(rows: &RecordBatch, blob_columns: &[usize]) -> u64 {
+    let handles = blob_columns.iter().flat_map(|&index| rows.column(index).as_fixed_size_binary());
+    handles.flatten().map(|bytes| u64::from(BlobHandle::from_bytes(bytes).length)).sum()
+}
+
 fn sign_handles(
     context: &NodeContext,
     rows: RecordBatch,

@@ -1,9 +1,8 @@
 //! The order of results that are not ranked: lookups by ID, and scans.
 
-use std::collections::HashMap;
-
 use arrow::array::AsArray;
-use arrow::datatypes::{Float32Type, Int64Type};
+use arrow::datatypes::Float32Type;
+use foldhash::{HashMap, HashSet};
 use pinrank_core::api::{ReadRequest, RowSelector};
 use pinrank_core::{Error, Result};
 use pinrank_table::{RowAddress, RowSource, SegmentRef, Snapshot};
@@ -75,18 +74,20 @@ async fn locate_ids(
     ids: &[i64],
     predicate: Option<RowSelector>,
 ) -> Result<HashMap<i64, RowAddress>> {
-    let selector = RowSelector::from_fields(Some(ids.to_vec()), None)?;
-    let mut matches = find_matches(search, snapshot, &selector).await?;
+    let mut sorted_ids = ids.to_vec();
+    sorted_ids.sort_unstable();
+    sorted_ids.dedup();
+    let mut rows = search.find_ids(snapshot, &[], &sorted_ids).await?;
     if let Some(predicate) = predicate {
-        let segments: Vec<_> = matches.iter().map(|(segment, _)| *segment).collect();
-        let allowed_positions = search.find_rows(snapshot, &segments, &predicate).await?;
-        for ((_, positions), allowed) in matches.iter_mut().zip(allowed_positions) {
-            *positions &= allowed;
-        }
+        let segment_ids: HashSet<_> = rows.iter().map(|(_, address)| address.segment).collect();
+        let mut segments = snapshot.list_segments();
+        segments.retain(|segment| segment_ids.contains(&segment.file.id));
+        let positions = search.find_rows(snapshot, &segments, &predicate).await?;
+        let matches: HashMap<_, _> =
+            segments.iter().map(|segment| segment.file.id).zip(positions).collect();
+        rows.retain(|(_, address)| matches[&address.segment].contains(address.position));
     }
-    let addresses = list_addresses(&matches, 0, usize::MAX);
-    let rows = search.take_rows(snapshot, &addresses, &[snapshot.schema.id_column()]).await?;
-    Ok(rows.column(0).as_primitive::<Int64Type>().values().iter().copied().zip(addresses).collect())
+    Ok(rows.into_iter().collect())
 }
 
 async fn find_matches(
@@ -103,12 +104,14 @@ fn list_live_rows(snapshot: &Snapshot) -> Matches {
     snapshot.segments.iter().map(|entry| (entry.segment, entry.list_live_positions())).collect()
 }
 
-fn list_addresses(matches: &Matches, mut offset: u64, max_row_count: usize) -> Vec<RowAddress> {
-    let mut addresses = Vec::new();
+fn list_addresses(matches: &Matches, mut offset: u64, row_count: usize) -> Vec<RowAddress> {
+    let mut addresses = Vec::with_capacity(row_count);
     for (segment, positions) in matches {
+        if addresses.len() == row_count {
+            break;
+        }
         if offset < positions.len() {
-            let selected =
-                positions.iter().skip(offset as usize).take(max_row_count - addresses.len());
+            let selected = positions.iter().skip(offset as usize).take(row_count - addresses.len());
             addresses
                 .extend(selected.map(|position| RowAddress { segment: segment.file.id, position }));
         }
