@@ -32,17 +32,26 @@ impl ScanTarget {
         }
     }
 
-    /// Estimates the matching fraction of the rows. It is zero only if no row matches.
+    /// Estimates the fraction of the rows that a scan bounds. It is zero only if no row matches.
     pub(crate) fn estimate_density(&self) -> f64 {
         let row_count = self.index.row_count().max(1) as f64;
-        self.iter_masks().map(|mask| mask.row_count() as f64 / row_count).product()
+        self.iter_scanned_masks().map(|mask| mask.row_count() as f64 / row_count).product()
     }
 
     pub(crate) fn contains(&self, position: usize) -> bool {
         self.iter_masks().all(|mask| is_bit_set(mask.words(), position))
     }
 
-    pub(crate) fn iter_masks(&self) -> impl Iterator<Item = &Arc<RowMask>> {
+    /// Iterates over the masks that a scan applies to its bounds. Candidates must still pass the others.
+    pub(crate) fn iter_scanned_masks(&self) -> impl Iterator<Item = &Arc<RowMask>> {
+        self.iter_masks().filter(|mask| !mask.is_deferred)
+    }
+
+    pub(crate) fn has_deferred_mask(&self) -> bool {
+        self.iter_masks().any(|mask| mask.is_deferred)
+    }
+
+    fn iter_masks(&self) -> impl Iterator<Item = &Arc<RowMask>> {
         self.filter.iter().chain(&self.live)
     }
 }

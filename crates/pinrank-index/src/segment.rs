@@ -17,6 +17,8 @@ const MAX_PROVED_DIMENSION: usize = 4096;
 const _: () = assert!(pinrank_core::MAX_DIMENSION <= MAX_PROVED_DIMENSION);
 /// Scoring fewer rows than this costs less than encoding a query for them.
 const MIN_ENCODED_ROWS: usize = 16;
+/// Deferring a mask multiplies the rows that survive a bound by up to this.
+const MAX_ROWS_PER_DEFERRED_MATCH: usize = 3;
 
 /// The scan structures of one immutable segment. It shares the segment's vector and ID buffers.
 #[derive(Clone)]
@@ -128,6 +130,18 @@ impl SegmentIndex {
         assert_eq!(selection.len(), self.row_count(), "selection must have one bit for each row");
         let mask = RowMask::from_selection(selection);
         mask.get_slot_words(self.codes.as_ref().and_then(|codes| codes.order.as_ref()));
+        mask
+    }
+
+    /// Like [`Self::create_mask`], for a mask that few queries will use. Reordering a mask costs more
+    /// than a scan, so one that selects many rows is applied only to the scan's candidates instead.
+    pub fn create_transient_mask(&self, selection: &BooleanBuffer) -> RowMask {
+        let is_dense = selection.count_set_bits() * MAX_ROWS_PER_DEFERRED_MATCH >= self.row_count();
+        if !is_dense || !self.is_reordered() || selection.len() != self.row_count() {
+            return self.create_mask(selection);
+        }
+        let mut mask = RowMask::from_selection(selection);
+        mask.is_deferred = true;
         mask
     }
 

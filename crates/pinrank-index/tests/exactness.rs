@@ -93,8 +93,11 @@ impl Table {
             if filter_rate < 1.0 && rng.random() {
                 matches[..ids.len() / 3].fill(false);
             }
-            let filter = (filter_rate < 1.0)
-                .then(|| Arc::new(index.create_mask(&BooleanBuffer::from(matches.as_slice()))));
+            let selection = BooleanBuffer::from(matches.as_slice());
+            let filter = (filter_rate < 1.0).then(|| match selection.count_set_bits() % 2 {
+                0 => Arc::new(index.create_mask(&selection)),
+                _ => Arc::new(index.create_transient_mask(&selection)),
+            });
             let deleted: Vec<u32> =
                 (0..ids.len() as u32).filter(|_| rng.random_bool(deletion_rate)).collect();
             deleted.iter().for_each(|&position| matches[position as usize] = false);

@@ -1,11 +1,12 @@
 //! The cached masks of filters: one for each filter and segment, under its latest patches.
 
 use std::hash::BuildHasher;
-use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use foldhash::HashSet;
 use foldhash::quality::{FixedState, RandomState};
+use foldhash::{HashMap, HashSet};
 use futures::FutureExt;
 use futures::future::try_join_all;
 use moka::policy::EvictionPolicy;
@@ -19,9 +20,9 @@ use tokio::sync::Mutex;
 
 use super::filter_queue::{CostClass, FilterQueue};
 use super::loaded_segment::LoadedSegment;
-use super::metrics;
 use super::segment_cache::SEGMENT_IDLE_TIMEOUT;
 use super::segment_rows::{SegmentRows, gather_rows};
+use super::{Priority, metrics};
 
 /// A longer text is parsed on a blocking thread.
 const MAX_INLINE_TEXT_BYTES: usize = 4096;
@@ -29,6 +30,11 @@ const MAX_INLINE_TEXT_BYTES: usize = 4096;
 const MAX_INLINE_ROW_COUNT: u64 = 4096;
 /// The `Predicate::estimate_cost` of 16 `ILIKE`s. Above it, an evaluation has low priority at once.
 const MAX_NORMAL_COST: u64 = 8192;
+/// The cost of a few comparisons. Such a filter takes a tenth of the time of reordering its mask, so
+/// its masks are kept only from its [`CHEAP_USE_COUNT`]th use on, and others' from their second.
+/// Filters that differ on every request would otherwise also evict the rest.
+const MAX_CHEAP_COST: u64 = 100;
+const CHEAP_USE_COUNT: usize = 8;
 /// Patched rows are read and evaluated in chunks of this many.
 const PATCHED_CHUNK_ROW_COUNT: usize = 8192;
 const ENTRY_OVERHEAD_BYTES: usize = 512;
@@ -49,10 +55,14 @@ struct Filter {
 /// need the same mask wait for the lock, and so share its evaluation.
 type MaskSlot = Mutex<Option<(PatchList, Arc<RowMask>)>>;
 
+/// The slots of one filter, each with its segment.
+type FilterSlots = parking_lot::Mutex<HashMap<FileId, (Weak<LoadedSegment>, Arc<MaskSlot>)>>;
+
 pub(super) struct FilterMaskCache {
-    predicates: Cache<Filter, Predicate, RandomState>,
-    /// Each slot with the size of its mask.
-    slots: Cache<(FileId, Filter), (Arc<MaskSlot>, usize), RandomState>,
+    /// Each predicate with the number of requests that have used it.
+    predicates: Cache<Filter, (Predicate, Arc<AtomicUsize>), RandomState>,
+    /// Each filter's slots with their total size. One lookup serves all segments of a request.
+    slots: Cache<Filter, (Arc<FilterSlots>, usize), RandomState>,
     /// The cache admits by frequency of use.
     frequent_filters: Cache<Filter, Predicate, RandomState>,
     queue: FilterQueue,
@@ -60,11 +70,10 @@ pub(super) struct FilterMaskCache {
 
 /// One request's use of a filter.
 struct FilterRequest<'a> {
-    filter: Filter,
     predicate: Predicate,
     schema: &'a Arc<TableSchema>,
-    /// Whether the masks are kept. Those of filters that differ on every request would evict others.
-    is_repeated: bool,
+    /// Whether new masks serve only a few queries of this request.
+    is_transient: bool,
     max_backlog: Duration,
 }
 
@@ -82,7 +91,7 @@ impl FilterMaskCache {
         let slots = Cache::builder()
             .max_capacity(capacity_bytes as u64)
             .time_to_idle(SEGMENT_IDLE_TIMEOUT)
-            .weigher(|(_, filter): &(FileId, Filter), (_, mask_bytes): &(_, usize)| {
+            .weigher(|filter: &Filter, (_, mask_bytes): &(_, usize)| {
                 compute_weight(mask_bytes + filter.text.len())
             })
             .eviction_policy(EvictionPolicy::lru())
@@ -103,29 +112,91 @@ impl FilterMaskCache {
         patch_lists: &[PatchList],
         schema: &Arc<TableSchema>,
         text: &Arc<str>,
+        priority: Priority,
         max_backlog: Duration,
     ) -> Result<Vec<Arc<RowMask>>> {
         let filter = Filter { text: text.clone(), schema_hash: hash_schema(schema) };
-        let cached = self.predicates.get(&filter);
-        let is_repeated = cached.is_some();
-        let predicate = match cached {
-            Some(predicate) => predicate,
+        let (predicate, use_count) = self.use_predicate(&filter, schema).await?;
+        let cached = self.slots.get(&filter).map(|(slots, _)| slots);
+        let mut masks = vec![None; segments.len()];
+        if let Some(slots) = cached.as_ref().map(|slots| slots.lock()) {
+            for ((mask, segment), patches) in masks.iter_mut().zip(segments).zip(patch_lists) {
+                let slot = slots.get(&segment.id).and_then(|(_, slot)| slot.try_lock().ok());
+                let last = slot.as_deref().and_then(Option::as_ref);
+                *mask = last.filter(|last| last.0 == *patches).map(|last| last.1.clone());
+            }
+        }
+        let missing = Vec::from_iter((0..masks.len()).filter(|&index| masks[index].is_none()));
+        if !missing.is_empty() {
+            let is_cheap = predicate.estimate_cost() <= MAX_CHEAP_COST
+                && priority == Priority::Interactive
+                && segments.iter().all(|segment| segment.is_in_memory());
+            let is_kept =
+                cached.is_some() || use_count >= if is_cheap { CHEAP_USE_COUNT } else { 2 };
+            let missing_segments = missing.iter().map(|&index| &segments[index]);
+            let slots = match is_kept {
+                true => self.create_slots(&filter, missing_segments),
+                false => missing_segments.map(|_| Arc::default()).collect(),
+            };
+            let is_transient = !is_kept && priority == Priority::Interactive;
+            let request = FilterRequest { predicate, schema, is_transient, max_backlog };
+            let evaluations = missing.iter().zip(&slots).map(|(&index, slot)| {
+                self.get_mask(&request, slot, &segments[index], &patch_lists[index])
+            });
+            for (&index, mask) in missing.iter().zip(try_join_all(evaluations).await?) {
+                masks[index] = Some(mask);
+            }
+        }
+        Ok(masks.into_iter().flatten().collect())
+    }
+
+    /// Returns the predicate of `filter`, and how many recent requests have used it.
+    async fn use_predicate(
+        &self,
+        filter: &Filter,
+        schema: &Arc<TableSchema>,
+    ) -> Result<(Predicate, usize)> {
+        let is_long = filter.text.len() > MAX_INLINE_TEXT_BYTES;
+        let (predicate, use_count) = match self.predicates.get(filter) {
+            Some(cached) => cached,
             None => {
-                let (text, schema) = (text.clone(), schema.clone());
-                let is_expensive = text.len() > MAX_INLINE_TEXT_BYTES;
-                let parse = move || Predicate::parse(&text, &schema);
-                let predicate = run_computation(is_expensive, parse).await?;
-                self.predicates.insert(filter.clone(), predicate.clone());
-                predicate
+                let (text, schema) = (filter.text.clone(), schema.clone());
+                let predicate =
+                    run_computation(is_long, move || Predicate::parse(&text, &schema)).await?;
+                self.predicates.get_with_by_ref(filter, || (predicate, Arc::default()))
             }
         };
-        if text.len() <= MAX_INLINE_TEXT_BYTES && predicate.estimate_cost() <= MAX_NORMAL_COST {
-            self.frequent_filters.get_with_by_ref(&filter, || predicate.clone());
+        if !is_long && predicate.estimate_cost() <= MAX_NORMAL_COST {
+            self.frequent_filters.get_with_by_ref(filter, || predicate.clone());
         }
-        let request = FilterRequest { filter, predicate, schema, is_repeated, max_backlog };
-        let parts = segments.iter().zip(patch_lists);
-        try_join_all(parts.map(|(segment, patches)| self.get_mask(&request, segment, patches)))
-            .await
+        Ok((predicate, use_count.fetch_add(1, Ordering::Relaxed) + 1))
+    }
+
+    /// Returns the cached slots of `filter` for `segments`, and adds those that are missing.
+    fn create_slots<'a>(
+        &self,
+        filter: &Filter,
+        segments: impl Iterator<Item = &'a Arc<LoadedSegment>>,
+    ) -> Vec<Arc<MaskSlot>> {
+        let (all_slots, _) = self.slots.get_with_by_ref(filter, Default::default);
+        let (mut slots, mut has_grown) = (all_slots.lock(), false);
+        let create_slot = |segment: &Arc<LoadedSegment>| {
+            let (_, slot) = slots.entry(segment.id).or_insert_with(|| {
+                has_grown = true;
+                (Arc::downgrade(segment), Arc::default())
+            });
+            slot.clone()
+        };
+        let created = segments.map(create_slot).collect();
+        if has_grown {
+            slots.retain(|_, (segment, _)| segment.strong_count() > 0);
+            // A mask and its reordered copy each take one bit a row.
+            let segments = slots.values().filter_map(|(segment, _)| segment.upgrade());
+            let mask_bytes =
+                segments.map(|segment| segment.row_count() / 4 + ENTRY_OVERHEAD_BYTES).sum();
+            self.slots.insert(filter.clone(), (all_slots.clone(), mask_bytes));
+        }
+        created
     }
 
     /// Caches the masks of the frequent filters for `segment`. It evaluates one at a time, so that
@@ -138,11 +209,15 @@ impl FilterMaskCache {
         let filters =
             self.frequent_filters.iter().filter(|(key, _)| key.schema_hash == schema_hash);
         for (filter, predicate) in Vec::from_iter(filters) {
-            let (filter, max_backlog) = (Filter::clone(&filter), Duration::MAX);
-            let request =
-                FilterRequest { filter, predicate, schema, is_repeated: true, max_backlog };
+            let slot = self.create_slots(&filter, [segment].into_iter()).remove(0);
+            let request = FilterRequest {
+                predicate,
+                schema,
+                is_transient: false,
+                max_backlog: Duration::MAX,
+            };
             // A query that uses the filter reports its error.
-            let _ = self.get_mask(&request, segment, &PatchList::default()).await;
+            let _ = self.get_mask(&request, &slot, segment, &PatchList::default()).await;
         }
     }
 
@@ -154,30 +229,24 @@ impl FilterMaskCache {
     /// Drops the masks of `segments`, and those that have expired, with the patches that they hold.
     pub fn remove_masks(&self, segments: &[FileId]) {
         let segments = HashSet::from_iter(segments);
-        for (key, _) in self.slots.iter().filter(|(key, _)| segments.contains(&key.0)) {
-            self.slots.invalidate(&*key);
+        for (_, (slots, _)) in &self.slots {
+            slots.lock().retain(|id, _| !segments.contains(id));
         }
         self.slots.run_pending_tasks();
     }
 
     #[cfg(test)]
     pub fn count_masks(&self, segment: FileId) -> usize {
-        self.slots.iter().filter(|(key, _)| key.0 == segment).count()
+        self.slots.iter().filter(|(_, (slots, _))| slots.lock().contains_key(&segment)).count()
     }
 
     async fn get_mask(
         &self,
         request: &FilterRequest<'_>,
+        slot: &MaskSlot,
         segment: &Arc<LoadedSegment>,
         patches: &PatchList,
     ) -> Result<Arc<RowMask>> {
-        let key = (segment.id, request.filter.clone());
-        // A mask and its reordered copy each take one bit a row.
-        let create_slot = || (Arc::default(), segment.row_count() / 4);
-        let (slot, _) = match request.is_repeated {
-            true => self.slots.get_with(key, create_slot),
-            false => self.slots.get(&key).unwrap_or_else(create_slot),
-        };
         let mut slot = slot.lock().await;
         let (last_patches, mask) = match &mut *slot {
             Some(last) => last,
@@ -206,9 +275,14 @@ impl FilterMaskCache {
             rows.load_filter_columns(predicate.columns()).await?;
         }
         let cost_class = classify_cost(&segment, &predicate, segment.row_count() as u64);
+        let is_transient = request.is_transient;
         let evaluation = async move {
             let matches = segment.evaluate_filter(&predicate).await?;
-            Ok(Arc::new(segment.get_index().create_mask(&matches)))
+            let index = segment.get_index();
+            Ok(Arc::new(match is_transient {
+                true => index.create_transient_mask(&matches),
+                false => index.create_mask(&matches),
+            }))
         };
         self.queue.run_evaluation(evaluation.boxed(), cost_class, request.max_backlog).await
     }

@@ -155,6 +155,7 @@ impl SearchService {
                 patch_lists,
                 &snapshot.schema,
                 filter,
+                operation.priority,
                 max_backlog,
             );
             let masks = masks.await?;

@@ -16,7 +16,6 @@ use pinrank_table::{PatchValues, Tables};
 use roaring::RoaringBitmap;
 use tokio::time::timeout;
 
-use super::SearchConfig;
 use super::capacity::GetCapacity;
 use super::filter_masks::FilterMaskCache;
 use super::hit_lists::HitLists;
@@ -31,6 +30,7 @@ use super::protocol::{
 use super::scheduler::Scheduler;
 use super::segment_cache::SegmentCache;
 use super::segment_loader::TableSegment;
+use super::{Priority, SearchConfig};
 
 /// How long a preload evaluates frequent filters on each of its segments.
 const MASK_PRECOMPUTATION_TIMEOUT: Duration = Duration::from_secs(1);
@@ -195,7 +195,14 @@ impl SearchService {
                 // A takedown may wait for this, so it is never refused.
                 let masks = self
                     .filter_masks
-                    .get_masks(segments, patch_lists, &snapshot.schema, &text, Duration::MAX)
+                    .get_masks(
+                        segments,
+                        patch_lists,
+                        &snapshot.schema,
+                        &text,
+                        Priority::Interactive,
+                        Duration::MAX,
+                    )
                     .await?;
                 let is_expensive =
                     masks.iter().map(|mask| mask.row_count()).sum::<usize>() > MAX_INLINE_HIT_COUNT;
