@@ -1,58 +1,73 @@
-# Group commit, large writes and forwarding
+# The commit queue, and takedowns that nothing starves
 
 ## Problem
 
-Each commit is a compare-and-swap on the table's head, so commits are sequential. Takedowns need a p99 of
-250 ms, also during an update of 10% of the table and while the table's coordinator is paused.
+Each commit is a compare-and-swap on the table's head, so commits are sequential. A takedown, which is a delete
+or an update of a few IDs, must commit within 150 ms at p99 at peak load, and within 500 ms while a node fails.
+On the target machines a round trip costs 2 ms or more.
+
+In 0.1.0 each write rebased while it held the queue, and that could take I/O. A timeout took the queue from a
+slow write, and a write that its coordinator had not answered after 100 ms was also executed by the sender.
+Under load both made things worse: the rebase waited for search nodes that were busy scanning, and the second
+execution competed with the first for the head.
 
 ## Design
 
-One task for each table offers the draft of the next version to each waiting write. The write rebases in
-its own task. If it misses the turn's timeout, it finishes outside the queue and asks again with a longer
-timeout. An estimate of the rebase's cost was considered instead of a timeout, and rejected without being
-built: it cannot predict a slow search node or disk.
+[docs/writes.md](../docs/writes.md#how-a-write-commits) gives the steps. The reasons:
+
+| Decision | Reason |
+| --- | --- |
+| A rebase in the queue does no I/O. A write that needs I/O leaves the queue | Nothing in the queue can be slow, so it needs no timeout |
+| The coordinator keeps the IDs of the segments that it committed recently (256 segments, 8 million rows, 120 s) | A write by ID then rebases over concurrent upserts and compactions without I/O, so it never leaves the queue |
+| An update is a [patch](column-patches.md) | It reads no row and writes no segment |
+| Writes that are not takedowns enter the queue a few at a time | A takedown does not wait behind hundreds of loaders |
+| A write fails over only when its coordinator fails a probe | A slow write on a live node is not executed twice |
+| The probe reads the catalog | A node that answers its peers but is cut off from etcd cannot commit |
+
+A takedown makes one lookup on the search nodes and one catalog transaction. A test counts them.
+
+Options for finding the row of an ID when ID ranges skip no segment. Only the first was built.
+
+| Option | Assessment |
+| --- | --- |
+| **Ask the search nodes** (chosen) | They already hold the IDs. One round trip; no new file |
+| Equality deletes, resolved by readers | No lookup, but no `row_count` either, and every read pays |
+| A persistent ID index | Another structure to compact, collect and purge; its lookup is a round trip as well |
+| All IDs on the table's coordinator | No round trip, but memory for every row, and a long load after each failover |
 
 ## Measurements
 
-`cargo test -p pinrank-table --test commits -- --ignored --nocapture --test-threads 1`, on 8 cores of a
-busy machine, in the test profile (`opt-level = 1`). Files are in memory, vectors have 2 dimensions, and each
-catalog request and reply is delayed by up to 2 ms. The figures compare protocols; they are not those of a
-cluster. Each variant was a temporary edit of one or two lines.
+`cargo test -p pinrank-table --test commits -- --ignored --nocapture --test-threads 1`, on a busy machine, in
+the test profile (`opt-level = 1`). Files are in memory and vectors have 2 dimensions. The figures compare
+protocols; they are not those of a cluster. [docs/benchmarks.md](../docs/benchmarks.md#writes) has those of a
+local cluster.
 
-64 clients, 1,280 single-row deletes, three alternating runs:
-
-| Variant | Total | p99 |
+| Measurement, one run each | 0.1.0 | Now |
 | --- | --- | --- |
-| One write in each commit | 13.2, 13.0, 13.5 s | 705, 676, 727 ms |
-| Group commit | 0.58, 0.61, 0.60 s | 55, 60, 58 ms |
+| The committer's time for a takedown, p50, at 8, 200 and 8,000 segments | Not measured | 0.17, 0.17, 0.90 ms |
+| A node's first update while the coordinator never answers, maximum | 161 ms | 311 ms |
+| Its second update, which skips that coordinator | 28 ms | 8 ms |
 
-An update, then a delete, of 10% of 50 million rows. 50 takedowns a second each move a row that the large
-write matches. One run of each variant and two of the chosen one:
+The first update is slower by design: it waits for a probe to fail. The term that still grows with the
+segments is presumably the copy of the snapshot's segment list; it was not profiled.
 
-| Variant | Update | Takedown p99, max | Delete | Takedown p99, max |
-| --- | --- | --- | --- | --- |
-| All work inside the turn | 9.6 s | 9.6 s, 9.7 s | 3.9 s | 3.9 s, 4.0 s |
-| Prepare outside; rebase inside, without a timeout | 11.2 s | 72 ms, 158 ms | 4.7 s | 64 ms, 94 ms |
-| Also a fixed timeout of 25 ms | 9.3 s | 65 ms, 89 ms | 4.0 s | 51 ms, 75 ms |
-| **The timeout grows by 25 ms** | 9.9 s | 54 ms, 84 ms | 3.5 s | 48 ms, 56 ms |
-| The same, second run | 9.1 s | 52 ms, 117 ms | 3.5 s | 49 ms, 65 ms |
+Two results from 0.1.0 still determine the design:
 
-Preparing outside the queue is almost the whole gain. A fixed timeout was expected to starve the update, and
-did not, because a small rebase here is shorter than 25 ms. The growth is kept for stores on which every file
-write is longer than that; `races.rs` tests progress with 30 ms reads.
+| Variant | Result |
+| --- | --- |
+| One write in each commit; 64 clients, 1,280 deletes; three runs | 13.0 to 13.5 s, p99 676 to 727 ms |
+| Group commit | 0.58 to 0.61 s, p99 55 to 60 ms |
+| An update of 10% of 50 million rows does all its work in the queue; one run | Takedown p99 9.6 s |
+| It prepares outside the queue | Takedown p99 72 ms |
 
-With a coordinator that accepts connections and never answers, a node's first update took at most 161 ms
-(10 nodes), and its second at most 28 ms, because the coordinator is then suspect and is skipped. A small write is
-hedged after a fixed 100 ms. A predicate's cost is unknown in advance, and hedging it would repeat every large
-update, so such a write is repeated only after a failed probe. Upserts use probes of 1.5 s, so that hundreds
-of bulk loaders with saturated cores do not all fall back and compete for the head (reasoned, not measured).
+## Remaining waits
 
-One check on `pinrank cluster up --nodes 4` (debug build, data on tmpfs, 101,000 rows, sequential single-row
-updates from pyarrow): 200 updates had a p50 of 16 ms and a maximum of 32 ms. With each node stopped by SIGSTOP
-in turn, the slowest of 48 updates took 130 ms.
+A log entry above 16 KiB is uploaded before its transaction, and takedowns wait for that upload. A predicate
+write that has left the queue eight times holds back updates by ID for one round trip; otherwise a steady
+stream of them could starve it.
 
 ## Compaction tiers
 
-Four tiers, each about 8 times the last, are merged at 8 segments. Replaying a day of 5 takedowns a second and
-1,000 rows every 10 s through the policy (the test in `compaction/policy.rs`) gives at most 33 segments that
+Four tiers, each about 8 times the last, are merged at 8 segments. Replaying a day of 5 small writes a second
+and 1,000 rows every 10 s through the policy (the test in `compaction/policy.rs`) gives at most 33 segments that
 are not full, and 3.4 rewrites of each row. Other ratios were not measured.

@@ -22,8 +22,9 @@ that are gone, subtracts new deletions, and evaluates the segments that it has n
 compaction moved is found again in the output segment, so the log needs no position map. The rebase
 reads no log entry, and works as well on a draft that is never committed.
 
-A compaction is an update without assignments that selects whole segments. Both know the source
-position of each copy, so a concurrent delete maps to the copy by a bitmap rank.
+Most updates are [patches](column-patches.md), whose rebase changes only positions. The rest of this entry
+is about those that copy rows. A compaction is such an update without assignments that selects whole segments.
+Both know the source position of each copy, so a concurrent delete maps to the copy by a bitmap rank.
 
 The cost: when a source segment is compacted during an update, the update writes the affected output
 segment again. Small segments are compacted every few seconds, so a large update keeps sources of
@@ -49,8 +50,8 @@ same length. Purge subtracts the handles of deleted rows.
 `tests/commits/simulation.rs` runs 10 clients on 3 nodes with compaction, purge, garbage collection,
 restores, duplicate requests and catalog faults, and compares row counts and sampled versions with a
 sequential model. Seeds fix the workload and the faults; file IDs and backoff are still random, so a
-failure may need several runs to reproduce. `PINRANK_SIMULATION_SEEDS=300` passes at each of three
-fault rates.
+failure may need several runs to reproduce. For 0.1.0, `PINRANK_SIMULATION_SEEDS=300` passed at each of three
+fault rates, and these bugs were planted:
 
 | Planted bug | Detected |
 | --- | --- |

@@ -20,6 +20,11 @@ use crate::patch::is_patchable;
 use crate::segment::run_cpu_task;
 use crate::{Patch, PatchValues, SegmentRef, Snapshot};
 
+/// Reads and compactions size their batches by a segment's own rows, which wider patches would dwarf.
+/// So wider values are copied with their rows, unless there are few.
+const MAX_PATCH_ROW_BYTES: u64 = 512;
+const MAX_WIDE_PATCH_BYTES: u64 = 1 << 20;
+
 /// The upload of the files that a write produces as it executes. A takedown produces none, so the
 /// upload begins on demand.
 pub(crate) struct WriteFiles {
@@ -86,8 +91,15 @@ impl Part {
         schema: &TableSchema,
         files: &WriteFiles,
     ) -> Result<Vec<Self>> {
-        let can_patch =
-            |columns: &[usize]| columns.iter().all(|&column| is_patchable(schema, column));
+        let can_patch = |columns: &[usize], source: &ValueSource| {
+            let (row_bytes, row_count) = (
+                source.estimate_row_bytes(),
+                mutation.count_ids().map_or(u64::MAX, |count| count as u64),
+            );
+            columns.iter().all(|&column| is_patchable(schema, column))
+                && (row_bytes <= MAX_PATCH_ROW_BYTES
+                    || row_bytes.saturating_mul(row_count) <= MAX_WIDE_PATCH_BYTES)
+        };
         let replace = |columns, source| {
             Effect::Replace(RowCopies::new(Transform::Assign { columns, source }))
         };
@@ -122,14 +134,12 @@ impl Part {
                 let mut columns = input.columns.clone();
                 columns.retain(|&column| column != schema.id_column());
                 for chunk in &input.chunks {
-                    let effect = match can_patch(&columns) {
+                    let source = ValueSource::Chunk(chunk.values.clone(), chunk.ids.len());
+                    let effect = match can_patch(&columns, &source) {
                         true => {
                             Effect::Patch { columns: columns.clone(), values: chunk.values.clone() }
                         }
-                        false => replace(
-                            columns.clone(),
-                            ValueSource::Chunk(chunk.values.clone(), chunk.ids.len()),
-                        ),
+                        false => replace(columns.clone(), source),
                     };
                     add_part(RowMatches::select_ids(chunk.ids.clone()), effect, None);
                 }
@@ -137,12 +147,13 @@ impl Part {
             Mutation::Update { selection, values_json } => {
                 let matches = RowMatches::select_rows(selection, schema)?;
                 let (columns, row) = parse_assignments(values_json, schema)?;
-                let effect = match can_patch(&columns) {
+                let source = ValueSource::Constant(row.clone());
+                let effect = match can_patch(&columns, &source) {
                     true => Effect::Patch {
                         columns,
                         values: PatchValues::write(row, files.get_upload()).await?,
                     },
-                    false => replace(columns, ValueSource::Constant(row)),
+                    false => replace(columns, source),
                 };
                 add_part(matches, effect, None);
             }

@@ -57,7 +57,7 @@ impl Transform {
 }
 
 impl ValueSource {
-    fn estimate_row_bytes(&self) -> u64 {
+    pub fn estimate_row_bytes(&self) -> u64 {
         match self {
             Self::Constant(row) => count_array_bytes(row.columns()).unwrap_or_default(),
             Self::Chunk(values, row_count) => {

@@ -21,6 +21,9 @@ const DELETED_ROW_DIVISOR: u64 = 5;
 /// ...and those rows, with their blobs, take about this much space.
 const MIN_DELETED_BYTES: u64 = 1 << 20;
 
+/// A segment with a larger patch file is rewritten, because each compaction of its patches would be.
+const MAX_PATCH_FILE_BYTES: u64 = 64 << 20;
+
 /// What a compaction rewrites.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Policy {
@@ -47,7 +50,7 @@ impl Policy {
     ) -> Vec<BTreeSet<FileId>> {
         let needs_rewrite = |entry: &SegmentEntry| {
             self.drops_deleted_rows(entry)
-                || self == Self::Purge && !entry.patches.is_empty()
+                || self.drops_patches(entry)
                 || references_sparse_pack(entry.segment.file.id)
         };
         let mut tiers: [Vec<&SegmentEntry>; FULL_TIER + 1] = Default::default();
@@ -71,6 +74,16 @@ impl Policy {
             Self::LargeSegments => tier >= FIRST_LARGE_TIER && segment_count >= MERGE_SEGMENT_COUNT,
             Self::AllSegments | Self::Purge => true,
             Self::SparsePacks => false,
+        }
+    }
+
+    fn drops_patches(self, entry: &SegmentEntry) -> bool {
+        match self {
+            Self::SmallSegments | Self::SparsePacks => false,
+            Self::LargeSegments | Self::AllSegments => {
+                entry.patches.list_files().any(|file| file.length > MAX_PATCH_FILE_BYTES)
+            }
+            Self::Purge => !entry.patches.is_empty(),
         }
     }
 

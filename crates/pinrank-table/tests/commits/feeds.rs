@@ -33,6 +33,20 @@ async fn a_merge_of_narrow_columns_adds_no_segment_and_reads_no_row() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_wide_value_is_a_patch_of_few_rows_but_is_copied_with_many() {
+    let (cluster, node) = Cluster::start_with_table(&create_rows(0..100, 0)).await;
+    node.add_column("note", "Utf8", None).await.unwrap();
+    for (ids, expected_patch_count) in [(0..2, 1), (0..100, 0)] {
+        let (ids, values) = (Vec::from_iter(ids), serde_json::json!({"note": "x".repeat(100_000)}));
+        let update = serde_json::json!({"table": TABLE, "ids": ids, "values": values});
+        node.writer.update(serde_json::from_value(update).unwrap()).await.unwrap();
+        assert_eq!(cluster.get_head().await.segments[0].patches.len(), expected_patch_count);
+    }
+    cluster.collect_old_versions().await;
+    cluster.list_live_files().await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_merge_refuses_blobs_repeated_ids_and_a_lone_id_column() {
     let (cluster, node) = Cluster::start_with_table(&create_rows(0..3, 0)).await;
     let batch = create_batch(&create_rows(0..3, 1));
