@@ -42,6 +42,14 @@ def open_reader(data: ArrowData) -> pa.RecordBatchReader:
     raise InvalidArgumentError(f"data of type {type(data).__name__} is not Arrow data")
 
 
+def is_in_memory(data: ArrowData) -> bool:
+    """Return whether all rows of `data` are in memory already, unlike those of a stream."""
+    if isinstance(data, list | tuple):
+        return all(map(is_in_memory, data))
+    frames = [sys.modules[name].DataFrame for name in ("pandas", "polars") if name in sys.modules]
+    return isinstance(data, (pa.Table, pa.RecordBatch, Mapping, *frames))
+
+
 def open_iterable(items: Iterator[Any]) -> pa.RecordBatchReader:
     first_items = list(itertools.islice(items, 1))
     if not first_items:

@@ -8,7 +8,7 @@ from typing import Any, cast
 
 from . import _native
 from ._encoding import encode_json
-from ._sources import ArrowData, open_reader
+from ._sources import ArrowData, is_in_memory, open_reader
 from .errors import InvalidArgumentError
 from .records import Commit, CreatedToken, Metric, Role, TokenInfo
 from .snapshot import Snapshot
@@ -127,7 +127,9 @@ class Client:
         return json.loads(self._get_connection().call_action(action, encode_json(body)))
 
     def _write_rows(self, data: ArrowData, **command: object) -> Commit:
-        acknowledgment = self._get_connection().write_rows(encode_json(command), open_reader(data))
+        acknowledgment = self._get_connection().write_rows(
+            encode_json(command), open_reader(data), is_in_memory(data)
+        )
         return Commit(**json.loads(acknowledgment))
 
     def __reduce__(self) -> tuple[object, ...]:

@@ -16,7 +16,7 @@ use crate::pending::PendingCall;
 use crate::result::ResultStream;
 use crate::runtime::{ProcessLocal, block_on};
 use crate::snapshot::Snapshot;
-use crate::write::write_rows;
+use crate::write::{write_batches, write_rows};
 
 /// Wraps [`pinrank_client::Client`].
 #[pyclass(frozen, module = "pinrank._native")]
@@ -80,10 +80,18 @@ impl Client {
         ResultStream::new(py, block_on(py, partition.read(self.0.get(py)?, offset))?)
     }
 
-    fn write_rows(&self, command: &str, reader: &Bound<'_, PyAny>) -> PyResult<String> {
+    fn write_rows(
+        &self,
+        command: &str,
+        reader: &Bound<'_, PyAny>,
+        is_in_memory: bool,
+    ) -> PyResult<String> {
         let py = reader.py();
         let command = decode_json(py, "write", command)?;
-        Ok(encode_json(&write_rows(self.0.get(py)?.clone(), command, reader)?))
+        Ok(encode_json(&match is_in_memory {
+            true => write_batches(self.0.get(py)?, command, reader)?,
+            false => write_rows(self.0.get(py)?.clone(), command, reader)?,
+        }))
     }
 
     fn pin_snapshot(&self, py: Python<'_>, body: &str) -> PyResult<Snapshot> {

@@ -10,7 +10,18 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::capsule::{import_batch, import_schema};
 use crate::runtime::{block_on, get_runtime};
 
-/// Writes the batches of a `pyarrow.RecordBatchReader`.
+/// Writes a `pyarrow.RecordBatchReader` whose batches are all in memory, so that they can be resent.
+pub fn write_batches(
+    client: &Client,
+    command: WriteCommand,
+    reader: &Bound<'_, PyAny>,
+) -> PyResult<Acknowledgment> {
+    let batches = reader.try_iter()?.map(|batch| import_batch(&batch?)).collect::<PyResult<_>>()?;
+    let data = WriteData::from_batches(import_schema(&reader.getattr("schema")?)?, batches);
+    block_on(reader.py(), client.write_rows(command, data))
+}
+
+/// Writes the batches of a `pyarrow.RecordBatchReader` as they are read.
 ///
 /// The calling thread reads the source while a task sends it, so the source's exceptions propagate
 /// unchanged. Only an explicit `None` ends the rows: a channel that closes early commits nothing.

@@ -1,6 +1,7 @@
 """Large writes and compactions run on fetch workers, and need none."""
 
 import re
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import requests
@@ -55,6 +56,21 @@ def test_the_coordinator_uploads_neither_a_load_nor_its_purge(cluster, client):
     assert get_uploaded_bytes(cluster, WORKER) > loaded_bytes + BLOB_BYTES * 0.99
     assert get_uploaded_bytes(cluster, COORDINATOR) < 1 << 20
     assert_rows_equal(read_rows(table), ROWS[1:])
+
+
+def test_a_load_is_repeated_when_its_worker_is_killed(cluster, client):
+    rows = generate_photos(4000, blob_bytes=64 << 10)
+    table = create_table(client, "photos", rows[:0])
+    with ThreadPoolExecutor(1) as executor:
+        load = executor.submit(table.upsert, rows)
+        # That is the first of eight packs.
+        while get_uploaded_bytes(cluster, WORKER) == 0 and not load.done():
+            pass
+        cluster.kill_node(WORKER)
+    assert load.result().row_count == 4000
+    cluster.start_node(WORKER)
+    assert len(table.list_versions()) == 2
+    assert_rows_equal(read_rows(table), rows)
 
 
 def test_a_paused_worker_fails_neither_a_load_nor_a_purge(cluster, client):

@@ -84,6 +84,11 @@ impl CoordinatorSet {
         Self::new([&self.coordinators[..], &[worker]].concat(), self.retry_timeout)
     }
 
+    /// Returns the coordinator for a call that is not worth repeating.
+    pub fn choose_coordinator(&self) -> &Arc<Coordinator> {
+        self.order_coordinators(None)[0].1
+    }
+
     /// Orders the coordinators by health. The healthiest start with `preferred`, or else with the
     /// less busy of the next two in rotation, so that a slow one gets fewer calls.
     fn order_coordinators(

@@ -9,31 +9,22 @@ use pinrank_rpc::load::SampleWorkers;
 
 use super::Client;
 use super::coordinator::Coordinator;
-use super::failover::CallKind;
 
-const SAMPLE_TIMEOUT: Duration = Duration::from_secs(3);
 /// A client that cannot reach the workers loses this much on each large write.
-const PING_TIMEOUT: Duration = Duration::from_millis(500);
+const CALL_TIMEOUT: Duration = Duration::from_millis(500);
 
 impl Client {
     /// Returns the first of a few random workers to answer a ping, which favours an idle one.
     /// Without one, the write goes to a coordinator, which reports any error of the token.
     pub(super) async fn choose_load_target(&self) -> Option<Arc<Coordinator>> {
-        let sample_workers = |coordinator: Arc<Coordinator>| async move {
-            let addresses = coordinator.rpc_client.call(
-                &coordinator.address,
-                &SampleWorkers {},
-                SAMPLE_TIMEOUT,
-            );
-            Ok((addresses.await?, coordinator))
-        };
-        let sample = self.coordinators.call_any(CallKind::Idempotent, None, sample_workers);
-        let (addresses, coordinator) =
-            sample.await.ok().filter(|(addresses, _)| !addresses.is_empty())?;
+        let coordinator = self.coordinators.choose_coordinator();
+        let sample =
+            coordinator.rpc_client.call(&coordinator.address, &SampleWorkers {}, CALL_TIMEOUT);
+        let addresses = sample.await.ok().filter(|addresses| !addresses.is_empty())?;
         let pings = addresses.into_iter().map(|address| {
             Box::pin(async {
                 let worker = coordinator.create_peer(address)?;
-                worker.send_ping(PING_TIMEOUT).await?;
+                worker.send_ping(CALL_TIMEOUT).await?;
                 Ok::<_, Error>(Arc::new(worker))
             })
         });

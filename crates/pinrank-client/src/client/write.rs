@@ -38,6 +38,7 @@ const REPLAY_BYTES: usize = 32 << 20;
 const MIN_DIRECT_BYTES: usize = 8 << 20;
 
 type BatchStream = BoxStream<'static, Result<RecordBatch>>;
+type BatchFactory = Box<dyn Fn() -> BatchStream + Send + Sync>;
 
 /// The rows of one write.
 pub struct WriteData {
@@ -46,12 +47,26 @@ pub struct WriteData {
     batches: Vec<RecordBatch>,
     /// The batches after those, which can be read once.
     remainder: Option<BatchStream>,
+    /// Produces the batches after those again for each attempt.
+    create_batches: Option<BatchFactory>,
 }
 
 impl WriteData {
-    /// Rows in memory, possibly none. The write is repeated on another coordinator if one fails.
+    /// Rows in memory, possibly none. The write is repeated on another node if one fails.
     pub fn from_batches(schema: SchemaRef, batches: Vec<RecordBatch>) -> Self {
-        Self { schema, batches, remainder: None }
+        Self { schema, batches, remainder: None, create_batches: None }
+    }
+
+    /// Many rows that `create_stream` can produce again, such as those of a file. They are read in
+    /// bounded memory, and the write is repeated on another node if one fails.
+    pub fn from_repeatable_stream<S: Stream<Item = Result<RecordBatch>> + Send + 'static>(
+        schema: SchemaRef,
+        create_stream: impl Fn() -> S + Send + Sync + 'static,
+    ) -> Self {
+        Self {
+            create_batches: Some(Box::new(move || create_stream().boxed())),
+            ..Self::from_batches(schema, Vec::new())
+        }
     }
 
     /// Rows that are read once, in bounded memory. If the stream yields an error, the write returns
@@ -60,7 +75,15 @@ impl WriteData {
         schema: SchemaRef,
         batches: impl Stream<Item = Result<RecordBatch>> + Send + 'static,
     ) -> Self {
-        Self { schema, batches: Vec::new(), remainder: Some(batches.boxed()) }
+        Self { remainder: Some(batches.boxed()), ..Self::from_batches(schema, Vec::new()) }
+    }
+
+    /// Returns whether the rows should go straight to a fetch worker. They must be repeatable,
+    /// because the loss of a worker must fail no request.
+    fn is_direct(&self) -> bool {
+        let byte_counts = self.batches.iter().map(|batch| measure_rows(batch, 0..batch.num_rows()));
+        self.remainder.is_none()
+            && (self.create_batches.is_some() || byte_counts.sum::<usize>() >= MIN_DIRECT_BYTES)
     }
 
     async fn buffer_prefix(&mut self) -> Result<()> {
@@ -99,15 +122,13 @@ impl Client {
         };
         request_id.get_or_insert_with(generate_request_id);
         data.buffer_prefix().await?;
-        let byte_count: usize =
-            data.batches.iter().map(|batch| measure_rows(batch, 0..batch.num_rows())).sum();
-        let worker =
-            if byte_count >= MIN_DIRECT_BYTES { self.choose_load_target().await } else { None };
+        let worker = if data.is_direct() { self.choose_load_target().await } else { None };
         let source = &Arc::new(MessageSource {
             descriptor: FlightDescriptor::new_cmd(encode_json(&command)?),
             schema: data.schema,
             batches: data.batches,
             remainder: data.remainder.map(|remainder| Mutex::new(Some(remainder))),
+            create_batches: data.create_batches,
         });
         let input_error = Mutex::new(Arc::<OnceLock<Error>>::default());
         let attempt = |channel| {
@@ -145,6 +166,7 @@ struct MessageSource {
     batches: Vec<RecordBatch>,
     /// Emptied by the first attempt that gets past `batches`.
     remainder: Option<Mutex<Option<BatchStream>>>,
+    create_batches: Option<BatchFactory>,
 }
 
 impl MessageSource {
@@ -153,6 +175,9 @@ impl MessageSource {
     }
 
     fn take_remainder(&self) -> Result<BatchStream> {
+        if let Some(create_batches) = &self.create_batches {
+            return Ok(create_batches());
+        }
         let Some(remainder) = &self.remainder else { return Ok(stream::empty().boxed()) };
         remainder.lock().take().ok_or_else(|| {
             Error::commit_unknown("an attempt that got no reply consumed the stream")
