@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 import requests
 
+import pinrank
 from support.cluster import Cluster, wait_until
 from support.data import create_table, generate_photos
 from support.oracle import assert_rows_equal
@@ -16,21 +17,25 @@ BLOB_BYTES = 300 << 16
 
 
 @pytest.fixture
-def cluster(tmp_path):
+def store_options():
+    return []
+
+
+@pytest.fixture
+def cluster(tmp_path, store_options):
     """One node that coordinates and searches, and one that is only a fetch worker."""
-    with Cluster(tmp_path / "cluster", node_count=2) as cluster:
+    with Cluster(tmp_path / "cluster", *store_options, node_count=2) as cluster:
         for index, roles in enumerate(["coordinator,search", "fetch"]):
             cluster.kill_node(index)
             cluster.nodes[index]["command"].append(f"--roles={roles}")
             cluster.start_node(index)
-        cluster.urls = cluster.urls[:1]
         yield cluster
 
 
 @pytest.fixture
 def client(cluster):
-    client = cluster.connect_client()
-    wait_until(lambda: client.get_status()["state"] == "healthy")
+    client = pinrank.connect(cluster.urls[COORDINATOR], cluster.token)
+    wait_until(lambda: all(node["status"] for node in client.get_status()["nodes"]))
     return client
 
 
@@ -44,6 +49,7 @@ def read_rows(table):
     return table.scan(columns=["*"]).to_arrow().sort_by("id")
 
 
+@pytest.mark.parametrize("store_options", [[], ["--store=none", "--replicas=1"]])
 def test_the_coordinator_uploads_neither_a_load_nor_its_purge(cluster, client):
     table = create_table(client, "photos", ROWS)
     first = table.upsert(ROWS, request_id="load")

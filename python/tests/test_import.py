@@ -209,7 +209,7 @@ def test_pandas_index_and_categoricals(importer):
     ("rows", "expected_message"),
     [
         (create_rows(range(1, 3001), year=[None] * 2999 + ["new"]), "'year'"),
-        (create_rows([1]), "'year'"),
+        (pa.table({"id": [1], "year": [1]}), "'embedding'"),
         (pa.table({"id": [1], "embedding": [[1.0, 2.0, 3.0]], "year": [1]}), "'embedding'"),
     ],
 )

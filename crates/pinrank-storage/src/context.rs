@@ -4,11 +4,12 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use pinrank_catalog::{Catalog, NodeInfo};
+use pinrank_catalog::{Catalog, Membership, NodeInfo};
 use pinrank_core::{NodeId, Result, UploadId};
 use pinrank_rpc::{Request, Router, RpcClient};
-use tokio::sync::watch;
+use tokio::sync::{OnceCell, watch};
 
 use crate::StorageConfig;
 use crate::caches::LocalCaches;
@@ -26,6 +27,27 @@ pub(crate) const FAN_OUT_CONCURRENCY: usize = 128;
 /// Computing the checksum of up to this many bytes is faster than a thread switch.
 pub(crate) const MAX_INLINE_CHECKSUM_BYTES: usize = 2 << 20;
 
+/// A fetch worker's view of the live nodes. It starts with the worker's first upload, which must
+/// choose among the other workers, and then replaces [`Context::nodes`].
+pub(crate) struct WorkerView {
+    membership: Membership,
+    nodes: OnceCell<watch::Receiver<Arc<Vec<NodeInfo>>>>,
+}
+
+impl WorkerView {
+    pub fn new(membership: Membership) -> Self {
+        Self { membership, nodes: OnceCell::new() }
+    }
+
+    /// Returns once the view is current and watched. The future is boxed, because every write's
+    /// future would otherwise be nested too deeply for the compiler.
+    pub fn start_watch(&self) -> BoxFuture<'_, Result<()>> {
+        let subscribe =
+            async || self.membership.refresh().await.map(|_| self.membership.subscribe());
+        Box::pin(async move { self.nodes.get_or_try_init(subscribe).await.map(drop) })
+    }
+}
+
 pub(crate) struct Context {
     pub config: StorageConfig,
     pub replica_count: usize,
@@ -36,6 +58,8 @@ pub(crate) struct Context {
     /// The live nodes, sorted by ID. Empty on a node with only the fetch role, which uses the
     /// addresses in the placement map instead.
     pub nodes: watch::Receiver<Arc<Vec<NodeInfo>>>,
+    /// Set on a node with only the fetch role.
+    pub worker_view: Option<WorkerView>,
     pub placement: Placement,
     /// `None` when the replicas are the durable copies.
     pub store: Option<Store>,
@@ -50,12 +74,16 @@ pub(crate) struct Context {
 
 impl Context {
     pub fn get_nodes(&self) -> Arc<Vec<NodeInfo>> {
-        self.nodes.borrow().clone()
+        self.get_view().borrow().clone()
+    }
+
+    fn get_view(&self) -> &watch::Receiver<Arc<Vec<NodeInfo>>> {
+        self.worker_view.as_ref().and_then(|view| view.nodes.get()).unwrap_or(&self.nodes)
     }
 
     /// Returns the address of `node_id`, or `None` if it is offline.
     pub fn get_address(&self, node_id: NodeId) -> Option<String> {
-        let nodes = self.nodes.borrow();
+        let nodes = self.get_view().borrow();
         let index = nodes.binary_search_by_key(&node_id, |node| node.id).ok()?;
         Some(nodes[index].address.clone())
     }

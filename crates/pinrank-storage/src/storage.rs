@@ -11,7 +11,7 @@ use pinrank_rpc::{Router, RpcClient};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
-use crate::context::Context;
+use crate::context::{Context, WorkerView};
 use crate::pending::{self, PendingDeletion};
 use crate::placement::Placement;
 use crate::references::References;
@@ -59,6 +59,7 @@ impl Storage {
             } else {
                 watch::Sender::default().subscribe()
             },
+            worker_view: (!watches_members).then(|| WorkerView::new(membership.clone())),
             placement: Placement::new(catalog.clone()),
             catalog,
             store,
@@ -99,6 +100,7 @@ impl Storage {
             node_id: node.id,
             address: String::new(),
             nodes: watch::channel(Arc::new(vec![node])).1,
+            worker_view: None,
             placement: Placement::new(catalog.clone()),
             catalog,
             store: Some(Store::in_memory()),
@@ -132,6 +134,9 @@ impl Storage {
 
     /// Registers an upload, with one catalog transaction. Only coordinators upload.
     pub async fn begin_upload(&self) -> Result<Upload> {
+        if let Some(view) = &self.context.worker_view {
+            view.start_watch().await?;
+        }
         Upload::begin(self.context.clone()).await
     }
 
