@@ -1,13 +1,17 @@
 """Calls succeed during a rolling restart, and while other consumers are stalled."""
 
 import os
+import re
 import signal
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from urllib.request import urlopen
 
 import pyarrow as pa
 import pytest
 
-from support.cluster import is_listening, wait_until
+import pinrank
+from support.cluster import Cluster, is_listening, wait_until
 from support.data import PHOTOS, QUERIES, create_table
 from support.flight import StockClient
 
@@ -52,3 +56,29 @@ def test_stalled_streams_leave_memory_for_small_searches(private_cluster, large_
     assert len(editor_client.read_rows(table="photos", vectors=QUERIES[:1], k=120)) == 120
     for stream in streams:
         stream.cancel()
+
+
+def test_searches_that_wait_for_the_catalog_do_not_count_toward_the_limit(tmp_path):
+    # With a limit of 1, the coordinator never has spare capacity.
+    with Cluster(tmp_path, "--max-concurrent-searches=1", node_count=1) as cluster:
+        table = create_table(cluster.connect_client(), "photos", PHOTOS)
+
+        def search():
+            # A ranking is counted just before its permit is returned.
+            while True:
+                with suppress(pinrank.OverloadedError):
+                    return table.search(QUERIES[0], columns=[]).to_arrow()
+
+        def count_rankings():
+            metrics = urlopen(cluster.nodes[0]["http"] + "/metrics").read().decode()
+            return int(re.search(r'phase_seconds_count{phase="rank"} (\d+)', metrics)[1])
+
+        expected = search()
+        with ThreadPoolExecutor(3) as executor:
+            with cluster.pause_catalog():
+                searches = []
+                for _ in range(3):
+                    previous_count = count_rankings()
+                    searches.append(executor.submit(search))
+                    wait_until(lambda count=previous_count: count_rankings() > count, timeout=10)
+            assert [search.result() for search in searches] == [expected] * 3

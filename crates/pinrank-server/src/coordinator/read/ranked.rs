@@ -23,7 +23,7 @@ use crate::scatter::{Priority, RankRequest, Ranking, SearchCluster, is_interacti
 /// Sending blobs or vectors takes longer than ranking, so such a wide result starts with a short
 /// slice, and the longer, more efficient slices are ranked while its rows flow. So does a long result
 /// that competes with other rankings, because its first rows would otherwise wait for all of them.
-const FIRST_GROWING_SLICE_LENGTH: usize = 8;
+const FIRST_GROWING_SLICE_LENGTH: usize = 2;
 const MAX_GROWING_SLICE_LENGTH: usize = 128;
 const SLICE_GROWTH_FACTOR: usize = 4;
 const MAX_SLICE_LENGTH: usize = 512;

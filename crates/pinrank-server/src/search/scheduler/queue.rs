@@ -40,6 +40,7 @@ pub(super) struct Task {
     pub row_count: usize,
     /// The queue is sorted by this.
     due_time: Instant,
+    is_large: bool,
     /// The estimated work, in rows times dimensions.
     pub cost: u64,
     pub sender: oneshot::Sender<Vec<Hit>>,
@@ -58,6 +59,15 @@ impl TaskQueue {
         (min_count..self.tasks.len())
             .find(|&index| !Arc::ptr_eq(get_targets(index - 1), get_targets(index)))
             .unwrap_or(self.tasks.len())
+    }
+
+    /// Returns the most tasks of a batch pass. A large request would delay small ones by its whole
+    /// pass, so it does not join them.
+    fn limit_batch_pass(&self) -> usize {
+        match self.tasks.iter().take_while(|task| !task.is_large).count() {
+            0 => self.find_request_end(MIN_BATCH_QUERY_COUNT),
+            small_count => small_count.min(self.find_request_end(MIN_BATCH_QUERY_COUNT)),
+        }
     }
 
     /// Removes up to `max_count` tasks of up to `max_cost`, but at least one. Drops cancelled tasks.
@@ -119,7 +129,7 @@ impl ScanQueue {
             let row_count = query.targets.iter().map(|target| target.index.row_count()).sum();
             let cost = estimate_scan_cost(row_count, query.vector.len(), query.k);
             queue.total_cost += cost;
-            queue.tasks.push_back(Task { query, row_count, due_time, cost, sender });
+            queue.tasks.push_back(Task { query, row_count, due_time, is_large, cost, sender });
             receiver
         };
         let receivers = queries.into_iter().map(push_query).collect();
@@ -138,7 +148,7 @@ impl ScanQueue {
                     true => PREEMPTED_BATCH_PASS_BUDGET,
                     false => BATCH_PASS_BUDGET,
                 };
-                (self.batch.find_request_end(MIN_BATCH_QUERY_COUNT), budget, &mut self.batch)
+                (self.batch.limit_batch_pass(), budget, &mut self.batch)
             }
         };
         let pass = queue.take_tasks(budget.as_secs_f64() * rate, max_count);
@@ -237,7 +247,7 @@ mod tests {
             queue.push_queries(create_queries(count), Priority::Batch, time).unwrap()
         });
         assert_eq!(queue.take_pass(Priority::Batch, later).len(), 100);
-        assert_eq!(queue.batch.find_request_end(1), 8);
+        assert_eq!(queue.take_pass(Priority::Batch, later).len(), 8);
     }
 
     #[test]
