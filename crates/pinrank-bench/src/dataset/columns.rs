@@ -40,15 +40,25 @@ impl Dataset {
     ) -> WriteData {
         let row_bytes = NARROW_ROW_BYTES + 4 * self.dimension + self.count_blob_bytes();
         let dataset = self.clone();
-        let batches = stream::iter(rows)
-            .chunks(BATCH_BYTES.div_ceil(row_bytes))
-            .map(move |rows| {
-                let dataset = dataset.clone();
-                tokio::task::spawn_blocking(move || dataset.build_batch(&rows))
-            })
-            .buffered(PREFETCH_BATCH_COUNT)
-            .map(|batch| batch.map_err(Error::internal));
-        WriteData::from_stream(self.build_batch(&[]).schema(), batches)
+        let (schema, rows) = (self.build_batch(&[]).schema(), Vec::from_iter(rows));
+        let batch_row_count = BATCH_BYTES.div_ceil(row_bytes);
+        let is_large = rows.len() > batch_row_count * PREFETCH_BATCH_COUNT;
+        let create_batches = move || {
+            let dataset = dataset.clone();
+            stream::iter(rows.clone())
+                .chunks(batch_row_count)
+                .map(move |rows| {
+                    let dataset = dataset.clone();
+                    tokio::task::spawn_blocking(move || dataset.build_batch(&rows))
+                })
+                .buffered(PREFETCH_BATCH_COUNT)
+                .map(|batch| batch.map_err(Error::internal))
+        };
+        // A repeatable stream always goes to a worker, which only a large write gains from.
+        match is_large {
+            true => WriteData::from_repeatable_stream(schema, create_batches),
+            false => WriteData::from_stream(schema, create_batches()),
+        }
     }
 
     /// Builds all columns of `rows`.
