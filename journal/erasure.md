@@ -38,3 +38,9 @@ The values of a small `update` or `merge` are in the log entry. The last step co
 truncates its write-ahead log, and `secure_delete` overwrites freed pages. etcd has no such control: its log files and free pages keep
 the bytes until it reuses them. Writing every value to a file would close that, at the cost of a file for each small update, which
 searches then wait for.
+
+## Under faults
+
+`pinrank-bench record-history` ran for 230 s on four nodes while one was killed every 24 s: 31,369 requests, none failed, and no
+violation. Its first erasure took 163 s, and the second was waiting for a lease at the end. The recorder's clients renew leases for
+minutes, so a short fault test starts an erasure but rarely sees it finish.

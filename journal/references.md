@@ -52,4 +52,12 @@ The S3 client gave up after 5 retries, which its backoff reaches in a few second
 store error used to be `UNAVAILABLE`; a missing object and refused credentials are no longer retryable. A read whose file was
 collected still reports its lost lease, because the assembler checks the lease after any error.
 
-Tested on MinIO only. Read throughput by reference has not been measured on a cluster.
+## Measurements
+
+One run on a busy machine, with MinIO and three nodes on loopback and two replicas. Nothing was measured on Amazon S3 or on a cluster.
+
+| Work | Result |
+| --- | --- |
+| Import of 400,000 references | 51 s |
+| `get` of 2,000 objects of 200 kB, five times | 0.28 GB/s cold, rising to 0.95 as both workers of each object cached it |
+| Erasure of one of those rows | 3 s |

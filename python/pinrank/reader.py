@@ -20,6 +20,7 @@ if TYPE_CHECKING:
 
         where: str | None
         columns: Sequence[str] | None
+        references: bool
         version: int | None
         tag: str | None
         offset: int | None
@@ -32,6 +33,7 @@ class Reader:
 
     - `where`: a SQL predicate, applied before ranking.
     - `columns`: the default omits vector and blob columns. `["*"]` is all, `[]` only the ID.
+    - `references`: return the JSON record of each reference instead of its object.
     - `version` or `tag`: the version of a table to read instead of the latest.
     - `offset`, `limit`: a page of the result. `offset` needs a snapshot, `version` or `tag`.
     - `timeout_ms`: a deadline for the whole read, including the consumer's time.

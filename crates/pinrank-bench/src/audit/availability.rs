@@ -35,7 +35,7 @@ fn get_kind(call: &Call) -> &'static str {
         Call::Read { query, .. } if query.has_content => "blob read",
         Call::Read { .. } => "read",
         Call::Pin { .. } | Call::Renew(_) | Call::Release(_) => "lease",
-        Call::Maintenance => "maintenance",
+        Call::Maintenance | Call::DescribeErasure { .. } => "maintenance",
         Call::Forbidden => "forbidden",
     }
 }

@@ -5,6 +5,7 @@ mod availability;
 mod checker;
 mod columns;
 mod command;
+mod erasures;
 mod model;
 mod operation;
 mod readers;

@@ -56,6 +56,11 @@ pub(super) enum Call {
     Release(LeaseId),
     /// A read or a write with a token for another table.
     Forbidden,
+    /// A report on the erasure of row `id`, which is never written again.
+    DescribeErasure {
+        id: i64,
+        is_finished: bool,
+    },
     /// A compaction or a garbage collection, which must not change any row.
     Maintenance,
 }

@@ -14,7 +14,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::operation::{Call, History, Operation};
-use super::{readers, tokens, writers};
+use super::{erasures, readers, tokens, writers};
 use crate::clock::get_time;
 
 const WRITER_COUNT: usize = 4;
@@ -82,6 +82,7 @@ impl Recorder {
                 .map(|_| readers::run_lease_renewer(context.clone(), create_random())),
         );
         clients.spawn(tokens::run_token_holder(context.clone(), create_random()));
+        clients.spawn(erasures::run_eraser(context.clone(), create_random()));
         Ok(Self { context, clients })
     }
 

@@ -200,7 +200,7 @@ async fn probe_outcome(context: &RecorderContext, request_id: u64) -> bool {
     }
 }
 
-async fn send_mutation(
+pub(super) async fn send_mutation(
     context: &RecorderContext,
     request_id: u64,
     mutation: &Mutation,

@@ -213,6 +213,7 @@ async fn join_cluster(
     )
     .await?;
     let tables = Tables::new(catalog.clone(), storage, clock);
+    tables.register_caches().await?;
     let authenticator = Authenticator::new(config.secret.clone());
     Ok(NodeContext { cluster_id, authenticator, membership, rpc_client, tables })
 }

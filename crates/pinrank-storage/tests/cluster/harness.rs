@@ -360,6 +360,13 @@ impl Cluster {
         .await;
     }
 
+    /// Waits until the coordinator has seen `node` join or leave.
+    pub async fn wait_for_membership(&self, node: &Node, is_online: bool) {
+        let membership = &self.coordinator.process.as_ref().unwrap().membership;
+        let has_node = || membership.get_nodes().iter().any(|member| member.id == node.info.id);
+        wait_until(async || has_node() == is_online).await;
+    }
+
     pub async fn list_blockers(&self) -> Vec<String> {
         self.get_storage().list_deletion_blockers(Revision::MAX).await.unwrap()
     }

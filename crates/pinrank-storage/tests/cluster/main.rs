@@ -2,6 +2,7 @@
 
 mod benchmark;
 mod bucket;
+mod caches;
 mod confirmation;
 mod conformance;
 mod deletion;

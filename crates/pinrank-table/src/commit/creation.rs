@@ -119,5 +119,8 @@ fn hash_definition(schema: &TableSchema) -> Fingerprint {
         ];
         fingerprint.add_parameter("column", &(field.name(), field.data_type().to_string(), roles));
     }
+    for name in schema.list_reference_columns() {
+        fingerprint.add_parameter("reference column", &name);
+    }
     fingerprint
 }

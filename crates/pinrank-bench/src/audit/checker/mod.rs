@@ -1,5 +1,6 @@
 //! Checks a history. Acknowledgments name the serial order, so no search over orders is needed.
 
+mod erasures;
 mod leases;
 mod reads;
 mod takedowns;
@@ -44,6 +45,8 @@ pub enum Guarantee {
     Takedown,
     /// A token is refused outside its tables.
     Authorization,
+    /// After an erasure has finished, no version and no lease returns its row.
+    Erasure,
 }
 
 /// Evidence that a guarantee did not hold.
@@ -155,7 +158,11 @@ fn get_version(call: &Call) -> Option<u64> {
         }
         Call::Read { answer, .. } => Some(answer.as_ref()?.version),
         Call::Pin { grant, .. } => grant.map(|(_, version)| version),
-        Call::Renew(_) | Call::Release(_) | Call::Forbidden | Call::Maintenance => None,
+        Call::Renew(_)
+        | Call::Release(_)
+        | Call::Forbidden
+        | Call::Maintenance
+        | Call::DescribeErasure { .. } => None,
     }
 }
 
@@ -167,6 +174,7 @@ impl History {
         checker.check_versions();
         checker.check_leases();
         checker.check_forbidden_calls();
+        checker.check_erasures();
         checker.require_final_scan();
         checker.violations.sort_by_key(|violation| violation.start_time);
         checker.violations

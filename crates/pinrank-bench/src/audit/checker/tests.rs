@@ -334,3 +334,14 @@ fn measures_an_outage_until_the_next_answer() {
         ["blob read: UNAVAILABLE: no quorum", "delete: COMMIT_UNKNOWN: "]
     );
 }
+
+#[test]
+fn detects_a_read_of_a_row_after_its_erasure() {
+    for (index, expected) in [(SEARCH, &[Erasure][..]), (LEASED_SEARCH, &[])] {
+        assert_violations(expected, |history| {
+            let id = get_answer(&mut history[LEASED_SEARCH]).rows[0].row.id;
+            let call = Call::DescribeErasure { id, is_finished: true };
+            history.push(Operation { call, ..history[index].clone() });
+        });
+    }
+}
