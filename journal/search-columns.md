@@ -34,3 +34,13 @@ it was not timed by itself on separate machines.
 Gathering random rows misses the cache for each string. Touching both ends of every string before the
 copy should have overlapped those misses. For 500 x top 1,000 with narrow columns over 2M rows, two
 alternating runs took 425 and 417 ms with it, and 341 and 486 ms without. It was removed.
+
+## Batches with captions: not improved
+
+500 x top 1,000 over 4M rows on a busy guest, three runs each. With captions of 50 to 500 bytes (120 MB), narrow
+columns take 2.0 to 2.3 times as long as IDs, and 0.8 to 1.1 s more CPU. With captions of 55 bytes and 8 scan threads,
+they take 1.5 to 1.7 times as long. The target is 1.7.
+
+A quarter of the runtime threads' time is `memmove`, and a fifth is `interleave`. The node gathers and encodes, and the
+coordinator interleaves, concatenates and encodes again. At most four blocks and 1 MiB of takes are in flight, so
+that work uses few cores. Both limits protect interactive replies on a real link, and were left alone.

@@ -33,3 +33,44 @@ busiest spent 38 s in loads.
 
 A preload now takes memory only when its turn comes, and is abandoned if the node has lost the segment by
 then. With the same faults at the same times, no request failed, and the p99 was 65 ms.
+
+## Tables that outgrow memory
+
+**Problem.** A row took 870 to 1,000 bytes at 128 dimensions, although a query rescores only a few hundred
+rows. A write past the budget was acknowledged, and then searches, exports and even deletes by ID failed.
+
+| Option | Outcome |
+| --- | --- |
+| Map vectors and columns from files | Designed first, not built. A page that is damaged after the file was verified gives a wrong score, a truncated file kills the node, and the budget no longer bounds the resident size |
+| Always read rows from files | Measured below as the state with every segment in a file: a batch takes two thirds more CPU even from the page cache |
+| Rows in memory while they fit, else in a file of checksummed records (chosen) | With enough memory nothing changes and no row file is written |
+
+Records are row-major, so a row costs one read instead of one for each buffer of each column. The first read
+that misses the page cache announces all remaining ones to the kernel. A failed read invalidates its scan,
+deletes the file, and repeats the request from the storage.
+
+`benchmarks/search/run memory --rows 2000000` on 8 cores of a busy shared guest; the files were in the page cache.
+The node's CPU in ms, over three runs:
+
+| | All in memory | All in files (`--search-memory 660MB`) |
+| --- | --- | --- |
+| Bytes a row that segments hold | 1,035 | 259, and 275 with filter columns |
+| 500 x top 1,000, IDs | 806 to 844 | 1,354 to 1,382 |
+| The same with narrow columns | 1,548 to 1,588 | 2,774 to 2,804 |
+| Top 50 with a new range filter | 22 | 22 to 25 |
+| Top 50 with a new 0.1% range and three `ILIKE`s | 8 to 9 | 11 |
+
+A first comparison showed only a quarter more for IDs, because its run in memory had more scan threads.
+
+At 768 dimensions, segments hold 1,142 bytes a row, which misses the target of 1,100. The row codes are 776 of them. A
+4-bit prefilter repeats half of each code, so storing only the other half would save 384; a PCA prefix has no such
+redundancy. Reads that miss the page cache were not measured.
+
+**Stored scan structures.** Restarting a node with 4M rows until all indexes were optimized took 5.1 core-seconds with
+its files and 17.0 without (one run each). A segment that moves to another node is still rebuilt there.
+
+**Refusing writes.** An upsert is refused if no group could hold the scan codes. The coordinator computes the placement
+itself, and asks the nodes only for what other tables leave, so it keeps no state that could go stale. Concurrent
+writes can still pass together, and nodes can be lost. So lookups do not depend on it: they load a few segments at a time.
+**Wrong guess:** that letting a request exceed the budget by one segment sufficed. Running preloads took that slack, and the test's
+lookup was refused. A lookup now waits for memory.

@@ -6,7 +6,7 @@
 import argparse
 from pathlib import Path
 
-from . import columns, open_loop, sequential, timing
+from . import columns, memory, open_loop, sequential, timing
 from .peers import describe_faiss
 from .workload import CORE_COUNT
 
@@ -18,6 +18,7 @@ SUITES = {
     "duplicates": sequential.measure_duplicates,
     "shape": sequential.measure_shape,
     "columns": columns.measure_columns,
+    "memory": memory.measure_memory,
     "concurrent": open_loop.measure_concurrent_searches,
     "commits": open_loop.measure_commits,
 }
@@ -25,6 +26,7 @@ DATASETS = ["random", "sift", "text", "archive", "clip", "resnet"]
 HEADERS = {
     "load": sequential.LOAD_COLUMNS,
     "columns": columns.COLUMNS,
+    "memory": memory.COLUMNS,
     "concurrent": open_loop.RATE_COLUMNS,
     "commits": open_loop.COMMIT_COLUMNS,
 }
@@ -42,7 +44,8 @@ def main() -> None:
     parser.add_argument("--text-queries", action="store_true", help="for archive and clip")
     parser.add_argument("--data-directory", type=Path, default=Path(), help="holds the .npy files")
     parser.add_argument("--rows", type=int, default=4_000_000)
-    parser.add_argument("--dimension", type=int, default=128, help="for the shape suite")
+    parser.add_argument("--dimension", type=int, default=128, help="for shape and memory")
+    parser.add_argument("--search-memory", help="for the memory suite, such as 1240MB")
     parser.add_argument("--nodes", type=int, nargs="+", default=[1, 4], help="cluster sizes")
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--rates", type=int, nargs="+", default=[2000], help="searches per second")
