@@ -87,8 +87,17 @@ impl PredicateParser<'_> {
 
     /// Parses an operand and the test that follows it, if any.
     fn parse_condition(&mut self) -> Result<Operand> {
-        self.count_conditions(1)?;
+        let is_parenthesized = self.tokens.peek_token_ref().token == Token::LParen;
         let left = self.parse_operand()?;
+        let test_index = self.tokens.index();
+        let condition = self.parse_test(left)?;
+        // The conditions inside parentheses have been counted, and the parentheses cost nothing.
+        self.count_conditions(usize::from(!is_parenthesized || self.tokens.index() > test_index))?;
+        Ok(condition)
+    }
+
+    /// Returns the test of `left` that follows, or else `left`.
+    fn parse_test(&mut self, left: Operand) -> Result<Operand> {
         if let Some((operator, is_negated)) = get_operator(&self.tokens.peek_token_ref().token) {
             self.tokens.advance_token();
             let comparison = bind_comparison(&left, operator, &self.parse_operand()?)?;

@@ -131,6 +131,7 @@ fn invalid_predicates_are_refused() {
 fn predicates_at_the_limits_are_evaluated() {
     for text in [
         format!("{}id = 1", "id = 7 OR ".repeat(9_999)),
+        format!("{}((id = 1))", "(id = 7) OR ".repeat(9_999)),
         format!("{}id = 1{}", "(id = 7 OR ".repeat(64), ")".repeat(64)),
         format!("id IN ({}1)", String::from_iter((3..100_000).map(|id| format!("{id}, ")))),
         format!("id = 1 OR caption ILIKE '{}'", "_".repeat(1024)),
@@ -146,6 +147,8 @@ fn predicates_past_the_limits_are_refused() {
         ("NOT ", 100_000),
         ("array_has(", 50_000),
         ("id = 1 OR ", 50_000),
+        ("(id = 1) OR ", 10_001),
+        ("(id = 1) IS TRUE OR ", 5_001),
         (" ", 2 << 20),
     ] {
         assert_refused(find_matches(&create_photos(), &fragment.repeat(count)), "the limit of");
