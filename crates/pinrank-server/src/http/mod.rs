@@ -4,6 +4,7 @@ mod blobs;
 mod error;
 mod listener;
 mod page;
+mod reply_memory;
 mod rows;
 mod search;
 
@@ -14,17 +15,17 @@ use axum::body::Bytes;
 use axum::extract::{DefaultBodyLimit, Path, Query, Request, State};
 use axum::http::HeaderMap;
 use axum::http::header::{AUTHORIZATION, CONTENT_TYPE};
-use axum::middleware::{map_request_with_state, map_response};
+use axum::middleware::{map_request_with_state, map_response, map_response_with_state};
 use axum::response::IntoResponse;
 use axum::routing::{get, post};
 use pinrank_core::Error;
 use pinrank_core::api::MAX_REQUEST_BYTES;
-use pinrank_rpc::{Acceptor, Role, ServerTls};
+use pinrank_rpc::{Role, ServerTls};
 use serde::Deserialize;
 use tokio::net::TcpListener;
 
 use self::error::{HttpResult, complete_response};
-use self::listener::HttpListener;
+use self::reply_memory::reserve_reply_memory;
 use crate::context::NodeContext;
 use crate::coordinator::Coordinator;
 use crate::status::NodeMonitor;
@@ -60,21 +61,21 @@ impl HttpServer {
             .route("/metrics", get(encode_metrics))
             .merge(api_routes.unwrap_or_default())
             .layer(map_response(complete_response));
-        let server = axum::serve(HttpListener(Acceptor::new(listener, tls)), routes);
-        if let Err(error) = server.with_graceful_shutdown(shutdown).await {
-            tracing::error!(%error, "the HTTP server stopped");
-        }
+        listener::serve_connections(listener, tls, routes, shutdown).await;
     }
 }
 
 fn create_api_routes(api: Api) -> Router {
+    // It does not apply to actions, because `OVERLOADED` would claim that a write did not commit.
+    let memory_layer = map_response_with_state(api.clone(), reserve_reply_memory);
     Router::new()
         .route("/v1/tables/{table}/search", post(search::search_table))
         .route("/v1/tables/{table}/rows/{id}/blobs/{column}", get(blobs::get_latest_blob))
+        .route_layer(memory_layer.clone())
         .route("/v1/actions/{action}", post(run_action))
         .route_layer(map_request_with_state(api.clone(), require_token))
         // A blob URL needs no token, because it is signed.
-        .route("/v1/blobs/{reference}", get(blobs::get_signed_blob))
+        .route("/v1/blobs/{reference}", get(blobs::get_signed_blob).route_layer(memory_layer))
         .layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES))
         .with_state(api)
         .merge(page::create_asset_routes())
