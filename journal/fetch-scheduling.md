@@ -100,4 +100,11 @@ worker. A decaying estimate gave 7.16 against 7.18 GB/s without it, 7.06 against
 the limited links. It was removed after these runs, which all had it unless stated.
 
 **Not solved:** the longest gap of 24 streams is still 0.4 to 0.9 s, and we did not find out when it occurs. The
-first second delivers a fifth of the rate, while the queries are ranked and 1,152 connections open. TLS was not run.
+first second delivers a fifth of the rate, while the queries are ranked and 1,152 connections open. TLS was not run there.
+
+On the simulated links, a 2 s pause now leaves gaps of 78 to 108 ms at 300 MB/s. At 160 MB/s, 32 MiB take longer than the initial
+limits, and 5% of a 640 MB stream was hedged without a fault, which is about the initial credit.
+
+`time_tls` compares a stream with the TLS transport alone, both ends on the same busy cores at `opt-level = 1`: 1.69 to 1.76
+against 1.02 to 1.05 CPU s/GB. So where TLS's CPU time is the limit, a stream reaches about 60% of it. The transport repeats one
+cached MiB, while a stream also copies from the page cache, writes to uncached buffers and verifies. Kernel TLS was not tried.

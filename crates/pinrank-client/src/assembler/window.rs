@@ -27,9 +27,9 @@ const MIN_BATCH_COUNT: usize = 9;
 const MAX_ADMITTED_ROWS: usize = 4096;
 /// The deferred batches that may be allocated and copied at once, and a margin for their overhead.
 const COPIED_BATCH_COUNT: f64 = 3.25;
-/// Kept blobs leave enough memory to fetch about this share of the rows that the window would
-/// otherwise hold.
-const MIN_WINDOW_SHARE: f64 = 0.3;
+/// Kept blobs leave the window this share of the memory, times the square of the share of distinct
+/// blobs ahead. With few repeats, memory saves few bytes and the window needs more of it.
+const MIN_WINDOW_SHARE: f64 = 0.8;
 
 pub(super) struct Window {
     schema: SchemaRef,
@@ -159,7 +159,8 @@ impl Window {
         let mut batch = PendingBatch::new(rows, row_bytes, blobs, self.admitted_position);
         let (capacity, batch_bytes) = (self.get_capacity(), batch.charged_bytes);
         if let Some(reuse) = &mut self.lookahead.reuse {
-            let window_bytes = MIN_WINDOW_SHARE * reuse.get_distinct_share() * capacity as f64;
+            let window_bytes =
+                MIN_WINDOW_SHARE * reuse.get_distinct_share().powi(2) * capacity as f64;
             // A batch may need its own buffer and a separate copy of each blob.
             let window_bytes = (window_bytes as usize).max(2 * batch_bytes);
             let max_retained_bytes =

@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use pinrank_client::{Client, StreamOptions};
+use pinrank_rpc::{Role, Router, RpcClient, Stream};
 use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System, get_current_pid};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::cluster::{Cluster, ClusterConfig, create_search};
@@ -122,8 +125,43 @@ async fn time_other_blob_sizes() {
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "benchmark"]
 async fn time_tls() {
+    const RESULT_BYTES: usize = 4 << 30;
     let config = ClusterConfig { uses_tls: true, ..create_config(8) };
-    Benchmark::start::<65536>(4 << 30, config).await.time_runs("TLS").await;
+    let mut benchmark = Benchmark::start::<65536>(RESULT_BYTES, config).await;
+    for _ in 0..RUN_COUNT {
+        benchmark.time_stream("TLS").await;
+        time_raw_transport(&mut benchmark.cluster, RESULT_BYTES).await;
+    }
+}
+
+/// Times the cluster's transport alone: each connection repeats a MiB from memory.
+async fn time_raw_transport(cluster: &mut Cluster, byte_count: usize) {
+    const CONNECTION_COUNT: usize = 32;
+    const CHUNK_BYTES: usize = 1 << 20;
+    let (mut router, mut receivers) = (Router::new(), JoinSet::new());
+    router.add_stream_service("raw", Role::Read, async |mut stream: Stream| {
+        let chunk = vec![1; CHUNK_BYTES];
+        while stream.write_all(&chunk).await.is_ok() {}
+    });
+    let (address, options) = (cluster.start_server(router), cluster.create_options());
+    let client = RpcClient::new(options.token, options.tls);
+    let (start_time, start_cpu_seconds) = (Instant::now(), get_cpu_seconds());
+    for _ in 0..CONNECTION_COUNT {
+        let mut stream = client.open_stream(&address, "raw").await.unwrap();
+        receivers.spawn(async move {
+            let mut chunk = vec![0; CHUNK_BYTES];
+            for _ in 0..byte_count / CONNECTION_COUNT / CHUNK_BYTES {
+                stream.read_exact(&mut chunk).await.unwrap();
+            }
+        });
+    }
+    receivers.join_all().await;
+    let gigabytes = byte_count as f64 / 1e9;
+    println!(
+        "transport alone: {:.3} GB/s, {:.2} CPU s/GB",
+        gigabytes / start_time.elapsed().as_secs_f64(),
+        (get_cpu_seconds() - start_cpu_seconds) / gigabytes,
+    );
 }
 
 #[cfg(target_os = "linux")]

@@ -131,7 +131,7 @@ impl Cluster {
         address
     }
 
-    fn start_server(&mut self, router: Router) -> String {
+    pub fn start_server(&mut self, router: Router) -> String {
         let [certificate_path, key_path] =
             [CERTIFICATE_FILE, KEY_FILE].map(|name| self.directory.path().join(name));
         let server = RpcServer {

@@ -1,0 +1,46 @@
+# Sending a repeated blob once
+
+## Problem
+
+A consumer machine receives about 0.3 GB/s, and 500 related queries sent 32.8 GB for 1.7 GB of distinct
+images. An earlier trial ([fetch-trade-offs.md](fetch-trade-offs.md)) copied a blob only within the window of
+four queries, and was judged on loopback, where bytes are free.
+
+## How far to look ahead
+
+We first replayed real rankings of 500 x top 1,000 random vectors in a model of Belady's rule: keep the blobs that
+recur soonest. The queries are one vector plus noise. Figures are the bytes sent over the distinct bytes.
+
+| Rows, noise | Distinct rows | 4,096 blobs, whole plan | 3,300 blobs: 12,000 rows ahead | 18,000 | 30,000 | 60,000 | 3,000 blobs: 30,000 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 200,000, 50% | 17,464 | 3.03 | 5.57 | 4.22 | 3.94 | 3.94 | 4.40 |
+| 200,000, 55% | 19,381 | 3.18 | 5.44 | 4.16 | 4.06 | 4.06 | 4.49 |
+| 50,000, 70% | 19,888 | 4.00 | 6.16 | 5.02 | 5.02 | 5.02 | 5.51 |
+
+So about 24,000 rows, or six budgets, are as good as the whole plan, and **memory matters more**: a tenth less costs a
+tenth more bytes. The client can read that far ahead with the existing protocol. Having the coordinator mark each
+row's next occurrence would reach further, which only queries that repeat far apart need. It was not built.
+
+## Design
+
+- A kept blob has memory of its own, and batches copy it in tasks. So each slot has a job or one copy, and nothing
+  takes nested locks, which were the faults of the first trial.
+- A blob that does not recur is still received in place, so unrelated queries copy nothing.
+- A batch that is mostly copied gets its buffer only within three batches of the consumer. Otherwise a window of
+  20 MiB would hold 20 MiB of rows and only 4 MiB of fetches.
+- The window keeps 80% of the budget times the square of the share of distinct blobs in the lookahead. That share is known from
+  the plan, so no feedback is involved.
+
+## What went wrong
+
+- **The window absorbed the lookahead.** Reused blobs take no memory, so admission ran to the end of each plan
+  block, saw no next occurrences, and dropped every blob: 80 fetches for 20 blobs in four blocks. Admission beyond
+  half a budget now waits while the lookahead is less than half full.
+- **The client grew from 376 to 570 MiB** in the main job, and to 466 MiB with `MIMALLOC_PURGE_DELAY=0`. The pool freed its
+  largest stack first, which was that of the batches in use. It now frees the buffer that has been idle longest. **That was
+  not the cause:** the peak stayed at 505 to 577 MiB, against 370 to 388 without reuse. The likely cause is the allocator's pages,
+  as memory moves between blobs and batches. The window's share had been 30% times the distinct share. With the present
+  rule, which keeps less where repeats are few, two runs peaked at 478 and 497 MiB. The excess is reduced, not removed.
+
+## Results
+
