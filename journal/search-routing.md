@@ -35,6 +35,16 @@ busy with work for each query, so it cannot take over a partner. Simulated p50 /
 | Four nodes | 32 / 42 | 42 / 105 | 37 / 78 | 38 / 57 |
 | Any node (chosen) | 31 / 42 | 38 / 92 | 38 / 77 | 36 / 52 |
 
+The last row is from two runs, three of its cells with shedding factors of 1.15 to 1.8 instead of 1.1 to 1.7. On 46 machines (14 search
+nodes, 10.5M rows, 2,640 searches a second, close to capacity), one run each gave these answers a second, refusals and p50:
+
+| | Steady | A paused node | A node at half speed |
+| --- | --- | --- | --- |
+| Mirrored | 2,615; 0; 86 ms | 1,666; 9,840; 395 ms | 2,404; 2,096; 217 ms |
+| Scattered | 2,615; 0; 81 ms | 2,431; 2,182; 137 ms | 2,613; 0; 108 ms |
+
+The mirrored variant restricts a shard's owner in each later group to the node at the same position as its first owner.
+
 So a hedge is not one message, but one small part for each of several nodes. They travel in the next message batch,
 which usually has a message for those nodes already. Any fixed pairing also needs stable node numbers, which
 automatic groups lack.
@@ -57,6 +67,36 @@ controller without state. Simulated, with nodes at 50%, 71% and 85% speed:
 **Wrong guess:** that the backlog in replies would matter, as in C3. Weighting it by 0, 1 or 2 gave a p99 of 87, 92 and
 91 ms. With shared passes a queue is only the next pass, which the measured latency already shows. Admission needs it.
 
+### It oscillated
+
+On those 46 machines, consecutive passes of one node scanned from 0.14 to 0.8 million rows for each query: it was shed
+entirely, drained, and was flooded again. One run switched settings every 5 s, so that they shared the machines' noise.
+Medians over 16 seconds each, in ms:
+
+| Setting | p50 | p99 |
+| --- | --- | --- |
+| Factors of 1.1 to 1.7 | 105 | 283 |
+| No shedding | 262 | 487 |
+| Only nodes slower than the median shed, and no small shard moves | 116 | 224 |
+| That, with factors of 1.25 to 2.2 | 137 | 296 |
+| That, with a 50 ms kernel time slice for scan threads, so that messages preempt them; also at nice 5 | 135; 128 | 317; 246 |
+| That, with half the time for batches; with message batches 40% closer | 116; 124 | 250; 254 |
+| That, with a lateness margin of 40 ms instead of 10 | 109 | 213 |
+
+Only the second row is clearly outside the noise. The cluster was at its capacity: a scan thread ran for about 55% of a pass.
+
+A simulation of 14 uneven, noisy nodes near capacity, with a round trip of 6 ms, showed a similar tail. Mixing the present latency
+with its mean over a second lowers the gain at the frequency of the swings, and keeps it for lasting slowness:
+
+| Weight of the present latency | Noisy nodes, p50 / p99 | p99 of the 3 s after nodes become slow |
+| --- | --- | --- |
+| 1 | 97 / 174 | 96 |
+| 1/2 | 78 / 143 | 104 |
+| 1/3 (chosen) | not run | 113 |
+| 1/4 | 72 / 122 | 124 |
+
+The median rule gained nothing there, and was dropped. Small shards stay where they are.
+
 ## When to hedge
 
 The old detectors asked whether a request was old, or a ping late. Both are true of every node when the coordinator or
@@ -69,7 +109,11 @@ credit. Only a failed connection or a second of silence bypasses the budget.
 | The usual gap between replies plus four deviations | 1.015 | 88 |
 | The usual latency plus four deviations (chosen) | 0.999 | 89 |
 
-The gap looked sharper, but it is bimodal: a coordinator has no part in some passes.
+The gap looked sharper, but it is bimodal: a coordinator has no part in some passes. On real machines near capacity, hedges still
+used their whole budget, so the silence must now also be twice the usual latency.
+
+**Mistake.** A cancelled message first counted as a latency sample. Each hedge then tripled the wait for the next, and a node that
+answered pings but no part held requests for 1, 3, 9 and 27 s.
 
 ## Parts answered independently
 
@@ -82,7 +126,24 @@ each part would have been simpler, but replies from several threads do not relia
 One congested reply used to lower the limit below the running searches at once: pausing a node caused 671 refusals on 46
 machines. The limit now falls only if every search for 200 ms has met a backlog, as in CoDel. The first slice of a batch
 was interactive, which put 480 expensive queries ahead of editors when 60 batches started. It now waits in the batch queue,
-ahead of longer slices.
+ahead of longer slices. Beside saturated editors the first row then took 2 s, so that slice now has 2 queries and its own pass.
+
+A search that starts before its pin is ranked twice if a commit intervenes, which is 7% of the work. Under a backlog it now waits up to
+60 ms for the pin. It used to wait without limit once half the permits were taken; during an etcd election those searches kept their
+permits, and 1,262 were refused.
+
+## Size
+
+Lines before the tests, and numeric constants, at 8bec9d8 and 145816c:
+
+| | Lines | Constants |
+| --- | --- | --- |
+| `scatter/` | 2,112 to 2,264 | 50 to 36 |
+| Placement, protocol, service and scheduler of search nodes | 1,321 to 1,634 | 26 to 27 |
+| The client's failover, and the RPC client with its policies | 898 to 1,211 | 13 to 18 |
+
+**The path did not get shorter.** It has fewer detectors, but gained shedding, digests, streamed replies, column patches and the ID
+lookup. Catalog calls, uploads and blob transfers keep hedgers of their own.
 
 ## A fault that only the larger simulation found
 

@@ -1,6 +1,6 @@
 //! Loopback servers, clients and protocol fixtures for the tests of other crates.
 
-use std::path::Path;
+use std::path::PathBuf;
 use std::sync::LazyLock;
 
 use pinrank_core::TokenId;
@@ -82,16 +82,30 @@ pub fn check_call_fixtures<R: Request>(request: &R, response: &R::Response) {
 /// again with every field unchanged. With `PINRANK_WRITE_FIXTURES` set, a missing fixture is
 /// created from `sample`. The fixture of a released message never changes.
 pub fn check_fixture<T: Serialize + DeserializeOwned>(name: &str, sample: &T) {
-    let path = Path::new("tests/fixtures").join(format!("{name}.msgpack"));
+    let path = get_fixture_path(name);
     if !path.exists() && std::env::var_os("PINRANK_WRITE_FIXTURES").is_some() {
         std::fs::create_dir_all("tests/fixtures").expect("the crate is writable");
         std::fs::write(&path, encode_message(sample).expect(name)).expect(name);
     }
-    let fixture = std::fs::read(&path).expect(name);
+    check_existing_fixture::<T>(name);
+}
+
+/// Like [`check_call_fixtures`], for fixtures that were recorded from a running cluster.
+pub fn check_recorded_call<R: Request>() {
+    check_existing_fixture::<R>(&format!("{}.request", R::METHOD));
+    check_existing_fixture::<R::Response>(&format!("{}.response", R::METHOD));
+}
+
+fn check_existing_fixture<T: Serialize + DeserializeOwned>(name: &str) {
+    let fixture = std::fs::read(get_fixture_path(name)).expect(name);
     let encoded = encode_message(&decode_message::<T>(&fixture).expect(name)).expect(name);
     let [expected, actual] = [&fixture[..], &encoded[..]]
         .map(|mut bytes| rmpv::decode::read_value(&mut bytes).expect(name));
     assert!(contains_fields(&actual, &expected), "{name}: {actual} does not extend {expected}");
+}
+
+fn get_fixture_path(name: &str) -> PathBuf {
+    format!("tests/fixtures/{name}.msgpack").into()
 }
 
 fn contains_fields(actual: &Value, expected: &Value) -> bool {

@@ -7,6 +7,7 @@ use pinrank_core::api::{ReadRequest, parse_json};
 use pinrank_core::{BlobHandle, CommitId, CursorId, Error, GroupId, LeaseId, SnapshotId, TableId};
 use pinrank_rpc::blob::{FetchBlobs, FetchReply, ReportMismatch};
 use pinrank_rpc::codec::{decode_message, encode_message};
+use pinrank_rpc::load::SampleWorkers;
 use pinrank_rpc::plan::{
     CloseRead, KeepRead, LeaseGrant, Locations, NextBlock, OpenRead, ReadHeader, ReadSession,
     SignedHandle,
@@ -48,6 +49,7 @@ fn client_messages_match_their_fixtures() {
     check_call_fixtures(&KeepRead(session), &grant);
     check_call_fixtures(&CloseRead { session, release_lease: true }, &());
     check_call_fixtures(&ReportMismatch { grant, handle: fetch.handles[0] }, &());
+    check_call_fixtures(&SampleWorkers {}, &vec!["worker:7400".into()]);
     check_fixture("blobs.request", &fetch);
     let reply: FetchReply = Ok(vec![Ok(()), Err(Error::unavailable("the pack is missing"))]);
     check_fixture("blobs.response", &reply);

@@ -31,6 +31,14 @@ macro_rules! define_requests {
             const METHOD: &'static str = $method;
             type Response = $response;
         })*
+
+        #[test]
+        fn messages_match_their_fixtures() {
+            use pinrank_rpc::testing::check_recorded_call;
+            $(check_recorded_call::<$request>();)*
+            check_recorded_call::<ReadRange<false>>();
+            check_recorded_call::<ReadObject>();
+        }
     };
 }
 

@@ -50,3 +50,15 @@ pub(super) fn add_routes(router: &mut Router, identity: &NodeIdentity) {
 fn format_fingerprint(secret: &Secret) -> String {
     format!("{:032x}", u128::from_be_bytes(secret.sign("fingerprint", &[]).0))
 }
+
+#[cfg(test)]
+mod tests {
+    use pinrank_rpc::testing::check_recorded_call;
+
+    use super::*;
+
+    #[test]
+    fn messages_match_their_fixtures() {
+        check_recorded_call::<GetEvidence>();
+    }
+}

@@ -214,3 +214,15 @@ impl NodeMonitor {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use pinrank_rpc::testing::check_recorded_call;
+
+    use super::*;
+
+    #[test]
+    fn messages_match_their_fixtures() {
+        check_recorded_call::<GetNodeStatus>();
+    }
+}

@@ -183,3 +183,15 @@ fn resolve_rows(snapshot: &Snapshot, rows: Positions) -> Result<Vec<SourceRows>>
     };
     rows.into_iter().map(resolve_segment).collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use pinrank_rpc::testing::check_recorded_call;
+
+    use super::*;
+
+    #[test]
+    fn messages_match_their_fixtures() {
+        check_recorded_call::<RewriteRows>();
+    }
+}

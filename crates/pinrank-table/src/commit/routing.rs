@@ -222,6 +222,7 @@ mod tests {
 
     use pinrank_catalog::Roles;
     use pinrank_core::NodeId;
+    use pinrank_rpc::testing::check_recorded_call;
 
     use super::*;
 
@@ -237,5 +238,11 @@ mod tests {
         let select_index = |seed| rank_coordinators(&nodes, TableId([seed; 16]))[0].id.0[0];
         assert_eq!(BTreeSet::from_iter((0..100).map(select_index)), BTreeSet::from([1, 2, 3]));
         assert!(!rank_coordinators(&nodes[4..], TableId([0; 16])).is_empty());
+    }
+
+    #[test]
+    fn messages_match_their_fixtures() {
+        check_recorded_call::<ExecuteWrite<false>>();
+        check_recorded_call::<ProbeWriter>();
     }
 }
