@@ -133,10 +133,12 @@ class _AsyncReader(_Wrapper[_BlockingReader]):
         k: int = 10,
         *,
         vector_ids: RowIds | None = None,
+        min_score: float | None = None,
         **options: Unpack[ReadOptions],
     ) -> AsyncResult:
         """Find exactly the best `k` rows for each query, in rank order."""
-        return await self._read_rows({"k": k, "vector_ids": vector_ids, **options}, vectors)
+        fields = {"k": k, "vector_ids": vector_ids, "min_score": min_score, **options}
+        return await self._read_rows(fields, vectors)
 
     async def get(self, ids: RowIds, **options: Unpack[ReadOptions]) -> AsyncResult:
         """Read the rows `ids` in that order, omitting those that do not exist."""
@@ -146,6 +148,7 @@ class _AsyncReader(_Wrapper[_BlockingReader]):
         """Read every matching row, in an order that is fixed for each version."""
         return await self._read_rows({"scan": True, **options})
 
+    count_rows = _wrap_method(Reader.count_rows)
     get_schema = _wrap_method(Reader.get_schema)
 
     async def _read_rows(
@@ -222,6 +225,7 @@ class AsyncClient(_Wrapper[Client]):
     get_status = _wrap_method(Client.get_status)
     drain_node = _wrap_method(Client.drain_node)
     cancel_drain = _wrap_method(Client.cancel_drain)
+    remove_node = _wrap_method(Client.remove_node)
     create_token = _wrap_method(Client.create_token)
     list_tokens = _wrap_method(Client.list_tokens)
     revoke_token = _wrap_method(Client.revoke_token)

@@ -49,14 +49,17 @@ class Reader:
         k: int = 10,
         *,
         vector_ids: RowIds | None = None,
+        min_score: float | None = None,
         **options: Unpack[ReadOptions],
     ) -> Result:
         """Find exactly the best `k` rows for each query, in rank order.
 
         The queries are `vectors`, which is one vector or a matrix with one in each row, or else the
-        vectors of the rows `vector_ids`.
+        vectors of the rows `vector_ids`. Rows that score below `min_score` are omitted, and the
+        result's `row_counts` has the number that remain for each query.
         """
-        return self._read_rows({"k": k, "vector_ids": vector_ids, **options}, vectors)
+        fields = {"k": k, "vector_ids": vector_ids, "min_score": min_score, **options}
+        return self._read_rows(fields, vectors)
 
     def get(self, ids: RowIds, **options: Unpack[ReadOptions]) -> Result:
         """Read the rows `ids` in that order, omitting those that do not exist."""
@@ -65,6 +68,13 @@ class Reader:
     def scan(self, **options: Unpack[ReadOptions]) -> Result:
         """Read every matching row, in an order that is fixed for each version."""
         return self._read_rows({"scan": True, **options})
+
+    def count_rows(
+        self, where: str | None = None, *, version: int | None = None, tag: str | None = None
+    ) -> int:
+        """Return the exact number of rows that match `where`."""
+        with self.scan(where=where, version=version, tag=tag, columns=[], limit=0) as result:
+            return result.row_counts[0]
 
     def get_schema(self) -> pa.Schema:
         """Return the Arrow schema of all columns, with the ID column first."""

@@ -42,6 +42,7 @@ class Snapshot(Reader):
         *,
         partitions: int = 1,
         vector_ids: RowIds | None = None,
+        min_score: float | None = None,
         where: str | None = None,
         columns: Sequence[str] | None = None,
     ) -> list[Partition]:
@@ -50,7 +51,7 @@ class Snapshot(Reader):
         Reading the partitions in order gives the same rows as `search`.
         """
         fields = {"k": k, "vector_ids": vector_ids, "where": where, "columns": columns}
-        return self._plan_read(fields, partitions, vectors)
+        return self._plan_read({**fields, "min_score": min_score}, partitions, vectors)
 
     def plan_scan(
         self, *, partitions: int = 1, where: str | None = None, columns: Sequence[str] | None = None
