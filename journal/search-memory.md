@@ -62,6 +62,9 @@ The node's CPU in ms, over three runs:
 
 A first comparison showed only a quarter more for IDs, because its run in memory had more scan threads.
 
+The process is larger than its segments. With 2M rows, 518 MB of segments and all three roles, it had 1.5 to 2.1 GB resident
+for a minute after the load, and then 0.93 GB. Forcing a purge each minute ended at the same size, and was dropped.
+
 At 768 dimensions, segments hold 1,142 bytes a row, which misses the target of 1,100. The row codes are 776 of them. A
 4-bit prefilter repeats half of each code, so storing only the other half would save 384; a PCA prefix has no such
 redundancy. Reads that miss the page cache were not measured.

@@ -1,0 +1,40 @@
+"""A table that outgrows --search-memory."""
+
+import numpy as np
+import pytest
+
+import pinrank
+from support.cluster import Cluster, find_files, wait_until
+
+CHUNK_ROW_COUNT = 20_000
+
+
+def generate_rows(chunk_index):
+    generator = np.random.default_rng(chunk_index)
+    return {
+        "id": np.arange(CHUNK_ROW_COUNT) + chunk_index * CHUNK_ROW_COUNT,
+        "embedding": generator.standard_normal((CHUNK_ROW_COUNT, 128), dtype=np.float32),
+    }
+
+
+def test_full_node_refuses_upserts_but_searches_and_erases(tmp_path):
+    # The scan codes of two chunks fit, and the vectors of none.
+    with Cluster(tmp_path / "cluster", "--search-memory=16MB", node_count=1) as cluster:
+        client = cluster.connect_client()
+        table = client.create_table("photos", generate_rows(0), vector_column="embedding")
+        table.upsert(generate_rows(1))
+        with pytest.raises(pinrank.InvalidArgumentError, match="scan codes of 128 dimensions"):
+            table.upsert(generate_rows(2))
+        with pytest.raises(pinrank.InvalidArgumentError, match="--search-memory"):
+            client.create_table("other", generate_rows(2), vector_column="embedding")
+
+        vector = generate_rows(1)["embedding"][7]
+        row_id, search_directory = CHUNK_ROW_COUNT + 7, cluster.data_directory / "node-0" / "search"
+        wait_until(lambda: len(list(search_directory.glob("*.rows"))) == 2)
+        assert find_files([search_directory], vector.tobytes())
+        assert table.search(vector, k=1).to_arrow()["id"].to_pylist() == [row_id]
+
+        erasure = table.erase([row_id])
+        assert table.wait_for_erasure(erasure["erasure_id"], timeout_seconds=120)["blockers"] == []
+        assert find_files([cluster.data_directory], vector.tobytes()) == []
+        assert table.scan().to_arrow().num_rows == 2 * CHUNK_ROW_COUNT - 1
