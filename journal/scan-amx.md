@@ -33,6 +33,9 @@ each block. By the method of [scan-query-fitting.md](scan-query-fitting.md), in 
 | ResNet-18, 524,300 x 512 | 500 x 500 | 896 | 786 |
 | SIFT, 2M x 128 | 500 x 500 | 607 | 599 |
 
+Through a client on 8 vCPUs, 500 x top 1,000 over 4M random rows went from 5.3 to 8.1 times FAISS, and SIFT from 7.6
+to 7.7.
+
 ## Tried without gain
 
 | Option | Result |

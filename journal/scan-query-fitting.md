@@ -62,6 +62,17 @@ After the calibration, against the old code in the same run:
 | ResNet-18, 524,300 x 512 | 1 x 50; 14 x 25; 500 x 500 | 14.8; 38.3; 906 | 9.2; 26.5; 877 |
 | SIFT, 2M | 1 x 50; 16 x 50; 500 x 1; 500 x 500 | 10.3; 24.2; 285; 575 | 12.6; 26.8; 355; 669 |
 
+On an otherwise idle AMD EPYC without AVX-512, the old code and two copies of the new ran at the same time on
+separate cores:
+
+| Rows, queries, threads | Workload | Before | After |
+| --- | --- | --- | --- |
+| Archive, 1M x 128, 90% text, 2 | 5, 14, 50 x 25; 500 x 300 | 8.4, 15.7, 45.8; 423 | 5.7, 11.6, 32.7; 328 |
+| The same in segments of 40,000 | The same | 8.5, 16.2, 48.9; 434 | 6.5, 12.9, 35.9; 369 |
+| Archive, 1M x 768, text, 8 | 1 x 50; 14 x 50; 500 x 1,000 | 14.9; 38.8; 959 | 9.2; 28.6; 728 |
+| The same, image | The same | 7.2; 26.6; 973 | 7.8; 20.1; 736 |
+| SIFT, 4M, 8 | 1 x 50; 14 x 50; 500 x 1,000; 500 x 1 | 4.3; 12.5; 285; 155 | 4.8; 12.9; 284; 140 |
+
 The image rows are crops of about 330 photographs, so they cluster more than an archive would. The texts are
 WordNet nouns and definitions.
 
@@ -72,7 +83,7 @@ text query still costs three times an image query, against six before.
 
 ## The price
 
-- **SIFT loses 10 to 25% on this CPU**, and about nothing with AVX2 on an AMD EPYC. Two fixed stages of 24 and
+- **SIFT loses 10 to 25% on this CPU**, and from -10 to 11% with AVX2. Two fixed stages of 24 and
   52 bytes suited it exactly, and needed no decision for each tile. That bookkeeping is 8 to 12% of a batch
   and 29% of a single query. Listing survivors without branches and a leaner loop recovered little. We kept
   one design, because every embedding model gains from it in small passes. 5ae75f9 has the old one.
@@ -80,7 +91,8 @@ text query still costs three times an image query, against six before.
 - Fitting 1M rows of 128 dimensions takes 3 core-seconds in large segments and 4.7 in segments of 40,000, about
   twice as long as before. The float64 projection is a quarter of it. A table that gets text queries is
   fitted twice.
-- Reordering the mask of a filter that is used once costs 2.5 times the scan of its query.
+- Reordering the mask of a filter that is used once costs 2.5 times the scan of its query, so the server
+  applies a broad one to the candidates instead.
 
 ## Wrong guesses
 
