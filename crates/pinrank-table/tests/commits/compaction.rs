@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
+use pinrank_table::Snapshot;
 use pinrank_table::read_pack_list;
 use tokio::time::{sleep, timeout};
 
 use crate::harness::{COORDINATOR_ROLE, Cluster, TABLE, create_rows, select_ids};
-use crate::model::Write;
+use crate::model::{Rows, Selector, Write};
 
 #[tokio::test(start_paused = true)]
 async fn purge_removes_blobs_whose_rows_an_earlier_compaction_dropped() {
@@ -53,28 +54,43 @@ async fn full_segments_are_rewritten_only_for_their_deleted_rows() {
 
 #[tokio::test(start_paused = true)]
 async fn maintenance_bounds_the_patch_and_file_counts() {
+    let rows = check_maintenance(Write::SetLabel, |index, head| {
+        let [entry] = &head.segments[..] else { panic!("update {index} added a segment") };
+        let patch_count = entry.patches.len();
+        assert!(patch_count <= 80, "{patch_count} patches after {index} updates");
+    });
+    assert_eq!(rows.await.values().filter(|row| row.label == -1).count(), 4000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn maintenance_bounds_the_segment_and_file_counts() {
+    let rows = check_maintenance(Write::SetComponent, |index, head| {
+        let segment_count = head.segments.len();
+        assert!(segment_count <= 36, "{segment_count} segments after {index} updates");
+    });
+    assert_eq!(rows.await.values().filter(|row| row.component == -1).count(), 4000);
+}
+
+/// Commits 1,000 updates of four rows while maintenance runs, and returns the final rows.
+async fn check_maintenance(
+    create_update: fn(Selector, i64) -> Write,
+    check_head: fn(i64, &Snapshot),
+) -> Rows {
     let cluster = Cluster::start().await;
     let node = cluster.add_node_with_roles(0, COORDINATOR_ROLE, "").await;
     node.create_table(&create_rows(0..10_000, 0), None).await.unwrap();
-    let run_takedowns = async {
+    let run_updates = async {
         for index in 0..1000 {
-            node.commit(Write::SetLabel(select_ids(4 * index..4 * index + 4), 1)).await;
-            let [entry] = &cluster.get_head().await.segments[..] else {
-                panic!("takedown {index} added a segment")
-            };
-            assert!(
-                entry.patches.len() <= 80,
-                "{} patches after {index} takedowns",
-                entry.patches.len()
-            );
+            node.commit(create_update(select_ids(4 * index..4 * index + 4), -1)).await;
+            check_head(index, &*cluster.get_head().await);
             sleep(Duration::from_millis(200)).await;
         }
         sleep(Duration::from_secs(30)).await;
     };
     tokio::select! {
         () = node.writer.run_maintenance() => unreachable!(),
-        () = run_takedowns => {}
+        () = run_updates => {}
     }
     assert!(cluster.storage.list_stored_files().await.unwrap().len() < 150);
-    assert_eq!(cluster.read_head_rows().await.values().filter(|row| row.label == 1).count(), 4000);
+    cluster.read_head_rows().await
 }
