@@ -44,3 +44,19 @@ row's next occurrence would reach further, which only queries that repeat far ap
 
 ## Results
 
+docs/benchmarks.md has the current figures. Builds without and with reuse alternated twice on a saturated machine, so only
+bytes and CPU time are meaningful (`reuse --rows 100000 --queries 500`, with the earlier window share):
+
+| Queries | Distinct rows | Bytes sent | CPU s/GB without | With |
+| --- | --- | --- | --- | --- |
+| Independent | 19.9% | 79% | 0.66, 0.69 | 0.75, 0.74 |
+| Zipf topics | 19.7% | 78% | 0.63, 0.67 | 0.70, 0.69 |
+| One topic, 50% noise | 3.0% | 11.8% | 0.61, 0.65 | 0.36, 0.36 |
+| One topic, 65% noise | 4.6% | 21% | 0.63, 0.63 | 0.44, 0.44 |
+
+**On loopback, moderate reuse costs about 10% more CPU time** than it saves, probably because a kept blob is written
+twice, to uncached memory. On 24 machines whose batches had 85% distinct rows, it delivered 7.93 against 7.16 GB/s, and
+8.54 against 8.25, in one run each. Queries with no repeats at all were not timed.
+
+The noisier topic misses the target of four times the distinct bytes. The plan, the copies and the window take about 15% of the
+budget, and by the model above that is most of the distance from the optimum.

@@ -33,3 +33,19 @@ Handles were MessagePack maps, and their encoding was about a tenth of a profile
 
 ## Results
 
+docs/benchmarks.md has the current figures. Builds alternated twice on a saturated machine, and they also differ in
+unrelated commits:
+
+| | Before | After |
+| --- | --- | --- |
+| Top 10 with thumbnails, over narrow columns | 3.5, 4.6 | 1.37, 1.36 |
+| Leases after 12,000 HTTP searches | 12,000 | 4, 8 |
+| `get`, ms | 472, 449 | 247, 395 |
+| Scan, ms | 1,196, 1,050 | 1,166, 1,491 |
+| 1 KiB blobs, CPU s/GB | 6.91, 6.84 | 6.04, 6.37 |
+| 8 KiB blobs, CPU s/GB | 1.80, 1.77 | 1.73, 1.99 |
+
+**The scan gained nothing measurable.** It was 2.7 times its peer in one earlier run and is 3.4 times on another machine, so a loss is
+not excluded. It still sends a position for each row, gathers row by row, and moves one block of 1 MiB at a time through the
+coordinator. Ranges of positions, sent as slices in larger blocks, are the next thing to try. The profile of small blobs is flat:
+each has a signature made and checked, a `pread`, a checksum and a queue entry, and no function exceeds 6%.
