@@ -39,6 +39,10 @@ truncates its write-ahead log, and `secure_delete` overwrites freed pages. etcd 
 the bytes until it reuses them. Writing every value to a file would close that, at the cost of a file for each small update, which
 searches then wait for.
 
+At first any values of up to 2 KiB were inline, so an erased caption could stay in etcd's files. Now only one row of values of up to
+24 bytes each is, which covers a rights status and no caption or feed. That narrows the gap and does not close it. Encrypting inline
+values with a key that is stored in a file, and replaced by each purge, would close it without a file for each update; it was not built.
+
 ## Under faults
 
 `pinrank-bench record-history` ran for 230 s on four nodes while one was killed every 24 s: 31,369 requests, none failed, and no

@@ -26,6 +26,9 @@ use crate::segment::{count_array_bytes, run_cpu_task};
 const HEADER: &[u8] = b"PRPV\x01\0\0\0";
 /// Enough for a few short values. A takedown then writes no file, and no search waits for one.
 const MAX_INLINE_BYTES: usize = 2048;
+/// An erasure cannot reach etcd's own files, so only a label or a number may be inline: 16 bytes of
+/// text, with its offsets. A caption is always in a file. See journal/erasure.md.
+const MAX_INLINE_VALUE_BYTES: u64 = 24;
 /// Each segment copies its own rows, so a file is cached only for the other segments that share it.
 const FILE_CACHE_BYTES: u32 = 256 << 20;
 const FILE_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -46,9 +49,12 @@ impl PatchValues {
         get_upload: impl Future<Output = Result<&Upload>>,
     ) -> Result<Self> {
         let byte_count = count_array_bytes(batch.columns())?;
+        let is_short =
+            |column| count_array_bytes([column]).is_ok_and(|bytes| bytes <= MAX_INLINE_VALUE_BYTES);
+        let may_be_inline = batch.num_rows() <= 1 && batch.columns().iter().all(is_short);
         let encode = move || Ok(Bytes::from([HEADER, &encode_batch(&batch)?].concat()));
         let bytes = run_cpu_task(byte_count, encode).await?;
-        if bytes.len() <= MAX_INLINE_BYTES {
+        if may_be_inline && bytes.len() <= MAX_INLINE_BYTES {
             return Ok(Self::Inline(bytes));
         }
         Ok(Self::File(get_upload.await?.write_file(bytes).await?))
@@ -172,4 +178,28 @@ pub(crate) fn select_values(
         None => Err(Error::data_corrupted(format!("a patch has no values for column {column}"))),
     };
     columns.iter().map(take_column).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::StringArray;
+    use pinrank_catalog::Catalog;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn only_one_short_value_stays_in_the_catalog() {
+        let upload = Storage::in_memory(Catalog::in_memory()).begin_upload().await.unwrap();
+        for (values, is_inline) in [
+            (&["revoked"][..], true),
+            (&["sixteen bytes ok"], true),
+            (&["Jane Doe at her home"], false),
+            (&["a", "b"], false),
+        ] {
+            let column: ArrayRef = Arc::new(StringArray::from(values.to_vec()));
+            let batch = RecordBatch::try_from_iter([("caption", column)]).unwrap();
+            let stored = PatchValues::write(batch, async { Ok(&upload) }).await.unwrap();
+            assert_eq!(stored.get_file().is_none(), is_inline, "{values:?}");
+        }
+    }
 }
