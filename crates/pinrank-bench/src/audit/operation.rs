@@ -94,10 +94,18 @@ impl Operation {
         self.error.as_ref().is_some_and(|error| *error == create_cancellation_error())
     }
 
-    /// If such a call had been applied, the rows would show it.
-    fn is_forbidden_after_lost_reply(&self, error: &Error) -> bool {
-        matches!((&self.call, error.code), (Call::Forbidden, ErrorCode::CommitUnknown))
-            && error.message.contains(ErrorCode::PermissionDenied.as_str())
+    /// A refusal of a retry says nothing about an attempt whose reply was lost, so a documented
+    /// refusal then arrives quoted in `COMMIT_UNKNOWN`. The checker still verifies that outcome.
+    fn is_refused_after_lost_reply(&self, error: &Error) -> bool {
+        let refusals: &[ErrorCode] = match &self.call {
+            Call::Forbidden => &[ErrorCode::PermissionDenied],
+            Call::Write { mutation: Mutation::BasedOn(..), .. } => {
+                &[ErrorCode::SnapshotExpired, ErrorCode::Conflict]
+            }
+            _ => &[],
+        };
+        error.code == ErrorCode::CommitUnknown
+            && refusals.iter().any(|code| error.message.contains(code.as_str()))
     }
 
     /// Returns the error, unless it is a documented refusal or a deliberate cancellation.
@@ -124,7 +132,7 @@ impl Operation {
                     )
             ) && !self.is_cancelled()
                 && !is_refused_by_lifting(error)
-                && !self.is_forbidden_after_lost_reply(error)
+                && !self.is_refused_after_lost_reply(error)
         })
     }
 }
