@@ -1,7 +1,6 @@
 //! Fills the disk cache of an S3 store in the background. A miss is served by a ranged read.
 
-use std::collections::HashMap;
-use std::collections::hash_map::Entry;
+use std::collections::HashSet;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -21,11 +20,15 @@ const MIN_IDLE_INTERVALS: u32 = 60;
 /// one pack in memory. See journal/object-stores.md.
 const CONCURRENT_DOWNLOAD_COUNT: usize = 4;
 
-/// The length of each file that is being downloaded, or 0 until that is known.
-type Downloads = Mutex<HashMap<FileId, u64>>;
+#[derive(Default)]
+struct Downloads {
+    file_ids: Mutex<HashSet<FileId>>,
+    /// Held from an eviction until its space is used, so that no download takes another's.
+    space: tokio::sync::Mutex<()>,
+}
 
 pub(super) async fn fill_cache(context: &Context, worker: &Worker, store: &Store) {
-    let downloads = Mutex::default();
+    let downloads = Downloads::default();
     let start_downloads = |_| download_files(context, worker, store, &downloads);
     join_all((0..CONCURRENT_DOWNLOAD_COUNT).map(start_downloads)).await;
 }
@@ -33,20 +36,16 @@ pub(super) async fn fill_cache(context: &Context, worker: &Worker, store: &Store
 async fn download_files(context: &Context, worker: &Worker, store: &Store, downloads: &Downloads) {
     loop {
         let (file_id, group) = worker.cache_queue.take_item().await;
-        if worker.disk.is_intact(file_id) {
+        if worker.disk.is_intact(file_id) || !downloads.file_ids.lock().insert(file_id) {
             continue;
         }
-        match downloads.lock().entry(file_id) {
-            Entry::Occupied(_) => continue,
-            Entry::Vacant(entry) => entry.insert(0),
-        };
         let is_cached = cache_file(context, worker, store, downloads, file_id, group)
             .await
             .unwrap_or_else(|error| {
                 tracing::warn!(%file_id, %error, "cannot cache a file");
                 false
             });
-        downloads.lock().remove(&file_id);
+        downloads.file_ids.lock().remove(&file_id);
         if !is_cached {
             context.sleep_intervals(1).await;
         }
@@ -63,14 +62,18 @@ async fn cache_file(
     group: GroupId,
 ) -> Result<bool> {
     let length = store.get_length(id).await?;
-    downloads.lock().insert(id, length);
-    let total_length = downloads.lock().values().sum();
-    let disk = worker.disk.clone();
-    let idle_files = disk.list_idle_files(context.config.maintenance_interval * MIN_IDLE_INTERVALS);
-    if !run_blocking(move || evict_files(&disk, &idle_files, total_length)).await? {
+    let reserve_space = async || -> Result<_> {
+        let (guard, disk) = (downloads.space.lock().await, worker.disk.clone());
+        let idle_files =
+            disk.list_idle_files(context.config.maintenance_interval * MIN_IDLE_INTERVALS);
+        Ok(run_blocking(move || evict_files(&disk, &idle_files, length)).await?.then_some(guard))
+    };
+    // This avoids a download that cannot be kept. The space is not held while the store answers.
+    if reserve_space().await?.is_none() {
         return Ok(false);
     }
     let bytes = store.read_range(id, 0, length as usize).await?;
+    let Some(_space) = reserve_space().await? else { return Ok(false) };
     let disk = worker.disk.clone();
     run_blocking(move || {
         let file = FileRef { id, group, length, checksum: compute_checksum(&bytes) };
