@@ -1,0 +1,56 @@
+# The tail on realistic traffic
+
+Current figures are in docs/benchmarks.md. Every figure here is one run on 46 machines with 108 cores: 14
+search nodes of 4 cores for 10.5 million rows (5.3 cores a million), 4 coordinators, 16 workers, 18 paced batch
+jobs with 16-byte blobs, and three slowed nodes. Each run starts straight after a load in 270 commits. Most had a
+new set of machines, whose speeds differ, so only large differences count.
+
+## Before
+
+Commit af2f3f0 answered 1,300 to 1,500 of 2,640 searches a second, and refused the rest. Takedowns had a p50 of
+95 ms and a p99 of 724 ms, and took up to 2 s in the first window.
+
+**Wrong guess:** that hedges and routing caused it, as they had on the baseline traffic. The slow-request log
+said `filter=700ms scan=55ms`. 40% of the search nodes' CPU compared strings, because each of 200 agency
+filters repeated `rights_status = 'cleared'` on each of 260 segments, and the masks did not stay cached. With
+one filter for all requests and nothing else changed, all searches were answered, at a p50 of 48 ms and a p99
+of 93 to 314 ms. A paused search node then still caused 671 refusals.
+
+## Each step
+
+| Build | Answered a second at saturation | At 2,640 a second | Takedown p50, ms | What limited it |
+| --- | --- | --- | --- | --- |
+| af2f3f0 | 1,400 | 47% refused | 81 to 95 | Filter evaluation |
+| Cached conjuncts (bfc6a0f) | 1,850 | 30% refused | 60 to 85 | The slowest node of each group queued 300 ms while 11 others idled, and its passes stayed at 14 queries |
+| Routing by shard (145816c) | 3,290 | p50 112, p99 193 ms | 70 to 86 | The scan: 29% in tiles, 11% in transposing rows |
+| Two-round-trip takedowns (711a576) and indexes fitted to queries (ab0a641) | 3,390 | p50 81 to 107, p99 250 to 320 ms | 38 to 50 | Reordering the masks of one-off filters (9 to 11%), and work for each query and segment (13 to 20%) |
+
+Search nodes are 90% busy at any of these rates, because passes shrink when the load falls. Their CPU use says
+nothing about their headroom; the queries in a pass do.
+
+## Mirrored against scattered replicas
+
+Both ran on the same machines with the same seed, at 2,640 searches a second. Mirrored means that one node of the
+second group holds all the shards of a node of the first.
+
+| Window of 10 s | Mirrored: refused; p50, ms | Scattered: refused; p50, ms |
+| --- | --- | --- |
+| Steady | 0; 86 | 0; 81 |
+| A search node paused | 9,840; 395 | 2,182; 137 |
+| A search node at half speed | 2,096; 217 | 0; 108 |
+| A search node killed | 12,219; 3,286 | 304; 156 |
+
+The last row overstates the difference: the experimental assignment moved most of a group's shards when its
+size changed.
+
+## What the method changed
+
+- **Read-ahead.** With 16-byte blobs, a paced stream's 256 MiB buffer held its whole batch. All takes then fell in
+  the first 20 s of each batch, where they raised the coordinators from 50% to 85% busy, and none came later.
+  Large blobs would not allow that, so all runs after the first two used `--buffer-mib 8`.
+- **Faults start 1 s into their window.** A write scheduled just before a fault was otherwise charged to the steady
+  window before it.
+- **Capacity needs its own burst.** With a single burst, the share of capacity answered was 100% by definition.
+- **Separate roles find their own faults.** The first build that sent loads straight to the workers took 106 s
+  instead of 28. I guessed that one-core workers encoded too slowly. In fact each such write waited 10 s and
+  failed, because a node with only the fetch role saw no other worker. Local clusters give every node all roles.
