@@ -28,6 +28,22 @@ of 93 to 314 ms. A paused search node then still caused 671 refusals.
 Search nodes are 90% busy at any of these rates, because passes shrink when the load falls. Their CPU use says
 nothing about their headroom; the queries in a pass do.
 
+The last build (f780aad) also defers the masks of rare filters, damps the shedding between replicas, and compacts on
+the workers. It ran for 360 s, which showed what the shorter runs had not: the table's shape decides the capacity.
+While compaction replaced the 270 segments, the p50 was 60 to 300 ms and searches were refused. Once it had finished,
+the same nodes answered 4,700 a second without a refusal (in two of three runs), and 5,060 to 5,670 at saturation. I
+had sized the bursts for the earlier capacity, so they reached only 2.3 to 2.6 times the later one.
+
+With 21 search nodes instead of 14, ten of the 13 fault rows were met, but the steady p99 was still above 100 ms, and
+takedowns were slower. One of its four coordinators was slowed by 37%, which none of the other runs had.
+
+## Seventeen seconds without an answer
+
+In one run, a compaction of a few ingest commits changed the shards' sizes, and several shards moved. Both owners of the
+new segment began to load about ten large segments each. The new one, too large to skip the queue of loads, waited behind
+them. Its preload timed out after 1.6 s, the commit went ahead, and every search then needed a segment that no node had.
+The slow-request log showed it in one line: `load=17.1s`.
+
 ## Mirrored against scattered replicas
 
 Both ran on the same machines with the same seed, at 2,640 searches a second. Mirrored means that one node of the
