@@ -29,7 +29,7 @@ none changes a value. `17.0` makes a new column `Float64`, which is kept.
 
 ## Speed
 
-The setup is that of docs/command-line.md. Three alternating runs each, in seconds:
+The setup is that of the [next section](#times-of-each-command). Three alternating runs each, in seconds:
 
 | Input | `--jobs 8` | `--jobs 4` | Peak MiB, 8 / 4 |
 | --- | --- | --- | --- |
@@ -38,7 +38,7 @@ The setup is that of docs/command-line.md. Three alternating runs each, in secon
 | The same, 30 MiB chunks | 1.72, 2.13, 1.35 | | 1,108 |
 | Parquet, 2 million rows | 3.53, 3.98, 3.09 | 2.27, 2.54, 2.15 | 944 / 719 |
 
-The default became 4 jobs, for memory: 45% less in the worst case, for 8% more time. JSON Lines is
+The default became 4 jobs (it is [8 again](bulk-ingest.md) now), for memory: 45% less in the worst case, for 8% more time. JSON Lines is
 slower with it: 3.5 to 3.9 s against 2.1 s (one run).
 
 A wrong guess: the last row suggested that 4 jobs are also faster. Three later runs with 4 took 3.4 to
@@ -50,3 +50,27 @@ A wrong guess: the last row suggested that 4 jobs are also faster. Three later r
 54% with 8. With the store in memory it still takes 1.19 to 1.24 s, at 7.7 CPU seconds on 8 cores (2.8
 in the command, 4.9 in the nodes), so CPU cost alone caps it near 65% here. Not tried: reusing pack and
 message buffers, and writing a pack from the received buffers without assembling it first.
+
+## Times of each command
+
+Release build of commit 86447c0, with 4 import jobs. The command and the four nodes of `cluster up --search-threads 2` share
+8 cores of an AMD EPYC virtual machine, whose other cores and disk were also in use. Inputs are in
+memory; the store and the exports are on the disk. Times include process start, and are the range of
+three runs. Rows have 128 dimensions and three narrow columns (none in .npy); blobs are 64 KiB of random bytes.
+
+| Command | Input | Time | Command's peak memory |
+| --- | --- | --- | --- |
+| `import` | Parquet, 1,000 rows | 56-70 ms | 70 MiB |
+| `import` | Parquet, 2 million rows, 1.1 GB | 3.4-4.8 s | 664 MiB |
+| `import` | .npy, 2 million rows, 1.0 GB | 1.4-1.6 s | 591 MiB |
+| `import` | JSON Lines, 500,000 rows, 0.75 GB | 3.5-3.9 s | 438 MiB |
+| `import --blob-column` | Parquet, 100 blobs | 70-96 ms | 94 MiB |
+| `import --blob-column` | Parquet, 32,768 blobs, 2.2 GB | 1.8-3.6 s | 1,410 MiB |
+| `import --blob-from` | 32,768 files, 2.1 GB | 1.4-2.0 s | 1,190 MiB |
+| `export` | 1,000 rows; 100 blobs | 33-38 ms; 47-61 ms | 83 MiB |
+| `export` | 2 million rows | 1.5-1.6 s | 1,009 MiB |
+| `export` | 32,768 blobs | 1.7 s | 828 MiB |
+| `get` | 1; 10,000 of 2 million rows | 10-20 ms; 47-68 ms | 50 MiB |
+| `get --columns '*'` | 1,000 blobs | 44-52 ms | 100 MiB |
+| `scan --json` | 1,000; 2 million rows, without vectors | 16-20 ms; 0.34-0.44 s | 179 MiB |
+| `scan --columns '*'` | 32,768 blobs | 0.44-0.49 s | 221 MiB |
