@@ -226,6 +226,16 @@ def test_all_shards_are_checked_before_the_first_commit(importer, rows, expected
     assert table.scan().to_arrow()["id"].to_pylist() == [-1]
 
 
+def test_shard_may_omit_a_nullable_column_of_an_existing_table(importer):
+    table = importer.client.create_table(
+        importer.table_name, create_rows([-1], year=[1]), vector_column="embedding"
+    )
+    importer.write_parquet("0.parquet", create_rows([0], year=[2024]))
+    importer.write_parquet("1.parquet", create_rows([1]))
+    importer.run_command("import", importer.table_name, ".")
+    assert table.scan().to_arrow().sort_by("id")["year"].to_pylist() == [1, 2024, None]
+
+
 def test_hugging_face_images_become_blobs(importer):
     importer.write_parquet(
         "train.parquet", create_rows([1], image=[{"bytes": None, "path": "pier.png"}])

@@ -233,13 +233,17 @@ fn sampled_thresholds_and_prefilters_are_exact() {
 }
 
 #[test]
-fn the_prefilter_suits_the_rows_and_fits_250_bytes() {
+fn the_prefilter_suits_the_rows_and_fits_its_memory_limit() {
     for_each_case(&[Distribution::Uniform, Distribution::LowRank], |rng, case| {
         let table = Table::generate(rng, case, 128, &[32_768]);
         let index = &table.segments[0].index;
-        let expected = if case.1 == Distribution::Uniform { "4-bit" } else { "PCA" };
+        let (expected, max_row_bytes) = match case.1 {
+            Distribution::Uniform => ("4-bit", 200),
+            _ => ("PCA", 250),
+        };
         assert!(format!("{index:?}").contains(expected), "{index:?}");
-        assert!(index.memory_bytes() / index.row_count() <= 250);
+        let row_bytes = index.memory_bytes() / index.row_count();
+        assert!(row_bytes <= max_row_bytes, "{case:?}: {row_bytes} bytes a row");
         for query_count in [8, 1, 2] {
             table.check_batch(rng, query_count, &[1, 10]);
         }

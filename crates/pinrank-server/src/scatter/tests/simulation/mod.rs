@@ -60,7 +60,7 @@ async fn healthy_cluster_repeats_no_work() {
 
 #[tokio::test(start_paused = true)]
 async fn slow_nodes_shed_their_load() {
-    let history = simulate_tolerated_fault("three slow nodes", 250, |elapsed_ms, machines| {
+    let history = simulate_tolerated_fault("three slow nodes", 125, |elapsed_ms, machines| {
         for (node, speed) in machines.nodes.iter().zip([0.5, 0.71, 0.85]) {
             node.machine.set_speed(get_fault_value(elapsed_ms, speed));
         }
