@@ -44,6 +44,12 @@ new segment began to load about ten large segments each. The new one, too large 
 them. Its preload timed out after 1.6 s, the commit went ahead, and every search then needed a segment that no node had.
 The slow-request log showed it in one line: `load=17.1s`.
 
+The preload listed the displaced segments before the new one, although their previous owners still serve them. It now
+sends the new ones first, and the displaced ones only afterwards. A node can also have a queue from an earlier change,
+so a compaction, for which no client waits, now allows its preload the full 20 s whatever its size. **Neither change
+has run on many machines.** An upsert above 2 MiB can still be committed while both of its owners have such a queue;
+closing that needs a priority in the node's queue of loads.
+
 ## Mirrored against scattered replicas
 
 Both ran on the same machines with the same seed, at 2,640 searches a second. Mirrored means that one node of the

@@ -70,7 +70,9 @@ impl Preloader for SearchCluster {
             .unwrap_or(Ok(()))
     }
 
-    /// Preloads the `added` segments, and the `retained` ones that they displace to another node.
+    /// Preloads the `added` segments, and then the `retained` ones that they displace to another
+    /// node. The order matters: a displaced segment's previous owner still serves it, but every
+    /// search waits for an added one, so that must not queue behind the others.
     async fn preload_segments(
         &self,
         table_id: TableId,
@@ -84,22 +86,19 @@ impl Preloader for SearchCluster {
             .filter(|current| Arc::ptr_eq(&current.topology, topology))
             .unwrap_or_else(|| Placement::compute(topology, retained, None));
         let next = Placement::compute(topology, retained.iter().chain(added), Some(&current));
-        let mut loads = Vec::new();
-        for (index, segment) in retained.iter().chain(added).enumerate() {
-            let shard = ShardId::from_segment(segment.file.id);
-            let is_new = |owner: &&u16| {
-                index >= retained.len() || !current.get_owner_indexes(shard).contains(owner)
-            };
-            loads.extend(
-                next.get_owner_indexes(shard).iter().filter(is_new).map(|&owner| (owner, *segment)),
-            );
+        for (segments, is_added) in [(added, true), (retained, false)] {
+            let mut loads = Vec::new();
+            for segment in segments {
+                let shard = ShardId::from_segment(segment.file.id);
+                let is_new =
+                    |owner: &&u16| is_added || !current.get_owner_indexes(shard).contains(owner);
+                let owners = next.get_owner_indexes(shard).iter().filter(is_new);
+                loads.extend(owners.map(|&owner| (owner, *segment)));
+            }
+            let create_request =
+                |segments| PreloadSegments { table_id, schema: schema.clone(), segments };
+            send_preloads(&node_set, loads, create_request).await;
         }
-        send_preloads(&node_set, loads, |segments| PreloadSegments {
-            table_id,
-            schema: schema.clone(),
-            segments,
-        })
-        .await;
     }
 
     async fn preload_patch_files(&self, snapshot: &Snapshot, files: &[(FileId, FileRef)]) {

@@ -9,6 +9,7 @@ use pinrank_core::api::{Acknowledgment, Retention};
 use pinrank_core::{Error, ErrorCode, Result, TableSchema};
 
 use super::execution::MAX_CONFIRMATION_AGE;
+use super::execution::estimate_load_time;
 use super::request_log::{RequestId, RequestKey, RequestRecord, mark_outcome_unknown};
 use super::{TableWriter, metrics};
 use crate::LogEntry;
@@ -49,7 +50,8 @@ impl TableWriter {
             .preloader
             .check_capacity(snapshot.id.table_id, &snapshot.schema, &[], &segments)
             .await?;
-        self.preload_segments(snapshot, Vec::new(), segments).await;
+        let timeout = estimate_load_time(&segments);
+        self.preload_segments(snapshot, Vec::new(), segments, timeout).await;
 
         let acknowledgment = Acknowledgment {
             version: 1,

@@ -208,7 +208,7 @@ impl TableWriter {
         let patch_bytes: u64 = new_patch_files.map(|(_, file)| file.length).sum();
         if patch_bytes > 0 {
             let (preloader, snapshot) = (self.context.preloader.clone(), snapshot.clone());
-            wait_for_preload(patch_bytes, async move {
+            wait_for_preload(get_preload_timeout(patch_bytes), async move {
                 preloader.preload_patch_files(&snapshot, &patch_files).await
             })
             .await;
@@ -222,7 +222,12 @@ impl TableWriter {
                     .check_capacity(table_id, &snapshot.schema, &retained, &added_segments)
                     .await?;
             }
-            self.preload_segments(snapshot, retained, added_segments).await;
+            // No client waits for a compaction, whereas searches would wait for its segments.
+            let timeout = match *change.request.mutation {
+                Mutation::Compact { .. } => MAX_PRELOAD_TIMEOUT,
+                _ => estimate_load_time(&added_segments),
+            };
+            self.preload_segments(snapshot, retained, added_segments, timeout).await;
         }
         Ok(())
     }
@@ -233,21 +238,29 @@ impl TableWriter {
         snapshot: &Snapshot,
         retained: Vec<SegmentRef>,
         added: Vec<SegmentRef>,
+        timeout: Duration,
     ) {
-        let byte_count = added.iter().map(|segment| segment.memory_bytes).sum();
         let preloader = self.context.preloader.clone();
         let (table_id, schema) = (snapshot.id.table_id, snapshot.schema.clone());
-        wait_for_preload(byte_count, async move {
+        wait_for_preload(timeout, async move {
             preloader.preload_segments(table_id, &schema, &retained, &added).await
         })
         .await;
     }
 }
 
-/// Waits for a time in proportion to `byte_count`. Loading continues after the timeout.
-async fn wait_for_preload(byte_count: u64, preload: impl Future<Output = ()> + Send + 'static) {
+pub(super) fn estimate_load_time(segments: &[SegmentRef]) -> Duration {
+    get_preload_timeout(segments.iter().map(|segment| segment.memory_bytes).sum())
+}
+
+fn get_preload_timeout(byte_count: u64) -> Duration {
     let limit = MIN_PRELOAD_TIMEOUT + Duration::from_millis(byte_count / PRELOAD_BYTES_PER_MS);
-    let preload = timeout(limit.min(MAX_PRELOAD_TIMEOUT), tokio::spawn(continue_request(preload)));
+    limit.min(MAX_PRELOAD_TIMEOUT)
+}
+
+/// Loading continues after `limit`.
+async fn wait_for_preload(limit: Duration, preload: impl Future<Output = ()> + Send + 'static) {
+    let preload = timeout(limit, tokio::spawn(continue_request(preload)));
     if measure_phase("preload", preload).await.is_err() {
         metrics::PRELOAD_TIMEOUTS.inc();
     }

@@ -2,10 +2,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use futures::FutureExt;
+use parking_lot::Mutex;
 use pinrank_core::ErrorCode;
 use pinrank_rpc::Router;
 use pinrank_rpc::testing::create_client;
-use pinrank_table::{LogEntry, Preloader};
+use pinrank_table::{LogEntry, Preloader, SegmentRef};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
@@ -14,7 +15,7 @@ use super::cluster::{
 };
 use super::table::TestTable;
 use crate::scatter::SearchCluster;
-use crate::search::protocol::{Part, PreloadShards, RankRows, Refusal};
+use crate::search::protocol::{Part, PreloadSegments, PreloadShards, RankRows, Refusal};
 use crate::search::{SEGMENT_IDLE_TIMEOUT, SearchConfig};
 
 fn count_loaded_segments(nodes: &[TestNode]) -> usize {
@@ -44,6 +45,38 @@ async fn owners_load_segments_without_requests_and_drop_removed_ones() {
     tokio::time::pause();
     tokio::time::sleep(SEGMENT_IDLE_TIMEOUT * 2).await;
     assert_eq!(count_loaded_segments(&nodes), 0);
+}
+
+#[tokio::test]
+async fn added_segments_are_preloaded_before_those_that_they_displace() {
+    let (mut cluster, requests) = (TestCluster::start().await, Arc::new(Mutex::new(Vec::new())));
+    for _ in 0..4 {
+        let (mut router, requests) = (Router::new(), requests.clone());
+        router.add(move |request: PreloadSegments| {
+            requests.lock().push(request.segments);
+            async { Ok(()) }
+        });
+        cluster.add_mock_node(0, router).await;
+    }
+    let mut table = TestTable::create_random(&cluster, &[]).await;
+    let vectors = table.generate_vectors(10);
+    let template = table.write_segment(vectors).await;
+    let segments = Vec::from_iter((0..30).map(|index| {
+        let mut segment = SegmentRef { row_count: 100_000, ..template };
+        segment.file.id.0.fill(index);
+        segment
+    }));
+
+    let (table_id, schema, mut displaced_count) =
+        (table.snapshot.id.table_id, &table.snapshot.schema, 0);
+    for count in 1..segments.len() {
+        let (retained, added) = (&segments[..count], &segments[count..=count]);
+        cluster.search.preload_segments(table_id, schema, retained, added).await;
+        let requests = std::mem::take(&mut *requests.lock());
+        assert_eq!(requests[0], added);
+        displaced_count += requests.len() - 1;
+    }
+    assert!(displaced_count > 0);
 }
 
 #[tokio::test(flavor = "multi_thread")]
