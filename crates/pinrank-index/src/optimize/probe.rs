@@ -1,6 +1,7 @@
 //! Measures how well a prefilter prunes for typical queries.
 
 use std::sync::Arc;
+use std::{panic, thread};
 
 use crate::codes::{Frame, LinearQuery, Prefilter, PrefixCodes, RunCodes};
 use crate::kernel::{TILE_ROWS, TileBuffer, convert_to_tiles};
@@ -85,7 +86,11 @@ impl Probe {
             targets: targets.clone(),
         };
         let queries: Vec<_> = vectors.map(create_query).collect();
-        let results = Scanner::new(1).rank(&queries);
+        // A Rayon thread that waits for another pool runs its own pool's queued jobs meanwhile. That
+        // would nest optimizations, each with its vectors in memory. See journal/search-memory.md.
+        let rank_queries = || Scanner::new(1).rank(&queries);
+        let results = thread::scope(|scope| scope.spawn(rank_queries).join())
+            .unwrap_or_else(|payload| panic::resume_unwind(payload));
         let queries = queries.into_iter().zip(results);
         Self {
             queries: queries
@@ -153,4 +158,26 @@ fn average_batch_costs(frame: &Frame, tile_cost: TileCost, survival_rate: f64) -
         estimate_relative_cost(tile_cost, frame.dimension(), query_count, pairs_per_row).min(1.0)
     });
     costs.iter().sum::<f64>() / costs.len() as f64
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use pinrank_core::Metric;
+
+    use super::*;
+
+    #[test]
+    fn probe_runs_no_queued_job_of_the_calling_pool() {
+        let (vectors, ids) = ((0..4096).map(|value| value as f32).collect(), (0..1024).collect());
+        let index = SegmentIndex::build(Metric::Dot, 4, vectors, ids);
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
+        pool.install(|| {
+            let (sender, receiver) = mpsc::channel();
+            pool.spawn_fifo(move || sender.send(()).unwrap_or_default());
+            Probe::new(&index, [Arc::from([1.0; 4])].iter());
+            assert_eq!(receiver.try_recv(), Err(mpsc::TryRecvError::Empty));
+        });
+    }
 }
