@@ -77,3 +77,28 @@ itself, and asks the nodes only for what other tables leave, so it keeps no stat
 writes can still pass together, and nodes can be lost. So lookups do not depend on it: they load a few segments at a time.
 **Wrong guess:** that letting a request exceed the budget by one segment sufficed. Running preloads took that slack, and the test's
 lookup was refused. A lookup now waits for memory.
+
+## Nested optimizations
+
+**Problem.** With `--search-memory 2500MiB`, search nodes peaked at 4.8 to 6.5 GiB while a table was compacted under
+searches. Earlier, shorter runs without row files had peaked at 3.5 to 3.7 GiB.
+
+One node reproduced it with a budget of 1200MiB: `pinrank-bench load --rows 1700000 --blob-bytes 0`, and then 300 editor
+searches a second for 30 s. A heap profile showed 830 MiB in 19 copies of segments' vectors, all made by the node's one
+optimizer thread. An optimization's probe scans on a Rayon pool of its own, and a Rayon thread that waits for another
+pool runs its own pool's queued jobs meanwhile. So the queued optimizations nested, and each kept the vectors that it had
+read from a row file. The probe now waits on a plain thread.
+
+Five nodes served the same table at once, each in its own group, on a busy machine. Their segments took about 900 MiB.
+
+| Build | Peak resident MiB |
+| --- | --- |
+| Before | 2,713 and 2,690 |
+| No nesting (chosen) | 2,065 and 2,018 |
+| That, and `MIMALLOC_PURGE_DELAY=0`, which doubles the system time | 1,507 |
+
+**Wrong guesses**, tried before the fix: huge pages (2,842 MiB without them, 3,053 with), the purge delay alone (2,545),
+and suspended filter evaluations (2,381 with neither filters nor a delay).
+
+**Still outside the budget.** Free memory that the allocator keeps adds about 500 MiB to the peak, and its purge
+threshold never falls. The fix has not been measured on separate machines, so the target of 3 GiB is not shown to be met.
