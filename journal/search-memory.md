@@ -97,6 +97,8 @@ Five nodes served the same table at once, each in its own group, on a busy machi
 | No nesting (chosen) | 2,065 and 2,018 |
 | That, and `MIMALLOC_PURGE_DELAY=0`, which doubles the system time | 1,507 |
 
+With a budget of 2500MiB and the same table, the peaks were 3,202 and 3,179 MiB before, and 2,870 and 2,874 after.
+
 **Wrong guesses**, tried before the fix: huge pages (2,842 MiB without them, 3,053 with), the purge delay alone (2,545),
 and suspended filter evaluations (2,381 with neither filters nor a delay).
 
