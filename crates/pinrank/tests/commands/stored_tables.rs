@@ -16,6 +16,8 @@ const VARIANTS: [(&str, &[&str]); 2] =
     [("directory-store", &[]), ("no-store", &["--store=none", "--replicas=1"])];
 /// Everything else in a cluster's directory is a credential, a lock or a log.
 const STORED_PATHS: [&str; 4] = ["catalog.db", "store", "node-0/identity.json", "node-0/files"];
+/// The catalog records the fingerprint of the cluster's secret, so all fixtures use this public one.
+const SECRET: &str = "0000000000000000000000000000000000000000000000000000000000000000";
 const DELETE: &str = "delete photos --ids 2,5 --request-id takedown";
 
 /// The captions are so long that the first segment has its pack list in a separate file.
@@ -57,6 +59,9 @@ fn write_history(shell: &Shell) {
     }
     import_rows(shell, &[7, 8]);
     shell.run_command("table add-columns photos credit=Utf8");
+    // A long value is stored in a patch file, and the short one that replaces it in the log.
+    shell.run_command(&format!("update photos --ids 4 --set credit={}", "agency".repeat(20)));
+    shell.run_command("take-down photos --ids 99 --reason expired");
     shell.run_command("update photos --ids 4 --set credit=agency");
 }
 
@@ -77,7 +82,9 @@ fn check_rows(shell: &Shell, options: &str, ids: &[i64], has_credit: bool) {
     }
 }
 
-fn check_history(shell: &Shell) {
+fn check_history(shell: &Shell, has_takedown: bool) {
+    let takedowns = shell.read_result("list-takedowns photos").to_string();
+    assert_eq!(takedowns.contains("expired"), has_takedown, "{takedowns}");
     check_rows(shell, "", &[8, 7, 6, 4, 3, 1, 0], true);
     let leases = shell.read_result("lease list photos");
     let lease = leases["leases"][0]["lease"].as_str().unwrap();
@@ -113,8 +120,9 @@ async fn every_fixture_opens_with_all_its_rows() {
         for (variant, options) in VARIANTS {
             println!("opening {}", fixture.join(variant).display());
             let shell = Shell::without_cluster();
+            shell.write_file("data/secret", SECRET);
             copy_stored_files(&fixture.join(variant), &shell.get_path("data"));
-            check_history(&shell.start_cluster(1, options).await);
+            check_history(&shell.start_cluster(1, options).await, !fixture.ends_with("format-1"));
         }
     }
 }
@@ -126,7 +134,9 @@ async fn create_fixture() {
     let fixture = Path::new(FIXTURES_DIRECTORY).join(name);
     fs::create_dir(&fixture).expect("an existing fixture is never replaced");
     for (variant, options) in VARIANTS {
-        let mut shell = Shell::start_with(1, options).await;
+        let shell = Shell::without_cluster();
+        shell.write_file("data/secret", SECRET);
+        let mut shell = shell.start_cluster(1, options).await;
         write_history(&shell);
         shell.cluster.take().unwrap().stop().await.unwrap();
         copy_stored_files(&shell.get_path("data"), &fixture.join(variant));
