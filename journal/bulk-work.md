@@ -36,3 +36,32 @@ Two mistakes:
 Search nodes must still index every output, so their number limits the concurrent jobs. The divisors (4 in
 the background, 2 for `compact`) were chosen, not tuned. Updates are not delegated: a narrow one is a
 [patch](column-patches.md), and one that changes vectors or blobs still copies its rows on one node.
+
+## Measurements
+
+20 nodes with all roles on one 32-core AMD EPYC, with the commit before and the first version of this change
+alternating three times. `python -m benchmarks.compaction --rows 2500000` purges 20 segments beside 100 searches and
+5 deletes a second.
+
+| | Purge, s | Search p99, ms | Delete p99, ms |
+| --- | --- | --- | --- |
+| One job at a time on the coordinator | 15.28, 5.46, 5.44 | 16, 18, 17 | 18, 20, 15 |
+| 10 jobs on nodes that also search | 2.21, 1.88, 1.87 | 745, 388, 394 | 47, 37, 60 |
+
+That is 2.9 times as fast, against a target of 5, and it costs editors far too much. So only nodes with no other
+role now take jobs, and a cluster without any works as before. We did not separate the rewrites' share of that delay
+from the indexing's, and have not timed a purge with dedicated workers. On 46 machines with 16 such workers, background
+compaction committed 3 to 5 jobs in 10 s, against 1 to 2 before, and editors missed their p99 in both cases.
+
+The same runs timed `python -m benchmarks.fetch ingest --rows 20000 --runs 1` on 4 nodes, in GB/s. The first run of the
+earlier commit timed out. On one machine there is no detour to save, and one stream stays at half of the disk (target 80%).
+
+| | Plain files | 1 stream | 4 streams | `pinrank import` |
+| --- | --- | --- | --- | --- |
+| Through a coordinator | 3.52, 3.26 | 1.91, 1.70 | 2.73, 2.48 | 1.60, 1.81 |
+| Straight to a worker | 4.04, 3.71, 3.28 | 1.93, 1.88, 1.74 | 2.18, 2.09, 2.22 | 1.69, 1.51, 1.61 |
+
+Four streams lost about 17%, probably because random choices put several on one node, whose peak memory rose from about
+315 MiB to between 487 and 699. Those streams can be read only once, so they now go through the coordinators again. On 46
+machines, 10.5 million rows with 16-byte blobs loaded in 39 to 43 s through 16 one-core workers, and in 28 s through 12
+coordinator cores. A load with large blobs, which is what this change is for, has not been timed on separate machines.
