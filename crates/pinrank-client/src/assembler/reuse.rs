@@ -22,6 +22,8 @@ pub(super) struct BlobReuse {
     first_number: u64,
     /// For each occurrence from that one on, the number of its blob's next occurrence.
     next_numbers: VecDeque<Option<NonZeroU64>>,
+    /// The greatest length that `next_numbers` has had.
+    max_occurrence_count: usize,
     /// The last of those occurrences for each blob.
     last_numbers: HashMap<BlobHandle, u64, foldhash::fast::RandomState>,
     /// The blobs that are kept, by the number of their next occurrence.
@@ -34,6 +36,7 @@ impl BlobReuse {
     pub fn add_occurrence(&mut self, handle: BlobHandle) {
         let number = self.first_number + self.next_numbers.len() as u64;
         self.next_numbers.push_back(None);
+        self.max_occurrence_count = self.max_occurrence_count.max(self.next_numbers.len());
         if let Some(previous) = self.last_numbers.insert(handle, number) {
             self.next_numbers[(previous - self.first_number) as usize] = NonZeroU64::new(number);
         }
@@ -44,9 +47,10 @@ impl BlobReuse {
         self.retained_bytes
     }
 
-    /// Returns the number of distinct blobs in the lookahead, over that of their occurrences.
+    /// Returns the number of distinct blobs in the lookahead, over the occurrences of a full one.
+    /// Otherwise the share would rise as the stream ends, and evict blobs that are about to recur.
     pub fn get_distinct_share(&self) -> f64 {
-        self.last_numbers.len() as f64 / self.next_numbers.len().max(1) as f64
+        self.last_numbers.len() as f64 / self.max_occurrence_count.max(1) as f64
     }
 
     /// Removes the first occurrence, and returns its number and that of its blob's next one.
