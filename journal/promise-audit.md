@@ -187,7 +187,7 @@ A later trace confirmed both; see [slow-etcd-disk.md](slow-etcd-disk.md).
 
 Only `deploy/etcd-member.sh` changed in the product after 2c11413. A model that wrote none of it read the changes and
 their tests, without running those tests, and ran the etcd faults once on seven machines with the scripts of 6f3dcb6.
-The waits are in docs/fault-tests.md.
+The waits of this and the third audit are in docs/fault-tests.md at release 0.1.0.
 
 | Promise | Result |
 | --- | --- |
@@ -210,3 +210,66 @@ partition ended, and the member rejoined.
 
 **Wrong guess.** Windows that began exactly at each fault showed 4.4 s for the corrupted member. Those requests had
 started just before the next fault. The reported windows begin 3 to 4 s before each fault.
+
+## Fifth audit
+
+After release 0.1.0, the commit path, patches, barred IDs, shard routing, filter caches, the etcd supervisor, direct loads,
+delegated rewrites, local row files and erasure were rewritten or added. A model that wrote none of it read them for
+interleavings, and then aimed faults at them.
+
+### A second model
+
+The recorder's table is small and has a fixed schema, so it reaches neither optimized indexes nor direct loads, and it never
+restores. A throwaway NumPy model, which shares no code with the checker, ran beside it on 2,000 to 100,000 IDs:
+
+- Six writers sent every kind of write, of up to all rows, with restores to tags, `add_columns` that reuse a name with
+  another type, and erasures. A fifth had a `base_version`.
+- It checked each acknowledgment's counts and ID lists, and that each `CONFLICT` named a row that had changed, which the
+  checker does not.
+- Readers combined 13 conjuncts, so that cached ones crossed patches and schema changes. Half had 1 MiB of buffers.
+- After the last two runs, every node's directory was searched for each blob and caption that an erased ID ever had.
+
+It detected a planted lost takedown, wrong value, short result and stale read.
+
+### Runs on one machine
+
+Five etcd members, 2 coordinators, 3 search nodes and 5 fetch workers, each in its own network namespace, with TLS and
+`--store none`, at commit 4657c9f plus the fixes below. The machine was overloaded, so these runs give no timings.
+
+| Faults | Count | Requests: recorder, second model | Violations |
+| --- | --- | --- | --- |
+| Workers killed, paused, partitioned or emptied during direct loads and delegated rewrites | 36 | 19,198; 17,704 | 0 |
+| The same for all roles, and all processes killed, with little search memory | 38 | 30,768; 27,845 | 0 |
+| Old, empty and corrupted disks, including search nodes' row and index files | 23 | 14,598; 11,724 | 0 |
+| Two to five etcd members killed, two of them restarted with an old or empty disk, 8 times while cut off from the current ones | 14 | 17,925; 20,018 | 0 |
+
+None of 2,019 erased values was on a disk. Sixteen conditional writes ended with `COMMIT_UNKNOWN`, because their retry was
+refused while the first attempt's outcome was unknown; no other request failed.
+
+Masks that a scan applies only to its candidates could let an excluded row raise the threshold. So 16,921 queries on 300,000
+rows, with all three metrics, used filters of which many exclude the best rows' clusters, during merges and deletes. All
+equalled NumPy's.
+
+### Findings
+
+| Finding | Evidence | Outcome |
+| --- | --- | --- |
+| A node with only the fetch role saw no other worker, so every direct load and delegated rewrite waited 10 s and fell back | A purge of 2,000 rows took up to 90 s, and `check-history` failed on `--max-outage`. No request failed, so only the logs named the cause | Its author found it at the same time, and fixed it |
+| Idle HTTP connections never closed, and unsent replies were in no budget | 560 connections kept a node at its descriptor limit; 15 unread replies took 3 GiB | Fixed |
+| Parentheses counted as conditions | 5,001 conditions were refused | Fixed |
+| No test bounded the segment count under maintenance, since updates became patches | Reading the changed tests | The test is back, with updates of vectors |
+
+The other changed tests are as strict as before. The removed test of an unresolved etcd promotion used a key that no longer
+exists; that state is now a row of the decision table and part of the simulation.
+
+### Suspicions that reading refuted
+
+| Suspicion | Why it is safe |
+| --- | --- |
+| A takedown that skips the head is refused, or finds no row, on a stale snapshot | A refusal repeats with a linearizable pin. A write that changes nothing still compares the head |
+| A restore brings back rows that a write's search skipped as deleted | A segment whose deleted rows are no superset of the searched ones is searched again |
+| A conjunct that is cached by column index survives a restore and a new column at that index | The cache covers only the unpatched segment. A segment in both schemas has neither column, so both are null |
+| A slow rewrite commits a purged row or loses a patch | A copy needs its sources, with the copied patches as a prefix, and inherits the later ones |
+| A shared patch file outlives an erasure | A purge rewrites every patched segment, and removing a patch counts as a removal |
+
+Referenced objects and scoped tokens were only read, apart from the recorder's own token checks.
