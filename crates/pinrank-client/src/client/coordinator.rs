@@ -58,7 +58,12 @@ impl Coordinator {
     }
 
     pub fn get_health(&self) -> Health {
-        if self.rpc_client.get_peer_state(&self.address) != PeerState::Responsive {
+        let state = self.rpc_client.get_peer_state(&self.address);
+        // A call that a hedge has replaced never reaches the end of `wait_for_silence`.
+        if state == PeerState::Unreachable {
+            self.discard_channel();
+        }
+        if state != PeerState::Responsive {
             Health::Unresponsive
         } else if Instant::now() < *self.avoided_until.lock() {
             Health::RecentlyFailed
@@ -74,6 +79,12 @@ impl Coordinator {
 
     pub fn get_channel(&self) -> Channel {
         self.channel.lock().get_or_insert_with(|| self.create_channel()).clone()
+    }
+
+    /// After a partition, a new connection recovers sooner than TCP's retransmissions. Running calls
+    /// keep the old one.
+    fn discard_channel(&self) {
+        self.channel.lock().take();
     }
 
     fn create_channel(&self) -> Channel {
@@ -110,8 +121,7 @@ impl Coordinator {
     /// responsive coordinator may work on it.
     pub async fn wait_for_silence(&self) -> Error {
         let error = self.ping_client.wait_for_failed_ping(&self.address).await;
-        // After a partition, a new connection recovers sooner than TCP's retransmissions.
-        self.channel.lock().take();
+        self.discard_channel();
         error
     }
 }

@@ -22,6 +22,8 @@ pub enum Condition {
     Healthy,
     /// Withholds replies.
     Paused,
+    /// Stalls all connections, also after it ends, as TCP's retransmission backoff does.
+    Partitioned,
     /// Closes all connections.
     Killed,
     /// Changes bytes of replies.
@@ -103,6 +105,9 @@ impl State {
         tokio::select! {
             biased;
             _ = self.wait_for_condition(|condition| condition == Condition::Killed) => Ok(()),
+            _ = self.wait_for_condition(|condition| condition == Condition::Partitioned) => {
+                std::future::pending().await
+            }
             outcome = tokio::io::copy(&mut client_reader, &mut server_writer) => outcome.map(drop),
             outcome = forward_replies => outcome,
         }

@@ -283,6 +283,20 @@ async fn action_is_hedged_instead_of_failing_on_a_paused_coordinator() {
 }
 
 #[tokio::test]
+async fn no_action_uses_a_connection_from_before_a_partition() {
+    let (cluster, _, table) = start_cluster().await;
+    for condition in [Condition::Healthy, Condition::Partitioned, Condition::Healthy] {
+        cluster.coordinators[0].set_condition(condition);
+        // Each condition outlasts a ping's timeout. A call on a stalled connection would never end.
+        for _ in 0..30 {
+            let delete = table.delete(RowSelector::Ids(vec![1]));
+            tokio::time::timeout(Duration::from_secs(30), delete).await.unwrap().unwrap();
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    }
+}
+
+#[tokio::test]
 async fn pin_that_loses_a_hedge_is_released() {
     let (cluster, mock, table) = start_cluster().await;
     let count_calls = |name| mock.0.lock().calls.iter().filter(|call| call.name == name).count();
