@@ -64,3 +64,7 @@ fault rates, and these bugs were planted:
 The simulation missed one real bug, found while analysing the last row. A write could join a group whose
 base was read before the write began, and was refused for naming a column added since. A group now admits
 only writes that pinned its base or an earlier version; `races.rs` has the regression test.
+
+About 1 run in 200 reported a wrong row count, and the rebase was the wrong suspect. A restore ended with `COMMIT_UNKNOWN`,
+its repeat was refused with `SNAPSHOT_EXPIRED`, and the first execution, which had pinned the version, committed afterwards.
+That refusal now writes a fence key that the commit compares. `CONFLICT` has no fence, which would cost each conflict a catalog write.

@@ -21,7 +21,7 @@ const NULL_HASH: u64 = 0;
 /// The hash of a set of named values. It is a sum, so it does not depend on their order or on how
 /// they are grouped. It detects mistakes, and does not resist an attacker.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Fingerprint(u64);
+pub(crate) struct Fingerprint(pub u64);
 
 impl Fingerprint {
     /// Adds the request parameter `name`.

@@ -202,6 +202,7 @@ impl Change {
     /// Returns what the write requires of the catalog, besides the head.
     pub fn list_preconditions(&self) -> Vec<Compare> {
         let mut compares = self.list_upload_compares();
+        compares.extend(self.request.get_fence_key().map(|key| key.compare_absent()));
         if let TableEdit::Restore(restoration) = &self.edit {
             compares.push(restoration.guard.clone());
         }

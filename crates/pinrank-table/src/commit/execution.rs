@@ -6,6 +6,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use pinrank_catalog::Transaction;
 use pinrank_core::api::Acknowledgment;
 use pinrank_core::{Error, ErrorCode, FileId, Result};
 use pinrank_rpc::trace::{continue_request, measure_phase};
@@ -14,7 +15,7 @@ use tokio::time::timeout;
 use super::change::Change;
 use super::queue::Outcome;
 use super::request::WriteRequest;
-use super::request_log::{RequestState, mark_outcome_unknown};
+use super::request_log::{RequestRecord, RequestState, mark_outcome_unknown};
 use super::validation::check_table_id;
 use super::{Mutation, TableWriter, metrics};
 use crate::{LogEntry, Pin, SegmentRef, Snapshot, SnapshotSelector};
@@ -75,9 +76,47 @@ impl TableWriter {
             }
             // A node that was paused may have lost its lease, and with it the files that it read.
             if !pin.confirm().await.is_err_and(|error| error.code == ErrorCode::LeaseLost) {
-                return Err(error);
+                return self.refuse_request(request, error).await;
             }
         }
+    }
+
+    /// Returns `error`, unless `request` has been committed meanwhile.
+    ///
+    /// An execution that pinned a version before it expired can still commit, even on another node.
+    /// So `SNAPSHOT_EXPIRED` is returned only after a fence has excluded that.
+    async fn refuse_request(&self, request: &WriteRequest, error: Error) -> Result<Acknowledgment> {
+        let Some(fence_key) =
+            request.get_fence_key().filter(|_| error.code == ErrorCode::SnapshotExpired)
+        else {
+            return Err(error);
+        };
+        let (tables, key) = (&self.context.tables, request.get_key());
+        let now_ms = tables.clock().now_ms();
+        let put_fence =
+            fence_key.put_record(&Acknowledgment::default(), request.fingerprint, now_ms);
+        let transaction =
+            Transaction::new([key.compare_absent()], [put_fence]).with_failure([key.get_record()]);
+        let result = tables.catalog().transact_idempotent(transaction).await?;
+        if !result.succeeded
+            && let Some(entry) = result.get_entry(0)
+        {
+            return RequestRecord::decode(entry)?.acknowledge_repeat(request.fingerprint);
+        }
+        Err(error)
+    }
+
+    /// Fails if another execution of `request` has been refused with `SNAPSHOT_EXPIRED`.
+    async fn check_fence(&self, request: &WriteRequest) -> Result<()> {
+        if let Some(fence_key) = request.get_fence_key()
+            && fence_key.read_record(self.context.tables.catalog()).await?.is_some()
+        {
+            return Err(Error::snapshot_expired(
+                "another attempt with this request_id was refused because its version or \
+                 base_version had expired; nothing was committed",
+            ));
+        }
+        Ok(())
     }
 
     /// `pin` protects the files of its version and of all later ones while the write reads them.
@@ -91,7 +130,7 @@ impl TableWriter {
             Box::pin(self.retry_until_committed(request, pin.snapshot(), &mut may_commit_late))
                 .await;
         match result {
-            // No transaction can restore a version that has expired, or take a taken request ID.
+            // No transaction can pass the fence of an expired version, or take a taken request ID.
             Err(error)
                 if may_commit_late
                     && !matches!(
@@ -146,10 +185,11 @@ impl TableWriter {
                     // The catalog client may have left an attempt of the transaction in flight.
                     // Only a restore has a comparison that can hold again.
                     *may_commit_late = matches!(*request.mutation, Mutation::Restore { .. });
-                    if is_head_unchanged
-                        && let Some(acknowledgment) = self.check_uploads(&change).await?
-                    {
-                        return Ok(acknowledgment);
+                    if is_head_unchanged {
+                        if let Some(acknowledgment) = self.check_uploads(&change).await? {
+                            return Ok(acknowledgment);
+                        }
+                        self.check_fence(request).await?;
                     }
                 }
             }

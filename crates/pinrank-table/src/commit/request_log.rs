@@ -108,6 +108,12 @@ impl RequestKey {
         Self(format!("{KEY_PREFIX}{table_id}/{}", request_id.0))
     }
 
+    /// The key includes `fingerprint`, so `request_id` stays free for a corrected request. It holds a
+    /// record with an empty acknowledgment, which expires like any other.
+    pub fn new_fence(table_id: TableId, request_id: &RequestId, fingerprint: Fingerprint) -> Self {
+        Self(format!("{KEY_PREFIX}fences/{table_id}/{:016x}/{}", fingerprint.0, request_id.0))
+    }
+
     /// Returns the condition that the write has not been committed.
     pub fn compare_absent(&self) -> Compare {
         Compare::absent(&self.0)

@@ -153,6 +153,27 @@ async fn a_transaction_applied_after_its_timeout_commits_once_with_its_files() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_paused_write_does_not_commit_after_its_repeat_is_refused_as_expired() {
+    let upsert = Write::Upsert(create_rows([20], 0));
+    for write in [Write::Restore(1), Write::BasedOn(2, Box::new(upsert))] {
+        let (cluster, node) = Cluster::start_with_table(&create_rows(0..10, 0)).await;
+        let other_node = cluster.add_node(0).await;
+        node.commit(Write::Delete(select_ids(0..10))).await;
+        let paused = node.pause_before_commit(node.try_commit(&write, Some("repeated"))).await;
+        for id in 0..8 {
+            other_node.commit(Write::Upsert(create_rows([id], 1))).await;
+        }
+        let expected = cluster.read_head_rows().await;
+        let refusal = other_node.try_commit(&write, Some("repeated")).await.unwrap_err();
+        assert_eq!(refusal.code, ErrorCode::SnapshotExpired);
+        assert_eq!(paused.await.unwrap_err().code, ErrorCode::SnapshotExpired);
+        assert_eq!(cluster.read_head_rows().await, expected);
+        // The request ID stays free for a corrected request.
+        other_node.try_commit(&Write::Restore(9), Some("repeated")).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_large_update_and_continuous_takedowns_both_progress() {
     const ROW_COUNT: i64 = 20_000;
     let (cluster, node) = Cluster::start_with_table(&Rows::new()).await;
