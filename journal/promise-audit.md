@@ -273,3 +273,33 @@ exists; that state is now a row of the decision table and part of the simulation
 | A shared patch file outlives an erasure | A purge rewrites every patched segment, and removing a patch counts as a removal |
 
 Referenced objects and scoped tokens were only read, apart from the recorder's own token checks.
+
+### Runs on 16 machines
+
+The same 16 faults ran twice; docs/fault-tests.md has the setup and the second run's waits.
+
+| Commit | Requests: recorder, second model | Rows of the mixed load | Violations |
+| --- | --- | --- | --- |
+| 507252c | 19,800; 12,885 | 2.3 million | 0 |
+| a765c3d | 16,369; 10,083 | 2.2 million | 0 |
+
+**Takedowns waited after a partition had healed.** In the first run they took up to 5.0 and 4.6 s after each coordinator's
+partition, and no coordinator logged them as slow. The client discarded a Flight connection only when a call outlasted a
+ping's timeout, but a hedge now ends the call first. So the connection stayed in TCP's retransmission backoff, while pings on
+new connections said that the coordinator was healthy. The client now discards it whenever it sees the coordinator
+unreachable. In the second run, takedowns' p99 in those windows was at most 193 ms. The new test fails without the change.
+
+| Left open | Evidence |
+| --- | --- |
+| Searches get `OVERLOADED` after a restart of all servers | 334 and 345 editors' searches, and 3 and 6 recorded reads |
+| Upserts and merges are not hedged, so they wait for a failed coordinator | 2.6 to 2.9 s, against at most 0.3 s for takedowns in the second run |
+| A write can wait 7 s when a coordinator and the etcd leader are on the minority's side | 6.7 and 7.1 s; the cause was not traced |
+| The latency targets are not shown here | In the second run, editors' p99 was 91 to 276 ms without a fault, and 849 ms with a coordinator paused. It is a development build under three loads |
+
+**A miss.** The simulation, not this audit, found that a restore with an unknown outcome could commit after its repeat was
+refused with `SNAPSHOT_EXPIRED` ([commit-rebase.md](commit-rebase.md)). Both models resolve an unknown outcome by taking its
+request ID, so neither ever trusts such a refusal.
+
+**Wrong guesses.** A write of 19.4 s in the first run's window of the minority partition looked like a stall. It began just
+before the power loss. Erasures that never finished looked like a defect; emptied nodes block them until they are
+drained or removed, as documented.
