@@ -138,8 +138,10 @@ impl Operation {
 }
 
 /// An upsert or a merge must be repeated if the bar of one of its IDs is lifted while it runs.
+/// After a lost reply, that refusal arrives quoted in `COMMIT_UNKNOWN`.
 fn is_refused_by_lifting(error: &Error) -> bool {
-    error.code == ErrorCode::Conflict && error.message.contains("was lifted during the write")
+    matches!(error.code, ErrorCode::Conflict | ErrorCode::CommitUnknown)
+        && error.message.contains("was lifted during the write")
 }
 
 pub(super) fn create_cancellation_error() -> Error {
