@@ -23,6 +23,6 @@ pub use cluster::{
     run_timer_expiry,
 };
 pub use embedded::EmbeddedServer;
-pub use etcd::{CatalogConfig, CatalogTls, Credential};
+pub use etcd::{CatalogConfig, CatalogTls, Credential, check_etcd_version};
 pub use faults::{FaultConfig, FaultInjector};
 pub use model::*;

@@ -4,7 +4,9 @@ mod backend;
 mod config;
 mod convert;
 pub(crate) mod status;
+mod version;
 pub(crate) mod wire;
 
 pub(crate) use backend::EtcdBackend;
 pub use config::{CatalogConfig, CatalogTls, Credential};
+pub use version::check_etcd_version;
