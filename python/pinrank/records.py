@@ -7,6 +7,18 @@ Metric = Literal["cosine", "dot", "l2"]
 Role = Literal["read", "write", "admin"]
 
 
+class TableVersion(int):
+    """A version number that names its table, because a table of the same name can reuse it."""
+
+    table_id: str
+
+    def __new__(cls, number: int, table_id: str = "") -> "TableVersion":
+        """Unpickling passes only `number`, and then restores `table_id`."""
+        version = super().__new__(cls, number)
+        version.table_id = table_id
+        return version
+
+
 @dataclass(frozen=True)
 class Commit:
     """Confirms that a write is durable and visible."""

@@ -13,6 +13,7 @@ import pyarrow as pa
 from . import _native
 from ._pandas import convert_to_pandas
 from .errors import InvalidArgumentError
+from .records import TableVersion
 
 _ITERATION = object()
 
@@ -44,7 +45,7 @@ class Result:
     @property
     def version(self) -> int:
         """The version that every row comes from."""
-        return int(self.schema.metadata[b"pinrank.version"])
+        return TableVersion(int(self.schema.metadata[b"pinrank.version"]), self.table_id)
 
     @cached_property
     def row_counts(self) -> list[int]:

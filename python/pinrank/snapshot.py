@@ -11,6 +11,7 @@ from . import _native
 from ._encoding import RowIds, Vectors, encode_request
 from .errors import InvalidArgumentError
 from .reader import Reader
+from .records import TableVersion
 from .result import Result
 
 if TYPE_CHECKING:
@@ -31,7 +32,7 @@ class Snapshot(Reader):
         self._handle = handle
         self.table_name: str = description["table"]
         self.table_id: str = description["table_id"]
-        self.version: int = description["version"]
+        self.version: int = TableVersion(description["version"], self.table_id)
         self.lease: str = description["lease"]
         self.ttl_seconds: int = description["ttl_seconds"]
 
