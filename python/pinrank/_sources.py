@@ -3,7 +3,7 @@
 import inspect
 import itertools
 import sys
-from collections.abc import Iterable, Iterator, Mapping, Set
+from collections.abc import Collection, Iterable, Iterator, Mapping, Set
 from typing import Any, TypeAlias
 
 import numpy as np
@@ -16,8 +16,12 @@ ArrowData: TypeAlias = Any
 """An Arrow stream, a scanner, a dataset, a mapping of columns, or an iterable of these or rows."""
 
 
-def open_reader(data: ArrowData) -> pa.RecordBatchReader:
-    """Return a reader that pulls from `data` on demand."""
+def open_reader(data: ArrowData, *, fill_omitted: bool) -> pa.RecordBatchReader:
+    """Return a reader that pulls from `data` on demand.
+
+    A column that only some rows or files of `data` have is null in the others if `fill_omitted` is
+    true. Otherwise it is an error, because that null would erase a stored value.
+    """
     if isinstance(data, pa.RecordBatchReader):
         # Exporting it as a C stream would replace the exceptions of its source.
         return data
@@ -30,15 +34,24 @@ def open_reader(data: ArrowData) -> pa.RecordBatchReader:
     if "lance" in sys.modules and isinstance(data, sys.modules["lance"].LanceDataset):
         # By default, Lance returns the position and size of a blob instead of its bytes.
         has_option = "blob_handling" in inspect.signature(data.scanner).parameters
-        return open_reader(data.scanner(**{"blob_handling": "all_binary"} if has_option else {}))
+        options = {"blob_handling": "all_binary"} if has_option else {}
+        return data.scanner(**options).to_reader()
+    if not fill_omitted and (datasets := sys.modules.get("pyarrow.dataset")):
+        if isinstance(data, datasets.Dataset):
+            batches = scan_fragments(data.scanner(), has_projection=False)
+            return pa.RecordBatchReader.from_batches(data.schema, batches)
+        # Lance's scanner is a subclass without fragments.
+        if type(data) is datasets.Scanner:
+            batches = scan_fragments(data, has_projection=True)
+            return pa.RecordBatchReader.from_batches(data.projected_schema, batches)
     if hasattr(data, "__arrow_c_stream__"):
         return pa.RecordBatchReader.from_stream(data)
     # These belong to Lance and pyarrow scanners, their datasets, and a Polars LazyFrame.
     for method_name in ("to_reader", "scanner", "collect_batches"):
         if hasattr(data, method_name):
-            return open_reader(getattr(data, method_name)())
+            return open_reader(getattr(data, method_name)(), fill_omitted=fill_omitted)
     if isinstance(data, Iterable) and not isinstance(data, str | bytes):
-        return open_iterable(iter(data))
+        return open_iterable(iter(data), fill_omitted)
     raise InvalidArgumentError(f"data of type {type(data).__name__} is not Arrow data")
 
 
@@ -50,7 +63,7 @@ def is_in_memory(data: ArrowData) -> bool:
     return isinstance(data, (pa.Table, pa.RecordBatch, Mapping, *frames))
 
 
-def open_iterable(items: Iterator[Any]) -> pa.RecordBatchReader:
+def open_iterable(items: Iterator[Any], fill_omitted: bool) -> pa.RecordBatchReader:
     first_items = list(itertools.islice(items, 1))
     if not first_items:
         raise InvalidArgumentError("data is an empty iterable, so it has no schema")
@@ -59,11 +72,58 @@ def open_iterable(items: Iterator[Any]) -> pa.RecordBatchReader:
         rows = [*first_items, *items]
         if not all(isinstance(row, Mapping) for row in rows):
             raise InvalidArgumentError("data mixes rows with items that are not mappings")
-        return open_reader(transpose_rows(rows))
-    first_reader = open_reader(first_items[0])
-    later_batches = itertools.chain.from_iterable(map(open_reader, items))
-    batches = itertools.chain(first_reader, later_batches)
-    return pa.RecordBatchReader.from_batches(first_reader.schema, batches)
+        if not fill_omitted:
+            for index, row in enumerate(rows):
+                check_same_columns(rows[0].keys(), row.keys(), "row", index)
+        return open_reader(transpose_rows(rows), fill_omitted=fill_omitted)
+    first_reader = open_reader(first_items[0], fill_omitted=fill_omitted)
+    schema = first_reader.schema
+
+    def generate_batches() -> Iterator[pa.RecordBatch]:
+        yield from first_reader
+        for index, item in enumerate(items, start=1):
+            for batch in open_reader(item, fill_omitted=fill_omitted):
+                check_same_columns(schema.names, batch.schema.names, "item", index)
+                yield batch
+
+    return pa.RecordBatchReader.from_batches(schema, generate_batches())
+
+
+def check_same_columns(
+    first_names: Collection[str], names: Collection[str], unit: str, index: int
+) -> None:
+    """Raise unless `names`, of the `unit` (row or item) at `index`, are those of the first."""
+    if names != first_names and (difference := set(first_names).symmetric_difference(names)):
+        raise InvalidArgumentError(
+            f"only one of {unit}s 0 and {index} of data has column {min(difference, key=str)!r}; "
+            f"every {unit} must have the same columns. Write each set of columns in its own call, "
+            "or pass None to store a null"
+        )
+
+
+def scan_fragments(scanner: Any, has_projection: bool) -> Iterator[pa.RecordBatch]:
+    """Yield the batches of a pyarrow scanner, or raise if its files have different columns.
+
+    pyarrow fills a column that a file lacks with nulls, and drops one that the first file lacks.
+    With `has_projection`, the caller has chosen the columns, and files may differ in the others.
+    """
+    from pyarrow.dataset import get_partition_keys
+
+    required_names = set(scanner.projected_schema.names) & set(scanner.dataset_schema.names)
+    first_names = None
+    for batch, fragment in scanner.scan_batches():
+        partition_keys = get_partition_keys(fragment.partition_expression)
+        names = {*fragment.physical_schema.names, *partition_keys}
+        first_names = first_names or names
+        omitted_names = required_names - names
+        if difference := omitted_names or (not has_projection and names - first_names):
+            path = getattr(fragment, "path", "a fragment")
+            raise InvalidArgumentError(
+                f"{path} of data {'lacks' if omitted_names else 'adds'} column "
+                f"{min(difference)!r}; every file must have the same columns. Write each set of "
+                "columns in its own call"
+            )
+        yield batch
 
 
 def convert_frame(frame: Any) -> pa.Table:

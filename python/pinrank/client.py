@@ -127,8 +127,10 @@ class Client:
         return json.loads(self._get_connection().call_action(action, encode_json(body)))
 
     def _write_rows(self, data: ArrowData, **command: object) -> Commit:
+        # A new table has no values that a null could erase.
+        reader = open_reader(data, fill_omitted=command["mode"] == "create")
         acknowledgment = self._get_connection().write_rows(
-            encode_json(command), open_reader(data), is_in_memory(data)
+            encode_json(command), reader, is_in_memory(data)
         )
         return Commit(**json.loads(acknowledgment))
 

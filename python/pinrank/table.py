@@ -56,8 +56,9 @@ class Table(Reader):
         Rows whose IDs are taken down are skipped, and listed in `barred_ids`.
 
         `data` is an Arrow stream (pyarrow, Polars, pandas), a Lance or pyarrow scanner or dataset,
-        a mapping of columns, an iterable of these, or a list of rows as dictionaries. If reading it
-        raises an exception, that exception propagates and nothing is committed.
+        a mapping of columns, an iterable of these, or a list of rows as dictionaries. All its rows,
+        items and files must have the same columns. If reading it raises an exception, that
+        exception propagates and nothing is committed.
         """
         return self._commit_rows("upsert", data, base_version, request_id)
 
@@ -69,10 +70,6 @@ class Table(Reader):
         `data` has the ID column and any others except blobs. IDs without a row are listed in
         `absent_ids`, or in `barred_ids` if they are taken down.
         """
-        rows = data if isinstance(data, list) else []
-        if len({frozenset(row) for row in rows if isinstance(row, dict)}) > 1:
-            # A missing key would become a null, which would erase the row's value.
-            raise ValueError("every row of a merge must have the same keys")
         return self._commit_rows("merge", data, base_version, request_id)
 
     def update(

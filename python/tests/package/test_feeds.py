@@ -21,7 +21,7 @@ def test_merge_sets_a_value_for_each_id_and_reports_absent_ids(table):
     assert_rows_equal(read_rows(table), replace_column(PHOTOS, "caption", captions))
     assert_rows_equal(read_rows(table, version=1), PHOTOS)
     assert table.describe()["segment_count"] == 1
-    with pytest.raises(ValueError, match="same keys"):
+    with pytest.raises(ValueError, match="same columns"):
         table.merge([{"id": 1, "caption": "a"}, {"id": 2, "agency_id": 1}])
 
 

@@ -102,7 +102,7 @@ def test_refused_write_stops_reading_its_source(table):
     "data", [7, "photos.parquet", [], {"id": 1}, [PHOTOS[:1], PHOTOS[1:].select([0, 1])]]
 )
 def test_bad_source_is_refused(table, data):
-    with pytest.raises(ValueError, match=r"Arrow data|schema|single value"):
+    with pytest.raises(ValueError, match=r"Arrow data|schema|single value|same columns"):
         table.upsert(data)
     assert table.describe()["version"] == 1
 
