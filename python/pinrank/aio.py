@@ -19,7 +19,7 @@ from ._pandas import convert_to_pandas
 from .client import Client
 from .client import connect as connect_blocking
 from .reader import Reader
-from .result import Result
+from .result import _ITERATION, Result, _BatchIterator
 from .snapshot import Partition, Snapshot
 from .table import Table
 
@@ -68,12 +68,13 @@ def _wrap_method(
 
 async def _wait_for_call(call: _native.PendingCall) -> _native.ResultStream | None:
     loop, completion = asyncio.get_running_loop(), asyncio.Event()
-    loop.add_reader(call.fileno(), completion.set)
+    descriptor = call.fileno()
     try:
+        loop.add_reader(descriptor, completion.set)
         await completion.wait()
         return call.take_stream()
     finally:
-        loop.remove_reader(call.fileno())
+        loop.remove_reader(descriptor)
         call.cancel()
 
 
@@ -86,7 +87,7 @@ class AsyncResult(_Wrapper[Result]):
         self.table_id = blocking.table_id
         self.version = blocking.version
         self.row_counts = blocking.row_counts
-        # Between a wait and its read, no other task may take the batch or the stream's lock.
+        # One task waits at a time, so that no other holds the stream's lock during a read.
         self._lock = asyncio.Lock()
 
     def __aiter__(self) -> AsyncResult:
@@ -94,15 +95,19 @@ class AsyncResult(_Wrapper[Result]):
         return self
 
     async def __anext__(self) -> pa.RecordBatch:
-        if (batch := await self._read_batch(self.blocking)) is None:
-            raise StopAsyncIteration
-        return batch
+        await self._wait_for_batch()
+        # See `Result.__next__`. Any call after the batch is consumed could drop it on Ctrl-C.
+        for batch in _BatchIterator(self.blocking, _ITERATION):
+            return batch
+        raise StopAsyncIteration
 
     async def to_arrow(self) -> pa.Table:
         """Read all rows into a `pyarrow.Table`."""
         iterator, batches = self.blocking._iterate_batches(object()), []
-        while (batch := await self._read_batch(iterator)) is not None:
+        await self._wait_for_batch()
+        for batch in iterator:
             batches.append(batch)
+            await self._wait_for_batch()
         return pa.Table.from_batches(batches, None if batches else self.schema)
 
     async def to_pandas(self) -> Any:
@@ -114,10 +119,10 @@ class AsyncResult(_Wrapper[Result]):
         async with self._lock:
             self.blocking.close()
 
-    async def _read_batch(self, iterator: Any) -> pa.RecordBatch | None:
+    async def _wait_for_batch(self) -> None:
+        """Return once the next batch can be read without blocking, until the caller suspends."""
         async with self._lock:
             await _wait_for_call(self.blocking._stream.start_batch_wait())
-            return next(iterator, None)
 
     async def __aenter__(self) -> AsyncResult:
         return self

@@ -11,6 +11,7 @@ from typing import Any
 import pyarrow as pa
 
 from . import _native
+from ._iteration import guard_iteration
 from ._pandas import convert_to_pandas
 from .errors import InvalidArgumentError
 from .records import TableVersion
@@ -57,7 +58,12 @@ class Result:
         return self._iterate_batches(_ITERATION)
 
     def __next__(self) -> pa.RecordBatch:
-        return self._read_batch(_ITERATION)
+        # CPython runs signal handlers at calls and backward jumps. Unlike `return next(...)`, this
+        # has neither between consuming a batch and returning it, so Ctrl-C cannot drop the batch.
+        for batch in self._acquire_stream(_ITERATION):
+            return batch
+        self._is_exhausted = True
+        raise StopIteration
 
     def to_arrow(self) -> pa.Table:
         """Read all rows into a `pyarrow.Table`."""
@@ -69,8 +75,9 @@ class Result:
         return convert_to_pandas(self.to_arrow())
 
     def to_reader(self) -> pa.RecordBatchReader:
-        """Return a `pyarrow.RecordBatchReader` of all rows."""
-        return pa.RecordBatchReader.from_batches(self.schema, self._iterate_batches(object()))
+        """Return a `pyarrow.RecordBatchReader` of all rows. After an exception it keeps raising."""
+        batches = guard_iteration(self._iterate_batches(object()))
+        return pa.RecordBatchReader.from_batches(self.schema, batches)
 
     def _iterate_batches(self, consumer: object) -> Iterator[pa.RecordBatch]:
         # A consumer takes the result only with its first batch, because some libraries open a
@@ -79,16 +86,12 @@ class Result:
             raise _create_consumed_error()
         return _BatchIterator(self, consumer)
 
-    def _read_batch(self, consumer: object) -> pa.RecordBatch:
+    def _acquire_stream(self, consumer: object) -> _native.ResultStream:
         with self._lock:
             self._consumer = self._consumer or consumer
         if self._consumer is not consumer:
             raise _create_consumed_error()
-        batch = self._stream.read_batch()
-        if batch is None:
-            self._is_exhausted = True
-            raise StopIteration
-        return pa.record_batch(batch)
+        return self._stream
 
     def __arrow_c_stream__(self, requested_schema: object = None) -> object:
         return self.to_reader().__arrow_c_stream__(requested_schema)
@@ -118,7 +121,11 @@ class _BatchIterator:
         return self
 
     def __next__(self) -> pa.RecordBatch:
-        return self._result._read_batch(self._consumer)
+        # See `Result.__next__`. Calling a shared method could drop the batch.
+        for batch in self._result._acquire_stream(self._consumer):
+            return batch
+        self._result._is_exhausted = True
+        raise StopIteration
 
 
 def _create_consumed_error() -> InvalidArgumentError:

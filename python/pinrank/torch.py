@@ -6,6 +6,7 @@ from typing import Any
 import pyarrow as pa
 from torch.utils.data import IterableDataset, get_worker_info
 
+from ._iteration import guard_iteration
 from .snapshot import Partition, Snapshot
 
 __all__ = ["PartitionDataset"]
@@ -17,6 +18,7 @@ class PartitionDataset(IterableDataset[Any]):
     A `DataLoader` with `batch_size=None` returns the items in rank order for any `num_workers`: it
     takes one item from each worker in turn, and the partitions are assigned in the same rotation.
     An item is never partial, so a job that has consumed `n` items resumes with `partitions[n:]`.
+    After an exception from a read or from `transform`, the iteration keeps raising and never ends.
 
     The dataset and each copy of it keep the lease of `snapshot` alive, until that is released.
     """
@@ -35,6 +37,10 @@ class PartitionDataset(IterableDataset[Any]):
         return len(self._partitions)
 
     def __iter__(self) -> Iterator[Any]:
+        # A retry of the failed partition would shift this worker's items in the rotation.
+        return guard_iteration(self._generate_items())
+
+    def _generate_items(self) -> Iterator[Any]:
         worker = get_worker_info()
         start, step = (worker.id, worker.num_workers) if worker else (0, 1)
         for partition in self._partitions[start::step]:

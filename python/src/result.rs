@@ -2,29 +2,38 @@
 
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
-use futures::stream::Peekable;
-use futures::{StreamExt, TryStreamExt};
+use futures::TryStreamExt;
 use pinrank_client::{Error, Result};
 use pyo3::prelude::*;
+use pyo3::sync::PyOnceLock;
 use tokio::sync::Mutex;
 
 use crate::capsule::ExportedBatch;
 use crate::pending::PendingCall;
 use crate::runtime::{ProcessLocal, block_on};
 
-/// Wraps [`pinrank_client::ResultStream`].
+/// Wraps [`pinrank_client::ResultStream`] as an iterator of `pyarrow.RecordBatch` objects.
 #[pyclass(frozen, module = "pinrank._native")]
 pub struct ResultStream {
     schema: SchemaRef,
-    state: ProcessLocal<Arc<Mutex<State>>>,
+    cursor: ProcessLocal<Arc<Cursor>>,
 }
+
+struct Cursor {
+    state: Mutex<State>,
+    /// The index of the first batch that has not been delivered.
+    next_index: AtomicU64,
+}
+
+type IndexedBatch = (u64, RecordBatch);
 
 /// A failed or closed stream repeats its error, so that it never appears to be complete.
 enum State {
-    Open(Pin<Box<Peekable<pinrank_client::ResultStream>>>),
+    Open { stream: Pin<Box<pinrank_client::ResultStream>>, last_batch: Option<IndexedBatch> },
     Complete,
     Failed(Error),
 }
@@ -32,8 +41,9 @@ enum State {
 impl ResultStream {
     pub fn new(py: Python<'_>, stream: pinrank_client::ResultStream) -> PyResult<Self> {
         let schema = stream.schema();
-        let state = State::Open(Box::pin(stream.peekable()));
-        Ok(Self { schema, state: ProcessLocal::new(py, Arc::new(state.into()))? })
+        let state = State::Open { stream: Box::pin(stream), last_batch: None };
+        let cursor = Cursor { state: state.into(), next_index: 0.into() };
+        Ok(Self { schema, cursor: ProcessLocal::new(py, Arc::new(cursor))? })
     }
 }
 
@@ -43,25 +53,34 @@ impl ResultStream {
         ExportedBatch(RecordBatch::new_empty(self.schema.clone()))
     }
 
-    /// Returns the next batch, or `None` at the end. An interrupted call loses no rows.
-    fn read_batch(&self, py: Python<'_>) -> PyResult<Option<ExportedBatch>> {
-        let state = self.state.get(py)?;
-        Ok(block_on(py, async { state.lock().await.read_batch().await })?.map(ExportedBatch))
+    fn __iter__(this: PyRef<'_, Self>) -> PyRef<'_, Self> {
+        this
     }
 
-    /// Completes once `read_batch` would not wait. It consumes nothing, so it can be cancelled.
-    fn start_batch_wait(&self, py: Python<'_>) -> PyResult<PendingCall> {
-        let state = self.state.get(py)?.clone();
-        PendingCall::spawn(py, async move {
-            if let State::Open(stream) = &mut *state.lock().await {
-                stream.as_mut().peek().await;
+    /// Advances only after every step that can raise, so a call that raises consumes no batch.
+    fn __next__<'py>(&self, py: Python<'py>) -> PyResult<Option<Bound<'py, PyAny>>> {
+        static IMPORT_BATCH: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+        let import_batch = IMPORT_BATCH.import(py, "pyarrow", "record_batch")?;
+        let cursor = self.cursor.get(py)?;
+        while let Some((index, batch)) = block_on(py, cursor.peek_batch())? {
+            let batch = import_batch.call1((ExportedBatch(batch),))?;
+            // A signal that arrived during the wait would otherwise raise after `next` returns.
+            py.check_signals()?;
+            if cursor.consume_batch(index) {
+                return Ok(Some(batch));
             }
-            Ok(None)
-        })
+        }
+        Ok(None)
+    }
+
+    /// Completes once `__next__` would not wait. It consumes nothing, so it can be cancelled.
+    fn start_batch_wait(&self, py: Python<'_>) -> PyResult<PendingCall> {
+        let cursor = self.cursor.get(py)?.clone();
+        PendingCall::spawn(py, async move { cursor.peek_batch().await.map(|_| None) })
     }
 
     fn close(&self, py: Python<'_>) -> PyResult<()> {
-        let state = self.state.get(py)?;
+        let state = &self.cursor.get(py)?.state;
         block_on(py, async {
             *state.lock().await = State::Failed(Error::invalid_argument("the result is closed"));
             Ok(())
@@ -69,18 +88,32 @@ impl ResultStream {
     }
 }
 
-impl State {
-    async fn read_batch(&mut self) -> Result<Option<RecordBatch>> {
-        let outcome = match self {
-            Self::Open(stream) => stream.try_next().await,
-            Self::Complete => Ok(None),
-            Self::Failed(error) => Err(error.clone()),
+impl Cursor {
+    /// Returns the batch at `next_index`, or `None` at the end. It is cancellation safe.
+    async fn peek_batch(&self) -> Result<Option<IndexedBatch>> {
+        let mut state = self.state.lock().await;
+        let (stream, last_batch) = match &mut *state {
+            State::Open { stream, last_batch } => (stream, last_batch),
+            State::Complete => return Ok(None),
+            State::Failed(error) => return Err(error.clone()),
         };
+        let next_index = self.next_index.load(Ordering::SeqCst);
+        last_batch.take_if(|(index, _)| *index != next_index);
+        if last_batch.is_some() {
+            return Ok(last_batch.clone());
+        }
+        let outcome = stream.try_next().await.map(|batch| Some((next_index, batch?)));
         match &outcome {
-            Ok(Some(_)) => {}
-            Ok(None) => *self = Self::Complete,
-            Err(error) => *self = Self::Failed(error.clone()),
+            Ok(Some(batch)) => *last_batch = Some(batch.clone()),
+            Ok(None) => *state = State::Complete,
+            Err(error) => *state = State::Failed(error.clone()),
         }
         outcome
+    }
+
+    /// Returns `false` if another thread has consumed the batch at `index`.
+    fn consume_batch(&self, index: u64) -> bool {
+        let ordering = Ordering::SeqCst;
+        self.next_index.compare_exchange(index, index + 1, ordering, ordering).is_ok()
     }
 }

@@ -57,6 +57,28 @@ def test_rank_order_is_kept_when_the_first_block_finishes_last(read_partitions, 
         )
 
 
+@pytest.mark.parametrize("has_own_options", [False, True])
+def test_ray_train_shards_keep_the_order(read_partitions, table, has_own_options):
+    from ray.data import DataContext, ExecutionOptions
+    from ray.train import DataConfig
+
+    def delay_first_partition(rows):
+        if rows["id"][0].as_py() == 0:
+            time.sleep(3)
+        return rows
+
+    config = DataConfig(execution_options=ExecutionOptions() if has_own_options else None)
+    with table.pin() as snapshot:
+        dataset = read_partitions(snapshot, snapshot.plan_scan(partitions=5))
+        dataset = dataset.map_batches(
+            delay_first_partition, batch_format="pyarrow", batch_size=None
+        )
+        # A trainer calls this to create the iterator of each worker.
+        (shards,) = config.configure({"train": dataset}, 1, None, None)
+        assert collect_rows(shards["train"]).equals(snapshot.scan().to_arrow())
+    assert not DataContext.get_current().execution_options.preserve_order
+
+
 def test_a_task_that_dies_between_blocks_yields_no_duplicate(
     read_partitions, large_table, large_photos, tmp_path
 ):

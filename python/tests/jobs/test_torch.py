@@ -41,3 +41,24 @@ def test_a_released_snapshot_is_an_error(table):
         dataset = PartitionDataset(snapshot, snapshot.plan_scan(partitions=4))
     with pytest.raises(pinrank.LeaseLostError):
         list(DataLoader(dataset, batch_size=None, num_workers=2))
+
+
+@pytest.mark.parametrize("error_class", [ValueError, StopIteration])
+@pytest.mark.parametrize(("worker_count", "batch_size"), [(0, None), (2, None), (0, 2)])
+def test_a_loader_keeps_raising_after_a_transform_error(
+    table, worker_count, batch_size, error_class
+):
+    def reject_second_partition(rows):
+        if rows["id"][0].as_py() == 25:
+            raise error_class("cannot decode")
+        return rows.num_rows
+
+    with table.pin() as snapshot:
+        partitions = snapshot.plan_scan(partitions=4)
+        dataset = PartitionDataset(snapshot, partitions, reject_second_partition)
+        iterator = iter(DataLoader(dataset, batch_size=batch_size, num_workers=worker_count))
+        with pytest.raises((ValueError, RuntimeError), match=r"cannot decode|StopIteration"):
+            list(iterator)
+        for _ in range(2 * len(partitions)):
+            with pytest.raises(pinrank.InvalidArgumentError, match="cannot continue"):
+                list(iterator)
