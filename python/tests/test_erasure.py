@@ -51,7 +51,6 @@ def test_command_erases_every_copy_on_a_quiet_table(replicated_cluster, tmp_path
     replacement = generate_photos(1, first_id=7, blob_bytes=1000, seed=1)
     table.upsert(replacement)
     table.compact()
-    # The first value is in a patch file, and the second in the catalog.
     captions = [f"merged {row_id} " * 20 for row_id in range(300)]
     table.merge(pa.table({"id": PHOTOS["id"], "caption": captions}))
     table.update({"caption": "the name of a person"}, ids=[7])
@@ -114,6 +113,61 @@ def test_restore_during_an_erasure_is_purged_too(private_cluster):
     table.delete_tag("audit")
     assert_erased(private_cluster, table, erasure, [get_image(PHOTOS, 7)])
     assert get_ids(table.get([6, 7]).to_arrow()) == [6]
+
+
+def test_lift_does_not_let_a_restore_bring_an_erased_row_back(private_cluster):
+    table = create_table(private_cluster.connect_client(), "photos", PHOTOS)
+    table.create_tag("audit")
+    erasure = table.erase([7])
+    table.lift_takedown([7])
+    # The refusal must also hold on a node that starts from a checkpoint.
+    table.set_retention(versions=1, seconds=0)
+    table.collect_garbage()
+    private_cluster.kill_processes()
+    private_cluster.start_processes()
+    table = private_cluster.connect_client().open_table("photos")
+    with pytest.raises(pinrank.ConflictError, match="precedes the erasure"):
+        table.restore_version(1)
+    table.delete_tag("audit")
+    assert_erased(private_cluster, table, erasure, [get_image(PHOTOS, 7)])
+    assert get_ids(table.get([6, 7]).to_arrow()) == [6]
+
+
+def test_restore_that_changes_nothing_does_not_stall_an_erasure(private_cluster):
+    table = create_table(private_cluster.connect_client(), "photos", PHOTOS)
+    upload = generate_photos(1, first_id=1000, blob_bytes=1000, seed=1)
+    table.upsert(upload)
+    table.create_tag("before_upload", 1)
+    erasure = table.erase([1000])
+    wait_for_blocker(table, erasure, "tag 'before_upload'")
+    version = table.describe()["version"]
+    assert table.restore_version(1).version == version
+    table.delete_tag("before_upload")
+    assert_erased(private_cluster, table, erasure, [get_image(upload, 0)])
+
+
+def test_short_values_reach_the_catalog_only_under_a_key_that_is_erased(private_cluster):
+    directories = [private_cluster.data_directory]
+    names = [b"Ann Upserted", b"Bea Updated", b"Cy Merged"]
+    rows = replace_column(PHOTOS, "caption", pa.array([names[0].decode()] + ["other"] * 299))
+    table = create_table(private_cluster.connect_client(), "photos", rows)
+    key_paths = find_files(directories, b"PRVK\x01")
+    assert key_paths
+    # The compaction of these 64 patches leaves one row, with the caption of its upsert.
+    table.update({"caption": "deleted"}, ids=[1])
+    table.delete([1])
+    for _ in range(63):
+        version = table.update({"agency_id": 5}, ids=[0]).version
+    wait_until(lambda: table.describe()["version"] > version)
+    table.update({"caption": names[1].decode()}, ids=[2])
+    table.merge([{"id": 3, "caption": names[2].decode()}])
+    captions = table.get([0, 2, 3], columns=["caption"]).to_arrow()["caption"]
+    assert [caption.encode() for caption in captions.to_pylist()] == names
+    for name in names:
+        assert not [path for path in find_files(directories, name) if "catalog.db" in path.name]
+
+    keys = [path.read_bytes() for path in key_paths]
+    assert_erased(private_cluster, table, table.erase([0, 2, 3]), names + keys)
 
 
 def test_write_that_began_before_the_takedown_is_purged_too(private_cluster):

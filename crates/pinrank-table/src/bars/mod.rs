@@ -45,6 +45,21 @@ pub enum BarEdit {
         /// The number of changes that it includes.
         change_count: usize,
     },
+    /// Records that a takedown is that of an erasure.
+    MarkErasure {
+        /// The version that commits the takedown.
+        version: u64,
+    },
+}
+
+/// Keeps erased rows from being restored, without a list of their IDs. See journal/erasure.md.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ErasureMarks {
+    /// The version of the last erasure's takedown, or 0.
+    last_version: u64,
+    /// The `last_version` at the last lifting. An older version may have an erased row that no bar
+    /// would keep out of a restore.
+    pub min_restorable_version: u64,
 }
 
 /// The bars of one version.
@@ -56,6 +71,8 @@ pub struct Bars {
     pub changes: Vec<Arc<BarChange>>,
     /// The last version that barred an ID, or 0. Only older versions can have a barred row.
     pub last_version: u64,
+    #[serde(skip)]
+    pub(crate) erasure_marks: ErasureMarks,
     #[serde(skip)]
     effects: OnceLock<HashMap<i64, Effect>>,
 }
@@ -72,19 +89,28 @@ struct Effect {
 impl Bars {
     /// Returns the bars after `edit`, or `None` if it does not fit these.
     pub(crate) fn apply_edit(&self, edit: &BarEdit) -> Option<Self> {
+        let mut erasure_marks = self.erasure_marks;
         let (file, changes, version) = match edit {
             BarEdit::Append(change) => {
+                if change.bar.is_none() {
+                    erasure_marks.min_restorable_version = erasure_marks.last_version;
+                }
                 let changes = self.changes.iter().chain([change]).cloned().collect();
                 (self.file, changes, change.bar.as_ref().map_or(0, |bar| bar.version))
             }
             &BarEdit::Compact { file, change_count } => {
                 (Some(file), self.changes.get(change_count..)?.to_vec(), 0)
             }
+            &BarEdit::MarkErasure { version } => {
+                erasure_marks.last_version = version;
+                (self.file, self.changes.clone(), 0)
+            }
         };
         Some(Self {
             file,
             changes,
             last_version: self.last_version.max(version),
+            erasure_marks,
             effects: OnceLock::new(),
         })
     }

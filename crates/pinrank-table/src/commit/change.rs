@@ -15,6 +15,7 @@ use super::proposal::Proposal;
 use super::request::WriteRequest;
 use super::restoration::Restoration;
 use super::validation::{check_table_id, extend_schema};
+use super::value_key::WriteKey;
 use super::{Mutation, TableWriter};
 use crate::compaction::{BarCompaction, PatchCompaction};
 use crate::{Bar, BarChange, BarEdit, LogEntry, Pin, Snapshot, SnapshotSelector};
@@ -31,6 +32,8 @@ pub(super) struct Change {
     barred: BarredIds,
     base: Option<BaseVersion>,
     edit: TableEdit,
+    /// Set if the write has inline values, or replaces the key.
+    key: Option<WriteKey>,
 }
 
 /// The effect of a write that selects no rows.
@@ -62,6 +65,10 @@ impl Change {
             }
             _ => TableEdit::None,
         };
+        let key = match *request.mutation {
+            Mutation::ReplaceValueKey => Some(WriteKey::generate(&files).await?),
+            _ => None,
+        };
         let mut id_lists = Vec::from_iter(get_unstaged_ids(&request.mutation).cloned());
         match &*request.mutation {
             Mutation::Upsert(_) | Mutation::Merge(_) => {
@@ -80,6 +87,7 @@ impl Change {
             barred: BarredIds::new(id_lists),
             base: None,
             edit,
+            key,
         };
         if let Some(version) = change.request.base_version {
             change.base = Some(Box::pin(change.read_base(version)).await?);
@@ -105,6 +113,10 @@ impl Change {
             return Err(Error::conflict(format!(
                 "the takedown of ID {id} was lifted during the write; repeat the write"
             )));
+        }
+        if !self.has_usable_key(snapshot) {
+            self.key =
+                Some(Box::pin(WriteKey::prepare(&context.tables, &self.files, snapshot)).await?);
         }
         for part in &mut self.parts {
             part.matches.prepare(snapshot, writer).await?;
@@ -138,6 +150,7 @@ impl Change {
     pub fn rebase(&mut self, snapshot: &Arc<Snapshot>) -> bool {
         let recent = &self.writer.recent_segments;
         self.schema == snapshot.schema
+            && self.has_usable_key(snapshot)
             && self.barred.rebase(&snapshot.bars)
             && self.find_lifted_id().is_none()
             && self
@@ -171,7 +184,12 @@ impl Change {
             }
         }
         let barred_ids = Vec::from_iter(self.barred.ids.iter().copied());
-        self.parts.iter().for_each(|part| part.propose(&barred_ids, &mut proposal));
+        let value_key = self.key.as_ref().map(|key| &key.key);
+        self.parts.iter().for_each(|part| part.propose(&barred_ids, value_key, &mut proposal));
+        if let Some(key) = &self.key {
+            let has_rows = proposal.acknowledgment.row_count > 0;
+            key.propose(has_rows || matches!(mutation, Mutation::ReplaceValueKey), &mut proposal);
+        }
         let Proposal { entry, acknowledgment, auxiliary_files, .. } = &mut proposal;
         let mut change_bars = |ids: &[i64], bar| {
             entry.bar_edits.extend(
@@ -187,8 +205,9 @@ impl Change {
                 auxiliary_files
                     .extend(input.chunks.iter().filter_map(|chunk| chunk.values.get_file()));
             }
-            Mutation::TakeDown { ids, reason } => {
-                change_bars(ids, Some(Bar { version, reason: reason.clone() }))
+            Mutation::TakeDown { ids, reason, is_erasure } => {
+                change_bars(ids, Some(Bar { version, reason: reason.clone() }));
+                entry.bar_edits.extend(is_erasure.then_some(BarEdit::MarkErasure { version }));
             }
             Mutation::LiftTakedown { .. } => {
                 acknowledgment.row_count = barred_ids.len() as u64;
@@ -245,6 +264,13 @@ impl Change {
             .into_iter()
             .chain(self.files.list_tickets())
             .collect()
+    }
+
+    fn has_usable_key(&self, snapshot: &Snapshot) -> bool {
+        match &self.key {
+            Some(key) => key.is_usable(snapshot),
+            None => !self.parts.iter().any(Part::has_inline_values),
+        }
     }
 
     /// Returns an ID whose row was dropped from the input as barred, but is not barred any more.

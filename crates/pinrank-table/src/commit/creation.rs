@@ -15,6 +15,7 @@ use super::{TableWriter, metrics};
 use crate::LogEntry;
 use crate::fingerprint::Fingerprint;
 use crate::ingest::{InputReader, stage_rows};
+use crate::patch::ValueKey;
 
 impl TableWriter {
     /// Creates table `name`, with the rows of `batches` as version 1.
@@ -41,6 +42,7 @@ impl TableWriter {
         let entry = LogEntry {
             schema: Some(schema),
             added_segments: staged.iter().map(|staged| staged.segment).collect(),
+            value_key: Some(ValueKey::generate(&upload).await?.file),
             ..LogEntry::new("create")
         };
         let creation = tables.prepare_create(name, retention, entry).await?;

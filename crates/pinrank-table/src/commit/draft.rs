@@ -57,6 +57,7 @@ impl Draft {
             entry.change_segment(old.map(|old| &**old), new.map(|new| &**new));
         }
         entry.bar_edits.clone_from(&self.bar_edits);
+        entry.value_key = current.value_key.filter(|&file| base.value_key != Some(file));
         Some(entry)
     }
 }

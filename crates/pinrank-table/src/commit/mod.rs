@@ -34,6 +34,7 @@ mod rewrite;
 mod routing;
 mod row_source;
 mod validation;
+mod value_key;
 mod writer;
 
 pub(crate) use part::WriteFiles;

@@ -16,7 +16,7 @@ use super::proposal::Proposal;
 use super::rewrite::{Transform, ValueSource};
 use super::validation::{check_staged_schema, parse_assignments};
 use super::{Mutation, TableWriter};
-use crate::patch::is_patchable;
+use crate::patch::{ValueKey, is_patchable};
 use crate::segment::run_cpu_task;
 use crate::{Patch, PatchValues, SegmentRef, Snapshot};
 
@@ -176,6 +176,11 @@ impl Part {
         Ok(parts)
     }
 
+    /// Returns whether [`Self::propose`] needs a key.
+    pub fn has_inline_values(&self) -> bool {
+        matches!(self.effect, Effect::Patch { values: PatchValues::Inline(_), .. })
+    }
+
     /// Returns whether every matched row that needs a copy has one.
     pub fn has_copies(&self) -> bool {
         match &self.effect {
@@ -200,14 +205,14 @@ impl Part {
     }
 
     /// Adds the part's effect and row count to `proposal`. `barred_ids` are ascending.
-    pub fn propose(&self, barred_ids: &[i64], proposal: &mut Proposal) {
+    pub fn propose(&self, barred_ids: &[i64], key: Option<&ValueKey>, proposal: &mut Proposal) {
         for matches in self.matches.iter() {
             let (segment_id, positions) = (matches.get_segment_id(), matches.list_positions());
             match &self.effect {
                 Effect::Delete | Effect::Replace(_) => proposal.delete_rows(segment_id, positions),
                 Effect::Patch { columns, values } => proposal.append_patch(
                     segment_id,
-                    Patch::new(positions, columns.clone(), values.clone()),
+                    Patch::new(positions, columns.clone(), values.encrypt(key)),
                 ),
                 Effect::Compact(_) => proposal.entry.removed_segments.push(segment_id),
             }

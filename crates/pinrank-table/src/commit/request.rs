@@ -97,6 +97,7 @@ pub(crate) enum Mutation {
     TakeDown {
         ids: Arc<[i64]>,
         reason: String,
+        is_erasure: bool,
     },
     LiftTakedown {
         ids: Arc<[i64]>,
@@ -118,6 +119,8 @@ pub(crate) enum Mutation {
     AddColumns {
         columns: Vec<ColumnDefinition>,
     },
+    /// Has later writes encrypt their inline values with a new key.
+    ReplaceValueKey,
 }
 
 /// How a write is scheduled.
@@ -148,7 +151,10 @@ impl Mutation {
             Self::Delete { .. } => "delete",
             Self::TakeDown { .. } => "take_down",
             Self::LiftTakedown { .. } => "lift_takedown",
-            Self::Compact { .. } | Self::CompactPatches { .. } | Self::CompactBars => "compact",
+            Self::Compact { .. }
+            | Self::CompactPatches { .. }
+            | Self::CompactBars
+            | Self::ReplaceValueKey => "compact",
             Self::Restore { .. } => "restore",
             Self::AddColumns { .. } => "add_columns",
         }
@@ -194,7 +200,8 @@ impl Mutation {
         }
         match self {
             Self::Update { values_json, .. } => fingerprint.add_parameter("values", values_json),
-            Self::TakeDown { ids, reason } => fingerprint.add_parameter("bars", &(ids, reason)),
+            Self::TakeDown { ids, reason, is_erasure } => fingerprint
+                .add_parameter(if *is_erasure { "erasure" } else { "bars" }, &(ids, reason)),
             Self::LiftTakedown { ids } => fingerprint.add_parameter("ids", ids),
             Self::Restore { version } => fingerprint.add_parameter("version", version),
             Self::AddColumns { columns } => fingerprint.add_parameter("columns", columns),

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use pinrank_catalog::{Compare, Operation, encode_value};
-use pinrank_core::Result;
 use pinrank_core::blocking::run_blocking;
+use pinrank_core::{Error, Result};
 
 use super::TableWriter;
 use super::matches::RowMatches;
@@ -27,6 +27,14 @@ impl Restoration {
     /// Prepares the return of `head` to the version of `pin`.
     pub async fn prepare(writer: &TableWriter, pin: Pin, head: &Snapshot) -> Result<Self> {
         let (tables, source) = (&writer.context.tables, pin.snapshot());
+        let min_version = head.bars.erasure_marks.min_restorable_version;
+        if source.id.version < min_version {
+            return Err(Error::conflict(format!(
+                "version {} cannot be restored: it precedes the erasure at version {min_version}, \
+                 and a takedown was lifted since, so erased rows could return",
+                source.id.version
+            )));
+        }
         let guard = tables.create_version_guard(source.id.table_id, source.id.version).await?;
         let mut ids = Arc::default();
         if head.bars.last_version > source.id.version {

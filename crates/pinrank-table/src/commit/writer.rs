@@ -149,6 +149,14 @@ impl TableWriter {
 
     /// Deletes rows and bars their IDs, also those that have no row.
     pub async fn take_down(&self, takedown: TakeDown) -> Result<Acknowledgment> {
+        self.commit_takedown(takedown, false).await
+    }
+
+    pub(crate) async fn commit_takedown(
+        &self,
+        takedown: TakeDown,
+        is_erasure: bool,
+    ) -> Result<Acknowledgment> {
         let TakeDown { table, ids, reason, request_id, base_version } = takedown;
         if reason.len() > MAX_REASON_BYTES {
             return Err(Error::invalid_argument(format!(
@@ -158,7 +166,7 @@ impl TableWriter {
         }
         self.commit_mutation(
             &table,
-            Mutation::TakeDown { ids: sort_ids(ids), reason },
+            Mutation::TakeDown { ids: sort_ids(ids), reason, is_erasure },
             request_id,
             base_version,
         )

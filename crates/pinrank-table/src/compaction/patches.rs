@@ -75,7 +75,7 @@ impl PatchCompaction {
                 patch = Some(Patch::new(
                     positions,
                     columns,
-                    PatchValues::write(rows, files.get_upload()).await?,
+                    PatchValues::write_file(rows, files.get_upload().await?).await?,
                 ));
             }
             compactions.push(Self { entry: entry.clone(), patch });

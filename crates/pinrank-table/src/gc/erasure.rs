@@ -11,6 +11,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::erasure_record::{Erasure, Stage};
 use super::list_protections;
+use crate::commit::Mutation;
 use crate::{TableWriter, Tables};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -85,6 +86,8 @@ impl TableWriter {
         }
         let erasures @ [_, ..] = &mut erasures[..ready_count] else { return Ok(()) };
         let Some(start_version) = tables.read_erased_head(erasures).await? else { return Ok(()) };
+        // The purge then removes every patch with an older key, so those keys become garbage.
+        self.commit_mutation(&name, Mutation::ReplaceValueKey, None, None).await?;
         self.compact(&name, true).await?;
         let head = tables.get_head(&name).await?;
         if head.id.table_id != erasures[0].status.table_id {
@@ -144,8 +147,9 @@ impl Tables {
         let log = self.open_log(erasures[0].status.table_id);
         let (view, floor) = self.expire_versions(&log, head_version, min_floor).await?;
         // A version never regains protection. So if `view` shows none for the old versions, no
-        // restore of them can follow this listing.
-        let restores = self.list_restores(log.table_id(), u64::MAX).await?;
+        // restore of them can follow it. A restore from its head has changed nothing, or will be in
+        // the next view.
+        let restores = self.list_restores(log.table_id(), view.head_version).await?;
         // A drop deletes the restores' keys.
         log.read_state().await?;
         for erasure in erasures {
@@ -177,7 +181,7 @@ impl Tables {
         })
         .await?;
         if let Some(revision) = confirmed_revision {
-            // The deleted log records and checkpoints hold the values of small updates.
+            // Deleted log records and checkpoints of format version 2 hold unencrypted values.
             sleep(HISTORY_DELAY).await;
             self.catalog().discard_history(revision).await?;
         }

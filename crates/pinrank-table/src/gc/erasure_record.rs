@@ -116,7 +116,7 @@ impl TableWriter {
         let table_id = tables.read_head(&table).await?.table_id;
         let takedown =
             TakeDown { table: table.clone(), ids, reason, request_id, base_version: None };
-        let acknowledgment = self.take_down(takedown).await?;
+        let acknowledgment = self.commit_takedown(takedown, true).await?;
         // Only if the name had no other table in between is `table_id` that of the takedown.
         if tables.read_head(&table).await?.table_id != table_id {
             return Err(Error::conflict(format!(

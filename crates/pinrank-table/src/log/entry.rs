@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::{BarEdit, Patch, SegmentEntry, SegmentRef, Snapshot};
 
 /// The changes of one commit. [`Snapshot::apply`] applies them in the order of the fields.
-/// Store it with [`PayloadFormat`](crate::PayloadFormat): serde omits the last two.
+/// Store it with [`PayloadFormat`](crate::PayloadFormat): serde omits the last three.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LogEntry {
     /// The commit's random ID.
@@ -32,6 +32,9 @@ pub struct LogEntry {
     /// The changes of the barred IDs.
     #[serde(skip)]
     pub bar_edits: Vec<BarEdit>,
+    /// The new [`Snapshot::value_key`], if it changes.
+    #[serde(skip)]
+    pub value_key: Option<FileRef>,
 }
 
 /// Truncates the patch list of a segment, and appends to it.
@@ -58,11 +61,12 @@ impl LogEntry {
             deleted_rows: Vec::new(),
             patch_edits: Vec::new(),
             bar_edits: Vec::new(),
+            value_key: None,
         }
     }
 
     /// Returns the entry that gives the version after `head` the rows and schema of `source`. It
-    /// leaves the bars as they are.
+    /// leaves the bars and the value key as they are.
     pub fn restore(head: &Snapshot, source: &Snapshot) -> Self {
         let mut entry = Self::new("restore");
         entry.schema = (head.schema != source.schema).then(|| source.schema.clone());
@@ -109,7 +113,7 @@ impl LogEntry {
 
     /// Returns whether the entry changes nothing.
     pub fn is_empty(&self) -> bool {
-        self.schema.is_none() && self.count_changes() == 0
+        self.schema.is_none() && self.value_key.is_none() && self.count_changes() == 0
     }
 
     pub(crate) fn count_changes(&self) -> usize {
@@ -120,13 +124,16 @@ impl LogEntry {
             + self.bar_edits.len()
     }
 
-    /// Iterates over the patch files and bar files that the entry names, with repetitions.
+    /// Iterates over the patch, key and bar files that the entry names, with repetitions.
     pub(crate) fn list_auxiliary_files(&self) -> impl Iterator<Item = FileRef> {
         let patches = self.patch_edits.iter().flat_map(|edit| &edit.added);
         let bar_files = self.bar_edits.iter().filter_map(|edit| match edit {
             BarEdit::Compact { file, .. } => Some(*file),
-            BarEdit::Append(_) => None,
+            BarEdit::Append(_) | BarEdit::MarkErasure { .. } => None,
         });
-        patches.filter_map(|patch| patch.values.get_file()).chain(bar_files)
+        patches
+            .filter_map(|patch| patch.values.get_required_file())
+            .chain(bar_files)
+            .chain(self.value_key)
     }
 }

@@ -1,7 +1,7 @@
 //! The encodings of payloads. docs/catalog-format.md describes them.
 //!
 //! The derived serialization of [`LogEntry`] and [`Snapshot`] is format version 1, which has neither
-//! patches nor bars. Version 2 appends those.
+//! patches nor bars. Version 2 appends those, and version 3 the value key and the erasure marks.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -13,9 +13,9 @@ use roaring::RoaringBitmap;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{LogEntry, Patch, PatchEdit, PatchValues, Snapshot};
+use crate::{Bars, LogEntry, Patch, PatchEdit, PatchValues, Snapshot};
 
-const FORMAT_VERSION: u8 = 2;
+const FORMAT_VERSION: u8 = 3;
 const MAX_QUICK_CHANGE_COUNT: usize = 64;
 
 /// A value that is stored as a payload.
@@ -51,12 +51,13 @@ impl PayloadFormat for LogEntry {
         let patches = StoredEdits::new(
             self.patch_edits.iter().map(|edit| (edit.segment_id, edit.kept_count, &edit.added[..])),
         );
-        encode_versioned_value(FORMAT_VERSION, &(self, (patches, &self.bar_edits)))
+        encode_versioned_value(FORMAT_VERSION, &(self, (patches, &self.bar_edits), self.value_key))
     }
 
     fn decode(bytes: &[u8]) -> Result<Self> {
-        let (entry, (patches, bar_edits)): (Self, (StoredEdits, _)) = decode_with_extension(bytes)?;
-        Ok(Self { patch_edits: patches.into_edits()?, bar_edits, ..entry })
+        let (entry, (patches, bar_edits), value_key): (Self, (StoredEdits, _), _) =
+            decode_with_extensions(bytes)?;
+        Ok(Self { patch_edits: patches.into_edits()?, bar_edits, value_key, ..entry })
     }
 }
 
@@ -65,12 +66,19 @@ impl PayloadFormat for Snapshot {
         let patched = self.segments.iter().filter(|entry| !entry.patches.is_empty());
         let patches =
             StoredEdits::new(patched.map(|entry| (entry.segment.file.id, 0, &entry.patches[..])));
-        encode_versioned_value(FORMAT_VERSION, &(self, (patches, &self.bars)))
+        let extension = (self.value_key, self.bars.erasure_marks);
+        encode_versioned_value(FORMAT_VERSION, &(self, (patches, &self.bars), extension))
     }
 
     fn decode(bytes: &[u8]) -> Result<Self> {
-        let (snapshot, (patches, bars)): (Self, (StoredEdits, _)) = decode_with_extension(bytes)?;
-        let mut snapshot = Self { bars, ..snapshot }.validate_checkpoint()?;
+        let (snapshot, (patches, mut bars), (value_key, erasure_marks)): (
+            Self,
+            (StoredEdits, Bars),
+            _,
+        ) = decode_with_extensions(bytes)?;
+        bars.erasure_marks = erasure_marks;
+        let mut snapshot =
+            Self { bars: Arc::new(bars), value_key, ..snapshot }.validate_checkpoint()?;
         for edit in patches.into_edits()? {
             snapshot.edit_patches(&edit).map_err(|error| Error::data_corrupted(error.message))?;
         }
@@ -78,11 +86,16 @@ impl PayloadFormat for Snapshot {
     }
 }
 
-fn decode_with_extension<T: DeserializeOwned, E: DeserializeOwned + Default>(
-    bytes: &[u8],
-) -> Result<(T, E)> {
+/// Returns the part of each format version. Those of later versions than `bytes` are the default.
+fn decode_with_extensions<V1, V2, V3>(bytes: &[u8]) -> Result<(V1, V2, V3)>
+where
+    V1: DeserializeOwned,
+    V2: DeserializeOwned + Default,
+    V3: DeserializeOwned + Default,
+{
     match bytes {
-        [1, ..] => Ok((decode_value(bytes)?, E::default())),
+        [1, ..] => Ok((decode_value(bytes)?, V2::default(), V3::default())),
+        [2, ..] => decode_versioned_value(2, bytes).map(|(v1, v2)| (v1, v2, V3::default())),
         _ => decode_versioned_value(FORMAT_VERSION, bytes),
     }
 }

@@ -4,6 +4,7 @@
 //! segment's entry in the snapshot. A reader takes each value from the last patch that has it.
 
 mod apply;
+mod encryption;
 mod values;
 
 use std::sync::{Arc, OnceLock};
@@ -15,6 +16,7 @@ use pinrank_core::{FileRef, Result, TableSchema};
 use roaring::RoaringBitmap;
 
 pub use self::apply::{apply_patches, gather_patched_rows};
+pub(crate) use self::encryption::ValueKey;
 pub use self::values::{PatchFiles, PatchValues};
 pub(crate) use self::values::{select_values, sort_by_id};
 
@@ -80,9 +82,9 @@ impl PatchList {
             .fold(RoaringBitmap::new(), |positions, patch| positions | &patch.positions)
     }
 
-    /// Iterates over the files that hold the values. A file may appear more than once.
+    /// Iterates over the files that hold the values or their keys. A file may appear more than once.
     pub fn list_files(&self) -> impl Iterator<Item = FileRef> {
-        self.iter().filter_map(|patch| patch.values.get_file())
+        self.iter().filter_map(|patch| patch.values.get_required_file())
     }
 
     /// Returns whether rows can be read without calling [`Self::load_values`].

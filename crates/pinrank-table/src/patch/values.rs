@@ -20,14 +20,15 @@ use pinrank_storage::{Storage, Upload};
 use serde::{Deserialize, Serialize};
 
 use super::Patch;
+use super::encryption::{ValueKey, ValueKeyCache};
 use crate::segment::{count_array_bytes, run_cpu_task};
 
 /// A magic number, then format version 1 as a little-endian `u32`. An Arrow IPC stream follows.
 const HEADER: &[u8] = b"PRPV\x01\0\0\0";
 /// Enough for a few short values. A takedown then writes no file, and no search waits for one.
 const MAX_INLINE_BYTES: usize = 2048;
-/// An erasure cannot reach etcd's own files, so only a label or a number may be inline: 16 bytes of
-/// text, with its offsets. A caption is always in a file. See journal/erasure.md.
+/// Every node and every checkpoint holds all inline values, so only a label or a number may be
+/// inline: 16 bytes of text, with its offsets.
 const MAX_INLINE_VALUE_BYTES: u64 = 24;
 /// Each segment copies its own rows, so a file is cached only for the other segments that share it.
 const FILE_CACHE_BYTES: u32 = 256 << 20;
@@ -36,10 +37,17 @@ const FILE_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Where the values of a patch are stored.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum PatchValues {
-    /// In the log entry and in checkpoints.
+    /// In a write that is not committed yet, or in a log entry or checkpoint of format version 2.
     Inline(Bytes),
     /// In a file, which patches of several segments may share.
     File(FileRef),
+    /// In the log entry and in checkpoints.
+    Encrypted {
+        /// The file that holds the key.
+        key_file: FileRef,
+        /// The encrypted form of [`Self::Inline`].
+        ciphertext: Bytes,
+    },
 }
 
 impl PatchValues {
@@ -48,32 +56,51 @@ impl PatchValues {
         batch: RecordBatch,
         get_upload: impl Future<Output = Result<&Upload>>,
     ) -> Result<Self> {
-        let byte_count = count_array_bytes(batch.columns())?;
         let is_short =
             |column| count_array_bytes([column]).is_ok_and(|bytes| bytes <= MAX_INLINE_VALUE_BYTES);
         let may_be_inline = batch.num_rows() <= 1 && batch.columns().iter().all(is_short);
-        let encode = move || Ok(Bytes::from([HEADER, &encode_batch(&batch)?].concat()));
-        let bytes = run_cpu_task(byte_count, encode).await?;
+        let bytes = encode_values(batch).await?;
         if may_be_inline && bytes.len() <= MAX_INLINE_BYTES {
             return Ok(Self::Inline(bytes));
         }
         Ok(Self::File(get_upload.await?.write_file(bytes).await?))
     }
 
+    /// Encodes `batch` into a file, whatever its size.
+    pub(crate) async fn write_file(batch: RecordBatch, upload: &Upload) -> Result<Self> {
+        Ok(Self::File(upload.write_file(encode_values(batch).await?).await?))
+    }
+
+    /// Returns the values in the form that a log entry may hold. Inline ones need a `key`.
+    pub(crate) fn encrypt(&self, key: Option<&ValueKey>) -> Self {
+        let Self::Inline(plaintext) = self else { return self.clone() };
+        let key = key.expect("a write with inline values has a key");
+        Self::Encrypted { key_file: key.file, ciphertext: key.encrypt(plaintext) }
+    }
+
+    /// Returns the file without which the values cannot be read: their own, or their key's.
+    pub(crate) fn get_required_file(&self) -> Option<FileRef> {
+        match self {
+            Self::Encrypted { key_file, .. } => Some(*key_file),
+            _ => self.get_file(),
+        }
+    }
+
     /// Returns the file, unless the values are inline.
     pub fn get_file(&self) -> Option<FileRef> {
         match self {
-            Self::Inline(_) => None,
+            Self::Inline(_) | Self::Encrypted { .. } => None,
             Self::File(file) => Some(*file),
         }
     }
 }
 
-/// Reads the values of patches, through a cache of their files.
+/// Reads the values of patches, through caches of their files and keys.
 #[derive(Clone)]
 pub struct PatchFiles {
     storage: Storage,
     batches: Cache<FileId, (RecordBatch, u32)>,
+    keys: ValueKeyCache,
 }
 
 impl PatchFiles {
@@ -84,16 +111,23 @@ impl PatchFiles {
             .weigher(|_, &(_, weight)| weight)
             .time_to_idle(FILE_IDLE_TIMEOUT)
             .build();
-        Self { storage, batches }
+        Self { storage, batches, keys: ValueKeyCache::new() }
+    }
+
+    pub(crate) async fn read_key(&self, file: FileRef) -> Result<ValueKey> {
+        self.keys.read_key(&self.storage, file).await
     }
 
     /// Returns the decoded `values`, and caches them. A read continues if its caller is cancelled.
     pub async fn read_values(&self, values: &PatchValues) -> Result<RecordBatch> {
         let file = match values {
             PatchValues::Inline(bytes) => return decode_values(bytes.clone()),
+            PatchValues::Encrypted { key_file, ciphertext } => {
+                return decode_values(self.read_key(*key_file).await?.decrypt(ciphertext)?);
+            }
             &PatchValues::File(file) => file,
         };
-        let Self { storage, batches } = self.clone();
+        let (storage, batches) = (self.storage.clone(), self.batches.clone());
         let read = async move {
             let bytes = storage.read_file(&file).await?;
             let batch = run_cpu_task(file.length, move || decode_values(bytes)).await?;
@@ -110,13 +144,16 @@ impl PatchFiles {
     }
 
     pub(crate) fn list_files(&self) -> Vec<FileId> {
-        self.batches.iter().map(|(file_id, _)| *file_id).collect()
+        let key_ids = self.keys.0.iter().map(|(file_id, _)| *file_id);
+        self.batches.iter().map(|(file_id, _)| *file_id).chain(key_ids).collect()
     }
 
     pub(crate) async fn evict_files(&self, file_ids: &[FileId]) {
         for file_id in file_ids {
             self.batches.invalidate(file_id).await;
+            self.keys.0.invalidate(file_id).await;
         }
+        self.keys.0.run_pending_tasks().await;
         self.batches.run_pending_tasks().await;
     }
 
@@ -141,6 +178,11 @@ impl PatchFiles {
 pub(crate) fn sort_by_id(schema: &TableSchema, rows: &RecordBatch) -> Result<RecordBatch> {
     let ids = &rows[schema.stored_schema().field(schema.id_column()).name()];
     Ok(take_record_batch(rows, &sort_to_indices(ids, None, None)?)?)
+}
+
+async fn encode_values(batch: RecordBatch) -> Result<Bytes> {
+    let byte_count = count_array_bytes(batch.columns())?;
+    run_cpu_task(byte_count, move || Ok([HEADER, &encode_batch(&batch)?].concat().into())).await
 }
 
 fn decode_values(bytes: Bytes) -> Result<RecordBatch> {

@@ -22,7 +22,7 @@ use crate::{Bars, LogEntry, PatchEdit, PatchList, SegmentRef};
 const MAX_INLINE_CHANGE_COUNT: usize = 64;
 
 /// One version of a table. Store it with [`PayloadFormat`](crate::PayloadFormat): serde omits the
-/// patches and the bars.
+/// patches, the bars and the value key.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Snapshot {
     /// Names this state.
@@ -36,6 +36,9 @@ pub struct Snapshot {
     /// The IDs that are taken down.
     #[serde(skip)]
     pub bars: Arc<Bars>,
+    /// The file of the key that encrypts new inline patch values. Older formats have none.
+    #[serde(skip)]
+    pub value_key: Option<FileRef>,
 }
 
 /// What is known about a version without loading its segment list.
@@ -53,7 +56,8 @@ pub struct VersionSummary {
     pub cluster_time_ms: u64,
     /// The committer's wall clock, for display only.
     pub unix_time_ms: i64,
-    /// The last version that removed a segment or a patch, or 0. Only older versions can hold garbage.
+    /// The last version that removed a segment, a patch or a value key, or 0. Only older versions can
+    /// hold garbage.
     pub last_removal_version: u64,
 }
 
@@ -110,6 +114,7 @@ impl Snapshot {
             segments: Vec::new(),
             summary: VersionSummary::default(),
             bars: Arc::default(),
+            value_key: None,
         }
         .into_next(entry)
     }
@@ -175,9 +180,13 @@ impl Snapshot {
         })
     }
 
-    /// Iterates over the patch files and the bar file, with repetitions.
+    /// Iterates over the patch, key and bar files, with repetitions.
     pub fn list_auxiliary_files(&self) -> impl Iterator<Item = FileRef> {
-        self.segments.iter().flat_map(|entry| entry.patches.list_files()).chain(self.bars.file)
+        self.segments
+            .iter()
+            .flat_map(|entry| entry.patches.list_files())
+            .chain(self.bars.file)
+            .chain(self.value_key)
     }
 
     /// Fails with `SNAPSHOT_EXPIRED` if `expected` names this version in another history.
@@ -229,6 +238,11 @@ impl Snapshot {
                 Error::internal(format!("log entry {} compacts absent bars", self.id.version))
             })?;
             self.bars = Arc::new(bars);
+        }
+        if let Some(file) = entry.value_key
+            && self.value_key.replace(file).is_some()
+        {
+            self.summary.last_removal_version = self.id.version;
         }
         self.summary.operation.clone_from(&entry.operation);
         self.summary.write_count = entry.write_count;

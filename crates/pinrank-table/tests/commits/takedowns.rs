@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
+use pinrank_core::api::{Erase, ErasureState};
 use tokio::time::sleep;
 
 use crate::harness::{Cluster, TABLE, create_rows, select_ids};
@@ -52,6 +53,35 @@ async fn a_takedown_rebases_over_upserts_and_compactions_without_a_message() {
     // The paused lookup is counted when it ends.
     assert_eq!(node.source.call_count.load(Ordering::Relaxed), read_count + 1);
     assert!(cluster.read_head_rows().await.into_keys().eq([0, 100]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_update_that_spans_a_purge_does_not_keep_the_old_key() {
+    let (cluster, node) = Cluster::start_with_table(&create_rows(0..10, 0)).await;
+    node.commit(Write::SetLabel(select_ids([1]), 7)).await;
+    let old_key = cluster.get_head().await.value_key.unwrap();
+    let update = node.pause_in_rebase(node.commit(Write::SetLabel(select_ids([2]), 8))).await;
+
+    let (coordinator, _router) = cluster.add_coordinator(0).await;
+    let (table, reason) = (TABLE.to_owned(), "court order".to_owned());
+    let erase = Erase { table, ids: vec![1], reason, request_id: None };
+    let erasure_id = coordinator.writer.start_erasure(erase).await.unwrap().erasure_id;
+    let wait_for_state = async |state| {
+        while cluster.tables.describe_erasure(TABLE, &erasure_id).await.unwrap().state != state {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    let run_update = async {
+        wait_for_state(ErasureState::Expiring).await;
+        assert_eq!(update.await.row_count, 1);
+        wait_for_state(ErasureState::Finished).await;
+    };
+    tokio::select! {
+        () = run_update => {}
+        () = coordinator.writer.run_maintenance() => unreachable!(),
+    }
+    assert!(!cluster.list_live_files().await.contains(&old_key));
+    assert_eq!(cluster.read_head_rows().await[&2].label, 8);
 }
 
 #[tokio::test(start_paused = true)]

@@ -63,6 +63,8 @@ fn create_history() -> (Snapshot, [LogEntry; 2]) {
     let schema = create_table().0;
     let narrow_column = schema.select_columns(None).unwrap()[1];
     let patch = Patch::new([2, 9].into(), vec![narrow_column], PatchValues::File(third.file));
+    let values = PatchValues::Encrypted { key_file: second.file, ciphertext: vec![7; 20].into() };
+    let encrypted_patch = Patch::new([3].into(), vec![narrow_column], values);
     let bar = Some(Bar { version: 1, reason: "court order".into() });
     let creation = LogEntry {
         commit_id: CommitId([0; 16]),
@@ -72,9 +74,13 @@ fn create_history() -> (Snapshot, [LogEntry; 2]) {
         patch_edits: vec![PatchEdit {
             segment_id: first.file.id,
             kept_count: 0,
-            added: vec![patch],
+            added: vec![patch, encrypted_patch],
         }],
-        bar_edits: vec![BarEdit::Append(BarChange { ids: vec![3, 9], bar }.into())],
+        bar_edits: vec![
+            BarEdit::Append(BarChange { ids: vec![3, 9], bar }.into()),
+            BarEdit::MarkErasure { version: 1 },
+        ],
+        value_key: Some(second.file),
         ..LogEntry::new("create")
     };
     let update = LogEntry {

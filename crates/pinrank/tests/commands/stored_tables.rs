@@ -92,7 +92,15 @@ fn check_history(shell: &Shell, has_takedown: bool) {
     assert_eq!(shell.read_result(DELETE)["row_count"], 2, "the first acknowledgment is repeated");
     assert_eq!(shell.read_result("token list")["tokens"][0]["name"], "editors");
 
-    shell.run_command("delete photos --ids 6");
+    // A table of format 1 or 2 gets its value key from the first update that changes a row.
+    let update = |id| {
+        shell.read_result(&format!("update photos --ids {id} --set credit=agency"))["version"]
+            .clone()
+    };
+    let version = shell.read_result("delete photos --ids 6")["version"].clone();
+    assert_eq!(update(6), version);
+    assert_ne!(update(4), version);
+    check_rows(shell, "", &[8, 7, 4, 3, 1, 0], true);
     shell.run_command("table set-retention photos --versions 1 --seconds 0");
     shell.run_command("compact photos --purge");
     shell.run_command("gc photos");
