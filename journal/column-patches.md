@@ -15,8 +15,8 @@ Only the last was built.
 | Changed values keyed by row position | Compact, but a compaction that moves the rows invalidates the uploaded file |
 | **Values keyed by ID; each segment records the positions** | A rebase changes only bitmaps, so it needs no I/O. One constant row serves any number of rows |
 
-One row of short values is in the log entry, so a takedown writes no file. The cost is that they stay in
-etcd's files until those are reused ([erasure.md](erasure.md)).
+One row of short values is in the log entry, so a takedown writes no file. They stay in etcd's files until
+those are reused, so they are encrypted ([erasure.md](erasure.md)).
 
 Patches are applied in order when a segment's columns are read. A segment with 64 patches gets one patch in
 their place, which leaves its vectors and scan codes where they are. The thresholds were not tuned.

@@ -36,12 +36,53 @@ waited for while they are offline.
 
 The values of a small `update` or `merge` are in the log entry. The last step compacts the catalog's history. For SQLite that also
 truncates its write-ahead log, and `secure_delete` overwrites freed pages. etcd has no such control: its log files and free pages keep
-the bytes until it reuses them. Writing every value to a file would close that, at the cost of a file for each small update, which
-searches then wait for.
+the bytes until it reuses them.
 
-At first any values of up to 2 KiB were inline, so an erased caption could stay in etcd's files. Now only one row of values of up to
-24 bytes each is, which covers a rights status and no caption or feed. That narrows the gap and does not close it. Encrypting inline
-values with a key that is stored in a file, and replaced by each purge, would close it without a file for each update; it was not built.
+At first any values of up to 2 KiB were inline, so an erased caption could stay in etcd's files. I then limited them to one row of
+values of up to 24 bytes each, and guessed that only updated labels remained. That was wrong twice: a name fits, and the compaction of
+patches stored all patched columns of a single surviving row inline, including a name that had only been upserted.
+
+| Option | Assessment |
+| --- | --- |
+| A file for each update | Rejected: an upload, its replicas and a preload on the path of every takedown |
+| Defragment etcd and force new log files | Rejected: it stalls each member, needs all of them online, and has no counterpart on an external etcd |
+| Encrypt whole log entries | Rejected: no node could follow the log, even for a delete, while the key's file is unreadable |
+| A key for each segment | Rejected: among thousands of segments most takedowns would be the first of theirs, and write a file |
+| **One key for each table, in a file that each purge replaces** | Chosen. A takedown still takes one lookup and one transaction, and writes no file |
+
+Each patch names its key file, so garbage collection keeps an old key exactly as long as a retained version needs it. The purge
+replaces the key first and then removes every patch, which leaves the old key unreferenced. A write that was prepared with the old key
+is stale and encrypts again; otherwise one slow update would keep that key alive. The compaction of patches now always writes a file.
+
+The costs are one 72-byte file for each table, one read of it on each node after each purge, and 16 bytes of tag and a file reference
+for each distinct inline value. I did not time them. I first meant to write the key with the first update, but that made one takedown
+of every table slow, so `create_table` writes it. Only tables of older formats get it late.
+
+The encryption is deterministic. With random nonces a checkpoint would hold up to 8,192 copies of `revoked` instead of one. What
+remains visible after the key is gone is each value's length, and which values under that key were equal. It is SIV built from
+BLAKE3's keyed hash and extended output, which the crate already depended on.
+
+Not closed: a request record holds an unkeyed 64-bit fingerprint of its write, which confirms a guess of the write's values. It must
+stay comparable for an hour, across a replacement of the key, so the table's key cannot protect it.
+
+## Restores
+
+A restore leaves out the rows that are barred at its commit. After a lift they are not, so `erase`, `lift_takedown` and a restore of a
+tagged version made the row live. The next purge found nothing deleted, and the erasure finished.
+
+| Option | Assessment |
+| --- | --- |
+| Keep the erased IDs after a lift, and leave them out | Exact, but a second list of unbounded size, with its own files and compaction |
+| Refuse every lift while an erasure is unfinished | Rejected: a tag can block an erasure for weeks, and a mistaken takedown could not be undone |
+| Have the restore read the erasures' records | Rejected: a record is written after its takedown, so a lift and a restore can come between them |
+| **Two versions in the snapshot** | Chosen. An erasure's takedown records its version, a lift copies that, and a restore of an older version is refused |
+
+The marks change in the same commits as the bars, so there is no race. The rule also refuses a restore after the lift of an unrelated
+ID. That only concerns versions which the erasure is about to expire.
+
+A restore that changes nothing creates no version, but is recorded as one from the head. The erasure restarted for each restore from
+its start version on, and on a quiet table the new start version was the same head, so it looped without a blocker. It now counts only
+restores from before the head. Each purge also commits a version, for its key, so no record can restart an erasure twice.
 
 ## Under faults
 
