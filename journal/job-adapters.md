@@ -14,6 +14,29 @@ user had to keep rank order, retries and the lease right by themselves.
 The tests delay the first partition until the others have finished, and kill a Ray task in the middle
 of its 8 blocks.
 
+## Exceptions and Ray Train
+
+A generator ends at its first exception, so a `DataLoader` ended normally after a caught `transform` error.
+
+| Option | Result |
+| --- | --- |
+| Raise once for the partition, and continue with the next | Rejected by reading. With a `batch_size`, the loader also discards the items that it had collected before the exception |
+| Retry the partition at the next call | Rejected by reading. The exception has used the worker's turn, so its later items arrive one rotation late |
+| Keep raising | Chosen. It is the guard that a result's Arrow reader uses ([python-binding.md](python-binding.md)) |
+
+A dataset cannot reach the engines' own iterators. With 4 partitions, 2 workers and one worker killed, `DataLoader`
+gave item 0, a `RuntimeError`, item 2 and a normal end. Ray's `iter_batches` gave the task's error and a normal
+end. Only a wrapper around each iterator would change that, so the docs say to discard it.
+
+The guess that every consumer inherits the dataset's `preserve_order` was wrong: Ray Train copies the dataset and
+replaces its `execution_options`, and a delayed first partition arrived last.
+
+| Option | Result |
+| --- | --- |
+| Set `preserve_order` in the process's `DataContext` | Rejected by reading. It changes unrelated datasets, and `DataConfig(execution_options=...)` still overrides it |
+| Document a `DataConfig` | The order is silently wrong for whoever omits it |
+| A subclass of the dataset's context that keeps the flag when the options are replaced | Chosen. Tested with default and explicit options. It depends on Train assigning that attribute, which the test would detect |
+
 ## The lease
 
 The dataset holds the `Snapshot`, whose native task renews the lease, and unpickling one attaches to the

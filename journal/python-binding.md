@@ -44,6 +44,34 @@ been repeated on an idle machine.
 `benchmarks/verify_exactness.py` loaded 4M SIFT descriptors in 5.7 s. For 200 queries at K = 1,000 under
 `l2`, all 200,000 IDs and score bits equalled float64 brute force; 5,846 of those rows tie with the preceding one.
 
+## Ctrl-C
+
+Waiting for a batch was cancellation safe, and the test interrupted only a paused cluster, so the guess was that
+an interrupt loses nothing. But a signal that arrives during a short wait is handled after the native call has
+returned its batch: 39 of 39 interrupted scans of a healthy cluster ended normally with one batch missing.
+
+| Option | Result |
+| --- | --- |
+| Put the batch back in an `except` clause | Rejected by reasoning. Python can raise before the batch is assigned, and inside the clause |
+| Count rows, and raise at the end | Rejected by reasoning. The count is updated before or after the same window, and later batches arrive behind a gap |
+| A native `__next__` that converts the batch, runs signal handlers, and only then advances | Chosen. 20 of 20 interrupted scans were complete |
+
+The Python methods above it use `for batch in stream: return batch`. Since 3.10, CPython runs handlers only at
+calls and backward jumps, so nothing can raise in between. A test raises at each call in turn, and fails with
+`next(stream)` in place of the loop. It has run only on CPython 3.11. Native classes would not depend on that
+rule, but the asyncio coroutine would still need it.
+
+An Arrow reader cannot continue, because `read_all` discards its batches on an exception. It reads a generator
+that is followed by a guard, which always raises and which the generator's last statement removes. The first version
+had the guard check a flag, and the test interrupted the guard itself: a second `read_all` then returned no rows.
+
+## Omitted columns
+
+`merge` compared the keys of a `list` of `dict`s, so a tuple or a generator erased values, as did any upsert of
+rows and any pyarrow dataset whose files differ. The check moved to the three functions that combine parts: rows, items
+and files. Keeping each row's omitted values instead would need several schemas in one commit, so such data is
+refused, as the `merge` action does. A new table has nothing to erase, and still fills in nulls.
+
 ## Fork
 
 Each hazard was only reasoned about, and removed before it was observed.
