@@ -53,7 +53,7 @@ class TakedownInfo(TypedDict):
 
 
 class TakedownList(TypedDict):
-    """The number of barred IDs, and the takedowns of the 50,000 most recent, newest first."""
+    """The number of barred IDs, and their takedowns, newest first."""
 
     id_count: int
     takedowns: list[TakedownInfo]

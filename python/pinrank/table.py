@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import json
 import time
 from collections.abc import Mapping
 from typing import TYPE_CHECKING, Any, cast
@@ -21,6 +22,7 @@ from .records import (
     Retention,
     TableDescription,
     TagInfo,
+    TakedownInfo,
     TakedownList,
     VersionInfo,
 )
@@ -118,11 +120,20 @@ class Table(Reader):
         return self._commit_action("lift_takedown", None, request_id, ids=ids)
 
     def list_takedowns(self, ids: RowIds | None = None) -> TakedownList:
-        """List the barred IDs, or those among `ids`, with their reasons."""
-        listing = cast(TakedownList, self._call_action("list_takedowns", ids=ids))
-        for takedown in listing["takedowns"]:
-            takedown["ids"] = [int(row_id) for row_id in takedown["ids"]]
-        return listing
+        """List all barred IDs, or those among `ids`, with their reasons."""
+        # Each page repeats `ids`, which may be an iterator.
+        body = json.loads(encode_json({"ids": ids}))
+        takedowns: dict[tuple[int, str], TakedownInfo] = {}
+        while True:
+            page = self._call_action("list_takedowns", **body)
+            for part in page["takedowns"]:
+                key = version, reason = part["version"], part["reason"]
+                takedowns.setdefault(key, {"version": version, "reason": reason, "ids": []})
+                takedowns[key]["ids"].extend(map(int, part["ids"]))
+            if "next_page_token" not in page:
+                id_count = sum(len(takedown["ids"]) for takedown in takedowns.values())
+                return {"id_count": id_count, "takedowns": list(takedowns.values())}
+            body["page_token"] = page["next_page_token"]
 
     def erase(
         self,

@@ -7,8 +7,8 @@ mod snapshot;
 use arrow::datatypes::SchemaRef;
 use pinrank_core::Result;
 use pinrank_core::api::{
-    Acknowledgment, CreateTable, Delete, DescribeTable, PinSnapshot, ReadRequest, RowSelector,
-    TableDescription, Update, WriteCommand, WriteRows,
+    Acknowledgment, CreateTable, Delete, DescribeTable, ListTakedowns, PinSnapshot, ReadRequest,
+    RowSelector, TableDescription, TakedownList, Update, WriteCommand, WriteRows,
 };
 use serde_json::{Map, Value};
 
@@ -123,6 +123,31 @@ impl Table {
                 dry_run: false,
             })
             .await
+    }
+
+    /// Lists all barred IDs, or those among `ids`, by reading every page. The result has each ID
+    /// that is barred throughout the call.
+    pub async fn list_takedowns(&self, ids: Option<Vec<i64>>) -> Result<TakedownList> {
+        let mut action = ListTakedowns { table: self.name().to_owned(), ids, page_token: None };
+        let mut list = TakedownList { id_count: 0, takedowns: Vec::new(), next_page_token: None };
+        loop {
+            let page = self.client.call_action(&action).await?;
+            for takedown in page.takedowns {
+                list.id_count += takedown.ids.len() as u64;
+                match list.takedowns.last_mut() {
+                    Some(last)
+                        if last.version == takedown.version && last.reason == takedown.reason =>
+                    {
+                        last.ids.extend(takedown.ids)
+                    }
+                    _ => list.takedowns.push(takedown),
+                }
+            }
+            action.page_token = page.next_page_token;
+            if action.page_token.is_none() {
+                return Ok(list);
+            }
+        }
     }
 
     /// Leases the latest version.

@@ -67,8 +67,11 @@ pub struct TakedownInfo {
 /// The result of `list_takedowns`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TakedownList {
-    /// The number of barred IDs that the request selects. At most [`MAX_LISTED_IDS`] are listed.
+    /// The number of barred IDs that the request selects, in all pages together.
     pub id_count: u64,
-    /// The takedowns of the most recently barred of those IDs, newest first.
+    /// Newest first. A page has at most [`MAX_LISTED_IDS`] IDs, so a takedown can span several.
     pub takedowns: Vec<TakedownInfo>,
+    /// Requests the next page. The last page has none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub next_page_token: Option<String>,
 }

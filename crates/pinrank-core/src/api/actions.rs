@@ -210,13 +210,16 @@ define_actions! {
         pub request_id: Option<String>,
     } -> Acknowledgment;
 
-    /// Lists barred IDs with their reasons.
+    /// Lists one page of barred IDs with their reasons.
     "list_takedowns", Write, Idempotent: ListTakedowns {
         /// The table's name.
         pub table: String,
         /// Lists only these IDs.
         #[serde(default, deserialize_with = "deserialize_write_ids")]
         pub ids: Option<Vec<i64>>,
+        /// The `next_page_token` of the previous page.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        pub page_token: Option<String>,
     } -> TakedownList;
 
     /// Leases a version.

@@ -11,7 +11,7 @@ use pinrank_core::api::{
 };
 use pinrank_core::blocking::run_blocking;
 use pinrank_core::{Error, Result, TableSchema, convert_value};
-use pinrank_table::SnapshotSelector;
+use pinrank_table::{Bar, SnapshotSelector};
 use serde_json::{Map, Value};
 
 use super::Coordinator;
@@ -37,7 +37,7 @@ impl Coordinator {
         let pin = tables.pin(&action.table, SnapshotSelector::Latest).await?;
         let loaded = tables.load_bars(&pin.snapshot().bars).await?;
         run_blocking(move || {
-            let mut bars = match action.ids {
+            let bars = match action.ids {
                 Some(ids) => ids
                     .into_iter()
                     .sorted()
@@ -46,18 +46,49 @@ impl Coordinator {
                     .collect(),
                 None => loaded.list_bars(),
             };
-            bars.sort_by_key(|(_, bar)| (Reverse(bar.version), &bar.reason));
-            let groups =
-                bars[..bars.len().min(MAX_LISTED_IDS)].chunk_by(|left, right| left.1 == right.1);
-            let takedowns = groups.map(|group| TakedownInfo {
-                version: group[0].1.version,
-                reason: group[0].1.reason.clone(),
-                ids: group.iter().map(|&(id, _)| id).collect(),
-            });
-            Ok(TakedownList { id_count: bars.len() as u64, takedowns: takedowns.collect() })
+            select_page(bars, action.page_token.as_deref())
         })
         .await
     }
+}
+
+/// Orders barred IDs. An ID keeps its key until its bar is lifted, so pages that are read from
+/// different versions neither repeat nor miss an ID that stays barred.
+type PageKey<'a> = (Reverse<u64>, &'a str, i64);
+
+fn get_page_key<'a>(&(id, bar): &(i64, &'a Bar)) -> PageKey<'a> {
+    (Reverse(bar.version), &bar.reason, id)
+}
+
+/// A page token is the key of the page's first ID.
+fn parse_page_token(token: &str) -> Option<PageKey<'_>> {
+    let (version, id, reason) = token.splitn(3, '/').collect_tuple()?;
+    Some((Reverse(version.parse().ok()?), reason, id.parse().ok()?))
+}
+
+fn select_page(mut bars: Vec<(i64, &Bar)>, page_token: Option<&str>) -> Result<TakedownList> {
+    let id_count = bars.len() as u64;
+    if let Some(token) = page_token {
+        let first_key = parse_page_token(token).ok_or_else(|| {
+            Error::invalid_argument(format!("page_token '{token:.64}' is not a next_page_token"))
+        })?;
+        bars.retain(|bar| get_page_key(bar) >= first_key);
+    }
+    let next_page_token = (bars.len() > MAX_LISTED_IDS).then(|| {
+        let (_, (id, bar), _) = bars.select_nth_unstable_by_key(MAX_LISTED_IDS, get_page_key);
+        format!("{}/{id}/{}", bar.version, bar.reason)
+    });
+    bars.truncate(MAX_LISTED_IDS);
+    bars.sort_unstable_by_key(get_page_key);
+    let groups = bars.chunk_by(|(_, left), (_, right)| {
+        (left.version, &left.reason) == (right.version, &right.reason)
+    });
+    let takedowns = groups.map(|group| TakedownInfo {
+        version: group[0].1.version,
+        reason: group[0].1.reason.clone(),
+        ids: group.iter().map(|&(id, _)| id).collect(),
+    });
+    Ok(TakedownList { id_count, takedowns: takedowns.collect(), next_page_token })
 }
 
 /// Every row must have the same keys, because a missing one would otherwise set a column to null.

@@ -2,9 +2,11 @@
 
 use anyhow::Result;
 use clap::Args;
-use pinrank_core::api::{LiftTakedown, ListTakedowns, TakeDown};
+use pinrank_client::Table;
+use pinrank_core::api::{LiftTakedown, TakeDown};
 
 use super::connection::CommonOptions;
+use super::output::print_result;
 use super::write::{IdOptions, WriteConditions};
 
 #[derive(Args)]
@@ -60,8 +62,8 @@ impl LiftTakedownCommand {
 
 impl ListTakedownsCommand {
     pub async fn run(self, options: &CommonOptions) -> Result<()> {
-        options
-            .run_action(ListTakedowns { table: self.table, ids: self.id_options.load_ids()? })
-            .await
+        let ids = self.id_options.load_ids()?;
+        let table = Table::new(options.connect().await?, &self.table);
+        print_result(&table.list_takedowns(ids).await?, options.is_json)
     }
 }
