@@ -79,6 +79,16 @@ def test_number_that_the_declared_float_type_lacks_is_refused(importer, extensio
     importer.assert_refused(value, ".", "--column", "value=Float32")
 
 
+@pytest.mark.parametrize("delimiter", [";", "\t"])
+@pytest.mark.parametrize("options", [[], ["--column", "fee=Decimal128(9, 3)"]])
+def test_point_that_may_separate_thousands_needs_evidence(importer, delimiter, options):
+    text = "id|embedding|fee\n1|[1]|800\n2|[2]|1.250\n".replace("|", delimiter)
+    importer.write_text("rows.csv", text)
+    importer.assert_refused("line 3: column 'fee': the point in '1.250'", ".", *options)
+    importer.write_text("rows.csv", text.replace("800", "0.5"))
+    assert importer.import_rows(".", *options)["fee"].to_pylist() == [0.5, 1.25]
+
+
 def test_nanoseconds_are_preserved(importer):
     write_values(importer, "jsonl", ['"1970-01-01T00:00:00.000000001Z"'])
     assert importer.import_rows()["value"].cast(pa.int64()).to_pylist() == [1]

@@ -6,7 +6,8 @@ use arrow::array::{
     ArrayRef, BinaryArray, Int64Array, ListArray, RecordBatch, TimestampSecondArray,
 };
 use arrow::datatypes::Float32Type;
-use serde_json::Value;
+use itertools::Itertools;
+use serde_json::{Value, json};
 
 use crate::harness::{Shell, wait_until};
 
@@ -78,6 +79,75 @@ async fn export_with_a_missing_file_is_refused() {
     std::fs::remove_file(&shell.list_directory("backup")[0]).unwrap();
     shell.assert_failure("import restored backup", "2000 of its 3000 rows");
     assert_eq!(shell.read_result("import restored backup --allow-partial")["row_count"], 2000);
+}
+
+/// Returns the reason and the IDs of each takedown, ordered by reason.
+fn list_takedowns(shell: &Shell, table: &str) -> Vec<(String, Vec<i64>)> {
+    let list = shell.read_result(&format!("list-takedowns {table}"));
+    let list: pinrank_core::api::TakedownList = serde_json::from_value(list).unwrap();
+    let pairs = list
+        .takedowns
+        .into_iter()
+        .flat_map(|takedown| takedown.ids.into_iter().map(move |id| (takedown.reason.clone(), id)));
+    pairs.sorted().into_group_map().into_iter().sorted().collect()
+}
+
+#[tokio::test]
+async fn import_restores_all_takedowns_of_an_export() {
+    let shell = Shell::start().await;
+    shell.import_photos(0..4);
+    shell.run_command("tag create photos before");
+    let bulk_ids = Vec::from_iter((100..60_100).chain([1 << 60]));
+    shell.write_file("ids.txt", bulk_ids.iter().join("\n"));
+    shell.run_command("take-down photos --ids-file ids.txt --reason agency/7");
+    shell.run_command("take-down photos --ids 2,3 --reason lawsuit");
+    shell.run_command("lift-takedown photos --ids 2");
+    let expected = [("agency/7".to_owned(), bulk_ids), ("lawsuit".to_owned(), vec![3])];
+    assert!(list_takedowns(&shell, "photos") == expected);
+
+    for (table, destination, selector, expected_ids) in [
+        ("latest", "backup", "", vec![0, 1]),
+        ("tagged", "backup.parquet", "--tag before", vec![0, 1, 2]),
+    ] {
+        let summary = shell.read_result(&format!("export photos {destination} {selector}"));
+        assert_eq!(summary["barred_count"], 60_002);
+        let summary = shell.read_result(&format!("import {table} {destination}"));
+        assert_eq!(summary["restored_bar_count"], 60_002);
+        assert!(list_takedowns(&shell, table) == expected, "{table}");
+        assert_eq!(shell.read_ids(&format!("get {table} 0,1,2,3")), expected_ids);
+        let summary = shell.read_result(&format!("import {table} photos.jsonl"));
+        assert_eq!(summary["barred_ids"], json!([3]));
+    }
+
+    shell.run_command("lift-takedown photos --ids 3");
+    shell.import_photos(3..4);
+    shell.assert_failure("import photos backup", "the export bars ID 3");
+    shell.run_command("import photos backup --omit-takedowns");
+    assert_eq!(shell.read_ids("get photos 3"), [3]);
+}
+
+#[tokio::test]
+async fn export_of_format_1_is_imported() {
+    let shell = Shell::start().await;
+    shell.write_file("backup.parquet", include_bytes!("../fixtures/export-1.parquet"));
+    shell.run_command("import photos backup.parquet");
+    let expected =
+        [json!({"id": "1", "rights": "cleared"}), json!({"id": "2", "rights": "revoked"})];
+    assert_eq!(shell.read_rows("get photos 1,2"), expected);
+}
+
+#[tokio::test]
+async fn read_token_exports_only_if_it_omits_takedowns() {
+    let mut shell = Shell::start().await;
+    shell.import_photos(0..4);
+    let token = shell.read_result("token create --role read")["token"].as_str().unwrap().to_owned();
+    shell.variables.push(("PINRANK_TOKEN", token));
+    shell.assert_failure("export photos backup", "--omit-takedowns");
+    shell.run_command("export photos backup --omit-takedowns");
+    shell.variables.pop();
+    let output = shell.create_command("import restored backup").output().unwrap();
+    assert!(output.status.success());
+    assert!(String::from_utf8(output.stderr).unwrap().contains("does not record takedowns"));
 }
 
 #[tokio::test]

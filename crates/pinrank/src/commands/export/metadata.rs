@@ -1,4 +1,4 @@
-//! The footer entry with which `import` recreates an exported table and detects a missing part.
+//! The footer entries with which `import` recreates an exported table and detects a missing part.
 
 use anyhow::{Context, Result, ensure};
 use arrow::datatypes::{Fields, Schema};
@@ -6,7 +6,7 @@ use arrow::ipc::convert::try_schema_from_ipc_buffer;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use parquet::arrow::encode_arrow_schema;
 use parquet::file::metadata::{FileMetaData, KeyValue};
-use pinrank_core::api::TableDescription;
+use pinrank_core::api::{TableDescription, TakedownInfo};
 use pinrank_core::{Metric, TableId};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -14,7 +14,10 @@ use serde_json::{Value, json};
 const METADATA_KEY: &str = "pinrank.export";
 /// The table's Arrow schema, which may have types that Parquet lacks.
 const SCHEMA_KEY: &str = "pinrank.schema";
-const FORMAT_VERSION: u32 = 1;
+/// All takedowns, as JSON. Every file has them, so that a partial import restores them too.
+const TAKEDOWNS_KEY: &str = "pinrank.takedowns";
+/// Version 1 has no takedowns. A release that would ignore them refuses version 2.
+const FORMAT_VERSION: u64 = 2;
 
 /// What defines a table besides its Arrow schema.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -78,11 +81,20 @@ impl ExportMetadata {
         let value: Value = text.parse().context(METADATA_KEY)?;
         let version = &value["format_version"];
         ensure!(
-            version == FORMAT_VERSION,
-            "the export has format version {version}, but this release reads {FORMAT_VERSION}"
+            version.as_u64().is_some_and(|version| (1..=FORMAT_VERSION).contains(&version)),
+            "the export has format version {version}, but this release reads 1 to {FORMAT_VERSION}"
         );
         serde_json::from_value(value).context(METADATA_KEY)
     }
+}
+
+pub(super) fn encode_takedowns(takedowns: &[TakedownInfo]) -> Result<KeyValue> {
+    Ok(KeyValue::new(TAKEDOWNS_KEY.to_owned(), serde_json::to_string(takedowns)?))
+}
+
+/// Returns `None` if the export does not record takedowns.
+pub fn decode_takedowns(footer: &FileMetaData) -> Result<Option<Vec<TakedownInfo>>> {
+    find_entry(footer, TAKEDOWNS_KEY).map(serde_json::from_str).transpose().context(TAKEDOWNS_KEY)
 }
 
 pub(super) fn encode_table_schema(schema: &Schema) -> KeyValue {

@@ -12,11 +12,13 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::{Args, value_parser};
 use pinrank_client::{Client, PinOptions, Snapshot, StreamOptions, Table};
-use pinrank_core::api::DescribeTable;
+use pinrank_core::ErrorCode;
+use pinrank_core::api::{DescribeTable, TakedownInfo};
 use serde_json::{Value, json};
 
 pub use self::checksum::read_verified_footer;
-pub use self::metadata::{ExportMetadata, TableDefinition, decode_table_fields};
+use self::metadata::encode_takedowns;
+pub use self::metadata::{ExportMetadata, TableDefinition, decode_table_fields, decode_takedowns};
 use self::parts::PartWriter;
 use super::connection::CommonOptions;
 use super::output::print_result;
@@ -41,6 +43,9 @@ pub struct ExportCommand {
     /// Write the bytes of referenced objects instead of their records, as ordinary blob columns
     #[arg(long)]
     copy_objects: bool,
+    /// Leave out the barred IDs and their reasons, which need the write role
+    #[arg(long)]
+    omit_takedowns: bool,
     /// The number of files in a directory to write at a time
     #[arg(long, value_name = "N", default_value_t = 8, value_parser = value_parser!(u64).range(1..=256))]
     jobs: u64,
@@ -71,6 +76,7 @@ impl ExportCommand {
         if self.copy_objects {
             description.reference_columns.clear();
         }
+        let takedowns = self.list_takedowns(client).await?;
         let destination = std::path::absolute(&self.destination)?;
         let parent = destination.parent().context("the destination has no parent directory")?;
         let staging_directory = tempfile::Builder::new()
@@ -82,8 +88,14 @@ impl ExportCommand {
             destination.extension().is_some_and(|extension| extension == "parquet");
         let (job_count, max_part_bytes) =
             if is_single_file { (1, usize::MAX) } else { (self.jobs, MAX_PART_BYTES) };
-        let writer =
-            PartWriter::new(snapshot, &description, staging_directory.path(), max_part_bytes);
+        let entry = takedowns.as_deref().map(encode_takedowns).transpose()?;
+        let writer = PartWriter::new(
+            snapshot,
+            &description,
+            entry,
+            staging_directory.path(),
+            max_part_bytes,
+        );
         let paths = writer.write_parts(job_count).await?;
         let byte_count =
             paths.iter().map(|path| Ok(path.metadata()?.len())).sum::<Result<u64>>()?;
@@ -100,9 +112,23 @@ impl ExportCommand {
             "table": description.table,
             "version": description.version,
             "row_count": description.row_count,
+            "barred_count": takedowns.map(|list| list.iter().map(|info| info.ids.len()).sum::<usize>()),
             "file_count": paths.len(),
             "file_bytes": byte_count,
         }))
+    }
+
+    /// Lists the current takedowns whichever version is exported, as a restore of it would obey those.
+    async fn list_takedowns(&self, client: &Client) -> Result<Option<Vec<TakedownInfo>>> {
+        if self.omit_takedowns {
+            return Ok(None);
+        }
+        match Table::new(client.clone(), &self.table).list_takedowns(None).await {
+            Err(error) if error.code == ErrorCode::PermissionDenied => Err(error).context(
+                "cannot list the barred IDs, which a backup needs; --omit-takedowns exports only the rows",
+            ),
+            outcome => Ok(Some(outcome?.takedowns)),
+        }
     }
 }
 

@@ -15,6 +15,7 @@ use indicatif::ProgressBar;
 use itertools::Itertools;
 use parquet::arrow::{ArrowSchemaConverter, ArrowWriter};
 use parquet::basic::Compression;
+use parquet::file::metadata::KeyValue;
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use pinrank_client::Snapshot;
 use pinrank_core::api::TableDescription;
@@ -33,6 +34,8 @@ const MIN_ROWS_PER_JOB: u64 = 1000;
 pub(super) struct PartWriter<'a> {
     snapshot: &'a Snapshot,
     description: &'a TableDescription,
+    /// The footer entry, unless takedowns are omitted.
+    takedowns: Option<KeyValue>,
     directory: &'a Path,
     max_part_bytes: usize,
     progress_bar: ProgressBar,
@@ -42,11 +45,12 @@ impl<'a> PartWriter<'a> {
     pub fn new(
         snapshot: &'a Snapshot,
         description: &'a TableDescription,
+        takedowns: Option<KeyValue>,
         directory: &'a Path,
         max_part_bytes: usize,
     ) -> Self {
         let progress_bar = create_progress_bar("Exporting rows", description.row_count);
-        Self { snapshot, description, directory, max_part_bytes, progress_bar }
+        Self { snapshot, description, takedowns, directory, max_part_bytes, progress_bar }
     }
 
     /// Writes and syncs at least one file, and returns the paths.
@@ -108,8 +112,9 @@ impl<'a> PartWriter<'a> {
         schema: &SchemaRef,
         table_schema: &Schema,
     ) -> Result<ArrowWriter<HashingFile>> {
-        let entries =
+        let mut entries =
             vec![ExportMetadata::new(self.description).encode(), encode_table_schema(table_schema)];
+        entries.extend(self.takedowns.clone());
         let mut properties = WriterProperties::builder()
             .set_created_by(CREATED_BY.to_owned())
             .set_key_value_metadata(Some(entries))

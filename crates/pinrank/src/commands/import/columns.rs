@@ -81,7 +81,7 @@ impl RowAssembler {
             let value = parse_cell(field, value.as_deref())
                 .with_context(|| format!("partition '{key}'"))?;
             let values = take(&value, &UInt32Array::from_value(0, batch.num_rows()), None)?;
-            // JSON rows have all keys of all JSON files, which are null where a file lacks them.
+            // Only the rows of JSON can have a partition key too.
             match columns.iter_mut().find(|(field, _)| field.name() == key) {
                 Some((_, existing)) if existing.null_count() == existing.len() => {
                     *existing = values

@@ -13,10 +13,11 @@ use tokio::sync::mpsc;
 use tokio::task::{block_in_place, spawn_blocking};
 
 use super::chunks::RowConverter;
+use super::schema::{check_equal_columns, list_file_schemas};
 use super::survey::{CountedSplit, Survey};
 use super::target::Target;
 use crate::commands::connection::CommonOptions;
-use crate::commands::input::open_splits;
+use crate::commands::input::{TextOptions, open_splits};
 use crate::commands::output::print_result;
 use crate::commands::write::WriteConditions;
 
@@ -31,11 +32,13 @@ pub struct MergeCommand {
     paths: Vec<PathBuf>,
     #[command(flatten)]
     conditions: WriteConditions,
+    #[command(flatten)]
+    text_options: TextOptions,
 }
 
 impl MergeCommand {
     pub async fn run(self, options: &CommonOptions) -> Result<()> {
-        let splits = block_in_place(|| open_splits(&self.paths, 0))?;
+        let splits = block_in_place(|| open_splits(&self.paths, 0, self.text_options))?;
         ensure!(
             !splits.iter().any(|split| split.file.is_matrix()),
             "a .npy file has no IDs, so it cannot be merged"
@@ -52,19 +55,26 @@ impl MergeCommand {
         let survey =
             Survey::run(splits, inspection, target.get_matrix_column(), SURVEY_JOB_COUNT).await?;
         // A key that a line lacks would be read as null, and would erase the row's value.
-        if let Some(name) = survey.text_columns.find_sparse_member() {
-            anyhow::bail!(
-                "some rows lack column '{name}'; every row of a merge must have the same columns"
-            );
+        if let Some(omission) = survey.describe_omitted_key() {
+            anyhow::bail!("{omission}; every row of a merge must have the same columns");
         }
         let assembler = target.create_assembler(&survey, None, 0)?;
         let schema = target.choose_schema(&[], &survey, &assembler)?;
+        check_equal_columns(&block_in_place(|| list_file_schemas(&survey, &assembler))?, &schema)?;
         let table_schema = schema.arrow_schema().clone();
         let converter = RowConverter { schema, assembler, chunk_bytes: usize::MAX };
 
         let (sender, mut receiver) = mpsc::channel(1);
         let reader = spawn_blocking(move || {
-            survey.splits.iter().try_for_each(|split| send_rows(&converter, split, &sender))
+            // A JSON file without rows has no columns, not even the ID column.
+            let has_columns = |source: &&CountedSplit| {
+                !source.split.file.get_fields(&converter.assembler.hints).is_empty()
+            };
+            survey
+                .splits
+                .iter()
+                .filter(has_columns)
+                .try_for_each(|split| send_rows(&converter, split, &sender))
         });
         let first_batch = receiver.recv().await;
         let schema = first_batch.as_ref().map_or(table_schema, RecordBatch::schema);

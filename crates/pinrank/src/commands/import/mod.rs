@@ -12,6 +12,7 @@ mod merge;
 mod progress;
 mod schema;
 mod survey;
+mod takedowns;
 mod target;
 mod upload;
 
@@ -32,10 +33,11 @@ pub use self::merge::MergeCommand;
 use self::progress::ProgressFile;
 use self::schema::{check_files, list_file_schemas};
 use self::survey::Survey;
+use self::takedowns::{read_takedowns, restore_takedowns};
 use self::target::{TableOptions, Target};
 use self::upload::Uploader;
 use super::connection::CommonOptions;
-use super::input::open_splits;
+use super::input::{TextOptions, open_splits};
 use super::output::{create_progress_bar, print_message, print_result};
 use crate::process::create_state_directory;
 
@@ -58,6 +60,12 @@ pub struct ImportCommand {
     /// Accept some of the files of an export without the others
     #[arg(long)]
     allow_partial: bool,
+    /// Do not restore the barred IDs of an export
+    #[arg(long)]
+    omit_takedowns: bool,
+    /// Write null for a key that only some rows of a JSON file have, even if that replaces a value
+    #[arg(long)]
+    omitted_as_null: bool,
     /// Where committed chunks are recorded [default: in $XDG_STATE_HOME/pinrank/imports]
     #[arg(long, value_name = "FILE")]
     progress_file: Option<PathBuf>,
@@ -68,6 +76,8 @@ pub struct ImportCommand {
     #[arg(long)]
     repeat_unconfirmed: bool,
     #[command(flatten)]
+    text_options: TextOptions,
+    #[command(flatten)]
     table_options: TableOptions,
     #[command(flatten)]
     blob_options: BlobOptions,
@@ -76,7 +86,7 @@ pub struct ImportCommand {
 impl ImportCommand {
     pub async fn run(self, options: &CommonOptions) -> Result<()> {
         let first_id = self.first_id.unwrap_or(0);
-        let splits = block_in_place(|| open_splits(&self.paths, first_id))?;
+        let splits = block_in_place(|| open_splits(&self.paths, first_id, self.text_options))?;
         let blob_loader = BlobLoader::open(&self.blob_options)?;
         let client = options.connect().await?;
         let target =
@@ -94,6 +104,12 @@ impl ImportCommand {
         let chunk_bytes = self.chunk_size.as_u64() as usize;
         let mut converter = RowConverter { schema, assembler, chunk_bytes };
         block_in_place(|| check_files(&file_schemas, &converter, !target.has_table()))?;
+        let files = survey.list_files();
+        let takedowns = if self.omit_takedowns {
+            Vec::new()
+        } else {
+            block_in_place(|| read_takedowns(&files))?
+        };
         let (description, schema) = target.open_table(&converter.schema).await?;
         converter.schema = schema;
 
@@ -109,7 +125,6 @@ impl ImportCommand {
             survey.compute_join_fingerprint(),
         )
         .with_context(|| format!("progress file {}", progress_path.display()))?;
-        let files = survey.list_files();
         let is_resumed = files.iter().any(|file| progress.has_chunks(file));
         let has_default_ids = self.first_id.is_none() && survey.has_generated_ids;
         ensure!(
@@ -117,6 +132,18 @@ impl ImportCommand {
             "a .npy file has no IDs, and table '{}' has rows that it could replace; pass --first-id",
             self.table
         );
+        if let Some(omission) = survey.describe_omitted_key().filter(|_| !self.omitted_as_null) {
+            // The rows of the run that is resumed are not written again.
+            let own_row_count = if self.restart { 0 } else { progress.count_sent_rows(&files) };
+            ensure!(
+                description.row_count <= own_row_count,
+                "{omission}, and a null would erase its value in a row that table '{}' has; put rows \
+                 with different keys in different files, or pass --omitted-as-null",
+                self.table
+            );
+        }
+        let table = Table::new(client.clone(), &self.table);
+        let restored_bar_count = restore_takedowns(&client, &table, takedowns).await?;
         if self.restart {
             progress.remove_files(&files)?;
         }
@@ -130,7 +157,7 @@ impl ImportCommand {
         let row_count = survey.count_rows() - skipped_row_count;
 
         let uploader = Arc::new(Uploader {
-            client: client.clone(),
+            client,
             description: description.clone(),
             converter,
             progress,
@@ -140,7 +167,7 @@ impl ImportCommand {
             barred_rows: Mutex::default(),
         });
         uploader.upload_splits(survey.splits, self.jobs.into()).await?;
-        let latest = Table::new(client, &self.table).describe().await?;
+        let latest = table.describe().await?;
         ensure!(
             latest.table_id == description.table_id,
             "table '{}' was dropped during the import",
@@ -159,6 +186,9 @@ impl ImportCommand {
             "row_count": row_count - barred_count,
             "skipped_row_count": skipped_row_count,
         });
+        if restored_bar_count > 0 {
+            summary["restored_bar_count"] = restored_bar_count.into();
+        }
         if barred_count > 0 {
             (summary["barred_count"], summary["barred_ids"]) =
                 (barred_count.into(), barred_ids.into());

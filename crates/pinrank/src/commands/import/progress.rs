@@ -133,6 +133,13 @@ impl ProgressFile {
         Ok(row_count)
     }
 
+    /// Counts the rows of `files` that earlier runs have sent, whether or not they were acknowledged.
+    pub fn count_sent_rows(&self, files: &[Arc<InputFile>]) -> u64 {
+        let chunks = self.chunks.lock();
+        let records = files.iter().filter_map(|file| chunks.get(&get_key(file)));
+        records.flat_map(BTreeMap::values).map(|chunk| chunk.rows.end - chunk.rows.start).sum()
+    }
+
     /// Records that `rows` are about to be sent, and returns their request ID.
     pub fn start_chunk(&self, file: &InputFile, rows: Range<u64>) -> Result<String> {
         let request_id = format!("import-{}", CommitId::generate());

@@ -1,9 +1,12 @@
 //! Finds the columns that hold the rows of all files, and checks each file before the first commit.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, Result, bail, ensure};
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Field, FieldRef, Fields, Schema};
 use itertools::Itertools;
+use pinrank_core::TableSchema;
 use rayon::prelude::*;
 use tokio::runtime::Handle;
 
@@ -153,6 +156,24 @@ pub(super) fn check_files(
         print_message(format_args!(
             "Column '{name}' of the input is not stored, because the table lacks it."
         ));
+    }
+    Ok(())
+}
+
+/// Fails unless all `files` have the same columns of the table, as the rows of one write must.
+pub(super) fn check_equal_columns(files: &[FileSchema], schema: &TableSchema) -> Result<()> {
+    let list_columns = |file: &FileSchema| {
+        let names = file.fields.iter().map(|field| field.name().clone());
+        BTreeSet::from_iter(names.filter(|name| schema.find_column(name).is_ok()))
+    };
+    for (first, second) in files.iter().tuple_windows() {
+        if let Some(name) = list_columns(first).symmetric_difference(&list_columns(second)).next() {
+            let [first, second] =
+                [first, second].map(|file| file.splits[0].split.file.path.display());
+            bail!(
+                "only one of {first} and {second} has column '{name}'; merge files with different columns separately"
+            );
+        }
     }
     Ok(())
 }

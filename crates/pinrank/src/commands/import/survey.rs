@@ -4,12 +4,13 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
+use arrow::datatypes::Fields;
 use futures::{StreamExt, stream};
 use itertools::Itertools;
 use tokio::task::{block_in_place, spawn_blocking};
 
 use super::duplicates::{Duplicate, DuplicateFinder};
-use crate::commands::input::{Format, InputFile, Inspection, Split, ValueStatistics};
+use crate::commands::input::{Format, InputFile, Inspection, Split, SplitSummary, ValueStatistics};
 use crate::commands::output::create_progress_bar;
 
 #[derive(Clone)]
@@ -21,13 +22,19 @@ pub(super) struct CountedSplit {
     pub preceding_row_count: u64,
 }
 
+/// The rows of one JSON or CSV file.
+pub(super) struct TextFile {
+    pub file: Arc<InputFile>,
+    pub columns: ValueStatistics,
+    row_count: u64,
+}
+
 #[derive(Default)]
 pub(super) struct Survey {
     pub splits: Vec<CountedSplit>,
     /// The columns of all JSON files, CSV files and partitions together.
     pub text_columns: ValueStatistics,
-    /// The columns of all JSON files together.
-    pub json_columns: Vec<String>,
+    pub text_files: Vec<TextFile>,
     /// The splits of the .npy files that hold the vectors of `splits`, if those have none.
     pub matrix_splits: Vec<CountedSplit>,
     /// Whether rows get consecutive IDs, because the input has none for them.
@@ -56,7 +63,7 @@ impl Survey {
         while let Some((summary, split)) = summaries.next().await {
             let locate_error = |error| split.file.locate_error(error);
             let summary = summary.map_err(locate_error)?;
-            survey.add_columns(&split.file, &summary.columns, &inspection).map_err(locate_error)?;
+            survey.add_columns(&split.file, &summary, &inspection).map_err(locate_error)?;
             let previous = survey
                 .splits
                 .last()
@@ -84,15 +91,22 @@ impl Survey {
 
     fn add_columns(
         &mut self,
-        file: &InputFile,
-        columns: &ValueStatistics,
+        file: &Arc<InputFile>,
+        summary: &SplitSummary,
         inspection: &Inspection,
     ) -> Result<()> {
+        let SplitSummary { columns, row_count, .. } = summary;
         self.text_columns.merge(columns)?;
-        for (name, _) in columns.list_members().filter(|_| file.format != Format::Csv) {
-            if !self.json_columns.iter().any(|existing| existing == name) {
-                self.json_columns.push(name.to_owned());
+        match self.text_files.last_mut() {
+            Some(last) if Arc::ptr_eq(&last.file, file) => {
+                last.columns.merge(columns)?;
+                last.row_count += row_count;
             }
+            _ if matches!(file.format, Format::Json { .. } | Format::Csv) => {
+                let (file, columns) = (file.clone(), columns.clone());
+                self.text_files.push(TextFile { file, columns, row_count: *row_count });
+            }
+            _ => {}
         }
         for (key, value) in &file.partition {
             let column = self.text_columns.add_member(key)?;
@@ -105,7 +119,10 @@ impl Survey {
     }
 
     fn has_column(&self, name: &str) -> bool {
-        self.json_columns.iter().any(|column| column == name)
+        self.text_files
+            .iter()
+            .flat_map(|text| text.columns.list_members())
+            .any(|(key, _)| key == name)
             || self.splits.iter().any(|counted| counted.split.file.fields.find(name).is_some())
     }
 
@@ -150,6 +167,21 @@ impl Survey {
             self.count_rows()
         );
         Ok(())
+    }
+
+    /// Fails if a value of a text file has two readings in its type among `text_fields`.
+    pub fn check_unambiguous(&self, text_fields: &Fields) -> Result<()> {
+        self.text_files.iter().try_for_each(|TextFile { file, columns, .. }| {
+            file.check_unambiguous(columns, text_fields).map_err(|error| file.locate_error(error))
+        })
+    }
+
+    /// Describes a key that only some rows of a JSON file have. It is decoded as null in the others.
+    pub fn describe_omitted_key(&self) -> Option<String> {
+        self.text_files.iter().find_map(|TextFile { file, columns, row_count }| {
+            let name = columns.find_sparse_member(*row_count)?;
+            Some(format!("{}: some rows lack column '{name}'", file.path.display()))
+        })
     }
 
     pub fn count_rows(&self) -> u64 {

@@ -14,9 +14,9 @@ use tokio::task::block_in_place;
 use super::blobs::{BlobLoader, BlobOptions};
 use super::columns::RowAssembler;
 use super::schema::{FileSchema, find_vector_column, merge_file_schemas};
-use super::survey::Survey;
+use super::survey::{Survey, TextFile};
 use crate::commands::export::TableDefinition;
-use crate::commands::input::{ColumnHints, Inspection, Split};
+use crate::commands::input::{ColumnHints, Format, Inspection, Split};
 use crate::commands::parse_pair;
 use crate::commands::table::{DEFAULT_ID_COLUMN, DEFAULT_VECTOR_COLUMN};
 
@@ -197,10 +197,13 @@ impl Target {
             _ => field.clone(),
         };
         let text_fields: Fields = text_fields.iter().map(type_vector).collect();
-        let json_fields = survey
-            .json_columns
-            .iter()
-            .filter_map(|name| Some(text_fields.find(name)?.1.clone()))
+        survey.check_unambiguous(&text_fields)?;
+        let json_files = survey.text_files.iter().filter(|text| text.file.format != Format::Csv);
+        let json_fields = json_files
+            .map(|TextFile { file, columns, .. }| {
+                let find_field = |(name, _)| Some(text_fields.find(name)?.1.clone());
+                (file.path.clone(), columns.list_members().filter_map(find_field).collect())
+            })
             .collect();
         Ok(RowAssembler {
             hints: ColumnHints {

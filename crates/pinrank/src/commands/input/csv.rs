@@ -11,7 +11,7 @@ use bytes::Bytes;
 use csv::{ByteRecord, Reader, ReaderBuilder};
 use itertools::Itertools;
 
-use super::json_types::parse_id;
+use super::ambiguity::{TextOptions, Whitespace, check_rows_not_joined, parse_unambiguous_id};
 use super::text::{BYTE_ORDER_MARK, decode_rows, encode_object, locate_error};
 use super::{Batches, Inspection, Layout, SPLIT_BYTES, SplitSummary, map_file};
 
@@ -26,10 +26,20 @@ struct RecordReader {
     /// The offset in `bytes` at which `reader` starts.
     start: usize,
     record: ByteRecord,
+    delimiter: u8,
+    /// `None` refuses whitespace around the unquoted cells of a text column.
+    whitespace: Option<Whitespace>,
+}
+
+struct Record<'a> {
+    offset: usize,
+    cells: Vec<&'a str>,
+    /// The unquoted cells with surrounding whitespace that is neither trimmed nor to be kept.
+    padded_indexes: Vec<usize>,
 }
 
 impl RecordReader {
-    fn open(file: &File, range: Option<Range<u64>>) -> Result<Self> {
+    fn open(file: &File, range: Option<Range<u64>>, options: TextOptions) -> Result<Self> {
         let bytes = map_file(file)?;
         let text = bytes.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&bytes);
         let header =
@@ -37,26 +47,40 @@ impl RecordReader {
         let unquoted = Vec::from_iter(header.split(|&byte| byte == b'"').step_by(2).flatten());
         let delimiter = DELIMITERS
             .into_iter()
-            .max_by_key(|delimiter| unquoted.iter().filter(|&&byte| byte == delimiter).count());
+            .max_by_key(|delimiter| unquoted.iter().filter(|&&byte| byte == delimiter).count())
+            .unwrap_or(b',');
+        let is_header_padded = unquoted.contains(&&delimiter)
+            && unquoted
+                .iter()
+                .tuple_windows()
+                .all(|(&&byte, &&next)| byte != delimiter || next == b' ');
+        let whitespace = options.whitespace.or(is_header_padded.then_some(Whitespace::Trim));
         let range = range.map_or(bytes.len() - text.len()..bytes.len(), |range| {
             range.start as usize..range.end as usize
         });
         let reader = ReaderBuilder::new()
             .has_headers(false)
             .flexible(true)
-            .delimiter(delimiter.unwrap_or(b','))
+            .delimiter(delimiter)
             .from_reader(Cursor::new(Bytes::from(bytes.clone()).slice(range.clone())));
-        Ok(Self { bytes, reader, start: range.start, record: ByteRecord::new() })
+        Ok(Self {
+            bytes,
+            reader,
+            start: range.start,
+            record: ByteRecord::new(),
+            delimiter,
+            whitespace,
+        })
     }
 
     fn get_offset(&self) -> usize {
         self.start + self.reader.position().byte() as usize
     }
 
-    /// Passes the offset and the cells of the next record that is not blank to `visit_cells`.
+    /// Passes the next record that is not blank to `visit_record`.
     fn read_record<T>(
         &mut self,
-        visit_cells: impl FnOnce(usize, Vec<&str>) -> Result<T>,
+        visit_record: impl FnOnce(Record) -> Result<T>,
     ) -> Result<Option<T>> {
         let start = loop {
             let start = self.get_offset();
@@ -68,42 +92,51 @@ impl RecordReader {
                     + self.bytes[start..].iter().take_while(|byte| b"\r\n".contains(byte)).count();
             }
         };
-        let visit_record = || {
-            check_quotes(&self.bytes[start..self.get_offset()], &self.record)?;
-            let cells = self.record.iter().map(str::from_utf8).try_collect();
-            visit_cells(
-                start,
-                cells.map_err(|_| anyhow!("the text is not UTF-8; save the file as CSV UTF-8"))?,
-            )
-        };
-        visit_record().map(Some).map_err(|error| locate_error(&self.bytes, start, error))
+        let outcome = self.parse_record(start).and_then(visit_record);
+        outcome.map(Some).map_err(|error| locate_error(&self.bytes, start, error))
     }
-}
 
-/// The parser accepts any quoting: a quote that is never closed makes one cell of all later rows.
-fn check_quotes(mut text: &[u8], record: &ByteRecord) -> Result<()> {
-    for (index, cell) in record.iter().enumerate() {
-        let mut length = cell.len();
-        if text.starts_with(b"\"") {
-            let parts = Vec::from_iter(cell.split(|&byte| byte == b'"'));
-            let expected = [b"\"", &parts.join(&b"\"\""[..])[..], b"\""].concat();
-            ensure!(
-                text.starts_with(&expected),
-                "cell {} starts with a quote but does not end with one; a quote inside it must be doubled",
-                index + 1
-            );
-            length = expected.len();
+    /// Checks and decodes the record that was just read from `offset`.
+    fn parse_record(&self, offset: usize) -> Result<Record<'_>> {
+        let mut text = &self.bytes[offset..self.get_offset()];
+        let mut record = Record { offset, cells: Vec::new(), padded_indexes: Vec::new() };
+        for (index, bytes) in self.record.iter().enumerate() {
+            let mut cell = str::from_utf8(bytes)
+                .map_err(|_| anyhow!("the text is not UTF-8; save the file as CSV UTF-8"))?;
+            let mut length = cell.len();
+            if text.starts_with(b"\"") {
+                // The parser accepts any quoting: an unclosed quote makes one cell of all later rows.
+                let expected = format!("\"{}\"", cell.replace('"', "\"\""));
+                ensure!(
+                    text.starts_with(expected.as_bytes()),
+                    "cell {} starts with a quote but does not end with one; a quote inside it must be doubled",
+                    index + 1
+                );
+                length = expected.len();
+            } else if cell.trim() != cell && self.whitespace != Some(Whitespace::Keep) {
+                // The parser takes such a quote for text.
+                ensure!(
+                    !cell.trim().starts_with('"'),
+                    "cell {} has whitespace before its opening quote; remove that whitespace",
+                    index + 1
+                );
+                match self.whitespace {
+                    Some(_) => cell = cell.trim(),
+                    None => record.padded_indexes.push(index),
+                }
+            }
+            record.cells.push(cell);
+            text = text.get(length + 1..).unwrap_or_default();
         }
-        text = text.get(length + 1..).unwrap_or_default();
+        Ok(record)
     }
-    Ok(())
 }
 
 /// Reads the header, and divides the file between records, which may contain line breaks.
 pub(super) fn read_layout(file: &File) -> Result<Layout> {
-    let mut reader = RecordReader::open(file, None)?;
+    let mut reader = RecordReader::open(file, None, TextOptions::default())?;
     let fields = reader
-        .read_record(|_, names| parse_header(names))?
+        .read_record(|record| parse_header(record.cells))?
         .context("the file has no header row")?;
     let (mut range, mut ranges) =
         (reader.get_offset() as u64..reader.bytes.len() as u64, Vec::new());
@@ -118,6 +151,11 @@ pub(super) fn read_layout(file: &File) -> Result<Layout> {
     }
     ranges.push(range);
     Ok(Layout { ranges, fields, export: None })
+}
+
+/// Locales with a decimal comma separate cells by another character.
+pub(super) fn allows_decimal_comma(file: &File) -> Result<bool> {
+    Ok(RecordReader::open(file, None, TextOptions::default())?.delimiter != b',')
 }
 
 fn parse_header(names: Vec<&str>) -> Result<Fields> {
@@ -145,10 +183,15 @@ fn check_cell_count(cells: &[&str], header: &Fields) -> Result<()> {
 }
 
 /// `fields` are the columns of the header, with their types.
-pub(super) fn read_batches(file: &File, range: Range<u64>, fields: Fields) -> Result<Batches> {
-    let mut reader = RecordReader::open(file, Some(range))?;
+pub(super) fn read_batches(
+    file: &File,
+    range: Range<u64>,
+    fields: Fields,
+    options: TextOptions,
+) -> Result<Batches> {
+    let mut reader = RecordReader::open(file, Some(range), options)?;
     Ok(decode_rows(reader.bytes.clone(), fields.clone(), move || {
-        reader.read_record(|offset, cells| {
+        reader.read_record(|Record { offset, cells, .. }| {
             let cells = cells.into_iter().map(|cell| (!cell.is_empty()).then_some(cell));
             Ok((offset, encode_object(fields.iter().map(AsRef::as_ref).zip(cells))?))
         })
@@ -159,25 +202,35 @@ pub(super) fn inspect_rows(
     file: &File,
     range: Range<u64>,
     header: &Fields,
+    options: TextOptions,
     inspection: &Inspection,
 ) -> Result<SplitSummary> {
     let (mut reader, mut summary) =
-        (RecordReader::open(file, Some(range))?, SplitSummary::default());
-    let id_index = inspection.find_id_column(header)?;
+        (RecordReader::open(file, Some(range), options)?, SplitSummary::default());
+    let (id_index, delimiter) = (inspection.find_id_column(header)?, reader.delimiter);
     for field in header {
         summary.columns.add_member(field.name())?;
     }
-    let mut inspect_cells = |_, cells: Vec<&str>| {
+    let mut inspect_cells = |Record { offset, cells, padded_indexes }: Record| {
         check_cell_count(&cells, header)?;
+        // Without IDs, joined rows differ in number from their vectors.
         if let Some(index) = id_index {
+            if !options.multiline_cells {
+                check_rows_not_joined(&cells, delimiter, header.len(), index)?;
+            }
             summary.ids.push(
-                parse_id(cells[index])
+                parse_unambiguous_id(cells[index], options)
                     .with_context(|| format!("column '{}'", inspection.id_column))?,
             );
         }
-        for (field, cell) in header.iter().zip(cells) {
+        for (index, (field, cell)) in header.iter().zip(cells).enumerate() {
+            let column = summary.columns.add_member(field.name())?;
+            column.ambiguities.add_value(offset, cell);
+            if padded_indexes.contains(&index) {
+                column.ambiguities.add_padded_cell(offset, cell);
+            }
             if !inspection.typed_columns.contains(field.name()) {
-                summary.columns.add_member(field.name())?.add_untyped(cell);
+                column.add_untyped(cell);
             }
         }
         summary.row_count += 1;

@@ -10,6 +10,7 @@ use itertools::Itertools;
 use serde::de::{Deserialize, Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
 
+use super::ambiguity::Ambiguities;
 use super::json_types::is_float_representable;
 
 /// Stops the inference early for objects whose keys are data.
@@ -79,6 +80,7 @@ pub struct ValueStatistics {
     is_untyped: bool,
     /// The number of JSON rows that have the column as a key.
     pub(super) key_count: u64,
+    pub(super) ambiguities: Ambiguities,
 }
 
 impl ValueStatistics {
@@ -86,9 +88,8 @@ impl ValueStatistics {
         self.members.iter().map(|(name, member)| (name.as_str(), member))
     }
 
-    /// Returns a key that some JSON rows have and others lack.
-    pub fn find_sparse_member(&self) -> Option<&str> {
-        let row_count = self.list_members().map(|(_, member)| member.key_count).max()?;
+    /// Returns a key that only some of a file's `row_count` JSON rows have.
+    pub fn find_sparse_member(&self, row_count: u64) -> Option<&str> {
         let mut members = self.list_members();
         members.find(|(_, member)| (1..row_count).contains(&member.key_count)).map(|(name, _)| name)
     }
@@ -220,6 +221,7 @@ impl ValueStatistics {
         }
         self.is_untyped |= other.is_untyped;
         self.key_count += other.key_count;
+        self.ambiguities.merge(&other.ambiguities);
         if let Some(items) = &other.items {
             self.items.get_or_insert_default().merge(items)?;
         }

@@ -12,8 +12,8 @@ use pinrank_core::MAX_BLOB_BYTES;
 use serde::de::IgnoredAny;
 use serde_json::Deserializer;
 
+use super::ambiguity::{TextOptions, parse_unambiguous_id};
 use super::inference::Members;
-use super::json_types::parse_id;
 use super::text::{BYTE_ORDER_MARK, decode_rows, locate_error};
 use super::{Batches, Inspection, SPLIT_BYTES, SplitSummary, map_file};
 
@@ -120,19 +120,28 @@ pub(super) fn inspect_rows(
     file: &File,
     range: Range<u64>,
     is_document: bool,
+    options: TextOptions,
     inspection: &Inspection,
 ) -> Result<SplitSummary> {
     let (mut reader, mut summary) =
         (ObjectReader::open(file, range, is_document)?, SplitSummary::default());
     while let Some(object) = reader.read_object()? {
-        inspect_object(&reader.bytes[object.clone()], inspection, &mut summary)
-            .map_err(|error| locate_error(&reader.bytes, object.start, error))?;
+        inspect_object(
+            &reader.bytes[object.clone()],
+            object.start,
+            options,
+            inspection,
+            &mut summary,
+        )
+        .map_err(|error| locate_error(&reader.bytes, object.start, error))?;
     }
     Ok(summary)
 }
 
 fn inspect_object(
     object: &[u8],
+    offset: usize,
+    options: TextOptions,
     inspection: &Inspection,
     summary: &mut SplitSummary,
 ) -> Result<()> {
@@ -140,9 +149,10 @@ fn inspect_object(
         serde_json::from_slice(object.trim_ascii_end()).map_err(describe_syntax_error)?;
     let id_column = &inspection.id_column;
     match members.iter().find(|(name, _)| name == id_column) {
-        Some((_, id)) => {
-            summary.ids.push(parse_id(id.get()).with_context(|| format!("column '{id_column}'"))?)
-        }
+        Some((_, id)) => summary.ids.push(
+            parse_unambiguous_id(id.get(), options)
+                .with_context(|| format!("column '{id_column}'"))?,
+        ),
         None => ensure!(
             !inspection.is_id_required,
             "ID column '{id_column}' is missing; see --id-column"
@@ -151,6 +161,10 @@ fn inspect_object(
     for (name, value) in members {
         let column = summary.columns.add_member(&name)?;
         column.key_count += 1;
+        // JSON defines the point of a number, but not that of a string which is decoded as one.
+        if let Some(text) = value.get().strip_prefix('"').and_then(|text| text.strip_suffix('"')) {
+            column.ambiguities.add_value(offset, text);
+        }
         if !inspection.typed_columns.contains(&name) {
             column.add_json(value.get(), 0).with_context(|| format!("'{name}'"))?;
         }

@@ -1,5 +1,6 @@
 //! Input files, divided into splits that can be read independently of each other.
 
+mod ambiguity;
 mod csv;
 mod inference;
 mod ipc;
@@ -13,7 +14,7 @@ mod table_formats;
 mod text;
 mod types;
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::io::{BufReader, Read};
 use std::ops::Range;
@@ -21,6 +22,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use ::parquet::file::metadata::ParquetMetaDataReader;
 use anyhow::{Context, Result, bail, ensure};
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
 use arrow::buffer::Buffer;
@@ -29,14 +31,16 @@ use arrow::datatypes::{DataType, Field, Fields, Int64Type};
 use bytes::Bytes;
 use itertools::Itertools;
 use memmap2::Mmap;
+use pinrank_core::api::TakedownInfo;
 use rayon::prelude::*;
 
+pub use self::ambiguity::TextOptions;
 pub use self::inference::ValueStatistics;
 use self::listing::{ListedFile, Partition, list_input_files};
 use self::table_formats::check_no_descriptors;
 pub use self::text::parse_cell;
 pub use self::types::{get_list_item, map_leaf_types, merge_fields};
-use super::export::ExportMetadata;
+use super::export::{ExportMetadata, decode_takedowns};
 
 /// The approximate size of a split. Changing it changes the format of import progress files,
 /// because a recorded chunk must lie in one split.
@@ -75,6 +79,7 @@ pub struct InputFile {
     /// The partition keys that are not among `fields`.
     pub partition: Partition,
     pub export: Option<ExportMetadata>,
+    text_options: TextOptions,
 }
 
 /// What a file's header or footer declares.
@@ -97,8 +102,8 @@ pub struct Split {
 pub struct ColumnHints {
     pub id_column: String,
     pub vector_column: String,
-    /// The columns of all JSON files together.
-    pub json_fields: Fields,
+    /// The keys of each JSON file. Like any other file, it omits the columns that only others have.
+    pub json_fields: HashMap<PathBuf, Fields>,
     /// The columns of all JSON files, CSV files and partitions together.
     pub text_fields: Fields,
 }
@@ -121,7 +126,11 @@ pub struct SplitSummary {
 }
 
 /// Returns the splits of all files, at least one for each. The IDs of .npy rows start at `first_id`.
-pub fn open_splits(paths: &[PathBuf], first_id: i64) -> Result<Vec<Split>> {
+pub fn open_splits(
+    paths: &[PathBuf],
+    first_id: i64,
+    text_options: TextOptions,
+) -> Result<Vec<Split>> {
     let files = list_input_files(paths)?;
     let layouts: Vec<_> = files.par_iter().map(|file| read_layout(&file.path)).collect();
     let (mut splits, mut next_id) = (Vec::new(), first_id);
@@ -138,7 +147,15 @@ pub fn open_splits(paths: &[PathBuf], first_id: i64) -> Result<Vec<Split>> {
         // An export is restored as it was, whatever its directory is called.
         partition.retain(|(key, _)| export.is_none() && fields.find(key).is_none());
         let fingerprint = compute_fingerprint(&metadata, format);
-        let file = Arc::new(InputFile { path, format, fingerprint, fields, partition, export });
+        let file = Arc::new(InputFile {
+            path,
+            format,
+            fingerprint,
+            fields,
+            partition,
+            export,
+            text_options,
+        });
         splits.extend(ranges.into_iter().map(|range| Split { file: file.clone(), range }));
     }
     Ok(splits)
@@ -175,7 +192,7 @@ impl InputFile {
     /// Returns the columns of the file's rows.
     pub fn get_fields(&self, hints: &ColumnHints) -> Fields {
         match self.format {
-            Format::Json { .. } => hints.json_fields.clone(),
+            Format::Json { .. } => hints.json_fields.get(&self.path).cloned().unwrap_or_default(),
             Format::Csv => {
                 let find_type = |field| {
                     hints.text_fields.find(Field::name(field)).map_or(field, |(_, typed)| &**typed)
@@ -192,6 +209,30 @@ impl InputFile {
             ]),
             _ => self.fields.clone(),
         }
+    }
+
+    /// Fails if a value of this file's `columns` has two readings in its type among `fields`.
+    pub fn check_unambiguous(&self, columns: &ValueStatistics, fields: &Fields) -> Result<()> {
+        let allows_decimal_comma = match self.format {
+            Format::Csv => csv::allows_decimal_comma(&self.open()?)?,
+            _ => false,
+        };
+        for (name, column) in columns.list_members() {
+            let data_type = fields.find(name).context("a column has no type")?.1.data_type();
+            if let Some((offset, error)) =
+                column.ambiguities.find_error(data_type, allows_decimal_comma, self.text_options)
+            {
+                let error = error.context(format!("column '{name}'"));
+                return Err(text::locate_error(&map_file(&self.open()?)?, offset, error));
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the takedowns of an exported file, if it records them.
+    pub fn read_takedowns(&self) -> Result<Option<Vec<TakedownInfo>>> {
+        let footer = ParquetMetaDataReader::new().parse_and_finish(&self.open()?)?;
+        decode_takedowns(footer.file_metadata())
     }
 
     pub fn is_matrix(&self) -> bool {
@@ -224,9 +265,11 @@ impl Split {
             Format::IpcFile => ipc::read_file_batches(&file, range, None),
             Format::IpcStream => ipc::read_stream_batches(&file),
             Format::Json { is_document } => {
-                json::read_batches(&file, range, is_document, &hints.json_fields)
+                json::read_batches(&file, range, is_document, &self.file.get_fields(hints))
             }
-            Format::Csv => csv::read_batches(&file, range, self.file.get_fields(hints)),
+            Format::Csv => {
+                csv::read_batches(&file, range, self.file.get_fields(hints), self.file.text_options)
+            }
             Format::Npy { first_id, .. } => {
                 Ok(npy::Matrix::open(file)?.read_batches(range, first_id, hints))
             }
@@ -267,10 +310,22 @@ impl Split {
         let mut summary = SplitSummary::default();
         match self.file.format {
             Format::Json { is_document } => {
-                summary = json::inspect_rows(&file, range, is_document, inspection)?
+                summary = json::inspect_rows(
+                    &file,
+                    range,
+                    is_document,
+                    self.file.text_options,
+                    inspection,
+                )?
             }
             Format::Csv => {
-                summary = csv::inspect_rows(&file, range, &self.file.fields, inspection)?
+                summary = csv::inspect_rows(
+                    &file,
+                    range,
+                    &self.file.fields,
+                    self.file.text_options,
+                    inspection,
+                )?
             }
             // Whether these rows get consecutive IDs depends on the other files.
             Format::Npy { .. } => summary.row_count = range.end - range.start,

@@ -1,0 +1,144 @@
+//! Text that has two readings. The first pass over a file records it, and the file is refused
+//! unless the column's type, its other values or a [`TextOptions`] field selects one reading.
+
+use anyhow::{Result, anyhow, ensure};
+use arrow::datatypes::DataType;
+use clap::{Args, ValueEnum};
+use itertools::{Itertools, chain};
+
+use super::json_types::parse_id;
+
+#[derive(Args, Clone, Copy, Default)]
+#[command(next_help_heading = "Options for ambiguous text")]
+pub struct TextOptions {
+    /// Read the point in a number such as 5.000 as a decimal point
+    #[arg(long)]
+    pub(super) decimal_point: bool,
+    /// What to do with whitespace around unquoted CSV cells [default: trim if the header has a
+    /// space after each delimiter, else refuse it]
+    #[arg(long, value_name = "MODE")]
+    pub(super) whitespace: Option<Whitespace>,
+    /// Accept a quoted CSV cell whose lines could also be separate rows
+    #[arg(long)]
+    pub(super) multiline_cells: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+pub(super) enum Whitespace {
+    Trim,
+    Keep,
+}
+
+/// The offset of a row in its file, and one of its values.
+type Example = (usize, String);
+
+/// The first ambiguous values of one column in one file.
+#[derive(Clone, Default)]
+pub(super) struct Ambiguities {
+    /// A number whose point may separate thousands.
+    grouped_number: Option<Example>,
+    /// Whether a value, such as 2.5, shows that the column's points are decimal points.
+    has_decimal_point: bool,
+    /// An unquoted cell that starts or ends with whitespace.
+    padded_cell: Option<Example>,
+}
+
+impl Ambiguities {
+    pub fn add_value(&mut self, offset: usize, text: &str) {
+        let Some((integer, fraction)) = split_number(text) else { return };
+        if is_grouped(integer, fraction) {
+            self.grouped_number.get_or_insert_with(|| (offset, text.trim().to_owned()));
+        } else {
+            self.has_decimal_point = true;
+        }
+    }
+
+    pub fn add_padded_cell(&mut self, offset: usize, cell: &str) {
+        self.padded_cell.get_or_insert_with(|| (offset, format!("{cell:.64}")));
+    }
+
+    pub fn merge(&mut self, later: &Self) {
+        self.grouped_number = self.grouped_number.take().or_else(|| later.grouped_number.clone());
+        self.padded_cell = self.padded_cell.take().or_else(|| later.padded_cell.clone());
+        self.has_decimal_point |= later.has_decimal_point;
+    }
+
+    /// Returns the offset of a row whose value has two readings in `data_type`, and the error.
+    /// `allows_decimal_comma` is whether the file's format is one that such locales write.
+    pub fn find_error(
+        &self,
+        data_type: &DataType,
+        allows_decimal_comma: bool,
+        options: TextOptions,
+    ) -> Option<(usize, anyhow::Error)> {
+        if data_type.is_string() {
+            let (offset, cell) = self.padded_cell.as_ref()?;
+            let error = anyhow!(
+                "the unquoted cell '{cell}' starts or ends with whitespace; pass --whitespace trim or --whitespace keep"
+            );
+            return Some((*offset, error));
+        }
+        let (offset, number) = self.grouped_number.as_ref().filter(|_| !options.decimal_point)?;
+        let is_ambiguous = data_type.is_integer()
+            || matches!(data_type, DataType::Duration(_))
+            || data_type.is_numeric() && allows_decimal_comma && !self.has_decimal_point;
+        is_ambiguous.then(|| (*offset, create_number_error(number)))
+    }
+}
+
+/// Returns the digits before and after the point of a number such as -1.25.
+fn split_number(text: &str) -> Option<(&str, &str)> {
+    let text = text.trim().trim_start_matches(['-', '+']);
+    let (integer, rest) = text.split_at(text.bytes().take_while(u8::is_ascii_digit).count());
+    let fraction = rest.strip_prefix('.')?;
+    let is_number = !fraction.is_empty() && fraction.bytes().all(|byte| byte.is_ascii_digit());
+    is_number.then_some((integer, fraction))
+}
+
+fn is_grouped(integer: &str, fraction: &str) -> bool {
+    (1..=3).contains(&integer.len()) && !integer.starts_with('0') && fraction.len() == 3
+}
+
+fn create_number_error(number: &str) -> anyhow::Error {
+    anyhow!(
+        "the point in '{number}' may be a thousands separator; save numbers without those, or pass --decimal-point"
+    )
+}
+
+/// Parses an ID. It is checked at once, because a misread one would be reported as a duplicate.
+pub(super) fn parse_unambiguous_id(text: &str, options: TextOptions) -> Result<i64> {
+    let number = text.trim_matches('"');
+    match split_number(number) {
+        Some((integer, fraction)) if is_grouped(integer, fraction) && !options.decimal_point => {
+            Err(create_number_error(number))
+        }
+        _ => parse_id(text),
+    }
+}
+
+/// Refuses a CSV record that is several complete rows if the quotes around one cell are text. A
+/// caption that starts with a quote and a later one that ends with a quote form such a record.
+pub(super) fn check_rows_not_joined(
+    cells: &[&str],
+    delimiter: u8,
+    column_count: usize,
+    id_index: usize,
+) -> Result<()> {
+    for (index, cell) in cells.iter().enumerate().filter(|(_, cell)| cell.contains(['\r', '\n'])) {
+        let lines = cell.split(['\r', '\n']).collect_vec();
+        let is_row = |&(line_index, line): &(usize, &&str)| {
+            let before = if line_index == 0 { &cells[..index] } else { &[] };
+            let after = if line_index + 1 == lines.len() { &cells[index + 1..] } else { &[] };
+            let inside = line.split(char::from(delimiter));
+            let row = chain!(before.iter().copied(), inside, after.iter().copied()).collect_vec();
+            row.len() >= column_count && parse_id(row[id_index]).is_ok()
+        };
+        ensure!(
+            lines.iter().enumerate().filter(is_row).count() < 2,
+            "the quotes of cell {} join lines that are complete rows; if the quotes are text, double \
+             them and quote each cell, or else pass --multiline-cells",
+            index + 1
+        );
+    }
+    Ok(())
+}
