@@ -44,3 +44,31 @@ objects, so that both formats have one decoder.
 **Resuming after a restore.** Checking whether a committed chunk's rows exist cannot tell a rollback
 from a takedown, and the version list loses a restore when retention expires. Each restore now leaves
 one small catalog key, and each chunk records its version, which decides the question exactly.
+
+## Text with two readings
+
+An audit merged `5.000` from a semicolon file as 5, stored ` revoked` from `1, revoked`, and lost a
+revocation between two captions with quotes. The options below were reasoned about, not built.
+
+| Text | Rejected option | Why |
+| --- | --- | --- |
+| `5.000` | A semicolon implies thousands separators | Programs write semicolons with decimal points, and German spreadsheets can write commas |
+| | Refuse it in every numeric column | Most files with three decimals would need an option |
+| `1, revoked` | Trim every unquoted cell, like the header | pandas writes the caption `pier ` without quotes, so an exact value would change silently |
+| | Refuse it always | `id, rights` shows what its author meant |
+| Joined rows | Refuse every cell with a line break | Real captions have them |
+| | Count the delimiters of each line | In `id,caption`, the second line `Paris, France` counts as a row. Requiring an ID removes that case |
+
+The first pass records one example for each column and file, and decides once the types are known,
+because `5.000` is harmless in a text column and padding in a numeric one. Each refusal names its remedy.
+Two misreads remain undecidable: `5.000` in a float column of a comma-separated file, and a caption
+that is wholly enclosed in its own quotes.
+
+Of 81 rewritten forms of a CSV feed and 60 of a JSON Lines feed, 25 and 14 are refused with their cause.
+The others give the expected rows, or store the text as it was rewritten.
+
+**Omitted keys.** All JSON files shared one set of columns, so a key of one file became null in the rows
+of the others. Each file now has its own, as in the other formats. Within a file, one upsert for each set
+of keys would preserve the values, but a chunk would no longer be one commit with one request ID, which
+resuming relies on. Refusing every such file would refuse Spark's output, which omits nulls. So it is
+refused only where a null can erase something: in a table with rows that this import did not write.

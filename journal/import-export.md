@@ -20,6 +20,22 @@ Closing the gap needs request IDs with a longer lifetime in the catalog.
 An ID in two chunks would make the result depend on commit order. Ordered commits would serialize the
 import, so a first pass refuses repeated IDs. It also yields row counts and the types of JSON.
 
+## Takedowns in an export
+
+After export, drop and import, a feed published a taken-down photo again. The alternatives were reasoned about, not built.
+
+| Decision | Alternative | Why not |
+| --- | --- | --- |
+| The list is in every file's footer, under its checksum | A separate file, or only the first part | A single-file export and `--allow-partial` would lose it. The cost is one copy for each part of up to 1 GiB |
+| The current bars | Those of the exported version | A backup of an old tag would bring back every photo taken down since, which `restore_version` does not |
+| An export needs the write role, or `--omit-takedowns` | Let read tokens list takedowns | Reasons such as court orders are not for every reader. Omitting them silently is the original fault |
+| An import refuses to bar an ID that has a row | Take the row down | It may have been published again after a lift, and its only copy would be deleted |
+| Format 2 | An extra key in format 1 | An older release would import the rows and ignore the bars |
+
+A page token of `list_takedowns` is the sort key (version, reason, ID) of the next ID. An offset would skip
+IDs after a lift, and a pinned version would need a lease between pages. Each page selects from all bars
+in linear time.
+
 ## JSON
 
 Arrow's JSON decoder truncates 1.5 to 1 in an integer column. Plain integers keep its fast path; other
