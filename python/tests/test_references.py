@@ -2,8 +2,10 @@
 
 import json
 import os
+import re
 import shutil
 import subprocess
+from urllib.parse import quote
 
 import numpy as np
 import pyarrow as pa
@@ -24,12 +26,18 @@ def s3(tmp_path_factory):
     with S3(tmp_path_factory.mktemp("s3")) as s3, pytest.MonkeyPatch.context() as patch:
         for name, value in s3.get_environment().items():
             patch.setenv(name, value)
-        for bucket in ["archive", "versioned", "store"]:
+        for bucket in ["archive", "versioned", "encrypted", "store"]:
             s3.call("PUT", f"/{bucket}")
         configuration = (
             b"<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"
         )
         s3.call("PUT", "/versioned", configuration, "versioning=")
+        configuration = (
+            b"<ServerSideEncryptionConfiguration><Rule><ApplyServerSideEncryptionByDefault>"
+            b"<SSEAlgorithm>aws:kms</SSEAlgorithm><KMSMasterKeyID>test-key</KMSMasterKeyID>"
+            b"</ApplyServerSideEncryptionByDefault></Rule></ServerSideEncryptionConfiguration>"
+        )
+        s3.call("PUT", "/encrypted", configuration, "encryption=")
         yield s3
 
 
@@ -40,7 +48,7 @@ def root(tmp_path_factory):
 
 @pytest.fixture(scope="module", params=["none", "s3://store/pinrank"])
 def archive_cluster(request, s3, root, tmp_path_factory):
-    prefixes = ["s3://archive/photos", "s3://versioned", "s3://store", root]
+    prefixes = ["s3://archive/photos", "s3://versioned", "s3://encrypted", "s3://store", root]
     options = [f"--reference-prefix={prefix}" for prefix in prefixes]
     directory = tmp_path_factory.mktemp("cluster")
     with Cluster(directory, f"--store={request.param}", "--replicas=2", *options) as cluster:
@@ -162,6 +170,27 @@ def test_changed_or_vanished_object_is_an_error(archive, location):
     assert table.get([0], columns=["image"]).to_arrow()["image"][0].as_py() != images[0]
 
 
+@pytest.mark.parametrize("bucket", ["archive", "versioned", "encrypted"])
+@pytest.mark.parametrize("part_lengths", [None, [1000], [(5 << 20) + 1, 6 << 20, 1000]], ids=str)
+def test_damaged_download_is_never_returned_or_cached(archive, bucket, part_lengths):
+    uri, image = archive.put_object(bucket, "0")
+    path, damaged_offsets = uri.removeprefix("s3:/"), archive.s3.damaged_offsets
+    if part_lengths:
+        parts = [archive.random.bytes(length) for length in part_lengths]
+        archive.s3.upload_parts(path, parts)
+        image = b"".join(parts)
+    table = archive.create_table([uri])
+
+    # The ETag of an encrypted object is no MD5, so only a difference between replies is detected.
+    damaged_offsets[path] = list(range(1000)) if bucket == "encrypted" else [0] * 1000
+    with pytest.raises(pinrank.DataCorruptedError, match="did not match") as failure:
+        read_images(table)
+    assert uri in str(failure.value)
+    damaged_offsets[path] = [0]
+    assert read_images(table) == [image]
+    assert damaged_offsets[path] == []
+
+
 def test_versioned_bucket_gives_the_committed_version(archive):
     uris, images = zip(*[archive.put_object("versioned", key) for key in "01"], strict=True)
     table = archive.create_table(uris)
@@ -212,13 +241,43 @@ def test_value_outside_the_prefixes_is_refused(archive, tmp_path):
 
 def test_own_files_of_the_cluster_cannot_be_referenced(archive, tmp_path):
     if "--store=none" not in archive.cluster.command:
-        with pytest.raises(pinrank.PermissionDeniedError, match="--reference-prefix"):
-            archive.create_table(["s3://store/pinrank/files/0"])
+        for path in ["files/0", "pinrank-store.json", "pinrank-history"]:
+            with pytest.raises(pinrank.PermissionDeniedError, match="--reference-prefix"):
+                archive.create_table([f"s3://store/pinrank/{path}"])
     command = Cluster(tmp_path / "cluster", f"--reference-prefix={tmp_path}", node_count=1).command
     environment = os.environ | {"XDG_STATE_HOME": str(tmp_path)}
     process = subprocess.run(command, env=environment, capture_output=True, text=True, timeout=60)
     assert process.returncode == 1
     assert "overlaps the cluster's own directory" in process.stderr
+
+
+@pytest.mark.parametrize(
+    ("prefix", "key_prefix"),
+    [("Köln", "Köln"), ("Zürich", "Z%C3%BCrich")],
+    ids=["literal", "encoded"],
+)
+def test_store_under_a_non_ascii_prefix_opens_and_cannot_be_referenced(
+    s3, tmp_path, prefix, key_prefix
+):
+    def create_cluster(store_prefix):
+        options = [f"--store=s3://store/{store_prefix}", "--reference-prefix=s3://store"]
+        return Cluster(tmp_path / "cluster", *options, node_count=1)
+
+    # Earlier releases percent-encoded the prefix.
+    with create_cluster(key_prefix) as cluster:
+        cluster.connect_client().create_table("a", create_rows([0]), vector_column="embedding")
+    listing = s3.call("GET", "/store", query=f"prefix={quote(key_prefix)}").decode()
+    keys = re.findall("<Key>(.*?)</Key>", listing)
+    assert any(key.startswith(f"{key_prefix}/files/") for key in keys)
+    with create_cluster(prefix) as cluster:
+        client = cluster.connect_client()
+        assert client.open_table("a").count_rows() == 1
+        for key in keys:
+            rows = create_rows([0], image=[f"s3://store/{key}"])
+            with pytest.raises(pinrank.PermissionDeniedError, match="--reference-prefix"):
+                client.create_table(
+                    "b", rows, vector_column="embedding", reference_columns=["image"]
+                )
 
 
 def test_import_and_reads_outlast_throttling(archive):

@@ -46,7 +46,7 @@ pub(crate) async fn apply_settings(
         StoreLocation::S3 { .. } => StoreKind::S3,
     };
     let existing_entry = catalog.get(SETTINGS_KEY).await?;
-    let store = Store::open(config)?;
+    let store = Store::open(config).await?;
     let store_id = match &store {
         Some(store) if existing_entry.is_none() => store.initialize_id(cluster_id).await,
         Some(store) => store.read_id(cluster_id).await,

@@ -1,9 +1,11 @@
-"""A MinIO server on loopback, behind a proxy that records and throttles requests."""
+"""A MinIO server on loopback, behind a proxy that records, throttles and damages requests."""
 
+import base64
 import hashlib
 import hmac
 import http.client
 import os
+import re
 import socket
 import subprocess
 import threading
@@ -37,6 +39,8 @@ class ProxyHandler(BaseHTTPRequestHandler):
         else:
             response, body = send_request(s3.port, self.command, self.path, self.headers, body)
             status, headers = response.status, response.getheaders()
+            if self.command == "GET" and response.status == 200:
+                body = s3.damage_reply(self.path, body)
             if self.command != "HEAD":
                 framing = ("content-length", "transfer-encoding")
                 headers = [header for header in headers if header[0].lower() not in framing]
@@ -59,6 +63,8 @@ class S3:
     def __init__(self, directory):
         self.directory, self.requests = directory, []
         self.throttled_request, self.throttle_end_time = None, 0
+        # For each path, the byte offsets at which its next replies have a flipped bit.
+        self.damaged_offsets = {}
 
     def __enter__(self):
         with socket.create_server(("127.0.0.1", 0)) as listener:
@@ -72,6 +78,7 @@ class S3:
             "MINIO_CALLHOME_ENABLE": "off",
             "MINIO_BROWSER": "off",
             "MINIO_CI_CD": "1",
+            "MINIO_KMS_SECRET_KEY": f"test-key:{base64.b64encode(bytes(32)).decode()}",
         }
         command = ["minio", "server", "--quiet", f"--address=127.0.0.1:{self.port}", "data"]
         self.process = subprocess.Popen(
@@ -114,6 +121,24 @@ class S3:
         if trigger and method == trigger[0] and path.startswith(trigger[1]):
             self.throttled_request, self.throttle_end_time = None, time.monotonic() + 5
         return time.monotonic() < self.throttle_end_time
+
+    def damage_reply(self, target, body):
+        body = bytearray(body)
+        if offsets := self.damaged_offsets.get(target.partition("?")[0]):
+            body[offsets.pop()] ^= 1
+        return body
+
+    def upload_parts(self, path, parts):
+        """Create an object by a multipart upload."""
+        reply = self.call("POST", path, query="uploads=").decode()
+        query, elements = f"uploadId={re.search('<UploadId>(.*)</UploadId>', reply)[1]}", ""
+        for number, part in enumerate(parts, 1):
+            self.call("PUT", path, part, f"partNumber={number}&{query}")
+        listing = self.call("GET", path, query=query).decode()
+        for number, etag in enumerate(re.findall("<ETag>.*?</ETag>", listing), 1):
+            elements += f"<Part><PartNumber>{number}</PartNumber>{etag}</Part>"
+        body = f"<CompleteMultipartUpload>{elements}</CompleteMultipartUpload>"
+        self.call("POST", path, body.encode(), query)
 
     def call(self, method, path, body=b"", query=""):
         """Send a signed request past the proxy, and return the reply's body."""

@@ -31,14 +31,14 @@ impl PeerClient for Peers {
     }
 }
 
-pub(super) fn create_join_options(config: &NodeConfig) -> Result<JoinOptions> {
+pub(super) async fn create_join_options(config: &NodeConfig) -> Result<JoinOptions> {
     Ok(JoinOptions {
         address: config.format_advertised_address(config.listen_address),
         secret_fingerprint: format_fingerprint(&config.secret),
         replacement_fingerprint: config.replacement_fingerprint.clone(),
         accepted_rollback_id: config.accepted_rollback_id,
         peers: Arc::new(Peers(config.create_rpc_client()?)),
-        store: config.storage.open_evidence_store()?,
+        store: config.storage.open_evidence_store().await?,
     })
 }
 

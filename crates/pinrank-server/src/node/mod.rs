@@ -60,7 +60,7 @@ impl Node {
             .transpose()?;
         let catalog = Catalog::connect(config.catalog.clone()).await?;
         catalog.check_compaction_permission().await?;
-        let join_options = admission::create_join_options(config)?;
+        let join_options = admission::create_join_options(config).await?;
         let identity =
             open_data_directory(&config.storage.data_directory, &catalog, &join_options).await?;
         let (listener, address) = bind_port(config, config.listen_address)?;

@@ -15,7 +15,7 @@ use parking_lot::{Mutex, RwLock};
 use pinrank_core::blocking::run_blocking;
 use pinrank_core::{BlobHandle, FileId, Result};
 
-use super::is_intact;
+use super::{CHECKSUM_BYTES, is_intact};
 use crate::disk::{Space, WritePurpose, convert_io_error, create_directory, sync_directory};
 use crate::{FileCache, StorageConfig, metrics};
 
@@ -25,8 +25,11 @@ const BLOCK_BYTES: u64 = 4096;
 
 /// A pack, and the `offset` of a handle.
 type Key = (FileId, u32);
+type Checksum = [u8; CHECKSUM_BYTES];
 
 struct Entry {
+    /// The first bytes of the copy. They tell it from an intact copy of another object.
+    checksum: Checksum,
     disk_bytes: u64,
     /// The key in [`Index::keys_by_use`].
     use_number: u64,
@@ -42,10 +45,10 @@ struct Index {
 }
 
 impl Index {
-    fn insert_entry(&mut self, key: Key, disk_bytes: u64) {
+    fn insert_entry(&mut self, key: Key, checksum: Checksum, disk_bytes: u64) {
         self.remove_entry(key);
         self.use_count += 1;
-        self.entries.insert(key, Entry { disk_bytes, use_number: self.use_count });
+        self.entries.insert(key, Entry { checksum, disk_bytes, use_number: self.use_count });
         self.keys_by_use.insert(self.use_count, key);
         self.disk_bytes += disk_bytes;
     }
@@ -57,9 +60,11 @@ impl Index {
         Some(entry)
     }
 
-    /// Returns false if there is no entry.
-    fn record_use(&mut self, key: Key) -> bool {
-        self.remove_entry(key).map(|entry| self.insert_entry(key, entry.disk_bytes)).is_some()
+    /// Returns the checksum of the entry, if there is one.
+    fn record_use(&mut self, key: Key) -> Option<Checksum> {
+        let Entry { checksum, disk_bytes, .. } = self.remove_entry(key)?;
+        self.insert_entry(key, checksum, disk_bytes);
+        Some(checksum)
     }
 }
 
@@ -122,12 +127,13 @@ impl ObjectCache {
     }
 
     fn read_copy(&self, key: Key, handle: BlobHandle) -> Option<Bytes> {
-        self.index.lock().record_use(key).then_some(())?;
+        let checksum = self.index.lock().record_use(key)?;
         let bytes = std::fs::read(self.get_path(key)).ok()?;
-        is_intact(&bytes, handle).then(|| bytes.into())
+        (bytes.starts_with(&checksum) && is_intact(&bytes, handle)).then(|| bytes.into())
     }
 
     fn write_copy(&self, key: Key, bytes: &[u8], initial_removal_count: u64) -> Result<()> {
+        let checksum = *bytes.first_chunk().expect("a copy starts with its checksum");
         let removal_count = self.removal_count.read();
         let disk_bytes = (bytes.len() as u64).next_multiple_of(BLOCK_BYTES);
         if *removal_count != initial_removal_count || disk_bytes > self.capacity_bytes {
@@ -148,7 +154,7 @@ impl ObjectCache {
             self.remove_copy(&mut index, oldest_key)?;
         }
         // The file is created under the lock, so that its eviction cannot precede it.
-        index.insert_entry(key, disk_bytes);
+        index.insert_entry(key, checksum, disk_bytes);
         let mut file = std::fs::File::create(self.get_path(key)).map_err(convert_error)?;
         drop(index);
         io::Write::write_all(&mut file, bytes).map_err(convert_error)
@@ -236,6 +242,15 @@ mod tests {
         assert_eq!(std::fs::read_dir(&cache.directory).unwrap().count(), 2);
         std::fs::write(cache.get_path((FileId([3; 16]), 0)), [0; 5]).unwrap();
         assert!(!is_cached(&cache, 3).await);
+    }
+
+    #[tokio::test]
+    async fn intact_copy_of_another_object_is_a_miss() {
+        let directory = tempfile::tempdir().unwrap();
+        let cache = open_cache(&directory);
+        fill_cache(&cache, 1).await;
+        std::fs::write(cache.get_path((FileId([1; 16]), 0)), create_object(2).1).unwrap();
+        assert!(!is_cached(&cache, 1).await);
     }
 
     #[tokio::test]

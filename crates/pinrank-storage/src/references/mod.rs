@@ -4,6 +4,7 @@
 //! replicated, compacted and erased like blobs. See journal/references.md.
 
 mod cache;
+mod etag;
 mod root;
 
 use std::path::Path;
@@ -23,6 +24,7 @@ use self::root::ObjectVersion;
 use crate::context::{Context, MAX_INLINE_CHECKSUM_BYTES};
 use crate::placement::locate_group;
 use crate::protocol::{MAX_READ_BYTES, ReadObject};
+use crate::store::StoreUris;
 use crate::{FileCache, StorageConfig, StoreLocation, metrics, read};
 
 /// The number of objects that one chunk of a write checks at a time.
@@ -43,8 +45,8 @@ struct Record {
 pub(crate) struct References {
     /// Each root with the prefix of its URIs, which ends with a slash.
     roots: Vec<(String, ObjectRoot)>,
-    /// The prefix of the URIs of the cluster's own files, which a root may include.
-    store_prefix: Option<String>,
+    /// The cluster's own objects, which a root may include.
+    store_uris: StoreUris,
     cache: Option<Arc<ObjectCache>>,
 }
 
@@ -63,9 +65,8 @@ impl References {
                 })
             });
             let roots: Vec<_> = roots.collect::<Result<_>>()?;
-            let store_prefix = format!("{}/files/", config.store.to_string().trim_end_matches('/'));
             let cache = ObjectCache::open(&config, is_worker && !roots.is_empty())?.map(Arc::new);
-            Ok(Self { roots, store_prefix: Some(store_prefix), cache })
+            Ok(Self { roots, store_uris: StoreUris::new(&config.store), cache })
         })
         .await
     }
@@ -110,8 +111,7 @@ impl References {
 
     /// Returns the innermost root that includes `uri`, and the path from it.
     fn find_root<'a>(&self, uri: &'a str) -> Result<(&ObjectRoot, &'a str)> {
-        let is_own_file = self.store_prefix.as_ref().is_some_and(|prefix| uri.starts_with(prefix));
-        let roots = self.roots.iter().filter(|_| !is_own_file);
+        let roots = self.roots.iter().filter(|_| !self.store_uris.contains(uri));
         let matches = roots.filter_map(|(prefix, root)| Some((root, uri.strip_prefix(prefix)?)));
         matches.min_by_key(|(_, path)| path.len()).ok_or_else(|| {
             Error::permission_denied(format!(

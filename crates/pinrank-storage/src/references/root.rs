@@ -15,8 +15,11 @@ use pinrank_core::blocking::run_blocking;
 use pinrank_core::{Error, MAX_BLOB_BYTES, Result};
 use serde::{Deserialize, Serialize};
 
-use crate::store::{convert_error, create_bucket_client};
+use super::etag::{Verification, verify_etag};
+use crate::store::{SignedClient, convert_error};
 use crate::{StorageConfig, StoreLocation};
+
+const MAX_DOWNLOAD_COUNT: usize = 4;
 
 /// Identifies the bytes of an object.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -55,7 +58,7 @@ enum Source {
     /// It is opened for each read, so that a file system can be mounted there again.
     Directory(PathBuf),
     S3 {
-        bucket: AmazonS3,
+        client: SignedClient,
         prefix: String,
     },
 }
@@ -69,7 +72,7 @@ impl ObjectRoot {
                 Source::Directory(path.clone())
             }
             StoreLocation::S3 { bucket, prefix } => Source::S3 {
-                bucket: create_bucket_client(bucket, prefix, config)?,
+                client: SignedClient::new(bucket, prefix, config)?,
                 prefix: prefix.clone(),
             },
             StoreLocation::None => {
@@ -101,8 +104,8 @@ impl ObjectRoot {
                 check_size(version.size)?;
                 version.check_against(expected).map(|()| version)
             }
-            Source::S3 { bucket, prefix } => {
-                Ok(request_object(bucket, prefix, path, expected, true).await?.0)
+            Source::S3 { client, prefix } => {
+                Ok(request_object(&client.bucket, prefix, path, expected, true).await?.0)
             }
         }
     }
@@ -124,21 +127,48 @@ impl ObjectRoot {
                 check_size(version.size)?;
                 version.check_against(expected).map(|()| bytes.into())
             }
-            Source::S3 { bucket, prefix } => {
-                let (version, object) =
-                    request_object(bucket, prefix, path, expected, false).await?;
-                let bytes = object.bytes().await.map_err(convert_object_error)?;
-                if bytes.len() as u64 != version.size {
-                    return Err(Error::unavailable(format!(
-                        "the reply has {} bytes instead of {}",
-                        bytes.len(),
-                        version.size
-                    )));
+            Source::S3 { client, prefix } => download_object(client, prefix, path, expected).await,
+        }
+    }
+}
+
+/// Returns bytes that match the object's ETag or, if that is no hash of them, another download.
+async fn download_object(
+    client: &SignedClient,
+    prefix: &str,
+    path: &str,
+    expected: Option<&ObjectVersion>,
+) -> Result<Bytes> {
+    let mut unconfirmed_hashes = Vec::new();
+    for _ in 0..MAX_DOWNLOAD_COUNT {
+        let (version, object) =
+            request_object(&client.bucket, prefix, path, expected, false).await?;
+        let metadata = object.meta.clone();
+        let bytes = object.bytes().await.map_err(convert_object_error)?;
+        if bytes.len() as u64 != version.size {
+            return Err(Error::unavailable(format!(
+                "the reply has {} bytes instead of {}",
+                bytes.len(),
+                version.size
+            )));
+        }
+        match verify_etag(client, &metadata, &bytes).await? {
+            Verification::Match => return Ok(bytes),
+            Verification::Mismatch => {
+                tracing::warn!(key = %metadata.location, "a download does not match its ETag");
+            }
+            Verification::Inconclusive => {
+                let (hash, bytes) = run_blocking(move || Ok((blake3::hash(&bytes), bytes))).await?;
+                if unconfirmed_hashes.contains(&hash) {
+                    return Ok(bytes);
                 }
-                Ok(bytes)
+                unconfirmed_hashes.push(hash);
             }
         }
     }
+    Err(Error::data_corrupted(format!(
+        "{MAX_DOWNLOAD_COUNT} downloads did not match its ETag or, if that is no MD5, each other"
+    )))
 }
 
 /// Each object has exactly one valid path, so a comparison of prefixes decides what it is under.

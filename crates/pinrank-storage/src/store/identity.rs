@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 use super::{Store, convert_error};
 use crate::StorageConfig;
 
-const IDENTITY_PATH: &str = "pinrank-store.json";
-const EVIDENCE_PATH: &str = "pinrank-history";
+pub(super) const IDENTITY_PATH: &str = "pinrank-store.json";
+pub(super) const EVIDENCE_PATH: &str = "pinrank-history";
 const FORMAT_VERSION: u32 = 1;
 
 #[derive(Serialize, Deserialize)]
@@ -77,8 +77,8 @@ impl Store {
 
 impl StorageConfig {
     /// Opens the store's evidence of the catalog's history. Returns `None` without a store.
-    pub fn open_evidence_store(&self) -> Result<Option<Arc<dyn EvidenceStore>>> {
-        Ok(Store::open(self)?.map(|store| Arc::new(store) as _))
+    pub async fn open_evidence_store(&self) -> Result<Option<Arc<dyn EvidenceStore>>> {
+        Ok(Store::open(self).await?.map(|store| Arc::new(store) as _))
     }
 }
 

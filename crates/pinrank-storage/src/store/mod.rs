@@ -2,7 +2,9 @@
 
 mod directory;
 mod identity;
+mod keys;
 mod s3;
+mod signed_client;
 mod versions;
 
 use std::sync::Arc;
@@ -13,11 +15,13 @@ use futures::{Stream, StreamExt, TryStreamExt, future, stream};
 use object_store::local::LocalFileSystem;
 use object_store::memory::InMemory;
 use object_store::path::Path;
+use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, ObjectStoreExt};
 use pinrank_core::{Error, FileId, FileRef, GroupId, Result};
 
-pub(crate) use self::s3::create_bucket_client;
-use self::s3::create_s3_client;
+pub(crate) use self::keys::StoreUris;
+use self::keys::find_key_prefix;
+pub(crate) use self::signed_client::SignedClient;
 use self::versions::ObjectVersions;
 use crate::{FileContents, StorageConfig, StoreLocation, UploadKind};
 
@@ -34,7 +38,7 @@ pub(crate) struct Store {
 
 impl Store {
     /// Returns `None` for [`StoreLocation::None`].
-    pub fn open(config: &StorageConfig) -> Result<Option<Self>> {
+    pub async fn open(config: &StorageConfig) -> Result<Option<Self>> {
         Ok(match &config.store {
             StoreLocation::None => None,
             StoreLocation::Directory(path) => {
@@ -47,11 +51,15 @@ impl Store {
                     versions: None,
                 })
             }
-            StoreLocation::S3 { bucket, prefix } => Some(Self {
-                objects: create_s3_client(bucket, prefix, config)?,
-                directory: None,
-                versions: Some(Arc::new(ObjectVersions::new(bucket, prefix, config)?)),
-            }),
+            StoreLocation::S3 { bucket, prefix } => {
+                let client = SignedClient::new(bucket, prefix, config)?;
+                let prefix = find_key_prefix(&client.bucket, prefix).await?;
+                Some(Self {
+                    objects: Arc::new(PrefixStore::new(client.bucket.clone(), prefix.clone())),
+                    directory: None,
+                    versions: Some(Arc::new(ObjectVersions::new(client, prefix))),
+                })
+            }
         })
     }
 

@@ -1,11 +1,9 @@
 //! Configuration of the S3 client.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
-use object_store::prefix::PrefixStore;
-use object_store::{BackoffConfig, ObjectStore, RetryConfig};
+use object_store::{BackoffConfig, RetryConfig};
 use pinrank_core::{Error, Result};
 
 use crate::StorageConfig;
@@ -15,15 +13,6 @@ const RETRY_TIMEOUT: Duration = Duration::from_secs(40);
 /// Only [`RETRY_TIMEOUT`] ends the retries, because throttling lasts for seconds.
 const MAX_RETRY_COUNT: usize = 1000;
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
-
-/// Returns a client for the objects under `prefix`, with the S3 settings of `config`.
-pub(super) fn create_s3_client(
-    bucket: &str,
-    prefix: &str,
-    config: &StorageConfig,
-) -> Result<Arc<dyn ObjectStore>> {
-    Ok(Arc::new(PrefixStore::new(create_bucket_client(bucket, prefix, config)?, prefix)))
-}
 
 /// Iterates over the recognized S3 settings of `config`.
 pub(super) fn parse_settings(
@@ -35,7 +24,7 @@ pub(super) fn parse_settings(
 }
 
 /// Returns a client for the whole bucket. `prefix` is for error messages.
-pub(crate) fn create_bucket_client(
+pub(super) fn create_bucket_client(
     bucket: &str,
     prefix: &str,
     config: &StorageConfig,
@@ -70,7 +59,7 @@ mod tests {
     fn missing_credentials_are_refused() {
         let mut config = StorageConfig::new("".into(), "s3://photos".parse().unwrap());
         config.s3_variables.clear();
-        let error = create_s3_client("photos", "", &config).unwrap_err();
+        let error = create_bucket_client("photos", "", &config).unwrap_err();
         assert!(error.message.contains("AWS_ACCESS_KEY_ID"), "{error}");
     }
 }

@@ -3,24 +3,16 @@
 //! `object_store` has no call that lists or deletes versions, so these requests use URLs that it
 //! signs. See journal/erasure-blockers.md.
 
-use std::time::Duration;
-
 use futures::{StreamExt, TryStreamExt, stream};
-use object_store::aws::{AmazonS3, AmazonS3ConfigKey};
-use object_store::client::{
-    HttpClient, HttpConnector, HttpRequest, HttpRequestBody, HttpResponse, ReqwestConnector,
-};
+use object_store::client::HttpResponse;
 use object_store::path::Path;
-use object_store::signer::{Method, SignedUrlOptions, Signer};
-use object_store::{ClientOptions, ObjectStoreExt, PutPayload};
+use object_store::signer::Method;
+use object_store::{ObjectStoreExt, PutPayload};
 use pinrank_core::{Error, FileId, Result};
 use serde::Deserialize;
 
-use super::s3::{create_bucket_client, parse_settings};
-use super::{FILES_PREFIX, convert_error, get_path};
-use crate::StorageConfig;
+use super::{FILES_PREFIX, SignedClient, convert_error, get_path};
 
-const SIGNATURE_LIFETIME: Duration = Duration::from_secs(900);
 const CONCURRENT_REQUEST_COUNT: usize = 16;
 
 /// One page of `ListObjectVersions`.
@@ -46,25 +38,13 @@ struct Version {
 }
 
 pub(crate) struct ObjectVersions {
-    bucket: AmazonS3,
+    client: SignedClient,
     prefix: Path,
-    http_client: HttpClient,
 }
 
 impl ObjectVersions {
-    pub fn new(bucket: &str, prefix: &str, config: &StorageConfig) -> Result<Self> {
-        let mut options = ClientOptions::new();
-        for (key, value) in parse_settings(config) {
-            if let AmazonS3ConfigKey::Client(key) = key {
-                options = options.with_config(key, value);
-            }
-        }
-        let http_client = ReqwestConnector::default().connect(&options);
-        Ok(Self {
-            bucket: create_bucket_client(bucket, prefix, config)?,
-            prefix: prefix.into(),
-            http_client: http_client.map_err(Error::invalid_argument)?,
-        })
+    pub fn new(client: SignedClient, prefix: Path) -> Self {
+        Self { client, prefix }
     }
 
     /// Deletes every version of the files `file_ids`, which must be dead.
@@ -95,9 +75,9 @@ impl ObjectVersions {
     /// suspended. Unlike `GetBucketVersioning`, this needs no permission that a store lacks.
     async fn detect_versioning(&self) -> Result<bool> {
         let path = self.add_prefix(format!("version-probe-{:032x}", rand::random::<u128>()).into());
-        self.bucket.put(&path, PutPayload::new()).await.map_err(convert_error)?;
-        self.bucket.delete(&path).await.map_err(convert_error)?;
-        let response = self.send_request(Method::HEAD, &path, &[]).await?;
+        self.client.bucket.put(&path, PutPayload::new()).await.map_err(convert_error)?;
+        self.client.bucket.delete(&path).await.map_err(convert_error)?;
+        let response = self.client.send_request(Method::HEAD, &path, &[]).await?;
         if response.status() != 404 {
             return Err(create_status_error("HeadObject", &response));
         }
@@ -142,7 +122,7 @@ impl ObjectVersions {
 
     async fn list_versions(&self, prefix: &Path, start: &[(&str, &str)]) -> Result<VersionPage> {
         let query = [&[("versions", ""), ("prefix", prefix.as_ref())], start].concat();
-        let response = self.send_request(Method::GET, &Path::default(), &query).await?;
+        let response = self.client.send_request(Method::GET, &Path::default(), &query).await?;
         if !response.status().is_success() {
             return Err(create_status_error("ListObjectVersions", &response));
         }
@@ -153,26 +133,11 @@ impl ObjectVersions {
     async fn delete_version(&self, version: Version) -> Result<()> {
         let path = Path::parse(version.key).map_err(Error::unavailable)?;
         let query = [("versionId", &version.version_id[..])];
-        let response = self.send_request(Method::DELETE, &path, &query).await?;
+        let response = self.client.send_request(Method::DELETE, &path, &query).await?;
         if response.status().is_success() || response.status() == 404 {
             return Ok(());
         }
         Err(create_status_error(&format!("DeleteObject for a version of {path}"), &response))
-    }
-
-    async fn send_request(
-        &self,
-        method: Method,
-        path: &Path,
-        query: &[(&str, &str)],
-    ) -> Result<HttpResponse> {
-        let options = SignedUrlOptions::new().with_query(query.iter().copied());
-        let url = self.bucket.signed_url_opts(method.clone(), path, SIGNATURE_LIFETIME, &options);
-        let mut request = HttpRequest::new(HttpRequestBody::empty());
-        *request.uri_mut() =
-            url.await.map_err(convert_error)?.as_str().parse().map_err(Error::internal)?;
-        *request.method_mut() = method;
-        self.http_client.execute(request).await.map_err(Error::unavailable)
     }
 
     fn add_prefix(&self, path: Path) -> Path {

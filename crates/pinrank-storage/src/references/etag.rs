@@ -1,0 +1,148 @@
+//! Verifies the downloaded bytes of an S3 object against its ETag. See journal/references.md.
+
+use std::ops::RangeInclusive;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use md5::{Digest, Md5};
+use object_store::ObjectMeta;
+use object_store::client::HttpResponse;
+use object_store::signer::Method;
+use pinrank_core::blocking::run_computation;
+use pinrank_core::{Error, Result};
+
+use crate::store::SignedClient;
+
+/// Hashing this takes about 100 µs.
+const MAX_INLINE_MD5_BYTES: usize = 64 << 10;
+/// The limits of a multipart upload.
+const PART_COUNTS: RangeInclusive<u32> = 1..=10_000;
+const CONCURRENT_REQUEST_COUNT: usize = 8;
+
+pub(super) enum Verification {
+    Match,
+    Mismatch,
+    /// The ETag is not known to be a hash of the bytes.
+    Inconclusive,
+}
+
+/// An ETag in the form of an MD5, or of the MD5 of the MD5s of `part_count` parts.
+#[derive(Debug, PartialEq)]
+struct Md5Etag {
+    digest: u128,
+    part_count: Option<u32>,
+}
+
+impl Md5Etag {
+    fn parse(etag: &str) -> Option<Self> {
+        let (digest, suffix) = etag.trim_matches('"').split_at_checked(32)?;
+        let parse_count =
+            |text: &str| text.parse().ok().filter(|count| PART_COUNTS.contains(count));
+        let part_count = match suffix {
+            "" => None,
+            _ => Some(parse_count(suffix.strip_prefix('-')?)?),
+        };
+        Some(Self { digest: u128::from_str_radix(digest, 16).ok()?, part_count })
+    }
+}
+
+/// Compares `bytes` with the ETag of `object`. An intact single-part object costs no request.
+pub(super) async fn verify_etag(
+    client: &SignedClient,
+    object: &ObjectMeta,
+    bytes: &Bytes,
+) -> Result<Verification> {
+    let Some(etag) = object.e_tag.as_deref().and_then(Md5Etag::parse) else {
+        return Ok(Verification::Inconclusive);
+    };
+    let mut part_lengths = None;
+    if let Some(part_count) = etag.part_count {
+        let replies = stream::iter(1..=part_count).map(|number| async move {
+            let reply = request_headers(client, object, Some(number)).await?;
+            Ok::<_, Error>(
+                reply.and_then(|reply| get_header(&reply, "content-length")?.parse().ok()),
+            )
+        });
+        let lengths: Vec<Option<u32>> =
+            replies.buffered(CONCURRENT_REQUEST_COUNT).try_collect().await?;
+        // A server that refuses or ignores `partNumber` gives no lengths with this sum.
+        let lengths = Vec::from_iter(lengths.into_iter().flatten().map(|length| length as usize));
+        if lengths.len() != part_count as usize || lengths.iter().sum::<usize>() != bytes.len() {
+            return Ok(Verification::Inconclusive);
+        }
+        part_lengths = Some(lengths);
+    }
+    let (is_large, bytes) = (bytes.len() > MAX_INLINE_MD5_BYTES, bytes.clone());
+    let digest = run_computation(is_large, move || Ok(compute_digest(bytes, part_lengths))).await?;
+    if digest == etag.digest {
+        return Ok(Verification::Match);
+    }
+    Ok(match request_headers(client, object, None).await? {
+        Some(reply) if has_md5_etag(&reply) => Verification::Mismatch,
+        _ => Verification::Inconclusive,
+    })
+}
+
+fn compute_digest(mut bytes: Bytes, part_lengths: Option<Vec<usize>>) -> u128 {
+    let mut hasher = Md5::new();
+    match part_lengths {
+        None => hasher.update(&bytes),
+        Some(lengths) => {
+            for length in lengths {
+                hasher.update(Md5::digest(bytes.split_to(length)));
+            }
+        }
+    }
+    u128::from_be_bytes(hasher.finalize().into())
+}
+
+/// Encrypted objects and those in directory buckets have ETags that only look like an MD5. The
+/// exception is Amazon's default encryption.
+fn has_md5_etag(reply: &HttpResponse) -> bool {
+    let is_encryption_transparent = match get_header(reply, "x-amz-server-side-encryption") {
+        None => true,
+        Some("AES256") => get_header(reply, "server") == Some("AmazonS3"),
+        Some(_) => false,
+    };
+    is_encryption_transparent && get_header(reply, "x-amz-storage-class") != Some("EXPRESS_ONEZONE")
+}
+
+/// Returns `None` if the server refuses the request, as it does for a customer-provided key, or if
+/// the object has changed since its download.
+async fn request_headers(
+    client: &SignedClient,
+    object: &ObjectMeta,
+    part_number: Option<u32>,
+) -> Result<Option<HttpResponse>> {
+    let part_number = part_number.map(|number| number.to_string());
+    let query = [("versionId", object.version.as_deref()), ("partNumber", part_number.as_deref())];
+    let query = Vec::from_iter(query.into_iter().filter_map(|(name, value)| Some((name, value?))));
+    let reply = client.send_request(Method::HEAD, &object.location, &query).await?;
+    let status = reply.status();
+    if status == 429 || (status.is_server_error() && status != 501) {
+        return Err(Error::unavailable(format!("HeadObject returned {status}")));
+    }
+    let is_same_object = get_header(&reply, "etag") == object.e_tag.as_deref();
+    Ok((status.is_success() && is_same_object).then_some(reply))
+}
+
+fn get_header<'a>(reply: &'a HttpResponse, name: &str) -> Option<&'a str> {
+    reply.headers().get(name)?.to_str().ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_two_md5_forms_are_parsed() {
+        let digest = compute_digest(Bytes::new(), None);
+        let parse =
+            |suffix| Md5Etag::parse(&format!("\"d41d8cd98f00b204e9800998ecf8427{suffix}\""));
+        assert_eq!(parse("e"), Some(Md5Etag { digest, part_count: None }));
+        assert_eq!(parse("E-3"), Some(Md5Etag { digest, part_count: Some(3) }));
+        for suffix in ["", "x", "é", "e0", "e-", "e-0", "e-10001"] {
+            assert_eq!(parse(suffix), None, "{suffix}");
+        }
+    }
+}

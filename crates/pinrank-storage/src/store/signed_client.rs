@@ -1,0 +1,57 @@
+//! Sends the S3 requests for which `object_store` has no call, to URLs that it signs.
+
+use std::time::Duration;
+
+use object_store::ClientOptions;
+use object_store::aws::{AmazonS3, AmazonS3ConfigKey};
+use object_store::client::{
+    HttpClient, HttpConnector, HttpRequest, HttpRequestBody, HttpResponse, ReqwestConnector,
+};
+use object_store::path::Path;
+use object_store::signer::{Method, SignedUrlOptions, Signer};
+use pinrank_core::{Error, Result};
+
+use super::convert_error;
+use super::s3::{create_bucket_client, parse_settings};
+use crate::StorageConfig;
+
+const SIGNATURE_LIFETIME: Duration = Duration::from_secs(900);
+
+pub(crate) struct SignedClient {
+    /// The client for all other requests.
+    pub bucket: AmazonS3,
+    http_client: HttpClient,
+}
+
+impl SignedClient {
+    /// `prefix` is for error messages.
+    pub fn new(bucket: &str, prefix: &str, config: &StorageConfig) -> Result<Self> {
+        let mut options = ClientOptions::new();
+        for (key, value) in parse_settings(config) {
+            if let AmazonS3ConfigKey::Client(key) = key {
+                options = options.with_config(key, value);
+            }
+        }
+        let http_client = ReqwestConnector::default().connect(&options);
+        Ok(Self {
+            bucket: create_bucket_client(bucket, prefix, config)?,
+            http_client: http_client.map_err(Error::invalid_argument)?,
+        })
+    }
+
+    /// Sends one request without a body, and returns the reply whatever its status.
+    pub async fn send_request(
+        &self,
+        method: Method,
+        path: &Path,
+        query: &[(&str, &str)],
+    ) -> Result<HttpResponse> {
+        let options = SignedUrlOptions::new().with_query(query.iter().copied());
+        let url = self.bucket.signed_url_opts(method.clone(), path, SIGNATURE_LIFETIME, &options);
+        let mut request = HttpRequest::new(HttpRequestBody::empty());
+        *request.uri_mut() =
+            url.await.map_err(convert_error)?.as_str().parse().map_err(Error::internal)?;
+        *request.method_mut() = method;
+        self.http_client.execute(request).await.map_err(Error::unavailable)
+    }
+}
