@@ -143,6 +143,24 @@ def test_a_renewed_lease_below_admin_ends_at_the_maximum_age(tmp_path):
             assert admin_snapshot.scan().to_arrow().num_rows == PHOTOS.num_rows
 
 
+def test_a_chain_of_tickets_ends_with_its_first_lease(tmp_path):
+    with Cluster(tmp_path / "cluster", "--max-lease-age-seconds=3", node_count=1) as cluster:
+        client = cluster.connect_client()
+        table = create_table(client, "photos", PHOTOS)
+        reader = StockClient(cluster.urls[0], client.create_token("read")["token"])
+        request = {"table": "photos", "scan": True}
+        plan = reader.get_flight_info(**request)
+        table.take_down([3])
+
+        def extend_chain():
+            nonlocal plan
+            lease = json.loads(plan.endpoints[0].ticket.ticket)["ticket_lease"]
+            plan = reader.get_flight_info(**request, lease=lease)
+
+        with expect_error("LEASE_LOST"):
+            wait_until(extend_chain)
+
+
 def test_dropping_a_tagged_table_needs_confirmation(client, table):
     table.create_tag("release")
     with pytest.raises(pinrank.ConflictError, match=r"'release'.*drop_tags"):

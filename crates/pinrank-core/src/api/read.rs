@@ -73,6 +73,10 @@ pub struct ReadRequest {
     pub partitions: Option<usize>,
     /// In a partition: how many queries of the whole result precede and follow `vectors`.
     pub omitted_queries: [u16; 2],
+    /// In a Flight ticket: its lease on `version`. While that lives, it decides which takedowns
+    /// bind the read. Unlike with `lease`, a stream takes its own lease.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub ticket_lease: Option<LeaseId>,
 }
 
 impl ReadRequest {

@@ -13,7 +13,8 @@ use crate::coordinator::Coordinator;
 const TICKET_TTL: Duration = Duration::from_secs(600);
 
 /// A ticket names a version, which a lease retains until the ticket expires. A stream that starts
-/// before then takes its own lease, so it can outlast the ticket.
+/// before then takes its own lease, so it can outlast the ticket. Neither is affected by a
+/// takedown after the call, or after the grant of the lease in `request`.
 pub(super) async fn plan_partitions(
     coordinator: &Arc<Coordinator>,
     caller: &Caller,
@@ -32,6 +33,7 @@ pub(super) async fn plan_partitions(
     let snapshot = result.snapshot();
     let request = ReadRequest {
         lease: None,
+        ticket_lease: Some(lease),
         version: Some(snapshot.version),
         table_id: Some(snapshot.table_id),
         commit_id: Some(snapshot.commit_id),

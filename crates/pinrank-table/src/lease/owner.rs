@@ -72,9 +72,16 @@ impl Tables {
         Ok(LeaseOwner { token_id, is_server_held, deadline_ms, start_version: pin.start_version })
     }
 
-    /// Returns the last deadline of the leases on the version of `pin`, if nothing else keeps that
-    /// version readable. Otherwise a chain of leases, each taken under the last, would never end.
+    /// Returns the deadline of the lease that selected `pin`, whose exemption from takedowns the new
+    /// lease inherits. Without one, returns the last deadline of the leases on the version, if nothing
+    /// else keeps it readable. Otherwise a chain of leases, each taken under the last, would never end.
     async fn find_inherited_deadline(&self, pin: &Pin) -> Result<Option<u64>> {
+        if let Some(deadline_ms) = pin.get_lease_deadline_ms() {
+            if deadline_ms <= self.clock().now_ms() {
+                return Err(Error::lease_lost("the lease has reached its maximum age"));
+            }
+            return Ok(Some(deadline_ms));
+        }
         if pin.is_retained().await? {
             return Ok(None);
         }

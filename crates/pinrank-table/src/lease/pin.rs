@@ -42,7 +42,7 @@ enum Protection {
     /// This node's range lease.
     Range(Registration),
     /// The caller's lease.
-    Lease { id: LeaseId, hold_key: String },
+    Lease { id: LeaseId, hold_key: String, deadline_ms: Option<u64> },
     /// The version is below the floor, so only tags and other callers' leases protect it.
     OtherHolds,
 }
@@ -80,6 +80,12 @@ impl Pin {
             return Ok(None);
         }
         Ok(Some((self.tables.load_bars(&head.snapshot.bars).await?, self.start_version)))
+    }
+
+    /// Returns the deadline of the lease that selected the snapshot, if there is one.
+    pub(super) fn get_lease_deadline_ms(&self) -> Option<u64> {
+        let Protection::Lease { deadline_ms, .. } = *self.protection else { return None };
+        deadline_ms
     }
 
     /// Returns whether the version is readable without any lease.
@@ -183,7 +189,8 @@ impl Tables {
                 record.table_name
             )));
         }
-        let protection = Protection::Lease { id, hold_key: record.hold_key };
+        let (hold_key, deadline_ms) = (record.hold_key, hold.get_deadline_ms());
+        let protection = Protection::Lease { id, hold_key, deadline_ms };
         let pin = self.load_identified_pin(name, record.snapshot, protection).await?;
         Ok(Pin { relies_on_hold: true, start_version: hold.get_start_version(), ..pin })
     }
@@ -245,7 +252,7 @@ impl Tables {
                 }
                 result => result.map(drop),
             },
-            Protection::Lease { id, hold_key } => self.check_hold(*id, hold_key).await,
+            Protection::Lease { id, hold_key, .. } => self.check_hold(*id, hold_key).await,
             Protection::OtherHolds => check_guard().await.map(drop),
         }
     }

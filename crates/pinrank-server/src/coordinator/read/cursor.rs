@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use arrow::array::{ArrayRef, AsArray, FixedSizeBinaryArray, RecordBatch};
-use arrow::datatypes::{DataType, Field, Int64Type, Schema, SchemaRef};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use pinrank_core::api::ReadRequest;
 use pinrank_core::{BlobHandle, Error, Predicate, Result, TableSchema};
 use pinrank_rpc::plan::ReadHeader;
@@ -35,7 +35,6 @@ const MIN_READ_BYTES: usize = 256 << 10;
 pub(super) struct Cursor {
     search: SearchCluster,
     snapshot: Arc<Snapshot>,
-    barred_rows: BarredRows,
     header: ReadHeader,
     schema: SchemaRef,
     /// The selected columns of the table. The first is the ID column.
@@ -102,8 +101,8 @@ impl Cursor {
         Self::validate_request(&snapshot.schema, &request)?;
         let columns = snapshot.schema.select_columns(request.columns.as_deref())?;
         let is_blob = |column: &usize| snapshot.schema.blob_columns().contains(column);
+        barred_rows.check_request(&search, &snapshot, &request).await?;
         if let Some(ids) = request.vector_ids.take() {
-            barred_rows.check_ids(&ids)?;
             request.vectors = Some(read_vectors(&search, &snapshot, &ids).await?);
         }
         let (requested_range, returns_records) = (request.row_range(), request.references);
@@ -137,7 +136,6 @@ impl Cursor {
         let cursor = Self {
             search,
             snapshot,
-            barred_rows,
             header,
             schema,
             columns,
@@ -193,8 +191,6 @@ impl Cursor {
             BlockRows::Ranked(rows) => self.read_ranked_arrays(rows).await?,
             BlockRows::Selected(addresses) => self.take_columns(&addresses, &self.columns).await?,
         };
-        let ids = &arrays[arrays.len() - self.columns.len()];
-        self.barred_rows.check_ids(ids.as_primitive::<Int64Type>().values())?;
         for &index in self.blob_columns().iter().filter(|_| self.returns_records) {
             let handles = arrays[index].as_fixed_size_binary();
             let records = handles

@@ -21,7 +21,7 @@ use futures::{TryStreamExt, poll};
 use pinrank_client::{ResultStream, StreamOptions};
 use pinrank_core::api::{ReadRequest, parse_json};
 use pinrank_core::blocking::run_computation;
-use pinrank_core::{CursorId, Error, LeaseId, Result, TableId};
+use pinrank_core::{CursorId, Error, ErrorCode, LeaseId, Result, TableId};
 use pinrank_rpc::Caller;
 use pinrank_rpc::plan::{
     CloseRead, KeepRead, LeaseGrant, NextBlock, OpenRead, PlanBlock, ReadHeader, ReadSession,
@@ -290,7 +290,10 @@ impl Coordinator {
             _ => Ok(()),
         };
         let selector = create_selector(request.version, request.tag.clone(), request.lease)?;
-        let pin = tables.pin(name, selector).await;
+        let pin = match self.pin_ticket_lease(request).await? {
+            Some(pin) => Ok(pin),
+            None => tables.pin(name, selector).await,
+        };
         if pin.as_ref().is_err_and(|error| !error.is_retryable()) && request.lease.is_none() {
             // The versions of a table that replaced the expected one are irrelevant.
             check_table_id(tables.read_head(name).await?.table_id)?;
@@ -303,6 +306,17 @@ impl Coordinator {
                 id.version, id.commit_id
             ))),
             _ => pin,
+        }
+    }
+
+    /// Returns `None` if the lease has ended, after which the ticket is an ordinary read by version.
+    async fn pin_ticket_lease(&self, request: &ReadRequest) -> Result<Option<Pin>> {
+        let (Some(lease), Some(version)) = (request.ticket_lease, request.version) else {
+            return Ok(None);
+        };
+        match self.context.tables.pin(&request.table, SnapshotSelector::Lease(lease)).await {
+            Err(error) if error.code == ErrorCode::LeaseLost => Ok(None),
+            pin => Ok(Some(pin?).filter(|pin| pin.snapshot().id.version == version)),
         }
     }
 
