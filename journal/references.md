@@ -20,12 +20,30 @@ all its objects, and 32 MiB of records would put 40 GB of images on three worker
 
 My first plan read every object at commit, to put its CRC-32C into the handle and leave the client unchanged. That transfers the whole
 archive through the coordinators. Now a commit sends one `HEAD`, and a worker compares the ETag and size of the reply to its `GET`. It
-computes the checksum then, and sends it before the object, so the transfer and the cache are still verified by the client.
+verifies the bytes, computes the checksum, and sends it before the object, so the client verifies the transfer.
 
 A file has no ETag. Size and modification time survive `cp -p`, and the inode and change time differ between the workers' mounts or
 copies. So a file is hashed at commit and at each cache miss.
 
 In a versioned bucket the read names the version, so an overwrite or a delete does not affect committed rows.
+
+## Verifying a download
+
+I had assumed that a reply with the right ETag has the right bytes. An audit flipped one bit in a reply, and the worker computed its
+checksum from the damaged bytes, served them and cached them.
+
+| Option | Result |
+| --- | --- |
+| Hash every object at commit | Transfers the archive through the coordinators, and does nothing for existing records |
+| Request `x-amz-checksum-*` | Only objects that were uploaded with one have it |
+| Require the MD5 to equal the ETag | Makes multipart and encrypted objects unreadable |
+| Always download twice | Doubles the traffic, and accepts damage that repeats |
+| **The ETag where it is an MD5, else two equal downloads** (chosen) | No change of the record, so existing references are covered. MD5 costs a core for each 0.77 GB/s of cache misses (`openssl speed`, on a busy machine) |
+
+A multipart ETag is the MD5 of the parts' MD5s. Guessing the part size could confirm an object but never refute it, so the worker asks
+for each part's length with `HEAD ?partNumber`. The ETag of an encrypted object only looks like an MD5, so after a mismatch one more
+`HEAD` reads the encryption headers. This was tested on MinIO, with plain, versioned and SSE-KMS buckets; the rules for Amazon's default
+encryption and directory buckets have not run against Amazon S3.
 
 ## The cache
 
@@ -34,12 +52,19 @@ compaction, but erasure would then need the URIs of rows that no longer exist. W
 it needs. The price is that a purge drops the copies of up to 2,048 neighbours. The cache starts empty, which avoids an index on disk
 and any question about old disks.
 
+A copy starts with its own checksum, so an intact copy of another object of the same size used to pass. The index in memory now holds
+the checksum too.
+
 ## Prefixes
 
 Each node enforces its own `--reference-prefix`, at commit and at each cache miss. A path with an empty, `.` or `..` segment is refused
 instead of normalized, so a text comparison decides what it is under. `cap-std` confines symlinks at each open. A directory that
 overlaps the node's own is refused at start. For S3 only the store's own keys are refused, because keeping the store in the archive's
 bucket is natural.
+
+That comparison missed a store at `s3://archive/Köln`, because `object_store` percent-encodes a prefix that is passed as text, and
+it covered only `files/`. A new store uses the literal prefix, which is also what a bucket policy names. A node looks for
+`pinrank-store.json` under the encoded prefix first, so an existing store opens in place. The guard covers both spellings.
 
 ## Export
 
