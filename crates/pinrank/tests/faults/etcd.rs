@@ -1,5 +1,7 @@
 //! Faults of etcd's members and of whole hosts.
 
+mod disks;
+
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
@@ -227,19 +229,12 @@ async fn overlapping_restarts_among_five_etcd_members_leave_four_voters() -> Res
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_member_that_loses_its_log_just_after_bootstrapping_does_not_vote() -> Result<()> {
-    let Some(mut deployment) = Deployment::start(None).await? else { return Ok(()) };
-    let etcd_directory = deployment.get_data_directory(0).join("etcd");
-    deployment.kill_hosts(&[0, 1, 2]).await?;
-    fs::remove_dir_all(&etcd_directory)?;
-    deployment.start_host(0, &["--bootstrap"])?;
-    wait_until(async || etcd_directory.join("member/wal").exists()).await;
-
-    deployment.kill_hosts(&[0]).await?;
-    fs::remove_dir_all(&etcd_directory)?;
-    deployment.start_host(0, &[])?;
-    deployment.wait_for_log(0, "waiting for a quorum").await;
-    Ok(())
+async fn an_etcd_member_with_an_old_bootstrap_marker_does_not_vote() -> Result<()> {
+    let restore_first_image = |directory: &Path| {
+        fs::remove_dir_all(directory.join("etcd"))?;
+        Ok(fs::write(directory.join("bootstrap"), "")?)
+    };
+    check_member_does_not_vote(restore_first_image, &[]).await
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -325,9 +320,11 @@ async fn check_member_does_not_vote(
     deployment.kill_hosts(&[0, 2]).await?;
 
     replace_disk(&deployment.get_data_directory(2))?;
-    deployment.start_host(1, &[])?;
+    // The member must wait both before and after it has seen another member's log.
     deployment.start_host(2, options)?;
     deployment.wait_for_log(2, "waiting for a quorum").await;
+    deployment.start_host(1, &[])?;
+    deployment.wait_for_log(1, "waiting for a quorum").await;
     assert!(deployment.run_etcdctl(&["get", "key", "--command-timeout=3s"]).await.is_err());
 
     deployment.start_host(0, &[])?;

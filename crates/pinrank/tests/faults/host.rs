@@ -1,7 +1,7 @@
 //! The options, directories and credentials of `pinrank host`, and etcd's alarms.
 
 use std::fs;
-use std::os::unix::fs::symlink;
+use std::os::unix::fs::{PermissionsExt, symlink};
 
 use anyhow::Result;
 use pinrank_client::api::GetClusterStatus;
@@ -64,6 +64,20 @@ async fn an_invalid_configuration_is_refused_before_anything_changes() -> Result
         assert!(output.status.code() == Some(2) && message.contains(expected), "{message}");
         assert!(!deployment.get_data_directory(0).exists());
     }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_etcd_release_with_stale_reads_is_refused() -> Result<()> {
+    let Some(deployment) = Deployment::create(3, None).await? else { return Ok(()) };
+    let directory = tempfile::tempdir()?;
+    let path = directory.path().join("etcd");
+    fs::write(&path, "#!/bin/sh\necho etcd Version: 3.5.27\n")?;
+    fs::set_permissions(&path, fs::Permissions::from_mode(0o700))?;
+    let mut command = deployment.create_start_command(0, &[]);
+    let output = command.env("PATH", directory.path()).output().await?;
+    let message = String::from_utf8(output.stderr)?;
+    assert!(output.status.code() == Some(2) && message.contains("stale reads"), "{message}");
     Ok(())
 }
 

@@ -11,7 +11,7 @@ use tonic::codegen::http::uri::PathAndQuery;
 use tonic::transport::Endpoint;
 use tonic_prost::ProstCodec;
 
-use super::decision::Member;
+use super::decision::{Member, QuorumState};
 use crate::host::credentials::Credentials;
 use crate::host::hosts::Address;
 
@@ -63,8 +63,18 @@ struct MemberAddResponse {
 
 #[derive(Message)]
 pub struct ResponseHeader {
+    #[prost(uint64, tag = "1")]
+    cluster_id: u64,
     #[prost(uint64, tag = "2")]
     pub member_id: u64,
+    #[prost(uint64, tag = "3")]
+    revision: u64,
+}
+
+#[derive(Message)]
+struct RangeResponse {
+    #[prost(message, required, tag = "1")]
+    header: ResponseHeader,
 }
 
 #[derive(Message)]
@@ -109,8 +119,10 @@ impl EtcdClient {
     }
 
     /// Succeeds if the member answers a linearizable read, which needs a voter with a quorum.
-    pub async fn check_quorum(&self) -> Result<()> {
-        self.call("/etcdserverpb.KV/Range", RangeRequest { key: "health".into() }).await
+    pub async fn check_quorum(&self) -> Result<QuorumState> {
+        let request = RangeRequest { key: "health".into() };
+        let RangeResponse { header } = self.call("/etcdserverpb.KV/Range", request).await?;
+        Ok(QuorumState { cluster_id: header.cluster_id, revision: header.revision })
     }
 
     /// Returns a list that includes every change before the member's last linearizable read.

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use itertools::Itertools;
+use pinrank_catalog::check_etcd_version;
 use tokio::process::Command;
 
 use super::decision::PeerUrl;
@@ -13,8 +14,9 @@ use crate::host::credentials::{Credentials, format_flag};
 use crate::host::hosts::Address;
 
 const QUOTA_BYTES: u64 = 8 << 30;
-/// The releases whose log format [`super::wal`] reads.
+/// The releases whose files [`super::wal`] and [`super::database`] read.
 const SUPPORTED_VERSIONS: [&str; 3] = ["3.4.", "3.5.", "3.6."];
+const SET_ASIDE_DIRECTORY: &str = "set-aside";
 const LOG_LEVELS: [&str; 6] = ["debug", "info", "warn", "error", "panic", "fatal"];
 /// These would move the log, replace the flags, or bypass the start decision.
 const REFUSED_VARIABLES: [&str; 8] = [
@@ -43,7 +45,9 @@ pub struct MemberConfig {
 
 /// What etcd does if it finds no log.
 pub enum InitialCluster {
-    New,
+    /// etcd derives the IDs of the cluster and of its members from `token`, and refuses the
+    /// messages of a peer that has another cluster ID.
+    New { token: String },
     /// It takes its ID from a running member, whose membership must have these URLs.
     Existing(Vec<PeerUrl>),
 }
@@ -60,10 +64,11 @@ impl MemberConfig {
 
     pub fn create_command(&self, initial_cluster: &InitialCluster) -> Command {
         let peer_url = self.format_peer_url(&self.address);
-        let (state, urls) = match initial_cluster {
-            InitialCluster::Existing(urls) => ("existing", urls.clone()),
-            InitialCluster::New => {
-                ("new", self.members.iter().map(|member| self.format_peer_url(member)).collect())
+        let (state, token, urls) = match initial_cluster {
+            InitialCluster::Existing(urls) => ("existing", "unused", urls.clone()),
+            InitialCluster::New { token } => {
+                let urls = self.members.iter().map(|member| self.format_peer_url(member));
+                ("new", token.as_str(), urls.collect())
             }
         };
         let mut named_urls = urls.iter().enumerate().map(|(index, url)| {
@@ -76,6 +81,7 @@ impl MemberConfig {
             format!("--name={}", self.address),
             format!("--initial-cluster={}", named_urls.join(",")),
             format!("--initial-cluster-state={state}"),
+            format!("--initial-cluster-token={token}"),
             format!("--listen-client-urls={}", self.listen_address.format_client_url(has_tls)),
             format!("--advertise-client-urls={}", self.address.format_client_url(has_tls)),
             format!("--listen-peer-urls={}", self.format_peer_url(&self.listen_address)),
@@ -102,7 +108,7 @@ impl MemberConfig {
         command
     }
 
-    /// Refuses settings with which etcd would fail only after its data has been discarded.
+    /// Refuses settings with which etcd would fail only after its data has been set aside.
     pub async fn validate(&self) -> Result<()> {
         let output = Command::new("etcd").arg("--version").output().await;
         let output = output.context("cannot run etcd, which must be on PATH")?.stdout;
@@ -112,6 +118,7 @@ impl MemberConfig {
             SUPPORTED_VERSIONS.iter().any(|prefix| version.starts_with(prefix)),
             "etcd version '{version}' is not supported; install 3.5 or 3.6"
         );
+        check_etcd_version(version)?;
         self.validate_environment().await?;
 
         let directory = self.directory.display();
@@ -125,7 +132,7 @@ impl MemberConfig {
     }
 
     async fn validate_environment(&self) -> Result<()> {
-        let mut command = self.create_command(&InitialCluster::New);
+        let mut command = self.create_command(&InitialCluster::New { token: "unused".to_owned() });
         let flag_variables = command.as_std().get_args().map(|argument| {
             let argument = argument.to_string_lossy();
             let flag = argument.split('=').next().unwrap_or_default().trim_start_matches('-');
@@ -151,16 +158,41 @@ impl MemberConfig {
         }
     }
 
-    /// Deletes the member's data, atomically. `directory` may be a symbolic link or a mount point.
-    pub fn discard_data(&self) -> io::Result<()> {
+    /// Moves the member's data out of etcd's way, atomically. `directory` may be a symbolic link or
+    /// a mount point.
+    ///
+    /// `first` stays until a replacement is verified. `last` holds the newest replacement that was
+    /// not, which bounds the disk space when etcd keeps failing.
+    pub fn set_data_aside(&self) -> io::Result<()> {
+        if !self.get_member_directory().try_exists()? {
+            return Ok(());
+        }
+        let parent = self.directory.join(SET_ASIDE_DIRECTORY);
+        fs::create_dir_all(&parent)?;
+        let path = parent.join(if parent.join("first").try_exists()? { "last" } else { "first" });
+        self.delete_directory(&path)?;
+        fs::rename(self.get_member_directory(), &path)?;
+        tracing::info!(
+            "moved the etcd data to {} until its replacement is verified",
+            path.display()
+        );
+        [&parent, &self.directory].into_iter().try_for_each(|path| File::open(path)?.sync_all())
+    }
+
+    pub fn delete_set_aside_data(&self) -> io::Result<()> {
+        self.delete_directory(&self.directory.join(SET_ASIDE_DIRECTORY))
+    }
+
+    /// Renames `path` first, so that a crash leaves no partial directory under its name.
+    fn delete_directory(&self, path: &Path) -> io::Result<()> {
         let discarded_directory = self.directory.join("discarded");
         ignore_missing_file(fs::remove_dir_all(&discarded_directory))?;
-        ignore_missing_file(fs::rename(self.get_member_directory(), &discarded_directory))?;
+        ignore_missing_file(fs::rename(path, &discarded_directory))?;
         File::open(&self.directory)?.sync_all()?;
         ignore_missing_file(fs::remove_dir_all(&discarded_directory))
     }
 
-    /// The marker lets an empty member vote, so its removal is durable before the first vote.
+    /// Keeps a cluster that has lost all of its disks from starting again as an empty one.
     pub fn consume_bootstrap_marker(&self) -> io::Result<()> {
         ignore_missing_file(fs::remove_file(&self.bootstrap_marker).and_then(|()| {
             File::open(self.bootstrap_marker.parent().unwrap_or(Path::new(".")))?.sync_all()

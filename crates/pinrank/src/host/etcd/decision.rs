@@ -6,6 +6,7 @@
 //! - If the others have a quorum, it rejoins as an empty learner with a new ID.
 //! - Otherwise all members stop, exchange [`Report`]s, and accept one [`RecoveryPlan`].
 //!
+//! A new cluster needs such a plan too. Either way, the disks must first pass [`super::agreement`].
 //! journal/etcd-rejoin.md has the argument and the alternatives.
 
 use std::cmp::Reverse;
@@ -14,6 +15,8 @@ use std::fmt;
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
+
+use super::agreement::{DatabaseSummary, check_disk_agreement, check_quorum_agreement};
 
 /// Identifies a host, whose member ID changes with each rejoin.
 pub type PeerUrl = String;
@@ -35,10 +38,14 @@ pub struct LogPosition {
 /// What the disk of a stopped member holds.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LogSummary {
+    /// etcd's ID of the cluster. `None` in the report of a release that did not read it.
+    pub cluster_id: Option<u64>,
     pub member_id: u64,
     /// The highest term that the member has seen.
     pub term: u64,
     pub position: LogPosition,
+    #[serde(skip)]
+    pub snapshot_index: u64,
     /// The membership after the entries that are known to be committed. Elections use it.
     pub members: Vec<Member>,
     /// The membership after all entries.
@@ -47,11 +54,18 @@ pub struct LogSummary {
 
 /// What a host publishes while its member is stopped.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Report {
     /// Drawn anew whenever the member stops, so it identifies one state of the disk.
     pub nonce: u64,
     /// `None` for an empty or corrupted disk.
     pub log: Option<LogSummary>,
+    /// `None` without a log, and in the report of a release that did not read it.
+    pub database: Option<DatabaseSummary>,
+    /// Whether the disk has a log or a database that is corrupted.
+    pub is_damaged: bool,
+    /// Whether the operator has asked this host for a new cluster.
+    pub is_bootstrap: bool,
     /// Whether etcd keeps failing on this disk, or the operator distrusts it.
     pub is_suspect: bool,
     pub accepted_plan: Option<RecoveryPlan>,
@@ -68,10 +82,18 @@ pub struct Report {
 pub struct RecoveryPlan {
     /// The hosts that must accept the plan, each with the nonce of its report.
     pub nonces: BTreeMap<PeerUrl, u64>,
-    /// The members that start from their disks. The first has the most recent log.
+    /// The members that start from their disks. The first has the most recent log. A plan without
+    /// any creates a new cluster of all hosts.
     pub resumed_members: Vec<PeerUrl>,
     /// The members that start with an empty log, and the ID under which each votes.
     pub emptied_members: BTreeMap<PeerUrl, u64>,
+}
+
+/// The answer of a running member to a linearizable read.
+#[derive(Clone, Copy, Debug)]
+pub struct QuorumState {
+    pub cluster_id: u64,
+    pub revision: u64,
 }
 
 /// What a host knows while its member is stopped.
@@ -82,17 +104,14 @@ pub struct Observation<'a> {
     pub host_urls: &'a [PeerUrl],
     /// The hosts that the operator has declared lost.
     pub lost_urls: &'a [PeerUrl],
-    pub is_bootstrap: bool,
-    /// Whether another member has answered a linearizable read.
-    pub has_quorum: bool,
+    /// `None` if no other member has answered a linearizable read.
+    pub quorum: Option<QuorumState>,
     /// The reports of this host and of the others that answered.
     pub reports: &'a BTreeMap<PeerUrl, Report>,
 }
 
 #[derive(Debug, PartialEq)]
 pub enum StartDecision {
-    /// Start as a member of a new cluster.
-    Bootstrap,
     /// Follow [`decide_rejoin`].
     Rejoin,
     /// Publish the plan, and observe again.
@@ -109,18 +128,18 @@ pub enum Blocker {
     MissingReports(Vec<PeerUrl>),
     TooManyLostDisks(Vec<PeerUrl>),
     UnresolvedPromotion(PeerUrl),
+    /// The cluster ID on each disk.
+    DifferentClusters(Vec<(PeerUrl, u64)>),
+    DifferentDatabases(Vec<(PeerUrl, PeerUrl)>),
+    DifferentFromQuorum,
+    MissingDigests,
 }
 
 pub fn decide_start(observation: Observation) -> StartDecision {
     let Observation { local_url, reports, .. } = observation;
-    if observation.has_quorum {
-        return StartDecision::Rejoin;
-    }
-    // The first leader has term 2, so a later entry shows that the cluster already exists.
-    let is_cluster_new =
-        list_logs(reports).all(|(url, log)| url != local_url && log.position.term < 2);
-    if observation.is_bootstrap && is_cluster_new {
-        return StartDecision::Bootstrap;
+    if let Some(quorum) = observation.quorum {
+        let agreement = check_quorum_agreement(&reports[local_url], quorum);
+        return agreement.map_or_else(StartDecision::Wait, |()| StartDecision::Rejoin);
     }
     let plan = match plan_recovery(observation) {
         Ok(plan) => plan,
@@ -157,6 +176,15 @@ fn plan_recovery(observation: Observation) -> Result<RecoveryPlan, Blocker> {
     if !missing_urls.is_empty() {
         return Err(Blocker::MissingReports(missing_urls));
     }
+    let nonces = reports.iter().map(|(url, report)| (url.clone(), report.nonce)).collect();
+    let mut plan =
+        RecoveryPlan { nonces, resumed_members: Vec::new(), emptied_members: BTreeMap::new() };
+    // An old image of a disk may still have the bootstrap marker, so one host's request is no proof.
+    let request_count = reports.values().filter(|report| report.is_bootstrap).count();
+    if request_count > host_urls.len() / 2 && reports.values().all(Report::is_blank) {
+        return Ok(plan);
+    }
+    check_disk_agreement(reports)?;
     let (newest_url, newest) = newest.ok_or(Blocker::NoLog)?;
 
     let find_log = |voter: &Member| {
@@ -187,11 +215,7 @@ fn plan_recovery(observation: Observation) -> Result<RecoveryPlan, Blocker> {
         return Err(Blocker::TooManyLostDisks(lost_voter_urls));
     }
 
-    let mut plan = RecoveryPlan {
-        nonces: reports.iter().map(|(url, report)| (url.clone(), report.nonce)).collect(),
-        resumed_members: vec![newest_url.clone()],
-        emptied_members: BTreeMap::new(),
-    };
+    plan.resumed_members.push(newest_url.clone());
     for voter in others.take(quorum_size - 1) {
         if find_usable_log(voter).is_some() {
             plan.resumed_members.push(voter.peer_url.clone());
@@ -226,7 +250,7 @@ pub enum RejoinStep {
     /// Reserve the removal of this ID by a compare-and-swap.
     Reserve(u64),
     Remove(u64),
-    /// Add a learner, and discard the disk once it has been accepted.
+    /// Add a learner, and set the data aside once it has been accepted.
     AddLearner,
     /// Another host is rejoining, or has been removed.
     WaitFor(PeerUrl),
@@ -255,9 +279,30 @@ pub fn decide_rejoin(
     }
 }
 
+impl Report {
+    /// Returns whether the disk shows no sign of a cluster that has run.
+    pub fn is_blank(&self) -> bool {
+        // The first leader has term 2. A restored snapshot has term 1, and a database.
+        !self.is_damaged
+            && self.log.as_ref().is_none_or(|log| log.position.term < 2)
+            && self.database.as_ref().is_none_or(|database| database.range.last == 0)
+    }
+}
+
 impl RecoveryPlan {
+    pub fn is_bootstrap(&self) -> bool {
+        self.resumed_members.is_empty()
+    }
+
     pub fn list_members(&self) -> impl Iterator<Item = &str> {
-        self.resumed_members.iter().chain(self.emptied_members.keys()).map(String::as_str)
+        let new_members = self.nonces.keys().filter(|_| self.is_bootstrap());
+        let members = self.resumed_members.iter().chain(self.emptied_members.keys());
+        members.chain(new_members).map(String::as_str)
+    }
+
+    /// Returns a token that is the same on all hosts, and differs from that of every other plan.
+    pub fn format_cluster_token(&self) -> String {
+        self.nonces.values().map(|nonce| format!("{nonce:016x}")).join("")
     }
 }
 
@@ -265,7 +310,10 @@ impl fmt::Display for Blocker {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::NoLog => {
-                write!(formatter, "no member has a log; a new cluster needs --bootstrap")
+                write!(
+                    formatter,
+                    "no member has a log; a new cluster needs --bootstrap on every host, and disks without etcd data"
+                )
             }
             Self::MissingReports(urls) => {
                 write!(formatter, "a recovery needs the log of {}", urls.join(" and "))
@@ -280,6 +328,21 @@ impl fmt::Display for Blocker {
                 "only {url} holds the newest entries, and it stopped during its promotion; \
                  delete its etcd directory if no other member's disk was lost or restored"
             ),
+            Self::DifferentClusters(cluster_ids) => {
+                let mut disks = cluster_ids.iter().map(|(url, id)| format!("{url} has ID {id:x}"));
+                write!(formatter, "the disks belong to different clusters: {}", disks.join(", "))
+            }
+            Self::DifferentDatabases(pairs) => {
+                let mut pairs =
+                    pairs.iter().map(|(url, other_url)| format!("{url} and {other_url}"));
+                write!(formatter, "the databases differ between {}", pairs.join(", and between "))
+            }
+            Self::DifferentFromQuorum => write!(
+                formatter,
+                "this disk belongs to another cluster than the running members, or has revisions \
+                 that they lack"
+            ),
+            Self::MissingDigests => write!(formatter, "the hosts are comparing their databases"),
         }
     }
 }

@@ -1,15 +1,20 @@
 //! Supervises this host's etcd member: starts it when [`decision`] allows, and watches it.
 
+mod agreement;
+mod bolt;
 mod client;
 mod config;
+mod database;
 mod decision;
 mod monitor;
 mod peer_port;
 mod startup;
 #[cfg(test)]
 mod tests;
+mod verification;
 mod wal;
 
+use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
@@ -21,7 +26,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use self::client::EtcdClient;
 pub use self::config::MemberConfig;
-use self::decision::PeerUrl;
+use self::decision::{PeerUrl, QuorumState};
 use self::peer_port::PeerPort;
 use super::start::{spawn_child, terminate_child};
 use super::tls::MutualTls;
@@ -130,15 +135,14 @@ impl LocalMember {
         self.host_urls.iter().filter(|url| **url != self.peer_url)
     }
 
-    /// Returns the client of another member that answers a linearizable read.
-    async fn find_quorum(&self) -> Option<&EtcdClient> {
+    /// Returns the client of another member that answers a linearizable read, and its answer.
+    async fn find_quorum(&self) -> Option<(&EtcdClient, QuorumState)> {
         if self.other_clients.is_empty() {
             return None;
         }
-        let checks = self
-            .other_clients
-            .iter()
-            .map(|client| Box::pin(async move { client.check_quorum().await.map(|()| client) }));
+        let checks = self.other_clients.iter().map(|client| {
+            Box::pin(async move { client.check_quorum().await.map(|quorum| (client, quorum)) })
+        });
         Some(select_ok(checks).await.ok()?.0)
     }
 
@@ -150,6 +154,10 @@ impl LocalMember {
             *last_message = (message, Instant::now());
         }
     }
+}
+
+fn describe_damage(message: impl Into<String>) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, message.into())
 }
 
 fn parse_member_id(text: &[u8]) -> Option<u64> {

@@ -1,4 +1,4 @@
-//! Watches a running member: promotes it, stops it for a recovery, and times its disk.
+//! Watches a running member: verifies and promotes it, stops it for a recovery, and times its disk.
 
 use std::convert::Infallible;
 use std::fs::File;
@@ -12,11 +12,13 @@ use anyhow::Result;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use pinrank_catalog::{Compare, Operation, Transaction};
-use tokio::task::spawn_blocking;
+use tokio::task::{block_in_place, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
+use super::client::EtcdClient;
 use super::decision::is_recovery_needed;
 use super::startup::Launch;
+use super::verification::HashMismatch;
 use super::{LocalMember, POLL_INTERVAL, RESERVATION_KEY, parse_member_id};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -28,23 +30,44 @@ const LEADERSHIP_TRANSFER_INTERVAL: Duration = Duration::from_secs(30);
 impl LocalMember {
     /// Returns the cause once the member must stop.
     pub(super) async fn monitor_membership(&self, launch: &Launch) -> &'static str {
+        let mut is_verified = false;
         loop {
             let has_voted = self.has_voted.load(Ordering::Relaxed);
-            sleep(if has_voted { CHECK_INTERVAL } else { POLL_INTERVAL }).await;
-            if self.local_client.check_quorum().await.is_ok() {
-                if !has_voted && self.release_reservation(launch.member_id).await.is_ok() {
-                    self.has_voted.store(true, Ordering::Relaxed);
+            sleep(if is_verified { CHECK_INTERVAL } else { POLL_INTERVAL }).await;
+            if self.local_client.check_quorum().await.is_err() {
+                match self.check_membership(launch).await {
+                    Some(cause) => return cause,
+                    None => continue,
+                }
+            }
+            if is_verified
+                || (!has_voted && self.release_reservation(launch.member_id).await.is_err())
+            {
+                continue;
+            }
+            self.has_voted.store(true, Ordering::Relaxed);
+            match self.verify_databases(&self.local_client, true).await {
+                Ok(()) => {
+                    is_verified = true;
+                    if let Err(error) = block_in_place(|| self.config.delete_set_aside_data()) {
+                        tracing::warn!("cannot delete the etcd data that was set aside: {error}");
+                    }
                     tracing::info!("etcd member {} is a voter", self.config.address);
                 }
-            } else if let Some(cause) = self.check_membership(launch).await {
-                return cause;
+                Err(error) if error.is::<HashMismatch>() => {
+                    tracing::error!("{error}");
+                    return "its database is not verified";
+                }
+                Err(error) => {
+                    self.log_progress(format!("cannot verify the etcd database yet: {error:#}"))
+                }
             }
         }
     }
 
     /// Handles a member that answers no linearizable read, and returns a cause to stop it.
     async fn check_membership(&self, launch: &Launch) -> Option<&'static str> {
-        let Some(client) = self.find_quorum().await else {
+        let Some((client, _)) = self.find_quorum().await else {
             let is_needed = self.check_recovery_need(launch).await;
             return is_needed.then_some("too few voters are running for a quorum");
         };
@@ -55,11 +78,17 @@ impl LocalMember {
         // etcd does not always exit when it has been removed.
         let Some(member) = local_member else { return Some("the quorum does not list it") };
         if member.is_learner
-            && let Err(error) = client.promote_learner(member.id).await
+            && let Err(error) = self.promote_learner(client, member.id).await
         {
             self.log_progress(format!("cannot promote the etcd learner yet: {error:#}"));
         }
         None
+    }
+
+    /// Only a voter serves clients or sends its database to a learner.
+    async fn promote_learner(&self, client: &EtcdClient, member_id: u64) -> Result<()> {
+        self.verify_databases(client, true).await?;
+        client.promote_learner(member_id).await
     }
 
     async fn check_recovery_need(&self, launch: &Launch) -> bool {

@@ -13,6 +13,7 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Request, Response, StatusCode};
 use hyper_util::rt::TokioIo;
+use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
@@ -28,6 +29,10 @@ use crate::host::tls::MutualTls;
 
 const REPORT_PATH: &str = "/pinrank/v1/report";
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+/// etcd reads its whole database to compute a hash.
+const HASH_TIMEOUT: Duration = Duration::from_secs(120);
+const HASH_RETRY_DELAY: Duration = Duration::from_millis(100);
+const MAX_HASH_ATTEMPTS: usize = 10;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub struct PeerPort {
@@ -41,6 +46,14 @@ pub struct Survey {
     pub reports: BTreeMap<PeerUrl, Report>,
     /// Says for each other host why it has no report.
     pub failures: Vec<String>,
+}
+
+/// Covers the records after `compact_revision`, and those that were current at that revision.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+pub struct DatabaseHash {
+    pub hash: u32,
+    pub compact_revision: i64,
 }
 
 impl PeerPort {
@@ -104,6 +117,22 @@ impl PeerPort {
     pub async fn list_members(&self, url: &str) -> Result<Vec<Member>> {
         let members: Vec<MemberJson> = self.get_json(url, "/members").await?;
         Ok(members.iter().map(|member| member.to_member(member.id)).collect())
+    }
+
+    /// Returns the hash of the running member at `url` up to `revision`. Unlike the client port,
+    /// the peer port of a learner answers this.
+    pub async fn get_hash(&self, url: &str, revision: u64) -> Result<DatabaseHash> {
+        let mut attempt_count = 0;
+        loop {
+            let request = self.client.get(format!("{url}/members/hashkv")).timeout(HASH_TIMEOUT);
+            let response = request.body(format!(r#"{{"revision":{revision}}}"#)).send().await?;
+            attempt_count += 1;
+            // A member refuses a revision that it has not applied yet.
+            if response.status().is_success() || attempt_count == MAX_HASH_ATTEMPTS {
+                return Ok(serde_json::from_slice(&response.error_for_status()?.bytes().await?)?);
+            }
+            sleep(HASH_RETRY_DELAY).await;
+        }
     }
 
     async fn get_json<T: DeserializeOwned>(&self, url: &str, path: &str) -> Result<T> {

@@ -1,6 +1,6 @@
 //! Carries out the start decision while the member is stopped.
 
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -12,6 +12,7 @@ use tokio::time::{sleep, timeout};
 
 use super::client::EtcdClient;
 use super::config::InitialCluster;
+use super::database::Database;
 use super::decision::{
     LogSummary, Member, Observation, PeerUrl, RecoveryPlan, RejoinStep, Report, StartDecision,
     decide_rejoin, decide_start,
@@ -37,7 +38,6 @@ pub(super) struct Launch {
 
 /// The start that the other members have allowed.
 enum Permission {
-    Bootstrap,
     /// This membership includes the new learner.
     Learner(Vec<Member>),
     Recovery(RecoveryPlan),
@@ -52,16 +52,14 @@ impl LocalMember {
     ) -> Result<Launch> {
         let listener = PeerPort::bind(&self.config.listen_address).await;
         let listener = listener.with_context(|| format!("cannot listen for {}", self.peer_url))?;
-        let log = self.read_log()?;
-        let member_id = log.as_ref().map(|log| log.member_id);
-        let stored_members = log.as_ref().map_or(Vec::new(), |log| log.members.clone());
-        // Hosts of a new cluster are about to start, so no running member should stop for them.
-        let is_starting = is_bootstrap && log.is_none();
-        let report =
-            Report { nonce: rand::random(), log, is_suspect, is_starting, accepted_plan: None };
+        let mut report =
+            Report { nonce: rand::random(), is_suspect, is_bootstrap, ..Report::default() };
+        let database = self.read_disk(&mut report)?;
+        let member_id = report.log.as_ref().map(|log| log.member_id);
+        let stored_members = report.log.as_ref().map_or(Vec::new(), |log| log.members.clone());
         let report = watch::Sender::new(report);
         let permission = tokio::select! {
-            permission = self.wait_for_permission(&report, is_bootstrap) => permission,
+            permission = self.wait_for_permission(&report, database) => permission,
             never = self.peer_port.serve_report(&listener, report.subscribe()) => match never {},
         };
         drop(listener);
@@ -71,10 +69,11 @@ impl LocalMember {
             _ => None,
         };
         let members = match permission {
-            Permission::Bootstrap => {
+            Permission::Recovery(plan) if plan.is_bootstrap() => {
                 tracing::info!("starting a member of a new etcd cluster");
+                self.set_data_aside()?;
                 return Ok(Launch {
-                    initial_cluster: InitialCluster::New,
+                    initial_cluster: InitialCluster::New { token: plan.format_cluster_token() },
                     member_id: None,
                     newest_url,
                     members: Vec::new(),
@@ -100,7 +99,7 @@ impl LocalMember {
                 members.context("the other members of the recovery did not start")??
             }
         };
-        block_in_place(|| self.config.discard_data()).context("cannot discard the etcd data")?;
+        self.set_data_aside()?;
         let local_member = members.iter().find(|member| member.peer_url == self.peer_url);
         let member_id = local_member.map(|member| member.id);
         let urls = members.iter().map(|member| member.peer_url.clone()).collect();
@@ -112,45 +111,58 @@ impl LocalMember {
         })
     }
 
-    /// Returns `None` for an empty or damaged disk. A disk that cannot be read may be intact.
-    fn read_log(&self) -> Result<Option<LogSummary>> {
+    fn set_data_aside(&self) -> Result<()> {
+        block_in_place(|| self.config.set_data_aside()).context("cannot set the etcd data aside")
+    }
+
+    /// Describes the disk in `report`. Returns `None` for an empty or damaged disk; one that cannot
+    /// be read may be intact, and is an error.
+    fn read_disk(&self, report: &mut Report) -> Result<Option<Database>> {
         let directory = self.config.get_member_directory();
-        match block_in_place(|| wal::read_log(&directory)) {
+        let read_files = || -> io::Result<Option<(LogSummary, Database)>> {
+            let Some(log) = wal::read_log(&directory)? else { return Ok(None) };
+            let database = Database::read(&directory, log.snapshot_index)?;
+            Ok(Some((log, database)))
+        };
+        let (log, database) = match block_in_place(read_files) {
             Err(error) if error.kind() == ErrorKind::InvalidData => {
-                tracing::warn!("ignoring the etcd log: {error}");
-                Ok(None)
+                tracing::warn!("ignoring the etcd log and database: {error}");
+                report.is_damaged = true;
+                return Ok(None);
             }
-            log => log.with_context(|| format!("cannot read {}", directory.display())),
-        }
+            files => files.with_context(|| format!("cannot read {}", directory.display()))?.unzip(),
+        };
+        report.log = log;
+        report.database = database.as_ref().map(|database| database.summarize(std::iter::empty()));
+        Ok(database)
     }
 
     async fn wait_for_permission(
         &self,
         report: &watch::Sender<Report>,
-        is_bootstrap: bool,
+        database: Option<Database>,
     ) -> Permission {
         loop {
-            let (quorum_client, mut survey) = tokio::join!(
+            let (quorum, mut survey) = tokio::join!(
                 self.find_quorum(),
                 self.peer_port.collect_reports(self.list_other_urls())
             );
+            if let Some(database) = &database {
+                let others = survey.reports.values().filter_map(|report| report.database.as_ref());
+                let summary = database.summarize(others.map(|other| other.range));
+                report.send_modify(|report| report.database = Some(summary));
+            }
             survey.reports.insert(self.peer_url.clone(), report.borrow().clone());
             let decision = decide_start(Observation {
                 local_url: &self.peer_url,
                 host_urls: &self.host_urls,
                 lost_urls: &self.lost_urls,
-                is_bootstrap,
-                has_quorum: quorum_client.is_some(),
+                quorum: quorum.map(|(_, state)| state),
                 reports: &survey.reports,
             });
-            if decision != StartDecision::Bootstrap {
-                report.send_modify(|report| report.is_starting = false);
-            }
             match decision {
-                StartDecision::Bootstrap => return Permission::Bootstrap,
                 StartDecision::Rejoin => {
-                    match self.register_learner(quorum_client.expect("a rejoin has a quorum")).await
-                    {
+                    match self.register_learner(quorum.expect("a rejoin has a quorum").0).await {
                         Ok(Some(members)) => return Permission::Learner(members),
                         Ok(None) => {}
                         Err(error) => {
@@ -182,11 +194,21 @@ impl LocalMember {
     /// if it is another host's turn.
     async fn register_learner(&self, client: &EtcdClient) -> Result<Option<Vec<Member>>> {
         let catalog = client.connect_catalog().await?;
+        let mut is_verified = false;
         loop {
             let reservation = catalog.get(RESERVATION_KEY).await?;
             let reserved_id = reservation.as_ref().and_then(|entry| parse_member_id(&entry.value));
             let members = client.list_members().await?;
             match decide_rejoin(&self.peer_url, &self.host_urls, &members, reserved_id) {
+                RejoinStep::WaitFor(url) => {
+                    self.log_progress(format!("waiting until {url} has rejoined etcd"));
+                    return Ok(None);
+                }
+                // The learner will copy the leader's database, in exchange for this host's.
+                _ if !is_verified => {
+                    self.verify_databases(client, false).await?;
+                    is_verified = true;
+                }
                 RejoinStep::Reserve(id) => {
                     let revision = reservation.map_or(0, |entry| entry.mod_revision);
                     let compare = Compare::mod_revision(RESERVATION_KEY, revision);
@@ -197,10 +219,6 @@ impl LocalMember {
                 RejoinStep::AddLearner => {
                     self.log_progress("rejoining etcd as a learner".to_owned());
                     return client.add_learner(&self.peer_url).await.map(Some);
-                }
-                RejoinStep::WaitFor(url) => {
-                    self.log_progress(format!("waiting until {url} has rejoined etcd"));
-                    return Ok(None);
                 }
             }
         }

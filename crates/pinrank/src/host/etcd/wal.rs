@@ -13,6 +13,7 @@ use serde::Deserialize;
 use serde_json::Value;
 
 use super::decision::{LogPosition, LogSummary, Member};
+use super::describe_damage;
 
 const METADATA_RECORD: i64 = 1;
 const ENTRY_RECORD: i64 = 2;
@@ -43,6 +44,8 @@ struct Record {
 struct Metadata {
     #[prost(uint64, tag = "1")]
     member_id: u64,
+    #[prost(uint64, tag = "2")]
+    cluster_id: u64,
 }
 
 #[derive(Message)]
@@ -119,7 +122,7 @@ impl MemberJson {
 #[derive(Default)]
 struct LogReader {
     checksum: Option<u32>,
-    member_id: u64,
+    metadata: Metadata,
     state: HardState,
     last_entry: LogPosition,
     snapshots: Vec<LogPosition>,
@@ -188,7 +191,7 @@ impl LogReader {
     fn add_record(&mut self, record: &Record) -> io::Result<()> {
         let data = record.data.as_slice();
         match record.kind {
-            METADATA_RECORD => self.member_id = Metadata::decode(data)?.member_id,
+            METADATA_RECORD => self.metadata = Metadata::decode(data)?,
             STATE_RECORD => self.state = HardState::decode(data)?,
             SNAPSHOT_RECORD => {
                 let SnapshotRecord { index, term } = SnapshotRecord::decode(data)?;
@@ -223,7 +226,15 @@ impl LogReader {
             }
         }
         let position = self.last_entry.max(snapshot);
-        Ok(LogSummary { member_id: self.member_id, term, position, members, pending_members })
+        Ok(LogSummary {
+            cluster_id: Some(self.metadata.cluster_id),
+            member_id: self.metadata.member_id,
+            term,
+            position,
+            snapshot_index: snapshot.index,
+            members,
+            pending_members,
+        })
     }
 }
 
@@ -280,10 +291,6 @@ fn decode_snapshot_members(bytes: &[u8]) -> Option<Vec<Member>> {
         Some(serde_json::from_str::<MemberJson>(json).ok()?.to_member(id))
     };
     nodes.iter().map(decode_member).collect()
-}
-
-fn describe_damage(message: String) -> io::Error {
-    io::Error::new(ErrorKind::InvalidData, message)
 }
 
 #[cfg(test)]

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
+use crate::host::etcd::agreement::{DatabaseSummary, RevisionRange};
 use crate::host::etcd::decision::{LogPosition, LogSummary, Member, get_quorum_size, list_voters};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -17,6 +18,10 @@ pub struct Entry {
 
 #[derive(Clone, Debug, Default)]
 pub struct Disk {
+    /// 0 in the cluster under test.
+    pub cluster_id: u64,
+    /// The database holds the committed entries. If this is not 0, the first of them is corrupted.
+    pub damage: u64,
     pub member_id: u64,
     pub term: u64,
     pub voted_id: Option<u64>,
@@ -54,12 +59,29 @@ impl Disk {
         LogPosition { term, index: self.entries.len() as u64 }
     }
 
+    pub fn is_wrong(&self) -> bool {
+        self.cluster_id != 0 || self.damage != 0
+    }
+
     pub fn is_voter(&self, id: u64) -> bool {
         list_voters(self.get_members()).any(|voter| voter.id == id)
     }
 
+    pub fn summarize_database(&self, other_ranges: &[RevisionRange]) -> DatabaseSummary {
+        let range = RevisionRange { first: 0, last: self.commit_count as u64 };
+        // By Raft's log matching, an entry identifies all earlier ones.
+        let compute_digest = |overlap: RevisionRange| {
+            let last_entry = self.entries[..overlap.last as usize].last();
+            (overlap, last_entry.map_or(0, |entry| entry.serial ^ self.damage))
+        };
+        let overlaps = other_ranges.iter().filter_map(|other_range| range.intersect(*other_range));
+        DatabaseSummary { range, catalog_id: None, digests: overlaps.map(compute_digest).collect() }
+    }
+
     pub fn summarize(&self) -> LogSummary {
         LogSummary {
+            cluster_id: Some(self.cluster_id),
+            snapshot_index: 0,
             member_id: self.member_id,
             term: self.term,
             position: self.get_position(),
@@ -76,7 +98,7 @@ impl Raft {
         let entries = vec![Rc::new(Entry { term: 1, serial: 0, members, reserved_id: None })];
         let create_replica = |member_id| {
             let entries = entries.clone();
-            let disk = Disk { member_id, term: 1, voted_id: None, entries, commit_count: 1 };
+            let disk = Disk { member_id, term: 1, entries, commit_count: 1, ..Disk::default() };
             Replica { disk: Some(disk), is_running: true, match_counts: None }
         };
         Self {

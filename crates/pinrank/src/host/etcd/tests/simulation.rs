@@ -1,12 +1,13 @@
 //! Drives the start decision on a model of Raft, under seeded partitions, restarts and bad disks.
 
 use std::collections::BTreeMap;
+use std::rc::Rc;
 
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
-use super::raft::{Disk, Raft};
+use super::raft::{Disk, Entry, Raft};
 use crate::host::etcd::decision::*;
 
 const SEED_COUNT: u64 = 200;
@@ -22,12 +23,27 @@ enum Rule {
     ResumeWithoutQuorum,
     /// Release 0.1.0: a member that sees a quorum removes itself at once.
     RemoveWithoutReservation,
+    /// Hosts compare only their logs.
+    IgnoreDatabases,
+    /// A host with the bootstrap marker and no log starts unless it reaches a cluster.
+    BootstrapAlone,
+}
+
+/// The faults of disks that a run draws.
+#[derive(Clone, Copy, PartialEq)]
+enum DiskFaults {
+    OldOrEmpty,
+    /// Also a corrupted database, another cluster's disk, and an image with the bootstrap marker.
+    All,
 }
 
 #[derive(Debug, PartialEq)]
 enum Failure {
     LostEntry,
     TooFewVoters,
+    /// A member has started from a corrupted database, or from another cluster's.
+    WrongDatabase,
+    SecondCluster,
     NoRecovery,
 }
 
@@ -43,21 +59,31 @@ struct Host {
     backups: Vec<Disk>,
     /// Set from a disk fault until the member holds every acknowledged entry again.
     has_bad_disk: bool,
+    has_bootstrap_marker: bool,
 }
 
 struct Simulation {
     rule: Rule,
+    disk_faults: DiskFaults,
     raft: Raft,
     hosts: Vec<Host>,
     urls: Vec<PeerUrl>,
     random: StdRng,
     is_operator_needed: bool,
+    has_second_cluster: bool,
 }
 
 impl Simulation {
-    fn run(rule: Rule, host_count: usize, seed: u64) -> Result<(), Failure> {
+    fn run(
+        rule: Rule,
+        disk_faults: DiskFaults,
+        host_count: usize,
+        seed: u64,
+    ) -> Result<(), Failure> {
         let mut simulation = Self {
             rule,
+            disk_faults,
+            has_second_cluster: false,
             raft: Raft::bootstrap(host_count),
             hosts: (0..host_count).map(|_| Host::default()).collect(),
             urls: (0..host_count).map(|index| index.to_string()).collect(),
@@ -111,12 +137,52 @@ impl Simulation {
             7 | 8 => self.hosts[index].backups.extend(self.raft.replicas[index].disk.clone()),
             kind if bad_disk_count < host_count / 2 => {
                 self.kill_host(index);
+                let current_disk = self.raft.replicas[index].disk.take();
                 // An empty disk and a corrupted one both have no log.
                 let backup = self.hosts[index].backups.choose(&mut self.random);
                 self.raft.replicas[index].disk = backup.filter(|_| kind != 9).cloned();
                 self.hosts[index].has_bad_disk = true;
+                if self.disk_faults == DiskFaults::All {
+                    self.draw_disk_content(index, current_disk);
+                }
             }
             _ => {}
+        }
+    }
+
+    fn draw_disk_content(&mut self, index: usize, current_disk: Option<Disk>) {
+        let disk = &mut self.raft.replicas[index].disk;
+        match self.random.random_range(0..4) {
+            0 => (*disk, self.hosts[index].has_bootstrap_marker) = (None, true),
+            1 => {
+                let disk_with_data = current_disk.filter(|disk| disk.commit_count > 0);
+                *disk = disk_with_data.map(|disk| Disk { damage: self.random.random(), ..disk });
+            }
+            2 => {
+                // The same hosts and member IDs, and a log that may be newer than any other.
+                let (term, serial) = (self.random.random_range(2..50), self.random.random());
+                let first_entry = Entry::clone(&self.raft.committed_entries[0]);
+                let entries = vec![Rc::new(Entry { term, serial, ..first_entry })];
+                let member_id = index as u64;
+                *disk = Some(Disk {
+                    cluster_id: 1,
+                    member_id,
+                    term,
+                    entries,
+                    commit_count: 1,
+                    ..Disk::default()
+                });
+            }
+            _ => {}
+        }
+    }
+
+    /// Acts as the operator when the disks disagree.
+    fn remove_wrong_disks(&mut self) {
+        for index in 0..self.hosts.len() {
+            if self.raft.replicas[index].disk.take_if(|disk| disk.is_wrong()).is_some() {
+                self.kill_host(index);
+            }
         }
     }
 
@@ -137,6 +203,12 @@ impl Simulation {
             let is_current = disk.entries.get(entry_count - 1) == Some(last_entry)
                 && list_voters(&last_entry.members).any(|voter| voter.id == disk.member_id);
             self.hosts[index].has_bad_disk &= !is_current;
+        }
+        if self.raft.replicas[index].is_running && self.raft.get_disk(index).is_wrong() {
+            return Err(Failure::WrongDatabase);
+        }
+        if self.has_second_cluster {
+            return Err(Failure::SecondCluster);
         }
         if self.raft.has_lost_entry {
             return Err(Failure::LostEntry);
@@ -200,9 +272,12 @@ impl Simulation {
         let Some(report) = self.hosts[index].report.clone() else {
             if self.random.random_bool(0.3) {
                 let log = self.raft.replicas[index].disk.as_ref().map(Disk::summarize);
-                let report = Report { nonce: self.random.random(), log, ..Report::default() };
+                let (nonce, is_bootstrap) =
+                    (self.random.random(), self.hosts[index].has_bootstrap_marker);
+                let report = Report { nonce, log, is_bootstrap, ..Report::default() };
                 self.hosts[index].report = Some(report);
                 self.hosts[index].survey.clear();
+                self.publish_digests(index);
             }
             return;
         };
@@ -221,24 +296,53 @@ impl Simulation {
         if self.rule == Rule::ResumeWithoutQuorum && leader.is_none() && report.log.is_some() {
             return self.start_member(index, None);
         }
+        if self.rule == Rule::BootstrapAlone
+            && report.is_bootstrap
+            && leader.is_none()
+            && self.hosts[index].survey.values().all(Report::is_blank)
+        {
+            return self.start_member(index, Some(index as u64));
+        }
+        self.publish_digests(index);
+        let get_state = |leader| {
+            let disk = self.raft.get_disk(leader);
+            QuorumState { cluster_id: disk.cluster_id, revision: disk.commit_count as u64 }
+        };
         let decision = decide_start(Observation {
             local_url: &self.urls[index],
             host_urls: &self.urls,
             lost_urls: &[],
-            is_bootstrap: false,
-            has_quorum: leader.is_some(),
+            quorum: leader.map(get_state),
             reports: &self.hosts[index].survey,
         });
         let report = self.hosts[index].report.as_mut().unwrap();
         match decision {
-            StartDecision::Bootstrap => unreachable!("no host has the flag"),
             StartDecision::Rejoin => self.rejoin_cluster(index, leader.unwrap()),
             StartDecision::Accept(plan) => report.accepted_plan = Some(plan),
+            StartDecision::Recover(plan) if plan.is_bootstrap() => self.has_second_cluster = true,
             StartDecision::Recover(_) => report.is_starting = true,
+            StartDecision::Wait(
+                Blocker::DifferentClusters(_)
+                | Blocker::DifferentDatabases(_)
+                | Blocker::DifferentFromQuorum,
+            ) => self.remove_wrong_disks(),
             StartDecision::Wait(blocker) => {
                 self.is_operator_needed = matches!(blocker, Blocker::UnresolvedPromotion(_));
             }
         }
+    }
+
+    fn publish_digests(&mut self, index: usize) {
+        // Without digests a plan needs one survey less, which the regression seeds depend on.
+        if self.disk_faults == DiskFaults::OldOrEmpty || self.rule == Rule::IgnoreDatabases {
+            return;
+        }
+        let Host { report: Some(report), survey, .. } = &mut self.hosts[index] else { return };
+        let get_range = |report: &Report| Some(report.database.as_ref()?.range);
+        let ranges = Vec::from_iter(survey.values().filter_map(get_range));
+        let disk = self.raft.replicas[index].disk.as_ref();
+        report.database = disk.map(|disk| disk.summarize_database(&ranges));
+        survey.insert(self.urls[index].clone(), report.clone());
     }
 
     fn follow_plan(&mut self, index: usize, plan: &RecoveryPlan) {
@@ -261,6 +365,7 @@ impl Simulation {
         self.raft.replicas[index].is_running = true;
         self.hosts[index].initial_members = self.raft.get_disk(index).get_members().to_vec();
         self.hosts[index].newest_index = None;
+        self.hosts[index].has_bootstrap_marker = false;
         self.hosts[index].report = None;
     }
 
@@ -292,22 +397,44 @@ impl Simulation {
     }
 }
 
-fn list_failures(rule: Rule, host_count: usize) -> impl Iterator<Item = (u64, Failure)> {
+fn list_failures(
+    rule: Rule,
+    disk_faults: DiskFaults,
+    host_count: usize,
+) -> impl Iterator<Item = (u64, Failure)> {
     let seed_count =
         std::env::var("PINRANK_SEED_COUNT").map_or(SEED_COUNT, |text| text.parse().unwrap());
-    (0..seed_count)
-        .chain(REGRESSION_SEEDS)
-        .filter_map(move |seed| Some((seed, Simulation::run(rule, host_count, seed).err()?)))
+    (0..seed_count).chain(REGRESSION_SEEDS).filter_map(move |seed| {
+        Some((seed, Simulation::run(rule, disk_faults, host_count, seed).err()?))
+    })
 }
 
 #[test]
 fn three_members_lose_no_entry_and_recover() {
-    assert_eq!(Vec::from_iter(list_failures(Rule::Current, 3)), []);
+    assert_eq!(Vec::from_iter(list_failures(Rule::Current, DiskFaults::OldOrEmpty, 3)), []);
 }
 
 #[test]
 fn five_members_lose_no_entry_and_recover() {
-    assert_eq!(Vec::from_iter(list_failures(Rule::Current, 5)), []);
+    assert_eq!(Vec::from_iter(list_failures(Rule::Current, DiskFaults::OldOrEmpty, 5)), []);
+}
+
+#[test]
+fn no_member_starts_from_a_wrong_database_or_a_bootstrap_marker() {
+    for host_count in [3, 5] {
+        assert_eq!(Vec::from_iter(list_failures(Rule::Current, DiskFaults::All, host_count)), []);
+    }
+}
+
+#[test]
+fn the_simulation_catches_rules_that_trust_a_disk() {
+    for (rule, expected) in [
+        (Rule::IgnoreDatabases, Failure::WrongDatabase),
+        (Rule::BootstrapAlone, Failure::LostEntry),
+    ] {
+        let mut failures = list_failures(rule, DiskFaults::All, 3);
+        assert!(failures.any(|(_, failure)| failure == expected), "{expected:?}");
+    }
 }
 
 #[test]
@@ -318,7 +445,8 @@ fn the_simulation_catches_the_rules_of_the_first_release() {
         (Rule::RemoveWithoutReservation, 5, Failure::TooFewVoters),
     ] {
         assert!(
-            list_failures(rule, host_count).any(|(_, failure)| failure == expected),
+            list_failures(rule, DiskFaults::OldOrEmpty, host_count)
+                .any(|(_, failure)| failure == expected),
             "{expected:?}"
         );
     }

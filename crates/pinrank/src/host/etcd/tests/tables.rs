@@ -4,7 +4,10 @@ use std::collections::BTreeMap;
 
 use itertools::Itertools;
 
+use crate::host::etcd::agreement::{CatalogId, DatabaseSummary, RevisionRange};
 use crate::host::etcd::decision::*;
+
+const QUORUM: Option<QuorumState> = Some(QuorumState { cluster_id: 1, revision: 9 });
 
 /// Parses a membership, in which a capital letter is a learner. A member's ID is its letter.
 fn parse_members(letters: &str) -> Vec<Member> {
@@ -19,13 +22,16 @@ fn parse_urls(letters: &str) -> Vec<PeerUrl> {
     letters.chars().map(String::from).collect()
 }
 
-/// Parses `HOST[!][:TERM.INDEX:MEMBERS[>PENDING_MEMBERS]] ...`, where `!` marks a suspect disk.
+/// Parses `HOST[FLAG][:TERM.INDEX:MEMBERS[>PENDING_MEMBERS]] ...`. The flags are `!` for a suspect
+/// disk, `?` for a damaged one, `*` for another cluster's, and `+` for `--bootstrap`.
 fn parse_reports(text: &str) -> BTreeMap<PeerUrl, Report> {
     let parse_report = |text: &str| {
         let fields = Vec::from_iter(text.split([':', '.', '>']));
         let log = (fields.len() > 1).then(|| {
             let (term, index) = (fields[1].parse().unwrap(), fields[2].parse().unwrap());
             LogSummary {
+                cluster_id: Some(if text.contains('*') { 2 } else { 1 }),
+                snapshot_index: 0,
                 member_id: text.as_bytes()[0].into(),
                 term,
                 position: LogPosition { term, index },
@@ -33,7 +39,12 @@ fn parse_reports(text: &str) -> BTreeMap<PeerUrl, Report> {
                 pending_members: parse_members(fields[fields.len() - 1]),
             }
         });
-        (text[..1].to_owned(), Report { log, is_suspect: text.contains('!'), ..Report::default() })
+        let [is_suspect, is_damaged, is_bootstrap] =
+            ['!', '?', '+'].map(|flag| text.contains(flag));
+        (
+            text[..1].to_owned(),
+            Report { log, is_suspect, is_damaged, is_bootstrap, ..Report::default() },
+        )
     };
     text.split_whitespace().map(parse_report).collect()
 }
@@ -42,12 +53,12 @@ fn create_observation<'a>(
     host_urls: &'a [PeerUrl],
     reports: &'a BTreeMap<PeerUrl, Report>,
 ) -> Observation<'a> {
-    let (is_bootstrap, has_quorum) = (false, false);
-    Observation { local_url: "a", host_urls, lost_urls: &[], is_bootstrap, has_quorum, reports }
+    Observation { local_url: "a", host_urls, lost_urls: &[], quorum: None, reports }
 }
 
 fn describe_decision(observation: Observation) -> String {
     match decide_start(observation) {
+        StartDecision::Accept(plan) if plan.is_bootstrap() => "bootstrap".to_owned(),
         StartDecision::Accept(plan) => {
             let emptied = plan.emptied_members.keys().map(|url| format!(", empty {url}")).join("");
             format!("resume {}{emptied}", plan.resumed_members.concat())
@@ -87,7 +98,7 @@ fn a_recovery_needs_the_newest_log_and_exactly_a_quorum() {
         let observation = create_observation(&host_urls, &parsed_reports);
         assert_eq!(describe_decision(observation), expected, "{reports}");
         assert_eq!(
-            decide_start(Observation { has_quorum: true, ..observation }),
+            decide_start(Observation { quorum: QUORUM, ..observation }),
             StartDecision::Rejoin
         );
     }
@@ -110,17 +121,60 @@ fn the_operator_can_declare_a_minority_lost() {
 }
 
 #[test]
-fn bootstrap_is_ignored_if_the_cluster_exists() {
+fn a_bootstrap_needs_blank_disks_on_all_hosts_and_the_request_of_a_majority() {
     for (reports, expected) in [
-        ("a", "Bootstrap"),
-        ("a b:1.3:abc", "Bootstrap"),
-        ("a b:2.4:abc", "Wait(MissingReports([c]))"),
-        ("a:1.3:abc", "Wait(MissingReports([b, c]))"),
+        ("a+ b+ c+", "bootstrap"),
+        ("a+ b+ c:1.3:abc", "bootstrap"),
+        ("a+", "Wait(MissingReports([b, c]))"),
+        ("a+ b+", "Wait(MissingReports([c]))"),
+        ("a+ b c", "Wait(NoLog)"),
+        ("a+ b+ c?", "Wait(NoLog)"),
+        ("a+ b+ c:2.4:abc", "Wait(TooManyLostDisks([a, b]))"),
+        ("a+ b+:2.4:abc c+:2.3:abc", "resume bc"),
     ] {
         let (host_urls, parsed_reports) = (parse_urls("abc"), parse_reports(reports));
-        let observation =
-            Observation { is_bootstrap: true, ..create_observation(&host_urls, &parsed_reports) };
+        let observation = create_observation(&host_urls, &parsed_reports);
         assert_eq!(describe_decision(observation), expected, "{reports}");
+    }
+}
+
+#[test]
+fn disks_of_different_clusters_wait_for_an_operator() {
+    for (reports, quorum, expected) in [
+        ("a*:9.9:abc b:2.9:abc c", None, "Wait(DifferentClusters([(a, 2), (b, 1)]))"),
+        ("a*:2.9:abc", QUORUM, "Wait(DifferentFromQuorum)"),
+        ("a*:1.3:abc", QUORUM, "Rejoin"),
+    ] {
+        let (host_urls, parsed_reports) = (parse_urls("abc"), parse_reports(reports));
+        let observation = Observation { quorum, ..create_observation(&host_urls, &parsed_reports) };
+        assert_eq!(describe_decision(observation), expected, "{reports}");
+    }
+}
+
+#[test]
+fn databases_that_disagree_wait_for_an_operator() {
+    let overlap = RevisionRange { first: 5, last: 8 };
+    let create_database = |first, last, id_hash, digest: Option<u64>| DatabaseSummary {
+        range: RevisionRange { first, last },
+        catalog_id: Some(CatalogId { revision: 2, hash: id_hash }),
+        digests: Vec::from_iter(digest.map(|digest| (overlap, digest))),
+    };
+    let mismatch = "Wait(DifferentDatabases([(a, b)]))";
+    for (database, quorum, expected) in [
+        (create_database(5, 9, 7, Some(1)), None, "resume ab"),
+        (create_database(5, 9, 7, Some(2)), None, mismatch),
+        (create_database(5, 9, 7, None), None, "Wait(MissingDigests)"),
+        // Without an overlap, only the catalog's ID can differ.
+        (create_database(20, 30, 7, None), None, "resume ab"),
+        (create_database(20, 30, 8, None), None, mismatch),
+        (create_database(5, 9, 7, None), QUORUM, "Rejoin"),
+        (create_database(5, 10, 7, None), QUORUM, "Wait(DifferentFromQuorum)"),
+    ] {
+        let (host_urls, mut reports) = (parse_urls("abc"), parse_reports("a:2.9:abc b:2.8:abc c"));
+        reports.get_mut("a").unwrap().database = Some(database.clone());
+        reports.get_mut("b").unwrap().database = Some(create_database(0, 8, 7, Some(1)));
+        let observation = Observation { quorum, ..create_observation(&host_urls, &reports) };
+        assert_eq!(describe_decision(observation), expected, "{database:?}");
     }
 }
 

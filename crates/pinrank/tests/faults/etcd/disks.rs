@@ -1,0 +1,151 @@
+//! etcd disks that disagree: a corrupted database, and a disk of another cluster.
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+
+use anyhow::Result;
+use rustix::process::Signal;
+
+use crate::deployment::Deployment;
+use crate::harness::*;
+
+const KEY: &str = "test/licence";
+const VALUE: &str = "the-licence-is-revoked";
+const MEMBER_INDEXES: [usize; 3] = [0, 1, 2];
+
+/// Starts a new etcd cluster without nodes, and waits until every database file holds `VALUE`.
+async fn bootstrap_members(deployment: &mut Deployment) -> Result<()> {
+    start_members(deployment, &MEMBER_INDEXES, &["--bootstrap"])?;
+    wait_for_members(deployment, "is a voter").await;
+    // Enough records for branch pages, and a compaction that deletes some.
+    let catalog = deployment.connect_catalog().await?;
+    for index in 0..40 {
+        catalog.put(&format!("test/{}", index % 25), vec![index; 3000]).await?;
+    }
+    deployment.run_etcdctl(&["del", "test/7"]).await?;
+    deployment.run_etcdctl(&["put", KEY, VALUE]).await?;
+    deployment.run_etcdctl(&["compact", "35", "--physical"]).await?;
+    wait_for_text(deployment, VALUE).await;
+    // A later transaction in a file shows that the earlier one is complete.
+    deployment.run_etcdctl(&["put", "test/later", "a-later-value"]).await?;
+    wait_for_text(deployment, "a-later-value").await;
+    Ok(())
+}
+
+fn start_members(deployment: &mut Deployment, indexes: &[usize], options: &[&str]) -> Result<()> {
+    let options = [&["--only=etcd"], options].concat();
+    indexes.iter().try_for_each(|&index| deployment.start_host(index, &options))
+}
+
+async fn wait_for_members(deployment: &Deployment, text: &str) {
+    for index in MEMBER_INDEXES {
+        deployment.wait_for_log(index, text).await;
+    }
+}
+
+async fn wait_for_text(deployment: &Deployment, text: &str) {
+    for index in MEMBER_INDEXES {
+        wait_until(async || !find_offsets(deployment, index, text).is_empty()).await;
+    }
+}
+
+fn get_etcd_path(deployment: &Deployment, index: usize, path: &str) -> PathBuf {
+    deployment.get_data_directory(index).join("etcd").join(path)
+}
+
+/// Searches a database file. Free pages may hold further copies of `text`.
+fn find_offsets(deployment: &Deployment, index: usize, text: &str) -> Vec<u64> {
+    let bytes = fs::read(get_etcd_path(deployment, index, "member/snap/db")).unwrap();
+    let windows = (0..).zip(bytes.windows(text.len()));
+    windows.filter(|(_, window)| *window == text.as_bytes()).map(|(offset, _)| offset).collect()
+}
+
+fn flip_value_bit(deployment: &Deployment, index: usize) -> Result<()> {
+    let path = get_etcd_path(deployment, index, "member/snap/db");
+    let file = fs::File::options().write(true).open(path)?;
+    let mut offsets = find_offsets(deployment, index, VALUE).into_iter();
+    Ok(offsets.try_for_each(|offset| file.write_all_at(&[VALUE.as_bytes()[0] ^ 1], offset))?)
+}
+
+/// Removes the wrong disk as an operator would. Every member must then have the original value.
+async fn check_recovery_without_disk(deployment: &mut Deployment, index: usize) -> Result<()> {
+    deployment.kill_hosts(&[index]).await?;
+    fs::remove_dir_all(get_etcd_path(deployment, index, "member"))?;
+    start_members(deployment, &[index], &[])?;
+    wait_for_members(deployment, "is a voter").await;
+    wait_until(async || deployment.run_etcdctl(&["endpoint", "health"]).await.is_ok()).await;
+    assert!(deployment.run_etcdctl(&["get", KEY]).await?.contains(VALUE));
+    wait_for_text(deployment, VALUE).await;
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_corrupted_etcd_database_is_not_served_after_a_power_loss() -> Result<()> {
+    let Some(mut deployment) = Deployment::create(3, None).await? else { return Ok(()) };
+    bootstrap_members(&mut deployment).await?;
+    deployment.kill_hosts(&MEMBER_INDEXES).await?;
+    flip_value_bit(&deployment, 2)?;
+    start_members(&mut deployment, &MEMBER_INDEXES, &[])?;
+    wait_for_members(&deployment, "the databases differ between").await;
+    assert!(deployment.run_etcdctl(&["get", KEY, "--command-timeout=1s"]).await.is_err());
+    check_recovery_without_disk(&mut deployment, 2).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_running_member_with_a_corrupted_database_is_not_copied() -> Result<()> {
+    let Some(mut deployment) = Deployment::create(3, None).await? else { return Ok(()) };
+    bootstrap_members(&mut deployment).await?;
+    deployment.kill_hosts(&[0]).await?;
+    deployment.send_etcd_signal(2, Signal::STOP).await?;
+    flip_value_bit(&deployment, 2)?;
+    deployment.send_etcd_signal(2, Signal::CONT).await?;
+    start_members(&mut deployment, &[0], &[])?;
+    deployment.wait_for_log(0, "cannot rejoin etcd yet: the databases differ").await;
+    assert!(!find_offsets(&deployment, 0, VALUE).is_empty());
+    check_recovery_without_disk(&mut deployment, 2).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_disk_of_an_earlier_cluster_replaces_no_other_and_is_kept() -> Result<()> {
+    let Some(mut deployment) = Deployment::create(3, None).await? else { return Ok(()) };
+    bootstrap_members(&mut deployment).await?;
+    deployment.run_etcdctl(&["put", KEY, "granted"]).await?;
+    deployment.kill_hosts(&MEMBER_INDEXES).await?;
+    back_up_directory(&deployment.get_data_directory(0))?;
+    for index in MEMBER_INDEXES {
+        fs::remove_dir_all(deployment.get_data_directory(index))?;
+    }
+    bootstrap_members(&mut deployment).await?;
+
+    deployment.kill_hosts(&[0]).await?;
+    restore_directory(&deployment.get_data_directory(0))?;
+    start_members(&mut deployment, &[0], &[])?;
+    deployment.wait_for_log(0, "belongs to another cluster").await;
+
+    deployment.kill_hosts(&[1, 2]).await?;
+    start_members(&mut deployment, &[1, 2], &[])?;
+    wait_for_members(&deployment, "the disks belong to different clusters").await;
+    check_recovery_without_disk(&mut deployment, 0).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replaced_etcd_data_is_kept_until_its_replacement_is_verified() -> Result<()> {
+    let Some(mut deployment) = Deployment::create(3, None).await? else { return Ok(()) };
+    bootstrap_members(&mut deployment).await?;
+    deployment.kill_hosts(&[0]).await?;
+    let database = fs::read(get_etcd_path(&deployment, 0, "member/snap/db"))?;
+    // Each replacement fails, because its client port is taken.
+    let listener = std::net::TcpListener::bind(deployment.get_endpoint(0, 2))?;
+    start_members(&mut deployment, &[0], &[])?;
+    deployment.wait_for_log(0, "set-aside/first").await;
+    // Stands for the files of a replacement that failed later.
+    fs::create_dir_all(get_etcd_path(&deployment, 0, "member"))?;
+    deployment.wait_for_log(0, "set-aside/last").await;
+    assert!(fs::read(get_etcd_path(&deployment, 0, "set-aside/first/snap/db"))? == database);
+
+    drop(listener);
+    deployment.wait_for_log(0, "is a voter").await;
+    assert!(!get_etcd_path(&deployment, 0, "set-aside").exists());
+    Ok(())
+}
