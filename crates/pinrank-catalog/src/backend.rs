@@ -102,13 +102,17 @@ impl Response {
 
 pub(crate) type CallResult<T> = Result<T, CallError>;
 
-/// The failure of one attempt. Only after `Unknown` can the request have been applied.
+/// The failure of one attempt. Only after `Unknown` or `Damaged` can the request have been applied.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum CallError {
     /// The request was not processed, and another attempt may succeed.
     NotApplied(String),
     /// The request may have been applied, or may be applied later.
     Unknown(String),
+    /// A value in the reply does not match its checksum. Another endpoint may have it intact.
+    Damaged(Error),
+    /// The request was not sent, because the endpoint runs an etcd release with stale reads.
+    Unsupported(Error),
     /// The authentication token is missing or has expired.
     InvalidToken,
     Compacted,
@@ -130,7 +134,9 @@ impl From<CallError> for Error {
                 Self::invalid_argument("the catalog revision does not exist yet")
             }
             CallError::LeaseNotFound => Self::lease_lost("the catalog lease has ended"),
-            CallError::Rejected(error) => error,
+            CallError::Damaged(error)
+            | CallError::Unsupported(error)
+            | CallError::Rejected(error) => error,
         }
     }
 }

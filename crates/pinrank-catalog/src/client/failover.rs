@@ -14,6 +14,7 @@ use rand::Rng;
 use rand::rngs::StdRng;
 use tokio::time::{Instant, sleep_until, timeout};
 
+use super::checksum::{add_checksums, verify_response};
 use super::metrics;
 use crate::backend::{Backend, CallError, CallResult, Request, Response};
 
@@ -71,9 +72,14 @@ impl Endpoint {
     }
 
     pub(super) async fn call(&self, request: &Request, limit: Duration) -> CallResult<Response> {
-        let response = timeout(limit, self.backend.call(request))
+        let request = match request {
+            Request::Transact(transaction) => &Request::Transact(add_checksums(transaction)),
+            request => request,
+        };
+        let mut response = timeout(limit, self.backend.call(request))
             .await
             .map_err(|_| CallError::Unknown(format!("no reply within {limit:?}")))??;
+        verify_response(request, &mut response).map_err(CallError::Damaged)?;
         self.success_count.fetch_add(response.get_revision().is_some().into(), Ordering::Relaxed);
         Ok(response)
     }
@@ -135,6 +141,7 @@ impl EndpointPool {
         let mut next_start = schedule_hedge();
         let mut backoff = Duration::ZERO;
         let mut is_outcome_unknown = false;
+        let mut endpoint_defect = None;
         loop {
             let start = next_start.filter(|start| *start < deadline && !idle_indexes.is_empty());
             let (index, result) = tokio::select! {
@@ -147,13 +154,26 @@ impl EndpointPool {
                     continue;
                 }
             };
-            is_outcome_unknown |= matches!(result, Err(CallError::Unknown(_)));
-            let cause = match result {
+            // A member with damaged data may evaluate a transaction unlike the other members.
+            is_outcome_unknown |=
+                matches!(result, Err(CallError::Unknown(_) | CallError::Damaged(_)));
+            let address = &self.endpoints[index].address;
+            let describe_call = || format!("catalog {} at {address}", request.name());
+            let error = match result {
                 Ok(response) => {
                     self.replace_preferred(first_index, index);
                     return Ok(response);
                 }
-                Err(CallError::NotApplied(cause) | CallError::Unknown(cause)) => cause,
+                Err(CallError::NotApplied(cause) | CallError::Unknown(cause)) => {
+                    idle_indexes.push_back(index);
+                    Error::unavailable(format!("{}: {cause}", describe_call()))
+                }
+                // This call does not try that endpoint again.
+                Err(CallError::Damaged(error) | CallError::Unsupported(error)) => {
+                    let error = error.with_context(describe_call());
+                    tracing::error!(%error, "refusing a catalog endpoint");
+                    endpoint_defect.insert(error).clone()
+                }
                 Err(refusal) => {
                     // The refusal of this attempt says nothing about the others.
                     let is_outcome_unknown = is_outcome_unknown || !attempts.is_empty();
@@ -161,15 +181,13 @@ impl EndpointPool {
                 }
             };
 
-            idle_indexes.push_back(index);
             let retry_start = Instant::now() + self.draw_duration(backoff / 2, backoff);
             let may_repeat = policy.hedge_delay.is_some() || !is_outcome_unknown;
             next_start = (may_repeat && retry_start < deadline).then_some(retry_start);
             backoff = (backoff * 2).clamp(MIN_BACKOFF, MAX_BACKOFF);
-            if next_start.is_none() && attempts.is_empty() {
+            if (next_start.is_none() || idle_indexes.is_empty()) && attempts.is_empty() {
                 self.replace_preferred(first_index, (index + 1) % endpoint_count);
-                let (method, address) = (request.name(), &self.endpoints[index].address);
-                let error = Error::unavailable(format!("catalog {method} at {address}: {cause}"));
+                let error = endpoint_defect.unwrap_or(error);
                 return Err(classify_failure(request, error, is_outcome_unknown));
             }
         }

@@ -1,6 +1,7 @@
 //! The catalog client.
 
 mod alarms;
+mod checksum;
 mod failover;
 mod guard;
 mod lease;
@@ -41,7 +42,8 @@ const PROBE_KEY: &str = "cluster/probe";
 ///
 /// Every read is linearizable. Calls that are safe to repeat are hedged across the endpoints and
 /// retried for 5 s before they fail with `UNAVAILABLE`. Once a reply shows that the catalog was
-/// rolled back, every call fails.
+/// rolled back, every call fails. Every value is stored with a checksum, and a read is
+/// `DATA_CORRUPTED` if no endpoint has its values intact.
 #[derive(Clone)]
 pub struct Catalog {
     shared: Arc<Shared>,

@@ -161,6 +161,47 @@ async fn blocked_reads_pass_through_the_log_and_change_nothing() {
     assert!(start_time.elapsed() < Duration::from_secs(2));
 }
 
+/// Returns a client of three members that hold `key`, the first `damaged_count` with a flipped bit.
+async fn create_client_with_damage(damaged_count: usize, seed: u64) -> Catalog {
+    let mut endpoints = Vec::new();
+    for index in 0..3 {
+        let put = Transaction::new([], [Operation::put("key", "value")]);
+        let mut stored_put = checksum::add_checksums(&put);
+        let Operation::Put { value, .. } = &mut stored_put.success[0] else { unreachable!() };
+        let mut bytes = value.to_vec();
+        bytes[1] ^= u8::from(index < damaged_count);
+        *value = bytes.into();
+        let backend = LocalBackend::in_memory();
+        backend.call(&Request::Transact(stored_put)).await.unwrap();
+        endpoints.push(Endpoint::new("test", Arc::new(backend)));
+    }
+    Catalog::new(endpoints, CatalogConfig::DEFAULT_MEMBER_TTL, seed)
+}
+
+#[tokio::test(start_paused = true)]
+async fn damaged_value_is_read_from_another_member() {
+    for seed in 0..8 {
+        let client = create_client_with_damage(2, seed).await;
+        assert_eq!(client.get("key").await.unwrap().unwrap().value, "value");
+        let client = create_client_with_damage(2, seed).await;
+        let comparison = Transaction::new([Compare::value("key", "value")], []);
+        assert!(client.transact(comparison).await.unwrap().succeeded);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn value_that_is_damaged_on_every_member_is_never_returned() {
+    let client = create_client_with_damage(3, 0).await;
+    let error = client.list("key").await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::DataCorrupted);
+    assert!(error.message.contains(r#"key "key" at revision 2"#), "{error}");
+    let read = Transaction::new([], [Operation::get("key")]);
+    assert_eq!(client.transact(read).await.unwrap_err().code, ErrorCode::DataCorrupted);
+    let write = Transaction::new([Compare::value("key", "value")], [Operation::delete("key")]);
+    assert_eq!(client.transact(write).await.unwrap_err().code, ErrorCode::CommitUnknown);
+    assert_eq!(client.watch("key", 2).collect::<Vec<_>>().await, [WatchUpdate::Compacted]);
+}
+
 #[tokio::test(start_paused = true)]
 async fn write_with_a_lost_reply_is_not_repeated() {
     let server = Catalog::in_memory();

@@ -6,9 +6,10 @@ use std::time::Duration;
 use futures::StreamExt;
 use tokio::time::{Instant, timeout};
 
+use super::checksum::verify_entry;
 use super::{ATTEMPT_TIMEOUT, Catalog, create_probe_query, metrics};
 use crate::backend::Request;
-use crate::{KeyRange, Revision, WatchStream, WatchUpdate};
+use crate::{Event, KeyRange, Revision, WatchStream, WatchUpdate};
 
 /// An endpoint that answered no linearizable call for this part of the member TTL is probed. A failed
 /// probe also moves the node's renewals to another endpoint.
@@ -75,6 +76,14 @@ impl Watcher {
             match self.receive_from_endpoint().await {
                 Some(WatchUpdate::Events(mut events)) => {
                     events.retain(|event| event.revision() >= self.next_revision);
+                    let outcome = events.iter_mut().try_for_each(|event| match event {
+                        Event::Put(entry) => verify_entry(entry),
+                        Event::Delete { .. } => Ok(()),
+                    });
+                    if let Err(error) = outcome {
+                        tracing::error!(%error, "ending a watch of the catalog");
+                        return WatchUpdate::Compacted;
+                    }
                     let Some(last_event) = events.last() else { continue };
                     self.next_revision = last_event.revision() + 1;
                     return WatchUpdate::Events(events);

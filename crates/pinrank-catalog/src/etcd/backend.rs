@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -17,7 +18,7 @@ use tonic::{Code, Status, Streaming};
 use tonic_prost::ProstCodec;
 
 use super::status::AUTHENTICATION_DISABLED;
-use super::{CatalogConfig, Credential, wire};
+use super::{CatalogConfig, Credential, check_etcd_version, wire};
 use crate::backend::{Backend, CallError, CallResult, Request, Response};
 use crate::{CatalogLeaseId, KeyRange, Revision, WatchStream, WatchUpdate};
 
@@ -40,6 +41,8 @@ pub(crate) struct EtcdBackend {
     token: Arc<Mutex<Option<Token>>>,
     /// Held while this endpoint authenticates.
     authentication_lock: Arc<tokio::sync::Mutex<()>>,
+    /// Whether the endpoint's latest status showed a supported release.
+    is_supported: Arc<AtomicBool>,
 }
 
 impl EtcdBackend {
@@ -60,6 +63,7 @@ impl EtcdBackend {
                 credential: config.credential.clone(),
                 token: Arc::clone(&token),
                 authentication_lock: Arc::default(),
+                is_supported: Arc::default(),
             })
         };
         config.endpoints.iter().map(create_backend).collect()
@@ -81,8 +85,6 @@ impl EtcdBackend {
         Ok(grpc.unary(request, path, ProstCodec::default()).await?.into_inner())
     }
 
-    /// Sends `message` with the token. A refused token is discarded, so that the client's next
-    /// attempt authenticates again.
     async fn send_authenticated<Reply: Message + Default + 'static>(
         &self,
         path: &'static str,
@@ -90,13 +92,44 @@ impl EtcdBackend {
     ) -> CallResult<Reply> {
         let token = self.get_token().await?;
         let result = self.send_unary(path, create_request(message, token.clone())).await;
-        match result.map_err(CallError::from) {
-            Err(CallError::InvalidToken) if token.is_some() => {
+        result.map_err(|status| self.convert_failure(status, token))
+    }
+
+    /// A refused `token` is discarded, so that the client's next attempt authenticates again.
+    fn convert_failure(&self, status: Status, token: Option<Token>) -> CallError {
+        match status.into() {
+            CallError::InvalidToken if token.is_some() => {
                 self.token.lock().take_if(|current| Some(&*current) == token.as_ref());
-                Err(CallError::NotApplied("the authentication token was refused".into()))
+                CallError::NotApplied("the authentication token was refused".into())
             }
-            result => result,
+            error => error,
         }
+    }
+
+    /// Reads the endpoint's status, refuses an unsupported release, and returns the status's errors.
+    async fn check_status(&self) -> CallResult<Vec<String>> {
+        let token = self.get_token().await?;
+        let reply = self.send_unary(wire::STATUS_PATH, create_request((), token.clone())).await;
+        let outcome = match reply {
+            Ok(wire::StatusResponse { version, errors }) => {
+                check_etcd_version(&version).map(|()| errors)
+            }
+            // The embedded server has no status.
+            Err(status) if status.code() == Code::Unimplemented => Ok(Vec::new()),
+            Err(status) if status.code() == Code::PermissionDenied => {
+                return Err(CallError::Rejected(Error::permission_denied(
+                    "the catalog user may not read etcd's version; grant it the role root",
+                )));
+            }
+            Err(status) => {
+                return Err(match self.convert_failure(status, token) {
+                    CallError::Unknown(cause) => CallError::NotApplied(cause),
+                    error => error,
+                });
+            }
+        };
+        self.is_supported.store(outcome.is_ok(), Ordering::Relaxed);
+        outcome.map_err(CallError::Unsupported)
     }
 
     async fn get_token(&self) -> CallResult<Option<Token>> {
@@ -153,6 +186,9 @@ impl EtcdBackend {
 #[async_trait]
 impl Backend for EtcdBackend {
     async fn call(&self, request: &Request) -> CallResult<Response> {
+        if !self.is_supported.load(Ordering::Relaxed) {
+            self.check_status().await?;
+        }
         match *request {
             Request::Read(ref query) => self
                 .send_authenticated(wire::RANGE_PATH, wire::RangeRequest::from(query))
@@ -197,13 +233,7 @@ impl Backend for EtcdBackend {
     }
 
     async fn list_alarms(&self) -> CallResult<Vec<String>> {
-        let request = create_request((), self.get_token().await?);
-        let errors = match self.send_unary(wire::STATUS_PATH, request).await {
-            Ok(wire::StatusResponse { errors }) => errors,
-            // The embedded server has no alarms.
-            Err(status) if status.code() == Code::Unimplemented => Vec::new(),
-            Err(status) => return Err(status.into()),
-        };
+        let errors = self.check_status().await?;
         let alarms = errors.iter().filter_map(|error| error.split_once("alarm:"));
         let names = BTreeSet::from_iter(alarms.map(|(_, name)| name.trim().to_owned()));
         Ok(names.into_iter().collect())

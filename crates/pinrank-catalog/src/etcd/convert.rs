@@ -193,7 +193,9 @@ impl TryFrom<wire::TxnRequest> for Transaction {
             success: convert_all(request.success)?,
             failure: convert_all(request.failure)?,
         };
-        transaction.validate().map_err(|error| Status::invalid_argument(error.message))?;
+        transaction
+            .validate_with_checksums()
+            .map_err(|error| Status::invalid_argument(error.message))?;
         Ok(transaction)
     }
 }

@@ -61,7 +61,10 @@ impl From<CallError> for Status {
             CallError::Compacted => Self::out_of_range(COMPACTED),
             CallError::FutureRevision => Self::out_of_range(FUTURE_REVISION),
             CallError::LeaseNotFound => Self::not_found(LEASE_NOT_FOUND),
-            CallError::Rejected(error) => Self::invalid_argument(error.message),
+            CallError::Damaged(error) => Self::data_loss(error.message),
+            CallError::Unsupported(error) | CallError::Rejected(error) => {
+                Self::invalid_argument(error.message)
+            }
         }
     }
 }

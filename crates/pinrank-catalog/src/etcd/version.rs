@@ -31,7 +31,47 @@ fn has_linearizable_reads(version: &str) -> Option<bool> {
 
 #[cfg(test)]
 mod tests {
+    use std::convert::Infallible;
+
+    use tonic::body::Body;
+    use tonic::codegen::http;
+    use tonic::server::Grpc;
+    use tonic::transport::Server;
+    use tonic::transport::server::TcpIncoming;
+    use tonic::{Response, Status};
+    use tonic_prost::ProstCodec;
+    use tower::service_fn;
+
     use super::*;
+    use crate::etcd::wire;
+    use crate::{Catalog, CatalogConfig};
+
+    /// Starts a server that reports `version`, and returns its address. Only its status is useful.
+    async fn start_member(version: &'static str) -> String {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let service = service_fn(move |request: http::Request<Body>| async move {
+            let version = if request.uri().path() == wire::STATUS_PATH { version } else { "" };
+            let handler = service_fn(move |_: tonic::Request<()>| async move {
+                let status = wire::StatusResponse { version: version.into(), errors: Vec::new() };
+                Ok::<_, Status>(Response::new(status))
+            });
+            Ok::<_, Infallible>(Grpc::new(ProstCodec::default()).unary(handler, request).await)
+        });
+        tokio::spawn(Server::builder().serve_with_incoming(service, TcpIncoming::from(listener)));
+        address
+    }
+
+    #[tokio::test]
+    async fn a_client_uses_only_members_with_linearizable_reads() {
+        let (old_member, new_member) = (start_member("3.5.16").await, start_member("3.5.28").await);
+        let connect = |url: String| Catalog::connect(CatalogConfig::parse_url(&url).unwrap());
+        let error = connect(format!("etcd://{old_member}")).await.err().unwrap();
+        assert!(error.message.contains(&format!("{old_member}: etcd version '3.5.16'")), "{error}");
+        for _ in 0..8 {
+            connect(format!("etcd://{old_member},{new_member}")).await.unwrap();
+        }
+    }
 
     #[test]
     fn accepts_only_releases_with_linearizable_reads() {

@@ -27,6 +27,8 @@ pub struct ResponseHeader {
 
 #[derive(Clone, PartialEq, Message)]
 pub struct StatusResponse {
+    #[prost(string, tag = "2")]
+    pub version: String,
     /// The alarms, and whether the member has no leader.
     #[prost(string, repeated, tag = "8")]
     pub errors: Vec<String>,

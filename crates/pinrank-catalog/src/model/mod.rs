@@ -6,6 +6,7 @@ mod value;
 mod watch;
 
 pub use range::{CatalogLeaseId, KeyRange, KeyValue, RangeQuery, RangeResult, Revision};
+pub(crate) use transaction::CHECKSUM_OVERHEAD_BYTES;
 pub use transaction::{
     Compare, CompareOperator, CompareTarget, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_OPERATIONS,
     Operation, Transaction, TransactionResult,

@@ -13,6 +13,9 @@ pub const MAX_TRANSACTION_OPERATIONS: usize = 128;
 /// The limit on the total size of a transaction's keys and values (etcd's default is 1.5 MiB).
 pub const MAX_TRANSACTION_BYTES: usize = 1400 * 1024;
 
+/// What the client adds to each value and operand. [`MAX_TRANSACTION_BYTES`] does not count it.
+pub(crate) const CHECKSUM_OVERHEAD_BYTES: usize = 5;
+
 /// The field of a key that a [`Compare`] tests, with the operand. An absent key has 0 for its
 /// revisions, and fails every comparison of its value.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -21,7 +24,8 @@ pub enum CompareTarget {
     CreateRevision(Revision),
     /// [`KeyValue::mod_revision`].
     ModRevision(Revision),
-    /// [`KeyValue::value`], in byte order.
+    /// [`KeyValue::value`] of a single key, in byte order. A checksum follows each stored value, so
+    /// the order of two values is unspecified if one is a proper prefix of the other.
     Value(Bytes),
 }
 
@@ -188,6 +192,16 @@ impl Transaction {
 
     /// Enforces etcd's limits, so that every backend refuses the same transactions.
     pub(crate) fn validate(&self) -> Result<()> {
+        self.check_limits(MAX_TRANSACTION_BYTES)
+    }
+
+    /// Like [`Self::validate`], for a transaction that a server has received.
+    pub(crate) fn validate_with_checksums(&self) -> Result<()> {
+        // The remainder of etcd's limit holds the checksums and the reads of compared keys.
+        self.check_limits(1536 * 1024)
+    }
+
+    fn check_limits(&self, max_size: usize) -> Result<()> {
         let count = self.compares.len().max(self.success.len()).max(self.failure.len());
         if count > MAX_TRANSACTION_OPERATIONS {
             return Err(Error::invalid_argument(format!(
@@ -201,9 +215,9 @@ impl Transaction {
         });
         let size: usize =
             self.iter_operations().map(Operation::count_bytes).chain(compare_sizes).sum();
-        if size > MAX_TRANSACTION_BYTES {
+        if size > max_size {
             return Err(Error::invalid_argument(format!(
-                "catalog transaction has {size} bytes; the limit is {MAX_TRANSACTION_BYTES}"
+                "catalog transaction has {size} bytes; the limit is {max_size}"
             )));
         }
         validate_branch(&self.success)?;

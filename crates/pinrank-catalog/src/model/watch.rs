@@ -40,7 +40,8 @@ impl Event {
 pub enum WatchUpdate {
     /// The events of one or more whole revisions, in revision order. Never empty.
     Events(Vec<Event>),
-    /// The next events are no longer retained, and the stream ends. List and watch again.
+    /// The next events are no longer retained or are damaged, and the stream ends. List and watch
+    /// again.
     Compacted,
 }
 

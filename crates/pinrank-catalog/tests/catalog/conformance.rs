@@ -82,7 +82,7 @@ async fn check_compares(catalog: &Catalog) {
         (differs("compare/c"), false),
         (precedes("compare/a", b"2"), true),
         (precedes("compare/a", b"1"), false),
-        (precedes("compare/a", b"1\0"), true),
+        (precedes("compare/a", b"2\0"), true),
         (precedes("compare/a", b"\xff"), true),
         (precedes("compare/b", b"10"), false),
         (precedes("compare/c", b"2"), false),

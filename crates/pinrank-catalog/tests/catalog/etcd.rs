@@ -75,7 +75,11 @@ async fn only_a_user_that_may_compact_is_accepted() {
     cluster.config.credential = Some(create_credential());
     cluster.connect_client().await.check_compaction_permission().await.unwrap();
     cluster.config.credential = Some(Credential { user: "writer".into(), password });
-    let outcome = cluster.connect_client().await.check_compaction_permission().await;
+    // Recent etcd releases already refuse this user the status, which the connection reads.
+    let outcome = match Catalog::connect(cluster.config.clone()).await {
+        Ok(catalog) => catalog.check_compaction_permission().await,
+        Err(error) => Err(error),
+    };
     assert_error(outcome, ErrorCode::PermissionDenied, "grant it the role root");
 }
 

@@ -5,6 +5,7 @@ mod evidence;
 #[cfg(test)]
 mod simulation;
 mod stored;
+mod upgrade;
 mod verifier;
 mod witness;
 
@@ -22,6 +23,7 @@ use self::admission::Admission;
 pub use self::evidence::Evidence;
 use self::evidence::{Checkpoint, INITIAL_HISTORY_ID};
 use self::stored::{StoredIdentity, read_evidence, read_identity, write_identity};
+use self::upgrade::upgrade_compared_values;
 use self::verifier::{CLUSTER_ID_KEY, Verifier};
 use self::witness::Witness;
 use super::{SharedTask, spawn_shared_task};
@@ -157,6 +159,7 @@ async fn open_identity(
             run_blocking(move || write_identity(&path, &identity).map_err(Error::unavailable));
         write.await.map_err(|error| error.with_context("cannot write the node's identity"))?;
     }
+    upgrade_compared_values(&verifier.catalog, cluster_id).await?;
     let (state, record, checkpoint) = admission.register_witness().await?;
     let evidence = Evidence {
         cluster_id,
