@@ -39,8 +39,8 @@ def compute_scores(metric, queries, vectors):
         return 0.0 - sum_terms(lambda left, right: np.square(left - right), queries, vectors)
     scores = sum_terms(np.multiply, queries, vectors)
     if metric == "cosine":
-        norms = [np.sqrt(sum_terms(np.multiply, side, side)) for side in (queries, vectors)]
-        scores /= norms[0] * norms[1]
+        squared_norms = [sum_terms(np.multiply, side, side) for side in (queries, vectors)]
+        scores = np.clip(scores / np.sqrt(squared_norms[0] * squared_norms[1]), -1.0, 1.0)
     return scores + 0.0
 
 

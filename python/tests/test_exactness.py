@@ -107,6 +107,16 @@ def test_every_version_equals_the_oracle(client, table_name, metric, distributio
             check_search(table, rows, metric, queries, k, where, version)
 
 
+@pytest.mark.parametrize("distribution", DISTRIBUTIONS)
+def test_cosine_threshold_of_one_returns_every_identical_vector(client, table_name, distribution):
+    vectors = RowGenerator(np.random.default_rng(0), distribution, 128).generate_vectors(200)
+    table = create_table(client, table_name, create_rows(range(200), vectors), "cosine")
+    result = table.search(vectors, k=200, min_score=1.0).to_arrow()
+    assert set(result["_score"].to_pylist()) == {1.0}
+    pairs = set(zip(result["_query_index"].to_pylist(), result["id"].to_pylist(), strict=True))
+    assert pairs >= {(index, index) for index in range(200)}
+
+
 @pytest.mark.parametrize(
     ("metric", "distribution"), [("dot", "ternary"), ("cosine", "normal"), ("l2", "offset")]
 )

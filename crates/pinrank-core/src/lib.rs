@@ -27,4 +27,4 @@ pub use id::{
 pub use json::{JsonRowWriter, convert_value, format_values, parse_exact_json};
 pub use predicate::{EvaluationCache, Predicate};
 pub use schema::{MAX_DIMENSION, TableSchema};
-pub use score::{Metric, compare_ranks, compute_score};
+pub use score::{Metric, compare_ranks, compute_cosine, compute_score};

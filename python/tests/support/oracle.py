@@ -16,7 +16,8 @@ def compute_scores(metric, query, vectors):
     else:
         scores = sum_in_order(query * vectors)
     if metric == "cosine":
-        scores /= np.sqrt(sum_in_order(query * query)) * np.sqrt(sum_in_order(vectors * vectors))
+        scores /= np.sqrt(sum_in_order(query * query) * sum_in_order(vectors * vectors))
+        scores = np.clip(scores, -1.0, 1.0)
     # Adding zero turns -0.0 into 0.0.
     return scores + 0.0
 

@@ -8,7 +8,7 @@ pub struct Scorer<const N: usize> {
     metric: Metric,
     /// Component `i` of every query.
     components: Vec<[f64; N]>,
-    norms: [f64; N],
+    squared_norms: [f64; N],
 }
 
 impl<const N: usize> Scorer<N> {
@@ -17,18 +17,22 @@ impl<const N: usize> Scorer<N> {
         let lanes: [&[f32]; N] = std::array::from_fn(|lane| &queries[lane % queries.len()][..]);
         let components =
             (0..lanes[0].len()).map(|index| lanes.map(|query| query[index].into())).collect();
-        Self { metric, components, norms: lanes.map(|query| compute_norm(metric, query)) }
+        Self { metric, components, squared_norms: lanes.map(|query| compute_norm(metric, query)) }
     }
 
-    /// `row_norm` is the result of [`compute_norm`] for `row`.
-    pub fn compute_scores(&self, row: &[f32], row_norm: f64) -> [f64; N] {
+    /// `row_squared_norm` is the result of [`compute_norm`] for `row`.
+    pub fn compute_scores(&self, row: &[f32], row_squared_norm: f64) -> [f64; N] {
         let scores = match self.metric {
             Metric::L2 => {
                 self.sum_terms(row, |query, row| (query - row) * (query - row)).map(|sum| -sum)
             }
-            Metric::Dot | Metric::Cosine => {
+            Metric::Dot => self.sum_terms(row, |query, row| query * row),
+            Metric::Cosine => {
                 let sums = self.sum_terms(row, |query, row| query * row);
-                std::array::from_fn(|lane| sums[lane] / (self.norms[lane] * row_norm))
+                std::array::from_fn(|lane| {
+                    (sums[lane] / (self.squared_norms[lane] * row_squared_norm).sqrt())
+                        .clamp(-1.0, 1.0)
+                })
             }
         };
         scores.map(|score| if score == 0.0 { 0.0 } else { score })
@@ -45,12 +49,10 @@ impl<const N: usize> Scorer<N> {
     }
 }
 
-/// Returns the Euclidean norm under the cosine metric, and 1 under the others.
+/// Returns the squared Euclidean norm under the cosine metric. The others ignore the result.
 pub fn compute_norm(metric: Metric, vector: &[f32]) -> f64 {
     match metric {
-        Metric::Cosine => {
-            vector.iter().map(|&value| f64::from(value) * f64::from(value)).sum::<f64>().sqrt()
-        }
+        Metric::Cosine => vector.iter().map(|&value| f64::from(value) * f64::from(value)).sum(),
         Metric::Dot | Metric::L2 => 1.0,
     }
 }

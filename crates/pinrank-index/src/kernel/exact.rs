@@ -1,6 +1,6 @@
 //! Exact scores of several rows at once, with one row in each SIMD lane.
 
-use pinrank_core::Metric;
+use pinrank_core::{Metric, compute_cosine};
 
 use crate::memory::prefetch_element;
 
@@ -13,14 +13,14 @@ type Block = [[f32; SCORE_LANES]; SCORE_LANES];
 pub struct ExactQuery {
     metric: Metric,
     values: Vec<f64>,
-    norm: f64,
+    squared_norm: f64,
 }
 
 impl ExactQuery {
     pub fn new(metric: Metric, vector: &[f32]) -> Self {
         let values: Vec<f64> = vector.iter().map(|&value| value.into()).collect();
-        let norm = values.iter().map(|value| value * value).sum::<f64>().sqrt();
-        Self { metric, values, norm }
+        let squared_norm = values.iter().map(|value| value * value).sum();
+        Self { metric, values, squared_norm }
     }
 
     /// Each lane repeats the operations of `compute_score` for one row, in the same order.
@@ -40,7 +40,9 @@ impl ExactQuery {
                     self.sum_terms(rows, upcoming, transpose_block, |query, row| {
                         [query * row, row * row]
                     });
-                std::array::from_fn(|lane| dots[lane] / (self.norm * squared_norms[lane].sqrt()))
+                std::array::from_fn(|lane| {
+                    compute_cosine(dots[lane], self.squared_norm, squared_norms[lane])
+                })
             }
             Metric::L2 => {
                 let square_difference = |query: f64, row: f64| [(query - row) * (query - row)];
