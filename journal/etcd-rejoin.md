@@ -41,6 +41,8 @@ Details that the design needed:
   learner first would exclude that, but etcd refuses a second member with the same peer URL. A compare-and-swap on a key
   now reserves the removal, and the disk is discarded only after the learner has been accepted.
 
+Later, [the disks also had to agree](etcd-disk-agreement.md), and a bootstrap became a plan too.
+
 One state still waits for an operator: a learner whose promotion is in the log has entries that no voter has. They may
 have been committed with a lost disk, and a member that believes it is a learner never campaigns.
 
