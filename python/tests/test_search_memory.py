@@ -1,6 +1,7 @@
 """A table that outgrows --search-memory."""
 
 import numpy as np
+import pyarrow as pa
 import pytest
 
 import pinrank
@@ -38,3 +39,40 @@ def test_full_node_refuses_upserts_but_searches_and_erases(tmp_path):
         assert table.wait_for_erasure(erasure["erasure_id"], timeout_seconds=120)["blockers"] == []
         assert find_files([cluster.data_directory], vector.tobytes()) == []
         assert table.scan().to_arrow().num_rows == 2 * CHUNK_ROW_COUNT - 1
+
+
+def test_rows_in_files_keep_their_types_across_restores(tmp_path):
+    with Cluster(tmp_path / "cluster", "--search-memory=16MB", node_count=1) as cluster:
+        rows = generate_rows(0)
+        table = cluster.connect_client().create_table(
+            "photos", generate_rows(1), vector_column="embedding"
+        )
+        table.add_columns({"year": pa.int64(), "rating": pa.int64()})
+        version = table.upsert({**rows, "year": rows["id"], "rating": rows["id"]}).version
+        search_directory = cluster.data_directory / "node-0" / "search"
+        wait_until(lambda: len(list(search_directory.glob("*.rows"))) == 2)
+        table.restore_version(1)
+        table.add_columns({"year": pa.int32(), "rating": pa.int64()})
+        cluster.kill_node(0)
+        cluster.start_node(0)
+
+        table.restore_version(version)
+        assert table.get([7], columns=["year", "rating"]).to_arrow()["rating"].to_pylist() == [7]
+        assert table.count_rows("rating IS NULL") == CHUNK_ROW_COUNT
+
+
+def test_no_index_is_fitted_to_the_vector_of_one_row(tmp_path):
+    with Cluster(tmp_path / "cluster", node_count=1) as cluster:
+        table = cluster.connect_client().create_table(
+            "photos", generate_rows(0), vector_column="embedding", metric="l2"
+        )
+        table.search(vector_ids=[7] * 256, k=1).to_arrow()
+        table.upsert(generate_rows(1))
+        wait_until(lambda: len(list(cluster.data_directory.glob("node-0/search/*.index"))) == 2)
+        assert (
+            find_files(
+                [cluster.data_directory],
+                generate_rows(0)["embedding"][7].astype(np.float64).tobytes(),
+            )
+            == []
+        )

@@ -1,15 +1,24 @@
 //! A sample of a table's queries, to which scan structures are fitted. It affects only speed.
+//!
+//! A query can be the vector of a row that is later erased. So only aggregates of many distinct
+//! queries leave the sample, and it can drop the queries themselves. See journal/local-files.md.
 
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use pinrank_core::Metric;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 
 use crate::codes::convert_vector;
 
 const SAMPLE_SIZE: usize = 512;
-/// Fewer queries than this say too little about the next ones.
+/// Fewer distinct queries than this say too little about the next ones, and too much about each.
 const MIN_QUERY_COUNT: u64 = 256;
+/// A profile outlives the clearing of its queries by this many, so that no burst replaces it.
+const MIN_REPLACING_QUERY_COUNT: u64 = 4096;
+/// The number of queries that each synthetic one combines.
+const MIXED_QUERY_COUNT: usize = 16;
 /// The sample represents about this many of the latest queries. A longer window rebuilds fewer
 /// structures when one kind of traffic alternates with another.
 const WINDOW_QUERY_COUNT: u64 = 65_536;
@@ -26,6 +35,9 @@ pub struct QuerySample {
 #[derive(Default)]
 struct State {
     query_count: u64,
+    /// The query count from which a new profile is due.
+    due_count: u64,
+    /// Distinct queries.
     reservoir: Vec<Arc<[f32]>>,
     profile: Option<Arc<QueryProfile>>,
 }
@@ -37,17 +49,31 @@ impl QuerySample {
         let mut state = self.state.lock();
         state.query_count += 1;
         let count = state.query_count;
-        let hash = count.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 32;
-        let index = ((hash * count.min(WINDOW_QUERY_COUNT)) >> 32) as usize;
-        if state.reservoir.len() < SAMPLE_SIZE {
-            state.reservoir.push(vector.into());
-        } else if let Some(replaced) = state.reservoir.get_mut(index) {
-            *replaced = vector.into();
+        let index =
+            SmallRng::seed_from_u64(count).random_range(0..count.min(WINDOW_QUERY_COUNT)) as usize;
+        let reservoir = &mut state.reservoir;
+        let is_full = reservoir.len() == SAMPLE_SIZE;
+        if (!is_full || index < SAMPLE_SIZE) && reservoir.iter().all(|other| **other != *vector) {
+            match is_full {
+                true => reservoir[index] = vector.into(),
+                false => reservoir.push(vector.into()),
+            }
         }
-        let interval = count.next_power_of_two().clamp(MIN_QUERY_COUNT, WINDOW_QUERY_COUNT);
-        if count.is_multiple_of(interval) {
+        if count >= state.due_count && state.reservoir.len() as u64 >= MIN_QUERY_COUNT {
+            state.due_count = count + count.min(WINDOW_QUERY_COUNT);
             state.profile = Some(Arc::new(QueryProfile::new(metric, state.reservoir.clone())));
         }
+    }
+
+    /// Drops every recorded query. The profile keeps their mean and covariance.
+    pub fn clear_queries(&self) {
+        let mut state = self.state.lock();
+        let profile = state.profile.take().map(|profile| match profile.is_synthetic {
+            true => profile,
+            false => Arc::new(profile.synthesize_queries()),
+        });
+        let due_count = if profile.is_some() { MIN_REPLACING_QUERY_COUNT } else { 0 };
+        *state = State { profile, due_count, ..State::default() };
     }
 
     /// Returns `None` until enough queries were recorded.
@@ -62,6 +88,8 @@ pub(crate) struct QueryProfile {
     pub vectors: Vec<Arc<[f32]>>,
     pub mean: Arc<[f64]>,
     variance: f64,
+    /// Whether none of `vectors` is a real query.
+    is_synthetic: bool,
 }
 
 impl QueryProfile {
@@ -76,7 +104,29 @@ impl QueryProfile {
             mean_square += weight * point.iter().map(|value| value * value).sum::<f64>();
         }
         let variance = mean_square - mean.iter().map(|value| value * value).sum::<f64>();
-        Self { vectors, mean: mean.into(), variance: variance.max(0.0) }
+        Self { vectors, mean: mean.into(), variance: variance.max(0.0), is_synthetic: false }
+    }
+
+    /// Returns this profile with queries that each add the deviations of several real ones to
+    /// their mean. The choices and signs are random and not kept, so the sums cannot be undone.
+    fn synthesize_queries(&self) -> Self {
+        let (count, mut random) = (self.vectors.len(), rand::rng());
+        let sum_component =
+            |index| self.vectors.iter().map(|vector| vector[index] / count as f32).sum();
+        let mean: Vec<f32> = (0..self.mean.len()).map(sum_component).collect();
+        let synthesize_query = |_| {
+            let mut query = mean.clone();
+            for index in rand::seq::index::sample(&mut random, count, MIXED_QUERY_COUNT) {
+                let sign = if random.random() { 1.0 } else { -1.0 };
+                let weight = sign / (MIXED_QUERY_COUNT as f32).sqrt();
+                for ((sum, value), mean) in query.iter_mut().zip(&*self.vectors[index]).zip(&mean) {
+                    *sum = (*sum + weight * value - weight * mean).clamp(f32::MIN, f32::MAX);
+                }
+            }
+            Arc::from(query)
+        };
+        let vectors = (0..count).map(synthesize_query).collect();
+        Self { vectors, mean: self.mean.clone(), variance: self.variance, is_synthetic: true }
     }
 
     /// Returns whether structures that were fitted to queries with this `mean` suit these too.
@@ -91,11 +141,29 @@ mod tests {
     use super::*;
 
     #[test]
+    fn no_query_is_a_profile_by_itself_or_outlives_a_clearing() {
+        let sample = QuerySample::default();
+        (0..1000).for_each(|_| sample.record_query(Metric::L2, &[0.5, 0.5]));
+        assert!(sample.get_profile().is_none());
+
+        let queries = Vec::from_iter((0..1000).map(|index| [index as f32, (index as f32).sin()]));
+        queries.iter().for_each(|query| sample.record_query(Metric::L2, query));
+        let real = sample.get_profile().unwrap();
+        sample.clear_queries();
+        assert!(sample.state.lock().reservoir.is_empty());
+        let vectors = sample.get_profile().unwrap().vectors.clone();
+        assert!(vectors.iter().all(|vector| !real.vectors.contains(vector)));
+        let synthetic = QueryProfile::new(Metric::L2, vectors);
+        assert!(synthetic.has_similar_mean(&real.mean));
+        assert!((0.5..2.0).contains(&(synthetic.variance / real.variance)));
+    }
+
+    #[test]
     fn the_profile_follows_a_lasting_change_but_not_a_burst() {
         let sample = QuerySample::default();
         let record_queries = |count: u64, offset: f32| {
             for index in 0..count {
-                sample.record_query(Metric::L2, &[offset, (index % 7) as f32]);
+                sample.record_query(Metric::L2, &[offset, (index % 7001) as f32 / 1000.0]);
             }
         };
         record_queries(MIN_QUERY_COUNT - 1, 0.0);

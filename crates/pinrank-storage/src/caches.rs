@@ -30,7 +30,8 @@ pub trait FileCache: Send + Sync + 'static {
     /// Lists the files of which it holds any data.
     fn list_files(&self) -> Vec<FileId>;
 
-    /// Durably removes all data of `file_ids`, which are dead, and stops the fills of them.
+    /// Durably removes all data of `file_ids`, which are dead, and stops the fills of them. A call
+    /// follows every deletion, if only with no file, for data whose source the cache does not know.
     fn remove_files(&self, file_ids: &[FileId]) -> Result<()>;
 }
 
@@ -124,9 +125,6 @@ pub(crate) async fn sweep_caches(
             false => call_node(context, node_id, &ListCachedFiles(node_id)).await?,
         };
         file_ids.retain(|&file_id| is_dead(file_id));
-        if file_ids.is_empty() {
-            return Ok(());
-        }
         remove_node_files(context, node_id, file_ids).await
     };
     Ok(visit_nodes(context, sweep_node).await?.is_empty())

@@ -8,8 +8,12 @@ use pinrank_index::{SegmentIndex, VectorSource};
 
 use super::local_files::{FileKind, SegmentFiles};
 
-pub(super) fn write_index_file(files: &SegmentFiles, index: &SegmentIndex) -> Result<()> {
-    files.write_file(FileKind::Index, index.memory_bytes(), |writer| {
+pub(super) fn write_index_file(
+    files: &SegmentFiles,
+    schema: &TableSchema,
+    index: &SegmentIndex,
+) -> Result<()> {
+    files.write_file(FileKind::Index, schema, index.memory_bytes(), |writer| {
         let mut checksum = compute_checksum(&[]);
         let write = index.write_structures(&mut |bytes| {
             checksum = extend_checksum(checksum, bytes);
@@ -26,7 +30,7 @@ pub(super) fn read_index_file(
     vectors: VectorSource,
     ids: ScalarBuffer<i64>,
 ) -> Option<SegmentIndex> {
-    files.read_file(FileKind::Index, |file, length, checksum: u32| {
+    files.read_file(FileKind::Index, schema, |file, length, checksum: u32| {
         let mut bytes = vec![0; length as usize];
         file.read_exact_at(&mut bytes, 0).map_err(Error::data_corrupted)?;
         if compute_checksum(&bytes) != checksum {

@@ -25,7 +25,7 @@ pub(super) struct LiveMask {
 /// What the segments of a table learn from its requests. It affects only speed.
 #[derive(Default)]
 pub(super) struct TableUsage {
-    query_sample: Arc<QuerySample>,
+    pub query_sample: Arc<QuerySample>,
     pub filter_columns: Mutex<BTreeSet<usize>>,
 }
 
@@ -41,6 +41,7 @@ pub(super) struct LoadedSegment {
     pub is_optimizing: AtomicBool,
     /// The size of the rows when they are in memory, without their IDs.
     pub row_bytes: usize,
+    /// That of any version. Only the ID column, the vector column and the metric apply to the rows.
     schema: Arc<TableSchema>,
     files: Option<Arc<SegmentFiles>>,
     /// The index reads its vectors from the rows.
@@ -154,7 +155,9 @@ impl LoadedSegment {
     pub fn optimize_index(&self) -> Result<()> {
         let Some(optimized) = self.get_index().optimize() else { return Ok(()) };
         self.replace_state(None, Some(optimized));
-        self.files.as_ref().map_or(Ok(()), |files| write_index_file(files, &self.get_index()))
+        self.files
+            .as_ref()
+            .map_or(Ok(()), |files| write_index_file(files, &self.schema, &self.get_index()))
     }
 
     fn replace_state(&self, rows: Option<SegmentRows>, index: Option<SegmentIndex>) {

@@ -1,7 +1,9 @@
 //! The files in which a search node keeps what it has derived from segments.
 //!
 //! They are only a cache, so they are never synced, and every byte is verified when it is read. A
-//! file is its body, a postcard trailer, and the trailer's length and checksum.
+//! file is its body, a postcard trailer, and the trailer's length and checksum. The trailer names
+//! every input of the file. Column types are not among them: a restore changes those, so files take
+//! them from the segment and never from a schema.
 
 use std::fs::{self, File};
 use std::io::{BufWriter, ErrorKind, Write};
@@ -12,12 +14,12 @@ use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use pinrank_core::{Error, FileId, Result, compute_checksum};
+use pinrank_core::{Error, FileId, Result, TableSchema, compute_checksum};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 /// Change this with the layout of any file. A file of another version is rebuilt.
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 /// The files of a segment that is not loaded stay this long, for a restart or a move back.
 const UNUSED_FILE_RETENTION: Duration = Duration::from_secs(600);
 const FOOTER_BYTES: u64 = 8;
@@ -140,6 +142,7 @@ impl SegmentFiles {
     pub fn write_file<T: Serialize>(
         &self,
         kind: FileKind,
+        schema: &TableSchema,
         expected_bytes: usize,
         write_body: impl FnOnce(&mut dyn Write) -> Result<T>,
     ) -> Result<()> {
@@ -155,7 +158,7 @@ impl SegmentFiles {
         let file = self.change_directory(|| File::create_new(&path))?;
         let write = || {
             let mut writer = BufWriter::with_capacity(WRITE_BUFFER_BYTES, file);
-            let trailer = (self.format_identity(), write_body(&mut writer)?);
+            let trailer = (self.format_identity(schema), write_body(&mut writer)?);
             let trailer = postcard::to_stdvec(&trailer).map_err(Error::internal)?;
             let footer = [trailer.len() as u32, compute_checksum(&trailer)].map(u32::to_le_bytes);
             (writer.write_all(&trailer))
@@ -172,6 +175,7 @@ impl SegmentFiles {
     pub fn read_file<T: DeserializeOwned, R>(
         &self,
         kind: FileKind,
+        schema: &TableSchema,
         read_body: impl FnOnce(File, u64, T) -> Result<R>,
     ) -> Option<R> {
         let file = File::open(self.get_path(kind, "")).ok()?;
@@ -179,7 +183,7 @@ impl SegmentFiles {
             let (body_length, bytes) = read_trailer(&file).map_err(Error::data_corrupted)?;
             let (identity, rest): (&str, _) =
                 postcard::take_from_bytes(&bytes).map_err(Error::data_corrupted)?;
-            if identity != self.format_identity() {
+            if identity != self.format_identity(schema) {
                 return Err(Error::data_corrupted(format!("it was written for '{identity}'")));
             }
             read_body(file, body_length, postcard::from_bytes(rest).map_err(Error::data_corrupted)?)
@@ -225,9 +229,17 @@ impl SegmentFiles {
     }
 
     /// Arrow's row format and the meaning of scan codes may change with any release.
-    fn format_identity(&self) -> String {
+    fn format_identity(&self, schema: &TableSchema) -> String {
         let (release, arrow) = (env!("CARGO_PKG_VERSION"), arrow::ARROW_VERSION);
-        format!("segment {}, format {FORMAT_VERSION}, pinrank {release}, arrow {arrow}", self.id)
+        format!(
+            "segment {}, ID column {}, vector column {}, dimension {}, metric {}, format \
+             {FORMAT_VERSION}, pinrank {release}, arrow {arrow}",
+            self.id,
+            schema.id_column(),
+            schema.vector_column(),
+            schema.dimension(),
+            schema.metric()
+        )
     }
 }
 
@@ -255,7 +267,8 @@ fn convert_io_error(path: &Path, error: std::io::Error) -> Error {
 
 #[cfg(test)]
 pub(super) mod tests {
-    use pinrank_core::ErrorCode;
+    use arrow::datatypes::{DataType, Field, Schema};
+    use pinrank_core::{ErrorCode, Metric};
     use tempfile::TempDir;
 
     use super::*;
@@ -269,35 +282,56 @@ pub(super) mod tests {
         (local_files, files)
     }
 
+    pub fn create_schema(metric: Metric) -> TableSchema {
+        let schema = Schema::new(vec![
+            Field::new("id", DataType::Int64, false),
+            Field::new("vector", DataType::new_fixed_size_list(DataType::Float32, 4, true), false),
+        ]);
+        TableSchema::new(&schema, "id", "vector", None, metric, &[]).unwrap()
+    }
+
+    #[test]
+    fn file_of_other_inputs_is_discarded() {
+        let directory = TempDir::new().unwrap();
+        let (_local_files, files) = open_files(&directory);
+        files.write_file(FileKind::Index, &create_schema(Metric::Dot), 0, |_| Ok(())).unwrap();
+        let schema = create_schema(Metric::L2);
+        assert_eq!(files.read_file(FileKind::Index, &schema, |_, _, ()| Ok(())), None);
+        assert_eq!(count_files(&directory), 0);
+    }
+
     fn count_files(directory: &TempDir) -> usize {
         fs::read_dir(directory).unwrap().count()
     }
 
     #[test]
     fn removal_covers_earlier_processes_and_writes_in_progress() {
-        let directory = TempDir::new().unwrap();
-        open_files(&directory).1.write_file(FileKind::Index, 0, |_| Ok(1)).unwrap();
+        let (directory, schema) = (TempDir::new().unwrap(), create_schema(Metric::Dot));
+        open_files(&directory).1.write_file(FileKind::Index, &schema, 0, |_| Ok(1)).unwrap();
         fs::write(directory.path().join(format!("{ID}.rows.partial")), "interrupted").unwrap();
         let (local_files, files) = open_files(&directory);
         assert_eq!((local_files.list_segments(), count_files(&directory)), (vec![ID], 1));
-        assert_eq!(files.read_file(FileKind::Index, |_, _, value: i32| Ok(value)), Some(1));
+        assert_eq!(
+            files.read_file(FileKind::Index, &schema, |_, _, value: i32| Ok(value)),
+            Some(1)
+        );
 
         let remove_while_writing = |_: &mut dyn Write| {
             local_files.remove_segments(&[ID]).map(|()| assert_eq!(count_files(&directory), 0))
         };
-        assert!(files.write_file(FileKind::Rows, 0, remove_while_writing).is_err());
-        assert!(files.write_file(FileKind::Index, 0, |_| Ok(2)).is_err());
+        assert!(files.write_file(FileKind::Rows, &schema, 0, remove_while_writing).is_err());
+        assert!(files.write_file(FileKind::Index, &schema, 0, |_| Ok(2)).is_err());
         assert_eq!((local_files.list_segments(), count_files(&directory)), (vec![], 0));
     }
 
     #[test]
     fn failed_write_leaves_no_file() {
-        let directory = TempDir::new().unwrap();
+        let (directory, schema) = (TempDir::new().unwrap(), create_schema(Metric::Dot));
         let (_local_files, files) = open_files(&directory);
-        let error = files.write_file(FileKind::Rows, usize::MAX, |_| Ok(())).unwrap_err();
+        let error = files.write_file(FileKind::Rows, &schema, usize::MAX, |_| Ok(())).unwrap_err();
         assert_eq!(error.code, ErrorCode::Overloaded);
         let fail = |_: &mut dyn Write| Err::<(), _>(Error::unavailable("no space left on device"));
-        assert!(files.write_file(FileKind::Rows, 0, fail).is_err());
+        assert!(files.write_file(FileKind::Rows, &schema, 0, fail).is_err());
         assert_eq!(count_files(&directory), 0);
     }
 }

@@ -7,11 +7,15 @@ use std::io::Write;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, FixedSizeListArray, Float32Array, Int64Array};
+use arrow::array::{
+    Array, ArrayRef, AsArray, FixedSizeListArray, Float32Array, Int64Array, RecordBatch,
+};
 use arrow::buffer::ScalarBuffer;
 use arrow::compute::concat;
-use arrow::datatypes::{DataType, Field, Float32Type, Int64Type};
+use arrow::datatypes::{DataType, Field, Float32Type, Int64Type, Schema};
 use arrow::row::{RowConverter, SortField};
+use bytes::Bytes;
+use pinrank_core::ipc::{decode_batch, encode_batch};
 use pinrank_core::{Error, Result, TableSchema, advise_huge_pages};
 use pinrank_index::VectorReader;
 use serde::{Deserialize, Serialize};
@@ -24,6 +28,8 @@ const CHUNK_BYTES: usize = 1 << 20;
 
 #[derive(Serialize, Deserialize)]
 struct Trailer {
+    /// An Arrow IPC batch without rows, which has the types of the columns in the records.
+    record_types: Bytes,
     /// The size in memory of each of the segment's columns.
     column_sizes: Vec<usize>,
     ids: Vec<i64>,
@@ -45,27 +51,33 @@ impl RowFile {
     pub fn write(files: &SegmentFiles, schema: &TableSchema, columns: &[ArrayRef]) -> Result<()> {
         let column_sizes =
             Vec::from_iter(columns.iter().map(|array| array.get_array_memory_size()));
-        files.write_file(FileKind::Rows, column_sizes.iter().sum(), |writer| {
+        files.write_file(FileKind::Rows, schema, column_sizes.iter().sum(), |writer| {
             let vectors = bytemuck::cast_slice(get_components(&columns[schema.vector_column()]));
             for (position, vector) in (0..).zip(vectors.chunks(4 * schema.dimension())) {
                 write_record(writer, files, position, vector)?;
             }
-            let record_offsets = write_rows(writer, files, schema, columns, &column_sizes)?;
+            let mut record_columns = columns.to_vec();
+            record_columns.remove(schema.vector_column());
+            let fields = (record_columns.iter())
+                .map(|array| Field::new("", array.data_type().clone(), true));
+            let types = RecordBatch::new_empty(Schema::new(Vec::from_iter(fields)).into());
+            let record_offsets =
+                write_rows(writer, files, &create_converter(&types)?, &record_columns)?;
             let ids = columns[schema.id_column()].as_primitive::<Int64Type>().values().to_vec();
-            Ok(Trailer { column_sizes, ids, record_offsets })
+            Ok(Trailer { record_types: encode_batch(&types)?, column_sizes, ids, record_offsets })
         })
     }
 
     /// Returns `None` if the file is missing or unusable.
     pub fn open(files: &Arc<SegmentFiles>, schema: &Arc<TableSchema>) -> Option<Self> {
-        files.read_file(FileKind::Rows, |file, _, trailer: Trailer| {
-            let Trailer { column_sizes, mut ids, mut record_offsets } = trailer;
+        files.read_file(FileKind::Rows, schema, |file, _, trailer: Trailer| {
+            let Trailer { record_types, column_sizes, mut ids, mut record_offsets } = trailer;
             ids.shrink_to_fit();
             record_offsets.shrink_to_fit();
             Ok(Self {
                 records: RecordReader::new(file, files.clone()),
                 schema: schema.clone(),
-                converter: create_converter(schema, column_sizes.len())?,
+                converter: create_converter(&decode_batch(record_types)?)?,
                 ids: ids.into(),
                 column_sizes,
                 record_offsets,
@@ -197,22 +209,20 @@ pub(super) fn get_components(vectors: &ArrayRef) -> &ScalarBuffer<f32> {
     vectors.as_fixed_size_list().values().as_primitive::<Float32Type>().values()
 }
 
-/// Writes the records of all columns but the vector, and returns their offsets.
+/// Writes a record with `columns` for each row, and returns their offsets.
 fn write_rows(
     writer: &mut dyn Write,
     files: &SegmentFiles,
-    schema: &TableSchema,
+    converter: &RowConverter,
     columns: &[ArrayRef],
-    column_sizes: &[usize],
 ) -> Result<Vec<u32>> {
-    let (converter, row_count) = (create_converter(schema, columns.len())?, columns[0].len());
-    let byte_count = column_sizes.iter().sum::<usize>() - column_sizes[schema.vector_column()];
+    let row_count = columns[0].len();
+    let byte_count = columns.iter().map(|array| array.get_array_memory_size()).sum();
     let chunk_row_count = count_chunk_rows(row_count, byte_count);
     let (mut offsets, mut offset) = (vec![0], 0);
     for start in (0..row_count).step_by(chunk_row_count) {
         let length = chunk_row_count.min(row_count - start);
-        let mut arrays = Vec::from_iter(columns.iter().map(|array| array.slice(start, length)));
-        arrays.remove(schema.vector_column());
+        let arrays = Vec::from_iter(columns.iter().map(|array| array.slice(start, length)));
         let rows = converter.convert_columns(&arrays)?;
         // The row format is made for sorting, so it is not assumed to preserve every nested value.
         if converter.convert_rows(&rows)? != arrays {
@@ -227,12 +237,9 @@ fn write_rows(
     Ok(offsets)
 }
 
-fn create_converter(schema: &TableSchema, column_count: usize) -> Result<RowConverter> {
-    let fields = schema.stored_schema().fields().iter().take(column_count).enumerate();
-    let fields = fields.filter(|&(column, _)| column != schema.vector_column());
-    Ok(RowConverter::new(
-        fields.map(|(_, field)| SortField::new(field.data_type().clone())).collect(),
-    )?)
+fn create_converter(types: &RecordBatch) -> Result<RowConverter> {
+    let fields = types.columns().iter().map(|array| SortField::new(array.data_type().clone()));
+    Ok(RowConverter::new(fields.collect())?)
 }
 
 fn count_chunk_rows(row_count: usize, byte_count: usize) -> usize {
@@ -243,7 +250,6 @@ fn count_chunk_rows(row_count: usize, byte_count: usize) -> usize {
 mod tests {
     use arrow::array::UInt32Array;
     use arrow::compute::take;
-    use arrow::datatypes::Schema;
     use arrow::json::ReaderBuilder;
     use pinrank_core::Metric;
 
@@ -275,13 +281,16 @@ mod tests {
         let mut reader =
             ReaderBuilder::new(Schema::new(fields).into()).build(json.as_bytes()).unwrap();
         let batch = reader.next().unwrap().unwrap();
-        let schema = Arc::new(
-            TableSchema::new(&batch.schema(), "id", "vector", None, Metric::Dot, &[]).unwrap(),
-        );
+        let schema =
+            TableSchema::new(&batch.schema(), "id", "vector", None, Metric::Dot, &[]).unwrap();
         let expected = schema.normalize_batch(&batch, 0).unwrap().columns().to_vec();
 
         let directory = tempfile::TempDir::new().unwrap();
         let (_local_files, files) = open_files(&directory);
+        // A restore can leave the table without some of the segment's columns.
+        let narrow = batch.project(&[0, 1, 2]).unwrap().schema();
+        let schema =
+            Arc::new(TableSchema::new(&narrow, "id", "vector", None, Metric::Dot, &[]).unwrap());
         RowFile::write(&files, &schema, &expected).unwrap();
         let (file, columns) =
             (RowFile::open(&files, &schema).unwrap(), Vec::from_iter(0..expected.len()));

@@ -350,13 +350,13 @@ impl SegmentCache {
 
 #[cfg(test)]
 mod tests {
-    use arrow::datatypes::{DataType, Field, Schema};
     use pinrank_catalog::Catalog;
     use pinrank_core::{ErrorCode, FileRef, GroupId, Metric};
     use pinrank_storage::Storage;
 
     use super::*;
     use crate::search::SearchConfig;
+    use crate::search::local_files::tests::create_schema;
 
     const SEGMENT_BYTES: u64 = 40 << 20;
 
@@ -364,12 +364,10 @@ mod tests {
     fn create_cache() -> (Arc<SegmentCache>, Arc<TableSchema>) {
         let config = SearchConfig { memory_budget_bytes: 100 << 20, ..SearchConfig::default() };
         let loader = SegmentLoader::new(Storage::in_memory(Catalog::in_memory()), &config).unwrap();
-        let schema = Schema::new(vec![
-            Field::new("id", DataType::Int64, false),
-            Field::new("vector", DataType::new_fixed_size_list(DataType::Float32, 4, true), false),
-        ]);
-        let schema = TableSchema::new(&schema, "id", "vector", None, Metric::Dot, &[]).unwrap();
-        (SegmentCache::new(loader, config.memory_budget_bytes), Arc::new(schema))
+        (
+            SegmentCache::new(loader, config.memory_budget_bytes),
+            Arc::new(create_schema(Metric::Dot)),
+        )
     }
 
     /// Returns a segment whose file does not exist.

@@ -141,6 +141,12 @@ impl SegmentLoader {
         });
     }
 
+    /// Drops the sampled queries of all tables.
+    pub fn clear_query_samples(&self) {
+        let usages = Vec::from_iter(self.usages.lock().values().filter_map(Weak::upgrade));
+        usages.iter().for_each(|usage| usage.query_sample.clear_queries());
+    }
+
     fn get_usage(&self, table_id: TableId) -> Arc<TableUsage> {
         let mut usages = self.usages.lock();
         usages.get(&table_id).and_then(Weak::upgrade).unwrap_or_else(|| {

@@ -68,6 +68,8 @@ impl FileCache for SearchService {
     }
 
     fn remove_files(&self, file_ids: &[FileId]) -> Result<()> {
+        // A query can be the vector of any deleted row, also of a segment on another node.
+        self.segments.loader.clear_query_samples();
         self.filter_masks.remove_masks(file_ids);
         self.segments.remove_segments(file_ids)
     }
