@@ -59,8 +59,8 @@ for each distinct inline value. I did not time them. I first meant to write the 
 of every table slow, so `create_table` writes it. Only tables of older formats get it late.
 
 The encryption is deterministic. With random nonces a checkpoint would hold up to 8,192 copies of `revoked` instead of one. What
-remains visible after the key is gone is each value's length, and which values under that key were equal. It is SIV built from
-BLAKE3's keyed hash and extended output, which the crate already depended on.
+remains visible after the key is gone is each value's length, and which values under that key were equal. The first version built SIV from
+BLAKE3's keyed hash and extended output. The TLS library's AES-GCM-SIV has the same property and needs no review of ours, so it replaced that.
 
 Not closed: a request record holds an unkeyed 64-bit fingerprint of its write, which confirms a guess of the write's values. It must
 stay comparable for an hour, across a replacement of the key, so the table's key cannot protect it.

@@ -3,20 +3,21 @@
 //! Nothing can delete bytes from etcd's own files. So those values are encrypted with a key that is
 //! only in a file, and an erasure deletes that file.
 //!
-//! The construction is SIV with BLAKE3: the keyed hash of the plaintext is both the authentication
-//! tag and the nonce. It is deterministic, so a checkpoint stores equal values once.
+//! The cipher is AES-256-GCM-SIV with a fixed nonce, which reveals only whether two plaintexts are
+//! equal. It is deterministic, so a checkpoint stores equal values once.
 
 use std::sync::Arc;
 
+use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use bytes::Bytes;
 use moka::future::Cache;
 use moka::policy::EvictionPolicy;
 use pinrank_core::{Error, FileId, FileRef, Result};
 use pinrank_storage::{Storage, Upload};
 
-/// A magic number, then format version 1 as a little-endian `u32`. The two keys follow.
+/// A magic number, then format version 1 as a little-endian `u32`. The key follows.
 const HEADER: &[u8] = b"PRVK\x01\0\0\0";
-const TAG_BYTES: usize = 16;
+const KEY_BYTES: usize = 32;
 /// A table uses one key, and the previous one while it is purged.
 const MAX_CACHED_KEY_COUNT: u64 = 20_000;
 
@@ -24,51 +25,44 @@ const MAX_CACHED_KEY_COUNT: u64 = 20_000;
 #[derive(Clone)]
 pub(crate) struct ValueKey {
     pub file: FileRef,
-    tag_key: [u8; blake3::KEY_LEN],
-    stream_key: [u8; blake3::KEY_LEN],
+    cipher: Arc<LessSafeKey>,
 }
 
 impl ValueKey {
     /// Writes a new random key into `upload`.
     pub async fn generate(upload: &Upload) -> Result<Self> {
-        let [tag_key, stream_key]: [[u8; blake3::KEY_LEN]; 2] = rand::random();
-        let file = upload.write_file(Bytes::from([HEADER, &tag_key, &stream_key].concat())).await?;
-        Ok(Self { file, tag_key, stream_key })
+        let contents = Bytes::from([HEADER, &rand::random::<[u8; KEY_BYTES]>()].concat());
+        Self::decode(upload.write_file(contents.clone()).await?, &contents)
     }
 
     fn decode(file: FileRef, bytes: &[u8]) -> Result<Self> {
-        match bytes.strip_prefix(HEADER).map(<[u8]>::as_chunks) {
-            Some((&[tag_key, stream_key], [])) => Ok(Self { file, tag_key, stream_key }),
-            _ => Err(Error::data_corrupted("the file is not a key of format version 1")),
-        }
+        let key = (bytes.strip_prefix(HEADER))
+            .and_then(|key| UnboundKey::new(&AES_256_GCM_SIV, key).ok())
+            .ok_or_else(|| Error::data_corrupted("the file is not a key of format version 1"))?;
+        Ok(Self { file, cipher: Arc::new(LessSafeKey::new(key)) })
     }
 
-    /// Returns the tag, followed by the encrypted bytes.
+    /// Returns the encrypted bytes, followed by their tag.
     pub(super) fn encrypt(&self, plaintext: &[u8]) -> Bytes {
-        let tag = self.compute_tag(plaintext);
-        [&tag[..], &self.apply_keystream(&tag, plaintext)].concat().into()
+        let mut bytes = plaintext.to_vec();
+        (self.cipher.seal_in_place_append_tag(create_nonce(), Aad::empty(), &mut bytes))
+            .expect("values in the catalog are far below the cipher's length limit");
+        bytes.into()
     }
 
     pub(super) fn decrypt(&self, ciphertext: &[u8]) -> Result<Bytes> {
-        let plaintext = ciphertext.split_first_chunk().and_then(|(tag, body)| {
-            Some(self.apply_keystream(tag, body)).filter(|bytes| self.compute_tag(bytes) == *tag)
-        });
-        plaintext.map(Bytes::from).ok_or_else(|| {
-            Error::data_corrupted(format!("a patch does not match key file {}", self.file.id))
-        })
+        match self.cipher.open_in_place(create_nonce(), Aad::empty(), &mut ciphertext.to_vec()) {
+            Ok(plaintext) => Ok(Bytes::copy_from_slice(plaintext)),
+            Err(_) => Err(Error::data_corrupted(format!(
+                "a patch does not match key file {}",
+                self.file.id
+            ))),
+        }
     }
+}
 
-    fn compute_tag(&self, plaintext: &[u8]) -> [u8; TAG_BYTES] {
-        let hash = blake3::keyed_hash(&self.tag_key, plaintext);
-        std::array::from_fn(|index| hash.as_bytes()[index])
-    }
-
-    fn apply_keystream(&self, tag: &[u8; TAG_BYTES], input: &[u8]) -> Vec<u8> {
-        let mut output = vec![0; input.len()];
-        blake3::Hasher::new_keyed(&self.stream_key).update(tag).finalize_xof().fill(&mut output);
-        output.iter_mut().zip(input).for_each(|(output, input)| *output ^= input);
-        output
-    }
+fn create_nonce() -> Nonce {
+    Nonce::assume_unique_for_key([0; NONCE_LEN])
 }
 
 /// The keys that this node has read. They do not expire, so that no takedown waits for a second read.
