@@ -25,9 +25,10 @@ pub(super) struct Availability {
 
 fn get_kind(call: &Call) -> &'static str {
     match call {
-        Call::Write { mutation, .. } => match mutation.split_base_version().1 {
+        Call::Write { mutation, .. } => match mutation.split_base_version().1.split_columns().1 {
             Mutation::Upsert(_) | Mutation::UpsertWithoutCategory(_) => "upsert",
             Mutation::Update { .. } | Mutation::Merge(_) => "update",
+            Mutation::AddColumns(_) | Mutation::Restore(_) => "schema change",
             _ => "delete",
         },
         Call::Probe { .. } => "delete",

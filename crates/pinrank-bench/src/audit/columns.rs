@@ -5,10 +5,11 @@ use std::sync::Arc;
 use arrow::array::{
     ArrayRef, AsArray, FixedSizeListArray, Int64Array, LargeBinaryArray, RecordBatch,
 };
-use arrow::datatypes::{Float32Type, Float64Type, Int64Type};
+use arrow::datatypes::{Field, Float32Type, Float64Type, Int64Type, Schema};
 use itertools::Itertools;
 use pinrank_client::Result;
 
+use super::added_columns::{AddedCells, Column};
 use super::model::{DIMENSION, NO_CATEGORY, ResultRow, Row, hash_content};
 
 pub(super) const VECTOR_COLUMN: &str = "embedding";
@@ -44,6 +45,22 @@ pub(super) fn select_columns(rows: &[Row], is_selected: fn(&str) -> bool) -> Res
     Ok(batch.project(&indexes.collect_vec())?)
 }
 
+/// Appends the values that request `request_id` writes to `columns` in the rows of `batch`.
+pub(super) fn append_columns(
+    batch: RecordBatch,
+    columns: &[Column],
+    request_id: u64,
+) -> Result<RecordBatch> {
+    let (mut fields, mut arrays) = (batch.schema().fields().to_vec(), batch.columns().to_vec());
+    for column in columns {
+        let ids = batch["id"].as_primitive::<Int64Type>().iter();
+        let array = column.encode_array(ids.map(|id| column.generate_value(request_id, id)));
+        fields.push(Field::new(column.name(), array.data_type().clone(), true).into());
+        arrays.push(array);
+    }
+    Ok(RecordBatch::try_new(Schema::new(fields).into(), arrays)?)
+}
+
 /// Omits rows with a missing or mistyped column, so that the checker finds the result short.
 pub(super) fn decode_rows(batch: &RecordBatch) -> impl Iterator<Item = ResultRow> {
     (0..batch.num_rows()).filter_map(|index| decode_row(batch, index))
@@ -73,5 +90,6 @@ fn decode_row(batch: &RecordBatch, index: usize) -> Option<ResultRow> {
         row,
         score_bits: get_score().map_or(0, f64::to_bits),
         content_hash: get_content_hash(),
+        added_cells: AddedCells::decode(batch, index)?,
     })
 }

@@ -1,6 +1,7 @@
 //! Records what concurrent clients send and receive, and checks that history against the
 //! guarantees in docs/guarantees.md. The checker has its own model of a table.
 
+mod added_columns;
 mod availability;
 mod checker;
 mod columns;
@@ -10,10 +11,11 @@ mod model;
 mod operation;
 mod readers;
 mod recorder;
+mod schema_changes;
 mod tokens;
 mod writers;
 
 pub use checker::{Guarantee, Violation};
 pub use command::{CheckHistoryOptions, RecordHistoryOptions};
 pub use operation::History;
-pub use recorder::Recorder;
+pub use recorder::{HistoryWorkload, Recorder};

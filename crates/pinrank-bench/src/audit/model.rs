@@ -7,6 +7,7 @@ use pinrank_client::Metric;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
+use super::added_columns::{AddedCells, Column, ColumnTypes, Values};
 use crate::check::{Scorer, compute_norm};
 use crate::random::RandomKey;
 
@@ -63,27 +64,44 @@ pub(super) enum Selector {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Predicate {
-    pub category: i64,
+    /// The column that is compared. The default is the category.
+    pub column: Option<Column>,
+    /// `None` selects the nulls.
+    pub value: Option<i64>,
     pub max_id: i64,
 }
 
 impl Predicate {
-    pub fn format_sql(self) -> String {
-        format!("category = {} AND id <= {}", self.category, self.max_id)
+    pub fn select_category(category: i64, max_id: i64) -> Self {
+        Self { column: None, value: Some(category), max_id }
     }
 
-    fn matches_row(self, row: &Row) -> bool {
-        row.category == self.category && row.id <= self.max_id
+    pub fn format_sql(self) -> String {
+        let comparison = match (self.column, self.value) {
+            (_, None) => "IS NULL".to_owned(),
+            (Some(column), Some(value)) => format!("= {}", column.format_literal(value)),
+            (None, Some(value)) => format!("= {value}"),
+        };
+        let name = self.column.map_or("category", Column::name);
+        format!("{name} {comparison} AND id <= {}", self.max_id)
+    }
+
+    fn matches_row(self, stored: &StoredRow) -> bool {
+        let value = match self.column {
+            Some(column) => stored.values[column.index],
+            None => Some(stored.row.category).filter(|&category| category != NO_CATEGORY),
+        };
+        value == self.value && stored.row.id <= self.max_id
     }
 }
 
 impl Selector {
-    fn matches_row(&self, row: &Row) -> bool {
+    fn matches_row(&self, stored: &StoredRow) -> bool {
         match self {
-            Self::Ids(ids) => ids.contains(&row.id),
-            Self::Predicate(predicate) => predicate.matches_row(row),
+            Self::Ids(ids) => ids.contains(&stored.row.id),
+            Self::Predicate(predicate) => predicate.matches_row(stored),
             Self::IdsAndPredicate(ids, predicate) => {
-                ids.contains(&row.id) && predicate.matches_row(row)
+                ids.contains(&stored.row.id) && predicate.matches_row(stored)
             }
         }
     }
@@ -105,6 +123,11 @@ pub(super) enum Mutation {
     LiftTakedown(Vec<i64>),
     /// A write with a `base_version`.
     BasedOn(u64, Box<Mutation>),
+    /// An upsert, a merge or an update that also sets added columns, by [`Column::generate_value`].
+    WithColumns(Vec<Column>, Box<Mutation>),
+    AddColumns(Vec<Column>),
+    /// A `restore_version` of this version.
+    Restore(u64),
 }
 
 impl Mutation {
@@ -116,16 +139,28 @@ impl Mutation {
         }
     }
 
-    fn affects_row(&self, row: &Row) -> bool {
+    /// Returns the added columns that the write sets, and the write without them.
+    pub fn split_columns(&self) -> (&[Column], &Self) {
+        match self {
+            Self::WithColumns(columns, mutation) => (columns, mutation),
+            _ => (&[], self),
+        }
+    }
+
+    fn affects_row(&self, stored: &StoredRow) -> bool {
+        let row = &stored.row;
         match self {
             Self::Upsert(rows) | Self::UpsertWithoutCategory(rows) => {
                 rows.iter().any(|new| new.id == row.id)
             }
-            Self::Update { selector, .. } | Self::Delete(selector) => selector.matches_row(row),
+            Self::Update { selector, .. } | Self::Delete(selector) => selector.matches_row(stored),
             Self::Merge(categories) => categories.iter().any(|&(id, _)| id == row.id),
             Self::TakeDown(ids) => ids.contains(&row.id),
-            Self::LiftTakedown(_) => false,
-            Self::BasedOn(_, mutation) => mutation.affects_row(row),
+            Self::LiftTakedown(_) | Self::AddColumns(_) => false,
+            Self::Restore(_) => true,
+            Self::BasedOn(_, mutation) | Self::WithColumns(_, mutation) => {
+                mutation.affects_row(stored)
+            }
         }
     }
 }
@@ -153,6 +188,8 @@ pub(super) struct ResultRow {
     /// Zero in a scan.
     pub score_bits: u64,
     pub content_hash: Option<u64>,
+    #[serde(default, skip_serializing_if = "AddedCells::is_empty")]
+    pub added_cells: AddedCells,
 }
 
 impl ResultRow {
@@ -162,17 +199,31 @@ impl ResultRow {
     }
 }
 
+#[derive(Clone, Copy, PartialEq)]
+pub(super) struct StoredRow {
+    row: Row,
+    content_hash: u64,
+    values: Values,
+}
+
 /// One version of the table.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, PartialEq)]
 pub(super) struct Model {
-    /// Each row with the hash of its content.
-    rows: BTreeMap<i64, (Row, u64)>,
+    rows: BTreeMap<i64, StoredRow>,
+    column_types: ColumnTypes,
     barred_ids: BTreeSet<i64>,
 }
 
 impl Model {
+    /// A restore needs another version, so it goes through [`Self::restore_version`] instead.
     pub fn apply_mutation(&mut self, request_id: u64, mutation: &Mutation) -> Effect {
-        let (mut effect, (_, mutation)) = (Effect::default(), mutation.split_base_version());
+        let mut effect = Effect::default();
+        let (columns, mutation) = mutation.split_base_version().1.split_columns();
+        let set_values = |values: &mut Values, id| {
+            for column in columns {
+                values[column.index] = column.generate_value(request_id, id);
+            }
+        };
         let row_count = match mutation {
             Mutation::Upsert(rows) | Mutation::UpsertWithoutCategory(rows) => {
                 for &(mut row) in rows {
@@ -180,22 +231,23 @@ impl Model {
                         effect.barred_ids.push(row.id);
                         continue;
                     }
+                    let old = self.rows.get(&row.id);
                     if matches!(mutation, Mutation::UpsertWithoutCategory(_)) {
-                        row.category =
-                            self.rows.get(&row.id).map_or(NO_CATEGORY, |(old, _)| old.category);
+                        row.category = old.map_or(NO_CATEGORY, |old| old.row.category);
                     }
-                    self.rows.insert(
-                        row.id,
-                        (row, hash_content(&row.generate_vector(), &row.generate_blob())),
-                    );
+                    let mut values = old.map(|old| old.values).unwrap_or_default();
+                    set_values(&mut values, Some(row.id));
+                    let content_hash = hash_content(&row.generate_vector(), &row.generate_blob());
+                    self.rows.insert(row.id, StoredRow { row, content_hash, values });
                 }
                 rows.len() - effect.barred_ids.len()
             }
             Mutation::Update { category, .. } => {
                 let mut row_count = 0;
-                for (row, _) in self.rows.values_mut().filter(|(row, _)| mutation.affects_row(row))
-                {
+                let matches = self.rows.values_mut().filter(|stored| mutation.affects_row(stored));
+                for StoredRow { row, values, .. } in matches {
                     (row.category, row.written_by) = (*category, request_id as i64);
+                    set_values(values, None);
                     row_count += 1;
                 }
                 row_count
@@ -203,8 +255,9 @@ impl Model {
             Mutation::Merge(categories) => {
                 for &(id, category) in categories {
                     match self.rows.get_mut(&id) {
-                        Some((row, _)) => {
-                            (row.category, row.written_by) = (category, request_id as i64)
+                        Some(StoredRow { row, values, .. }) => {
+                            (row.category, row.written_by) = (category, request_id as i64);
+                            set_values(values, Some(id));
                         }
                         None if self.barred_ids.contains(&id) => effect.barred_ids.push(id),
                         None => effect.absent_ids.push(id),
@@ -215,19 +268,36 @@ impl Model {
             Mutation::LiftTakedown(ids) => {
                 ids.iter().filter(|id| self.barred_ids.remove(id)).count()
             }
-            _ => {
+            Mutation::AddColumns(columns) => {
+                for column in columns {
+                    self.column_types[column.index] = Some(column.column_type);
+                }
+                0
+            }
+            Mutation::Delete(_) | Mutation::TakeDown(_) => {
                 if let Mutation::TakeDown(ids) = mutation {
                     self.barred_ids.extend(ids);
                 }
-                self.rows.extract_if(.., |_, (row, _)| mutation.affects_row(row)).count()
+                self.rows.extract_if(.., |_, stored| mutation.affects_row(stored)).count()
+            }
+            Mutation::Restore(_) | Mutation::BasedOn(..) | Mutation::WithColumns(..) => {
+                unreachable!("{mutation:?} is not a plain write")
             }
         };
         Effect { row_count: row_count as u64, ..effect }
     }
 
+    /// Takes the columns of `source`, and those of its rows that are not barred now.
+    pub fn restore_version(&mut self, source: &Self) -> Effect {
+        (self.rows, self.column_types) = (source.rows.clone(), source.column_types);
+        let barred_rows = self.rows.extract_if(.., |id, _| self.barred_ids.contains(id));
+        let barred_ids = barred_rows.map(|(id, _)| id).collect();
+        Effect { row_count: self.rows.len() as u64, barred_ids, absent_ids: Vec::new() }
+    }
+
     /// Returns the rows that `mutation` would replace, change or delete.
-    pub fn list_affected_rows(&self, mutation: &Mutation) -> Vec<Row> {
-        self.rows.values().map(|&(row, _)| row).filter(|row| mutation.affects_row(row)).collect()
+    pub fn list_affected_rows(&self, mutation: &Mutation) -> Vec<StoredRow> {
+        self.rows.values().filter(|stored| mutation.affects_row(stored)).copied().collect()
     }
 
     /// Returns every row that matches the filter, in rank order, whatever `k` is.
@@ -236,7 +306,7 @@ impl Model {
             .search
             .as_ref()
             .map(|(vector, _)| Scorer::<1>::new(METRIC, std::slice::from_ref(vector)));
-        let create_result = |&(row, hash): &(Row, u64)| {
+        let create_result = |&StoredRow { row, content_hash, values }: &StoredRow| {
             let vector = row.generate_vector();
             let score = scorer.as_ref().map_or(0.0, |scorer| {
                 scorer.compute_scores(&vector, compute_norm(METRIC, &vector))[0]
@@ -244,13 +314,14 @@ impl Model {
             ResultRow {
                 row,
                 score_bits: score.to_bits(),
-                content_hash: query.has_content.then_some(hash),
+                content_hash: query.has_content.then_some(content_hash),
+                added_cells: AddedCells { types: self.column_types, values },
             }
         };
         let matches = self
             .rows
             .values()
-            .filter(|(row, _)| query.filter.is_none_or(|filter| filter.matches_row(row)));
+            .filter(|stored| query.filter.is_none_or(|filter| filter.matches_row(stored)));
         let mut ranking = Vec::from_iter(matches.map(create_result));
         ranking.sort_unstable_by(ResultRow::compare_rank);
         ranking

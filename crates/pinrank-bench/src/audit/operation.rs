@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::model::{Mutation, Query, ResultRow};
 use crate::clock::Timestamp;
 
-const FILE_HEADER: &str = r#"{"pinrank_history_version":3}"#;
+const FILE_HEADER: &str = r#"{"pinrank_history_version":4}"#;
 
 /// All requests to one table. The times come from one monotonic clock.
 #[derive(Clone, Default)]
@@ -131,17 +131,18 @@ impl Operation {
                         ErrorCode::LeaseLost
                     )
             ) && !self.is_cancelled()
-                && !is_refused_by_lifting(error)
+                && !is_refused_by_concurrent_write(error)
                 && !self.is_refused_after_lost_reply(error)
         })
     }
 }
 
-/// An upsert or a merge must be repeated if the bar of one of its IDs is lifted while it runs.
-/// After a lost reply, that refusal arrives quoted in `COMMIT_UNKNOWN`.
-fn is_refused_by_lifting(error: &Error) -> bool {
+/// An upsert or a merge must be repeated if, while it runs, the bar of one of its IDs is lifted or a
+/// restore removes a column. After a lost reply, that refusal arrives quoted in `COMMIT_UNKNOWN`.
+fn is_refused_by_concurrent_write(error: &Error) -> bool {
+    let causes = ["was lifted during the write", "a concurrent restore_version removed columns"];
     matches!(error.code, ErrorCode::Conflict | ErrorCode::CommitUnknown)
-        && error.message.contains("was lifted during the write")
+        && causes.iter().any(|cause| error.message.contains(cause))
 }
 
 pub(super) fn create_cancellation_error() -> Error {

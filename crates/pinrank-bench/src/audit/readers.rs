@@ -55,7 +55,7 @@ struct LeaseUsage {
 async fn record_lease(context: &RecorderContext, random: &mut StdRng, usage: LeaseUsage) {
     let LeaseUsage { ttl_seconds, mean_read_count, reads_per_renewal } = usage;
     let client = &context.client;
-    let Some(lease) = record_pin(context, client, ttl_seconds).await else { return };
+    let Some((lease, _)) = record_pin(context, client, ttl_seconds).await else { return };
     while !random.random_ratio(1, mean_read_count)
         && context.wait_for_next_request(random, 400).await
     {
@@ -65,16 +65,21 @@ async fn record_lease(context: &RecorderContext, random: &mut StdRng, usage: Lea
             context.record_call(client.call_action(&renewal), |_| Call::Renew(lease)).await.ok();
         }
     }
-    let release = ReleaseLease { lease };
-    context.record_call(client.call_action(&release), |_| Call::Release(lease)).await.ok();
+    record_release(context, lease).await;
     record_read(context, Target::Lease(lease), generate_query(random)).await.ok();
 }
 
+pub(super) async fn record_release(context: &RecorderContext, lease: LeaseId) {
+    let release = ReleaseLease { lease };
+    context.record_call(context.client.call_action(&release), |_| Call::Release(lease)).await.ok();
+}
+
+/// Returns a lease on the latest version, and that version.
 pub(super) async fn record_pin(
     context: &RecorderContext,
     client: &Client,
     ttl_seconds: u64,
-) -> Option<LeaseId> {
+) -> Option<(LeaseId, u64)> {
     let pin = PinSnapshot {
         table: context.table.clone(),
         version: None,
@@ -85,7 +90,8 @@ pub(super) async fn record_pin(
         ttl_seconds,
         grant: reply.map(|reply| (reply.lease, reply.version)),
     };
-    Some(context.record_call(client.call_action(&pin), describe_pin).await.ok()?.lease)
+    let reply = context.record_call(client.call_action(&pin), describe_pin).await.ok()?;
+    Some((reply.lease, reply.version))
 }
 
 pub(super) async fn scan_final_version(context: &RecorderContext) {

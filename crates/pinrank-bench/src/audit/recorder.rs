@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use clap::ValueEnum;
 use parking_lot::Mutex;
 use pinrank_client::api::SetRetention;
 use pinrank_client::{Client, Error, Result};
@@ -14,6 +15,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::operation::{Call, History, Operation};
+use super::schema_changes::SchemaChanger;
 use super::{erasures, readers, tokens, writers};
 use crate::clock::get_time;
 
@@ -26,7 +28,18 @@ const RETAINED_VERSION_COUNT: u64 = 6;
 const CALL_TIMEOUT: Duration = Duration::from_secs(90);
 /// How long the cluster may take to answer the probes and the final scan.
 const FINISH_TIMEOUT: Duration = Duration::from_secs(180);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
 pub(super) const RETRY_DELAY: Duration = Duration::from_millis(200);
+
+/// The requests that a [`Recorder`] sends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum HistoryWorkload {
+    /// Conflicting writes, reads, leases, tokens and erasures, with a fixed schema
+    Conflicts,
+    // This is separate because a restore can hide a lost write, and its leases block erasures.
+    /// Added columns and restores on wide rows, during conflicting writes and reads
+    SchemaChanges,
+}
 
 /// Writers, readers, lease holders, compaction and garbage collection on one small table.
 pub struct Recorder {
@@ -37,21 +50,31 @@ pub struct Recorder {
 pub(super) struct RecorderContext {
     pub client: Client,
     pub table: String,
+    pub workload: HistoryWorkload,
     pub next_request_id: AtomicU64,
     /// The highest acknowledged version.
     pub newest_version: AtomicU64,
+    /// The number of restores of a column that was absent, or had another type or index.
+    pub column_restore_count: AtomicU64,
     operations: Mutex<Vec<Operation>>,
     stop_token: CancellationToken,
 }
 
 impl Recorder {
     /// Creates `table`, with 6 versions and 0 s of retention, and starts the clients.
-    pub async fn start(client: Client, table: &str, seed: u64) -> Result<Self> {
+    pub async fn start(
+        client: Client,
+        table: &str,
+        workload: HistoryWorkload,
+        seed: u64,
+    ) -> Result<Self> {
         let context = Arc::new(RecorderContext {
             client,
             table: table.to_owned(),
+            workload,
             next_request_id: AtomicU64::new(0),
             newest_version: AtomicU64::new(0),
+            column_restore_count: AtomicU64::new(0),
             operations: Mutex::default(),
             stop_token: CancellationToken::new(),
         });
@@ -77,12 +100,16 @@ impl Recorder {
                 .map(|_| readers::run_lease_holder(context.clone(), create_random())),
         );
         clients.spawn(writers::run_maintenance(context.clone(), create_random()));
-        clients.extend(
-            (0..LEASE_RENEWER_COUNT)
-                .map(|_| readers::run_lease_renewer(context.clone(), create_random())),
-        );
-        clients.spawn(tokens::run_token_holder(context.clone(), create_random()));
-        clients.spawn(erasures::run_eraser(context.clone(), create_random()));
+        if workload == HistoryWorkload::SchemaChanges {
+            clients.spawn(SchemaChanger::new(context.clone(), create_random()).run());
+        } else {
+            clients.extend(
+                (0..LEASE_RENEWER_COUNT)
+                    .map(|_| readers::run_lease_renewer(context.clone(), create_random())),
+            );
+            clients.spawn(tokens::run_token_holder(context.clone(), create_random()));
+            clients.spawn(erasures::run_eraser(context.clone(), create_random()));
+        }
         Ok(Self { context, clients })
     }
 
@@ -102,7 +129,17 @@ impl Recorder {
             || count_successes(|call| matches!(call, Call::Read { query, .. } if query.has_content))
                 < count
         {
-            sleep(Duration::from_millis(20)).await;
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Waits until `count` more restores have each brought back a column that the table lacked, or
+    /// had with another type or index. Only [`HistoryWorkload::SchemaChanges`] has restores.
+    pub async fn wait_for_column_restores(&self, count: u64) {
+        let get_count = || self.context.column_restore_count.load(Ordering::Relaxed);
+        let expected_count = get_count() + count;
+        while get_count() < expected_count {
+            sleep(POLL_INTERVAL).await;
         }
     }
 

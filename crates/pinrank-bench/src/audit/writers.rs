@@ -6,8 +6,8 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use pinrank_client::api::{
-    Acknowledgment, CollectGarbage, Compact, CreateTable, Delete, LiftTakedown, TakeDown, Update,
-    WriteCommand, WriteRows,
+    Acknowledgment, AddColumns, CollectGarbage, Compact, CreateTable, Delete, LiftTakedown,
+    RestoreVersion, TakeDown, Update, WriteCommand, WriteRows,
 };
 use pinrank_client::{ErrorCode, Result};
 use rand::Rng;
@@ -15,10 +15,10 @@ use rand::rngs::StdRng;
 use serde_json::Map;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::columns::{BLOB_COLUMN, VECTOR_COLUMN, encode_rows, select_columns};
+use super::columns::{BLOB_COLUMN, VECTOR_COLUMN, append_columns, encode_rows, select_columns};
 use super::model::{CATEGORY_COUNT, ID_COUNT, METRIC, Mutation, Predicate, Row, Selector};
 use super::operation::{Call, create_cancellation_error};
-use super::recorder::{RETRY_DELAY, RecorderContext};
+use super::recorder::{HistoryWorkload, RETRY_DELAY, RecorderContext};
 use crate::random::RandomKey;
 
 /// How long an unacknowledged write has to commit late, before a probe decides its outcome.
@@ -48,6 +48,12 @@ pub(super) async fn run_writer(context: Arc<RecorderContext>, mut random: StdRng
     while context.wait_for_next_request(&mut random, 200).await {
         let request_id = context.next_request_id.fetch_add(1, Ordering::Relaxed);
         let mut mutation = generate_mutation(request_id, &mut random);
+        // In that workload, the client that restores decides when IDs are barred.
+        if context.workload == HistoryWorkload::SchemaChanges
+            && matches!(mutation, Mutation::TakeDown(_))
+        {
+            continue;
+        }
         if random.random_ratio(1, 10) && !matches!(mutation, Mutation::LiftTakedown(_)) {
             mutation = Mutation::BasedOn(
                 context.choose_recent_version(&mut random, 4),
@@ -107,13 +113,11 @@ pub(super) fn generate_skewed(random: &mut StdRng, limit: i64) -> i64 {
 }
 
 pub(super) fn generate_predicate(random: &mut StdRng) -> Predicate {
-    Predicate {
-        category: random.random_range(0..CATEGORY_COUNT),
-        max_id: 20 + generate_skewed(random, ID_COUNT),
-    }
+    let category = random.random_range(0..CATEGORY_COUNT);
+    Predicate::select_category(category, 20 + generate_skewed(random, ID_COUNT))
 }
 
-fn create_row(request_id: u64, id: i64, category: i64) -> Row {
+pub(super) fn create_row(request_id: u64, id: i64, category: i64) -> Row {
     Row { id, category, upserted_by: request_id as i64, written_by: request_id as i64 }
 }
 
@@ -173,14 +177,26 @@ async fn record_write(
     Ok(())
 }
 
+/// Sends a write, and returns whether it committed. If it did not, it never will.
+pub(super) async fn commit_or_fence(
+    context: &RecorderContext,
+    request_id: u64,
+    mutation: &Mutation,
+) -> bool {
+    attempt_write(context, request_id, mutation, Duration::MAX).await.is_ok()
+        || resolve_outcome(context, request_id, mutation).await
+}
+
 /// Prevents an unacknowledged write from committing or, if it has committed, repeats it to obtain
-/// its acknowledgment.
-async fn resolve_outcome(context: &RecorderContext, request_id: u64, mutation: &Mutation) {
-    if probe_outcome(context, request_id).await {
-        while attempt_write(context, request_id, mutation, Duration::MAX).await.is_err() {
-            sleep(RETRY_DELAY).await;
-        }
+/// its acknowledgment. Returns whether it has committed.
+async fn resolve_outcome(context: &RecorderContext, request_id: u64, mutation: &Mutation) -> bool {
+    let has_committed = probe_outcome(context, request_id).await;
+    while has_committed
+        && attempt_write(context, request_id, mutation, Duration::MAX).await.is_err()
+    {
+        sleep(RETRY_DELAY).await;
     }
+    has_committed
 }
 
 /// Returns whether a write has committed under `request_id`.
@@ -209,6 +225,7 @@ pub(super) async fn send_mutation(
     let (request_id, (base_version, mutation)) =
         (Some(number.to_string()), mutation.split_base_version());
     let command = WriteRows { table: table.clone(), request_id: request_id.clone(), base_version };
+    let (columns, mutation) = mutation.split_columns();
     let split_selector = |selector: &Selector| match selector {
         Selector::Ids(ids) => (Some(ids.clone()), None),
         Selector::Predicate(predicate) => (None, Some(predicate.format_sql())),
@@ -218,10 +235,12 @@ pub(super) async fn send_mutation(
     };
     match mutation {
         Mutation::Upsert(rows) => {
-            client.write_rows(WriteCommand::Upsert(command), encode_rows(rows)?.into()).await
+            let rows = append_columns(encode_rows(rows)?, columns, number)?;
+            client.write_rows(WriteCommand::Upsert(command), rows.into()).await
         }
         Mutation::UpsertWithoutCategory(rows) => {
-            let rows = select_columns(rows, |name| name != "category")?;
+            let rows =
+                append_columns(select_columns(rows, |name| name != "category")?, columns, number)?;
             client.write_rows(WriteCommand::Upsert(command), rows.into()).await
         }
         Mutation::Merge(categories) => {
@@ -230,14 +249,21 @@ pub(super) async fn send_mutation(
             );
             let rows =
                 select_columns(&rows, |name| ["id", "category", "written_by"].contains(&name))?;
+            let rows = append_columns(rows, columns, number)?;
             client.write_rows(WriteCommand::Merge(command), rows.into()).await
         }
         Mutation::Update { selector, category } => {
             let (ids, filter) = split_selector(selector);
-            let values = Map::from_iter([
+            let mut values = Map::from_iter([
                 ("category".into(), (*category).into()),
                 ("written_by".into(), number.into()),
             ]);
+            for column in columns {
+                values.insert(
+                    column.name().into(),
+                    column.encode_json(column.generate_value(number, None)),
+                );
+            }
             client
                 .call_action(&Update {
                     table,
@@ -270,6 +296,15 @@ pub(super) async fn send_mutation(
         Mutation::LiftTakedown(ids) => {
             client.call_action(&LiftTakedown { table, ids: ids.clone(), request_id }).await
         }
-        Mutation::BasedOn(..) => unreachable!("a write has one base version"),
+        Mutation::AddColumns(columns) => {
+            let columns = columns.iter().map(|column| column.create_definition()).collect();
+            client.call_action(&AddColumns { table, columns, request_id, base_version }).await
+        }
+        &Mutation::Restore(version) => {
+            client.call_action(&RestoreVersion { table, version, request_id, base_version }).await
+        }
+        Mutation::BasedOn(..) | Mutation::WithColumns(..) => {
+            unreachable!("a write has one base version and one list of columns")
+        }
     }
 }

@@ -9,24 +9,36 @@ use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
 use clap::Parser;
 use futures::TryStreamExt;
-use pinrank_bench::{ClusterHarness, DatasetOptions, LoadOptions, Recorder, load_table};
+use pinrank_bench::{
+    ClusterHarness, DatasetOptions, HistoryWorkload, LoadOptions, Recorder, load_table,
+};
 use pinrank_client::api::GetClusterStatus;
 use pinrank_client::{Client, Query, Table};
 use tokio::time::{sleep, timeout};
 use walkdir::WalkDir;
 
 /// Only a cluster that does not recover reaches it.
-const RECOVERY_TIMEOUT: Duration = Duration::from_secs(90);
+pub const RECOVERY_TIMEOUT: Duration = Duration::from_secs(90);
 const PROGRESS_REQUEST_COUNT: usize = 10;
 
 pub async fn start_cluster(directory: &Path, node_count: usize) -> Result<ClusterHarness> {
-    let options = ["--store=none", "--search-threads=1", "--retain-seconds=0"];
+    start_cluster_with_options(directory, node_count, &[]).await
+}
+
+pub async fn start_cluster_with_options(
+    directory: &Path,
+    node_count: usize,
+    extra_options: &[&str],
+) -> Result<ClusterHarness> {
+    let options =
+        [&["--store=none", "--search-threads=1", "--retain-seconds=0"], extra_options].concat();
     ClusterHarness::start(Path::new(env!("CARGO_BIN_EXE_pinrank")), directory, node_count, &options)
         .await
 }
 
 pub async fn start_recorder(client: &Client) -> Result<Recorder> {
-    let recorder = Recorder::start(client.clone(), "history", 1).await?;
+    let recorder =
+        Recorder::start(client.clone(), "history", HistoryWorkload::Conflicts, 1).await?;
     wait_for_progress(&recorder).await;
     Ok(recorder)
 }

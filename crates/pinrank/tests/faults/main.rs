@@ -9,3 +9,4 @@ mod identity;
 #[path = "../../../pinrank-storage/tests/cluster/minio.rs"]
 mod minio;
 mod processes;
+mod schema_changes;

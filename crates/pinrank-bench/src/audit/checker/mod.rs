@@ -68,7 +68,7 @@ struct Checker<'a> {
     operations: &'a [Operation],
     /// The end time of each reply that named a version, with the highest version up to then.
     version_floors: Vec<(Timestamp, u64)>,
-    /// The table at each version that a write is based on, once the replay has passed it.
+    /// The table at each version that a write is based on or restores, once the replay has passed it.
     base_models: BTreeMap<u64, Option<Model>>,
     violations: Vec<Violation>,
 }
@@ -108,7 +108,7 @@ impl<'a> Checker<'a> {
         self.check_restricted_reads(&commits);
         self.base_models = commits
             .iter()
-            .filter_map(|commit| Some((commit.mutation.split_base_version().0?, None)))
+            .filter_map(|commit| Some((commit.get_source_version()?, None)))
             .collect();
         let mut commits = commits.into_iter().peekable();
         let reads = self.operations.iter().filter_map(|operation| match &operation.call {

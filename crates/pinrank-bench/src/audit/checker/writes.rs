@@ -20,6 +20,24 @@ impl Commit<'_> {
     fn get_position(&self) -> (u64, u32) {
         (self.acknowledgment.version, self.acknowledgment.sequence)
     }
+
+    /// Returns the version that the write restores or is based on.
+    pub fn get_source_version(&self) -> Option<u64> {
+        match *self.mutation {
+            Mutation::Restore(version) | Mutation::BasedOn(version, _) => Some(version),
+            _ => None,
+        }
+    }
+
+    /// Returns whether the acknowledgment proves a change. That of a restore never does, because it
+    /// counts the rows afterwards.
+    fn proves_change(&self) -> bool {
+        match self.mutation {
+            Mutation::AddColumns(_) => true,
+            Mutation::Restore(_) => false,
+            _ => self.acknowledgment.row_count > 0,
+        }
+    }
 }
 
 /// A write or, without a mutation, a probe.
@@ -58,8 +76,7 @@ impl<'a> Checker<'a> {
             .collect_vec();
         for (first, second) in commits.iter().tuple_windows() {
             // Writes that change nothing commute, so they may share a position.
-            let has_effect =
-                first.acknowledgment.row_count > 0 || second.acknowledgment.row_count > 0;
+            let has_effect = first.proves_change() || second.proves_change();
             if has_effect && first.get_position() == second.get_position() {
                 let message = format!(
                     "requests {} and {} share position {:?}",
@@ -129,7 +146,14 @@ impl<'a> Checker<'a> {
             );
             self.report_violation(ConditionalWrite, first_attempt, message);
         }
-        let effect = model.apply_mutation(request_id, mutation);
+        let (effect, has_changed) = if let Mutation::Restore(version) = mutation {
+            let previous = model.clone();
+            // The replay has not passed a version that is still the latest.
+            let source = self.base_models[version].as_ref().unwrap_or(&previous);
+            (model.restore_version(source), *model != previous)
+        } else {
+            (model.apply_mutation(request_id, mutation), commit.proves_change())
+        };
         let Acknowledgment { row_count, absent_ids, barred_ids, .. } = acknowledgment.clone();
         if effect != (Effect { row_count, absent_ids, barred_ids }) {
             let message =
@@ -137,7 +161,7 @@ impl<'a> Checker<'a> {
             self.report_violation(Serializability, first_attempt, message);
         }
         let floor = self.get_version_floor(first_attempt.start_time);
-        if acknowledgment.version < floor + u64::from(row_count > 0) {
+        if acknowledgment.version < floor + u64::from(has_changed) {
             let message = format!(
                 "request {request_id} began after version {floor}, but returned {acknowledgment:?}"
             );

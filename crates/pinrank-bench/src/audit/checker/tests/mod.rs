@@ -1,5 +1,7 @@
 //! Each test plants one violation in a valid history.
 
+mod schema_changes;
+
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -29,7 +31,7 @@ const FINAL_SCAN: usize = 13;
 
 fn create_valid_history() -> Vec<Operation> {
     let rows = (0..30).map(|id| Row { id, category: id % 3, upserted_by: 0, written_by: 0 });
-    let select_category = |category| Selector::Predicate(Predicate { category, max_id: 30 });
+    let select_category = |category| Selector::Predicate(Predicate::select_category(category, 30));
     let mutations = [
         Mutation::Upsert(rows.collect()),
         Mutation::Update { selector: select_category(0), category: 1 },
@@ -83,6 +85,10 @@ fn create_valid_history() -> Vec<Operation> {
         (write(3, acknowledge(3)), None),
         (read(Target::Final, 4, &Query { search: None, ..search }), None),
     ];
+    create_operations(calls)
+}
+
+fn create_operations(calls: impl IntoIterator<Item = (Call, Option<Error>)>) -> Vec<Operation> {
     let start_times = (0..).step_by(2).map(Duration::from_secs);
     let create_operation = |((call, error), start_time)| Operation {
         start_time,
@@ -95,7 +101,15 @@ fn create_valid_history() -> Vec<Operation> {
 
 #[track_caller]
 fn assert_violations(expected: &[Guarantee], plant_violation: impl FnOnce(&mut Vec<Operation>)) {
-    let mut operations = create_valid_history();
+    assert_violations_in(create_valid_history(), expected, plant_violation);
+}
+
+#[track_caller]
+fn assert_violations_in(
+    mut operations: Vec<Operation>,
+    expected: &[Guarantee],
+    plant_violation: impl FnOnce(&mut Vec<Operation>),
+) {
     plant_violation(&mut operations);
     let violations = History { operations }.find_violations();
     let actual = BTreeSet::from_iter(violations.iter().map(|violation| &violation.guarantee));
