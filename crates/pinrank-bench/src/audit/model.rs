@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
 use super::added_columns::{AddedCells, Column, ColumnTypes, Values};
-use crate::check::{Scorer, compute_norm};
+use crate::check::{Scorer, compute_squared_norm};
 use crate::random::RandomKey;
 
 /// Few IDs and categories, so that concurrent writes conflict.
@@ -309,7 +309,7 @@ impl Model {
         let create_result = |&StoredRow { row, content_hash, values }: &StoredRow| {
             let vector = row.generate_vector();
             let score = scorer.as_ref().map_or(0.0, |scorer| {
-                scorer.compute_scores(&vector, compute_norm(METRIC, &vector))[0]
+                scorer.compute_scores(&vector, compute_squared_norm(METRIC, &vector))[0]
             });
             ResultRow {
                 row,

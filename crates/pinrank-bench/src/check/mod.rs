@@ -17,4 +17,4 @@ pub use self::history::History;
 pub use self::oracle::verify_samples;
 pub use self::order::{OrderChecker, RankingDigest};
 pub use self::rows::{RowSummary, check_rows};
-pub use self::score::{Scorer, compute_norm};
+pub use self::score::{Scorer, compute_squared_norm};

@@ -5,7 +5,7 @@ use std::ops::Range;
 use itertools::Itertools;
 use rayon::prelude::*;
 
-use super::score::{Scorer, compute_norm};
+use super::score::{Scorer, compute_squared_norm};
 use super::{History, RankingDigest};
 use crate::dataset::{Dataset, Row};
 use crate::options::Shard;
@@ -110,9 +110,10 @@ fn scan_rows<'a>(
             history.list_states().dedup_by(|left, right| left.generation == right.generation)
         {
             dataset.fill_vector(Row { index, state }, &mut vector);
-            let norm = compute_norm(metric, &vector);
+            let squared_norm = compute_squared_norm(metric, &vector);
             scores.clear();
-            scores.extend(scorers.iter().map(|scorer| scorer.compute_scores(&vector, norm)));
+            scores
+                .extend(scorers.iter().map(|scorer| scorer.compute_scores(&vector, squared_norm)));
             for ((&score, ranking), query) in
                 scores.as_flattened().iter().zip(&mut rankings).zip(queries)
             {

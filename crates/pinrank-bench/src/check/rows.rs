@@ -8,7 +8,7 @@ use arrow::array::{
 use arrow::datatypes::Float32Type;
 use foldhash::HashSet;
 
-use super::score::{Scorer, compute_norm};
+use super::score::{Scorer, compute_squared_norm};
 use crate::dataset::{
     Dataset, Row, RowState, THUMBNAIL_COLUMN, VECTOR_COLUMN, get_column, read_row_states,
 };
@@ -132,7 +132,10 @@ impl RowChecker<'_> {
     fn compute_score(&mut self, scorer: &Scorer<1>, row: Row) -> f64 {
         let dataset = &self.workload.dataset;
         dataset.fill_vector(row, &mut self.vector);
-        scorer.compute_scores(&self.vector, compute_norm(dataset.options.metric, &self.vector))[0]
+        scorer.compute_scores(
+            &self.vector,
+            compute_squared_norm(dataset.options.metric, &self.vector),
+        )[0]
     }
 }
 

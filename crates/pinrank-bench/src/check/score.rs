@@ -17,10 +17,14 @@ impl<const N: usize> Scorer<N> {
         let lanes: [&[f32]; N] = std::array::from_fn(|lane| &queries[lane % queries.len()][..]);
         let components =
             (0..lanes[0].len()).map(|index| lanes.map(|query| query[index].into())).collect();
-        Self { metric, components, squared_norms: lanes.map(|query| compute_norm(metric, query)) }
+        Self {
+            metric,
+            components,
+            squared_norms: lanes.map(|query| compute_squared_norm(metric, query)),
+        }
     }
 
-    /// `row_squared_norm` is the result of [`compute_norm`] for `row`.
+    /// `row_squared_norm` is the result of [`compute_squared_norm`] for `row`.
     pub fn compute_scores(&self, row: &[f32], row_squared_norm: f64) -> [f64; N] {
         let scores = match self.metric {
             Metric::L2 => {
@@ -50,7 +54,7 @@ impl<const N: usize> Scorer<N> {
 }
 
 /// Returns the squared Euclidean norm under the cosine metric. The others ignore the result.
-pub fn compute_norm(metric: Metric, vector: &[f32]) -> f64 {
+pub fn compute_squared_norm(metric: Metric, vector: &[f32]) -> f64 {
     match metric {
         Metric::Cosine => vector.iter().map(|&value| f64::from(value) * f64::from(value)).sum(),
         Metric::Dot | Metric::L2 => 1.0,

@@ -9,7 +9,7 @@ use itertools::Itertools;
 use pinrank_client::Metric;
 
 use super::oracle::{OracleQuery, rank_rows};
-use super::score::{Scorer, compute_norm};
+use super::score::{Scorer, compute_squared_norm};
 use super::*;
 use crate::dataset::Row;
 use crate::options::Shard;
@@ -135,7 +135,7 @@ fn assert_contains(actual: String, expected: &str) {
 fn scores_follow_their_definitions() {
     let compute_scores = |metric, row: [f32; 2]| {
         Scorer::<2>::new(metric, &[vec![2.0, 0.0], vec![3.0, 4.0]])
-            .compute_scores(&row, compute_norm(metric, &row))
+            .compute_scores(&row, compute_squared_norm(metric, &row))
     };
     assert_eq!(compute_scores(Metric::Dot, [3.0, 4.0]), [6.0, 25.0]);
     assert_eq!(compute_scores(Metric::Cosine, [3.0, 4.0]), [0.6, 1.0]);

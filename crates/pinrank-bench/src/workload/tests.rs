@@ -6,7 +6,7 @@ use pinrank_client::Metric;
 use pinrank_client::api::RowSelector;
 
 use super::*;
-use crate::check::{Scorer, compute_norm};
+use crate::check::{Scorer, compute_squared_norm};
 use crate::dataset::{Row, RowState, SHOOT_ROWS};
 use crate::random::RandomKey;
 
@@ -97,8 +97,9 @@ fn text_queries_resemble_each_other_more_than_any_row() {
         workload.generate_query(QuerySeed { row_index, noise_seed: 1, is_text: true })
     });
     let scorer = Scorer::<1>::new(Metric::Cosine, &[first]);
-    let compute_score =
-        |vector: Vec<f32>| scorer.compute_scores(&vector, compute_norm(Metric::Cosine, &vector))[0];
+    let compute_score = |vector: Vec<f32>| {
+        scorer.compute_scores(&vector, compute_squared_norm(Metric::Cosine, &vector))[0]
+    };
     let rows = (0..20_000).map(|index| workload.dataset.generate_vector(Row::new(index)));
     assert!(compute_score(second) > 0.6 && rows.map(compute_score).all(|score| score < 0.55));
 }
