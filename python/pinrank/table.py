@@ -12,7 +12,7 @@ import pyarrow as pa
 from . import _native
 from ._encoding import RowIds, convert_update_values, encode_json
 from ._sources import ArrowData
-from .errors import DeadlineExceededError, PinrankError
+from .errors import DeadlineExceededError, InvalidArgumentError, PinrankError
 from .reader import Reader
 from .records import (
     Commit,
@@ -21,6 +21,7 @@ from .records import (
     LeaseInfo,
     Retention,
     TableDescription,
+    TableVersion,
     TagInfo,
     TakedownInfo,
     TakedownList,
@@ -34,6 +35,21 @@ if TYPE_CHECKING:
 _ERASURE_POLL_SECONDS = 0.5
 
 
+def _resolve_table_id(version: int | None, table_id: str | None) -> str | None:
+    if not isinstance(version, TableVersion):
+        return table_id
+    if table_id not in (None, version.table_id):
+        raise InvalidArgumentError(
+            f"version {version} belongs to the table with ID {version.table_id}, not {table_id}"
+        )
+    return version.table_id
+
+
+def _encode_conditions(base_version: int | None, table_id: str | None) -> dict[str, object]:
+    fields = {"base_version": base_version, "table_id": _resolve_table_id(base_version, table_id)}
+    return {name: value for name, value in fields.items() if value is not None}
+
+
 class Table(Reader):
     """A table, by name. Its reads use the latest version by default.
 
@@ -42,7 +58,9 @@ class Table(Reader):
     first acknowledgment and changes nothing.
 
     With `base_version`, a write raises `ConflictError` if one of its rows has changed since that
-    version. Pass the version of the result that the write was derived from.
+    version. Pass the `version` of the result or snapshot that the write was derived from, which
+    names its table too. Any other number needs a `table_id`. If the table with that ID was dropped,
+    the write raises `NotFoundError`, even if another table has taken the name.
     """
 
     def __init__(self, client: Client, name: str) -> None:
@@ -50,7 +68,12 @@ class Table(Reader):
         self.name = name
 
     def upsert(
-        self, data: ArrowData, *, base_version: int | None = None, request_id: str | None = None
+        self,
+        data: ArrowData,
+        *,
+        base_version: int | None = None,
+        table_id: str | None = None,
+        request_id: str | None = None,
     ) -> Commit:
         """Insert rows, replacing those with equal IDs.
 
@@ -62,17 +85,26 @@ class Table(Reader):
         items and files must have the same columns. If reading it raises an exception, that
         exception propagates and nothing is committed.
         """
-        return self._commit_rows("upsert", data, base_version, request_id)
+        return self._commit_rows(
+            "upsert", data, _encode_conditions(base_version, table_id), request_id
+        )
 
     def merge(
-        self, data: ArrowData, *, base_version: int | None = None, request_id: str | None = None
+        self,
+        data: ArrowData,
+        *,
+        base_version: int | None = None,
+        table_id: str | None = None,
+        request_id: str | None = None,
     ) -> Commit:
         """Set the columns of `data` in the rows with its IDs, and leave other columns unchanged.
 
         `data` has the ID column and any others except blobs. IDs without a row are listed in
         `absent_ids`, or in `barred_ids` if they are taken down.
         """
-        return self._commit_rows("merge", data, base_version, request_id)
+        return self._commit_rows(
+            "merge", data, _encode_conditions(base_version, table_id), request_id
+        )
 
     def update(
         self,
@@ -82,6 +114,7 @@ class Table(Reader):
         where: str | None = None,
         dry_run: bool = False,
         base_version: int | None = None,
+        table_id: str | None = None,
         request_id: str | None = None,
     ) -> Commit:
         """Set columns to constant `values` in the rows that `ids`, `where` or both select.
@@ -89,7 +122,13 @@ class Table(Reader):
         With `dry_run`, count those rows and change nothing.
         """
         body = {"values": convert_update_values(values), "ids": ids, "where": where}
-        return self._commit_action("update", base_version, request_id, dry_run=dry_run, **body)
+        return self._commit_action(
+            "update",
+            _encode_conditions(base_version, table_id),
+            request_id,
+            dry_run=dry_run,
+            **body,
+        )
 
     def delete(
         self,
@@ -98,11 +137,14 @@ class Table(Reader):
         where: str | None = None,
         dry_run: bool = False,
         base_version: int | None = None,
+        table_id: str | None = None,
         request_id: str | None = None,
     ) -> Commit:
         """Delete the rows that `ids`, `where` or both select. With `dry_run`, only count them."""
         body = {"ids": ids, "where": where, "dry_run": dry_run}
-        return self._commit_action("delete", base_version, request_id, **body)
+        return self._commit_action(
+            "delete", _encode_conditions(base_version, table_id), request_id, **body
+        )
 
     def take_down(
         self,
@@ -110,14 +152,21 @@ class Table(Reader):
         *,
         reason: str = "",
         base_version: int | None = None,
+        table_id: str | None = None,
         request_id: str | None = None,
     ) -> Commit:
         """Delete rows, and bar their IDs from every write until `lift_takedown`."""
-        return self._commit_action("take_down", base_version, request_id, ids=ids, reason=reason)
+        return self._commit_action(
+            "take_down",
+            _encode_conditions(base_version, table_id),
+            request_id,
+            ids=ids,
+            reason=reason,
+        )
 
     def lift_takedown(self, ids: RowIds, *, request_id: str | None = None) -> Commit:
         """Let barred IDs have rows again, without restoring any. It needs the admin role."""
-        return self._commit_action("lift_takedown", None, request_id, ids=ids)
+        return self._commit_action("lift_takedown", {}, request_id, ids=ids)
 
     def list_takedowns(self, ids: RowIds | None = None) -> TakedownList:
         """List all barred IDs, or those among `ids`, with their reasons."""
@@ -189,18 +238,30 @@ class Table(Reader):
         columns: pa.Schema | Mapping[str, pa.DataType],
         *,
         base_version: int | None = None,
+        table_id: str | None = None,
         request_id: str | None = None,
     ) -> Commit:
         """Append nullable columns without rewriting any file. Old versions keep their schema."""
         column_types = _native.list_column_types(pa.schema(columns))
         definitions = [{"name": name, "type": type_name} for name, type_name in column_types]
-        return self._commit_action("add_columns", base_version, request_id, columns=definitions)
+        return self._commit_action(
+            "add_columns",
+            _encode_conditions(base_version, table_id),
+            request_id,
+            columns=definitions,
+        )
 
     def restore_version(
-        self, version: int, *, base_version: int | None = None, request_id: str | None = None
+        self,
+        version: int,
+        *,
+        base_version: int | None = None,
+        table_id: str | None = None,
+        request_id: str | None = None,
     ) -> Commit:
         """Commit a new version with the rows of the retained `version`, except barred ones."""
-        return self._commit_action("restore_version", base_version, request_id, version=version)
+        conditions = _encode_conditions(base_version, _resolve_table_id(version, table_id))
+        return self._commit_action("restore_version", conditions, request_id, version=version)
 
     def pin(
         self, version: int | None = None, *, tag: str | None = None, ttl_seconds: int | None = None
@@ -262,17 +323,15 @@ class Table(Reader):
         return self._client._call_action(action, table=self.name, **body)
 
     def _commit_action(
-        self, action: str, base_version: int | None, request_id: str | None, **body: object
+        self, action: str, conditions: Mapping[str, object], request_id: str | None, **body: object
     ) -> Commit:
-        if base_version is not None:
-            body["base_version"] = base_version
-        return Commit(**self._call_action(action, request_id=request_id, **body))
+        return Commit(**self._call_action(action, request_id=request_id, **conditions, **body))
 
     def _commit_rows(
-        self, mode: str, data: ArrowData, base_version: int | None, request_id: str | None
+        self, mode: str, data: ArrowData, conditions: Mapping[str, object], request_id: str | None
     ) -> Commit:
         return self._client._write_rows(
-            data, mode=mode, table=self.name, base_version=base_version, request_id=request_id
+            data, mode=mode, table=self.name, request_id=request_id, **conditions
         )
 
     def __repr__(self) -> str:

@@ -103,6 +103,7 @@ pub(crate) async fn upsert_rows(
         table: dataset.options.table.clone(),
         request_id: Some(request_id),
         base_version: None,
+        table_id: None,
     });
     client.write_rows(command, dataset.stream_rows(rows)).await
 }
@@ -131,8 +132,8 @@ async fn retry_write<T, F: Future<Output = pinrank_client::Result<T>>>(
             Ok(value) => return Ok(value),
             Err(error) => error,
         };
-        let is_retryable = error.is_retryable() || error.code == ErrorCode::Conflict;
-        if !is_retryable || first_failure_time.get_or_insert_with(Instant::now).elapsed() >= timeout
+        if !error.is_retryable()
+            || first_failure_time.get_or_insert_with(Instant::now).elapsed() >= timeout
         {
             return Err(error.into());
         }

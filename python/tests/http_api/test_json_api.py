@@ -141,9 +141,11 @@ def test_merge_and_take_down_return_large_ids_as_strings(table, send_request):
     rows = [{"id": row_id, "caption": "new"} for row_id in ["0", 1, 100, str(2**60)]]
     expected = {"version": 3, "sequence": 0, "row_count": 1, "absent_count": 1, "absent_ids": [100]}
     expected |= {"barred_count": 2, "barred_ids": [1, str(2**60)]}
-    assert call_action("merge", rows=rows, base_version=2).json() == expected
+    assert_error(call_action("merge", rows=rows, base_version=2), 400, "INVALID_ARGUMENT")
+    base = {"base_version": 2, "table_id": table.describe()["table_id"]}
+    assert call_action("merge", rows=rows, **base).json() == expected
     assert table.get([0]).to_arrow()["caption"].to_pylist() == ["new"]
-    assert_error(call_action("merge", rows=rows, base_version=2), 409, "CONFLICT")
+    assert_error(call_action("merge", rows=rows, **base), 409, "CONFLICT")
     assert_error(call_action("merge", rows=[*rows, {"id": 5}]), 400, "INVALID_ARGUMENT")
 
 

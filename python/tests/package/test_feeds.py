@@ -1,5 +1,7 @@
 """`merge`, upserts that omit columns, and `base_version`."""
 
+import pickle
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -27,7 +29,10 @@ def test_merge_sets_a_value_for_each_id_and_reports_absent_ids(table):
 
 def test_stock_flight_client_merges(stock_client, photos):
     feed = pa.table({"id": [1, 500], "agency_id": [77, 77]})
-    acknowledgment = stock_client.write_rows(feed, table=photos, mode="merge", base_version=1)
+    table_id = stock_client.call_action("describe_table", table=photos)["table_id"]
+    acknowledgment = stock_client.write_rows(
+        feed, table=photos, mode="merge", base_version=1, table_id=table_id
+    )
     assert (acknowledgment["row_count"], acknowledgment["absent_ids"]) == (1, [500])
     assert get_ids(stock_client.read_rows(table=photos, scan=True, where="agency_id = 77")) == [1]
 
@@ -84,6 +89,31 @@ def test_edit_of_a_stale_row_does_not_undo_a_revocation(table):
     table.add_columns({"credit": pa.string()}, base_version=version)
     with pytest.raises(pinrank.ConflictError, match="schema"):
         table.add_columns({"rating": pa.int8()}, base_version=version)
+
+
+def test_version_of_a_dropped_table_is_no_base_for_its_successor(client, table):
+    result = table.get([5], columns=["*"])
+    version, rows = pickle.loads(pickle.dumps(result.version)), result.to_arrow()
+    client.drop_table(table.name)
+    successor = create_table(client, table.name, PHOTOS)
+    with pytest.raises(pinrank.NotFoundError, match=result.table_id):
+        successor.upsert(rows, base_version=version)
+    with pytest.raises(pinrank.NotFoundError):
+        successor.restore_version(version)
+    with pytest.raises(pinrank.InvalidArgumentError, match="table_id"):
+        successor.delete([5], base_version=int(version))
+    table_id = successor.describe()["table_id"]
+    assert successor.delete([5], base_version=1, table_id=table_id).version == 2
+
+
+def test_repeat_of_a_json_merge_is_acknowledged_after_its_column_is_replaced(stock_client, table):
+    table.add_columns({"rating": pa.int64()})
+    body = {"table": table.name, "rows": [{"id": 1, "rating": 5}], "request_id": "rating"}
+    expected = stock_client.call_action("merge", **body)
+    table.restore_version(1)
+    assert stock_client.call_action("merge", **body) == expected
+    table.add_columns({"rating": pa.float64()})
+    assert stock_client.call_action("merge", **body) == expected
 
 
 def test_ids_and_where_select_the_rows_that_satisfy_both(table):

@@ -131,18 +131,9 @@ impl Operation {
                         ErrorCode::LeaseLost
                     )
             ) && !self.is_cancelled()
-                && !is_refused_by_concurrent_write(error)
                 && !self.is_refused_after_lost_reply(error)
         })
     }
-}
-
-/// An upsert or a merge must be repeated if, while it runs, the bar of one of its IDs is lifted or a
-/// restore removes a column. After a lost reply, that refusal arrives quoted in `COMMIT_UNKNOWN`.
-fn is_refused_by_concurrent_write(error: &Error) -> bool {
-    let causes = ["was lifted during the write", "a concurrent restore_version removed columns"];
-    matches!(error.code, ErrorCode::Conflict | ErrorCode::CommitUnknown)
-        && causes.iter().any(|cause| error.message.contains(cause))
 }
 
 pub(super) fn create_cancellation_error() -> Error {

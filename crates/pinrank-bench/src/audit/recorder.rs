@@ -1,13 +1,13 @@
 //! Runs concurrent clients on a new table and records their requests.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use clap::ValueEnum;
 use parking_lot::Mutex;
-use pinrank_client::api::SetRetention;
-use pinrank_client::{Client, Error, Result};
+use pinrank_client::api::{SetRetention, TableDescription};
+use pinrank_client::{Client, Error, Result, Table};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tokio::task::JoinSet;
@@ -50,6 +50,8 @@ pub struct Recorder {
 pub(super) struct RecorderContext {
     pub client: Client,
     pub table: String,
+    /// Set once the table is created.
+    pub description: OnceLock<TableDescription>,
     pub workload: HistoryWorkload,
     pub next_request_id: AtomicU64,
     /// The highest acknowledged version.
@@ -72,6 +74,7 @@ impl Recorder {
             client,
             table: table.to_owned(),
             workload,
+            description: OnceLock::new(),
             next_request_id: AtomicU64::new(0),
             newest_version: AtomicU64::new(0),
             column_restore_count: AtomicU64::new(0),
@@ -79,6 +82,8 @@ impl Recorder {
             stop_token: CancellationToken::new(),
         });
         writers::create_table(&context).await?;
+        let description = Table::new(context.client.clone(), table).describe().await?;
+        context.description.get_or_init(|| description);
         let retention = SetRetention {
             table: table.to_owned(),
             versions: Some(RETAINED_VERSION_COUNT),

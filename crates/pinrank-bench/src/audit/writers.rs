@@ -224,7 +224,9 @@ pub(super) async fn send_mutation(
     let (client, table, number) = (&context.client, context.table.clone(), request_id);
     let (request_id, (base_version, mutation)) =
         (Some(number.to_string()), mutation.split_base_version());
-    let command = WriteRows { table: table.clone(), request_id: request_id.clone(), base_version };
+    let table_id = context.description.get().map(|description| description.table_id);
+    let command =
+        WriteRows { table: table.clone(), request_id: request_id.clone(), base_version, table_id };
     let (columns, mutation) = mutation.split_columns();
     let split_selector = |selector: &Selector| match selector {
         Selector::Ids(ids) => (Some(ids.clone()), None),
@@ -272,6 +274,7 @@ pub(super) async fn send_mutation(
                     values,
                     request_id,
                     base_version,
+                    table_id,
                     dry_run: false,
                 })
                 .await
@@ -285,23 +288,30 @@ pub(super) async fn send_mutation(
                     filter,
                     request_id,
                     base_version,
+                    table_id,
                     dry_run: false,
                 })
                 .await
         }
         Mutation::TakeDown(ids) => {
             let (ids, reason) = (ids.clone(), format!("request {number}"));
-            client.call_action(&TakeDown { table, ids, reason, request_id, base_version }).await
+            client
+                .call_action(&TakeDown { table, ids, reason, request_id, base_version, table_id })
+                .await
         }
         Mutation::LiftTakedown(ids) => {
             client.call_action(&LiftTakedown { table, ids: ids.clone(), request_id }).await
         }
         Mutation::AddColumns(columns) => {
             let columns = columns.iter().map(|column| column.create_definition()).collect();
-            client.call_action(&AddColumns { table, columns, request_id, base_version }).await
+            client
+                .call_action(&AddColumns { table, columns, request_id, base_version, table_id })
+                .await
         }
         &Mutation::Restore(version) => {
-            client.call_action(&RestoreVersion { table, version, request_id, base_version }).await
+            client
+                .call_action(&RestoreVersion { table, version, request_id, base_version, table_id })
+                .await
         }
         Mutation::BasedOn(..) | Mutation::WithColumns(..) => {
             unreachable!("a write has one base version and one list of columns")

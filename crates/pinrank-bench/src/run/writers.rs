@@ -130,6 +130,7 @@ impl LoadDriver {
                         filter,
                         request_id: Some(request_id),
                         base_version: None,
+                        table_id: None,
                         dry_run: false,
                     })
                     .await
@@ -145,6 +146,7 @@ impl LoadDriver {
                         values,
                         request_id,
                         base_version: None,
+                        table_id: None,
                         dry_run: false,
                     })
                     .await

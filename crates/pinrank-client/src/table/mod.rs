@@ -105,6 +105,7 @@ impl Table {
                 values,
                 request_id: None,
                 base_version: None,
+                table_id: None,
                 dry_run: false,
             })
             .await
@@ -120,6 +121,7 @@ impl Table {
                 filter,
                 request_id: None,
                 base_version: None,
+                table_id: None,
                 dry_run: false,
             })
             .await

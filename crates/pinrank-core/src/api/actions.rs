@@ -10,7 +10,7 @@ use super::encoding::{
 };
 use super::erasure::{ErasureList, ErasureStatus};
 use super::results::*;
-use crate::{Error, LeaseId, Metric, NodeId, Result, TokenId};
+use crate::{Error, LeaseId, Metric, NodeId, Result, TableId, TokenId};
 
 /// What a token may do. Each role includes those before it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -112,6 +112,9 @@ define_actions! {
         /// Refuses the write with `CONFLICT` if one of its rows has changed since this version.
         #[serde(skip_serializing_if = "Option::is_none")]
         pub base_version: Option<u64>,
+        /// Refuses the write with `NOT_FOUND` unless the table has this ID. `base_version` requires it.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        pub table_id: Option<TableId>,
         /// Counts the rows and changes nothing.
         #[serde(default)]
         pub dry_run: bool,
@@ -135,6 +138,9 @@ define_actions! {
         /// Refuses the write with `CONFLICT` if one of its rows has changed since this version.
         #[serde(skip_serializing_if = "Option::is_none")]
         pub base_version: Option<u64>,
+        /// Refuses the write with `NOT_FOUND` unless the table has this ID. `base_version` requires it.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        pub table_id: Option<TableId>,
         /// Counts the rows and changes nothing.
         #[serde(default)]
         pub dry_run: bool,
@@ -152,6 +158,9 @@ define_actions! {
         /// Refuses the write with `CONFLICT` if one of its rows has changed since this version.
         #[serde(skip_serializing_if = "Option::is_none")]
         pub base_version: Option<u64>,
+        /// Refuses the write with `NOT_FOUND` unless the table has this ID. `base_version` requires it.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        pub table_id: Option<TableId>,
     } -> Acknowledgment;
 
     /// Deletes rows, and bars their IDs until an admin lifts the takedown.
@@ -169,6 +178,9 @@ define_actions! {
         /// Refuses the write with `CONFLICT` if one of its rows has changed since this version.
         #[serde(skip_serializing_if = "Option::is_none")]
         pub base_version: Option<u64>,
+        /// Refuses the write with `NOT_FOUND` unless the table has this ID. `base_version` requires it.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        pub table_id: Option<TableId>,
     } -> Acknowledgment;
 
     /// Takes rows down, and starts to remove their bytes from every disk and cache.
@@ -329,6 +341,9 @@ define_actions! {
         /// Refuses the write with `CONFLICT` if any row has changed since this version.
         #[serde(skip_serializing_if = "Option::is_none")]
         pub base_version: Option<u64>,
+        /// Refuses the write with `NOT_FOUND` unless the table has this ID. `base_version` requires it.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        pub table_id: Option<TableId>,
     } -> Acknowledgment;
 
     /// Appends nullable columns without rewriting any file.
@@ -342,6 +357,9 @@ define_actions! {
         /// Refuses the write with `CONFLICT` if the schema has changed since this version.
         #[serde(skip_serializing_if = "Option::is_none")]
         pub base_version: Option<u64>,
+        /// Refuses the write with `NOT_FOUND` unless the table has this ID. `base_version` requires it.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        pub table_id: Option<TableId>,
     } -> Acknowledgment;
 
     /// Merges small segments and drops deleted rows.
@@ -458,6 +476,9 @@ pub struct WriteRows {
     /// Refuses the write with `CONFLICT` if one of its rows has changed since this version.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub base_version: Option<u64>,
+    /// Refuses the write with `NOT_FOUND` unless the table has this ID. `base_version` requires it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub table_id: Option<TableId>,
 }
 
 impl WriteCommand {

@@ -4,7 +4,6 @@ use std::cmp::Reverse;
 
 use arrow::array::RecordBatch;
 use arrow::compute::concat;
-use futures::stream;
 use itertools::Itertools;
 use pinrank_core::api::{
     Acknowledgment, ListTakedowns, MAX_LISTED_IDS, Merge, TakedownInfo, TakedownList, WriteRows,
@@ -24,11 +23,11 @@ impl Coordinator {
 
     /// Merges rows that arrive as JSON.
     pub(super) async fn merge_json_rows(&self, merge: Merge) -> Result<Acknowledgment> {
-        let Merge { table, rows, request_id, base_version } = merge;
-        let schema = self.context.tables.get_head(&table).await?.schema.clone();
-        let batch = run_blocking(move || convert_rows(&rows, &schema)).await?;
+        let Merge { table, rows, request_id, base_version, table_id } = merge;
+        let write = WriteRows { table, request_id, base_version, table_id };
+        let column_names = rows.iter().take(1).flat_map(Map::keys).cloned().collect();
         self.writer
-            .merge(WriteRows { table, request_id, base_version }, stream::iter(batch.map(Ok)))
+            .merge_untyped_rows(write, column_names, move |schema| convert_rows(&rows, schema))
             .await
     }
 

@@ -9,6 +9,7 @@ use pinrank_storage::UploadTicket;
 
 use super::barred::BarredIds;
 use super::base_version::{BaseVersion, RowSet};
+use super::fence::FenceConditions;
 use super::matches::RowMatches;
 use super::part::{Part, WriteFiles};
 use super::proposal::Proposal;
@@ -32,6 +33,7 @@ pub(super) struct Change {
     barred: BarredIds,
     base: Option<BaseVersion>,
     edit: TableEdit,
+    pub fences: FenceConditions,
     /// Set if the write has inline values, or replaces the key.
     key: Option<WriteKey>,
 }
@@ -77,6 +79,7 @@ impl Change {
             Mutation::LiftTakedown { ids } => id_lists.push(ids.clone()),
             _ => {}
         }
+        let fences = FenceConditions::new(request);
         let (writer, request, schema) = (writer.clone(), request.clone(), schema.clone());
         let mut change = Self {
             writer,
@@ -87,6 +90,7 @@ impl Change {
             barred: BarredIds::new(id_lists),
             base: None,
             edit,
+            fences,
             key,
         };
         if let Some(version) = change.request.base_version {
@@ -110,7 +114,7 @@ impl Change {
         let (writer, context) = (&self.writer, &self.writer.context);
         self.barred.prepare(&snapshot.bars, &context.tables).await?;
         if let Some(id) = self.find_lifted_id() {
-            return Err(Error::conflict(format!(
+            return Err(Error::unavailable(format!(
                 "the takedown of ID {id} was lifted during the write; repeat the write"
             )));
         }
@@ -221,7 +225,7 @@ impl Change {
     /// Returns what the write requires of the catalog, besides the head.
     pub fn list_preconditions(&self) -> Vec<Compare> {
         let mut compares = self.list_upload_compares();
-        compares.extend(self.request.get_fence_key().map(|key| key.compare_absent()));
+        compares.extend(self.fences.list_compares());
         if let TableEdit::Restore(restoration) = &self.edit {
             compares.push(restoration.guard.clone());
         }

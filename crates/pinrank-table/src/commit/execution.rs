@@ -6,16 +6,16 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pinrank_catalog::Transaction;
 use pinrank_core::api::Acknowledgment;
 use pinrank_core::{Error, ErrorCode, FileId, Result};
 use pinrank_rpc::trace::{continue_request, measure_phase};
 use tokio::time::timeout;
 
 use super::change::Change;
+use super::fence::{Fence, needs_fence};
 use super::queue::Outcome;
 use super::request::WriteRequest;
-use super::request_log::{RequestRecord, RequestState, mark_outcome_unknown};
+use super::request_log::{RequestState, mark_outcome_unknown};
 use super::validation::check_table_id;
 use super::{Mutation, TableWriter, metrics};
 use crate::{LogEntry, Pin, SegmentRef, Snapshot, SnapshotSelector};
@@ -36,6 +36,31 @@ impl TableWriter {
         &self,
         request: &Arc<WriteRequest>,
     ) -> Result<Acknowledgment> {
+        let mut may_commit_late = false;
+        let mut result = self.commit_or_refuse(request, &mut may_commit_late).await;
+        if let Err(error) = &result
+            && needs_fence(error)
+            && let Some(fence) = Fence::for_request(request)
+        {
+            match fence.store_refusal(&self.context.tables, error.code).await {
+                Ok(None) => return result,
+                Ok(Some(record)) => return record.acknowledge_repeat(request.fingerprint),
+                Err(error) => result = Err(error),
+            }
+        }
+        // No transaction can take a taken request ID.
+        result.map_err(|error| match may_commit_late && error.code != ErrorCode::AlreadyExists {
+            true => mark_outcome_unknown(error),
+            false => error,
+        })
+    }
+
+    /// Sets `may_commit_late` if a transaction of this execution may still be applied.
+    async fn commit_or_refuse(
+        &self,
+        request: &Arc<WriteRequest>,
+        may_commit_late: &mut bool,
+    ) -> Result<Acknowledgment> {
         let (tables, key) = (&self.context.tables, request.get_key());
         // A repeat waits for the running execution and then finds its record, so no work is doubled.
         let execution = self.executions.get_or_create(key.clone());
@@ -50,7 +75,7 @@ impl TableWriter {
             && request.base_version.is_none()
             && let Some(pin) = tables.pin_newest_seen(&request.table_name, request.table_id)
         {
-            match self.commit_request(request, &pin).await {
+            match Box::pin(self.retry_until_committed(request, &pin, may_commit_late)).await {
                 Err(error) if !error.is_retryable() => {}
                 result => return result,
             }
@@ -66,91 +91,31 @@ impl TableWriter {
             if let Some(record) = record? {
                 return record.acknowledge_repeat(request.fingerprint);
             }
-            let error = match self.commit_request(request, &pin).await {
-                Err(error) if !error.is_retryable() => error,
-                result => return result,
-            };
+            let error =
+                match Box::pin(self.retry_until_committed(request, &pin, may_commit_late)).await {
+                    Err(error) if !error.is_retryable() => error,
+                    result => return result,
+                };
             // Another execution of the request may have caused the refusal by committing.
             if let Some(record) = key.read_record(tables.catalog()).await? {
                 return record.acknowledge_repeat(request.fingerprint);
             }
             // A node that was paused may have lost its lease, and with it the files that it read.
             if !pin.confirm().await.is_err_and(|error| error.code == ErrorCode::LeaseLost) {
-                return self.refuse_request(request, error).await;
+                return Err(error);
             }
         }
-    }
-
-    /// Returns `error`, unless `request` has been committed meanwhile.
-    ///
-    /// An execution that pinned a version before it expired can still commit, even on another node.
-    /// So `SNAPSHOT_EXPIRED` is returned only after a fence has excluded that.
-    async fn refuse_request(&self, request: &WriteRequest, error: Error) -> Result<Acknowledgment> {
-        let Some(fence_key) =
-            request.get_fence_key().filter(|_| error.code == ErrorCode::SnapshotExpired)
-        else {
-            return Err(error);
-        };
-        let (tables, key) = (&self.context.tables, request.get_key());
-        let now_ms = tables.clock().now_ms();
-        let put_fence =
-            fence_key.put_record(&Acknowledgment::default(), request.fingerprint, now_ms);
-        let transaction =
-            Transaction::new([key.compare_absent()], [put_fence]).with_failure([key.get_record()]);
-        let result = tables.catalog().transact_idempotent(transaction).await?;
-        if !result.succeeded
-            && let Some(entry) = result.get_entry(0)
-        {
-            return RequestRecord::decode(entry)?.acknowledge_repeat(request.fingerprint);
-        }
-        Err(error)
-    }
-
-    /// Fails if another execution of `request` has been refused with `SNAPSHOT_EXPIRED`.
-    async fn check_fence(&self, request: &WriteRequest) -> Result<()> {
-        if let Some(fence_key) = request.get_fence_key()
-            && fence_key.read_record(self.context.tables.catalog()).await?.is_some()
-        {
-            return Err(Error::snapshot_expired(
-                "another attempt with this request_id was refused because its version or \
-                 base_version had expired; nothing was committed",
-            ));
-        }
-        Ok(())
     }
 
     /// `pin` protects the files of its version and of all later ones while the write reads them.
-    async fn commit_request(
-        &self,
-        request: &Arc<WriteRequest>,
-        pin: &Pin,
-    ) -> Result<Acknowledgment> {
-        let mut may_commit_late = false;
-        let result =
-            Box::pin(self.retry_until_committed(request, pin.snapshot(), &mut may_commit_late))
-                .await;
-        match result {
-            // No transaction can pass the fence of an expired version, or take a taken request ID.
-            Err(error)
-                if may_commit_late
-                    && !matches!(
-                        error.code,
-                        ErrorCode::SnapshotExpired | ErrorCode::AlreadyExists
-                    ) =>
-            {
-                Err(mark_outcome_unknown(error))
-            }
-            result => result,
-        }
-    }
-
     async fn retry_until_committed(
         &self,
         request: &Arc<WriteRequest>,
-        first_snapshot: &Arc<Snapshot>,
+        pin: &Pin,
         may_commit_late: &mut bool,
     ) -> Result<Acknowledgment> {
         let (tables, class) = (&self.context.tables, request.mutation.get_class());
+        let first_snapshot = pin.snapshot();
         let admission = self.admissions.get_or_create(request.table_id);
         let mut change =
             Box::new(measure_phase("prepare", Change::new(self, request, first_snapshot)).await?);
@@ -189,7 +154,7 @@ impl TableWriter {
                         if let Some(acknowledgment) = self.check_uploads(&change).await? {
                             return Ok(acknowledgment);
                         }
-                        self.check_fence(request).await?;
+                        change.fences.check_fences(tables).await?;
                     }
                 }
             }
@@ -209,7 +174,7 @@ impl TableWriter {
                 record.acknowledge_repeat(request.fingerprint).map(Some)
             }
             RequestState::Pending => Ok(None),
-            RequestState::Refused => Err(Error::conflict(
+            RequestState::Refused => Err(Error::unavailable(
                 "the upload expired and nothing was committed; repeat the write",
             )),
         }

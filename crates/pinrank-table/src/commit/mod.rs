@@ -1,7 +1,7 @@
 //! The one path by which a table changes. See journal/commit-queue.md.
 //!
-//! 1. [`TableWriter`] validates a write and uploads its new values. `routing` sends it to the
-//!    table's coordinator.
+//! 1. [`TableWriter`] validates a write and uploads its new values (`input`). `routing` sends it
+//!    to the table's coordinator.
 //! 2. `execution` prepares a `change` on a committed version. All of a write's I/O happens here,
 //!    concurrently with other writes: it finds its rows (`matches`), and may rewrite them (`copies`).
 //! 3. `queue` rebases each waiting change onto a `draft` of the next version, without I/O, and
@@ -9,7 +9,7 @@
 //!    change that would need I/O goes back to step 2, and `admission` keeps it from starving.
 //!
 //! That transaction compares the head, so correctness does not depend on routing: any number of
-//! nodes may commit to one table.
+//! nodes may commit to one table. It also compares the `fence` that a refusal leaves.
 
 mod admission;
 mod barred;
@@ -20,13 +20,16 @@ mod creation;
 mod delegation;
 mod draft;
 mod execution;
+mod fence;
 mod id_lookup;
+mod input;
 mod maintenance;
 mod matches;
 mod metrics;
 mod part;
 mod proposal;
 mod queue;
+mod replaced_schemas;
 mod request;
 mod request_log;
 mod restoration;

@@ -16,6 +16,7 @@ use tokio::time::sleep;
 use super::change::Change;
 use super::draft::Draft;
 use super::proposal::Proposal;
+use super::replaced_schemas::keep_replaced_schema;
 use super::request_log::RequestRecord;
 use super::validation::create_dropped_error;
 use super::{Mutation, TableWriter, metrics};
@@ -276,6 +277,10 @@ impl TableQueue {
 
         let (append, version, first_sequence) = match entry {
             Some(entry) => {
+                if let Some(schema) = &entry.schema {
+                    let now_ms = tables.clock().now_ms();
+                    transaction.success.extend(keep_replaced_schema(base, schema, now_ms));
+                }
                 let append = tables.prepare_append(&self.table_name, base, entry).await?;
                 transaction.compares.extend(append.compares());
                 transaction.success.extend(append.operations());

@@ -32,13 +32,6 @@ impl WriteRequest {
     pub fn get_key(&self) -> RequestKey {
         RequestKey::new(self.table_id, &self.request_id)
     }
-
-    /// Returns the key whose presence prevents every execution of this request from committing.
-    /// Only a request that names a version, which can expire, has one.
-    pub fn get_fence_key(&self) -> Option<RequestKey> {
-        (self.base_version.is_some() || matches!(*self.mutation, Mutation::Restore { .. }))
-            .then(|| RequestKey::new_fence(self.table_id, &self.request_id, self.fingerprint))
-    }
 }
 
 /// The rows that have one of `ids` and satisfy `filter`. At least one of the two is set.

@@ -1,16 +1,21 @@
 //! The catalog's record of recent writes, which makes repeating a write harmless.
 
+use std::sync::Arc;
+
 use pinrank_catalog::{
     Catalog, Compare, KeyRange, KeyValue, MAX_TRANSACTION_OPERATIONS, Operation, RangeQuery,
     Transaction, decode_versioned_value, encode_versioned_value,
 };
 use pinrank_core::api::Acknowledgment;
-use pinrank_core::{CommitId, Error, ErrorCode, Result, TableId};
+use pinrank_core::{CommitId, Error, ErrorCode, Result, TableId, TableSchema};
 use serde::{Deserialize, Serialize};
 
+use super::fence::Refusal;
 use crate::fingerprint::Fingerprint;
 
 const RECORD_FORMAT_VERSION: u8 = 2;
+/// Annotations share the key prefix of records, so the two never have the same format version.
+const ANNOTATION_FORMAT_VERSION: u8 = 3;
 const KEY_PREFIX: &str = "requests/";
 const MAX_REQUEST_ID_BYTES: usize = 1024;
 /// The promised hour, plus a margin for the time between writing a record and acknowledging it.
@@ -89,7 +94,26 @@ impl RequestRecord {
     }
 }
 
-/// The catalog key of a write's record.
+/// A value that is stored beside the records, and expires like them.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Annotation {
+    Refusal(Refusal),
+    ReplacedSchema(Arc<TableSchema>),
+}
+
+impl Annotation {
+    /// Returns the annotation and its cluster time, or `None` if `entry` has another format.
+    pub fn decode(entry: &KeyValue) -> Result<Option<(Self, u64)>> {
+        if !entry.value.starts_with(&[ANNOTATION_FORMAT_VERSION]) {
+            return Ok(None);
+        }
+        decode_versioned_value(ANNOTATION_FORMAT_VERSION, &entry.value)
+            .map(Some)
+            .map_err(|error| error.with_context(format_args!("catalog key '{}'", entry.key)))
+    }
+}
+
+/// The catalog key of a write's record, or of an annotation.
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub(super) struct RequestKey(String);
 
@@ -108,10 +132,34 @@ impl RequestKey {
         Self(format!("{KEY_PREFIX}{table_id}/{}", request_id.0))
     }
 
-    /// The key includes `fingerprint`, so `request_id` stays free for a corrected request. It holds a
-    /// record with an empty acknowledgment, which expires like any other.
+    /// The key includes `fingerprint`, so `request_id` stays free for a corrected request.
     pub fn new_fence(table_id: TableId, request_id: &RequestId, fingerprint: Fingerprint) -> Self {
         Self(format!("{KEY_PREFIX}fences/{table_id}/{:016x}/{}", fingerprint.0, request_id.0))
+    }
+
+    /// The key of the schema that a restore replaced after `version`. Keys sort by version.
+    pub fn new_schema(table_id: TableId, version: u64) -> Self {
+        Self(format!("{KEY_PREFIX}schemas/{table_id}/{version:020}"))
+    }
+
+    /// Returns the entry of the first schema that was replaced after `version` or a later one.
+    pub async fn read_first_schema(
+        catalog: &Catalog,
+        table_id: TableId,
+        version: u64,
+    ) -> Result<Option<KeyValue>> {
+        let [start, end] = [version, u64::MAX].map(|bound| Self::new_schema(table_id, bound).0);
+        let query = RangeQuery::new(KeyRange::new(start, end)).with_limit(1);
+        Ok(catalog.read_range(query).await?.entries.pop())
+    }
+
+    pub fn put_annotation(&self, annotation: Annotation, cluster_time_ms: u64) -> Operation {
+        let value = (annotation, cluster_time_ms);
+        Operation::put(&self.0, encode_versioned_value(ANNOTATION_FORMAT_VERSION, &value))
+    }
+
+    pub async fn read_entry(&self, catalog: &Catalog) -> Result<Option<KeyValue>> {
+        catalog.get(&self.0).await
     }
 
     /// Returns the condition that the write has not been committed.
@@ -151,7 +199,7 @@ impl RequestKey {
 
     /// Returns the record of the write that was committed under this key, if any.
     pub async fn read_record(&self, catalog: &Catalog) -> Result<Option<RequestRecord>> {
-        catalog.get(&self.0).await?.as_ref().map(RequestRecord::decode).transpose()
+        self.read_entry(catalog).await?.as_ref().map(RequestRecord::decode).transpose()
     }
 
     /// Reads the record and tests `preconditions` atomically: a commit closes the write's upload,
@@ -183,7 +231,11 @@ pub(super) async fn delete_expired_records(catalog: &Catalog, now_ms: u64) -> Re
         range.start = KeyRange::key(&last_entry.key).end;
         let mut expired = Vec::new();
         for entry in page.entries {
-            if RequestRecord::decode(&entry)?.cluster_time_ms + RETENTION_MS <= now_ms {
+            let cluster_time_ms = match Annotation::decode(&entry)? {
+                Some((_, cluster_time_ms)) => cluster_time_ms,
+                None => RequestRecord::decode(&entry)?.cluster_time_ms,
+            };
+            if cluster_time_ms + RETENTION_MS <= now_ms {
                 expired.push(entry);
             }
         }

@@ -4,8 +4,6 @@ use std::ops::Deref;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 
-use arrow::array::RecordBatch;
-use futures::Stream;
 use moka::sync::Cache;
 use pinrank_catalog::Membership;
 use pinrank_core::api::{
@@ -20,13 +18,12 @@ use super::admission::{SharedValues, TableAdmission};
 use super::change::Change;
 use super::id_lookup::RecentSegments;
 use super::queue::CommitQueues;
-use super::request::{Input, Selection, WriteRequest, sort_ids};
+use super::request::{Selection, WriteRequest, sort_ids};
 use super::request_log::{RequestId, RequestKey};
-use super::validation::parse_assignments;
+use super::validation::{check_table_id, parse_assignments};
 use super::{Mutation, Preloader, RowSource};
 use crate::fingerprint::Fingerprint;
-use crate::ingest::{InputReader, InputSummary, stage_rows, stage_values};
-use crate::{SnapshotSelector, Tables};
+use crate::{Pin, SnapshotSelector, Tables};
 
 /// Bounds the memory of updates and compactions: each rewrite holds its output segment.
 const MAX_LARGE_REWRITES: usize = 2;
@@ -77,12 +74,6 @@ impl Deref for TableWriter {
     }
 }
 
-#[derive(Clone, Copy, PartialEq)]
-enum InputKind {
-    Upsert,
-    Merge,
-}
-
 impl TableWriter {
     /// Creates a writer, without I/O.
     pub fn new(context: WriterContext) -> Self {
@@ -98,53 +89,30 @@ impl TableWriter {
         }))
     }
 
-    /// Inserts the rows of `batches`, replacing rows with equal IDs. A nullable column that they
-    /// lack is null in a new row and unchanged in a replaced one. If the stream yields an error,
-    /// nothing is committed.
-    pub async fn upsert(
-        &self,
-        write: WriteRows,
-        batches: impl Stream<Item = Result<RecordBatch>> + Send,
-    ) -> Result<Acknowledgment> {
-        self.commit_input(InputKind::Upsert, write, batches).await
-    }
-
-    /// Sets the columns of `batches` in the rows with their IDs, and reports the absent IDs.
-    pub async fn merge(
-        &self,
-        write: WriteRows,
-        batches: impl Stream<Item = Result<RecordBatch>> + Send,
-    ) -> Result<Acknowledgment> {
-        self.commit_input(InputKind::Merge, write, batches).await
-    }
-
     /// Sets columns of the selected rows to constants.
     pub async fn update(&self, update: Update) -> Result<Acknowledgment> {
-        let Update { table, ids, filter, mut values, request_id, base_version, dry_run } = update;
+        let Update { table, ids, filter, mut values, request_id, base_version, table_id, dry_run } =
+            update;
+        let write = WriteRows { table, request_id, base_version, table_id };
         // A repeat may list the columns in another order.
         values.sort_keys();
         let (selection, values_json) =
             (Selection::new(ids, filter)?, Value::Object(values).to_string());
         if dry_run {
-            return self.count_matches(&table, selection, Some(&values_json), base_version).await;
+            return self.count_matches(write, selection, Some(&values_json)).await;
         }
-        self.commit_mutation(
-            &table,
-            Mutation::Update { selection, values_json },
-            request_id,
-            base_version,
-        )
-        .await
+        self.commit_write(write, Mutation::Update { selection, values_json }).await
     }
 
     /// Deletes the selected rows.
     pub async fn delete(&self, delete: Delete) -> Result<Acknowledgment> {
-        let Delete { table, ids, filter, request_id, base_version, dry_run } = delete;
+        let Delete { table, ids, filter, request_id, base_version, table_id, dry_run } = delete;
+        let write = WriteRows { table, request_id, base_version, table_id };
         let selection = Selection::new(ids, filter)?;
         if dry_run {
-            return self.count_matches(&table, selection, None, base_version).await;
+            return self.count_matches(write, selection, None).await;
         }
-        self.commit_mutation(&table, Mutation::Delete { selection }, request_id, base_version).await
+        self.commit_write(write, Mutation::Delete { selection }).await
     }
 
     /// Deletes rows and bars their IDs, also those that have no row.
@@ -157,55 +125,53 @@ impl TableWriter {
         takedown: TakeDown,
         is_erasure: bool,
     ) -> Result<Acknowledgment> {
-        let TakeDown { table, ids, reason, request_id, base_version } = takedown;
+        let TakeDown { table, ids, reason, request_id, base_version, table_id } = takedown;
+        let write = WriteRows { table, request_id, base_version, table_id };
         if reason.len() > MAX_REASON_BYTES {
             return Err(Error::invalid_argument(format!(
                 "reason has {} bytes; the limit is {MAX_REASON_BYTES}",
                 reason.len()
             )));
         }
-        self.commit_mutation(
-            &table,
-            Mutation::TakeDown { ids: sort_ids(ids), reason, is_erasure },
-            request_id,
-            base_version,
-        )
-        .await
+        self.commit_write(write, Mutation::TakeDown { ids: sort_ids(ids), reason, is_erasure })
+            .await
     }
 
     /// Lets barred IDs have rows again. It restores no row.
     pub async fn lift_takedown(&self, lifting: LiftTakedown) -> Result<Acknowledgment> {
         let LiftTakedown { table, ids, request_id } = lifting;
-        self.commit_mutation(
-            &table,
-            Mutation::LiftTakedown { ids: sort_ids(ids) },
-            request_id,
-            None,
-        )
-        .await
+        let write = WriteRows { table, request_id, ..WriteRows::default() };
+        self.commit_write(write, Mutation::LiftTakedown { ids: sort_ids(ids) }).await
     }
 
     /// Commits a version with the rows and the schema of a retained version, without copying files.
     /// It leaves out the rows whose IDs are barred.
     pub async fn restore_version(&self, restore: RestoreVersion) -> Result<Acknowledgment> {
-        let RestoreVersion { table, version, request_id, base_version } = restore;
-        self.commit_mutation(&table, Mutation::Restore { version }, request_id, base_version).await
+        let RestoreVersion { table, version, request_id, base_version, table_id } = restore;
+        let write = WriteRows { table, request_id, base_version, table_id };
+        self.commit_write(write, Mutation::Restore { version }).await
     }
 
     /// Appends columns, which are null in existing rows.
     pub async fn add_columns(&self, addition: AddColumns) -> Result<Acknowledgment> {
-        let AddColumns { table, columns, request_id, base_version } = addition;
-        self.commit_mutation(&table, Mutation::AddColumns { columns }, request_id, base_version)
-            .await
+        let AddColumns { table, columns, request_id, base_version, table_id } = addition;
+        let write = WriteRows { table, request_id, base_version, table_id };
+        self.commit_write(write, Mutation::AddColumns { columns }).await
     }
 
+    /// Commits a mutation that no client has requested.
     pub(crate) async fn commit_mutation(
         &self,
         name: &str,
         mutation: Mutation,
-        request_id: Option<String>,
-        base_version: Option<u64>,
     ) -> Result<Acknowledgment> {
+        self.commit_write(WriteRows { table: name.to_owned(), ..WriteRows::default() }, mutation)
+            .await
+    }
+
+    async fn commit_write(&self, write: WriteRows, mutation: Mutation) -> Result<Acknowledgment> {
+        let expected_id = get_expected_table_id(&write)?;
+        let WriteRows { table: ref name, request_id, base_version, .. } = write;
         let fingerprint =
             complete_fingerprint(mutation.hash_parameters(), mutation.get_name(), base_version);
         let (request_id, mutation) = (RequestId::new(request_id)?, Arc::new(mutation));
@@ -221,6 +187,9 @@ impl TableWriter {
                 mutation,
             })
         };
+        if let Some(table_id) = expected_id {
+            return route_to_table(table_id).await;
+        }
         let mut refusal = None;
         if let Some(table_id) = self.table_ids.get(name) {
             match route_to_table(table_id).await {
@@ -238,89 +207,30 @@ impl TableWriter {
         }
     }
 
-    async fn commit_input(
-        &self,
-        kind: InputKind,
-        write: WriteRows,
-        batches: impl Stream<Item = Result<RecordBatch>> + Send,
-    ) -> Result<Acknowledgment> {
-        let (tables, WriteRows { table, request_id, base_version }) = (&self.context.tables, write);
-        let request_id = RequestId::new(request_id)?;
-        let complete = |rows| {
-            complete_fingerprint(
-                rows,
-                if kind == InputKind::Merge { "merge" } else { "upsert" },
-                base_version,
-            )
-        };
-        // The upload precedes the read of the bars, so that an erasure waits for every write that
-        // has not seen its takedown.
-        // The acknowledgment may be that of a concurrent repeat with another upload. So this upload
-        // is not marked as committed, and dropping it lets the catalog decide.
-        let upload = tables.storage().begin_upload().await?;
-        let pin = tables.pin(&table, SnapshotSelector::Latest).await?;
-        let (table_id, schema) = (pin.snapshot().id.table_id, pin.snapshot().schema.clone());
-        if let Some(record) =
-            RequestKey::new(table_id, &request_id).read_record(tables.catalog()).await?
-        {
-            // A restore may have removed columns since the first write.
-            let first_pin =
-                tables.pin(&table, SnapshotSelector::Version(record.get_version())).await;
-            let schema = first_pin.map_or(schema, |pin| pin.snapshot().schema.clone());
-            drop(pin);
-            return record.acknowledge_repeat(complete(
-                InputReader::new(schema, None, batches).hash_remaining_rows().await?,
-            ));
-        }
-        let mut reader = InputReader::new(
-            schema.clone(),
-            Some(tables.load_bars(&pin.snapshot().bars).await?),
-            batches,
-        );
-        drop(pin);
-        let (mut segments, mut values) = Default::default();
-        match kind {
-            InputKind::Upsert => segments = stage_rows(&upload, &mut reader).await?,
-            InputKind::Merge => values = stage_values(&upload, &mut reader).await?,
-        }
-        let InputSummary { columns, barred_ids, fingerprint } = reader.finish().await?;
-        let ticket = upload.create_ticket();
-        let mutation = Arc::new(match kind {
-            InputKind::Upsert => {
-                Mutation::Upsert(Input { schema, columns, chunks: segments, barred_ids, ticket })
-            }
-            InputKind::Merge => {
-                Mutation::Merge(Input { schema, columns, chunks: values, barred_ids, ticket })
-            }
-        });
-        self.route_request(WriteRequest {
-            table_name: table,
-            table_id,
-            request_id,
-            fingerprint: complete(fingerprint),
-            base_version,
-            mutation,
-        })
-        .await
+    /// Pins the newest version of the table that `write` names.
+    pub(super) async fn pin_written_table(&self, write: &WriteRows) -> Result<Pin> {
+        let expected_id = get_expected_table_id(write)?;
+        let pin = self.context.tables.pin(&write.table, SnapshotSelector::Latest).await?;
+        expected_id.map(|id| check_table_id(pin.snapshot(), &write.table, id)).transpose()?;
+        Ok(pin)
     }
 
     /// Executes a dry run of a delete, or of an update to `values_json`.
     async fn count_matches(
         &self,
-        name: &str,
+        write: WriteRows,
         selection: Selection,
         values_json: Option<&str>,
-        base_version: Option<u64>,
     ) -> Result<Acknowledgment> {
-        let pin = self.context.tables.pin(name, SnapshotSelector::Latest).await?;
+        let pin = self.pin_written_table(&write).await?;
         let snapshot = pin.snapshot();
         values_json.map(|json| parse_assignments(json, &snapshot.schema)).transpose()?;
         let request = Arc::new(WriteRequest {
-            table_name: name.to_owned(),
+            table_name: write.table,
             table_id: snapshot.id.table_id,
             request_id: RequestId::new(None)?,
             fingerprint: Fingerprint::default(),
-            base_version,
+            base_version: write.base_version,
             mutation: Arc::new(Mutation::Delete { selection }),
         });
         let acknowledgment = Change::new(self, &request, snapshot)
@@ -335,8 +245,19 @@ impl TableWriter {
     }
 }
 
+/// A table that takes the name of a dropped one reuses its version numbers, so a `base_version`
+/// alone could vouch for rows that the caller has never read.
+fn get_expected_table_id(write: &WriteRows) -> Result<Option<TableId>> {
+    if write.base_version.is_some() && write.table_id.is_none() {
+        return Err(Error::invalid_argument(
+            "base_version requires table_id; take both from the read that the write is based on",
+        ));
+    }
+    Ok(write.table_id)
+}
+
 /// Adds the parameters that every write has.
-fn complete_fingerprint(
+pub(super) fn complete_fingerprint(
     mut fingerprint: Fingerprint,
     operation: &str,
     base_version: Option<u64>,

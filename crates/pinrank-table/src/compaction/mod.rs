@@ -50,16 +50,11 @@ impl TableWriter {
         for segments in
             patches::list_overpatched_segments(&head).chunks(SEGMENTS_PER_PATCH_COMPACTION)
         {
-            self.commit_mutation(
-                name,
-                Mutation::CompactPatches { segments: segments.to_vec() },
-                None,
-                None,
-            )
-            .await?;
+            self.commit_mutation(name, Mutation::CompactPatches { segments: segments.to_vec() })
+                .await?;
         }
         if bars::needs_compaction(&head.bars) {
-            self.commit_mutation(name, Mutation::CompactBars, None, None).await?;
+            self.commit_mutation(name, Mutation::CompactBars).await?;
         }
         Ok(())
     }
@@ -98,8 +93,7 @@ impl TableWriter {
                     .flatten()
                     .copied()
                     .collect();
-                self.commit_mutation(name, Mutation::Compact { segments, packs }, None, None)
-                    .map_ok(drop)
+                self.commit_mutation(name, Mutation::Compact { segments, packs }).map_ok(drop)
             };
             stream::iter(jobs)
                 .map(Ok)

@@ -87,7 +87,7 @@ impl TableWriter {
         let erasures @ [_, ..] = &mut erasures[..ready_count] else { return Ok(()) };
         let Some(start_version) = tables.read_erased_head(erasures).await? else { return Ok(()) };
         // The purge then removes every patch with an older key, so those keys become garbage.
-        self.commit_mutation(&name, Mutation::ReplaceValueKey, None, None).await?;
+        self.commit_mutation(&name, Mutation::ReplaceValueKey).await?;
         self.compact(&name, true).await?;
         let head = tables.get_head(&name).await?;
         if head.id.table_id != erasures[0].status.table_id {

@@ -114,15 +114,15 @@ impl TableWriter {
         let (id_count, ids_digest) = (ids.len() as u64, hasher.finalize().to_string());
 
         let table_id = tables.read_head(&table).await?.table_id;
-        let takedown =
-            TakeDown { table: table.clone(), ids, reason, request_id, base_version: None };
+        let takedown = TakeDown {
+            table: table.clone(),
+            ids,
+            reason,
+            request_id,
+            base_version: None,
+            table_id: Some(table_id),
+        };
         let acknowledgment = self.commit_takedown(takedown, true).await?;
-        // Only if the name had no other table in between is `table_id` that of the takedown.
-        if tables.read_head(&table).await?.table_id != table_id {
-            return Err(Error::conflict(format!(
-                "table '{table}' was replaced during the request"
-            )));
-        }
         // A repeat has the same acknowledgment, and so finds the record of the first attempt.
         hasher.update(&table_id.0).update(&acknowledgment.version.to_le_bytes());
         hasher.update(&acknowledgment.sequence.to_le_bytes());

@@ -57,6 +57,6 @@ async fn an_upsert_obeys_the_bars_at_its_commit() {
 
     let upsert = node.pause_before_commit(node.try_commit(&write, None)).await;
     node.commit(Write::LiftTakedown(vec![1])).await;
-    assert_eq!(upsert.await.unwrap_err().code, ErrorCode::Conflict);
+    assert_eq!(upsert.await.unwrap_err().code, ErrorCode::Unavailable);
     assert!(cluster.read_head_rows().await.into_keys().eq([0, 2]));
 }

@@ -96,7 +96,7 @@ impl Cluster {
             row_source: source.clone(),
             preloader: source.clone(),
         });
-        Node { writer, tables, source, faults, rpc_client }
+        Node { writer, tables, source, faults, rpc_client, fault_free_tables: self.tables.clone() }
     }
 
     /// Adds the coordinator of every table. Nodes that `route_to` it call its routes in this process.
@@ -188,6 +188,7 @@ pub struct Node {
     pub source: Arc<InstrumentedSource>,
     pub faults: FaultInjector,
     rpc_client: RpcClient,
+    fault_free_tables: Tables,
 }
 
 impl Node {
@@ -231,14 +232,19 @@ impl Node {
         write: &Write,
         request_id: Option<&str>,
     ) -> Result<Acknowledgment> {
-        let (base_version, write) = match write {
-            Write::BasedOn(version, write) => (Some(*version), &**write),
-            _ => (None, write),
+        let command = create_command(request_id);
+        let Write::BasedOn(version, write) = write else {
+            return self.send_command(command, write).await;
         };
-        let (writer, table, request_id) =
-            (&self.writer, TABLE.to_owned(), request_id.map(str::to_owned));
-        let command =
-            WriteRows { table: table.clone(), request_id: request_id.clone(), base_version };
+        let table_id = Some(self.fault_free_tables.read_head(TABLE).await?.table_id);
+        self.send_command(WriteRows { table_id, base_version: Some(*version), ..command }, write)
+            .await
+    }
+
+    /// Sends `write` with the parameters of `command`.
+    pub async fn send_command(&self, command: WriteRows, write: &Write) -> Result<Acknowledgment> {
+        let WriteRows { table, request_id, base_version, table_id } = command.clone();
+        let writer = &self.writer;
         let select_columns = |rows: &Rows, columns: &[usize]| {
             stream::iter([Ok(create_batch(rows).project(columns).unwrap())])
         };
@@ -259,6 +265,7 @@ impl Node {
                 values,
                 request_id: request_id.clone(),
                 base_version,
+                table_id,
                 dry_run: false,
             }
         };
@@ -284,7 +291,15 @@ impl Node {
             Write::Delete(selector) => {
                 let (ids, filter) = split_selector(selector);
                 writer
-                    .delete(Delete { table, ids, filter, request_id, base_version, dry_run: false })
+                    .delete(Delete {
+                        table,
+                        ids,
+                        filter,
+                        request_id,
+                        base_version,
+                        table_id,
+                        dry_run: false,
+                    })
                     .await
             }
             Write::TakeDown(ids) => {
@@ -295,6 +310,7 @@ impl Node {
                         reason: "court order".to_owned(),
                         request_id,
                         base_version,
+                        table_id,
                     })
                     .await
             }
@@ -303,8 +319,27 @@ impl Node {
             }
             &Write::Restore(version) => {
                 writer
-                    .restore_version(RestoreVersion { table, version, request_id, base_version })
+                    .restore_version(RestoreVersion {
+                        table,
+                        version,
+                        request_id,
+                        base_version,
+                        table_id,
+                    })
                     .await
+            }
+            Write::AddColumn(name, data_type) => {
+                let columns =
+                    vec![ColumnDefinition { name: name.clone(), data_type: data_type.clone() }];
+                writer
+                    .add_columns(AddColumns { table, columns, request_id, base_version, table_id })
+                    .await
+            }
+            Write::MergeColumn(name, id, value) => {
+                let columns = [("id", Some(*id)), (name.as_str(), *value)]
+                    .map(|(name, value)| (name, Arc::new(Int64Array::from(vec![value])) as _));
+                let batch = RecordBatch::try_from_iter(columns).unwrap();
+                writer.merge(command, stream::iter([Ok(batch)])).await
             }
             Write::BasedOn(..) => panic!("a write has one base version"),
         }
@@ -316,16 +351,7 @@ impl Node {
         data_type: &str,
         request_id: Option<&str>,
     ) -> Result<Acknowledgment> {
-        let columns =
-            vec![ColumnDefinition { name: name.to_owned(), data_type: data_type.to_owned() }];
-        self.writer
-            .add_columns(AddColumns {
-                table: TABLE.to_owned(),
-                columns,
-                request_id: request_id.map(str::to_owned),
-                base_version: None,
-            })
-            .await
+        self.try_commit(&Write::AddColumn(name.to_owned(), data_type.to_owned()), request_id).await
     }
 
     /// Runs `write` until it has uploaded its files. Awaiting the result resumes it.
@@ -353,7 +379,7 @@ pub fn create_command(request_id: Option<&str>) -> WriteRows {
     WriteRows {
         table: TABLE.to_owned(),
         request_id: request_id.map(str::to_owned),
-        base_version: None,
+        ..WriteRows::default()
     }
 }
 

@@ -8,6 +8,7 @@ mod forwarding;
 mod harness;
 mod model;
 mod races;
+mod repeats;
 mod semantics;
 mod simulation;
 mod takedowns;

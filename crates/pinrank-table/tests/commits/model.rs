@@ -47,6 +47,10 @@ pub enum Write {
     TakeDown(Vec<i64>),
     LiftTakedown(Vec<i64>),
     Restore(u64),
+    /// Adds a column with this name and type. The model does not track such columns.
+    AddColumn(String, String),
+    /// Sets an added column in the row with this ID.
+    MergeColumn(String, i64, Option<i64>),
     /// A write with a `base_version`.
     BasedOn(u64, Box<Write>),
 }
@@ -62,6 +66,7 @@ impl Write {
             | Self::SetComponent(selector, _)
             | Self::Delete(selector) => selector.matches(id, row),
             Self::MergeLabels(values) | Self::MergeComponents(values) => values.contains_key(&id),
+            Self::MergeColumn(_, merged_id, _) => id == *merged_id,
             Self::TakeDown(ids) => ids.contains(&id),
             _ => matches!(self, Self::Restore(_)),
         };
@@ -115,6 +120,9 @@ impl Table {
                     }
                 }
             }
+            Write::AddColumn(..) => {}
+            Write::MergeColumn(_, id, _) if self.bars.contains(id) => barred_ids.push(*id),
+            Write::MergeColumn(_, id, _) => absent_ids.extend(changed.is_empty().then_some(id)),
             Write::Delete(_) | Write::TakeDown(_) => {
                 if let Write::TakeDown(ids) = write {
                     self.bars.extend(ids);

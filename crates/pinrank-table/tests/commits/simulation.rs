@@ -1,6 +1,6 @@
 //! Random concurrent writes on several nodes, with compaction, garbage collection, catalog faults,
-//! failed reads and reused request IDs, checked against the sequential model. With odd seeds, the
-//! nodes forward their writes to one that stalls at times.
+//! failed reads, reused request IDs and delayed attempts, checked against the sequential model.
+//! With odd seeds, the nodes forward their writes to one that stalls at times.
 
 use std::cell::{Cell, RefCell};
 use std::sync::atomic::Ordering;
@@ -83,8 +83,71 @@ async fn reuse_request_id(nodes: &[Node], rng: &mut StdRng, request_id: &str) {
     assert!(error.code == ErrorCode::AlreadyExists || error.is_retryable(), "{error}");
 }
 
-/// Repeats each write until its outcome is known. `last_version` is the newest version that any
-/// client has seen acknowledged.
+/// Repeats `write` until its outcome is known.
+async fn send_until_known(
+    nodes: &[Node],
+    rng: &mut StdRng,
+    write: &Write,
+    request_id: &str,
+) -> Result<Acknowledgment> {
+    let mut is_outcome_unknown = false;
+    loop {
+        match send_write(nodes, rng, write, request_id).await {
+            Err(error) if error.code == ErrorCode::CommitUnknown => is_outcome_unknown = true,
+            Err(error) if is_transient(&error) && is_outcome_unknown => {}
+            result => return result,
+        }
+    }
+}
+
+/// Adds, removes and adds columns again, and changes a row and reverts it. After each step it sends
+/// an earlier write again, like a delayed attempt, which must have the outcome that it had.
+async fn run_delayed_attempts(
+    nodes: &[Node],
+    last_version: &Cell<u64>,
+    seed: u64,
+) -> Vec<(Acknowledgment, Write)> {
+    const ROW_ID: i64 = 1000;
+    let mut rng = StdRng::seed_from_u64(seed);
+    let mut outcomes: Vec<(String, Write, Result<Acknowledgment, ErrorCode>)> = Vec::new();
+    let set_label = |label| Write::SetLabel(Selector::Ids(vec![ROW_ID]), label);
+    for round in 0..3 {
+        let (name, mut base_version) = (format!("note{round}"), last_version.get());
+        for step in 0..8 {
+            let write = match step {
+                0 => Write::Upsert(create_rows([ROW_ID], 7)),
+                1 => set_label(8),
+                2 => Write::BasedOn(base_version, Box::new(set_label(9))),
+                3 => set_label(7),
+                // Nulls are no change of the row, so the model can ignore the column.
+                4 | 6 => Write::MergeColumn(name.clone(), ROW_ID, None),
+                5 => Write::AddColumn(name.clone(), "Int64".to_owned()),
+                _ => Write::Restore(base_version),
+            };
+            let request_id = format!("delayed/{round}/{step}");
+            match send_until_known(nodes, &mut rng, &write, &request_id).await {
+                Err(error) if is_transient(&error) => continue,
+                outcome => {
+                    if let (0 | 3, Ok(acknowledgment)) = (step, &outcome) {
+                        base_version = acknowledgment.version;
+                    }
+                    outcomes.push((request_id, write, outcome.map_err(|error| error.code)));
+                }
+            }
+            if let Some((request_id, write, expected)) = outcomes.iter().rev().nth(1) {
+                match send_until_known(nodes, &mut rng, write, request_id).await {
+                    Err(error) if is_transient(&error) || expected.is_err() => {}
+                    actual => {
+                        assert_eq!(actual.map_err(|error| error.code), *expected, "{write:?}")
+                    }
+                }
+            }
+        }
+    }
+    outcomes.into_iter().filter_map(|(_, write, outcome)| Some((outcome.ok()?, write))).collect()
+}
+
+/// `last_version` is the newest version that any client has seen acknowledged.
 async fn run_client(
     nodes: &[Node],
     last_version: &Cell<u64>,
@@ -96,38 +159,27 @@ async fn run_client(
     for index in 0..WRITES_PER_CLIENT {
         let start_version = last_version.get();
         let write = generate_write(&mut rng, start_version.saturating_sub(2).max(1));
-        let mut is_outcome_unknown = false;
-        loop {
-            match send_write(nodes, &mut rng, &write, &format!("{seed}/{index}")).await {
-                Ok(acknowledgment) => {
-                    assert!(
-                        acknowledgment.version >= start_version,
-                        "{write:?} is ordered before its start"
-                    );
-                    last_version.update(|version| version.max(acknowledgment.version));
-                    if rng.random_ratio(1, 10) {
-                        reuse_request_id(nodes, &mut rng, &format!("{seed}/{index}")).await;
-                    }
-                    break history.push((acknowledgment, write));
+        let request_id = format!("{seed}/{index}");
+        match send_until_known(nodes, &mut rng, &write, &request_id).await {
+            Ok(acknowledgment) => {
+                assert!(
+                    acknowledgment.version >= start_version,
+                    "{write:?} is ordered before its start"
+                );
+                last_version.update(|version| version.max(acknowledgment.version));
+                if rng.random_ratio(1, 10) {
+                    reuse_request_id(nodes, &mut rng, &request_id).await;
                 }
-                Err(error) if error.code == ErrorCode::CommitUnknown => is_outcome_unknown = true,
-                Err(error) if is_transient(&error) && is_outcome_unknown => {}
-                // Any other error promises that nothing was committed, so the model omits the write.
-                Err(error) => {
-                    let is_expected = match (&write, error.code) {
-                        (Write::Restore(_) | Write::BasedOn(..), ErrorCode::SnapshotExpired) => {
-                            true
-                        }
-                        (_, ErrorCode::Conflict) if error.message.contains("was lifted") => true,
-                        (Write::BasedOn(version, write), ErrorCode::Conflict) => {
-                            conflicts.borrow_mut().push((*version, Write::clone(write)));
-                            true
-                        }
-                        _ => is_transient(&error),
-                    };
-                    break assert!(is_expected, "{write:?} failed with {error}");
-                }
+                history.push((acknowledgment, write));
             }
+            // An error promises that nothing was committed, so the model omits the write.
+            Err(error) => match (&write, error.code) {
+                (Write::Restore(_) | Write::BasedOn(..), ErrorCode::SnapshotExpired) => {}
+                (Write::BasedOn(version, write), ErrorCode::Conflict) => {
+                    conflicts.borrow_mut().push((*version, Write::clone(write)));
+                }
+                _ => assert!(is_transient(&error), "{write:?} failed with {error}"),
+            },
         }
         sleep(Duration::from_millis(rng.random_range(0..30))).await;
     }
@@ -162,10 +214,11 @@ async fn run_simulation(seed: u64, fault_probability: f64) {
     let run_clients = async {
         let histories = join_all((0..CLIENT_COUNT).map(|index| {
             run_client(&nodes, &last_version, &conflicts, seed * CLIENT_COUNT + index)
-        }))
-        .await;
+        }));
+        let (histories, delayed_history) =
+            tokio::join!(histories, run_delayed_attempts(&nodes, &last_version, seed));
         is_running.set(false);
-        histories.concat()
+        (histories.concat(), delayed_history)
     };
     let maintain_table = async |node: &Node| {
         let mut rng = StdRng::seed_from_u64(seed);
@@ -203,7 +256,7 @@ async fn run_simulation(seed: u64, fault_probability: f64) {
         }
         observations
     };
-    let (history, observations, (), _) = tokio::join!(
+    let ((history, delayed_history), observations, (), _) = tokio::join!(
         run_clients,
         observe_versions,
         stall_coordinator,
@@ -215,7 +268,7 @@ async fn run_simulation(seed: u64, fault_probability: f64) {
             > CLIENT_COUNT as usize * WRITES_PER_CLIENT * 3 / 4,
         "too many writes failed"
     );
-    let versions = replay_history(history);
+    let versions = replay_history([history, delayed_history].concat());
     for (base_version, write) in conflicts.take() {
         let base_rows = write.select_rows(get_rows_at(&versions, base_version));
         let has_changed =

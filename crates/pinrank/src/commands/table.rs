@@ -127,18 +127,28 @@ impl TableCommand {
             Self::AddColumns {
                 table,
                 columns,
-                conditions: WriteConditions { request_id, base_version },
-            } => options.run_action(AddColumns { table, columns, request_id, base_version }).await,
+                conditions: WriteConditions { request_id, base_version, table_id },
+            } => {
+                options
+                    .run_action(AddColumns { table, columns, request_id, base_version, table_id })
+                    .await
+            }
             Self::SetRetention { table, versions, seconds } => {
                 options.run_action(SetRetention { table, versions, seconds }).await
             }
             Self::Restore {
                 table,
                 version,
-                conditions: WriteConditions { request_id, base_version },
+                conditions: WriteConditions { request_id, base_version, table_id },
             } => {
                 options
-                    .run_action(RestoreVersion { table, version, request_id, base_version })
+                    .run_action(RestoreVersion {
+                        table,
+                        version,
+                        request_id,
+                        base_version,
+                        table_id,
+                    })
                     .await
             }
             Self::Drop { table, is_confirmed, drop_tags } => {

@@ -46,10 +46,12 @@ impl TakeDownCommand {
             table,
             id_options,
             reason,
-            conditions: WriteConditions { request_id, base_version },
+            conditions: WriteConditions { request_id, base_version, table_id },
         } = self;
         let ids = id_options.load_ids()?.unwrap_or_default();
-        options.run_action(TakeDown { table, ids, reason, request_id, base_version }).await
+        options
+            .run_action(TakeDown { table, ids, reason, request_id, base_version, table_id })
+            .await
     }
 }
 

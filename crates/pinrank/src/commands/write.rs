@@ -7,7 +7,7 @@ use arrow::datatypes::DataType;
 use clap::{ArgGroup, Args};
 use pinrank_client::Table;
 use pinrank_core::api::{Acknowledgment, Delete, Update};
-use pinrank_core::parse_exact_json;
+use pinrank_core::{TableId, parse_exact_json};
 use serde_json::{Map, Value, json};
 
 use super::connection::CommonOptions;
@@ -68,16 +68,19 @@ pub struct WriteConditions {
     #[arg(long, value_name = "TEXT")]
     pub request_id: Option<String>,
     /// Fail if something that the write replaces has changed since this version
-    #[arg(long, value_name = "VERSION")]
+    #[arg(long, value_name = "VERSION", requires = "table_id")]
     pub base_version: Option<u64>,
+    /// Fail unless the table has this ID, which `table describe` prints
+    #[arg(long, value_name = "ID")]
+    pub table_id: Option<TableId>,
 }
 
 impl DeleteCommand {
     pub async fn run(self, options: &CommonOptions) -> Result<()> {
         let WriteOptions { table, id_options, filter, dry_run, conditions } = self.write;
-        let (ids, WriteConditions { request_id, base_version }) =
+        let (ids, WriteConditions { request_id, base_version, table_id }) =
             (id_options.load_ids()?, conditions);
-        let action = Delete { table, ids, filter, request_id, base_version, dry_run };
+        let action = Delete { table, ids, filter, request_id, base_version, table_id, dry_run };
         print_acknowledgment(options.connect().await?.call_action(&action).await?, dry_run, options)
     }
 }
@@ -85,7 +88,7 @@ impl DeleteCommand {
 impl UpdateCommand {
     pub async fn run(self, options: &CommonOptions) -> Result<()> {
         let WriteOptions { table, id_options, filter, dry_run, conditions } = self.write;
-        let (ids, WriteConditions { request_id, base_version }) =
+        let (ids, WriteConditions { request_id, base_version, table_id }) =
             (id_options.load_ids()?, conditions);
         let client = options.connect().await?;
         let schema = Table::new(client.clone(), &table).get_schema().await?;
@@ -103,7 +106,8 @@ impl UpdateCommand {
             };
             values.insert(name, value);
         }
-        let action = Update { table, ids, filter, values, request_id, base_version, dry_run };
+        let action =
+            Update { table, ids, filter, values, request_id, base_version, table_id, dry_run };
         print_acknowledgment(client.call_action(&action).await?, dry_run, options)
     }
 }

@@ -45,13 +45,17 @@ async fn merge_applies_a_feed_of_any_format_in_one_commit() {
     shell.write_file("fees.csv", "id,fee\n3,1\n");
     shell.write_json_lines("fees.jsonl", [json!({"id": 3, "rights": "hold", "fee": 1})]);
     shell.write_file("invalid.csv", "id,fee\n1,1\n2,free\n");
+    let table_id = shell.read_result("table describe photos")["table_id"].clone();
+    let [stale_version, other_table] = [table_id.as_str().unwrap(), &"0".repeat(32)]
+        .map(|table_id| format!("photos feed.csv --base-version 2 --table-id {table_id}"));
     for (arguments, expected_message) in [
         ("photos sparse.jsonl", "some rows lack column"),
         ("photos feed.csv fees.csv", "has column 'fee'"),
         ("photos feed.jsonl fees.jsonl", "has column 'fee'"),
         ("photos feed.parquet fees.jsonl", "has column 'fee'"),
         ("photos fees.csv invalid.csv", "invalid.csv"),
-        ("photos feed.csv --base-version 2", "CONFLICT"),
+        (&stale_version, "CONFLICT"),
+        (&other_table, "NOT_FOUND"),
         ("missing feed.csv", "NOT_FOUND"),
     ] {
         shell.assert_failure(&format!("merge {arguments}"), expected_message);

@@ -54,6 +54,7 @@ async fn commits_leases_and_request_ids_survive_killing_every_process() -> Resul
         filter: Some(filter.to_owned()),
         request_id: Some("takedown".to_owned()),
         base_version: None,
+        table_id: None,
         dry_run: false,
     };
     let acknowledgment = client.call_action(&create_delete("id < 100")).await?;

@@ -85,9 +85,13 @@ impl MergeCommand {
         });
         let batches = stream::iter(first_batch)
             .chain(stream::poll_fn(move |context| receiver.poll_recv(context)));
-        let WriteConditions { request_id, base_version } = self.conditions;
-        let command =
-            WriteCommand::Merge(WriteRows { table: self.table, request_id, base_version });
+        let WriteConditions { request_id, base_version, table_id } = self.conditions;
+        let command = WriteCommand::Merge(WriteRows {
+            table: self.table,
+            request_id,
+            base_version,
+            table_id,
+        });
         let data = WriteData::from_stream(schema, batches.map(Ok).chain(failure));
         print_result(&client.write_rows(command, data).await?, options.is_json)
     }

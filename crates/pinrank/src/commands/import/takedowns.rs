@@ -81,6 +81,7 @@ async fn bar_ids(
             reason: reason.clone(),
             request_id: None,
             base_version: Some(snapshot.version()),
+            table_id: Some(snapshot.description().table_id),
         }));
     }
     let writes = stream::iter(writes).map(Ok);

@@ -154,14 +154,13 @@ impl Uploader {
             table: self.description.table.clone(),
             request_id: Some(request_id),
             base_version: None,
+            table_id: Some(self.description.table_id),
         });
         let mut delays = RETRY_DELAYS_MS.into_iter().map(Duration::from_millis);
         loop {
             let data = WriteData::from_batches(chunk.batches[0].schema(), chunk.batches.clone());
             match (self.client.write_rows(command.clone(), data).await, delays.next()) {
-                (Err(error), Some(delay))
-                    if matches!(error.code, ErrorCode::Overloaded | ErrorCode::Conflict) =>
-                {
+                (Err(error), Some(delay)) if error.code == ErrorCode::Overloaded => {
                     sleep(delay).await
                 }
                 (outcome, _) => {

@@ -1,0 +1,138 @@
+//! Makes a refusal final. See journal/write-conditions.md.
+//!
+//! A refusal depends on the table's state, which can change back, and an earlier attempt of the
+//! write can arrive at any later time. So the refusal is stored as a fence before it is returned,
+//! and the transaction of every attempt compares its fences.
+
+use pinrank_catalog::{Compare, Transaction};
+use pinrank_core::{Error, ErrorCode, Result, TableId, TableSchema};
+use serde::{Deserialize, Serialize};
+
+use super::Mutation;
+use super::request::{Input, Selection, WriteRequest};
+use super::request_log::{Annotation, RequestId, RequestKey, RequestRecord};
+use crate::Tables;
+use crate::fingerprint::Fingerprint;
+
+/// Returns whether `error` is a verdict on the write. Other errors describe only one attempt.
+pub(super) fn needs_fence(error: &Error) -> bool {
+    use ErrorCode::{Conflict, InvalidArgument, NotFound, SnapshotExpired};
+    matches!(error.code, Conflict | InvalidArgument | NotFound | SnapshotExpired)
+}
+
+/// The stored value of a fence.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Refusal {
+    code: ErrorCode,
+    /// See [`Fence::column_types`].
+    column_types: Option<Fingerprint>,
+}
+
+/// Identifies some of the writes with one request ID. The others may still use that ID.
+pub(super) struct Fence {
+    request_key: RequestKey,
+    key: RequestKey,
+    /// The types that the table gave the input's columns. Conversion to equal types has an equal
+    /// outcome, so input that passes it is a corrected write, which the fence lets through.
+    column_types: Option<Fingerprint>,
+}
+
+impl Fence {
+    /// Identifies the write with `request`'s fingerprint. It is `None` if no state refuses it.
+    pub fn for_request(request: &WriteRequest) -> Option<Self> {
+        let is_unconditional = matches!(
+            *request.mutation,
+            Mutation::Delete { selection: Selection { filter: None, .. } }
+                | Mutation::TakeDown { .. }
+                | Mutation::LiftTakedown { .. }
+                | Mutation::Compact { .. }
+                | Mutation::CompactPatches { .. }
+                | Mutation::CompactBars
+                | Mutation::ReplaceValueKey
+        );
+        (!is_unconditional || request.base_version.is_some()).then(|| Self {
+            request_key: request.get_key(),
+            key: RequestKey::new_fence(request.table_id, &request.request_id, request.fingerprint),
+            column_types: None,
+        })
+    }
+
+    /// Identifies input by its `column_names`, since rows that `schema` refuses have no fingerprint.
+    pub fn for_input<'a>(
+        table_id: TableId,
+        request_id: &RequestId,
+        schema: &TableSchema,
+        column_names: impl Iterator<Item = &'a String>,
+    ) -> Self {
+        let (mut names, mut types) = (Fingerprint::default(), Fingerprint::default());
+        for name in column_names {
+            let field = schema.arrow_schema().field_with_name(name).ok();
+            names.add_parameter("column", name);
+            types.add_parameter(name, &field.map(|field| field.data_type().to_string()));
+        }
+        Self {
+            request_key: RequestKey::new(table_id, request_id),
+            key: RequestKey::new_fence(table_id, request_id, names),
+            column_types: Some(types),
+        }
+    }
+
+    /// Stores the refusal `code`, unless the request ID has a record, which it then returns.
+    pub async fn store_refusal(
+        &self,
+        tables: &Tables,
+        code: ErrorCode,
+    ) -> Result<Option<RequestRecord>> {
+        let refusal = Annotation::Refusal(Refusal { code, column_types: self.column_types });
+        let put = self.key.put_annotation(refusal, tables.clock().now_ms());
+        let transaction = Transaction::new([self.request_key.compare_absent()], [put])
+            .with_failure([self.request_key.get_record()]);
+        let result = tables.catalog().transact_idempotent(transaction).await?;
+        result.get_entry(0).map(RequestRecord::decode).transpose()
+    }
+}
+
+/// The fences that must not refuse a write when it commits.
+pub(super) struct FenceConditions(Vec<(Compare, Fence)>);
+
+impl FenceConditions {
+    /// Assumes that no fence is stored, so that a write reads none unless its transaction fails.
+    pub fn new(request: &WriteRequest) -> Self {
+        let input_fence = match &*request.mutation {
+            Mutation::Upsert(Input { schema, columns, .. })
+            | Mutation::Merge(Input { schema, columns, .. }) => {
+                let names = columns.iter().map(|&index| schema.arrow_schema().field(index).name());
+                Some(Fence::for_input(request.table_id, &request.request_id, schema, names))
+            }
+            _ => None,
+        };
+        let fences = Fence::for_request(request).into_iter().chain(input_fence);
+        Self(fences.map(|fence| (fence.key.compare_absent(), fence)).collect())
+    }
+
+    pub fn list_compares(&self) -> impl Iterator<Item = Compare> {
+        self.0.iter().map(|(compare, _)| compare.clone())
+    }
+
+    /// Fails if a stored fence refuses the write. Otherwise the comparisons hold again.
+    pub async fn check_fences(&mut self, tables: &Tables) -> Result<()> {
+        for (compare, fence) in &mut self.0 {
+            let Some(entry) = fence.key.read_entry(tables.catalog()).await? else {
+                *compare = fence.key.compare_absent();
+                continue;
+            };
+            let refusal = match Annotation::decode(&entry)? {
+                Some((Annotation::Refusal(refusal), _)) => refusal,
+                // Format version 2 stored a request record, and only for this code.
+                _ => Refusal { code: ErrorCode::SnapshotExpired, column_types: None },
+            };
+            if refusal.column_types.is_none() || refusal.column_types != fence.column_types {
+                let message = "another attempt with this request_id was refused, so nothing was \
+                               committed; to try again, use a new request_id";
+                return Err(Error { code: refusal.code, message: message.to_owned() });
+            }
+            *compare = Compare::mod_revision(entry.key, entry.mod_revision);
+        }
+        Ok(())
+    }
+}

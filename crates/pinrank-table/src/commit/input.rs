@@ -1,0 +1,143 @@
+//! Converts and uploads the rows of an upsert or a merge, on the node that receives them.
+
+use std::sync::{Arc, OnceLock};
+
+use arrow::array::RecordBatch;
+use futures::{Stream, TryStreamExt, stream};
+use pinrank_core::api::{Acknowledgment, WriteRows};
+use pinrank_core::blocking::run_blocking;
+use pinrank_core::{ErrorCode, Result, TableSchema};
+
+use super::fence::Fence;
+use super::replaced_schemas::read_covering_schema;
+use super::request::{Input, WriteRequest};
+use super::request_log::{RequestId, RequestKey, mark_outcome_unknown};
+use super::writer::complete_fingerprint;
+use super::{Mutation, TableWriter};
+use crate::ingest::{InputReader, InputSummary, stage_rows, stage_values};
+
+#[derive(Clone, Copy, PartialEq)]
+enum InputKind {
+    Upsert,
+    Merge,
+}
+
+impl TableWriter {
+    /// Inserts the rows of `batches`, replacing rows with equal IDs. A nullable column that they
+    /// lack is null in a new row and unchanged in a replaced one. If the stream yields an error,
+    /// nothing is committed.
+    pub async fn upsert(
+        &self,
+        write: WriteRows,
+        batches: impl Stream<Item = Result<RecordBatch>> + Send,
+    ) -> Result<Acknowledgment> {
+        self.commit_batches(InputKind::Upsert, write, batches).await
+    }
+
+    /// Sets the columns of `batches` in the rows with their IDs, and reports the absent IDs.
+    pub async fn merge(
+        &self,
+        write: WriteRows,
+        batches: impl Stream<Item = Result<RecordBatch>> + Send,
+    ) -> Result<Acknowledgment> {
+        self.commit_batches(InputKind::Merge, write, batches).await
+    }
+
+    /// Like [`Self::merge`], for untyped rows with `column_names`. `convert_rows` may block. It gets
+    /// the newest schema or, for a repeat, one with the columns that the first attempt saw.
+    pub async fn merge_untyped_rows(
+        &self,
+        write: WriteRows,
+        column_names: Vec<String>,
+        convert_rows: impl FnOnce(&TableSchema) -> Result<Option<RecordBatch>> + Send + 'static,
+    ) -> Result<Acknowledgment> {
+        let open_batches = |schema: Arc<TableSchema>| {
+            stream::once(run_blocking(move || convert_rows(&schema)))
+                .try_filter_map(|batch| std::future::ready(Ok(batch)))
+        };
+        self.commit_input(InputKind::Merge, write, &column_names.into(), open_batches).await
+    }
+
+    async fn commit_batches(
+        &self,
+        kind: InputKind,
+        write: WriteRows,
+        batches: impl Stream<Item = Result<RecordBatch>> + Send,
+    ) -> Result<Acknowledgment> {
+        let column_names = OnceLock::new();
+        let batches = batches.inspect_ok(|batch| {
+            let fields = batch.schema_ref().fields();
+            column_names.get_or_init(|| fields.iter().map(|field| field.name().clone()).collect());
+        });
+        self.commit_input(kind, write, &column_names, |_| batches).await
+    }
+
+    /// `column_names` must be set before the stream yields a batch or fails to convert one.
+    async fn commit_input<S: Stream<Item = Result<RecordBatch>> + Send>(
+        &self,
+        kind: InputKind,
+        write: WriteRows,
+        column_names: &OnceLock<Vec<String>>,
+        open_batches: impl FnOnce(Arc<TableSchema>) -> S,
+    ) -> Result<Acknowledgment> {
+        let (tables, base_version) = (&self.context.tables, write.base_version);
+        let request_id = RequestId::new(write.request_id.clone())?;
+        let operation = if kind == InputKind::Merge { "merge" } else { "upsert" };
+        // The upload precedes the read of the bars, so that an erasure waits for every write that
+        // has not seen its takedown.
+        // The acknowledgment may be that of a concurrent repeat with another upload. So this upload
+        // is not marked as committed, and dropping it lets the catalog decide.
+        let upload = tables.storage().begin_upload().await?;
+        let pin = self.pin_written_table(&write).await?;
+        let (table_id, schema) = (pin.snapshot().id.table_id, pin.snapshot().schema.clone());
+        if let Some(record) =
+            RequestKey::new(table_id, &request_id).read_record(tables.catalog()).await?
+        {
+            drop(pin);
+            let schema =
+                read_covering_schema(tables, &write.table, table_id, record.get_version()).await?;
+            let reader = InputReader::new(schema.clone(), None, open_batches(schema));
+            let rows = reader.hash_remaining_rows().await?;
+            return record.acknowledge_repeat(complete_fingerprint(rows, operation, base_version));
+        }
+        let bars = tables.load_bars(&pin.snapshot().bars).await?;
+        drop(pin);
+        let mut reader = InputReader::new(schema.clone(), Some(bars), open_batches(schema.clone()));
+        let (mut segments, mut values) = Default::default();
+        let staging = match kind {
+            InputKind::Upsert => stage_rows(&upload, &mut reader).await.map(|all| segments = all),
+            InputKind::Merge => stage_values(&upload, &mut reader).await.map(|all| values = all),
+        };
+        if let Err(error) = staging {
+            if error.code == ErrorCode::InvalidArgument
+                && let Some(names) = column_names.get()
+            {
+                let fence = Fence::for_input(table_id, &request_id, &schema, names.iter());
+                // The rows are consumed, so only a repeat can compare them with a new record.
+                if fence.store_refusal(tables, error.code).await?.is_some() {
+                    return Err(mark_outcome_unknown(error));
+                }
+            }
+            return Err(error);
+        }
+        let InputSummary { columns, barred_ids, fingerprint } = reader.finish().await?;
+        let ticket = upload.create_ticket();
+        let mutation = Arc::new(match kind {
+            InputKind::Upsert => {
+                Mutation::Upsert(Input { schema, columns, chunks: segments, barred_ids, ticket })
+            }
+            InputKind::Merge => {
+                Mutation::Merge(Input { schema, columns, chunks: values, barred_ids, ticket })
+            }
+        });
+        self.route_request(WriteRequest {
+            table_name: write.table,
+            table_id,
+            request_id,
+            fingerprint: complete_fingerprint(fingerprint, operation, base_version),
+            base_version,
+            mutation,
+        })
+        .await
+    }
+}

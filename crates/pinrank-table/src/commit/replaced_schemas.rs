@@ -1,0 +1,46 @@
+//! Keeps each schema from which a restore removed columns, for as long as the request records that
+//! precede the restore. The rows of a repeat have their fingerprint only in their original types.
+
+use std::sync::Arc;
+
+use pinrank_catalog::{MAX_TRANSACTION_BYTES, Operation};
+use pinrank_core::{Result, TableId, TableSchema};
+
+use super::request_log::{Annotation, RequestKey};
+use super::validation::{check_table_id, is_extension};
+use crate::{Snapshot, Tables};
+
+/// A larger schema is not kept, so that the restore still fits into its transaction.
+const MAX_SCHEMA_BYTES: usize = MAX_TRANSACTION_BYTES / 2;
+
+/// Returns the operation that keeps the schema of `head`, if its successor lacks a column of it.
+pub(super) fn keep_replaced_schema(
+    head: &Snapshot,
+    next_schema: &TableSchema,
+    cluster_time_ms: u64,
+) -> Option<Operation> {
+    if is_extension(next_schema, &head.schema) {
+        return None;
+    }
+    let annotation = Annotation::ReplacedSchema(head.schema.clone());
+    let key = RequestKey::new_schema(head.id.table_id, head.id.version);
+    (pinrank_catalog::encode_value(&annotation).len() <= MAX_SCHEMA_BYTES)
+        .then(|| key.put_annotation(annotation, cluster_time_ms))
+}
+
+/// Returns a schema with all columns of the committed `version`, which need not be retained.
+pub(super) async fn read_covering_schema(
+    tables: &Tables,
+    table_name: &str,
+    table_id: TableId,
+    version: u64,
+) -> Result<Arc<TableSchema>> {
+    // The head is read first, so every restore up to it has stored its schema by the second read.
+    let head = tables.get_head(table_name).await?;
+    check_table_id(&head, table_name, table_id)?;
+    let entry = RequestKey::read_first_schema(tables.catalog(), table_id, version).await?;
+    Ok(match entry.as_ref().map(Annotation::decode).transpose()?.flatten() {
+        Some((Annotation::ReplacedSchema(schema), _)) => schema,
+        _ => head.schema.clone(),
+    })
+}
