@@ -147,6 +147,14 @@ impl Mutation {
         }
     }
 
+    fn has_predicate(&self) -> bool {
+        matches!(
+            self.split_base_version().1.split_columns().1,
+            Self::Update { selector, .. } | Self::Delete(selector)
+                if !matches!(selector, Selector::Ids(_))
+        )
+    }
+
     fn affects_row(&self, stored: &StoredRow) -> bool {
         let row = &stored.row;
         match self {
@@ -200,7 +208,7 @@ impl ResultRow {
 }
 
 #[derive(Clone, Copy, PartialEq)]
-pub(super) struct StoredRow {
+struct StoredRow {
     row: Row,
     content_hash: u64,
     values: Values,
@@ -295,9 +303,14 @@ impl Model {
         Effect { row_count: self.rows.len() as u64, barred_ids, absent_ids: Vec::new() }
     }
 
-    /// Returns the rows that `mutation` would replace, change or delete.
-    pub fn list_affected_rows(&self, mutation: &Mutation) -> Vec<StoredRow> {
-        self.rows.values().filter(|stored| mutation.affects_row(stored)).copied().collect()
+    /// Returns whether the rows that `mutation` would replace, change or delete differ from those in
+    /// `base`. A write with a predicate ignores the rows that are barred now.
+    pub fn has_conflict(&self, base: &Self, mutation: &Mutation) -> bool {
+        let is_compared = |stored: &&StoredRow| {
+            mutation.affects_row(stored)
+                && !(mutation.has_predicate() && self.barred_ids.contains(&stored.row.id))
+        };
+        base.rows.values().filter(is_compared).ne(self.rows.values().filter(is_compared))
     }
 
     /// Returns every row that matches the filter, in rank order, whatever `k` is.

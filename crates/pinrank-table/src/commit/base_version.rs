@@ -2,6 +2,9 @@
 //!
 //! Rows are compared by value, so a compaction is no conflict. Only rows that have moved or been
 //! patched are read.
+//!
+//! A selection with a filter ignores the rows whose IDs are barred: a conflict would reveal whether
+//! such a row matched, and the write cannot change it. See journal/barred-reads.md.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
@@ -21,6 +24,8 @@ const ROWS_PER_READ: usize = 4096;
 pub(super) struct RowSet {
     snapshot: Arc<Snapshot>,
     positions: BTreeMap<FileId, RoaringBitmap>,
+    /// Whether the selection depends on the rows' values.
+    has_filter: bool,
 }
 
 impl RowSet {
@@ -29,11 +34,14 @@ impl RowSet {
         snapshot: &Arc<Snapshot>,
         matches: impl Iterator<Item = &'a RowMatches>,
     ) -> Self {
-        let mut positions = BTreeMap::<_, RoaringBitmap>::new();
-        for matches in matches.flat_map(RowMatches::iter) {
-            *positions.entry(matches.get_segment_id()).or_default() |= matches.list_positions();
+        let (mut positions, mut has_filter) = (BTreeMap::<_, RoaringBitmap>::new(), false);
+        for matches in matches {
+            has_filter |= matches.has_filter();
+            for segment in matches.iter() {
+                *positions.entry(segment.get_segment_id()).or_default() |= segment.list_positions();
+            }
         }
-        Self { snapshot: snapshot.clone(), positions }
+        Self { snapshot: snapshot.clone(), positions, has_filter }
     }
 
     pub fn from_snapshot(snapshot: &Arc<Snapshot>) -> Self {
@@ -41,7 +49,7 @@ impl RowSet {
             .segments
             .iter()
             .map(|entry| (entry.segment.file.id, entry.list_live_positions()));
-        Self { snapshot: snapshot.clone(), positions: positions.collect() }
+        Self { snapshot: snapshot.clone(), positions: positions.collect(), has_filter: false }
     }
 
     /// Iterates over the rows that `other` lacks at the same address, or has with other patches.
@@ -95,34 +103,48 @@ pub(super) struct BaseVersion {
     pub pin: Pin,
     /// The write's rows in the last snapshot in which they were found equal to those of the base.
     verified: RowSet,
+    /// The hashes, by ID, of the base's rows that `verified` lacks because its snapshot bars them.
+    /// They are compared again once their bars are lifted.
+    barred_hashes: HashMap<i64, u64>,
 }
 
 impl BaseVersion {
     /// `rows` are the write's rows in the snapshot of `pin`.
     pub fn new(pin: Pin, rows: RowSet) -> Self {
-        Self { pin, verified: rows }
+        Self { pin, verified: rows, barred_hashes: HashMap::new() }
     }
 
     /// Returns whether `rows` are known to equal those of the base, without I/O.
     pub fn is_verified(&self, rows: &RowSet) -> bool {
-        rows.list_changed_rows(&self.verified)
-            .chain(self.verified.list_changed_rows(rows))
-            .next()
-            .is_none()
+        let keeps_bars = self.barred_hashes.is_empty()
+            || rows
+                .snapshot
+                .bars
+                .list_changes_since(&self.verified.snapshot.bars)
+                .is_some_and(|changes| changes.iter().all(|change| change.bar.is_some()));
+        let mut changed_rows =
+            rows.list_changed_rows(&self.verified).chain(self.verified.list_changed_rows(rows));
+        keeps_bars && changed_rows.next().is_none()
     }
 
     /// Fails with `CONFLICT` unless `rows`, which are committed, equal those of the base.
     pub async fn verify_rows(&mut self, rows: RowSet, row_source: &dyn RowSource) -> Result<()> {
-        let (old, new) = tokio::try_join!(
+        let (mut old, new) = tokio::try_join!(
             self.verified.hash_changed_rows(&rows, row_source),
             rows.hash_changed_rows(&self.verified, row_source),
         )?;
+        old.extend(&self.barred_hashes);
+        let mut barred_hashes = HashMap::new();
+        if rows.has_filter && !old.is_empty() {
+            let bars = self.pin.tables().load_bars(&rows.snapshot.bars).await?;
+            barred_hashes.extend(old.extract_if(|&id, _| bars.find_bar(id).is_some()));
+        }
         let changed_ids = old.keys().chain(new.keys()).filter(|id| old.get(id) != new.get(id));
         if let Some(id) = changed_ids.min() {
             return Err(self
                 .create_conflict(format_args!("the row with ID {id}"), rows.snapshot.id.version));
         }
-        self.verified = rows;
+        (self.verified, self.barred_hashes) = (rows, barred_hashes);
         Ok(())
     }
 

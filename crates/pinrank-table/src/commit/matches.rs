@@ -91,6 +91,10 @@ impl RowMatches {
         Self::select_rows(&Selection { ids: self.ids.clone(), filter }, schema)
     }
 
+    pub fn has_filter(&self) -> bool {
+        self.filter.is_some()
+    }
+
     pub fn share_ids(&self) -> Option<Arc<[i64]>> {
         self.ids.clone()
     }

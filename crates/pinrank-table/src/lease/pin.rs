@@ -58,6 +58,10 @@ impl Pin {
         &self.table_name
     }
 
+    pub(crate) fn tables(&self) -> &Tables {
+        &self.tables
+    }
+
     /// Fails with `LEASE_LOST` or `SNAPSHOT_EXPIRED` if the snapshot has lost its protection.
     /// It needs no I/O while this node's range lease covers the snapshot.
     pub async fn confirm(&self) -> Result<()> {

@@ -2,8 +2,8 @@
 
 use pinrank_core::ErrorCode;
 
-use crate::harness::{Cluster, TABLE, create_rows};
-use crate::model::{Rows, Write, get_rows_at, replay_history};
+use crate::harness::{Cluster, TABLE, create_rows, select_ids};
+use crate::model::{Rows, Selector, Write, get_rows_at, replay_history};
 
 #[tokio::test(start_paused = true)]
 async fn no_write_brings_back_a_barred_id_until_it_is_lifted() {
@@ -59,4 +59,61 @@ async fn an_upsert_obeys_the_bars_at_its_commit() {
     node.commit(Write::LiftTakedown(vec![1])).await;
     assert_eq!(upsert.await.unwrap_err().code, ErrorCode::Unavailable);
     assert!(cluster.read_head_rows().await.into_keys().eq([0, 2]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn base_version_ignores_barred_rows_if_the_write_has_a_predicate() {
+    let rows = create_rows(0..3, 0);
+    let (take_down, lift) = (|id| Write::TakeDown(vec![id]), || Write::LiftTakedown(vec![1]));
+    let reinsert = Write::Upsert([(1, rows[&1])].into());
+    // The changes before the write, those during it, and its row count or `None` for a conflict.
+    let cases = [
+        (vec![take_down(1)], vec![], Some(2)),
+        (vec![], vec![take_down(1)], Some(2)),
+        (vec![take_down(1)], vec![take_down(2)], Some(1)),
+        (vec![take_down(1)], vec![Write::Delete(select_ids([2]))], None),
+        (vec![take_down(1), lift()], vec![], None),
+        (vec![take_down(1)], vec![lift()], None),
+        (vec![take_down(1)], vec![lift(), reinsert], Some(3)),
+    ];
+    let writes = [
+        Write::SetLabel(Selector::Label(0), 3),
+        Write::Delete(Selector::IdsAndLabel(vec![0, 1, 2], 0)),
+    ];
+    for (earlier_changes, concurrent_changes, row_count) in cases {
+        for write in &writes {
+            let (_cluster, node) = Cluster::start_with_table(&rows).await;
+            for change in &earlier_changes {
+                node.commit(change.clone()).await;
+            }
+            let write = Write::BasedOn(1, Box::new(write.clone()));
+            let pending = node.pause_in_rebase(node.try_commit(&write, None)).await;
+            for change in &concurrent_changes {
+                node.commit(change.clone()).await;
+            }
+            assert_eq!(
+                pending.await.map(|result| result.row_count).map_err(|error| error.code),
+                row_count.ok_or(ErrorCode::Conflict),
+                "{write:?} after {earlier_changes:?} and during {concurrent_changes:?}"
+            );
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dry_run_with_base_version_reveals_no_value_of_a_barred_row() {
+    let (cluster, node) = Cluster::start_with_table(&create_rows([1], 7)).await;
+    let table_id = cluster.get_head().await.id.table_id;
+    node.commit(Write::TakeDown(vec![1])).await;
+    let count_rows = async |filter: Option<&str>| {
+        let delete = serde_json::json!({
+            "table": TABLE, "table_id": table_id, "base_version": 1,
+            "ids": [1], "where": filter, "dry_run": true
+        });
+        let result = node.writer.delete(serde_json::from_value(delete).unwrap()).await;
+        result.map(|acknowledgment| acknowledgment.row_count).map_err(|error| error.code)
+    };
+    assert_eq!(count_rows(Some("label = 7")).await, Ok(0));
+    assert_eq!(count_rows(Some("label = 8")).await, Ok(0));
+    assert_eq!(count_rows(None).await, Err(ErrorCode::Conflict));
 }

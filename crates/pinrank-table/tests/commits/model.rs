@@ -56,6 +56,14 @@ pub enum Write {
 }
 
 impl Write {
+    fn has_predicate(&self) -> bool {
+        matches!(
+            self,
+            Self::SetLabel(selector, _) | Self::SetComponent(selector, _) | Self::Delete(selector)
+                if !matches!(selector, Selector::Ids(_))
+        )
+    }
+
     /// Returns those of `rows` that the write would replace, change or delete.
     pub fn select_rows(&self, rows: &Rows) -> Rows {
         let is_selected = |id: i64, row: &Row| match self {
@@ -90,7 +98,8 @@ impl Table {
         let (mut absent_ids, mut barred_ids) = (Vec::new(), Vec::new());
         match write {
             Write::BasedOn(version, write) => {
-                let base_rows = write.select_rows(get_rows_at(&self.versions, *version));
+                let mut base_rows = write.select_rows(get_rows_at(&self.versions, *version));
+                base_rows.retain(|id, _| !(write.has_predicate() && self.bars.contains(id)));
                 assert_eq!(
                     write.select_rows(&self.rows),
                     base_rows,

@@ -139,7 +139,7 @@ impl<'a> Checker<'a> {
         }
         if let Mutation::BasedOn(version, _) = mutation
             && let Some(base) = &self.base_models[version]
-            && base.list_affected_rows(mutation) != model.list_affected_rows(mutation)
+            && model.has_conflict(base, mutation)
         {
             let message = format!(
                 "request {request_id} committed although its rows changed after version {version}"
