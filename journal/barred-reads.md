@@ -35,8 +35,18 @@ A ticket now reveals a lease ID, on which the next ticket can be planned. On a t
 for ever, so a lease that is taken under another inherits its deadline. That alone did not end the chain in the test, in 60 s: a timer
 has a margin beyond the deadline, which was enough for the next grant. A grant after the deadline is now refused.
 
-## Open
+## Conditional writes
 
-An update or delete with `where` and `base_version` conflicts if it would have selected a row that was taken down since, which tells
-a write token whether the row matched. A conflict on every takedown would stop such writes in a busy table, and ignoring barred rows
-weakens the guarantee of conditional writes.
+An update or delete with `where` and `base_version` conflicted only if a row that was taken down since had matched in the base
+version. So a write token could test that row's values, with dry runs too.
+
+| Option | Result |
+| --- | --- |
+| Conflict on every takedown since the base version | It reveals nothing, but stops such writes in a busy table |
+| **Ignore the rows whose IDs are barred at the head, if the selection has a predicate** (chosen) | The outcome does not depend on their values. It was first rejected as a weaker guarantee, but the write can neither change nor revive such a row, so it undoes nothing |
+
+A write that names a barred ID without a predicate still conflicts: that depends only on whether the base version has the ID.
+
+The check compares each head with the last verified one, not with the base, so dropping a barred row there would miss the conflict
+if its bar is lifted before the commit. The row's hash is kept instead. A rebase over a lifting or a new bar file is then stale, and
+the row is compared again. A new bar of a selected row changes the selection, which already made the rebase stale.
