@@ -31,7 +31,9 @@ did not resume. An audit destroyed intact disks in three ways, each with one bad
 An old image cannot vote any more: an intact disk is not blank, and a new plan would yield other IDs anyway.
 
 An existing cluster cannot change its etcd ID. Two such clusters differ in the catalog's random `cluster/id` record,
-which the hosts read from the databases.
+which the hosts read from the databases. **Wrong first version:** it compared that record's bytes and revision. The upgrade
+that adds checksums rewrites the record, so after a compaction an old disk would have looked foreign. It now compares the
+value without its checksum, and the revision that created the key.
 
 ## Comparing databases
 
@@ -53,6 +55,8 @@ Records that only one database holds cannot be compared while stopped: normally 
 So a resumed member also compares `HashKV` once it has a quorum, and stops on a mismatch. Until then, and for damage to
 a running member, the checksums of the values are the protection. A learner refuses `HashKV` on its client port, so the
 supervisor uses the peer port's `/members/hashkv`.
+etcd may answer it for a compacted revision from a cache, with another starting point. Such hashes cannot be compared, so
+the comparison repeats until a node's next write has advanced the revision.
 
 Two databases that agree could outvote a third without an operator. We chose to wait: a mismatch shows a failure that no
 layer below detected, its cause may affect several disks, and the next step deletes data. Damage that the reader can prove
@@ -67,7 +71,7 @@ or a replacement that may have voted. So there are two: the first, and the lates
 ## Evidence
 
 The simulation now also draws corrupted databases, foreign disks and images with the marker, and an operator who removes a
-disk only when a host asks for it. Within 200 seeds it catches both earlier rules. The new faults are drawn in runs of
+disk only when a host asks for it. Within 200 seeds it catches both earlier rules, and 2,000 seeds for each size pass. The new faults are drawn in runs of
 their own, because they would change what the regression seeds reproduce.
 
 A false mismatch would be an outage. Three real members under writes, deletions and compactions went through 8 power

@@ -60,18 +60,25 @@ pub(super) fn verify_response(request: &Request, response: &mut Response) -> Res
 
 /// Verifies and removes the checksum of `entry`, unless an earlier build stored it without one.
 pub(super) fn verify_entry(entry: &mut KeyValue) -> Result<()> {
-    match entry.value.split_last_chunk() {
-        Some((prefix @ [MARKER, ..], &checksum))
-            if compute_entry_checksum(&entry.key, prefix) == checksum =>
-        {
-            entry.value = entry.value.slice(1..prefix.len());
-            Ok(())
-        }
-        _ if is_legacy_value(&entry.value) => Ok(()),
-        _ => Err(Error::data_corrupted(format!(
+    let value = decode_stored_value(&entry.key, &entry.value).ok_or_else(|| {
+        Error::data_corrupted(format!(
             "the value of catalog key {:?} at revision {} does not match its checksum",
             entry.key, entry.mod_revision
-        ))),
+        ))
+    })?;
+    entry.value = entry.value.slice_ref(value);
+    Ok(())
+}
+
+/// Returns the value that a client wrote to `key`, or `None` if `stored_value` is damaged.
+pub fn decode_stored_value<'a>(key: &str, stored_value: &'a [u8]) -> Option<&'a [u8]> {
+    match stored_value.split_last_chunk() {
+        Some((prefix @ [MARKER, value @ ..], &checksum))
+            if compute_entry_checksum(key, prefix) == checksum =>
+        {
+            Some(value)
+        }
+        _ => is_legacy_value(stored_value).then_some(stored_value),
     }
 }
 

@@ -23,6 +23,7 @@ use rand::rngs::StdRng;
 use tokio::sync::{Notify, SetOnce};
 use tokio::time::{Instant, sleep};
 
+pub use self::checksum::decode_stored_value;
 pub(crate) use self::failover::ATTEMPT_TIMEOUT;
 use self::failover::{Endpoint, EndpointPool, Policy, classify_failure};
 use self::guard::Guard;

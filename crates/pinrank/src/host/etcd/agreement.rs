@@ -21,6 +21,7 @@ pub struct RevisionRange {
 /// without a random token, which share etcd's cluster ID if they had the same hosts.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct CatalogId {
+    /// The revision that created the key.
     pub revision: u64,
     pub hash: u64,
 }

@@ -8,14 +8,15 @@ use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::path::Path;
 
+use pinrank_catalog::decode_stored_value;
 use prost::Message;
 
 use super::agreement::{CatalogId, DatabaseSummary, RevisionRange};
 use super::bolt::BoltFile;
 use super::describe_damage;
 
-/// The first node writes this key, and nothing changes it.
-const CATALOG_ID_KEY: &[u8] = b"cluster/id";
+/// The first node writes this key, and an upgrade changes only its stored form.
+const CATALOG_ID_KEY: &str = "cluster/id";
 const COMPACTION_KEYS: [&[u8]; 2] = [b"scheduledCompactRev", b"finishedCompactRev"];
 /// The key of a record is its revision, `_` and its index in the transaction. That of a deletion
 /// has one more byte.
@@ -25,6 +26,10 @@ const RECORD_KEY_BYTES: usize = 17;
 struct Record {
     #[prost(bytes, tag = "1")]
     key: Vec<u8>,
+    #[prost(uint64, tag = "2")]
+    create_revision: u64,
+    #[prost(bytes, tag = "5")]
+    value: Vec<u8>,
 }
 
 /// Wrapping sums of the hashes of records, up to and including `revision`.
@@ -76,11 +81,12 @@ impl Database {
         })?;
         let (mut sums, mut hashes_by_key) = (Sums::default(), HashMap::new());
         file.scan_bucket("key", &mut |record_key, value| {
-            let digest = blake3::Hasher::new().update(record_key).update(value).finalize();
-            let hash = u64::from_le_bytes(*digest.as_bytes().first_chunk().expect("32 bytes"));
-            let (revision, key) = (parse_revision(record_key)?, Record::decode(value)?.key);
-            if key == CATALOG_ID_KEY {
-                database.catalog_id.get_or_insert(CatalogId { revision, hash });
+            let (revision, hash) = (parse_revision(record_key)?, compute_hash(record_key, value));
+            let Record { key, create_revision, value } = Record::decode(value)?;
+            if key == CATALOG_ID_KEY.as_bytes() {
+                let id = decode_stored_value(CATALOG_ID_KEY, &value).unwrap_or(&value);
+                let hash = compute_hash(&key, id);
+                database.catalog_id = Some(CatalogId { revision: create_revision, hash });
             }
             let live_hash = if record_key.len() > RECORD_KEY_BYTES { 0 } else { hash };
             let replaced_hash = hashes_by_key.insert(key, live_hash).unwrap_or(0);
@@ -114,6 +120,11 @@ impl Database {
         });
         first.live_records.wrapping_add(last.all_records.wrapping_sub(first.all_records))
     }
+}
+
+fn compute_hash(key: &[u8], value: &[u8]) -> u64 {
+    let digest = blake3::Hasher::new().update(key).update(value).finalize();
+    u64::from_le_bytes(*digest.as_bytes().first_chunk().expect("a digest has 32 bytes"))
 }
 
 fn parse_revision(bytes: &[u8]) -> io::Result<u64> {

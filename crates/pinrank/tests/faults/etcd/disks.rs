@@ -130,6 +130,29 @@ async fn a_disk_of_an_earlier_cluster_replaces_no_other_and_is_kept() -> Result<
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_disk_from_before_an_upgrade_and_a_compaction_agrees_with_the_others() -> Result<()> {
+    const LEGACY_ID: &str = "\x01an-id-without-a-checksum";
+    let Some(mut deployment) = Deployment::create(3, None).await? else { return Ok(()) };
+    bootstrap_members(&mut deployment).await?;
+    deployment.run_etcdctl(&["put", "cluster/id", LEGACY_ID]).await?;
+    wait_for_text(&deployment, LEGACY_ID).await;
+    deployment.run_etcdctl(&["put", "test/later", "the-last-value"]).await?;
+    wait_for_text(&deployment, "the-last-value").await;
+    deployment.kill_hosts(&[0]).await?;
+
+    let catalog = deployment.connect_catalog().await?;
+    wait_until(async || catalog.put("cluster/id", LEGACY_ID).await.is_ok()).await;
+    let revision = catalog.get("cluster/id").await?.unwrap().mod_revision;
+    // Like a node, compacts an earlier revision than the current one.
+    catalog.put("test/later", "").await?;
+    deployment.run_etcdctl(&["compact", &revision.to_string(), "--physical"]).await?;
+    deployment.kill_hosts(&[1, 2]).await?;
+    start_members(&mut deployment, &MEMBER_INDEXES, &[])?;
+    wait_for_members(&deployment, "is a voter").await;
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn replaced_etcd_data_is_kept_until_its_replacement_is_verified() -> Result<()> {
     let Some(mut deployment) = Deployment::create(3, None).await? else { return Ok(()) };
     bootstrap_members(&mut deployment).await?;
