@@ -14,6 +14,7 @@ mod ownership;
 mod part;
 pub(crate) mod part_route;
 pub(crate) mod placement;
+mod preload;
 pub(crate) mod protocol;
 mod records;
 mod residency;
@@ -23,6 +24,7 @@ mod segment_cache;
 mod segment_loader;
 mod segment_rows;
 mod service;
+mod targets;
 
 use std::sync::Arc;
 

@@ -1,4 +1,4 @@
-//! Resolves a part to loaded segments, and those to the targets of a scan.
+//! Resolves a part to loaded segments.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -6,14 +6,13 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use futures::future::try_join_all;
 use pinrank_core::{Error, Result, SnapshotId};
-use pinrank_index::ScanTarget;
 use pinrank_rpc::trace::measure_phase;
 use pinrank_table::{PatchList, SegmentEntry, SegmentRef, Snapshot};
 use tokio::time::{sleep, timeout};
 
 use super::loaded_segment::LoadedSegment;
 use super::placement::{ShardId, compute_digest};
-use super::protocol::{Part, PartOutput, PartResult, RankRows, Refusal, SegmentSelection};
+use super::protocol::{Part, PartOutput, PartResult, Refusal, SegmentSelection};
 use super::segment_loader::{TableSegment, is_quick_to_load};
 use super::segment_rows::gather_rows;
 use super::service::SearchService;
@@ -133,35 +132,6 @@ impl SearchService {
             patches.load_values(self.tables.patch_files(), &snapshot.schema, segment.id_index.ids())
         }));
         try_join_all(loads).await.map(drop)
-    }
-
-    /// Returns the live rows of each segment that match the filter of `operation`.
-    pub async fn create_targets(
-        &self,
-        loaded: &PartSegments,
-        operation: &RankRows,
-    ) -> Result<Arc<[ScanTarget]>> {
-        let PartSegments { snapshot, segments, patch_lists, .. } = loaded;
-        let mut targets = Vec::with_capacity(segments.len());
-        for (segment, &index) in segments.iter().zip(&loaded.indexes) {
-            let deleted = &snapshot.segments[index as usize].deleted;
-            let live = self.live_masks.get_mask(segment, deleted).await?;
-            targets.push(ScanTarget { index: segment.get_index(), filter: None, live });
-        }
-        if let Some(filter) = &operation.filter {
-            let max_backlog = self.config.get_max_backlog(operation.priority);
-            let masks = self.filter_masks.get_masks(
-                segments,
-                patch_lists,
-                &snapshot.schema,
-                filter,
-                operation.priority,
-                max_backlog,
-            );
-            let masks = masks.await?;
-            targets.iter_mut().zip(masks).for_each(|(target, mask)| target.filter = Some(mask));
-        }
-        Ok(targets.into())
     }
 
     async fn get_snapshot(

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::compute::concat_batches;
-use futures::future::try_join_all;
 use pinrank_core::api::RowSelector;
 use pinrank_core::blocking::run_computation;
 use pinrank_core::{Error, FileId, Result};
@@ -12,11 +11,9 @@ use pinrank_index::{Hit, ScanQuery};
 use pinrank_rpc::Router;
 use pinrank_rpc::trace::measure_phase;
 use pinrank_storage::FileCache;
-use pinrank_table::{PatchValues, Tables};
+use pinrank_table::Tables;
 use roaring::RoaringBitmap;
-use tokio::time::timeout;
 
-use super::capacity::GetCapacity;
 use super::filter_masks::FilterMaskCache;
 use super::hit_lists::HitLists;
 use super::live_masks::LiveMaskCache;
@@ -24,16 +21,12 @@ use super::part::{Access, PartSegments};
 use super::part_route::{PartServer, add_part_route};
 use super::placement::ShardMapCache;
 use super::protocol::{
-    EncodedRows, FindIds, FindRows, Part, PartOutput, PartResult, PreloadPatchFiles,
-    PreloadSegments, PreloadShards, RankOutput, RankRows, SegmentSelection, TakeRows,
+    EncodedRows, FindIds, FindRows, Part, PartOutput, PartResult, RankOutput, RankRows, TakeRows,
 };
 use super::scheduler::Scheduler;
 use super::segment_cache::SegmentCache;
-use super::segment_loader::TableSegment;
 use super::{Priority, SearchConfig};
 
-/// How long a preload evaluates frequent filters on each of its segments.
-const MASK_PRECOMPUTATION_TIMEOUT: Duration = Duration::from_secs(1);
 /// Takes of at most this many rows run without a thread switch.
 const MAX_INLINE_TAKE_ROW_COUNT: usize = 256;
 /// Encoding this many hits, or looking up an ID in a segment a tenth as often, takes about half a
@@ -81,26 +74,7 @@ impl SearchService {
         add_part_route(router, self, Self::take_rows);
         add_part_route(router, self, Self::find_rows);
         add_part_route(router, self, Self::find_ids);
-        let service = self.clone();
-        router.add(move |PreloadSegments { table_id, schema, segments }| {
-            let create_source =
-                |segment| TableSegment { table_id, schema: schema.clone(), segment };
-            service.clone().preload_segments(segments.into_iter().map(create_source).collect())
-        });
-        let segments = self.segments.clone();
-        router.add(move |GetCapacity(table_id)| {
-            std::future::ready(Ok(segments.get_capacity(table_id)))
-        });
-        let service = self.clone();
-        router.add(move |request| service.clone().preload_shards(request));
-        let patch_files = self.tables.patch_files().clone();
-        router.add(move |PreloadPatchFiles { files }| {
-            let patch_files = patch_files.clone();
-            async move {
-                let read = async |file| patch_files.read_values(&PatchValues::File(file)).await;
-                try_join_all(files.into_iter().map(read)).await.map(drop)
-            }
-        });
+        self.add_preload_routes(router);
     }
 
     async fn rank_rows(self: Arc<Self>, part: Part<RankRows>) -> PartResult<RankOutput> {
@@ -236,27 +210,6 @@ impl SearchService {
         let PartOutput { digest, output } =
             self.serve_part(&part, Access::Ids, find_live_rows).await?;
         Ok(PartOutput { digest, output: output.concat() })
-    }
-
-    async fn preload_shards(self: Arc<Self>, request: PreloadShards) -> Result<()> {
-        let snapshot = self.tables.get_snapshot(request.snapshot).await?;
-        let selection = SegmentSelection::Shards { ids: request.shards, excluded: Arc::default() };
-        let indexes = self.select_segments(&snapshot, &selection);
-        let segments = indexes.iter().map(|&index| snapshot.segments[index as usize].segment);
-        self.preload_segments(
-            segments.map(|segment| TableSegment::new(&snapshot, segment)).collect(),
-        )
-        .await
-    }
-
-    async fn preload_segments(self: Arc<Self>, sources: Vec<TableSegment>) -> Result<()> {
-        let loads =
-            Vec::from_iter(sources.iter().map(|source| self.segments.start_preload(source)));
-        for (segment, source) in try_join_all(loads).await?.iter().zip(&sources) {
-            let precomputation = self.filter_masks.precompute_masks(segment, &source.schema);
-            let _ = timeout(MASK_PRECOMPUTATION_TIMEOUT, precomputation).await;
-        }
-        Ok(())
     }
 }
 

@@ -1,0 +1,64 @@
+//! The handlers that prepare a node for a version before it is published.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use pinrank_core::Result;
+use pinrank_rpc::Router;
+use pinrank_table::PatchValues;
+use tokio::time::timeout;
+
+use super::capacity::GetCapacity;
+use super::protocol::{PreloadPatchFiles, PreloadSegments, PreloadShards, SegmentSelection};
+use super::segment_loader::TableSegment;
+use super::service::SearchService;
+
+/// How long a preload evaluates frequent filters on each of its segments.
+const MASK_PRECOMPUTATION_TIMEOUT: Duration = Duration::from_secs(1);
+
+impl SearchService {
+    pub fn add_preload_routes(self: &Arc<Self>, router: &mut Router) {
+        let service = self.clone();
+        router.add(move |PreloadSegments { table_id, schema, segments }| {
+            let create_source =
+                |segment| TableSegment { table_id, schema: schema.clone(), segment };
+            service.clone().preload_segments(segments.into_iter().map(create_source).collect())
+        });
+        let segments = self.segments.clone();
+        router.add(move |GetCapacity(table_id)| {
+            std::future::ready(Ok(segments.get_capacity(table_id)))
+        });
+        let service = self.clone();
+        router.add(move |request| service.clone().preload_shards(request));
+        let patch_files = self.tables.patch_files().clone();
+        router.add(move |PreloadPatchFiles { files }| {
+            let patch_files = patch_files.clone();
+            async move {
+                let read = async |file| patch_files.read_values(&PatchValues::File(file)).await;
+                try_join_all(files.into_iter().map(read)).await.map(drop)
+            }
+        });
+    }
+
+    async fn preload_shards(self: Arc<Self>, request: PreloadShards) -> Result<()> {
+        let snapshot = self.tables.get_snapshot(request.snapshot).await?;
+        let selection = SegmentSelection::Shards { ids: request.shards, excluded: Arc::default() };
+        let indexes = self.select_segments(&snapshot, &selection);
+        let segments = indexes.iter().map(|&index| snapshot.segments[index as usize].segment);
+        self.preload_segments(
+            segments.map(|segment| TableSegment::new(&snapshot, segment)).collect(),
+        )
+        .await
+    }
+
+    async fn preload_segments(self: Arc<Self>, sources: Vec<TableSegment>) -> Result<()> {
+        let loads =
+            Vec::from_iter(sources.iter().map(|source| self.segments.start_preload(source)));
+        for (segment, source) in try_join_all(loads).await?.iter().zip(&sources) {
+            let precomputation = self.filter_masks.precompute_masks(segment, &source.schema);
+            let _ = timeout(MASK_PRECOMPUTATION_TIMEOUT, precomputation).await;
+        }
+        Ok(())
+    }
+}
