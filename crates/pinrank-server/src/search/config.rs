@@ -3,6 +3,7 @@
 use std::num::NonZeroUsize;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
 
 use super::placement::count_automatic_groups;
@@ -11,6 +12,15 @@ use crate::scatter::RoutingConfig;
 
 /// The assumed memory of a machine that does not report it.
 const FALLBACK_MEMORY_BYTES: u64 = 4 << 30;
+
+/// How soon a preloaded segment is needed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Urgency {
+    /// A commit waits for it. It never waits for a background load.
+    NewRows,
+    /// Its rows are already served from elsewhere.
+    Background,
+}
 
 /// The resource limits of a [`SearchNode`](super::SearchNode).
 #[derive(Clone, Debug)]

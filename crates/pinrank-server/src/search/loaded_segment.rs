@@ -2,13 +2,13 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use pinrank_core::{Error, EvaluationCache, FileId, Result, TableSchema};
 use pinrank_index::{QuerySample, RowMask, SegmentIndex, VectorSource};
 use pinrank_table::IdIndex;
 use roaring::RoaringBitmap;
+use tokio::sync::watch;
 
 use super::index_file::{read_index_file, write_index_file};
 use super::local_files::SegmentFiles;
@@ -38,7 +38,7 @@ pub(super) struct LoadedSegment {
     /// What filters have computed from the rows.
     pub filter_cache: EvaluationCache,
     /// Whether an optimization is scheduled or running.
-    pub is_optimizing: AtomicBool,
+    pub is_optimizing: watch::Sender<bool>,
     /// The size of the rows when they are in memory, without their IDs.
     pub row_bytes: usize,
     /// That of any version. Only the ID column, the vector column and the metric apply to the rows.
@@ -85,7 +85,7 @@ impl LoadedSegment {
             usage,
             last_live_mask: Mutex::default(),
             filter_cache: EvaluationCache::default(),
-            is_optimizing: false.into(),
+            is_optimizing: watch::Sender::new(false),
             schema,
             files,
         })
@@ -105,7 +105,7 @@ impl LoadedSegment {
     }
 
     pub fn is_optimizing(&self) -> bool {
-        self.is_optimizing.load(Ordering::Relaxed)
+        *self.is_optimizing.borrow()
     }
 
     pub fn is_in_memory(&self) -> bool {

@@ -38,6 +38,7 @@ use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
 pub use self::config::SearchConfig;
+pub(crate) use self::config::Urgency;
 use self::filter_masks::FilterMaskCache;
 use self::live_masks::LiveMaskCache;
 pub use self::local_files::LocalDirectory;

@@ -11,6 +11,7 @@ use pinrank_table::{HeadSnapshots, SegmentRef};
 use tokio::sync::watch;
 use tokio::time::{MissedTickBehavior, interval};
 
+use super::Urgency;
 use super::placement::{Placement, ShardId, TopologyTracker};
 use super::segment_cache::SegmentCache;
 use super::segment_loader::TableSegment;
@@ -94,7 +95,7 @@ impl OwnershipTracker {
     async fn load_segments(&self, mut segments: Vec<TableSegment>) {
         segments.sort_by_key(|source| source.segment.memory_bytes);
         let load_segment = |source| async move {
-            self.segments.start_preload(&source).await.ok();
+            self.segments.start_preload(&source, Urgency::Background).await.ok();
         };
         stream::iter(segments).for_each_concurrent(self.load_concurrency, load_segment).await;
     }

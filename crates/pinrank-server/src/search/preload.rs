@@ -9,6 +9,7 @@ use pinrank_rpc::Router;
 use pinrank_table::PatchValues;
 use tokio::time::timeout;
 
+use super::Urgency;
 use super::capacity::GetCapacity;
 use super::protocol::{PreloadPatchFiles, PreloadSegments, PreloadShards, SegmentSelection};
 use super::segment_loader::TableSegment;
@@ -53,8 +54,9 @@ impl SearchService {
     }
 
     async fn preload_segments(self: Arc<Self>, sources: Vec<TableSegment>) -> Result<()> {
-        let loads =
-            Vec::from_iter(sources.iter().map(|source| self.segments.start_preload(source)));
+        let loads = Vec::from_iter(
+            sources.iter().map(|source| self.segments.start_preload(source, Urgency::NewRows)),
+        );
         for (segment, source) in try_join_all(loads).await?.iter().zip(&sources) {
             let precomputation = self.filter_masks.precompute_masks(segment, &source.schema);
             let _ = timeout(MASK_PRECOMPUTATION_TIMEOUT, precomputation).await;

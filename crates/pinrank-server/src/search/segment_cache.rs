@@ -12,11 +12,12 @@ use pinrank_core::{Error, FileId, Result, TableId, TableSchema};
 use pinrank_table::SegmentRef;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
 
 use super::capacity::{Capacity, estimate_required_bytes};
 use super::loaded_segment::LoadedSegment;
-use super::metrics;
 use super::segment_loader::{SegmentLoader, TableSegment};
+use super::{Urgency, metrics};
 
 /// A segment that the node does not own is dropped after this long without use. Until then it
 /// serves older snapshots, and queries whose new owner is still loading it.
@@ -60,6 +61,8 @@ enum LoadReason {
 pub(super) struct Entry {
     load: SegmentLoad,
     source: TableSegment,
+    /// Cancelled once a request or a commit waits for the load.
+    promotion: CancellationToken,
     /// False while a preload waits for its turn.
     is_charged: bool,
     pub last_use_time: Instant,
@@ -184,14 +187,32 @@ impl SegmentCache {
         let state = &mut *self.state.lock();
         let entry = self.get_or_create_entry(state, source);
         entry.last_use_time = Instant::now();
+        entry.promotion.cancel();
         let load = entry.load.clone();
         self.reserve_memory(state, source, LoadReason::Request).map(|()| load)
     }
 
     /// Returns the load of a segment ahead of requests. It evicts only unowned segments, and only
     /// when its turn comes, because a placement that changes back needs those segments again.
-    pub fn start_preload(self: &Arc<Self>, source: &TableSegment) -> SegmentLoad {
-        self.get_or_create_entry(&mut self.state.lock(), source).load.clone()
+    pub fn start_preload(self: &Arc<Self>, source: &TableSegment, urgency: Urgency) -> SegmentLoad {
+        let state = &mut *self.state.lock();
+        let entry = self.get_or_create_entry(state, source);
+        if urgency == Urgency::NewRows {
+            entry.promotion.cancel();
+        }
+        entry.load.clone()
+    }
+
+    /// Returns segment `id` if it is loaded. This does not count as a use.
+    pub fn find_segment(&self, id: FileId) -> Option<Arc<LoadedSegment>> {
+        let segment = self.state.lock().entries.get(&id)?.get_loaded()?.clone();
+        (!segment.is_damaged()).then_some(segment)
+    }
+
+    /// Waits until the index of `segment` needs no more work, or its optimization has failed.
+    pub async fn wait_until_optimized(&self, segment: &Arc<LoadedSegment>) {
+        self.loader.schedule_optimization(segment);
+        segment.is_optimizing.subscribe().wait_for(|is_optimizing| !is_optimizing).await.ok();
     }
 
     fn get_or_create_entry<'a>(
@@ -204,20 +225,25 @@ impl SegmentCache {
             state.entries.remove(&id);
         }
         let entry = state.entries.entry(id).or_insert_with(|| {
-            let task = tokio::spawn(self.clone().run_load(source.clone()));
+            let promotion = CancellationToken::new();
+            let task = tokio::spawn(self.clone().run_load(source.clone(), promotion.clone()));
             let load = task.map(|result| result.map_err(Error::internal)?).boxed().shared();
             // A shared future stores its result only when it is polled.
             tokio::spawn(load.clone().map(drop));
             let (source, last_use_time) = (source.clone(), Instant::now());
-            Entry { load, source, is_charged: false, last_use_time, is_obsolete: false }
+            Entry { load, source, promotion, is_charged: false, last_use_time, is_obsolete: false }
         });
         entry.is_obsolete = false;
         entry
     }
 
-    async fn run_load(self: Arc<Self>, source: TableSegment) -> Result<Arc<LoadedSegment>> {
-        let (id, permits) =
-            (source.segment.file.id, self.loader.acquire_permits(&source.segment).await);
+    async fn run_load(
+        self: Arc<Self>,
+        source: TableSegment,
+        promotion: CancellationToken,
+    ) -> Result<Arc<LoadedSegment>> {
+        let id = source.segment.file.id;
+        let permits = self.loader.acquire_permits(&source.segment, &promotion).await;
         self.reserve_memory(&mut self.state.lock(), &source, LoadReason::Preload)?;
         let result = self.loader.load_segment(&source).await;
         let mut state = self.state.lock();
@@ -385,13 +411,42 @@ mod tests {
         TableSegment { table_id: TableId([0; 16]), schema: schema.clone(), segment }
     }
 
+    async fn acquire_permits(
+        cache: &SegmentCache,
+        source: &TableSegment,
+        urgency: Urgency,
+    ) -> impl Sized + use<> {
+        let promotion = CancellationToken::new();
+        if urgency == Urgency::NewRows {
+            promotion.cancel();
+        }
+        cache.loader.acquire_permits(&source.segment, &promotion).await
+    }
+
+    #[tokio::test]
+    async fn new_rows_and_requests_overtake_background_loads() {
+        let (cache, schema) = create_cache();
+        let segments = [0, 1, 2].map(|index| create_segment(&schema, index));
+        let _permits = acquire_permits(&cache, &segments[0], Urgency::Background).await;
+        let loads =
+            segments.each_ref().map(|segment| cache.start_preload(segment, Urgency::Background));
+        tokio::task::yield_now().await;
+        assert!(cache.start_preload(&segments[1], Urgency::NewRows).await.is_err());
+        assert!(cache.start_load(&segments[2]).unwrap().await.is_err());
+        assert!(loads[0].peek().is_none());
+    }
+
     #[tokio::test]
     async fn waiting_preload_takes_no_memory_and_ends_with_its_ownership() {
         let (cache, schema) = create_cache();
         let segments = [0, 1, 2].map(|index| create_segment(&schema, index));
-        let permits = cache.loader.acquire_permits(&segments[0].segment).await;
+        let permits = (
+            acquire_permits(&cache, &segments[0], Urgency::Background).await,
+            acquire_permits(&cache, &segments[0], Urgency::NewRows).await,
+        );
         cache.set_owned_segments(&segments);
-        let loads = segments.each_ref().map(|segment| cache.start_preload(segment));
+        let loads =
+            segments.each_ref().map(|segment| cache.start_preload(segment, Urgency::Background));
         tokio::task::yield_now().await;
         assert_eq!(cache.get_status().memory_bytes, 0);
 

@@ -1,6 +1,6 @@
 //! Loads segments from the storage or from local files, and optimizes their indexes.
 
-use std::sync::atomic::Ordering;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, Weak};
 
 use foldhash::HashMap;
@@ -10,6 +10,7 @@ use pinrank_core::{Error, Result, TableId, TableSchema};
 use pinrank_storage::Storage;
 use pinrank_table::{IdIndex, Segment, SegmentRef, Snapshot};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio_util::sync::CancellationToken;
 
 use super::capacity::estimate_required_bytes;
 use super::loaded_segment::{LoadedSegment, TableUsage};
@@ -18,9 +19,9 @@ use super::row_file::RowFile;
 use super::segment_rows::{FileRows, SegmentRows};
 use super::{SearchConfig, metrics};
 
-/// Files that are read but not yet decoded take at most this part of the memory budget, in addition
-/// to it. A larger file is loaded alone. See journal/search-memory.md.
-const LOAD_BUDGET_DIVISOR: usize = 10;
+/// The files of one urgency that are read but not yet decoded take at most this part of the memory
+/// budget, in addition to it. A larger file is loaded alone. See journal/search-memory.md.
+const LOAD_BUDGET_DIVISOR: usize = 20;
 /// Leaves a thread about a tenth of a busy core. The first optimizer has normal priority, because a
 /// saturated node needs faster indexes most.
 const OPTIMIZER_NICENESS: i32 = 10;
@@ -54,7 +55,8 @@ pub(super) struct SegmentLoader {
     pub local_files: Option<LocalFiles>,
     storage: Storage,
     usages: Mutex<HashMap<TableId, Weak<TableUsage>>>,
-    load_permits: Arc<Semaphore>,
+    urgent_permits: Arc<Semaphore>,
+    background_permits: Arc<Semaphore>,
     permit_count: u64,
     bytes_per_permit: u64,
     optimizer_pool: Option<rayon::ThreadPool>,
@@ -75,7 +77,8 @@ impl SegmentLoader {
             local_files: config.local_directory.clone().map(LocalFiles::open).transpose()?,
             storage,
             usages: Mutex::default(),
-            load_permits: Arc::new(Semaphore::new(permit_count)),
+            urgent_permits: Arc::new(Semaphore::new(permit_count)),
+            background_permits: Arc::new(Semaphore::new(permit_count)),
             permit_count: permit_count as u64,
             bytes_per_permit: bytes_per_permit.max(1) as u64,
             optimizer_pool: config.optimizes_indexes.then(create_pool).transpose()?,
@@ -113,31 +116,38 @@ impl SegmentLoader {
         Ok(loaded)
     }
 
-    /// Waits until `segment` may be loaded. That of a small commit never waits behind large ones.
-    pub async fn acquire_permits(&self, segment: &SegmentRef) -> Option<OwnedSemaphorePermit> {
+    /// Waits until `segment` may be loaded. That of a small commit never waits, and from its
+    /// `promotion` on, a load does not wait for background loads.
+    pub async fn acquire_permits(
+        &self,
+        segment: &SegmentRef,
+        promotion: &CancellationToken,
+    ) -> Option<OwnedSemaphorePermit> {
         if is_quick_to_load(segment) {
             return None;
         }
         let count = segment.file.length.div_ceil(self.bytes_per_permit).min(self.permit_count);
-        self.load_permits.clone().acquire_many_owned(count as u32).await.ok()
+        let acquire = |permits: &Arc<Semaphore>| permits.clone().acquire_many_owned(count as u32);
+        match promotion.run_until_cancelled(acquire(&self.background_permits)).await {
+            Some(permits) => permits.ok(),
+            None => acquire(&self.urgent_permits).await.ok(),
+        }
     }
 
     /// Optimizes the index of `segment` in the background, if it is flat or its queries have changed.
     pub fn schedule_optimization(&self, segment: &Arc<LoadedSegment>) {
         let Some(pool) = &self.optimizer_pool else { return };
-        if !segment.get_index().needs_optimization()
-            || segment.is_optimizing.swap(true, Ordering::Relaxed)
-        {
+        if !segment.get_index().needs_optimization() || segment.is_optimizing.send_replace(true) {
             return;
         }
         // A weak reference lets the cache evict the segment meanwhile.
         let segment = Arc::downgrade(segment);
         pool.spawn_fifo(move || {
             let Some(segment) = segment.upgrade() else { return };
-            if let Err(error) = segment.optimize_index() {
+            if let Ok(Err(error)) = catch_unwind(AssertUnwindSafe(|| segment.optimize_index())) {
                 tracing::info!(segment = %segment.id, %error, "scan structures were not stored");
             }
-            segment.is_optimizing.store(false, Ordering::Relaxed);
+            segment.is_optimizing.send_replace(false);
         });
     }
 
