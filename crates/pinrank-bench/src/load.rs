@@ -41,6 +41,7 @@ pub struct LoadSummary {
     /// The size of the vectors and the blobs.
     byte_count: f64,
     duration: Duration,
+    feed_duration: Option<Duration>,
 }
 
 impl std::fmt::Display for LoadSummary {
@@ -51,12 +52,16 @@ impl std::fmt::Display for LoadSummary {
             formatter,
             "loaded {row_count} rows ({size:.2} GB) in {seconds:.2} s: {:.3} GB/s",
             size / seconds
-        )
+        )?;
+        self.feed_duration.map_or(Ok(()), |duration| {
+            write!(formatter, "; the rights feed took {:.2} s more", duration.as_secs_f64())
+        })
     }
 }
 
-/// Creates the table unless it exists, and loads the shard. Request IDs depend only on the rows, so
-/// a repeat within the hour for which the cluster remembers them changes nothing.
+/// Creates the table unless it exists, loads the shard, and applies its part of the rights feed.
+/// Request IDs depend only on the rows, so a repeat within the hour for which the cluster remembers
+/// them changes nothing.
 pub async fn load_table(
     client: &Client,
     dataset: &DatasetOptions,
@@ -70,27 +75,75 @@ pub async fn load_table(
     let Range { start, end } = options.shard.select_range(dataset.options.row_count);
     let row_count = end - start;
     let count = options.commits.map_or(row_count.div_ceil(DEFAULT_COMMIT_ROWS), NonZeroU64::get);
-    let load_range = |offsets: Range<u64>| async move {
-        let positions = start + offsets.start..start + offsets.end;
-        let write = || {
-            let source = dataset.clone();
-            let rows = positions.clone().map(move |position| source.get_loaded_row(position));
-            upsert_rows(client, dataset, rows, format!("bench-load-{positions:?}"))
-        };
-        retry_write(options.retry_timeout, write)
+    let ranges = (0..count).map(|index| {
+        let offsets = Shard { index, count }.select_range(row_count);
+        start + offsets.start..start + offsets.end
+    });
+    write_ranges(options, ranges.clone(), |positions| load_rows(client, dataset, positions))
+        .await
+        .context("the load failed")?;
+    let (duration, mut feed_duration) = (start_time.elapsed(), None);
+    if dataset.feed_share > 0.0 {
+        write_ranges(options, ranges, |positions| merge_feed_rows(client, dataset, positions))
             .await
-            .map(drop)
-            .with_context(|| format!("cannot load rows {positions:?}"))
-    };
-    let ranges = (0..count).map(|index| Shard { index, count }.select_range(row_count));
-    stream::iter(ranges)
-        .map(load_range)
-        .buffer_unordered(options.concurrency.get())
-        .try_collect::<()>()
-        .await?;
-
+            .context("the rights feed failed")?;
+        feed_duration = Some(start_time.elapsed() - duration);
+    }
     let byte_count = row_count as f64 * (4 * dataset.dimension + dataset.count_blob_bytes()) as f64;
-    Ok(LoadSummary { row_count, byte_count, duration: start_time.elapsed() })
+    Ok(LoadSummary { row_count, byte_count, duration, feed_duration })
+}
+
+/// Commits each range of load positions through `write`.
+async fn write_ranges<F: Future<Output = pinrank_client::Result<()>>>(
+    options: &LoadOptions,
+    ranges: impl Iterator<Item = Range<u64>>,
+    write: impl Fn(Range<u64>) -> F,
+) -> Result<()> {
+    let write = &write;
+    let write_range = |positions: Range<u64>| async move {
+        retry_write(options.retry_timeout, || write(positions.clone()))
+            .await
+            .with_context(|| format!("cannot write rows {positions:?}"))
+    };
+    stream::iter(ranges)
+        .map(write_range)
+        .buffer_unordered(options.concurrency.get())
+        .try_collect()
+        .await
+}
+
+async fn load_rows(
+    client: &Client,
+    dataset: &Arc<Dataset>,
+    positions: Range<u64>,
+) -> pinrank_client::Result<()> {
+    let (request_id, source) = (format!("bench-load-{positions:?}"), dataset.clone());
+    let rows = positions.map(move |position| {
+        let mut row = source.get_loaded_row(position);
+        row.state.is_before_feed = source.is_in_feed(row.index);
+        row
+    });
+    upsert_rows(client, dataset, rows, request_id).await.map(drop)
+}
+
+async fn merge_feed_rows(
+    client: &Client,
+    dataset: &Dataset,
+    positions: Range<u64>,
+) -> pinrank_client::Result<()> {
+    let command = WriteCommand::Merge(describe_write(dataset, format!("bench-feed-{positions:?}")));
+    let rows = positions.map(|position| dataset.get_loaded_row(position));
+    let rows = Vec::from_iter(rows.filter(|row| dataset.is_in_feed(row.index)));
+    client.write_rows(command, dataset.build_feed_batch(&rows).into()).await.map(drop)
+}
+
+fn describe_write(dataset: &Dataset, request_id: String) -> WriteRows {
+    WriteRows {
+        table: dataset.options.table.clone(),
+        request_id: Some(request_id),
+        base_version: None,
+        table_id: None,
+    }
 }
 
 pub(crate) async fn upsert_rows(
@@ -99,12 +152,7 @@ pub(crate) async fn upsert_rows(
     rows: impl Iterator<Item = Row> + Send + 'static,
     request_id: String,
 ) -> pinrank_client::Result<Acknowledgment> {
-    let command = WriteCommand::Upsert(WriteRows {
-        table: dataset.options.table.clone(),
-        request_id: Some(request_id),
-        base_version: None,
-        table_id: None,
-    });
+    let command = WriteCommand::Upsert(describe_write(dataset, request_id));
     client.write_rows(command, dataset.stream_rows(rows)).await
 }
 

@@ -15,6 +15,8 @@ mod tests;
 pub use self::evidence::CommitBounds;
 pub use self::history::History;
 pub use self::oracle::verify_samples;
+#[cfg(test)]
+pub use self::oracle::{OracleQuery, rank_rows};
 pub use self::order::{OrderChecker, RankingDigest};
 pub use self::rows::{RowSummary, check_rows};
 pub use self::score::{Scorer, compute_squared_norm};

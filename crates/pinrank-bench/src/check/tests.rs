@@ -8,7 +8,6 @@ use arrow::array::{ArrayRef, Float64Array, RecordBatch, UInt32Array};
 use itertools::Itertools;
 use pinrank_client::Metric;
 
-use super::oracle::{OracleQuery, rank_rows};
 use super::score::{Scorer, compute_squared_norm};
 use super::*;
 use crate::dataset::Row;
@@ -45,7 +44,7 @@ impl Answer {
     fn new(step: Step, filter: Filter, columns: Columns, progress: Progress) -> Self {
         let workload = Workload::from_arguments("--rows=2000 --dimension=19 --blob-bytes=100");
         let row_index = workload.schedule.get_first_row(step);
-        let seed = QuerySeed { row_index, noise_seed: 1, is_text: false };
+        let seed = QuerySeed { row_index, noise_seed: 1, language: None };
         let search = workload.create_search(vec![seed], K, filter, columns);
         let query = OracleQuery {
             vector: search.vectors[0].clone(),

@@ -1,6 +1,6 @@
 //! The narrow columns of a row. Each is computed only when it is read.
 
-use super::{Profile, Row};
+use super::{AGENCY_ROW_SHARE, Dataset, Profile, Row, RowOrder};
 use crate::random::RandomKey;
 
 /// The number of consecutive rows that form one shoot: photos of one subject.
@@ -53,25 +53,29 @@ pub const AGENCY_COUNT: u64 = 200;
 /// The limit on the words that follow the first sentence of a caption, which has about 55 bytes.
 const MAX_CAPTION_WORDS: f64 = 60.0;
 /// Dates are uniform over the 20,000 days from 1970-01-01.
-const DAY_COUNT: u64 = 20_000;
+pub const DAY_COUNT: u16 = 20_000;
+pub const CLEARED_PERCENT: u64 = 85;
 
 #[derive(Clone, Copy)]
-pub struct Attributes {
+pub struct Attributes<'a> {
     pub(super) row: Row,
     pub(super) key: RandomKey,
-    pub(super) profile: Profile,
+    pub(super) dataset: &'a Dataset,
 }
 
-impl Attributes {
+impl Attributes<'_> {
     pub fn get_shoot_id(self) -> i64 {
         (self.row.index / SHOOT_ROWS) as i64
     }
 
     pub fn get_rights_status(self) -> &'static str {
+        let state = self.row.state;
         match self.key.get_word(0) % 100 {
-            _ if self.row.state.is_revoked => "revoked",
-            0..85 => "cleared",
-            85..95 => "restricted",
+            _ if state.is_revoked => "revoked",
+            0..CLEARED_PERCENT if state.is_before_feed => "pending",
+            _ if state.is_before_feed => "cleared",
+            0..CLEARED_PERCENT => "cleared",
+            CLEARED_PERCENT..95 => "restricted",
             95..99 => "pending",
             _ => "expired",
         }
@@ -79,7 +83,10 @@ impl Attributes {
 
     /// A few agencies own most photos, and 5% of the photos have no agency.
     pub fn get_agency_id(self) -> Option<i32> {
-        (self.key.get_fraction(1) >= 0.05).then(|| self.key.get_skewed(2, AGENCY_COUNT) as i32)
+        (self.key.get_fraction(1) >= 1.0 - AGENCY_ROW_SHARE).then(|| {
+            let owner = self.dataset.topics.get_owner(self.row.index);
+            owner.map_or_else(|| self.key.get_skewed(2, AGENCY_COUNT) as i32, i32::from)
+        })
     }
 
     pub fn get_license_fee(self) -> i32 {
@@ -88,7 +95,13 @@ impl Attributes {
 
     /// Returns the days since 1970-01-01.
     pub fn get_date(self) -> i32 {
-        (self.key.get_word(4) % DAY_COUNT) as i32
+        let (dataset, day_count) = (self.dataset, u64::from(DAY_COUNT));
+        if dataset.row_order != RowOrder::Date {
+            return (self.key.get_word(4) % day_count) as i32;
+        }
+        let position = dataset.find_load_position(self.row.index);
+        position.map_or(day_count - 1, |position| position * day_count / dataset.options.row_count)
+            as i32
     }
 
     pub fn get_keywords(self) -> [&'static str; 2] {
@@ -100,7 +113,7 @@ impl Attributes {
         let (frame, shoot) = (self.row.index % SHOOT_ROWS, self.get_shoot_id());
         let mut caption =
             format!("The {subject} near the {location}, frame {frame} of shoot {shoot}");
-        if self.profile == Profile::Realistic {
+        if self.dataset.options.profile == Profile::Realistic {
             let word_count = (self.key.get_fraction(7).powi(2) * MAX_CAPTION_WORDS) as u64;
             caption.extend((8..8 + word_count).flat_map(|index| [" ", self.get_keyword(index)]));
         }

@@ -63,17 +63,24 @@ impl Dataset {
 
     /// Builds all columns of `rows`.
     pub fn build_batch(&self, rows: &[Row]) -> RecordBatch {
-        let ids: ArrayRef =
-            Arc::new(Int64Array::from_iter_values(rows.iter().map(|row| self.get_id(row.index))));
-        let mut columns = vec![("id", ids), (VECTOR_COLUMN, self.build_vectors(rows))];
+        let mut columns =
+            vec![("id", self.build_ids(rows)), (VECTOR_COLUMN, self.build_vectors(rows))];
         columns.extend(self.build_narrow_columns(rows));
         for (name, length) in self.list_blob_columns() {
             columns.push((name, self.build_blobs(rows, name, length)));
         }
-        RecordBatch::try_from_iter_with_nullable(
-            columns.into_iter().map(|(name, array)| (name, array, true)),
-        )
-        .expect("all columns have one value for each row")
+        create_batch(columns)
+    }
+
+    /// Builds the columns that the rights feed writes.
+    pub fn build_feed_batch(&self, rows: &[Row]) -> RecordBatch {
+        let statuses = rows.iter().map(|&row| self.get_attributes(row).get_rights_status());
+        let statuses = Arc::new(StringArray::from_iter_values(statuses));
+        create_batch(vec![("id", self.build_ids(rows)), ("rights_status", statuses)])
+    }
+
+    fn build_ids(&self, rows: &[Row]) -> ArrayRef {
+        Arc::new(Int64Array::from_iter_values(rows.iter().map(|row| self.get_id(row.index))))
     }
 
     /// Builds the columns other than the ID, the vector and the blob.
@@ -126,6 +133,12 @@ impl Dataset {
     }
 }
 
+fn create_batch(columns: Vec<(&str, ArrayRef)>) -> RecordBatch {
+    let columns = columns.into_iter().map(|(name, array)| (name, array, true));
+    RecordBatch::try_from_iter_with_nullable(columns)
+        .expect("all columns have one value for each row")
+}
+
 /// Returns the column `name`, which must have type `A` and no nulls.
 pub fn get_column<'a, A: Array + 'static>(batch: &'a RecordBatch, name: &str) -> Result<&'a A> {
     let column = batch.column_by_name(name).with_context(|| format!("column {name} is missing"))?;
@@ -140,7 +153,10 @@ pub fn get_column<'a, A: Array + 'static>(batch: &'a RecordBatch, name: &str) ->
 pub fn read_row_states(batch: &RecordBatch) -> Result<Vec<RowState>> {
     let generations = get_column::<UInt8Array>(batch, "generation")?.values();
     let statuses = get_column::<StringArray>(batch, "rights_status")?;
-    let create_state =
-        |(&generation, status)| RowState { generation, is_revoked: status == Some("revoked") };
+    let create_state = |(&generation, status)| RowState {
+        generation,
+        is_revoked: status == Some("revoked"),
+        is_before_feed: false,
+    };
     Ok(generations.iter().zip(statuses).map(create_state).collect())
 }

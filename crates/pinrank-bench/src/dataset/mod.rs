@@ -6,6 +6,7 @@ mod columns;
 mod npy;
 #[cfg(test)]
 mod tests;
+mod topics;
 mod vectors;
 
 use anyhow::Result;
@@ -13,22 +14,28 @@ use clap::{Parser, ValueEnum, value_parser};
 use pinrank_client::Metric;
 use serde::{Deserialize, Serialize};
 
-pub use self::attributes::{AGENCY_COUNT, Attributes, FEE_LIMIT, KEYWORDS, SHOOT_ROWS};
+pub use self::attributes::{
+    AGENCY_COUNT, Attributes, CLEARED_PERCENT, DAY_COUNT, FEE_LIMIT, KEYWORDS, SHOOT_ROWS,
+};
 pub use self::blob::Blob;
 pub use self::columns::{
     BLOB_COLUMN, NARROW_COLUMNS, THUMBNAIL_COLUMN, VECTOR_COLUMN, get_column, read_row_states,
 };
 pub use self::npy::VectorFile;
+pub use self::topics::{AGENCY_ROW_SHARE, Topics};
 use self::vectors::VectorSource;
+use crate::options::parse_fraction;
 use crate::random::{Permutation, RandomKey};
 
 /// Scattered IDs are below this value, so JSON clients represent them exactly.
 const ID_LIMIT: u64 = 1 << 48;
+const DEFAULT_FEED_SHARE: f64 = 0.7;
+const DEFAULT_OWNED_TOPIC_SHARE: f64 = 0.8;
 
 /// The kind of data and traffic.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
 pub enum Profile {
-    /// Scattered IDs, long captions, text queries, hundreds of filters and overlapping writes
+    /// Scattered IDs, long captions, a rights feed, text queries, new filters and overlapping writes
     Realistic,
     /// Sequential IDs, short captions, image queries, few filters and sequential writes
     Baseline,
@@ -41,6 +48,25 @@ pub enum RowOrder {
     Shuffled,
     /// The similar rows of a shoot are adjacent
     Shoots,
+    /// Dates ascend, and similar rows are scattered
+    Date,
+    /// All shoots of a topic are adjacent
+    Topic,
+}
+
+/// The request with which a takedown withdraws its rows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
+pub enum TakedownKind {
+    /// A `take_down` of IDs, which also bars them
+    TakeDown,
+    /// A delete of IDs
+    Delete,
+    /// An update of IDs that sets `rights_status`
+    Update,
+    /// A delete with a predicate
+    DeleteWhere,
+    /// An update with a predicate
+    UpdateWhere,
 }
 
 /// Defines the table and its write schedule. All commands on one table need the same values.
@@ -56,9 +82,21 @@ pub struct DatasetOptions {
     /// The kind of data and traffic
     #[arg(long, default_value = "realistic")]
     pub profile: Profile,
-    /// The order of the loaded rows [default: shuffled; shoots with --profile baseline]
+    /// The order of the loaded rows [default: date; shoots with --profile baseline]
     #[arg(long, value_name = "ORDER")]
     pub row_order: Option<RowOrder>,
+    /// The share of topics whose rows all have one agency, so that filters can correlate with
+    /// queries [default: 0.8; 0 with --profile baseline]
+    #[arg(long, value_name = "FRACTION", value_parser = parse_fraction)]
+    pub owned_topic_share: Option<f64>,
+    /// The share of rows whose `rights_status` a feed changes at the end of the load [default: 0.7;
+    /// 0 with --profile baseline]
+    #[arg(long, value_name = "FRACTION", value_parser = parse_fraction)]
+    pub feed_share: Option<f64>,
+    /// The kinds that takedowns use in turn [default: a third each of take-down, update, and the
+    /// two with a predicate; all but take-down with --profile baseline]
+    #[arg(long, value_name = "KIND,...", value_delimiter = ',')]
+    pub takedown_kinds: Vec<TakedownKind>,
     /// The seed of all rows
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
@@ -90,10 +128,13 @@ pub struct RowState {
     pub generation: u8,
     /// Whether an update has set `rights_status` to `revoked`.
     pub is_revoked: bool,
+    /// Whether the rights feed has yet to change `rights_status`. No run sees this state.
+    pub is_before_feed: bool,
 }
 
 impl RowState {
-    pub const REPLACED: Self = Self { generation: 1, is_revoked: false };
+    pub const REPLACED: Self = Self { generation: 1, is_revoked: false, is_before_feed: false };
+    pub const REVOKED: Self = Self { generation: 0, is_revoked: true, is_before_feed: false };
 }
 
 /// One version of one row.
@@ -121,8 +162,11 @@ pub struct Dataset {
     pub dimension: usize,
     /// Chooses the rows of takedowns.
     pub takedown_key: RandomKey,
-    /// Chooses the offset that text queries share.
+    /// Chooses the offset of each language's text queries.
     pub text_key: RandomKey,
+    pub topics: Topics,
+    pub feed_share: f64,
+    row_order: RowOrder,
     vectors: VectorSource,
     /// Maps a row's index to its ID, unless they are equal.
     id_order: Option<Permutation>,
@@ -130,31 +174,53 @@ pub struct Dataset {
     load_order: Option<Permutation>,
     attribute_key: RandomKey,
     blob_key: RandomKey,
+    feed_key: RandomKey,
 }
 
 impl Dataset {
     pub fn open(options: &DatasetOptions) -> Result<Self> {
         let seed_key = RandomKey(0).derive_key(options.seed);
-        let [vector_key, attribute_key, blob_key, id_key, load_key, takedown_key, text_key] =
-            std::array::from_fn(|index| seed_key.derive_key(index as u64));
+        let [
+            vector_key,
+            attribute_key,
+            blob_key,
+            id_key,
+            load_key,
+            takedown_key,
+            text_key,
+            feed_key,
+        ] = std::array::from_fn(|index| seed_key.derive_key(index as u64));
         let vectors = VectorSource::open(&options.vectors, options.dimension.into(), vector_key)?;
         let dimension = match &vectors {
             VectorSource::File(file) => file.dimension,
             _ => options.dimension.into(),
         };
         let is_realistic = options.profile == Profile::Realistic;
-        let is_shuffled =
-            options.row_order.map_or(is_realistic, |order| order == RowOrder::Shuffled);
+        let (default_order, default_owned_share, default_feed_share) = match is_realistic {
+            true => (RowOrder::Date, DEFAULT_OWNED_TOPIC_SHARE, DEFAULT_FEED_SHARE),
+            false => (RowOrder::Shoots, 0.0, 0.0),
+        };
+        let row_order = options.row_order.unwrap_or(default_order);
+        let is_shuffled = matches!(row_order, RowOrder::Shuffled | RowOrder::Date);
+        let topics = Topics::new(
+            vector_key.derive_key(0),
+            if row_order == RowOrder::Topic { options.row_count } else { 0 },
+            options.owned_topic_share.unwrap_or(default_owned_share),
+        );
         Ok(Self {
             options: options.clone(),
             dimension,
             takedown_key,
             text_key,
+            topics,
+            feed_share: options.feed_share.unwrap_or(default_feed_share),
+            row_order,
             vectors,
             id_order: is_realistic.then(|| Permutation::new(id_key, ID_LIMIT)),
             load_order: is_shuffled.then(|| Permutation::new(load_key, options.row_count)),
             attribute_key,
             blob_key,
+            feed_key,
         })
     }
 
@@ -173,8 +239,19 @@ impl Dataset {
         Row::new(self.load_order.map_or(position, |order| order.map_value(position)))
     }
 
+    /// The inverse of [`Self::get_loaded_row`]. Ingested rows have no position.
+    fn find_load_position(&self, row_index: u64) -> Option<u64> {
+        (row_index < self.options.row_count)
+            .then(|| self.load_order.map_or(row_index, |order| order.invert().map_value(row_index)))
+    }
+
+    /// Returns whether the rights feed changes the loaded row at `row_index`.
+    pub fn is_in_feed(&self, row_index: u64) -> bool {
+        self.feed_key.derive_key(row_index).get_fraction(0) < self.feed_share
+    }
+
     pub fn fill_vector(&self, row: Row, vector: &mut [f32]) {
-        self.vectors.fill_vector(row, vector);
+        self.vectors.fill_vector(row, &self.topics, vector);
     }
 
     pub fn generate_vector(&self, row: Row) -> Vec<f32> {
@@ -183,8 +260,8 @@ impl Dataset {
         vector
     }
 
-    pub fn get_attributes(&self, row: Row) -> Attributes {
-        Attributes { row, key: row.derive_key(self.attribute_key), profile: self.options.profile }
+    pub fn get_attributes(&self, row: Row) -> Attributes<'_> {
+        Attributes { row, key: row.derive_key(self.attribute_key), dataset: self }
     }
 
     /// Lists the name and the length of each blob column.

@@ -41,6 +41,34 @@ fn realistic_rows_have_scattered_ids_and_long_captions() -> Result<()> {
 }
 
 #[test]
+fn rows_can_be_sorted_by_date_or_by_topic() -> Result<()> {
+    for order in ["shuffled", "date", "topic"] {
+        let dataset = open_dataset(&["--row-order", order, "--rows=5000"])?;
+        let rows = (0..5000).map(|position| dataset.get_loaded_row(position)).collect_vec();
+        let get_date = |row: &Row| dataset.get_attributes(*row).get_date();
+        assert_eq!(rows.is_sorted_by_key(get_date), order == "date");
+        assert_eq!(
+            rows.is_sorted_by_key(|row| dataset.topics.get_topic(row.index)),
+            order == "topic"
+        );
+    }
+    Ok(())
+}
+
+#[test]
+fn feed_changes_the_status_of_most_rows() -> Result<()> {
+    let dataset = open_dataset(&[])?;
+    let is_changed = |&index: &u64| {
+        let state = RowState { is_before_feed: dataset.is_in_feed(index), ..RowState::default() };
+        let [before, after] = [Row { index, state }, Row::new(index)]
+            .map(|row| dataset.get_attributes(row).get_rights_status());
+        before != after
+    };
+    assert!((6800..7200).contains(&(0..10_000).filter(is_changed).count()));
+    Ok(())
+}
+
+#[test]
 fn only_archive_vectors_have_exact_duplicates() -> Result<()> {
     for (argument, expected) in [("--vectors=archive", 200..330), ("--vectors=random", 0..1)] {
         let dataset = open_dataset(&[argument, "--dimension=7"])?;

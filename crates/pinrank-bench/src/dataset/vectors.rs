@@ -4,10 +4,10 @@ use std::path::Path;
 
 use anyhow::Result;
 
+use super::topics::{TOPIC_COUNT, Topics};
 use super::{Row, SHOOT_ROWS, VectorFile};
 use crate::random::RandomKey;
 
-const CLUSTER_COUNT: usize = 1024;
 /// The share of shoots whose frames are near-duplicates.
 const BURST_FRACTION: f64 = 0.3;
 /// The share of rows that repeat the vector of their shoot's first frame exactly.
@@ -33,7 +33,7 @@ impl VectorSource {
     pub fn open(name: &str, dimension: usize, key: RandomKey) -> Result<Self> {
         Ok(match name {
             "archive" => {
-                let mut centers = vec![0.0; CLUSTER_COUNT * dimension];
+                let mut centers = vec![0.0; TOPIC_COUNT * dimension];
                 key.add_noise(&mut centers, 1.0);
                 let compute_scale =
                     |index| (1.0 + 8.0 * index as f32 / dimension as f32).sqrt().recip();
@@ -50,12 +50,11 @@ impl VectorSource {
         })
     }
 
-    pub fn fill_vector(&self, row: Row, vector: &mut [f32]) {
+    pub fn fill_vector(&self, row: Row, topics: &Topics, vector: &mut [f32]) {
         match self {
             Self::Archive { shoot_key, frame_key, centers, scales } => {
                 let shoot_key = shoot_key.derive_key(row.index / SHOOT_ROWS);
-                let fraction = shoot_key.get_fraction(0);
-                let cluster_index = (fraction * fraction * CLUSTER_COUNT as f64) as usize;
+                let cluster_index = topics.get_topic(row.index);
                 vector.copy_from_slice(&centers[cluster_index * scales.len()..][..scales.len()]);
                 shoot_key.derive_key(0).add_noise(vector, SHOOT_AMPLITUDE);
 

@@ -25,7 +25,7 @@ use crate::dataset::DatasetOptions;
 use crate::workload::{Step, StepSet};
 
 /// Starts every output file, and names the version of its format.
-const FILE_HEADER: &[u8] = b"pinrank-bench 2\n";
+const FILE_HEADER: &[u8] = b"pinrank-bench 3\n";
 const FILE_EXTENSION: &str = "bench";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

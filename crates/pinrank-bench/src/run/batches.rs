@@ -57,7 +57,7 @@ impl LoadDriver {
         key: RandomKey,
         request: &mut Request<'_>,
     ) -> Outcome {
-        let search = self.choose_search(RequestKind::Batch, key, self.get_progress());
+        let search = self.choose_batch_search(key, self.get_progress());
         let stream = self.client.read_rows(search.create_request(self.get_table_name()));
         self.execute_search(search, stream, request, self.wait_for_stop()).await
     }
@@ -92,7 +92,7 @@ impl LoadDriver {
             // Only the machine that pinned the snapshot knows, by its own clock, how new it must be.
             request.pin_time = Some(if is_first { start.scheduled_time } else { Timestamp::ZERO });
 
-            let search = self.choose_search(RequestKind::Batch, key, start.progress);
+            let search = self.choose_batch_search(key, start.progress);
             let stream =
                 self.open_partition(barrier, start.lease, snapshot.clone(), search.clone());
             let error =

@@ -6,6 +6,7 @@ mod monitor;
 mod options;
 mod probe;
 mod readers;
+mod traffic;
 mod writers;
 
 use std::sync::Arc;

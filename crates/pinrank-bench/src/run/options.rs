@@ -59,7 +59,8 @@ pub struct RunOptions {
     /// The columns of a batch
     #[arg(long, value_name = "COLUMNS", default_value = "all")]
     pub(crate) batch_columns: Columns,
-    /// realistic, mixed, none, cleared, or the percentage of rows that match
+    /// recurring; new, or only its dates or lists; realistic, which is 60% new and 40% recurring;
+    /// mixed; none; cleared; or the percentage of rows that match
     #[arg(long, value_name = "FILTER", default_value = "none")]
     pub(crate) batch_filter: FilterChoice,
     /// The rows per second that each batch job consumes [default: unlimited]
@@ -69,9 +70,10 @@ pub struct RunOptions {
     /// The editors' searches per second, as Poisson arrivals in an open loop
     #[arg(long = "editor-rate", value_name = "RATE", value_parser = parse_rate)]
     pub(crate) editor_interval: Option<Duration>,
-    /// The rows for each search of an editor
-    #[arg(long, value_name = "K", default_value_t = 50)]
-    pub(crate) editor_k: usize,
+    /// The rows for each search of an editor, or `mixed` for 10 to 500 [default: mixed; 50 with
+    /// --profile baseline]
+    #[arg(long, value_name = "K", value_parser = parse_k_choice)]
+    pub(crate) editor_k: Option<KChoice>,
     /// The columns of an editor's search
     #[arg(long, value_name = "COLUMNS", default_value = "narrow")]
     pub(crate) editor_columns: Columns,
@@ -81,6 +83,16 @@ pub struct RunOptions {
     /// The share of editors' queries that are text [default: 0.9; 0 with --profile baseline]
     #[arg(long, value_name = "FRACTION", value_parser = parse_fraction)]
     pub(crate) text_share: Option<f64>,
+    /// The languages of text queries, each with its own offset
+    #[arg(long = "languages", value_name = "N", default_value_t = 6, value_parser = value_parser!(u8).range(1..))]
+    pub(crate) language_count: u8,
+    /// The time in which the next language becomes the most frequent one; 0 keeps the mix
+    #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = parse_seconds)]
+    pub(crate) language_drift: Duration,
+    /// The share of editors' conditions on agencies that depend on the query: half select the agency
+    /// of its best matches, and half exclude it
+    #[arg(long, value_name = "FRACTION", default_value_t = 0.5, value_parser = parse_fraction)]
+    pub(crate) filter_correlation: f64,
     /// The time after which an editor's search counts as failed
     #[arg(long, value_name = "SECONDS", default_value = "10", value_parser = parse_seconds)]
     pub(crate) editor_timeout: Duration,
@@ -101,6 +113,16 @@ pub struct RunOptions {
     /// The machines among which each batch is divided.
     #[arg(skip)]
     pub(crate) job_barrier: Option<Barrier>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum KChoice {
+    Mixed,
+    Fixed(usize),
+}
+
+fn parse_k_choice(text: &str) -> Result<KChoice> {
+    Ok(if text == "mixed" { KChoice::Mixed } else { KChoice::Fixed(text.parse()?) })
 }
 
 /// Converts a rate per second to the mean interval.

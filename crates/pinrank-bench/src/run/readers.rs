@@ -17,9 +17,7 @@ use crate::options::Shard;
 use crate::random::RandomKey;
 use crate::record::{JobRecord, RequestKind};
 use crate::timeline::{Event, WINDOW_SECONDS};
-use crate::workload::{FilterChoice, Progress, Search};
-
-const DEFAULT_TEXT_SHARE: f64 = 0.9;
+use crate::workload::Search;
 
 /// One search in flight.
 pub struct Request<'a> {
@@ -61,7 +59,11 @@ impl LoadDriver {
             if self.stop.run_until_cancelled(sleep_until(scheduled_time)).await.is_none() {
                 break;
             }
-            searches.spawn(self.clone().run_editor_search(key.derive_key(index), scheduled_time));
+            searches.spawn(self.clone().run_editor_search(
+                key.derive_key(index),
+                start_time,
+                scheduled_time,
+            ));
             tokio::task::coop::consume_budget().await;
         }
         searches.close();
@@ -76,7 +78,12 @@ impl LoadDriver {
         }
     }
 
-    async fn run_editor_search(self: Arc<Self>, key: RandomKey, scheduled_time: Timestamp) {
+    async fn run_editor_search(
+        self: Arc<Self>,
+        key: RandomKey,
+        start_time: Timestamp,
+        scheduled_time: Timestamp,
+    ) {
         let (kind, timeout) = (RequestKind::Editor, self.options.editor_timeout);
         let interruption = async {
             sleep_until(scheduled_time + timeout).await;
@@ -85,46 +92,12 @@ impl LoadDriver {
             )))
         };
         let (search, mut job) =
-            (self.choose_search(kind, key, self.get_progress()), JobRecord::default());
+            (self.choose_editor_search(key, scheduled_time - start_time), JobRecord::default());
         let stream = self.client.read_rows(search.create_request(self.get_table_name()));
         let mut request = Request::new(kind, scheduled_time, &mut job);
         self.lock_series(kind).record_sending(scheduled_time, get_time());
         let outcome = self.execute_search(search, stream, &mut request, interruption).await;
         self.record_outcome(&request, &outcome);
-    }
-
-    pub(super) fn choose_search(
-        &self,
-        kind: RequestKind,
-        key: RandomKey,
-        progress: Progress,
-    ) -> Search {
-        let options = &self.options;
-        let (default_filter, default_text_share) = if self.is_realistic() {
-            (FilterChoice::Realistic, DEFAULT_TEXT_SHARE)
-        } else {
-            (FilterChoice::Mixed, 0.0)
-        };
-        let (query_count, k, filter, columns, text_share) = match kind {
-            RequestKind::Batch => (
-                options.batch_queries,
-                options.batch_k,
-                options.batch_filter,
-                options.batch_columns,
-                0.0,
-            ),
-            _ => (
-                1,
-                options.editor_k,
-                options.editor_filter.unwrap_or(default_filter),
-                options.editor_columns,
-                options.text_share.unwrap_or(default_text_share),
-            ),
-        };
-        let seeds = (0..query_count).map(|index| {
-            self.workload.choose_query(key.derive_key(index.into()), progress, text_share)
-        });
-        self.workload.create_search(seeds.collect(), k, filter.choose_filter(key), columns)
     }
 
     /// Awaits `stream`, which sends `search`, and checks the answer until it ends or `interruption`

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pinrank_client::Result;
-use pinrank_client::api::{Acknowledgment, Delete, Update};
+use pinrank_client::api::{Acknowledgment, Delete, TakeDown, Update};
 use tokio::time::sleep;
 use tokio_util::task::TaskTracker;
 
@@ -120,6 +120,20 @@ impl LoadDriver {
         match write {
             Write::Upsert(rows) => {
                 upsert_rows(client, &self.workload.dataset, rows.into_iter(), request_id).await
+            }
+            Write::TakeDown(ids) => {
+                let (reason, request_id) = (request_id.clone(), Some(request_id));
+                let (base_version, table_id) = (None, None);
+                client
+                    .call_action(&TakeDown {
+                        table,
+                        ids,
+                        reason,
+                        request_id,
+                        base_version,
+                        table_id,
+                    })
+                    .await
             }
             Write::Delete(selector) => {
                 let (ids, filter) = selector.into_fields();

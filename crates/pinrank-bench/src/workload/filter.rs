@@ -1,12 +1,10 @@
 //! Search filters, each as SQL for the server and as independent Rust code for the checks.
 
-use std::str::FromStr;
-
-use anyhow::{Context, Result};
+use arrow::temporal_conversions::date32_to_datetime;
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use crate::dataset::{AGENCY_COUNT, Attributes, FEE_LIMIT, KEYWORDS};
-use crate::random::RandomKey;
+use crate::dataset::{Attributes, KEYWORDS};
 
 /// 1997-05-19, the median date.
 const MEDIAN_DAY: i32 = 10_000;
@@ -31,6 +29,8 @@ pub enum Filter {
     Agency(u8),
     /// The cleared rows with a license fee in this half-open range.
     FeeBetween(u16, u16),
+    /// The conjunction of a rights condition, a half-open range of days and a list.
+    Custom { is_cleared: bool, days: Option<(u16, u16)>, agencies: Option<AgencyList> },
 }
 
 impl Filter {
@@ -54,10 +54,21 @@ impl Filter {
             Self::FeeBetween(start, end) => format!(
                 "rights_status = 'cleared' AND license_fee >= {start} AND license_fee < {end}"
             ),
+            Self::Custom { is_cleared, days, agencies } => {
+                let rights = Self::Cleared.format_sql().filter(|_| is_cleared);
+                let dates = days.map(|(start, end)| {
+                    let [start, end] = [start, end].map(format_date);
+                    format!("taken_on >= DATE '{start}' AND taken_on < DATE '{end}'")
+                });
+                [rights, dates, agencies.map(AgencyList::format_sql)]
+                    .into_iter()
+                    .flatten()
+                    .join(" AND ")
+            }
         })
     }
 
-    pub fn matches_row(self, row: Attributes) -> bool {
+    pub fn matches_row(self, row: Attributes<'_>) -> bool {
         match self {
             Self::None => true,
             Self::Cleared => row.get_rights_status() == "cleared",
@@ -76,67 +87,47 @@ impl Filter {
                 Self::Cleared.matches_row(row)
                     && (start.into()..end.into()).contains(&row.get_license_fee())
             }
-        }
-    }
-}
-
-/// The filters that a kind of client uses.
-#[derive(Clone, Copy, Debug)]
-pub enum FilterChoice {
-    /// Hundreds of filters. 80% of the requests match over half the rows, and 5% have a new filter.
-    Realistic,
-    /// Six kinds with equal probability, from 1% to 100% selectivity.
-    Mixed,
-    Fixed(Filter),
-}
-
-impl FilterChoice {
-    pub fn choose_filter(self, key: RandomKey) -> Filter {
-        match (self, key.get_word(0) % 6) {
-            (Self::Fixed(filter), _) => filter,
-            (Self::Realistic, _) => choose_realistic_filter(key),
-            (_, 0) => Filter::None,
-            (_, 1) => Filter::Cleared,
-            (_, 2) => Filter::Recent,
-            (_, 3) => Filter::Agencies,
-            (_, 4) => Filter::Keyword(key.get_skewed(1, KEYWORDS.len() as u64) as u8),
-            _ => Filter::FeeBelow(FEE_LIMIT / 100),
-        }
-    }
-}
-
-fn choose_realistic_filter(key: RandomKey) -> Filter {
-    let choose_margin = |index| (key.get_word(index) % u64::from(FEE_LIMIT / 5)) as u16;
-    match key.get_word(0) % 100 {
-        0..60 => Filter::ExceptAgency(key.get_skewed(1, AGENCY_COUNT) as u8),
-        60..70 => Filter::Cleared,
-        70..75 => Filter::Recent,
-        75..80 => Filter::FeeBetween(choose_margin(1), FEE_LIMIT - choose_margin(2)),
-        80..90 => Filter::Agency(key.get_skewed(1, AGENCY_COUNT) as u8),
-        90..95 => Filter::Keyword(key.get_skewed(1, KEYWORDS.len() as u64) as u8),
-        _ => Filter::Agencies,
-    }
-}
-
-impl FromStr for FilterChoice {
-    type Err = anyhow::Error;
-
-    fn from_str(text: &str) -> Result<Self> {
-        Ok(match text {
-            "realistic" => Self::Realistic,
-            "mixed" => Self::Mixed,
-            "none" => Self::Fixed(Filter::None),
-            "cleared" => Self::Fixed(Filter::Cleared),
-            _ => {
-                let percentage =
-                    text.parse::<f64>().ok().filter(|value| (0.0..=100.0).contains(value));
-                let percentage = percentage.context(
-                    "expected realistic, mixed, none, cleared, or a percentage from 0 to 100",
-                )?;
-                Self::Fixed(Filter::FeeBelow(
-                    (percentage / 100.0 * f64::from(FEE_LIMIT)).round() as u16
-                ))
+            Self::Custom { is_cleared, days, agencies } => {
+                (!is_cleared || Self::Cleared.matches_row(row))
+                    && days.is_none_or(|(start, end)| {
+                        (start.into()..end.into()).contains(&row.get_date())
+                    })
+                    && agencies.is_none_or(|list| list.matches_agency(row.get_agency_id()))
             }
-        })
+        }
+    }
+}
+
+fn format_date(day: u16) -> String {
+    date32_to_datetime(day.into()).expect("every u16 is a valid day").date().to_string()
+}
+
+/// `agency_id IN (...)` or `NOT IN (...)`. Neither matches a row without an agency.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct AgencyList {
+    is_negated: bool,
+    bits: [u64; 4],
+}
+
+impl AgencyList {
+    pub fn new(is_negated: bool) -> Self {
+        Self { is_negated, bits: [0; 4] }
+    }
+
+    pub fn insert(&mut self, id: u8) {
+        self.bits[usize::from(id / 64)] |= 1 << (id % 64);
+    }
+
+    fn contains(self, id: u8) -> bool {
+        self.bits[usize::from(id / 64)] >> (id % 64) & 1 == 1
+    }
+
+    fn matches_agency(self, id: Option<i32>) -> bool {
+        id.is_some_and(|id| self.contains(id as u8) != self.is_negated)
+    }
+
+    fn format_sql(self) -> String {
+        let ids = (0..=u8::MAX).filter(|&id| self.contains(id)).join(", ");
+        format!("agency_id {} ({ids})", if self.is_negated { "NOT IN" } else { "IN" })
     }
 }

@@ -1,6 +1,7 @@
 //! What clients ask for: searches, their filters, and the schedule of writes.
 
 mod filter;
+mod filter_choice;
 mod schedule;
 mod search;
 mod steps;
@@ -13,7 +14,8 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 
-pub use self::filter::{Filter, FilterChoice};
+pub use self::filter::Filter;
+pub use self::filter_choice::{Correlation, FilterChoice};
 pub use self::schedule::{Schedule, Write};
 pub use self::search::{Columns, QuerySeed, Search};
 pub use self::steps::{Progress, Step, StepSet, Writer};

@@ -7,11 +7,12 @@
 use std::sync::Arc;
 
 use foldhash::HashMap;
+use itertools::Itertools;
 use pinrank_client::api::RowSelector;
 
-use super::takedowns::{Takedown, list_takedowns};
+use super::takedowns::{get_takedown_kind, list_takedowns};
 use super::{Step, StepSet, Writer};
-use crate::dataset::{Dataset, Profile, Row, RowState, SHOOT_ROWS};
+use crate::dataset::{Dataset, Profile, Row, RowState, SHOOT_ROWS, TakedownKind};
 
 /// In each group of shoots, ingest replaces the last one and takedowns change the others.
 pub(super) const GROUP_SHOOTS: u64 = 16;
@@ -22,6 +23,7 @@ const MAX_TAKEDOWNS_PER_INGEST: u64 = 15;
 
 pub enum Write {
     Upsert(Vec<Row>),
+    TakeDown(Vec<i64>),
     Delete(RowSelector),
     /// Sets `rights_status` to `revoked`.
     Revoke(RowSelector),
@@ -56,7 +58,8 @@ pub struct Schedule {
     inserts_per_step: u64,
     replacements_per_step: u64,
     takedowns_per_ingest: u64,
-    takedowns: Vec<Takedown>,
+    /// The row indexes of each step of [`Writer::Takedown`].
+    takedowns: Vec<Vec<u64>>,
     /// The index in `takedowns` for each of their rows.
     takedown_indexes: HashMap<u64, u64>,
 }
@@ -71,7 +74,7 @@ impl Schedule {
         };
         let takedowns = list_takedowns(&dataset);
         let takedown_indexes = (takedowns.iter().zip(0..))
-            .flat_map(|(takedown, index)| takedown.row_indexes.iter().map(move |&row| (row, index)))
+            .flat_map(|(takedown, index)| takedown.iter().map(move |&row| (row, index)))
             .collect();
         Self {
             dataset,
@@ -106,26 +109,31 @@ impl Schedule {
     /// Returns the write of `step` and the number of rows that it affects.
     pub fn get_write(&self, step: Step) -> (Write, u64) {
         let first_index = self.get_first_row(step);
-        let (row_indexes, is_by_predicate) = match step.writer {
+        let row_indexes = match step.writer {
             Writer::Ingest => {
                 let rows = self.list_ingest_rows(step);
                 let row_count = rows.len() as u64;
                 return (Write::Upsert(rows), row_count);
             }
-            Writer::Takedown => {
-                let takedown = &self.takedowns[step.index as usize];
-                (takedown.row_indexes.clone(), takedown.is_by_predicate)
-            }
+            Writer::Takedown => self.takedowns[step.index as usize].clone(),
             Writer::RecentTakedown => {
-                ((first_index..first_index + count_takedown_rows(step.index)).collect(), false)
+                (first_index..first_index + count_takedown_rows(step.index)).collect()
             }
         };
-        let selector = if is_by_predicate {
-            RowSelector::Predicate(format!("shoot_id = {}", first_index / SHOOT_ROWS))
-        } else {
-            RowSelector::Ids(row_indexes.iter().map(|&index| self.dataset.get_id(index)).collect())
+        let ids = row_indexes.iter().map(|&index| self.dataset.get_id(index)).collect_vec();
+        let create_predicate = || {
+            RowSelector::Predicate(match step.writer {
+                Writer::Takedown => format!("shoot_id = {}", first_index / SHOOT_ROWS),
+                _ => format!("id IN ({})", ids.iter().join(", ")),
+            })
         };
-        let write = if is_delete(step) { Write::Delete(selector) } else { Write::Revoke(selector) };
+        let write = match get_takedown_kind(&self.dataset, step.index) {
+            TakedownKind::TakeDown => Write::TakeDown(ids),
+            TakedownKind::Delete => Write::Delete(RowSelector::Ids(ids)),
+            TakedownKind::Update => Write::Revoke(RowSelector::Ids(ids)),
+            TakedownKind::DeleteWhere => Write::Delete(create_predicate()),
+            TakedownKind::UpdateWhere => Write::Revoke(create_predicate()),
+        };
         (write, row_indexes.len() as u64)
     }
 
@@ -137,15 +145,16 @@ impl Schedule {
         } else if step.writer == Writer::Ingest {
             self.dataset.options.row_count + step.index * self.inserts_per_step
         } else {
-            self.takedowns[step.index as usize].row_indexes[0]
+            self.takedowns[step.index as usize][0]
         }
     }
 
     /// The inverse of [`Self::get_write`].
     pub fn get_history(&self, row_index: u64) -> RowHistory {
         let describe_takedown = |writer, index| {
-            let step = Step { writer, index };
-            (step, (!is_delete(step)).then_some(RowState { generation: 0, is_revoked: true }))
+            let kind = get_takedown_kind(&self.dataset, index);
+            let is_update = matches!(kind, TakedownKind::Update | TakedownKind::UpdateWhere);
+            (Step { writer, index }, is_update.then_some(RowState::REVOKED))
         };
         if let Some(offset) = row_index.checked_sub(self.dataset.options.row_count) {
             let ingest = Step { writer: Writer::Ingest, index: offset / self.inserts_per_step };
@@ -182,10 +191,6 @@ impl Schedule {
             .chain(inserted_rows)
             .collect()
     }
-}
-
-fn is_delete(step: Step) -> bool {
-    step.index & 1 == 0
 }
 
 /// Returns 2 to [`MAX_TAKEDOWN_ROWS`].

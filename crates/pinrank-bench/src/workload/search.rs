@@ -10,7 +10,7 @@ use crate::random::RandomKey;
 
 /// The noise in a query, relative to the root mean square of its row's components.
 const NOISE_AMPLITUDE: f32 = 0.3;
-/// The further noise in a text query, and the offset that all of them share, on the same scale.
+/// The further noise in a text query, and the offset of its language, on the same scale.
 /// The cosine of a text query with its row is then about 0.35, as in image-text models.
 const TEXT_NOISE_AMPLITUDE: f32 = 1.7;
 const TEXT_OFFSET_AMPLITUDE: f32 = 4.0;
@@ -34,7 +34,8 @@ pub struct QuerySeed {
     /// The row that the query resembles.
     pub row_index: u64,
     pub noise_seed: u32,
-    pub is_text: bool,
+    /// `None` for an image query.
+    pub language: Option<u8>,
 }
 
 /// One search request.
@@ -79,8 +80,13 @@ pub(super) fn choose_popular_row(key: RandomKey, row_count: u64) -> u64 {
 impl Workload {
     /// Chooses a query. One in ten resembles a row that a write near `progress` changes, so that a
     /// stale or mixed snapshot shows in the answers. The others follow Zipf's law over all rows,
-    /// and `text_share` of them are text queries.
-    pub fn choose_query(&self, key: RandomKey, progress: Progress, text_share: f64) -> QuerySeed {
+    /// and are text queries if there is a `language`.
+    pub fn choose_query(
+        &self,
+        key: RandomKey,
+        progress: Progress,
+        language: Option<u8>,
+    ) -> QuerySeed {
         let choose_step = |writer: Writer, step_count: u64| {
             let first_index = progress[writer as usize].saturating_sub(step_count / 3);
             self.schedule.list_steps(writer, first_index + key.get_word(1) % step_count).next()
@@ -96,8 +102,8 @@ impl Workload {
             Some(step) => self.schedule.get_first_row(step),
             None => choose_popular_row(key, row_count),
         };
-        let is_text = step.is_none() && key.get_fraction(4) < text_share;
-        QuerySeed { row_index, noise_seed: key.get_word(3) as u32, is_text }
+        let language = language.filter(|_| step.is_none());
+        QuerySeed { row_index, noise_seed: key.get_word(3) as u32, language }
     }
 
     pub fn generate_query(&self, seed: QuerySeed) -> Vec<f32> {
@@ -110,9 +116,10 @@ impl Workload {
             let key = RandomKey(seed.row_index).derive_key(seed.noise_seed.into());
             let scale = mean_square.sqrt();
             key.add_noise(&mut vector, NOISE_AMPLITUDE * scale);
-            if seed.is_text {
+            if let Some(language) = seed.language {
                 key.derive_key(0).add_noise(&mut vector, TEXT_NOISE_AMPLITUDE * scale);
-                self.dataset.text_key.add_noise(&mut vector, TEXT_OFFSET_AMPLITUDE * scale);
+                let offset_key = self.dataset.text_key.derive_key(language.into());
+                offset_key.add_noise(&mut vector, TEXT_OFFSET_AMPLITUDE * scale);
             }
         }
         vector

@@ -6,7 +6,7 @@ use pinrank_client::Metric;
 use pinrank_client::api::RowSelector;
 
 use super::*;
-use crate::check::{Scorer, compute_squared_norm};
+use crate::check::{OracleQuery, Scorer, compute_squared_norm, rank_rows};
 use crate::dataset::{Row, RowState, SHOOT_ROWS};
 use crate::random::RandomKey;
 
@@ -22,7 +22,13 @@ impl Workload {
 fn select_rows(dataset: &Dataset, table: &Table, selector: &RowSelector) -> Vec<u64> {
     let is_selected = |&index: &u64| match selector {
         RowSelector::Ids(ids) => ids.contains(&dataset.get_id(index)),
-        RowSelector::Predicate(text) => *text == format!("shoot_id = {}", index / SHOOT_ROWS),
+        RowSelector::Predicate(text) => match text.strip_prefix("id IN (") {
+            Some(list) => list
+                .trim_end_matches(')')
+                .split(", ")
+                .contains(&&*dataset.get_id(index).to_string()),
+            None => *text == format!("shoot_id = {}", index / SHOOT_ROWS),
+        },
     };
     table.keys().copied().filter(is_selected).collect()
 }
@@ -34,10 +40,9 @@ fn apply_write(dataset: &Dataset, table: &mut Table, write: Write) -> usize {
     };
     let changes = match write {
         Write::Upsert(rows) => rows.iter().map(|row| (row.index, Some(row.state))).collect_vec(),
+        Write::TakeDown(ids) => change_rows(RowSelector::Ids(ids), None),
         Write::Delete(selector) => change_rows(selector, None),
-        Write::Revoke(selector) => {
-            change_rows(selector, Some(RowState { generation: 0, is_revoked: true }))
-        }
+        Write::Revoke(selector) => change_rows(selector, Some(RowState::REVOKED)),
     };
     for &(index, state) in &changes {
         table.remove(&index);
@@ -75,10 +80,11 @@ fn row_histories_equal_a_replay_of_the_writes_in_any_order() {
 }
 
 #[test]
-fn realistic_filters_are_many_and_mostly_broad() {
+fn recurring_filters_are_many_and_mostly_broad() {
     let dataset = Workload::from_arguments("--seed=3").dataset;
-    let choose_filter =
-        |index| FilterChoice::Realistic.choose_filter(RandomKey(1).derive_key(index));
+    let choose_filter = |index| {
+        FilterChoice::Recurring.choose_filter(&dataset, RandomKey(1).derive_key(index), None)
+    };
     let counts = (0..4000).map(choose_filter).counts();
     let is_broad = |filter: &Filter| {
         let matches_row =
@@ -91,10 +97,60 @@ fn realistic_filters_are_many_and_mostly_broad() {
 }
 
 #[test]
+fn new_filters_differ_and_match_from_a_thousandth_to_nine_tenths() {
+    let dataset = Workload::from_arguments("--rows=40000 --seed=3").dataset;
+    for choice in [FilterChoice::Dates, FilterChoice::Lists, FilterChoice::New] {
+        let filters = (0..300)
+            .map(|index| choice.choose_filter(&dataset, RandomKey(1).derive_key(index), None))
+            .collect_vec();
+        assert!(filters.iter().unique().count() > 270, "{choice:?}");
+        let count_matches = |filter: &Filter| {
+            let rows = (0..40_000).map(|index| dataset.get_attributes(Row::new(index)));
+            rows.filter(|&row| filter.matches_row(row)).count()
+        };
+        let counts = filters.iter().map(count_matches).sorted().collect_vec();
+        assert!((20..80).contains(&counts[10]), "{choice:?}: {counts:?}");
+        assert!((700..2200).contains(&counts[150]), "{choice:?}: {counts:?}");
+        assert!((32_000..37_000).contains(&counts[299]), "{choice:?}: {counts:?}");
+    }
+}
+
+#[test]
+fn correlated_lists_keep_or_remove_the_best_matches() {
+    let workload = Workload::from_arguments("--rows=100000 --dimension=64 --owned-topic-share=1");
+    let dataset = &workload.dataset;
+    let seed = QuerySeed { row_index: 900, noise_seed: 1, language: None };
+    let (vector, steps) = (workload.generate_query(seed), StepSet::default());
+    let query = OracleQuery { vector, k: 20, filter: Filter::Cleared, steps };
+    let best_rows = rank_rows(&workload, &[query]).remove(0);
+    let agency_id = dataset.topics.get_owner(seed.row_index).unwrap();
+    for (index, is_selected) in (0..100).cartesian_product([false, true]) {
+        let correlation = Some(Correlation { agency_id, is_selected });
+        let filter =
+            FilterChoice::Lists.choose_filter(dataset, RandomKey(1).derive_key(index), correlation);
+        for row in best_rows.iter().map(|&(_, row)| dataset.get_attributes(row)) {
+            assert_eq!(filter.matches_row(row), is_selected && row.get_agency_id().is_some());
+        }
+    }
+}
+
+#[test]
+fn each_language_has_its_own_offset() {
+    let workload = Workload::from_arguments("--rows=20000");
+    let [first, second] = [0, 1].map(|language| {
+        workload.generate_query(QuerySeed { row_index: 3, noise_seed: 1, language: Some(language) })
+    });
+    let squared_norm = compute_squared_norm(Metric::Cosine, &second);
+    assert!(
+        Scorer::<1>::new(Metric::Cosine, &[first]).compute_scores(&second, squared_norm)[0] < 0.5
+    );
+}
+
+#[test]
 fn text_queries_resemble_each_other_more_than_any_row() {
     let workload = Workload::from_arguments("--rows=20000");
     let [first, second] = [3, 900].map(|row_index| {
-        workload.generate_query(QuerySeed { row_index, noise_seed: 1, is_text: true })
+        workload.generate_query(QuerySeed { row_index, noise_seed: 1, language: Some(2) })
     });
     let scorer = Scorer::<1>::new(Metric::Cosine, &[first]);
     let compute_score = |vector: Vec<f32>| {
@@ -113,7 +169,7 @@ fn takedowns_favor_popular_and_recent_rows() {
     };
     // These steps name 0.5% of all rows.
     let queried_rows = (0..1000)
-        .map(|index| workload.choose_query(RandomKey(1).derive_key(index), [0, 1 << 20, 0], 0.0));
+        .map(|index| workload.choose_query(RandomKey(1).derive_key(index), [0, 1 << 20, 0], None));
     assert!(queried_rows.map(|seed| seed.row_index).filter(is_taken_down).count() > 200);
     let last_rows = (999_900..1_000_000).map(|position| workload.dataset.get_loaded_row(position));
     assert!(last_rows.map(|row| row.index).filter(is_taken_down).count() > 50);
@@ -121,7 +177,7 @@ fn takedowns_favor_popular_and_recent_rows() {
 
 #[test]
 fn filters_have_their_documented_selectivity() {
-    let dataset = Workload::from_arguments("--seed=3").dataset;
+    let dataset = Workload::from_arguments("--seed=3 --owned-topic-share=0").dataset;
     for (filter, expected) in [
         (Filter::None, 1.0),
         (Filter::Cleared, 0.85),
@@ -144,7 +200,7 @@ fn filters_have_their_documented_selectivity() {
 fn a_few_rows_attract_many_queries() {
     let workload = Workload::from_arguments("--rows=1000000");
     let seeds = (0..10_000)
-        .map(|index| workload.choose_query(RandomKey(1).derive_key(index), [5, 500, 0], 0.8))
+        .map(|index| workload.choose_query(RandomKey(1).derive_key(index), [5, 500, 0], Some(0)))
         .collect_vec();
     let counts = seeds.iter().map(|seed| seed.row_index).counts();
     assert!(counts.len() > 3000 && counts.values().max() > Some(&300));
