@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 pub const WINDOW_SECONDS: u64 = 10;
 pub const EVENT_INTERVAL_SECONDS: u64 = 2 * WINDOW_SECONDS;
+pub const OVERLOAD_FACTOR: f64 = 3.0;
 const MAX_BURST_FACTOR: f64 = 100.0;
 
 /// What a machine runs.
@@ -43,13 +44,30 @@ pub enum Event {
     Fault(Fault, Role),
     /// Multiplies the editors' rate.
     Burst(f64),
+    /// Raises the editors' rate to just above what the cluster answers.
+    Capacity,
+    /// Sends [`OVERLOAD_FACTOR`] times the capacity that earlier events measured.
+    Overload,
+}
+
+impl Event {
+    /// Returns whether the event changes the editors' rate.
+    pub fn is_load(self) -> bool {
+        !matches!(self, Self::Fault(..))
+    }
 }
 
 impl FromStr for Event {
     type Err = anyhow::Error;
 
     fn from_str(text: &str) -> Result<Self> {
-        let (name, value) = text.split_once(':').context("expected FAULT:ROLE or burst:FACTOR")?;
+        let (name, value) = match text {
+            "capacity" => return Ok(Self::Capacity),
+            "overload" => return Ok(Self::Overload),
+            _ => text
+                .split_once(':')
+                .context("expected FAULT:ROLE, burst:FACTOR, capacity or overload")?,
+        };
         if name == "burst" {
             let factor = value.parse()?;
             ensure!(
@@ -74,6 +92,8 @@ impl fmt::Display for Event {
                 write!(formatter, "{}:{}", format_name(fault), format_name(role))
             }
             Self::Burst(factor) => write!(formatter, "burst:{factor}"),
+            Self::Capacity => formatter.write_str("capacity"),
+            Self::Overload => formatter.write_str("overload"),
         }
     }
 }

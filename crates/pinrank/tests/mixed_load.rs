@@ -14,12 +14,16 @@ use pinrank_bench::{
 };
 use pinrank_client::api::RowSelector;
 
-async fn start_loaded_cluster(directory: &Path) -> Result<(ClusterHarness, DatasetOptions)> {
+async fn start_loaded_cluster(
+    directory: &Path,
+    takedown_kinds: &str,
+) -> Result<(ClusterHarness, DatasetOptions)> {
     let binary = Path::new(env!("CARGO_BIN_EXE_pinrank"));
     let cluster = ClusterHarness::start(binary, directory, 3, &["--search-threads=2"]).await?;
     let dataset = DatasetOptions::parse_from(
         "dataset --rows=4000 --dimension=33 --metric=l2 --blob-bytes=999 --ingest-rows=50"
-            .split(' '),
+            .split(' ')
+            .chain(["--takedown-kinds", takedown_kinds]),
     );
     for shard in ["--shard=0/2", "--shard=1/2", "--shard=1/2"] {
         load_table(&cluster.connect().await?, &dataset, &LoadOptions::parse_from(["load", shard]))
@@ -31,10 +35,12 @@ async fn start_loaded_cluster(directory: &Path) -> Result<(ClusterHarness, Datas
 #[tokio::test(flavor = "multi_thread")]
 async fn consecutive_runs_are_right_while_a_node_restarts() -> Result<()> {
     let directory = tempfile::tempdir()?;
-    let (mut cluster, dataset) = start_loaded_cluster(directory.path()).await?;
+    let takedown_kinds = "delete-where,update-where,take-down,update,delete";
+    let (mut cluster, dataset) = start_loaded_cluster(directory.path(), takedown_kinds).await?;
     let output_path = directory.path().join("run.bench");
     let output_argument = format!("--output={}", output_path.display());
     let arguments = "run --batch-jobs=1 --batch-queries=10 --editor-rate=50 --takedown-rate=20 --ingest-interval=0.2 --monitor";
+    let mut predicate_count = 0.0;
     for _ in 0..2 {
         let options = RunOptions::parse_from(
             arguments.split(' ').chain(["--query-seed=1", &output_argument]),
@@ -59,14 +65,16 @@ async fn consecutive_runs_are_right_while_a_node_restarts() -> Result<()> {
             assert_eq!(report.get_figure(&format!("{kind} errors"))?, 0.0, "{report}");
         }
         assert_eq!(report.get_figure("server processes")?, 3.0);
+        predicate_count += report.get_figure("delete-where takedowns").unwrap_or(0.0);
     }
+    assert!(predicate_count > 0.0);
     cluster.stop().await
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn rows_that_are_missing_from_the_table_are_reported() -> Result<()> {
     let directory = tempfile::tempdir()?;
-    let (cluster, dataset) = start_loaded_cluster(directory.path()).await?;
+    let (cluster, dataset) = start_loaded_cluster(directory.path(), "take-down,update").await?;
     let client = cluster.connect().await?;
     // No takedown names these shoots, so their absence cannot be explained by an earlier run.
     let shoot_ids: Vec<_> = (15..500).step_by(16).map(|id| id.to_string()).collect();
@@ -88,6 +96,28 @@ async fn rows_that_are_missing_from_the_table_are_reported() -> Result<()> {
             .is_err_and(|error| error.to_string().contains("not the exact top K"))
     );
     cluster.stop().await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn missing_rows_that_a_takedown_could_have_named_are_reported() -> Result<()> {
+    for (takedown_kind, expected) in [
+        ("delete-where", "gap in the writes"),
+        ("take-down", "lost or changed rows"),
+        ("update-where", "lost or changed rows"),
+    ] {
+        let directory = tempfile::tempdir()?;
+        let (cluster, dataset) = start_loaded_cluster(directory.path(), takedown_kind).await?;
+        let client = cluster.connect().await?;
+        let predicate = RowSelector::Predicate("shoot_id >= 375".to_owned());
+        client.open_table(&dataset.table).await?.delete(predicate).await?;
+        // Without searches, the oracle cannot be what finds the loss.
+        let options = RunOptions::parse_from(["run", "--duration=0"]);
+        let measurement = LoadDriver::prepare(client, &dataset, options).await?.run().await?;
+        let error = measurement.verify_and_report().await?.check_answers().unwrap_err();
+        assert!(error.to_string().contains(expected), "{takedown_kind}: {error}");
+        cluster.stop().await?;
+    }
+    Ok(())
 }
 
 const PORTS_PER_MACHINE: u16 = 6;

@@ -7,7 +7,7 @@ use itertools::Itertools;
 
 use super::CommitBounds;
 use crate::clock::Timestamp;
-use crate::record::RunOutput;
+use crate::record::{RunOutput, WriteRecord};
 use crate::workload::{Step, StepSet};
 
 /// The writes of all machines in one run.
@@ -18,7 +18,6 @@ pub struct History<'a> {
     initial_steps: StepSet,
     /// What the writers know of each step that they sent.
     commits: BTreeMap<Step, CommitBounds>,
-    write_violations: Vec<String>,
 }
 
 impl<'a> History<'a> {
@@ -27,7 +26,7 @@ impl<'a> History<'a> {
         let (initial_version, initial_steps) = first_output
             .map(|output| (output.initial_version, output.initial_steps.clone()))
             .unwrap_or_default();
-        let (mut commits, mut write_violations) = (BTreeMap::new(), Vec::new());
+        let mut commits = BTreeMap::new();
         for output in outputs {
             let own_versions = list_visible_versions(std::slice::from_ref(output));
             for write in &output.writes {
@@ -35,18 +34,13 @@ impl<'a> History<'a> {
                     (write.step, find_visible_version(&own_versions, write.send_time));
                 if let Some((_, version)) = write.acknowledgment {
                     commits.insert(step, CommitBounds { minimum: version, maximum: Some(version) });
-                    if version <= previous {
-                        write_violations.push(format!(
-                            "{step:?} has version {version}, but was sent after version {previous} was visible"
-                        ));
-                    }
                 } else {
                     // A later process may have repeated the step, and received its acknowledgment.
                     commits.entry(step).or_insert(CommitBounds::from_observation(previous, false));
                 }
             }
         }
-        Self { outputs, initial_version, initial_steps, commits, write_violations }
+        Self { outputs, initial_version, initial_steps, commits }
     }
 
     /// Returns the steps that `version` includes, and the unacknowledged ones that it may include.
@@ -67,7 +61,7 @@ impl<'a> History<'a> {
 
     /// Lists the violations. Clocks of different machines may differ by `clock_tolerance`.
     pub fn find_violations(&self, clock_tolerance: Duration) -> Vec<String> {
-        let mut violations = self.write_violations.clone();
+        let mut violations = self.list_gaps();
         for &step in self.outputs.iter().flat_map(|output| output.steps.keys()).unique() {
             let (actual, expected) = (self.merge_evidence(step), self.get_commit_bounds(step));
             if actual.intersect(expected).is_empty() {
@@ -80,11 +74,25 @@ impl<'a> History<'a> {
         for output in self.outputs {
             let (name, own_versions) =
                 (&output.name, list_visible_versions(std::slice::from_ref(output)));
+            let find_required_version = |send_time: Timestamp| {
+                find_visible_version(&own_versions, send_time).max(find_visible_version(
+                    &all_versions,
+                    send_time.saturating_sub(clock_tolerance),
+                ))
+            };
+            for &WriteRecord { step, send_time, acknowledgment } in &output.writes {
+                let previous = find_required_version(send_time);
+                if let Some((_, version)) =
+                    acknowledgment.filter(|&(_, version)| version <= previous)
+                {
+                    violations.push(format!(
+                        "{name}: {step:?} has version {version}, but was sent after version {previous} was visible"
+                    ));
+                }
+            }
             for (&version, observation) in &output.versions {
                 let send_time = observation.last_send_time;
-                let required_version = find_visible_version(&own_versions, send_time).max(
-                    find_visible_version(&all_versions, send_time.saturating_sub(clock_tolerance)),
-                );
+                let required_version = find_required_version(send_time);
                 if version < required_version {
                     violations.push(format!(
                         "{name}: stale read: a search sent at {send_time:?} read version {version} after version {required_version} was visible"
@@ -93,6 +101,21 @@ impl<'a> History<'a> {
             }
         }
         violations
+    }
+
+    /// Writers send their steps in order, and an earlier run waited for all its acknowledgments. So
+    /// rows that are absent beyond a gap were lost, although a later takedown names them.
+    fn list_gaps(&self) -> Vec<String> {
+        let mut sent_steps = self.initial_steps.clone();
+        sent_steps.extend(self.commits.keys().copied());
+        let describe_gap = |subject: &str, steps: &StepSet| {
+            let (missing, later) = steps.find_gap()?;
+            Some(format!("gap in the writes: {subject} {later:?}, but not {missing:?}"))
+        };
+        let subject =
+            "rows were lost or an earlier run was killed; the table began with the effect of";
+        let gap = describe_gap(subject, &self.initial_steps);
+        Vec::from_iter(gap.or_else(|| describe_gap("the outputs have", &sent_steps)))
     }
 
     fn get_commit_bounds(&self, step: Step) -> CommitBounds {

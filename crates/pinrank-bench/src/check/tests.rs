@@ -99,7 +99,7 @@ impl Answer {
 
     /// Runs all checks against [`create_writer_output`], and returns the violations.
     fn find_violations(&self, version: u64) -> String {
-        let outputs = match self.check_as_reader(version, 0) {
+        let outputs = match self.check_as_reader(version, version * 1000) {
             Ok(output) => [output, create_writer_output()],
             Err(violation) => return format!("{violation:#}"),
         };
@@ -254,7 +254,7 @@ fn unacknowledged_write_may_or_may_not_be_visible() -> Result<()> {
     writer.writes[2].acknowledgment = None;
     for progress in [[0, 2], [1, 2]] {
         let answer = Answer::new(INGEST, Filter::None, Columns::All, progress);
-        let outputs = [answer.check_as_reader(4, 0)?, writer.clone()];
+        let outputs = [answer.check_as_reader(4, 4000)?, writer.clone()];
         assert_eq!(check_history(&outputs), "");
         assert_eq!(
             verify_samples(&answer.workload, &outputs, Shard::WHOLE).violations.concat(),
@@ -288,4 +288,24 @@ fn inconsistent_acknowledgments_are_caught() -> Result<()> {
     let answer = Answer::new(INGEST, Filter::None, Columns::Ids, [1, 2]);
     assert_contains(check_history(&[answer.check_as_reader(4, 0)?, writer]), "in no version");
     Ok(())
+}
+
+#[test]
+fn versions_of_different_writers_must_ascend() {
+    let mut takedowns = create_writer_output();
+    let mut ingest = RunOutput { writes: takedowns.writes.split_off(2), ..RunOutput::default() };
+    assert_eq!(check_history(&[takedowns.clone(), ingest.clone()]), "");
+    ingest.writes[0].acknowledgment = Some((Duration::from_secs(4), 3));
+    assert_contains(check_history(&[takedowns, ingest]), "was sent after version 3");
+}
+
+#[test]
+fn gaps_in_the_writes_are_caught() {
+    let mut writer = create_writer_output();
+    writer.writes.remove(0);
+    assert_contains(check_history(&[writer]), "gap in the writes: the outputs have");
+    let mut writer = create_writer_output();
+    writer.writes.remove(1);
+    writer.initial_steps.insert(REVOKE);
+    assert_contains(check_history(&[writer]), "gap in the writes: rows were lost");
 }

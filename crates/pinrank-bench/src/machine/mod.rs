@@ -24,10 +24,11 @@ use self::servers::Servers;
 use crate::barrier::{Barrier, sample_clock, serve_barriers};
 use crate::clock::{Timestamp, get_time, set_time, sleep_until};
 use crate::options::Shard;
-use crate::record::{MachineOutput, Output};
+use crate::record::{MachineOutput, Output, Processor};
 use crate::run::record_machine_loads;
 use crate::tcp::{SinkOptions, SourceOptions};
-use crate::timeline::{Role, format_name};
+use crate::timeline::Role;
+use crate::workload::Progress;
 use crate::{LoadDriver, Measurement};
 
 const CLOCK_SAMPLE_COUNT: usize = 20;
@@ -94,6 +95,7 @@ impl MachineOptions {
         let clock_error = measurement.machines.iter().map(|machine| machine.clock_error).max();
         let report = measurement.create_report(2 * clock_error.unwrap_or_default() + CLOCK_DRIFT);
         print!("{report}");
+        std::fs::write(self.output_dir.join("report.txt"), report.to_string())?;
         report.check_answers()
     }
 }
@@ -113,6 +115,10 @@ impl Machine<'_> {
         };
         let client = self.load_table().await?;
         let driver = OptionFuture::from(client.map(prepare_driver)).await.transpose()?;
+        ensure!(
+            driver.as_ref().is_none_or(|driver| driver.get_progress() == Progress::default()),
+            "rows were lost: the new table has the effect of a write that nobody sent"
+        );
         let start_time = self.agree_on_start("run").await?;
         println!("the run started at Unix time {}", start_time.as_secs());
 
@@ -132,13 +138,16 @@ impl Machine<'_> {
             async { Ok(record_machine_loads(sleep_until(Duration::from_secs(seconds.end))).await) },
         )?;
         let host = self.hosts.get_local_host();
-        let name = format!(
-            "{} {}",
-            host.get_address(Port::Node),
-            host.roles.iter().map(format_name).join("+")
-        );
-        let machine =
-            Output::Machine(MachineOutput { name, clock_error, slowdown, events, loads, counters });
+        let machine = Output::Machine(MachineOutput {
+            name: host.get_address(Port::Node),
+            roles: host.roles.clone(),
+            processor: Processor::detect(),
+            clock_error,
+            slowdown,
+            events,
+            loads,
+            counters,
+        });
         let outputs =
             run.into_iter().chain([machine]).chain(self.measure_raw_tcp().await?).collect();
         let all_outputs = self.barrier.gather_values("results", &outputs).await?;

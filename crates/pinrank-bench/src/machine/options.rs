@@ -17,10 +17,11 @@ use crate::{DatasetOptions, LoadOptions, RunOptions};
 #[derive(Args)]
 #[command(
     mut_arg("duration", |argument| argument.default_value("60").help("How long to run before the first event")),
+    mut_arg("progress_interval", |argument| argument.default_value("30")),
     mut_arg("batch_jobs", |argument| argument.default_value("60")),
-    mut_arg("editor_interval", |argument| argument.default_value("2640")),
+    mut_arg("editor_rate", |argument| argument.default_value("2640")),
     mut_arg("ingest_interval", |argument| argument.default_value("10")),
-    mut_arg("takedown_interval", |argument| argument.default_value("5")),
+    mut_arg("takedown_rate", |argument| argument.default_value("5")),
     mut_args(|argument| {
         let derived_names = ["start_at", "output", "monitor", "batch_count", "shard"];
         let is_derived = derived_names.contains(&argument.get_id().as_str());
@@ -50,7 +51,8 @@ pub struct MachineOptions {
     #[arg(long, value_name = "SECONDS", default_value = "180", value_parser = parse_seconds)]
     pub(super) start_timeout: Duration,
     /// The events after --duration, 20 s each: pause, kill, cut-off or slow, then `:`, then search,
-    /// fetch, coordinator or etcd; or burst:FACTOR, which multiplies --editor-rate
+    /// fetch, coordinator or etcd; burst:FACTOR, which multiplies --editor-rate; capacity,
+    /// which raises it until the cluster is saturated; or overload, which sends 3 times that capacity
     #[arg(long, value_name = "EVENT,...", value_delimiter = ',')]
     events: Vec<Event>,
     /// The share of each role's nodes that lose 15 to 50% of their time throughout
@@ -94,6 +96,11 @@ impl MachineOptions {
             per_job <= query_count.into(),
             "--machines-per-job {per_job} exceeds --batch-queries {query_count}"
         );
+        let earlier_events = self.events.iter().take_while(|&&event| event != Event::Overload);
+        ensure!(
+            !self.events.contains(&Event::Overload) || earlier_events.copied().any(Event::is_load),
+            "the event overload needs an earlier capacity or burst in --events"
+        );
         let has_cut_off =
             self.events.iter().any(|event| matches!(event, Event::Fault(Fault::CutOff, _)));
         ensure!(
@@ -129,11 +136,9 @@ impl MachineOptions {
             duration: Some(Duration::from_secs(self.count_seconds())),
             monitor: is_writer,
             query_seed: Some(key.derive_key(hosts.local_index as u64).0),
-            editor_interval: editors
-                .zip(self.run.editor_interval)
-                .map(|(shard, interval)| interval * shard.count as u32),
+            editor_rate: editors.map_or(0.0, |shard| self.run.editor_rate / shard.count as f64),
             ingest_interval: self.run.ingest_interval.filter(|_| is_writer),
-            takedown_interval: self.run.takedown_interval.filter(|_| is_writer),
+            takedown_rate: if is_writer { self.run.takedown_rate } else { 0.0 },
             events: self.list_events().collect(),
             batch_jobs: 0,
             batch_count: None,

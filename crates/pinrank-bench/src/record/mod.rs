@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::distinct::DistinctCounter;
 pub use self::histogram::Histogram;
-pub use self::machine::{MachineLoad, MachineOutput};
+pub use self::machine::{MachineLoad, MachineOutput, Processor};
 pub use self::sampler::{QuerySample, Sampler};
 pub use self::series::{Second, Series};
 use crate::check::CommitBounds;
@@ -27,6 +27,7 @@ use crate::workload::{Step, StepSet};
 /// Starts every output file, and names the version of its format.
 const FILE_HEADER: &[u8] = b"pinrank-bench 3\n";
 const FILE_EXTENSION: &str = "bench";
+const MAX_VIOLATION_COUNT: usize = 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum RequestKind {
@@ -65,6 +66,8 @@ pub struct RunOutput {
     pub distinct_row_sum: f64,
     /// The load of the process's machine in each second of Unix time.
     pub machine_loads: BTreeMap<u64, MachineLoad>,
+    /// The table's segments at each poll of `--monitor`, by Unix time.
+    pub segment_counts: BTreeMap<u64, usize>,
     pub checked_row_count: u64,
     pub full_blob_count: u64,
     /// The first violations that the process found by itself.
@@ -75,6 +78,13 @@ pub struct RunOutput {
 }
 
 impl RunOutput {
+    pub fn record_violation(&mut self, message: String) {
+        if self.violations.len() < MAX_VIOLATION_COUNT {
+            eprintln!("WRONG ANSWER: {message}");
+            self.violations.push(message);
+        }
+    }
+
     /// Records an answer whose rows need `version` to include or lack each of `required_steps`.
     pub fn observe_version(
         &mut self,

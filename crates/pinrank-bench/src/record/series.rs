@@ -1,7 +1,7 @@
 //! The requests of one kind, second by second.
 
 use std::collections::BTreeMap;
-use std::ops::RangeBounds;
+use std::ops::{Range, RangeBounds};
 use std::time::Duration;
 
 use pinrank_client::{Error, ErrorCode};
@@ -13,6 +13,8 @@ use crate::clock::Timestamp;
 /// The resolution of outages.
 const SLOT_MS: u64 = 20;
 const SLOTS_PER_SECOND: u64 = 1000 / SLOT_MS;
+/// A rate counts as capacity if it lasts this long.
+const PEAK_SECONDS: u64 = 4;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Second {
@@ -107,6 +109,15 @@ impl Series {
         let mut total = Second::default();
         self.seconds.range(seconds).for_each(|(_, second)| total.merge(second));
         total
+    }
+
+    /// Returns the most queries a second that were answered for [`PEAK_SECONDS`] within `seconds`.
+    pub fn find_peak_rate(&self, seconds: Range<u64>) -> f64 {
+        let compute_rate = |start| {
+            let seconds = self.seconds.range(start..start + PEAK_SECONDS);
+            seconds.map(|(_, second)| second.query_count).sum::<f64>() / PEAK_SECONDS as f64
+        };
+        (seconds.start..=seconds.end - PEAK_SECONDS).map(compute_rate).fold(0.0, f64::max)
     }
 
     /// Returns the longest period in which clients waited or failed, and none got a successful reply.

@@ -1,6 +1,9 @@
 //! The tables for plots.
 
+use itertools::Itertools;
+
 use crate::record::{MachineLoad, Measurement, Second};
+use crate::timeline::format_name;
 
 impl Measurement {
     /// Returns one line for each second and request kind. A request belongs to the second in which it
@@ -33,6 +36,7 @@ impl Measurement {
         for window in self.merge_traffic().windows {
             for machine in &self.machines {
                 let load = MachineLoad::sum_loads(machine.loads.range(window.seconds.clone()));
+                let roles = machine.roles.iter().map(format_name).join("+");
                 let load_values = [
                     ("slowdown_percent", 100.0 * machine.slowdown),
                     ("busy_percent", load.get_busy_percent()),
@@ -46,7 +50,7 @@ impl Measurement {
                 {
                     let (second, name) =
                         (window.seconds.start - start, name.replace('"', "").replace(',', " "));
-                    text += &format!("{second},{},{name},{value}\n", machine.name);
+                    text += &format!("{second},{} {roles},{name},{value}\n", machine.name);
                 }
             }
         }

@@ -1,5 +1,7 @@
 //! Computes the figures of a report.
 
+use std::collections::BTreeMap;
+
 use itertools::Itertools;
 
 use super::Report;
@@ -9,8 +11,10 @@ use crate::record::{
     DistinctCounter, Histogram, JobRecord, Measurement, RequestKind, ResourceUsage, RunOutput,
     Second, Series,
 };
+use crate::timeline::format_name;
+use crate::workload::{Writer, get_takedown_kind};
 
-const MEBIBYTE: f64 = (1 << 20) as f64;
+pub(super) const MEBIBYTE: f64 = (1 << 20) as f64;
 
 impl Report {
     pub(super) fn add_figures(&mut self, measurement: &Measurement, traffic: &Traffic) {
@@ -27,6 +31,7 @@ impl Report {
         for (kind, series) in traffic.series.iter().rev() {
             self.add_request_figures(*kind, series, seconds);
         }
+        self.add_takedown_figures(measurement);
         self.add_load_figures(measurement, traffic);
         let jobs = runs.iter().flat_map(|run| &run.jobs).collect_vec();
         if !jobs.is_empty() {
@@ -78,6 +83,24 @@ impl Report {
             series.find_longest_outage(..).as_millis() as f64,
             "ms",
         );
+    }
+
+    /// Adds the count of each kind of takedown, and its time from sending to the acknowledgment.
+    fn add_takedown_figures(&mut self, measurement: &Measurement) {
+        let Some(identity) = &measurement.identity else { return };
+        let mut latencies = BTreeMap::<String, Histogram>::new();
+        for write in measurement.runs.iter().flat_map(|run| &run.writes) {
+            if let Some((time, _)) =
+                write.acknowledgment.filter(|_| write.step.writer != Writer::Ingest)
+            {
+                let kind = format_name(&get_takedown_kind(&identity.dataset, write.step.index));
+                latencies.entry(kind).or_default().add_latency(time - write.send_time);
+            }
+        }
+        for (kind, latencies) in latencies {
+            self.add_figure(format!("{kind} takedowns"), latencies.count_successes() as f64, "");
+            self.add_figure(format!("{kind} takedown p50"), latencies.get_quantile_ms(0.5), "ms");
+        }
     }
 
     /// Adds the figures that show whether the load was as intended.

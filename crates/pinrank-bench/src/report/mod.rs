@@ -1,6 +1,7 @@
 //! Merges the outputs of all machines into figures and a verdict.
 
 mod csv;
+mod diagnosis;
 mod figures;
 mod targets;
 mod windows;
@@ -18,12 +19,13 @@ use crate::record::{Measurement, OracleOutput};
 use crate::workload::Workload;
 
 const MAX_PRINTED_VIOLATIONS: usize = 20;
+const MAX_MESSAGE_CHARACTERS: usize = 300;
 
 /// The figures of a measurement, and every wrong answer in it.
 #[derive(Debug, Default)]
 pub struct Report {
     figures: Vec<Figure>,
-    /// The lines of the table of windows.
+    /// The lines of the tables of windows.
     windows: Vec<String>,
     targets: Vec<Target>,
     /// The first message of each kind of error.
@@ -74,7 +76,9 @@ impl Report {
 
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.error_messages.iter().try_for_each(|message| writeln!(formatter, "{message}"))?;
+        self.error_messages
+            .iter()
+            .try_for_each(|message| writeln!(formatter, "{message:.MAX_MESSAGE_CHARACTERS$}"))?;
         for Figure { name, value, unit } in &self.figures {
             let precision = match value {
                 _ if value.fract() == 0.0 => 0,
@@ -123,7 +127,8 @@ impl Measurement {
         let traffic = self.merge_traffic();
         report.add_figures(self, &traffic);
         if !self.runs.is_empty() {
-            report.windows = self.format_windows(&traffic);
+            report.windows =
+                [self.format_windows(&traffic), self.format_diagnosis(&traffic)].concat();
             report.targets = report.list_targets(self, &traffic);
         }
         report

@@ -7,10 +7,12 @@ use std::fmt;
 use itertools::Itertools;
 
 use super::Report;
+use super::figures::MEBIBYTE;
 use super::windows::{Traffic, Window};
 use crate::record::RequestKind::{Batch, Editor, Takedown};
 use crate::record::{Histogram, Measurement};
-use crate::timeline::{EVENT_INTERVAL_SECONDS, Event, Role, WINDOW_SECONDS};
+use crate::run::SATURATED_SHARE;
+use crate::timeline::{EVENT_INTERVAL_SECONDS, Event, OVERLOAD_FACTOR, Role, WINDOW_SECONDS};
 
 const EDITOR_P99_MS: f64 = 100.0;
 /// The time after a burst in which latency may still be high.
@@ -29,6 +31,8 @@ struct Condition {
     /// NaN if the run did not measure it.
     value: f64,
     limit: Limit,
+    /// Whether a value beyond the limit shows only that the run cannot judge the row.
+    is_precondition: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -40,7 +44,7 @@ enum Limit {
 use Limit::{AtLeast, AtMost};
 
 impl Condition {
-    fn is_missed(&self) -> bool {
+    fn is_beyond_limit(&self) -> bool {
         match self.limit {
             AtMost(limit) => self.value > limit,
             AtLeast(limit) => self.value < limit,
@@ -50,18 +54,30 @@ impl Condition {
 
 impl Target {
     fn new(name: impl ToString, conditions: &[(&'static str, f64, Limit)]) -> Self {
-        let create_condition = |&(name, value, limit)| Condition { name, value, limit };
+        let create_condition =
+            |&(name, value, limit)| Condition { name, value, limit, is_precondition: false };
         Self {
             name: name.to_string(),
             conditions: conditions.iter().map(create_condition).collect(),
         }
     }
 
+    fn add_precondition(mut self, name: &'static str, value: f64, limit: Limit) -> Self {
+        self.conditions.insert(0, Condition { name, value, limit, is_precondition: true });
+        self
+    }
+
     /// A row is met only if all its conditions were measured.
     pub fn get_verdict(&self) -> &'static str {
-        if self.conditions.iter().any(Condition::is_missed) {
+        let is_missed =
+            |condition: &Condition| condition.is_beyond_limit() && !condition.is_precondition;
+        if self.conditions.iter().any(is_missed) {
             "MISSED"
-        } else if self.conditions.iter().any(|condition| condition.value.is_nan()) {
+        } else if self
+            .conditions
+            .iter()
+            .any(|condition| condition.value.is_nan() || condition.is_beyond_limit())
+        {
             "not judged"
         } else {
             "met"
@@ -72,10 +88,10 @@ impl Target {
 impl fmt::Display for Target {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut conditions = self.conditions.iter().map(|condition| {
-            let Condition { name, value, limit } = condition;
+            let Condition { name, value, limit, .. } = condition;
             match limit {
                 _ if value.is_nan() => format!("{name} not measured"),
-                _ if !condition.is_missed() => format!("{name} {value:.0}"),
+                _ if !condition.is_beyond_limit() => format!("{name} {value:.0}"),
                 AtMost(limit) => format!("{name} {value:.0} > {limit}"),
                 AtLeast(limit) => format!("{name} {value:.0} < {limit}"),
             }
@@ -119,11 +135,19 @@ impl Report {
         let mut targets = vec![
             Target::new("batches", &batch_conditions),
             Target::new("editors", &[("p99 ms of worst window", worst_p99, AtMost(EDITOR_P99_MS))]),
-            Target::new("takedowns", &[("p99 ms", takedowns.get_quantile_ms(0.99), AtMost(150.0))]),
+            Target::new(
+                "takedowns",
+                &[
+                    ("p99 ms", takedowns.get_quantile_ms(0.99), AtMost(150.0)),
+                    ("max ms", takedowns.get_quantile_ms(1.0), AtMost(500.0)),
+                ],
+            ),
+            judge_search_cores(measurement),
             Target::new(
                 "memory",
                 &[("MiB of largest node", get_figure("server peak memory"), AtMost(3072.0))],
             ),
+            judge_stream_buffers(measurement),
         ];
         let steady_bytes =
             sum_steady(Batch).iter().map(|total| total.byte_count as f64).sum::<f64>()
@@ -136,6 +160,30 @@ impl Report {
         targets.extend(judge_overload(traffic));
         targets
     }
+}
+
+fn judge_search_cores(measurement: &Measurement) -> Target {
+    let machines = measurement.list_machines(Role::Search);
+    let core_count = machines.map(|machine| machine.processor.count_weighted_cores()).sum1();
+    let is_random =
+        measurement.identity.as_ref().is_some_and(|identity| identity.dataset.vectors == "random");
+    let limit = AtMost(if is_random { 200.0 } else { 132.0 });
+    Target::new(
+        "search cores",
+        &[("counting 0.4 without AVX-512 VNNI", core_count.unwrap_or(f64::NAN), limit)],
+    )
+}
+
+/// A client's whole memory is only an upper bound on its buffers, so this row is never missed.
+fn judge_stream_buffers(measurement: &Measurement) -> Target {
+    let mebibytes = (measurement.runs.iter().filter(|run| !run.jobs.is_empty()))
+        .map(|run| run.client_usage.peak_resident_bytes as f64 / MEBIBYTE / run.jobs.len() as f64)
+        .fold(f64::NAN, f64::max);
+    Target::new("stream buffers", &[]).add_precondition(
+        "MiB of a whole client for each job",
+        mebibytes,
+        AtMost(256.0),
+    )
 }
 
 pub(super) fn find_worst_p99<'a>(
@@ -177,43 +225,38 @@ fn judge_fault(
     )
 }
 
-/// Judges the largest burst. Capacity is the most searches that any window answered, so the run
-/// needs a smaller burst that just saturates the cluster.
+/// Judges the window that offered the most searches. Capacity is the peak rate of any other window
+/// whose event saturated the cluster, or the judged window's own rate if that is higher.
 fn judge_overload(traffic: &Traffic) -> Option<Target> {
-    let bursts = (traffic.windows.iter())
-        .filter(|window| matches!(window.event, Some(Event::Burst(_))))
+    let mut windows = (traffic.windows.iter())
+        .filter(|window| window.event.is_some_and(Event::is_load))
         .map(|window| (window, traffic.sum_seconds(Editor, window.seconds.clone())))
-        .collect_vec();
-    let capacity = bursts.iter().map(|(_, total)| total.latencies.count_successes()).max()? as f64;
-    let (window, total) =
-        bursts.iter().max_by_key(|(_, total)| total.lateness.count_successes())?;
-    let answered_share = 100.0 * total.latencies.count_successes() as f64 / capacity;
-    let saturated_count =
-        bursts.iter().filter(|(_, total)| total.latencies.count_failures() > 0).count();
+        .sorted_by_key(|(_, total)| total.lateness.count_successes());
+    let (series, (window, total)) = (traffic.series.get(&Editor)?, windows.next_back()?);
+    let offered_rate = total.lateness.count_successes() as f64 / WINDOW_SECONDS as f64;
+    let answered_rate = total.query_count / WINDOW_SECONDS as f64;
+    let capacity = windows
+        .filter(|(_, total)| {
+            total.query_count < SATURATED_SHARE * total.lateness.count_successes() as f64
+        })
+        .map(|(window, _)| series.find_peak_rate(window.seconds.clone()).max(answered_rate))
+        .fold(f64::NAN, f64::max);
     let end = window.seconds.end;
     let later_p99 = traffic.get_p99(Editor, end + BURST_RECOVERY_SECONDS..end + WINDOW_SECONDS);
-    Some(Target::new(
-        window.event?,
-        &[
-            (
-                "% of capacity offered",
-                100.0 * total.lateness.count_successes() as f64 / capacity,
-                AtLeast(300.0),
-            ),
-            (
-                "% of capacity answered",
-                if saturated_count > 1 { answered_share } else { f64::NAN },
-                AtLeast(90.0),
-            ),
-            (
-                "refusal p99 ms",
-                total.failure_latencies.get_quantile_ms(0.99),
-                AtMost(EDITOR_P99_MS),
-            ),
-            ("takedown p99 ms", traffic.get_p99(Takedown, window.seconds.clone()), AtMost(250.0)),
-            ("editor p99 ms afterwards", later_p99, AtMost(EDITOR_P99_MS)),
-        ],
-    ))
+    let conditions = [
+        ("% of capacity answered", 100.0 * answered_rate / capacity, AtLeast(90.0)),
+        ("refusal p99 ms", total.failure_latencies.get_quantile_ms(0.99), AtMost(EDITOR_P99_MS)),
+        ("takedown p99 ms", traffic.get_p99(Takedown, window.seconds.clone()), AtMost(250.0)),
+        ("editor p99 ms afterwards", later_p99, AtMost(EDITOR_P99_MS)),
+    ];
+    let target = Target::new(window.event?, &conditions)
+        .add_precondition(
+            "% of capacity offered",
+            100.0 * offered_rate / capacity,
+            AtLeast(100.0 * OVERLOAD_FACTOR),
+        )
+        .add_precondition("capacity /s", capacity, AtLeast(0.0));
+    Some(target)
 }
 
 #[cfg(test)]
@@ -223,7 +266,7 @@ mod tests {
     use pinrank_client::Error;
 
     use super::*;
-    use crate::record::{MachineOutput, RunOutput, Series};
+    use crate::record::{MachineOutput, Processor, RunOutput, Series};
     use crate::timeline::Fault;
 
     /// Returns a verdict on 40 s of searches, of which those in `slow_second` take 200 ms or fail.
@@ -243,6 +286,10 @@ mod tests {
             machines: vec![MachineOutput { events, ..MachineOutput::default() }],
             ..Measurement::default()
         };
+        judge_row(&measurement, name)
+    }
+
+    fn judge_row(measurement: &Measurement, name: &str) -> &'static str {
         let targets = measurement.create_report(Duration::ZERO).targets;
         targets.iter().find(|target| target.name == name).unwrap().get_verdict()
     }
@@ -254,5 +301,66 @@ mod tests {
         assert_eq!(find_verdict("pause:search", 125, None), "met");
         assert_eq!(find_verdict("pause:search", 135, Some(&Error::unavailable(""))), "MISSED");
         assert_eq!(find_verdict("memory", 0, None), "not judged");
+    }
+
+    fn create_measurement(series: Series, machine: MachineOutput) -> Measurement {
+        let [start_time, end_time] = [100, 150].map(Duration::from_secs);
+        let series = [Editor, Takedown].map(|kind| (kind, series.clone())).into();
+        let runs = vec![RunOutput { start_time, end_time, series, ..RunOutput::default() }];
+        Measurement { runs, machines: vec![machine], ..Measurement::default() }
+    }
+
+    #[test]
+    fn one_slow_takedown_misses_its_row() {
+        for (slowest_ms, expected) in [(490, "met"), (510, "MISSED")] {
+            let (mut series, time) = (Series::default(), Duration::from_secs(100));
+            for latency_ms in [20; 200].into_iter().chain([slowest_ms]) {
+                series.record_request(time, time + Duration::from_millis(latency_ms), None);
+            }
+            let measurement = create_measurement(series, MachineOutput::default());
+            assert_eq!(judge_row(&measurement, "takedowns"), expected);
+        }
+    }
+
+    #[test]
+    fn search_core_without_vnni_counts_less() {
+        for (flags, expected) in [("avx2 avx_vnni", "met"), ("avx2 avx512_vnni", "MISSED")] {
+            let processor = Processor::parse(&format!("flags\t: {flags}"), 320);
+            let machine =
+                MachineOutput { roles: vec![Role::Search], processor, ..MachineOutput::default() };
+            assert_eq!(
+                judge_row(&create_measurement(Series::default(), machine), "search cores"),
+                expected
+            );
+        }
+    }
+
+    #[test]
+    fn overload_is_judged_against_the_measured_capacity() {
+        let error = Error::unavailable("");
+        for (offered_count, answered_count, expected) in
+            [(300, 95, "met"), (300, 85, "MISSED"), (250, 95, "not judged")]
+        {
+            let (mut series, mut takedowns) = (Series::default(), Series::default());
+            for second in 100..150 {
+                let (offered_count, answered_count) = match second {
+                    110..120 => (120, 100),
+                    130..140 => (offered_count, answered_count),
+                    _ => (50, 50),
+                };
+                let time = Duration::from_secs(second);
+                for index in 0..offered_count {
+                    series.record_sending(time, time);
+                    series.record_request(time, time, (index >= answered_count).then_some(&error));
+                }
+                series.record_delivery(time, 0, answered_count.into());
+                takedowns.record_request(time, time, None);
+            }
+            let events = [(110, Event::Capacity), (130, Event::Overload)].into();
+            let mut measurement =
+                create_measurement(series, MachineOutput { events, ..MachineOutput::default() });
+            measurement.runs[0].series.insert(Takedown, takedowns);
+            assert_eq!(judge_row(&measurement, "overload"), expected);
+        }
     }
 }

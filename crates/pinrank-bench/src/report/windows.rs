@@ -3,8 +3,6 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use itertools::Itertools;
-
 use crate::record::{MachineLoad, Measurement, RequestKind, Second, Series};
 use crate::timeline::{Event, WINDOW_SECONDS};
 
@@ -83,22 +81,20 @@ impl Measurement {
 
     /// Returns the scanned pairs for each pair that an answered query needs, or NaN if not counted.
     pub(super) fn compute_work_ratio(&self, traffic: &Traffic, seconds: Range<u64>) -> f64 {
-        let windows =
-            self.machines.iter().flat_map(|machine| machine.counters.range(seconds.clone()));
-        let counts = windows.filter_map(|(_, counters)| counters.get(SCANNED_PAIRS_COUNTER));
+        let pair_count = self.sum_counter(SCANNED_PAIRS_COUNTER, &seconds);
         let query_count: f64 = traffic
             .series
             .values()
             .map(|series| series.sum_seconds(seconds.clone()).query_count)
             .sum();
         let row_count = self.identity.as_ref().map_or(0, |identity| identity.dataset.row_count);
-        counts.sum1::<f64>().unwrap_or(f64::NAN) / (query_count * row_count as f64)
+        if pair_count > 0.0 { pair_count / (query_count * row_count as f64) } else { f64::NAN }
     }
 
     pub(super) fn format_windows(&self, traffic: &Traffic) -> Vec<String> {
         let mut lines = vec![
-            "                            editors                     takedowns    batch  sender  worst   work".to_owned(),
-            "from s  event                   /s  errors   p50    p99    p50    p99   MB/s  p99 ms  steal%  ratio".to_owned(),
+            "                           editors                takedowns      batch  sender  worst  work".to_owned(),
+            "from s event                  /s errors  p50  p99  p50  p99  max  MB/s  p99 ms steal% ratio".to_owned(),
         ];
         let (start_time, end_time) = self.get_time_range();
         for Window { seconds, event, is_recovery } in &traffic.windows {
@@ -109,7 +105,7 @@ impl Measurement {
                 - (seconds.start as f64).max(start_time.as_secs_f64());
             let recovery = if *is_recovery { "(recovery)" } else { "" };
             let line = format!(
-                "{:6}  {:<19} {:6.0} {:7} {:5.0} {:6.0} {:6.0} {:6.0} {:6.0} {:7.1} {:7.0} {:6.2}",
+                "{:6} {:<19} {:5.0} {:6} {:4.0} {:4.0} {:4.0} {:4.0} {:4.0} {:5.0} {:7.1} {:6.0} {:5.2}",
                 seconds.start - start_time.as_secs(),
                 event.map_or(recovery.to_owned(), |event| event.to_string()),
                 editors.latencies.count_successes() as f64 / duration,
@@ -118,6 +114,7 @@ impl Measurement {
                 editors.latencies.get_quantile_ms(0.99),
                 takedowns.latencies.get_quantile_ms(0.5),
                 takedowns.latencies.get_quantile_ms(0.99),
+                takedowns.latencies.get_quantile_ms(1.0),
                 batches.byte_count as f64 / 1e6 / duration,
                 editors.lateness.get_quantile_ms(0.99),
                 self.find_worst_steal(seconds.clone()),

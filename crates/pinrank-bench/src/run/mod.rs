@@ -1,6 +1,7 @@
 //! Drives one process's part of the mixed load, and records what happens.
 
 mod answer;
+mod arrivals;
 mod batches;
 mod monitor;
 mod options;
@@ -10,6 +11,7 @@ mod traffic;
 mod writers;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::future::try_join_all;
@@ -19,10 +21,11 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
+pub(crate) use self::arrivals::SATURATED_SHARE;
 pub(crate) use self::monitor::record_machine_loads;
 use self::monitor::{NodeMonitor, get_process_usage};
 pub use self::options::RunOptions;
-use self::probe::find_applied_steps;
+use self::probe::probe_initial_state;
 use crate::clock::{Timestamp, get_time, sleep_until, wait_for_start};
 use crate::dataset::{DatasetOptions, Profile};
 use crate::random::RandomKey;
@@ -30,8 +33,6 @@ use crate::record::{
     Measurement, Output, RequestKind, RunOutput, Sampler, Series, WorkloadIdentity,
 };
 use crate::workload::{Progress, StepSet, Workload, Writer};
-
-const MAX_VIOLATION_COUNT: usize = 20;
 
 /// One run of the mixed load.
 pub struct LoadDriver {
@@ -59,18 +60,13 @@ impl LoadDriver {
             std::fs::write(path, [])
                 .with_context(|| format!("cannot write --output {}", path.display()))?;
         }
-        let (initial_snapshot, initial_steps) = find_applied_steps(&client, &workload).await?;
-        let initial_version = initial_snapshot.version;
+        let (initial_snapshot, output) = probe_initial_state(&client, &workload).await?;
         Ok(Arc::new(Self {
             client,
             workload,
             initial_snapshot,
-            applied_steps: Mutex::new(initial_steps.clone()),
-            output: Mutex::new(RunOutput {
-                initial_version,
-                initial_steps,
-                ..RunOutput::default()
-            }),
+            applied_steps: Mutex::new(output.initial_steps.clone()),
+            output: Mutex::new(output),
             sampler: Mutex::new(Sampler::new(options.oracle_samples)),
             batch_row_count: watch::Sender::new(0),
             stop: CancellationToken::new(),
@@ -117,12 +113,12 @@ impl LoadDriver {
         if options.monitor {
             tasks.spawn(NodeMonitor::default().run(self.clone()));
         }
-        if let Some(interval) = options.editor_interval {
-            tasks.spawn(self.clone().run_editors(key.derive_key(0), start_time, interval));
+        if options.editor_rate > 0.0 {
+            tasks.spawn(self.clone().run_editors(key.derive_key(0), start_time));
         }
         for (writer, interval) in [
             (Writer::Ingest, options.ingest_interval),
-            (Writer::Takedown, options.takedown_interval),
+            (Writer::Takedown, Duration::try_from_secs_f64(options.takedown_rate.recip()).ok()),
         ] {
             if let Some(interval) = interval {
                 tasks.spawn(self.clone().run_writer(
@@ -187,7 +183,7 @@ impl LoadDriver {
         self.workload.dataset.options.profile == Profile::Realistic
     }
 
-    fn get_progress(&self) -> Progress {
+    pub(crate) fn get_progress(&self) -> Progress {
         self.applied_steps.lock().progress
     }
 
@@ -196,10 +192,6 @@ impl LoadDriver {
     }
 
     fn record_violation(&self, message: String) {
-        let violations = &mut self.output.lock().violations;
-        if violations.len() < MAX_VIOLATION_COUNT {
-            eprintln!("WRONG ANSWER: {message}");
-            violations.push(message);
-        }
+        self.output.lock().record_violation(message);
     }
 }

@@ -8,8 +8,8 @@ use anyhow::Result;
 use itertools::Itertools;
 use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
-use pinrank_client::Client;
 use pinrank_client::api::GetClusterStatus;
+use pinrank_client::{Client, Table};
 use serde::Deserialize;
 use tokio::time::sleep;
 
@@ -82,6 +82,11 @@ impl NodeMonitor {
             let is_last_poll = driver.stop.is_cancelled();
             if let Err(error) = self.poll_nodes(&driver.client).await {
                 eprintln!("warning: get_cluster_status failed: {error:#}");
+            }
+            let table = Table::new(driver.client.clone(), driver.get_table_name());
+            if let Ok(description) = table.describe().await {
+                let segment_counts = &mut driver.output.lock().segment_counts;
+                segment_counts.insert(get_time().as_secs(), description.segment_count);
             }
             if is_last_poll {
                 break;

@@ -67,9 +67,9 @@ pub struct RunOptions {
     #[arg(long = "batch-row-rate", value_name = "RATE", value_parser = parse_rate)]
     pub(crate) batch_row_interval: Option<Duration>,
 
-    /// The editors' searches per second, as Poisson arrivals in an open loop
-    #[arg(long = "editor-rate", value_name = "RATE", value_parser = parse_rate)]
-    pub(crate) editor_interval: Option<Duration>,
+    /// The editors' searches per second, as Poisson arrivals in an open loop; 0 sends none
+    #[arg(long, value_name = "RATE", default_value = "0", value_parser = parse_rate_or_zero)]
+    pub(crate) editor_rate: f64,
     /// The rows for each search of an editor, or `mixed` for 10 to 500 [default: mixed; 50 with
     /// --profile baseline]
     #[arg(long, value_name = "K", value_parser = parse_k_choice)]
@@ -100,9 +100,9 @@ pub struct RunOptions {
     /// The time between ingest commits; one process of a measurement does this
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
     pub(crate) ingest_interval: Option<Duration>,
-    /// The takedowns per second; one process of a measurement does this
-    #[arg(long = "takedown-rate", value_name = "RATE", value_parser = parse_rate)]
-    pub(crate) takedown_interval: Option<Duration>,
+    /// The takedowns per second, or 0; one process of a measurement does this
+    #[arg(long, value_name = "RATE", default_value = "0", value_parser = parse_rate_or_zero)]
+    pub(crate) takedown_rate: f64,
 
     /// The events of a `machine` run, with their starts in seconds from that of the run.
     #[arg(skip)]
@@ -123,6 +123,11 @@ pub(crate) enum KChoice {
 
 fn parse_k_choice(text: &str) -> Result<KChoice> {
     Ok(if text == "mixed" { KChoice::Mixed } else { KChoice::Fixed(text.parse()?) })
+}
+
+fn parse_rate_or_zero(text: &str) -> Result<f64> {
+    let rate = text.parse()?;
+    if rate == 0.0 { Ok(rate) } else { parse_rate(text).map(|_| rate) }
 }
 
 /// Converts a rate per second to the mean interval.

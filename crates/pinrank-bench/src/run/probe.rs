@@ -1,4 +1,4 @@
-//! Reads the applied steps from the table itself, by looking up one row of each.
+//! Reads the applied steps from the table itself, by looking up their rows.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -13,28 +13,42 @@ use pinrank_client::{Client, SnapshotId, Table};
 use super::LoadDriver;
 use crate::clock::get_time;
 use crate::dataset::{RowState, get_column, read_row_states};
-use crate::record::VersionObservation;
-use crate::workload::{Progress, Step, StepSet, Workload, Writer};
+use crate::record::{RunOutput, VersionObservation};
+use crate::workload::{Progress, Step, Workload, Writer};
 
 const STEPS_PER_LOOKUP: usize = 1024;
 const PERIODIC_PROBE_STEPS: usize = 16;
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Returns a recent snapshot and the steps that it includes.
-pub async fn find_applied_steps(
+/// What the rows of some steps show in one snapshot.
+struct Lookup {
+    snapshot: SnapshotId,
+    observation: VersionObservation,
+    /// Whether the snapshot includes each step.
+    steps: Vec<(Step, bool)>,
+    /// Names each step whose rows are neither all as before it nor all as after it.
+    violations: Vec<String>,
+}
+
+/// Returns a recent snapshot, and an output that starts from it and from the steps that it includes.
+pub async fn probe_initial_state(
     client: &Client,
     workload: &Workload,
-) -> Result<(SnapshotId, StepSet)> {
-    let mut applied_steps = StepSet::default();
+) -> Result<(SnapshotId, RunOutput)> {
+    let mut output = RunOutput::default();
     loop {
-        let steps = list_next_steps(workload, applied_steps.progress, STEPS_PER_LOOKUP);
-        let (snapshot, observations) = look_up_steps(client, workload, steps).await?;
-        let previous = applied_steps.progress;
-        applied_steps.extend(list_applied_steps(&observations));
+        let previous = output.initial_steps.progress;
+        let steps = list_next_steps(workload, previous, STEPS_PER_LOOKUP);
+        let lookup = look_up_steps(client, workload, steps, usize::MAX).await?;
+        output.initial_version = lookup.snapshot.version;
+        output.initial_steps.extend(list_applied_steps(&lookup.steps));
+        output.observe_version(lookup.snapshot.version, lookup.observation, []);
+        lookup.violations.into_iter().for_each(|message| output.record_violation(message));
         // A lookup must reach well past the first gap, because later writes may have overtaken it.
-        let mut advances = applied_steps.progress.iter().zip(previous).map(|(new, old)| new - old);
+        let progress = output.initial_steps.progress;
+        let mut advances = progress.iter().zip(previous).map(|(new, old)| new - old);
         if advances.all(|count| count < STEPS_PER_LOOKUP as u64 / 2) {
-            return Ok((snapshot, applied_steps));
+            return Ok((lookup.snapshot, output));
         }
     }
 }
@@ -49,16 +63,18 @@ fn list_applied_steps(observations: &[(Step, bool)]) -> impl Iterator<Item = Ste
     observations.iter().filter(|(_, is_applied)| *is_applied).map(|&(step, _)| step)
 }
 
-/// Returns a recent snapshot, and whether it includes each of `steps`.
+/// Reads up to `rows_per_step` rows of each of `steps` from a recent snapshot.
 async fn look_up_steps(
     client: &Client,
     workload: &Workload,
     steps: Vec<Step>,
-) -> Result<(SnapshotId, Vec<(Step, bool)>)> {
-    let Workload { dataset, schedule, .. } = workload;
-    let get_id = |step| dataset.get_id(schedule.get_first_row(step));
+    rows_per_step: usize,
+) -> Result<Lookup> {
+    let (Workload { dataset, schedule, .. }, last_send_time) = (workload, get_time());
+    let list_rows = |step| schedule.list_final_rows(step).into_iter().take(rows_per_step);
     let prerequisites = steps.iter().filter_map(|&step| schedule.get_prerequisite(step));
-    let ids = steps.iter().copied().chain(prerequisites).map(get_id).unique().collect();
+    let row_indexes = steps.iter().copied().chain(prerequisites).flat_map(list_rows).unique();
+    let ids = row_indexes.map(|index| dataset.get_id(index)).collect();
     let table = Table::new(client.clone(), &dataset.options.table);
     let mut stream = table.get(ids).columns(["generation", "rights_status"]).await?;
     let mut states = HashMap::new();
@@ -66,15 +82,30 @@ async fn look_up_steps(
         let ids = get_column::<Int64Array>(&batch, "id")?.values();
         states.extend(ids.iter().copied().zip(read_row_states(&batch)?));
     }
-    let exists = |step| states.contains_key(&get_id(step));
-    let is_applied = |step: Step| match step.writer {
-        Writer::Ingest => exists(step),
-        _ => {
-            schedule.get_prerequisite(step).is_none_or(exists)
-                && states.get(&get_id(step)) != Some(&RowState::default())
+    let observation = VersionObservation { last_send_time, first_reply_time: get_time() };
+    let get_state = |index| states.get(&dataset.get_id(index)).copied();
+    let (snapshot, mut violations) = (stream.snapshot(), Vec::new());
+    let mut observe_step = |step: Step| {
+        let is_inserted = |step| get_state(schedule.get_first_row(step)).is_some();
+        let (before, after) = match schedule.get_history(schedule.get_first_row(step)).change {
+            None => (None, Some(RowState::default())),
+            Some((_, after)) if schedule.get_prerequisite(step).is_none_or(is_inserted) => {
+                (Some(RowState::default()), after)
+            }
+            Some(_) => (None, None),
+        };
+        let actual = list_rows(step).map(get_state).collect_vec();
+        let are_all = |expected| actual.iter().all(|&state| state == expected);
+        if !are_all(before) && !are_all(after) {
+            violations.push(format!(
+                "lost or changed rows: in version {}, those of {step:?} have the states {actual:?}; expected {before:?} or {after:?} for all",
+                snapshot.version
+            ));
         }
+        (step, before != after && are_all(after))
     };
-    Ok((stream.snapshot(), steps.into_iter().map(|step| (step, is_applied(step))).collect()))
+    let steps = steps.into_iter().map(&mut observe_step).collect();
+    Ok(Lookup { snapshot, observation, steps, violations })
 }
 
 impl LoadDriver {
@@ -85,7 +116,7 @@ impl LoadDriver {
                 let progress = self.get_progress();
                 // Probes are not part of the measured load, so a failure is not recorded.
                 let steps = list_next_steps(&self.workload, progress, PERIODIC_PROBE_STEPS);
-                let _ = self.observe_steps(steps).await;
+                let _ = self.observe_steps(steps, 1).await;
             }
         };
         self.stop.run_until_cancelled(follow).await;
@@ -95,7 +126,7 @@ impl LoadDriver {
     pub(super) async fn check_final_progress(&self) {
         let steps = self.output.lock().writes.iter().map(|write| write.step).collect_vec();
         for steps in steps.chunks(STEPS_PER_LOOKUP) {
-            if let Err(error) = self.observe_steps(steps.to_vec()).await {
+            if let Err(error) = self.observe_steps(steps.to_vec(), usize::MAX).await {
                 self.record_violation(format!(
                     "the acknowledged writes are unreadable after the run: {error:#}"
                 ));
@@ -103,12 +134,12 @@ impl LoadDriver {
         }
     }
 
-    async fn observe_steps(&self, steps: Vec<Step>) -> Result<()> {
-        let last_send_time = get_time();
-        let (snapshot, observations) = look_up_steps(&self.client, &self.workload, steps).await?;
-        self.applied_steps.lock().extend(list_applied_steps(&observations));
-        let observation = VersionObservation { last_send_time, first_reply_time: get_time() };
-        self.output.lock().observe_version(snapshot.version, observation, observations);
+    async fn observe_steps(&self, steps: Vec<Step>, rows_per_step: usize) -> Result<()> {
+        let lookup = look_up_steps(&self.client, &self.workload, steps, rows_per_step).await?;
+        self.applied_steps.lock().extend(list_applied_steps(&lookup.steps));
+        let mut output = self.output.lock();
+        output.observe_version(lookup.snapshot.version, lookup.observation, lookup.steps);
+        lookup.violations.into_iter().for_each(|message| output.record_violation(message));
         Ok(())
     }
 }

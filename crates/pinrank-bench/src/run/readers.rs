@@ -12,11 +12,11 @@ use tokio_util::task::TaskTracker;
 
 use super::LoadDriver;
 use super::answer::AnswerChecker;
+use super::arrivals::choose_rate;
 use crate::clock::{Timestamp, get_time, sleep_until};
 use crate::options::Shard;
 use crate::random::RandomKey;
 use crate::record::{JobRecord, RequestKind};
-use crate::timeline::{Event, WINDOW_SECONDS};
 use crate::workload::Search;
 
 /// One search in flight.
@@ -46,16 +46,23 @@ pub enum Outcome {
 }
 
 impl LoadDriver {
-    pub(super) async fn run_editors(
-        self: Arc<Self>,
-        key: RandomKey,
-        start_time: Timestamp,
-        mean_interval: Duration,
-    ) {
+    pub(super) async fn run_editors(self: Arc<Self>, key: RandomKey, start_time: Timestamp) {
         let (searches, mut scheduled_time) = (TaskTracker::new(), start_time);
+        let base_rate = self.options.editor_rate;
+        let (mut rate, mut rate_offset) = (base_rate, 0);
         for index in 0.. {
-            let factor = self.find_burst_factor((scheduled_time - start_time).as_secs());
-            scheduled_time += mean_interval.mul_f64(key.get_exponential(index) / factor);
+            let offset = (scheduled_time - start_time).as_secs();
+            if std::mem::replace(&mut rate_offset, offset) != offset {
+                let series = self.lock_series(RequestKind::Editor);
+                rate = choose_rate(
+                    base_rate,
+                    &self.options.events,
+                    &series,
+                    start_time.as_secs(),
+                    offset,
+                );
+            }
+            scheduled_time += Duration::from_secs_f64(key.get_exponential(index) / rate);
             if self.stop.run_until_cancelled(sleep_until(scheduled_time)).await.is_none() {
                 break;
             }
@@ -68,14 +75,6 @@ impl LoadDriver {
         }
         searches.close();
         searches.wait().await;
-    }
-
-    fn find_burst_factor(&self, second: u64) -> f64 {
-        let is_active = |(start, _): &&(u64, _)| (*start..start + WINDOW_SECONDS).contains(&second);
-        match self.options.events.iter().find(is_active) {
-            Some(&(_, Event::Burst(factor))) => factor,
-            _ => 1.0,
-        }
     }
 
     async fn run_editor_search(

@@ -19,6 +19,7 @@ pub use self::filter_choice::{Correlation, FilterChoice};
 pub use self::schedule::{Schedule, Write};
 pub use self::search::{Columns, QuerySeed, Search};
 pub use self::steps::{Progress, Step, StepSet, Writer};
+pub use self::takedowns::get_takedown_kind;
 use crate::dataset::{Dataset, DatasetOptions, VectorFile};
 
 /// Everything that is needed to generate a request or to check its answer.

@@ -109,17 +109,12 @@ impl Schedule {
     /// Returns the write of `step` and the number of rows that it affects.
     pub fn get_write(&self, step: Step) -> (Write, u64) {
         let first_index = self.get_first_row(step);
-        let row_indexes = match step.writer {
-            Writer::Ingest => {
-                let rows = self.list_ingest_rows(step);
-                let row_count = rows.len() as u64;
-                return (Write::Upsert(rows), row_count);
-            }
-            Writer::Takedown => self.takedowns[step.index as usize].clone(),
-            Writer::RecentTakedown => {
-                (first_index..first_index + count_takedown_rows(step.index)).collect()
-            }
-        };
+        if step.writer == Writer::Ingest {
+            let rows = self.list_ingest_rows(step);
+            let row_count = rows.len() as u64;
+            return (Write::Upsert(rows), row_count);
+        }
+        let row_indexes = self.list_final_rows(step);
         let ids = row_indexes.iter().map(|&index| self.dataset.get_id(index)).collect_vec();
         let create_predicate = || {
             RowSelector::Predicate(match step.writer {
@@ -127,7 +122,7 @@ impl Schedule {
                 _ => format!("id IN ({})", ids.iter().join(", ")),
             })
         };
-        let write = match get_takedown_kind(&self.dataset, step.index) {
+        let write = match get_takedown_kind(&self.dataset.options, step.index) {
             TakedownKind::TakeDown => Write::TakeDown(ids),
             TakedownKind::Delete => Write::Delete(RowSelector::Ids(ids)),
             TakedownKind::Update => Write::Revoke(RowSelector::Ids(ids)),
@@ -149,10 +144,22 @@ impl Schedule {
         }
     }
 
+    /// Lists such rows: all of a takedown, and the first of an ingest commit.
+    pub fn list_final_rows(&self, step: Step) -> Vec<u64> {
+        let first_index = self.get_first_row(step);
+        match step.writer {
+            Writer::Ingest => vec![first_index],
+            Writer::Takedown => self.takedowns[step.index as usize].clone(),
+            Writer::RecentTakedown => {
+                (first_index..first_index + count_takedown_rows(step.index)).collect()
+            }
+        }
+    }
+
     /// The inverse of [`Self::get_write`].
     pub fn get_history(&self, row_index: u64) -> RowHistory {
         let describe_takedown = |writer, index| {
-            let kind = get_takedown_kind(&self.dataset, index);
+            let kind = get_takedown_kind(&self.dataset.options, index);
             let is_update = matches!(kind, TakedownKind::Update | TakedownKind::UpdateWhere);
             (Step { writer, index }, is_update.then_some(RowState::REVOKED))
         };

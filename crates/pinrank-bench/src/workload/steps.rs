@@ -51,6 +51,12 @@ impl StepSet {
         }
     }
 
+    /// Returns a missing step of which the set has a successor, and that successor.
+    pub fn find_gap(&self) -> Option<(Step, Step)> {
+        let &later = self.later_steps.first()?;
+        Some((Step { index: self.progress[later.writer as usize], ..later }, later))
+    }
+
     /// Returns an index above that of every step of `writer` in the set.
     pub fn get_end_index(&self, writer: Writer) -> u64 {
         let last_step = self.later_steps.iter().rfind(|step| step.writer == writer);

@@ -4,7 +4,7 @@ use foldhash::{HashSet, HashSetExt};
 
 use super::schedule::{GROUP_ROWS, GROUP_SHOOTS, MAX_TAKEDOWN_ROWS, count_takedown_rows};
 use super::search::choose_popular_row;
-use crate::dataset::{Dataset, Profile, SHOOT_ROWS, TakedownKind};
+use crate::dataset::{Dataset, DatasetOptions, Profile, SHOOT_ROWS, TakedownKind};
 use crate::random::RandomKey;
 
 /// Bounds the table of takedowns and the evidence in an output. It lasts for hours at 5 a second.
@@ -21,17 +21,17 @@ impl TakedownKind {
 }
 
 /// Returns the kinds that the steps of a writer use in turn.
-fn list_kinds(dataset: &Dataset) -> &[TakedownKind] {
+fn list_kinds(options: &DatasetOptions) -> &[TakedownKind] {
     use TakedownKind::{Delete, DeleteWhere, TakeDown, Update, UpdateWhere};
-    match (&dataset.options.takedown_kinds[..], dataset.options.profile) {
+    match (&options.takedown_kinds[..], options.profile) {
         ([], Profile::Realistic) => &[TakeDown, Update, DeleteWhere, TakeDown, Update, UpdateWhere],
         ([], Profile::Baseline) => &[Delete, Update, DeleteWhere, UpdateWhere],
         (kinds, _) => kinds,
     }
 }
 
-pub fn get_takedown_kind(dataset: &Dataset, step_index: u64) -> TakedownKind {
-    let kinds = list_kinds(dataset);
+pub fn get_takedown_kind(options: &DatasetOptions, step_index: u64) -> TakedownKind {
+    let kinds = list_kinds(options);
     kinds[(step_index % kinds.len() as u64) as usize]
 }
 
@@ -52,7 +52,7 @@ fn list_skewed_takedowns(dataset: &Dataset) -> Vec<Vec<u64>> {
         _ => key.get_word(1) % row_count,
     };
     // A predicate needs a shoot of which no ID is named, so each shoot is reserved for one of the two.
-    let kinds = list_kinds(dataset);
+    let kinds = list_kinds(&dataset.options);
     let predicate_count = kinds.iter().filter(|kind| kind.has_predicate()).count() as u64;
     let is_for_predicates = |index: u64| {
         key.derive_key(u64::MAX).derive_key(index / SHOOT_ROWS).0 % (kinds.len() as u64)
@@ -73,10 +73,12 @@ fn list_skewed_takedowns(dataset: &Dataset) -> Vec<Vec<u64>> {
     };
     // At most half of the rows are chosen, so an unused one is soon found.
     (0..MAX_STEP_COUNT.min(row_count / (2 * MAX_TAKEDOWN_ROWS)))
-        .map_while(|step_index| match get_takedown_kind(dataset, step_index).has_predicate() {
-            true => choose_unused_row(true).map(|index| (index..index + SHOOT_ROWS).collect()),
-            false => {
-                (0..count_takedown_rows(step_index)).map(|_| choose_unused_row(false)).collect()
+        .map_while(|step_index| {
+            match get_takedown_kind(&dataset.options, step_index).has_predicate() {
+                true => choose_unused_row(true).map(|index| (index..index + SHOOT_ROWS).collect()),
+                false => {
+                    (0..count_takedown_rows(step_index)).map(|_| choose_unused_row(false)).collect()
+                }
             }
         })
         .collect()
@@ -88,7 +90,7 @@ fn list_even_takedowns(dataset: &Dataset) -> Vec<Vec<u64>> {
     let create_takedown = |step_index: u64| {
         let cell_index = step_index % side * side + step_index / side;
         let first_index = (cell_index + cell_index / (GROUP_SHOOTS - 1)) * SHOOT_ROWS;
-        let has_predicate = get_takedown_kind(dataset, step_index).has_predicate();
+        let has_predicate = get_takedown_kind(&dataset.options, step_index).has_predicate();
         let count = if has_predicate { SHOOT_ROWS } else { BASELINE_ROWS_PER_ID_TAKEDOWN };
         (first_index..first_index + count).collect()
     };

@@ -1,0 +1,204 @@
+//! The servers' counters and the machines' load in each window, which explain a missed target.
+
+use std::ops::Range;
+
+use itertools::Itertools;
+
+use super::windows::Traffic;
+use crate::record::{MachineLoad, MachineOutput, Measurement, Processor};
+use crate::timeline::{Role, format_name};
+
+const ROLES: [Role; 7] = [
+    Role::Search,
+    Role::Coordinator,
+    Role::Fetch,
+    Role::Etcd,
+    Role::Editor,
+    Role::Batch,
+    Role::Writer,
+];
+const RANKINGS_COUNTER: &str = "pinrank_scatter_rankings_total";
+const PASS_SECONDS: &str = "pinrank_search_pass_seconds";
+const PHASE_PREFIX: &str = "pinrank_read_phase_seconds_count{phase=\"";
+
+/// The heading and the value of one column in one window.
+type Cell = (String, String);
+
+impl Measurement {
+    /// Returns the lines of the tables and of the CPU families. Only `machine` records their data.
+    pub(super) fn format_diagnosis(&self, traffic: &Traffic) -> Vec<String> {
+        if self.machines.is_empty() {
+            return Vec::new();
+        }
+        let start_second = self.get_time_range().0.as_secs();
+        let format_table = |title: &str, list_cells: &dyn Fn(&Range<u64>) -> Vec<Cell>| {
+            let rows = traffic.windows.iter().map(|window| {
+                let start =
+                    ("from s".to_owned(), (window.seconds.start - start_second).to_string());
+                std::iter::once(start).chain(list_cells(&window.seconds)).collect()
+            });
+            std::iter::once(title.to_owned())
+                .chain(align_columns(&rows.collect_vec()))
+                .collect_vec()
+        };
+        [
+            format_table(
+                "for each interactive search: parts to failovers; mean of a scan pass: queries and ms; mean ms of each phase of a read",
+                &|seconds| self.list_search_cells(seconds),
+            ),
+            format_table(
+                "the highest CPU % / steal % in each role, and the search node with the longest mean pass",
+                &|seconds| self.list_machine_cells(seconds),
+            ),
+            self.format_processors(),
+        ]
+        .concat()
+    }
+
+    pub(super) fn list_machines(&self, role: Role) -> impl Iterator<Item = &MachineOutput> {
+        self.machines.iter().filter(move |machine| machine.roles.contains(&role))
+    }
+
+    pub(super) fn sum_counter(&self, name: &str, seconds: &Range<u64>) -> f64 {
+        self.machines.iter().map(|machine| machine.sum_counter(name, seconds.clone())).sum()
+    }
+
+    fn list_search_cells(&self, seconds: &Range<u64>) -> Vec<Cell> {
+        let sum_counter = |name: &str| self.sum_counter(name, seconds);
+        let compute_mean = |name: &str, labels: &str| {
+            sum_counter(&format!("{name}_sum{labels}"))
+                / sum_counter(&format!("{name}_count{labels}"))
+        };
+        let divide_by_searches = |name| {
+            sum_counter(&format!("pinrank_scatter_{name}_total")) / sum_counter(RANKINGS_COUNTER)
+        };
+        let segment_counts =
+            self.runs.iter().flat_map(|run| run.segment_counts.range(seconds.clone()));
+        let segment_count = segment_counts.last().map_or(f64::NAN, |(_, &count)| count as f64);
+        let mut cells = vec![
+            create_cell("segs", segment_count, 0),
+            create_cell("loads", sum_counter("pinrank_search_load_seconds_count"), 0),
+            create_cell("moves", sum_counter("pinrank_search_shard_moves_total"), 0),
+            create_cell("parts", divide_by_searches("parts"), 1),
+            create_cell("hedges", divide_by_searches("hedges"), 3),
+            create_cell("takes", divide_by_searches("takes"), 3),
+            create_cell("2nd", divide_by_searches("second_rounds"), 3),
+            create_cell("refusals", divide_by_searches("refusals"), 3),
+            create_cell("failovers", divide_by_searches("failovers"), 3),
+            create_cell("queries", compute_mean("pinrank_search_pass_queries", ""), 1),
+            create_cell("ms", 1e3 * compute_mean(PASS_SECONDS, ""), 1),
+        ];
+        cells.extend(self.list_read_phases().map(|phase| {
+            let mean =
+                compute_mean("pinrank_read_phase_seconds", &format!("{{phase=\"{phase}\"}}"));
+            create_cell(phase, 1e3 * mean, 1)
+        }));
+        cells
+    }
+
+    fn list_read_phases(&self) -> impl Iterator<Item = &str> {
+        let windows =
+            self.list_machines(Role::Coordinator).flat_map(|machine| machine.counters.values());
+        let phases = windows
+            .flatten()
+            .filter_map(|(name, _)| name.strip_prefix(PHASE_PREFIX)?.strip_suffix("\"}"));
+        phases.unique().sorted()
+    }
+
+    fn list_machine_cells(&self, seconds: &Range<u64>) -> Vec<Cell> {
+        let create_load_cell = |role| {
+            let loads = (self.list_machines(role))
+                .map(|machine| MachineLoad::sum_loads(machine.loads.range(seconds.clone())))
+                .collect_vec();
+            let [busy, steal] = [MachineLoad::get_busy_percent, MachineLoad::get_steal_percent]
+                .map(|get_percent| loads.iter().copied().map(get_percent).fold(f64::NAN, f64::max));
+            (!loads.is_empty()).then(|| (format_name(&role), format!("{busy:.0}/{steal:.0}")))
+        };
+        let measure_pass = |machine: &MachineOutput| {
+            let [sum, count] = ["sum", "count"].map(|suffix| {
+                machine.sum_counter(&format!("{PASS_SECONDS}_{suffix}"), seconds.clone())
+            });
+            1e3 * sum / count.max(1.0)
+        };
+        let slowest = (self.list_machines(Role::Search))
+            .map(|machine| (measure_pass(machine), machine))
+            .max_by(|left, right| left.0.total_cmp(&right.0));
+        let pass_cells = slowest.into_iter().flat_map(|(pass_ms, machine)| {
+            [
+                create_cell("pass ms", pass_ms, 1),
+                ("node".to_owned(), machine.name.clone()),
+                create_cell("slowed %", 100.0 * machine.slowdown, 0),
+            ]
+        });
+        ROLES.into_iter().filter_map(create_load_cell).chain(pass_cells).collect()
+    }
+
+    fn format_processors(&self) -> Vec<String> {
+        let format_role = |role| {
+            let processors = self.list_machines(role).map(|machine| &machine.processor).sorted();
+            let mut groups = processors.dedup_with_count().map(|(count, processor)| {
+                let Processor { family, core_count, has_avx512_vnni } = processor;
+                let vnni = if *has_avx512_vnni { "with" } else { "without" };
+                format!("{count} x {core_count} cores of {family} {vnni} AVX-512 VNNI")
+            });
+            format!("{} CPUs: {}", format_name(&role), groups.join("; "))
+        };
+        Role::NODE_ROLES.map(format_role).into()
+    }
+}
+
+fn create_cell(heading: &str, value: f64, precision: usize) -> Cell {
+    let text = if value.is_finite() { format!("{value:.precision$}") } else { "-".to_owned() };
+    (heading.to_owned(), text)
+}
+
+/// Returns a line of headings, and one line for each of `rows`, which have the same columns.
+fn align_columns(rows: &[Vec<Cell>]) -> Vec<String> {
+    let headings = rows[0].iter().map(|(heading, _)| heading).collect_vec();
+    let values = rows.iter().map(|row| row.iter().map(|(_, value)| value).collect_vec());
+    let lines = std::iter::once(headings).chain(values).collect_vec();
+    let widths = (0..lines[0].len())
+        .map(|index| lines.iter().map(|line| line[index].len()).max().unwrap_or(0))
+        .collect_vec();
+    let format_line = |line: &Vec<&String>| {
+        line.iter().zip(&widths).map(|(text, &width)| format!("{text:>width$}")).join(" ")
+    };
+    lines.iter().map(format_line).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::record::RunOutput;
+
+    #[test]
+    fn counters_of_all_machines_are_divided_by_the_searches() {
+        let counters = [
+            (RANKINGS_COUNTER, 100.0),
+            ("pinrank_scatter_parts_total", 1700.0),
+            ("pinrank_scatter_takes_total", 2.0),
+            ("pinrank_read_phase_seconds_sum{phase=\"pin\"}", 0.3),
+            ("pinrank_read_phase_seconds_count{phase=\"pin\"}", 100.0),
+        ];
+        let counters =
+            [(100, counters.map(|(name, value)| (name.to_owned(), value)).into())].into();
+        let machine =
+            MachineOutput { roles: vec![Role::Coordinator], counters, ..MachineOutput::default() };
+        let run = RunOutput {
+            segment_counts: [(101, 9), (108, 7), (110, 5)].into(),
+            ..RunOutput::default()
+        };
+        let [start_time, end_time] = [100, 110].map(Duration::from_secs);
+        let runs = vec![RunOutput { start_time, end_time, ..run }];
+        let measurement =
+            Measurement { runs, machines: vec![machine; 2], ..Measurement::default() };
+        let cells = measurement.list_search_cells(&(100..110));
+        for (heading, expected) in
+            [("segs", "7"), ("parts", "17.0"), ("takes", "0.020"), ("ms", "-"), ("pin", "3.0")]
+        {
+            assert!(cells.contains(&(heading.to_owned(), expected.to_owned())), "{cells:?}");
+        }
+    }
+}
