@@ -20,6 +20,9 @@ use crate::{Request, Role, Secret, Signature};
 
 /// How often an assembler confirms its lease.
 pub const KEEP_INTERVAL: Duration = Duration::from_secs(1);
+/// The limits of a read that shares a connection with interactive searches.
+const MAX_SMALL_READ_QUERY_COUNT: usize = 16;
+const MAX_SMALL_READ_ROW_COUNT: usize = 2048;
 
 /// The addresses of the fetch workers of each placement group, healthy ones first.
 pub type Locations = HashMap<GroupId, Vec<String>>;
@@ -165,7 +168,18 @@ macro_rules! implement_request {
     };
 }
 
-implement_request!(OpenRead, "open_read", (ReadHeader, Locations), is_bulk: false);
+impl Request for OpenRead {
+    const METHOD: &'static str = "open_read";
+    const ROLE: Role = Role::Read;
+    type Response = (ReadHeader, Locations);
+
+    /// The vectors and the first block of a large read would delay the searches on its connection.
+    fn is_bulk(&self) -> bool {
+        self.request.query_count() > Some(MAX_SMALL_READ_QUERY_COUNT)
+            || self.request.max_row_count() > MAX_SMALL_READ_ROW_COUNT
+    }
+}
+
 implement_request!(NextBlock, "next_block", Locations, is_bulk: true);
 implement_request!(KeepRead, "keep_read", LeaseGrant, is_bulk: false);
 implement_request!(CloseRead, "close_read", (), is_bulk: false);

@@ -9,8 +9,9 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use pinrank_core::{Error, ErrorCode, Result};
 use pinrank_rpc::policy::HedgeBudget;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
+use super::balancer::Balancer;
 use super::coordinator::{Coordinator, Health};
 use crate::backoff::wait_before_retry;
 
@@ -19,12 +20,18 @@ use crate::backoff::wait_before_retry;
 const CLUSTER_OVERLOAD_PERIOD: Duration = Duration::from_millis(100);
 /// Covers the calls that a busy client has pending on a coordinator when it pauses.
 const MAX_HEDGE_BURST: u32 = 256;
+/// A search is late no sooner than this after the mean latency.
+const MIN_LATENESS_MARGIN: Duration = Duration::from_millis(10);
+/// A search starts to ping its coordinator after the mean latency, or at most this.
+const MAX_PING_DELAY: Duration = Duration::from_millis(60);
 
 /// Whether a call may be sent again.
 #[derive(Clone, Copy)]
 pub(super) enum CallKind<'a> {
     /// A repeat is harmless, and a lost reply is an ordinary failure.
     Idempotent,
+    /// Like `Idempotent`, and small enough that its latency measures the coordinator.
+    InteractiveSearch,
     /// Like `Idempotent`, but too expensive to run twice at once.
     Maintenance,
     /// A write with a request ID.
@@ -37,12 +44,16 @@ pub(super) enum CallKind<'a> {
 
 impl CallKind<'_> {
     fn can_hedge(self) -> bool {
-        matches!(self, Self::Idempotent | Self::Write)
+        self.is_read() || matches!(self, Self::Write)
+    }
+
+    fn is_read(self) -> bool {
+        matches!(self, Self::Idempotent | Self::InteractiveSearch)
     }
 
     fn can_repeat(self, is_outcome_unknown: bool) -> bool {
         match self {
-            Self::Idempotent | Self::Maintenance | Self::Write => true,
+            Self::Idempotent | Self::InteractiveSearch | Self::Maintenance | Self::Write => true,
             Self::StreamedWrite(can_replay) => can_replay(),
             Self::AtMostOnce => !is_outcome_unknown,
         }
@@ -51,7 +62,7 @@ impl CallKind<'_> {
     /// Returns the error of a call that may have reached its coordinator but got no reply.
     pub fn convert_lost_reply(self, error: Error) -> Error {
         match self {
-            Self::Idempotent | Self::Maintenance => error,
+            Self::Idempotent | Self::InteractiveSearch | Self::Maintenance => error,
             _ => Error::commit_unknown(error.message),
         }
     }
@@ -59,7 +70,7 @@ impl CallKind<'_> {
 
 pub(super) struct CoordinatorSet {
     coordinators: Vec<Arc<Coordinator>>,
-    next_index: AtomicUsize,
+    balancer: Mutex<Balancer>,
     retry_timeout: Duration,
     hedge_budget: HedgeBudget,
     /// When all healthy coordinators last refused one call.
@@ -68,11 +79,10 @@ pub(super) struct CoordinatorSet {
 
 impl CoordinatorSet {
     pub fn new(coordinators: Vec<Arc<Coordinator>>, retry_timeout: Duration) -> Self {
-        let next_index = rand::random_range(0..coordinators.len()).into();
         let hedge_budget = HedgeBudget::new(HedgeBudget::DEFAULT_RATIO, MAX_HEDGE_BURST);
         Self {
+            balancer: Mutex::new(Balancer::new(coordinators.len())),
             coordinators,
-            next_index,
             retry_timeout,
             hedge_budget,
             cluster_overload_time: Mutex::default(),
@@ -86,35 +96,32 @@ impl CoordinatorSet {
 
     /// Returns the coordinator for a call that is not worth repeating.
     pub fn choose_coordinator(&self) -> &Arc<Coordinator> {
-        self.order_coordinators(None)[0].1
+        &self.coordinators[self.order_candidates(None, &[])[0].1]
     }
 
-    /// Orders the coordinators by health. The healthiest start with `preferred`, or else with the
-    /// less busy of the next two in rotation, so that a slow one gets fewer calls.
-    fn order_coordinators(
-        &self,
-        preferred: Option<&Arc<Coordinator>>,
-    ) -> Vec<(Health, &Arc<Coordinator>)> {
-        let mut order: Vec<_> = self
-            .coordinators
-            .iter()
-            .map(|coordinator| (coordinator.get_health(), coordinator))
-            .collect();
-        order.sort_by_key(|&(health, _)| health);
+    /// Returns the index of each coordinator that is not among `excluded`, ordered by health. The
+    /// healthiest start with `preferred`, or else with the balancer's choice.
+    fn order_candidates(&self, preferred: Option<usize>, excluded: &[usize]) -> Vec<(Health, usize)> {
+        let indexes = (0..self.coordinators.len()).filter(|index| !excluded.contains(index));
+        let mut order =
+            Vec::from_iter(indexes.map(|index| (self.coordinators[index].get_health(), index)));
+        order.sort_unstable();
         let healthiest_count = order.partition_point(|&(health, _)| health == order[0].0);
         let healthiest = &mut order[..healthiest_count];
-        let first_index = preferred
-            .and_then(|preferred| {
-                healthiest.iter().position(|(_, other)| Arc::ptr_eq(other, preferred))
-            })
-            .unwrap_or_else(|| {
-                let next_index = self.next_index.fetch_add(1, Ordering::Relaxed) % healthiest_count;
-                let count_pending =
-                    |&index: &usize| healthiest[index].1.pending_count.load(Ordering::Relaxed);
-                std::cmp::min_by_key(next_index, (next_index + 1) % healthiest_count, count_pending)
-            });
-        healthiest.rotate_left(first_index);
+        let preferred_position = healthiest.iter().position(|&(_, index)| Some(index) == preferred);
+        let first_position = preferred_position.unwrap_or_else(|| {
+            let count_pending = |&(_, index): &(Health, usize)| {
+                (index, self.coordinators[index].pending_count.load(Ordering::Relaxed))
+            };
+            let candidates = Vec::from_iter(healthiest.iter().map(count_pending));
+            self.balancer.lock().choose_candidate(&candidates)
+        });
+        healthiest.rotate_left(first_position);
         order
+    }
+
+    fn find_index(&self, coordinator: &Arc<Coordinator>) -> Option<usize> {
+        self.coordinators.iter().position(|other| Arc::ptr_eq(other, coordinator))
     }
 
     /// Runs `attempt` on one coordinator after another, until the retry timeout has passed since
@@ -126,12 +133,13 @@ impl CoordinatorSet {
         attempt: impl Fn(Arc<Coordinator>) -> F,
     ) -> Result<T> {
         let (mut first_failure_time, mut is_outcome_unknown, mut round_index) = (None, false, 0);
+        let preferred = preferred.and_then(|preferred| self.find_index(preferred));
         self.hedge_budget.record_request();
         let error = 'rounds: loop {
             let mut overload_error = None;
-            let mut coordinators = self.order_coordinators(preferred).into_iter().peekable();
-            while let Some((_, coordinator)) = coordinators.next() {
-                let call = self.call_hedged(kind, coordinator, &attempt, &mut is_outcome_unknown);
+            let mut coordinators = self.order_candidates(preferred, &[]).into_iter().peekable();
+            while let Some((_, index)) = coordinators.next() {
+                let call = self.call_hedged(kind, index, &attempt, &mut is_outcome_unknown);
                 let error = match call.await {
                     Ok(value) => return Ok(value),
                     Err(error) => error,
@@ -141,9 +149,9 @@ impl CoordinatorSet {
                 if has_expired || !error.is_retryable() || !kind.can_repeat(is_outcome_unknown) {
                     break 'rounds error;
                 }
-                tracing::debug!(%error, address = coordinator.address, "repeating a call");
+                tracing::debug!(%error, address = self.coordinators[index].address, "repeating a call");
                 if error.code == ErrorCode::Overloaded {
-                    if matches!(kind, CallKind::Idempotent) && self.is_cluster_overloaded() {
+                    if kind.is_read() && self.is_cluster_overloaded() {
                         break 'rounds error;
                     }
                     overload_error = Some(error);
@@ -175,16 +183,16 @@ impl CoordinatorSet {
     /// Runs `attempt` on `first`, and on one more coordinator whenever the latest one is late.
     /// Returns the first success or permanent error, or else the last error. A write's permanent
     /// error waits for the other attempts, any of which may still commit.
-    async fn call_hedged<'a, T, F: Future<Output = Result<T>>>(
-        &'a self,
+    async fn call_hedged<T, F: Future<Output = Result<T>>>(
+        &self,
         kind: CallKind<'_>,
-        first: &'a Arc<Coordinator>,
+        first: usize,
         attempt: &impl Fn(Arc<Coordinator>) -> F,
         is_outcome_unknown: &mut bool,
     ) -> Result<T> {
         let mut targets = vec![first];
         let mut attempts = FuturesUnordered::new();
-        attempts.push(self.watch_attempt(kind, first, attempt(first.clone())));
+        attempts.push(self.watch_attempt(kind, first, attempt));
         let mut refusal = None;
         loop {
             let error = tokio::select! {
@@ -193,9 +201,9 @@ impl CoordinatorSet {
                     Ok(value) => return Ok(value),
                     Err(error) => error,
                 },
-                target = self.wait_for_hedge_target(&targets), if kind.can_hedge() && refusal.is_none() => {
+                target = self.wait_for_hedge_target(kind, &targets), if kind.can_hedge() && refusal.is_none() => {
                     targets.push(target);
-                    attempts.push(self.watch_attempt(kind, target, attempt(target.clone())));
+                    attempts.push(self.watch_attempt(kind, target, attempt));
                     continue;
                 }
             };
@@ -209,38 +217,73 @@ impl CoordinatorSet {
         }
     }
 
+    /// Returns when a call to `owner` should be repeated on another coordinator.
+    pub async fn wait_until_late(&self, owner: &Arc<Coordinator>) {
+        let index = self.find_index(owner).expect("the owner is in the set");
+        self.wait_for_hedge_target(CallKind::Idempotent, &[index]).await;
+    }
+
     /// Waits until the last of `targets` is late, and returns a responsive coordinator that is not
     /// among them. So nothing is hedged while all coordinators are late, as under overload.
-    pub async fn wait_for_hedge_target(&self, targets: &[&Arc<Coordinator>]) -> &Arc<Coordinator> {
-        let Some(latest) = targets.last().filter(|_| targets.len() < self.coordinators.len())
+    async fn wait_for_hedge_target(&self, kind: CallKind<'_>, targets: &[usize]) -> usize {
+        let Some(&index) = targets.last().filter(|_| targets.len() < self.coordinators.len())
         else {
             return std::future::pending().await;
         };
+        let latest = &self.coordinators[index];
+        match kind {
+            CallKind::InteractiveSearch => self.wait_until_search_is_late(index).await,
+            _ => latest.wait_until_late().await,
+        }
         loop {
-            latest.wait_until_late().await;
-            for (health, candidate) in self.order_coordinators(None) {
-                let is_target = targets.iter().any(|target| Arc::ptr_eq(target, candidate));
-                if health != Health::Unresponsive && !is_target {
-                    latest.acquire_hedge(&self.hedge_budget).await;
-                    return candidate;
-                }
+            let (health, candidate) = self.order_candidates(None, targets)[0];
+            if health != Health::Unresponsive {
+                latest.acquire_hedge(&self.hedge_budget).await;
+                return candidate;
             }
+            latest.wait_until_late().await;
         }
     }
 
-    /// Awaits `attempt` unless its coordinator is lost first.
-    async fn watch_attempt<T>(
+    /// Returns when coordinator `index` is late with a ping, or with a search while it is slower
+    /// than the others. A search that is only expensive would be as late anywhere else.
+    async fn wait_until_search_is_late(&self, index: usize) {
+        let (latency, start_time) = (self.balancer.lock().latency, Instant::now());
+        // Most searches end first, and cost no ping.
+        sleep(latency.get_mean().unwrap_or_default().min(MAX_PING_DELAY)).await;
+        let slowness = async {
+            let Some(bound) = latency.get_upper_bound(MIN_LATENESS_MARGIN) else {
+                return std::future::pending().await;
+            };
+            sleep(bound.saturating_sub(start_time.elapsed())).await;
+            self.balancer.lock().record_delay(index, bound, Instant::now());
+            while !self.balancer.lock().is_slow(index) {
+                sleep(bound).await;
+            }
+        };
+        tokio::select! {
+            () = self.coordinators[index].wait_until_late() => {}
+            () = slowness => {}
+        }
+    }
+
+    /// Runs `attempt` on coordinator `index`, unless that is lost first.
+    async fn watch_attempt<T, F: Future<Output = Result<T>>>(
         &self,
         kind: CallKind<'_>,
-        coordinator: &Coordinator,
-        attempt: impl Future<Output = Result<T>>,
+        index: usize,
+        attempt: &impl Fn(Arc<Coordinator>) -> F,
     ) -> Result<T> {
+        let (coordinator, start_time) = (&self.coordinators[index], Instant::now());
         let _pending = PendingAttempt::new(&coordinator.pending_count);
         let outcome = tokio::select! {
             biased;
-            outcome = attempt => outcome,
+            outcome = attempt(coordinator.clone()) => outcome,
             error = self.wait_for_loss(coordinator, kind) => Err(kind.convert_lost_reply(error)),
         };
+        if outcome.is_ok() && matches!(kind, CallKind::InteractiveSearch) {
+            self.balancer.lock().record_answer(index, start_time.elapsed(), Instant::now());
+        }
         outcome.inspect_err(|error| {
             if matches!(error.code, ErrorCode::Unavailable | ErrorCode::CommitUnknown) {
                 coordinator.record_failure();

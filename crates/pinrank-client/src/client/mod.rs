@@ -1,6 +1,7 @@
 //! The connection to a cluster. Writes and actions use Flight; reads use the native protocol.
 
 mod abandonment;
+mod balancer;
 mod coordinator;
 mod failover;
 mod flight;

@@ -106,10 +106,12 @@ async fn close_abandoned_session(
 #[async_trait]
 impl PlanService for RemotePlanService {
     async fn open_read(&self, request: OpenRead) -> Result<(ReadHeader, PlanBlock)> {
+        let is_interactive = request.request.k.is_some() && !request.is_bulk();
+        let kind = if is_interactive { CallKind::InteractiveSearch } else { CallKind::Idempotent };
         let request = Arc::new(request);
         let attempt = |coordinator| self.open_session(coordinator, request.clone());
         let ((header, locations), payload) =
-            self.client.coordinators.call_any(CallKind::Idempotent, None, attempt).await?;
+            self.client.coordinators.call_any(kind, None, attempt).await?;
         Ok((header, PlanBlock { rows: decode_batch(payload)?, locations }))
     }
 
@@ -126,7 +128,7 @@ impl PlanService for RemotePlanService {
 
     async fn wait_until_late(&self, cursor: CursorId) {
         if let Some(owner) = self.get_owner(cursor) {
-            self.client.coordinators.wait_for_hedge_target(&[&owner]).await;
+            self.client.coordinators.wait_until_late(&owner).await;
         }
     }
 
