@@ -24,7 +24,7 @@ mod transport;
 
 pub use auth::{Authenticator, Caller, Secret, Signature};
 pub use client::RpcClient;
-pub use hedge::hedge;
+pub use hedge::{Recovery, hedge};
 pub use pinrank_core::api::Role;
 use serde::Serialize;
 use serde::de::DeserializeOwned;

@@ -9,8 +9,8 @@ use pinrank_core::blocking::run_computation;
 use pinrank_core::{
     BlobHandle, Error, ErrorCode, FileId, FileRef, GroupId, Result, compute_checksum,
 };
-use pinrank_rpc::hedge;
 use pinrank_rpc::policy::HedgeBudget;
+use pinrank_rpc::{Recovery, hedge};
 use rand::seq::SliceRandom;
 use tokio::time::sleep;
 
@@ -174,12 +174,17 @@ async fn hedge_replicas<'a, T, F: Future<Output = Result<T>>>(
         let outcome = read(&addresses[index]);
         async move { Ok((index, outcome.await?)) }
     };
-    let wait_until_late = |index: usize| async move {
+    let wait_until_late = |index: usize, _| async move {
         sleep(delay).await;
         context.rpc_client.acquire_hedge(&addresses[index], &HEDGE_BUDGET).await;
     };
+    let classify_failure = |_, error: Error, _| match error.code {
+        ErrorCode::InvalidArgument => (Recovery::Abort, error),
+        _ => (Recovery::TryNext, error),
+    };
     HEDGE_BUDGET.record_request();
-    let (index, value) = hedge(0..addresses.len(), wait_until_late, attempt).await?;
+    let (index, value) =
+        hedge(0..addresses.len(), wait_until_late, attempt, classify_failure).await?;
     addresses[..index].iter().for_each(|address| context.rpc_client.mark_suspect(address));
     Ok((index, value))
 }

@@ -5,14 +5,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use pinrank_core::{Error, Result};
 use pinrank_rpc::policy::LatencyEstimate;
+use pinrank_rpc::{Recovery, hedge};
 use rand::Rng;
 use rand::rngs::StdRng;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::checksum::{add_checksums, verify_response};
 use super::metrics;
@@ -120,77 +119,77 @@ impl EndpointPool {
     /// Sends `request` until an endpoint answers, with at most one attempt running on each.
     pub(super) async fn call(&self, request: &Request, policy: Policy) -> Result<Response> {
         let deadline = Instant::now() + RETRY_PERIOD;
-        let endpoint_count = self.endpoints.len();
-        let first_index = self.get_preferred_index();
-        let start_attempt = |index: usize| async move {
+        let (endpoint_count, first_index) = (self.endpoints.len(), self.get_preferred_index());
+        // The endpoints without a running attempt, and the delay of the next attempt.
+        let idle_indexes = VecDeque::from_iter((first_index..endpoint_count).chain(0..first_index));
+        let queue = Mutex::new((idle_indexes, Duration::ZERO));
+        let candidates = std::iter::from_fn(|| {
+            let (idle_indexes, delay) = &mut *queue.lock();
+            let delay = std::mem::take(delay);
+            Some((idle_indexes.pop_front_if(|_| Instant::now() + delay < deadline)?, delay))
+        });
+        let attempt = |(index, delay): (usize, Duration)| async move {
+            if !delay.is_zero() {
+                sleep(delay).await;
+            }
             let start_time = Instant::now();
-            let result = self.endpoints[index].call(request, policy.attempt_timeout).await;
-            if result.is_ok() && request.is_read() {
+            let response = self.endpoints[index].call(request, policy.attempt_timeout).await?;
+            if request.is_read() {
                 self.read_latency.lock().record_sample(start_time.elapsed());
             }
-            (index, result)
+            self.replace_preferred(first_index, index);
+            Ok(response)
         };
         let min_delay =
             self.read_latency.lock().get_mean().unwrap_or_default() * HEDGE_LATENCY_FACTOR;
-        let schedule_hedge =
-            || policy.hedge_delay.map(|delay| Instant::now() + delay.max(min_delay));
-
-        let mut attempts = FuturesUnordered::from_iter([start_attempt(first_index)]);
-        let mut idle_indexes: VecDeque<_> =
-            (first_index + 1..endpoint_count).chain(0..first_index).collect();
-        let mut next_start = schedule_hedge();
-        let mut backoff = Duration::ZERO;
-        let mut is_outcome_unknown = false;
-        let mut endpoint_defect = None;
-        loop {
-            let start = next_start.filter(|start| *start < deadline && !idle_indexes.is_empty());
-            let (index, result) = tokio::select! {
-                biased;
-                Some(completion) = attempts.next() => completion,
-                () = sleep_until(start.unwrap_or(deadline)), if start.is_some() => {
-                    metrics::RETRIES.with_label_values(&[request.name()]).inc();
-                    attempts.extend(idle_indexes.pop_front().map(start_attempt));
-                    next_start = schedule_hedge();
-                    continue;
-                }
-            };
+        let wait_until_late = |(_, delay): (usize, Duration), _| async move {
+            let Some(hedge_delay) = policy.hedge_delay else { return std::future::pending().await };
+            sleep(delay + hedge_delay.max(min_delay)).await;
+        };
+        let (mut backoff, mut is_outcome_unknown) = (Duration::ZERO, false);
+        let (mut endpoint_defect, mut next_index) = (None, first_index);
+        let classify_attempt = |(index, _): (usize, Duration), failure, running_count| {
             // A member with damaged data may evaluate a transaction unlike the other members.
-            is_outcome_unknown |=
-                matches!(result, Err(CallError::Unknown(_) | CallError::Damaged(_)));
-            let address = &self.endpoints[index].address;
-            let describe_call = || format!("catalog {} at {address}", request.name());
-            let error = match result {
-                Ok(response) => {
-                    self.replace_preferred(first_index, index);
-                    return Ok(response);
-                }
-                Err(CallError::NotApplied(cause) | CallError::Unknown(cause)) => {
+            is_outcome_unknown |= matches!(failure, CallError::Unknown(_) | CallError::Damaged(_));
+            let call = format!("catalog {} at {}", request.name(), self.endpoints[index].address);
+            let (idle_indexes, delay) = &mut *queue.lock();
+            let error = match failure {
+                CallError::NotApplied(cause) | CallError::Unknown(cause) => {
                     idle_indexes.push_back(index);
-                    Error::unavailable(format!("{}: {cause}", describe_call()))
+                    Error::unavailable(format!("{call}: {cause}"))
                 }
                 // This call does not try that endpoint again.
-                Err(CallError::Damaged(error) | CallError::Unsupported(error)) => {
-                    let error = error.with_context(describe_call());
+                CallError::Damaged(error) | CallError::Unsupported(error) => {
+                    let error = error.with_context(call);
                     tracing::error!(%error, "refusing a catalog endpoint");
                     endpoint_defect.insert(error).clone()
                 }
-                Err(refusal) => {
+                refusal => {
                     // The refusal of this attempt says nothing about the others.
-                    let is_outcome_unknown = is_outcome_unknown || !attempts.is_empty();
-                    return Err(classify_failure(request, refusal.into(), is_outcome_unknown));
+                    is_outcome_unknown |= running_count > 0;
+                    next_index = first_index;
+                    return (Recovery::Abort, refusal.into());
                 }
             };
-
-            let retry_start = Instant::now() + self.draw_duration(backoff / 2, backoff);
-            let may_repeat = policy.hedge_delay.is_some() || !is_outcome_unknown;
-            next_start = (may_repeat && retry_start < deadline).then_some(retry_start);
+            *delay = self.draw_duration(backoff / 2, backoff);
             backoff = (backoff * 2).clamp(MIN_BACKOFF, MAX_BACKOFF);
-            if (next_start.is_none() || idle_indexes.is_empty()) && attempts.is_empty() {
-                self.replace_preferred(first_index, (index + 1) % endpoint_count);
-                let error = endpoint_defect.unwrap_or(error);
-                return Err(classify_failure(request, error, is_outcome_unknown));
+            next_index = (index + 1) % endpoint_count;
+            let may_repeat = policy.hedge_delay.is_some() || !is_outcome_unknown;
+            let recovery = if may_repeat { Recovery::TryNext } else { Recovery::Abort };
+            (recovery, endpoint_defect.clone().unwrap_or(error))
+        };
+        let mut is_retry = false;
+        let count_attempt = |candidate| {
+            if std::mem::replace(&mut is_retry, true) {
+                metrics::RETRIES.with_label_values(&[request.name()]).inc();
             }
-        }
+            attempt(candidate)
+        };
+        let outcome = hedge(candidates, wait_until_late, count_attempt, classify_attempt).await;
+        outcome.map_err(|error| {
+            self.replace_preferred(first_index, next_index);
+            classify_failure(request, error, is_outcome_unknown)
+        })
     }
 
     /// Does nothing if a concurrent call has already replaced `old_index`.

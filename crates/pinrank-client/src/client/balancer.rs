@@ -43,14 +43,14 @@ struct Entry {
 impl Balancer {
     pub fn new(coordinator_count: usize) -> Self {
         // Random credit keeps clients that start together from rotating in step.
-        let create_entry = |_| Entry { latency_ratio: 1.0, sample_time: None, credit: rand::random() };
+        let create_entry =
+            |_| Entry { latency_ratio: 1.0, sample_time: None, credit: rand::random() };
         let entries = (0..coordinator_count).map(create_entry).collect();
         Self { latency: LatencyEstimate::default(), entries }
     }
 
-    /// Chooses among `candidates`, each a coordinator's index and its number of pending calls, and
-    /// returns an index into `candidates`.
-    pub fn choose_candidate(&mut self, candidates: &[(usize, usize)]) -> usize {
+    /// Chooses among `candidates`, each a coordinator's index and its number of pending calls.
+    pub fn choose_coordinator(&mut self, candidates: &[(usize, usize)]) -> usize {
         let median_ratio = self.compute_median_ratio();
         let pending_count: usize = candidates.iter().map(|&(_, count)| count).sum();
         let mean_queue_length = 1.0 + pending_count as f64 / candidates.len() as f64;
@@ -63,14 +63,14 @@ impl Balancer {
         let shares = Vec::from_iter(candidates.iter().map(compute_share));
         let total_share: f64 = shares.iter().sum();
         let mut best = (f64::NEG_INFINITY, 0);
-        for (candidate_index, (&(index, _), share)) in candidates.iter().zip(shares).enumerate() {
+        for (&(index, _), share) in candidates.iter().zip(shares) {
             let credit = &mut self.entries[index].credit;
             *credit += share / total_share;
             if *credit > best.0 {
-                best = (*credit, candidate_index);
+                best = (*credit, index);
             }
         }
-        self.entries[candidates[best.1].0].credit -= 1.0;
+        self.entries[best.1].credit -= 1.0;
         best.1
     }
 
@@ -142,7 +142,7 @@ mod tests {
             let client_index = draw_exponential(1e9) as usize % client_count;
             let (balancer, pending_counts) = &mut clients[client_index];
             let candidates = Vec::from_iter(pending_counts.iter().copied().enumerate());
-            let index = balancer.choose_candidate(&candidates);
+            let index = balancer.choose_coordinator(&candidates);
             let speed = if index == 0 { get_speed(time as usize) } else { 1.0 };
             let service_time = draw_exponential(0.5 / SEARCHES_PER_SECOND as f64) / speed;
             idle_times[index] = idle_times[index].max(time) + service_time;
@@ -158,7 +158,6 @@ mod tests {
     /// Asserts that every count is within `percents` of an equal share.
     fn check_counts(counts: impl Iterator<Item = usize>, percents: std::ops::Range<usize>) {
         let actual = Vec::from_iter(counts.map(|count| count * 100 / SEARCHES_PER_SECOND));
-        eprintln!("{:?}..{:?} mean {}", actual.iter().min(), actual.iter().max(), actual.iter().sum::<usize>() / actual.len()); //DEBUG
         assert!(actual.iter().all(|percent| percents.contains(percent)), "{actual:?}");
     }
 

@@ -4,11 +4,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use pinrank_core::{Error, ErrorCode, Result};
 use pinrank_rpc::policy::HedgeBudget;
+use pinrank_rpc::{Recovery, hedge};
 use tokio::time::{Instant, sleep};
 
 use super::balancer::Balancer;
@@ -96,28 +95,32 @@ impl CoordinatorSet {
 
     /// Returns the coordinator for a call that is not worth repeating.
     pub fn choose_coordinator(&self) -> &Arc<Coordinator> {
-        &self.coordinators[self.order_candidates(None, &[])[0].1]
+        &self.coordinators[self.choose_index(None, &[]).expect("there is a coordinator")]
     }
 
-    /// Returns the index of each coordinator that is not among `excluded`, ordered by health. The
-    /// healthiest start with `preferred`, or else with the balancer's choice.
-    fn order_candidates(&self, preferred: Option<usize>, excluded: &[usize]) -> Vec<(Health, usize)> {
+    /// Returns the index and the health of each coordinator that is not among `excluded`.
+    fn list_candidates(&self, excluded: &[usize]) -> Vec<(usize, Health)> {
         let indexes = (0..self.coordinators.len()).filter(|index| !excluded.contains(index));
-        let mut order =
-            Vec::from_iter(indexes.map(|index| (self.coordinators[index].get_health(), index)));
-        order.sort_unstable();
-        let healthiest_count = order.partition_point(|&(health, _)| health == order[0].0);
-        let healthiest = &mut order[..healthiest_count];
-        let preferred_position = healthiest.iter().position(|&(_, index)| Some(index) == preferred);
-        let first_position = preferred_position.unwrap_or_else(|| {
-            let count_pending = |&(_, index): &(Health, usize)| {
-                (index, self.coordinators[index].pending_count.load(Ordering::Relaxed))
-            };
-            let candidates = Vec::from_iter(healthiest.iter().map(count_pending));
-            self.balancer.lock().choose_candidate(&candidates)
-        });
-        healthiest.rotate_left(first_position);
-        order
+        indexes.map(|index| (index, self.coordinators[index].get_health())).collect()
+    }
+
+    fn has_candidate(&self, excluded: &[usize], worst_health: Health) -> bool {
+        self.list_candidates(excluded).iter().any(|&(_, health)| health <= worst_health)
+    }
+
+    /// Returns one of the healthiest candidates: `preferred`, or else the balancer's choice.
+    fn choose_index(&self, preferred: Option<usize>, excluded: &[usize]) -> Option<usize> {
+        let candidates = self.list_candidates(excluded);
+        let best_health = candidates.iter().map(|&(_, health)| health).min()?;
+        if preferred.is_some_and(|index| candidates.contains(&(index, best_health))) {
+            return preferred;
+        }
+        let healthiest = candidates.into_iter().filter(|&(_, health)| health == best_health);
+        let count_pending =
+            |index: usize| self.coordinators[index].pending_count.load(Ordering::Relaxed);
+        let pending_counts =
+            Vec::from_iter(healthiest.map(|(index, _)| (index, count_pending(index))));
+        Some(self.balancer.lock().choose_coordinator(&pending_counts))
     }
 
     fn find_index(&self, coordinator: &Arc<Coordinator>) -> Option<usize> {
@@ -135,35 +138,49 @@ impl CoordinatorSet {
         let (mut first_failure_time, mut is_outcome_unknown, mut round_index) = (None, false, 0);
         let preferred = preferred.and_then(|preferred| self.find_index(preferred));
         self.hedge_budget.record_request();
-        let error = 'rounds: loop {
-            let mut overload_error = None;
-            let mut coordinators = self.order_candidates(preferred, &[]).into_iter().peekable();
-            while let Some((_, index)) = coordinators.next() {
-                let call = self.call_hedged(kind, index, &attempt, &mut is_outcome_unknown);
-                let error = match call.await {
-                    Ok(value) => return Ok(value),
-                    Err(error) => error,
-                };
-                let has_expired = first_failure_time.get_or_insert_with(Instant::now).elapsed()
-                    >= self.retry_timeout;
-                if has_expired || !error.is_retryable() || !kind.can_repeat(is_outcome_unknown) {
-                    break 'rounds error;
-                }
-                tracing::debug!(%error, address = self.coordinators[index].address, "repeating a call");
+        let error = loop {
+            let targets = &Mutex::new(Vec::new());
+            let candidates = std::iter::from_fn(|| {
+                let targets = &mut *targets.lock();
+                self.choose_index(preferred, targets).inspect(|&index| targets.push(index))
+            });
+            let (mut overload_error, mut is_final) = (None, false);
+            let classify_failure = |index: usize, error: Error, _| {
+                tracing::debug!(%error, address = self.coordinators[index].address, "a call failed");
+                is_outcome_unknown |= error.code == ErrorCode::CommitUnknown;
+                let failure_duration =
+                    first_failure_time.get_or_insert_with(Instant::now).elapsed();
+                is_final |= failure_duration >= self.retry_timeout
+                    || !error.is_retryable()
+                    || !kind.can_repeat(is_outcome_unknown);
                 if error.code == ErrorCode::Overloaded {
-                    if kind.is_read() && self.is_cluster_overloaded() {
-                        break 'rounds error;
+                    overload_error = Some(error.clone());
+                }
+                // Any other attempt of a write may still commit.
+                if is_final {
+                    let is_refused_read = kind.is_read() && !error.is_retryable();
+                    return (
+                        if is_refused_read { Recovery::Abort } else { Recovery::Drain },
+                        error,
+                    );
+                }
+                match &overload_error {
+                    Some(error)
+                        if !is_outcome_unknown && self.check_overload(kind, &targets.lock()) =>
+                    {
+                        (Recovery::Drain, error.clone())
                     }
-                    overload_error = Some(error);
+                    _ => (Recovery::TryNext, error),
                 }
-                let has_healthy_candidate =
-                    coordinators.peek().is_some_and(|&(health, _)| health == Health::Healthy);
-                if let Some(error) =
-                    overload_error.take_if(|_| !has_healthy_candidate && !is_outcome_unknown)
-                {
-                    *self.cluster_overload_time.lock() = Some(Instant::now());
-                    break 'rounds error;
-                }
+            };
+            let wait_until_late = |index, _| self.wait_for_hedge(kind, index, targets);
+            let attempt = |index| self.watch_attempt(kind, index, &attempt);
+            let error = match hedge(candidates, wait_until_late, attempt, classify_failure).await {
+                Ok(value) => return Ok(value),
+                Err(error) => error,
+            };
+            if is_final || error.code == ErrorCode::Overloaded && !is_outcome_unknown {
+                break error;
             }
             wait_before_retry(round_index).await;
             round_index += 1;
@@ -174,75 +191,42 @@ impl CoordinatorSet {
         Err(if is_outcome_unknown { describe_unknown_outcome(error) } else { error })
     }
 
-    fn is_cluster_overloaded(&self) -> bool {
-        self.cluster_overload_time
-            .lock()
-            .is_some_and(|time| time.elapsed() < CLUSTER_OVERLOAD_PERIOD)
-    }
-
-    /// Runs `attempt` on `first`, and on one more coordinator whenever the latest one is late.
-    /// Returns the first success or permanent error, or else the last error. A write's permanent
-    /// error waits for the other attempts, any of which may still commit.
-    async fn call_hedged<T, F: Future<Output = Result<T>>>(
-        &self,
-        kind: CallKind<'_>,
-        first: usize,
-        attempt: &impl Fn(Arc<Coordinator>) -> F,
-        is_outcome_unknown: &mut bool,
-    ) -> Result<T> {
-        let mut targets = vec![first];
-        let mut attempts = FuturesUnordered::new();
-        attempts.push(self.watch_attempt(kind, first, attempt));
-        let mut refusal = None;
-        loop {
-            let error = tokio::select! {
-                biased;
-                Some(outcome) = attempts.next() => match outcome {
-                    Ok(value) => return Ok(value),
-                    Err(error) => error,
-                },
-                target = self.wait_for_hedge_target(kind, &targets), if kind.can_hedge() && refusal.is_none() => {
-                    targets.push(target);
-                    attempts.push(self.watch_attempt(kind, target, attempt));
-                    continue;
-                }
-            };
-            *is_outcome_unknown |= error.code == ErrorCode::CommitUnknown;
-            if attempts.is_empty() || !error.is_retryable() && !matches!(kind, CallKind::Write) {
-                return Err(refusal.unwrap_or(error));
-            }
-            if !error.is_retryable() {
-                refusal = Some(error);
-            }
+    /// Returns whether an overloaded call should end after the attempts on `targets`.
+    fn check_overload(&self, kind: CallKind<'_>, targets: &[usize]) -> bool {
+        let overload_time = &mut *self.cluster_overload_time.lock();
+        if kind.is_read()
+            && overload_time.is_some_and(|time| time.elapsed() < CLUSTER_OVERLOAD_PERIOD)
+        {
+            return true;
         }
+        let have_all_refused = !self.has_candidate(targets, Health::Healthy);
+        if have_all_refused {
+            *overload_time = Some(Instant::now());
+        }
+        have_all_refused
     }
 
     /// Returns when a call to `owner` should be repeated on another coordinator.
     pub async fn wait_until_late(&self, owner: &Arc<Coordinator>) {
         let index = self.find_index(owner).expect("the owner is in the set");
-        self.wait_for_hedge_target(CallKind::Idempotent, &[index]).await;
+        self.wait_for_hedge(CallKind::Idempotent, index, &Mutex::new(vec![index])).await;
     }
 
-    /// Waits until the last of `targets` is late, and returns a responsive coordinator that is not
-    /// among them. So nothing is hedged while all coordinators are late, as under overload.
-    async fn wait_for_hedge_target(&self, kind: CallKind<'_>, targets: &[usize]) -> usize {
-        let Some(&index) = targets.last().filter(|_| targets.len() < self.coordinators.len())
-        else {
+    /// Returns when coordinator `index` is late, and one that is not among `targets` is responsive.
+    /// So nothing is hedged while all coordinators are late, as under overload.
+    async fn wait_for_hedge(&self, kind: CallKind<'_>, index: usize, targets: &Mutex<Vec<usize>>) {
+        if !kind.can_hedge() || targets.lock().len() == self.coordinators.len() {
             return std::future::pending().await;
-        };
-        let latest = &self.coordinators[index];
+        }
+        let coordinator = &self.coordinators[index];
         match kind {
             CallKind::InteractiveSearch => self.wait_until_search_is_late(index).await,
-            _ => latest.wait_until_late().await,
+            _ => coordinator.wait_until_late().await,
         }
-        loop {
-            let (health, candidate) = self.order_candidates(None, targets)[0];
-            if health != Health::Unresponsive {
-                latest.acquire_hedge(&self.hedge_budget).await;
-                return candidate;
-            }
-            latest.wait_until_late().await;
+        while !self.has_candidate(&targets.lock(), Health::RecentlyFailed) {
+            coordinator.wait_until_late().await;
         }
+        coordinator.acquire_hedge(&self.hedge_budget).await;
     }
 
     /// Returns when coordinator `index` is late with a ping, or with a search while it is slower

@@ -1,13 +1,13 @@
 //! Writes a file to every member of one group, and hedges to other groups.
 
 use std::collections::{HashMap, HashSet};
+use std::iter::repeat;
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::future::try_join_all;
-use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use pinrank_core::{Error, ErrorCode, FileId, FileRef, GroupId, NodeId, Result};
+use pinrank_rpc::{Recovery, hedge};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::select::select_group;
@@ -117,10 +117,10 @@ pub(super) async fn write_replicas(
     }
 }
 
-enum AttemptOutcome {
-    Stored(FileRef),
+enum AttemptFailure {
     MemberFailed,
     TooFewWorkers,
+    Other(Error),
 }
 
 struct ReplicatedWrite<'a> {
@@ -139,31 +139,37 @@ impl ReplicatedWrite<'_> {
     /// Starts an attempt whenever all others have failed or stalled. Returns `None` when too few
     /// workers are left.
     async fn run_attempts(&self) -> Result<Option<FileRef>> {
-        let mut attempts = FuturesUnordered::from_iter([self.run_attempt()]);
-        loop {
-            match timeout(self.hedge_delay / 4, attempts.select_next_some()).await {
-                Ok(Ok(AttemptOutcome::Stored(file))) => return Ok(Some(file)),
-                Ok(Ok(AttemptOutcome::MemberFailed)) | Err(_) => {}
-                Ok(outcome) if attempts.is_empty() => return outcome.map(|_| None),
-                Ok(_) => continue,
+        let wait_for_stalls = |(), running_count| async move {
+            loop {
+                sleep(self.hedge_delay / 4).await;
+                let stalls = self.list_stalls().into_iter().map(|(file_id, _)| file_id);
+                let stalled_count = stalls.collect::<HashSet<_>>().len();
+                if stalled_count == running_count && running_count < MAX_CONCURRENT_ATTEMPTS {
+                    return;
+                }
             }
-            let stalled_files: HashSet<_> =
-                self.list_stalls().into_iter().map(|(file_id, _)| file_id).collect();
-            if stalled_files.len() == attempts.len() && attempts.len() < MAX_CONCURRENT_ATTEMPTS {
-                attempts.push(self.run_attempt());
+        };
+        let mut lacks_workers = false;
+        let classify_failure = |(), failure, _| {
+            lacks_workers = matches!(failure, AttemptFailure::TooFewWorkers);
+            match failure {
+                AttemptFailure::Other(error) => (Recovery::Wait, error),
+                AttemptFailure::TooFewWorkers => (Recovery::Wait, Error::unavailable("no group")),
+                AttemptFailure::MemberFailed => (Recovery::TryNext, Error::unavailable("no reply")),
             }
-        }
+        };
+        let attempt = |()| self.run_attempt();
+        let outcome = hedge(repeat(()), wait_for_stalls, attempt, classify_failure).await;
+        if outcome.is_err() && lacks_workers { Ok(None) } else { outcome.map(Some) }
     }
 
-    async fn run_attempt(&self) -> Result<AttemptOutcome> {
+    async fn run_attempt(&self) -> Result<FileRef, AttemptFailure> {
         let mut avoided_workers: HashSet<_> = self.failures.lock().keys().copied().collect();
         avoided_workers.extend(self.list_stalls().into_iter().map(|(_, member)| member));
-        let Some((group_id, group)) =
-            select_group(self.context, self.contents.content_length() as u64, &avoided_workers)
-                .await?
-        else {
-            return Ok(AttemptOutcome::TooFewWorkers);
-        };
+        let selection =
+            select_group(self.context, self.contents.content_length() as u64, &avoided_workers);
+        let (group_id, group) = (selection.await.map_err(AttemptFailure::Other)?)
+            .ok_or(AttemptFailure::TooFewWorkers)?;
         let (file, epoch) = ((self.allocate_file)(group_id), group.epoch);
         let transfers = group.members.into_iter().map(|node_id| async move {
             let outcome =
@@ -174,12 +180,12 @@ impl ReplicatedWrite<'_> {
         let start_time = Instant::now();
         let Err((node_id, error)) = try_join_all(transfers).await else {
             self.hedge_delays.record_transfer(file.length, start_time.elapsed());
-            return Ok(AttemptOutcome::Stored(file));
+            return Ok(file);
         };
         tracing::debug!(%node_id, %error, "a replica write failed");
         self.progress_times.lock().retain(|(file_id, _), _| *file_id != file.id);
         self.failures.lock().insert(node_id, error.with_context(format_args!("worker {node_id}")));
-        Ok(AttemptOutcome::MemberFailed)
+        Err(AttemptFailure::MemberFailed)
     }
 
     async fn send_replica(&self, request: WriteReplica) -> Result<()> {

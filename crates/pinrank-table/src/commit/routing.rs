@@ -7,14 +7,13 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt, TryFutureExt};
+use futures::TryFutureExt;
 use pinrank_catalog::NodeInfo;
 use pinrank_core::api::Acknowledgment;
 use pinrank_core::{Error, ErrorCode, Result, TableId};
 use pinrank_rpc::policy::PeerState;
 use pinrank_rpc::trace::continue_request;
-use pinrank_rpc::{Request, Router};
+use pinrank_rpc::{Recovery, Request, Router, hedge};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -91,37 +90,28 @@ impl TableWriter {
             metrics::COMMIT_SECONDS.with_label_values(&[request.mutation.get_name()]).start_timer();
         let (request, mut is_outcome_unknown) = (Arc::new(request), false);
         let candidates = self.list_candidates(request.table_id);
-        let mut executions = FuturesUnordered::new();
-        let mut last_error = Error::internal("a write has no candidate");
-        for (index, address) in candidates.iter().map(Option::as_deref).enumerate() {
+        let execute = |index: usize| {
             metrics::FAILOVERS.inc_by((index > 0).into());
-            executions.push(self.execute_on(address, &request).map(move |result| (index, result)));
-            let mut failed_probe = Box::pin(self.wait_for_failed_probe(address, &request.mutation));
-            let error = loop {
-                let (execution_index, result) = tokio::select! {
-                    biased;
-                    Some(completion) = executions.next() => completion,
-                    () = &mut failed_probe, if index + 1 < candidates.len() => break None,
-                };
-                let error = match result {
-                    // A request ID that another write has taken refuses every execution.
-                    Err(error) if error.code != ErrorCode::AlreadyExists => error,
-                    result => return result,
-                };
-                is_outcome_unknown |= error.code == ErrorCode::CommitUnknown;
-                if execution_index == index {
-                    break Some(error);
-                }
-            };
-            last_error = error.unwrap_or_else(|| Error::unavailable("a probe failed"));
-            if !last_error.is_retryable() {
-                break;
+            self.execute_on(candidates[index].as_deref(), &request)
+        };
+        let wait_until_late = |index: usize, _| {
+            self.wait_for_failed_probe(candidates[index].as_deref(), &request.mutation)
+        };
+        let classify_failure = |_, error: Error, _| {
+            is_outcome_unknown |= error.code == ErrorCode::CommitUnknown;
+            match error.code {
+                ErrorCode::AlreadyExists => (Recovery::Abort, error),
+                _ if error.is_retryable() => (Recovery::TryNext, error),
+                _ => (Recovery::Drain, error),
             }
-        }
-        Err(if is_outcome_unknown || !executions.is_empty() {
-            mark_outcome_unknown(last_error)
-        } else {
-            last_error
+        };
+        let outcome = hedge(0..candidates.len(), wait_until_late, execute, classify_failure).await;
+        // A request ID that another write has taken refuses every execution.
+        outcome.map_err(|error| {
+            match is_outcome_unknown && error.code != ErrorCode::AlreadyExists {
+                true => mark_outcome_unknown(error),
+                false => error,
+            }
         })
     }
 
