@@ -72,6 +72,10 @@ pub(crate) async fn write_frames(
     while let Some(frame) = frames.recv().await {
         frame.write(&mut writer).await?;
         if frames.is_empty() {
+            // The runnable tasks were often woken by the same event, and each is about to queue a frame.
+            tokio::task::yield_now().await;
+        }
+        if frames.is_empty() {
             writer.flush().await?;
         }
     }

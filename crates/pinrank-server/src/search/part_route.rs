@@ -1,6 +1,7 @@
-//! Runs the parts of a message concurrently, and answers each as soon as it is done.
+//! Runs the parts of a message concurrently, and answers those that end together in one reply.
 
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -9,8 +10,13 @@ use futures::stream::FuturesUnordered;
 use pinrank_core::Error;
 use pinrank_rpc::Router;
 use pinrank_rpc::trace::{RequestId, RequestTrace};
+use tokio::time::timeout;
 
 use super::protocol::{Operation, Part, PartMessage, PartReplies, PartResult};
+
+/// How long a finished part waits for the others of its message. A scan pass delivers its results one
+/// by one, and each extra reply costs both machines a packet and its acknowledgment.
+const REPLY_DELAY: Duration = Duration::from_millis(1);
 
 /// A node, as the route of the operation `O` sees it.
 pub(crate) trait PartServer: Send + Sync + 'static {
@@ -40,17 +46,16 @@ pub(crate) fn add_part_route<S, O, F>(
             let result = trace.run_request(O::METHOD, serve_part(server.clone(), part));
             async move { (index, result.await) }
         };
-        let running = FuturesUnordered::from_iter(parts.into_iter().enumerate().map(run_part));
-        let mut finished = running.ready_chunks(remaining_count.max(1));
+        let mut running = FuturesUnordered::from_iter(parts.into_iter().enumerate().map(run_part));
         async move {
             loop {
-                let next_results = poll_fn(|context| {
-                    let results = finished.poll_next_unpin(context);
-                    server.start_queued_work();
-                    results
-                });
-                let results = (next_results.await)
-                    .ok_or_else(|| Error::invalid_argument("the message has no parts"))?;
+                let mut results = Vec::with_capacity(remaining_count);
+                collect_results(&*server, &mut running, &mut results, 1).await;
+                if results.is_empty() {
+                    return Err(Error::invalid_argument("the message has no parts"));
+                }
+                let others = collect_results(&*server, &mut running, &mut results, remaining_count);
+                timeout(REPLY_DELAY, others).await.ok();
                 remaining_count -= results.len();
                 let mut replies = PartReplies { results, backlog: server.estimate_backlog() };
                 let payload = replies.take_payload::<O>();
@@ -61,4 +66,25 @@ pub(crate) fn add_part_route<S, O, F>(
             }
         }
     });
+}
+
+/// Runs the parts until `results` has `min_count` results, or no part is left.
+async fn collect_results<F: Future>(
+    server: &impl PartServer,
+    running: &mut FuturesUnordered<F>,
+    results: &mut Vec<F::Output>,
+    min_count: usize,
+) {
+    poll_fn(|context| {
+        while let Poll::Ready(Some(result)) = running.poll_next_unpin(context) {
+            results.push(result);
+        }
+        server.start_queued_work();
+        if results.len() >= min_count || running.is_empty() {
+            Poll::Ready(())
+        } else {
+            Poll::Pending
+        }
+    })
+    .await
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::array::{Array, AsArray, FixedSizeBinaryArray, RecordBatch};
 use arrow::datatypes::SchemaBuilder;
-use pinrank_core::blocking::run_computation;
+use pinrank_core::blocking::run_bulk_computation;
 use pinrank_core::{BlobHandle, LeaseId, Result};
 use pinrank_rpc::plan::{Locations, PlanBlock, SignedHandle};
 
@@ -20,7 +20,7 @@ pub(super) async fn create_plan_block(
     lease: LeaseId,
 ) -> Result<PlanBlock> {
     let is_expensive = rows.num_rows() * blob_columns.len() > MAX_INLINE_ROW_COUNT;
-    let mut block = run_computation(is_expensive, {
+    let mut block = run_bulk_computation(is_expensive, {
         let (context, blob_columns) = (context.clone(), blob_columns.to_vec());
         move || sign_handles(&context, rows, &blob_columns, lease)
     })
