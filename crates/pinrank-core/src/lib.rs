@@ -25,6 +25,9 @@ pub use id::{
     ClusterId, CommitId, CursorId, LeaseId, NodeId, SnapshotId, TableId, TokenId, UploadId,
 };
 pub use json::{JsonRowWriter, convert_value, format_values, parse_exact_json};
-pub use predicate::{EvaluationCache, Predicate};
+pub use predicate::{
+    ColumnKeys, EvaluationCache, KeyColumn, KeyCondition, KeyDictionary, KeyLease, KeyPage,
+    KeyPredicate, Predicate,
+};
 pub use schema::{MAX_DIMENSION, TableSchema};
 pub use score::{Metric, compare_ranks, compute_cosine, compute_score};

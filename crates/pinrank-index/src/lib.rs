@@ -5,6 +5,7 @@
 //! the method and proves the bound.
 
 mod codes;
+mod filter;
 mod kernel;
 mod mask;
 mod memory;
@@ -16,6 +17,7 @@ mod segment;
 mod stored;
 mod vectors;
 
+pub use filter::{CodeFilter, ColumnCodes};
 pub use kernel::Kernel;
 pub use mask::RowMask;
 pub use query::{Hit, ScanQuery, ScanTarget};

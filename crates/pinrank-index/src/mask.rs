@@ -17,22 +17,17 @@ pub struct RowMask {
     /// One bit for each position. Bits past the segment's last row are zero.
     words: Arc<[u64]>,
     row_count: usize,
-    /// Whether scans bound all rows, and test only their candidates against this mask.
-    pub(crate) is_deferred: bool,
     /// The order of the latest scan of reordered codes, and one bit for each of its slots.
     reordered: Mutex<(Weak<RowOrder>, Arc<[u64]>)>,
 }
 
 impl RowMask {
-    pub(crate) fn from_selection(selection: &BooleanBuffer) -> Self {
+    /// Returns the mask of the positions set in `selection`, which has one bit for each row. The first
+    /// scan that uses it may have to reorder it, which [`crate::SegmentIndex::create_mask`] avoids.
+    pub fn from_selection(selection: &BooleanBuffer) -> Self {
         let word_count = selection.len().div_ceil(TILE_ROWS);
         let words = selection.bit_chunks().iter_padded().take(word_count).collect();
-        Self {
-            words,
-            row_count: selection.count_set_bits(),
-            is_deferred: false,
-            reordered: Mutex::default(),
-        }
+        Self { words, row_count: selection.count_set_bits(), reordered: Mutex::default() }
     }
 
     /// Returns the number of selected rows, in constant time.
@@ -112,12 +107,7 @@ impl RowMask {
                 }
             }
         }
-        Self {
-            words,
-            row_count,
-            is_deferred: self.is_deferred,
-            reordered: Mutex::new((weak_order, slot_words)),
-        }
+        Self { words, row_count, reordered: Mutex::new((weak_order, slot_words)) }
     }
 }
 

@@ -5,50 +5,59 @@ use std::sync::Arc;
 
 use pinrank_core::compare_ranks;
 
+use crate::filter::Matches;
 use crate::mask::is_bit_set;
-use crate::{RowMask, SegmentIndex};
+use crate::{CodeFilter, RowMask, SegmentIndex};
 
-/// One segment of a query. A row matches if it is in both masks; `None` selects every row.
+/// One segment of a query. A row matches if it is in all three sets; `None` selects every row.
 #[derive(Clone)]
 pub struct ScanTarget {
     /// The segment's index. Queries share a pass over the same `Arc`.
     pub index: Arc<SegmentIndex>,
-    /// The rows that satisfy the query's predicate.
+    /// The conditions that the scan evaluates. Their codes must have the row order of `index`.
+    pub code_filter: Option<Arc<CodeFilter>>,
+    /// The rows that satisfy the query's other conditions.
     pub filter: Option<Arc<RowMask>>,
     /// The rows that are not deleted in the query's snapshot.
     pub live: Option<Arc<RowMask>>,
 }
 
 impl ScanTarget {
-    /// Counts the rows that are in both masks.
-    pub fn count_matches(&self) -> usize {
-        match (&self.filter, &self.live) {
-            (None, None) => self.index.row_count(),
-            (Some(mask), None) | (None, Some(mask)) => mask.row_count(),
-            (Some(filter), Some(live)) => {
-                let words = filter.words().iter().zip(live.words());
-                words.map(|(left, right)| (left & right).count_ones() as usize).sum()
-            }
-        }
+    /// Returns the target of all rows of `index`.
+    pub fn new(index: Arc<SegmentIndex>) -> Self {
+        Self { index, code_filter: None, filter: None, live: None }
     }
 
-    /// Estimates the fraction of the rows that a scan bounds. It is zero only if no row matches.
+    /// Estimates the fraction of the rows that match. It is zero only if no row does.
     pub(crate) fn estimate_density(&self) -> f64 {
         let row_count = self.index.row_count().max(1) as f64;
-        self.iter_scanned_masks().map(|mask| mask.row_count() as f64 / row_count).product()
+        let counts = self.iter_masks().map(|mask| mask.row_count());
+        let counts = counts.chain(self.get_code_matches().map(|matches| matches.row_count));
+        counts.map(|count| count as f64 / row_count).product()
     }
 
     pub(crate) fn contains(&self, position: usize) -> bool {
+        let slot = self.index.get_row_order().map_or(position, |order| order.slots[position] as _);
         self.iter_masks().all(|mask| is_bit_set(mask.words(), position))
+            && self.get_code_matches().is_none_or(|matches| is_bit_set(&matches.words, slot))
     }
 
-    /// Iterates over the masks that a scan applies to its bounds. Candidates must still pass the others.
-    pub(crate) fn iter_scanned_masks(&self) -> impl Iterator<Item = &Arc<RowMask>> {
-        self.iter_masks().filter(|mask| !mask.is_deferred)
+    /// Returns each of the target's row sets with one bit for each slot.
+    pub(crate) fn list_slot_words(&self) -> Vec<Arc<[u64]>> {
+        let masks = self.iter_masks().map(|mask| mask.get_slot_words(self.index.get_row_order()));
+        masks.chain(self.get_code_matches().map(|matches| matches.words.clone())).collect()
     }
 
-    pub(crate) fn has_deferred_mask(&self) -> bool {
-        self.iter_masks().any(|mask| mask.is_deferred)
+    /// Returns a key that is equal for targets of one index that share their row sets.
+    pub(crate) fn get_selection_key(&self) -> [usize; 3] {
+        fn get_address<T>(set: &Option<Arc<T>>) -> usize {
+            set.as_ref().map_or(0, |set| Arc::as_ptr(set).addr())
+        }
+        [get_address(&self.code_filter), get_address(&self.filter), get_address(&self.live)]
+    }
+
+    fn get_code_matches(&self) -> Option<&Matches> {
+        Some(self.code_filter.as_ref()?.get_matches(self.index.get_row_order()))
     }
 
     fn iter_masks(&self) -> impl Iterator<Item = &Arc<RowMask>> {

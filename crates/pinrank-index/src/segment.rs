@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow::buffer::{BooleanBuffer, ScalarBuffer};
 use pinrank_core::Metric;
 
-use crate::codes::{Prefilter, RowCodes, Stage};
+use crate::codes::{Prefilter, RowCodes, RowOrder, Stage};
 use crate::memory::LINE_BYTES;
 use crate::optimize::{MIN_OPTIMIZED_ROWS, Optimization, optimize_structures};
 use crate::query_sample::QueryProfile;
@@ -17,8 +17,6 @@ const MAX_PROVED_DIMENSION: usize = 4096;
 const _: () = assert!(pinrank_core::MAX_DIMENSION <= MAX_PROVED_DIMENSION);
 /// Scoring fewer rows than this costs less than encoding a query for them.
 const MIN_ENCODED_ROWS: usize = 16;
-/// Deferring a mask multiplies the rows that survive a bound by up to this.
-const MAX_ROWS_PER_DEFERRED_MATCH: usize = 3;
 
 /// The scan structures of one immutable segment. It shares the segment's vector and ID buffers.
 #[derive(Clone)]
@@ -129,19 +127,7 @@ impl SegmentIndex {
     pub fn create_mask(&self, selection: &BooleanBuffer) -> RowMask {
         assert_eq!(selection.len(), self.row_count(), "selection must have one bit for each row");
         let mask = RowMask::from_selection(selection);
-        mask.get_slot_words(self.codes.as_ref().and_then(|codes| codes.order.as_ref()));
-        mask
-    }
-
-    /// Like [`Self::create_mask`], for a mask that few queries will use. Reordering a mask costs more
-    /// than a scan, so one that selects many rows is applied only to the scan's candidates instead.
-    pub fn create_transient_mask(&self, selection: &BooleanBuffer) -> RowMask {
-        let is_dense = selection.count_set_bits() * MAX_ROWS_PER_DEFERRED_MATCH >= self.row_count();
-        if !is_dense || !self.is_reordered() || selection.len() != self.row_count() {
-            return self.create_mask(selection);
-        }
-        let mut mask = RowMask::from_selection(selection);
-        mask.is_deferred = true;
+        mask.get_slot_words(self.get_row_order());
         mask
     }
 
@@ -169,9 +155,9 @@ impl SegmentIndex {
         self.query_sample.as_ref()?.get_profile()
     }
 
-    /// Returns whether the codes hold the rows in cluster order.
-    fn is_reordered(&self) -> bool {
-        self.codes.as_ref().is_some_and(|codes| codes.order.is_some())
+    /// Returns the order in which the codes hold the rows, unless it is that of their positions.
+    pub(crate) fn get_row_order(&self) -> Option<&Arc<RowOrder>> {
+        self.codes.as_ref()?.order.as_ref()
     }
 
     pub(crate) fn get_vector(&self, position: usize) -> &[f32] {
@@ -189,7 +175,7 @@ impl fmt::Debug for SegmentIndex {
                 write!(formatter, " with runs of {:.1} rows", runs.runs_per_row().recip())
             }
             Some(Prefilter::Prefix(prefix)) => {
-                let order = if self.is_reordered() { " in cluster order" } else { "" };
+                let order = if self.get_row_order().is_some() { " in cluster order" } else { "" };
                 let [typical, longest] =
                     [prefix.get_typical_stage(), prefix.quantizer.get_last_stage()]
                         .map(Stage::axis_count);

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use arrow::buffer::BooleanBuffer;
-use pinrank_core::{Metric, compare_ranks, compute_score};
+use pinrank_core::{KeyCondition, Metric, compare_ranks, compute_score};
 use pinrank_index::{
-    Hit, Kernel, QuerySample, ScanQuery, ScanTarget, Scanner, SegmentIndex, VectorReader,
-    VectorSource,
+    CodeFilter, ColumnCodes, Hit, Kernel, QuerySample, RowMask, ScanQuery, ScanTarget, Scanner,
+    SegmentIndex, VectorReader, VectorSource,
 };
 use rand::prelude::*;
 use rayon::prelude::*;
@@ -94,18 +94,23 @@ impl Table {
                 matches[..ids.len() / 3].fill(false);
             }
             let selection = BooleanBuffer::from(matches.as_slice());
-            let filter = (filter_rate < 1.0).then(|| match selection.count_set_bits() % 2 {
-                0 => Arc::new(index.create_mask(&selection)),
-                _ => Arc::new(index.create_transient_mask(&selection)),
-            });
+            let (mut filter, mut code_filter) = (None, None);
+            match selection.count_set_bits() % 3 {
+                _ if filter_rate >= 1.0 => {}
+                0 => filter = Some(Arc::new(index.create_mask(&selection))),
+                1 => filter = Some(Arc::new(RowMask::from_selection(&selection))),
+                _ => {
+                    let codes = ColumnCodes::build(index, |row| Some(matches[row].into())).unwrap();
+                    let condition = Arc::new(KeyCondition::Range(0, 1..=1));
+                    code_filter = Some(Arc::new(CodeFilter::new(condition, vec![Arc::new(codes)])));
+                }
+            }
             let deleted: Vec<u32> =
                 (0..ids.len() as u32).filter(|_| rng.random_bool(deletion_rate)).collect();
             deleted.iter().for_each(|&position| matches[position as usize] = false);
             let live =
                 (!deleted.is_empty()).then(|| Arc::new(index.clear_positions(None, deleted)));
-            let target = ScanTarget { index: index.clone(), filter, live };
-            assert_eq!(target.count_matches(), matches.iter().filter(|&&is_set| is_set).count());
-            (target, matches)
+            (ScanTarget { index: index.clone(), code_filter, filter, live }, matches)
         };
         let (targets, matches): (Vec<_>, _) = self.segments.iter().map(select_segment).unzip();
         (targets.into(), matches)
@@ -321,9 +326,14 @@ fn one_mask_serves_indexes_with_different_row_orders() {
     let rng = &mut StdRng::seed_from_u64(3);
     let tables = [Distribution::LowRank, Distribution::Uniform, Distribution::LowRank]
         .map(|distribution| Table::generate(rng, (Metric::L2, distribution), 64, &[8_200]));
-    let (targets, matches) = tables[0].select_rows(rng, 0.5, 0.1);
+    let (targets, matches) = tables[0].select_rows(rng, 1.0, 0.1);
+    let selection = BooleanBuffer::from_iter(matches[0].iter().map(|_| rng.random_bool(0.5)));
+    let filter = Some(Arc::new(targets[0].index.create_mask(&selection)));
+    let is_match = |(&is_live, is_selected): (&bool, bool)| is_live && is_selected;
+    let matches = vec![Vec::from_iter(matches[0].iter().zip(&selection).map(is_match))];
     let cases = tables.map(|table| {
-        let target = ScanTarget { index: table.segments[0].index.clone(), ..targets[0].clone() };
+        let (index, filter) = (table.segments[0].index.clone(), filter.clone());
+        let target = ScanTarget { index, filter, ..targets[0].clone() };
         table.generate_query(rng, &(Arc::new([target]), matches.clone()), 20)
     });
     assert_results(cases.into(), 3, "shared masks");

@@ -57,7 +57,11 @@ impl Column {
 
     /// Returns the values, and the rows in which they or an enclosing struct are null.
     pub fn read_values<'a>(&self, batch: &'a RecordBatch) -> (&'a ArrayRef, Option<NullBuffer>) {
-        let column = batch.column(self.path[0]);
+        self.select_values(batch.column(self.path[0]))
+    }
+
+    /// Like [`Self::read_values`], given the table's column that is or contains this one.
+    pub fn select_values<'a>(&self, column: &'a ArrayRef) -> (&'a ArrayRef, Option<NullBuffer>) {
         self.path[1..].iter().fold((column, column.nulls().cloned()), |(parent, nulls), &index| {
             let child = parent.as_struct().column(index);
             (child, NullBuffer::union(nulls.as_ref(), child.nulls()))

@@ -107,8 +107,8 @@ impl ColumnComparison {
         Ok(Self { left, operator, right, method })
     }
 
-    pub fn list_columns(&self) -> [usize; 2] {
-        [self.left.path[0], self.right.path[0]]
+    pub fn list_columns(&self) -> [&Column; 2] {
+        [&self.left, &self.right]
     }
 
     pub fn has_absent_operand(&self, batch: &RecordBatch) -> bool {

@@ -54,15 +54,18 @@ impl Expression {
         conjuncts
     }
 
-    /// Returns whether `is_available` holds for the index of every column that the expression reads.
-    pub fn reads_only(&self, is_available: &dyn Fn(usize) -> bool) -> bool {
+    /// Calls `visit` for each column that a condition reads, with the condition's matcher if any.
+    pub fn visit_columns(&self, visit: &mut dyn FnMut(&Column, Option<&Matcher>)) {
         match self {
-            Self::Constant(_) => true,
-            Self::Not(operand) | Self::Is(operand, _) => operand.reads_only(is_available),
-            Self::IsNull(column) | Self::Match(column, _) => is_available(column.path[0]),
-            Self::Compare(comparison) => comparison.list_columns().into_iter().all(is_available),
+            Self::Constant(_) => {}
+            Self::Not(operand) | Self::Is(operand, _) => operand.visit_columns(visit),
+            Self::IsNull(column) => visit(column, None),
+            Self::Match(column, matcher) => visit(column, Some(matcher)),
+            Self::Compare(comparison) => {
+                comparison.list_columns().into_iter().for_each(|column| visit(column, None));
+            }
             Self::And(operands) | Self::Or(operands) => {
-                operands.iter().all(|operand| operand.reads_only(is_available))
+                operands.iter().for_each(|operand| operand.visit_columns(visit));
             }
         }
     }

@@ -1,5 +1,6 @@
 //! Tests of one column against constants, in one pass over its values.
 
+use std::hash::BuildHasher;
 use std::ops::RangeInclusive;
 
 use arrow::array::{
@@ -12,6 +13,7 @@ use arrow::datatypes::{
     LargeBinaryType, LargeUtf8Type, Utf8Type,
 };
 use foldhash::HashSet;
+use foldhash::quality::FixedState;
 
 use super::comparison::Operator;
 use super::like::match_pattern;
@@ -101,6 +103,33 @@ impl Matcher {
             Self::AnyItem(item_matcher) => 8 + 4 * item_matcher.estimate_cost(),
             Self::Like { ignores_case: false, .. } => 128,
             Self::Like { ignores_case: true, .. } => 512,
+        }
+    }
+
+    /// Returns the number of constants that a value is compared with, or `None` for other tests.
+    pub fn count_constants(&self) -> Option<usize> {
+        match self {
+            Self::KeyRange(_) | Self::Bytes(..) => Some(1),
+            Self::KeyTable { is_match, .. } => Some(is_match.iter().filter(|&&item| item).count()),
+            Self::KeySet(keys) => Some(keys.len()),
+            Self::BytesSet(values) => Some(values.len()),
+            Self::Like { .. } | Self::AnyItem(_) => None,
+        }
+    }
+
+    /// Returns a hash that is equal for equal matchers.
+    pub fn hash_constants(&self) -> u64 {
+        let state = FixedState::default();
+        match self {
+            Self::KeyRange(range) => state.hash_one(range),
+            Self::KeyTable { start, is_match } => state.hash_one((start, is_match)),
+            Self::KeySet(keys) => keys.iter().fold(0, |sum, key| sum ^ state.hash_one(key)),
+            Self::Bytes(_, value) => state.hash_one(value),
+            Self::BytesSet(values) => values.iter().fold(0, |sum, item| sum ^ state.hash_one(item)),
+            Self::Like { pattern, .. } => {
+                state.hash_one(pattern.to_data().buffers().last().map(|text| text.as_slice()))
+            }
+            Self::AnyItem(item_matcher) => item_matcher.hash_constants(),
         }
     }
 
@@ -203,6 +232,25 @@ fn match_bytes(array: &dyn Array, is_match: impl Fn(&[u8]) -> bool) -> BooleanBu
         _ => {
             let values = array.as_fixed_size_binary();
             BooleanBuffer::collect_bool(values.len(), |row| is_match(values.value(row)))
+        }
+    }
+}
+
+/// Passes the values of a string or binary array, also those of nulls, to `visit` while it returns
+/// true. Returns whether it always did.
+pub(super) fn visit_bytes<'a>(array: &'a dyn Array, visit: impl FnMut(&'a [u8]) -> bool) -> bool {
+    fn iter_values<T: ByteArrayType>(array: &dyn Array) -> impl Iterator<Item = &[u8]> {
+        let values = array.as_bytes::<T>();
+        (0..values.len()).map(|row| values.value(row).as_ref())
+    }
+    match array.data_type() {
+        DataType::Utf8 => iter_values::<Utf8Type>(array).all(visit),
+        DataType::LargeUtf8 => iter_values::<LargeUtf8Type>(array).all(visit),
+        DataType::Binary => iter_values::<BinaryType>(array).all(visit),
+        DataType::LargeBinary => iter_values::<LargeBinaryType>(array).all(visit),
+        _ => {
+            let values = array.as_fixed_size_binary();
+            (0..values.len()).map(|row| values.value(row)).all(visit)
         }
     }
 }

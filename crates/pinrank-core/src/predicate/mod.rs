@@ -7,6 +7,9 @@ mod comparison;
 mod dictionary;
 mod evaluator;
 mod expression;
+mod key_column;
+mod key_condition;
+mod key_dictionary;
 mod like;
 mod matcher;
 mod parser;
@@ -14,6 +17,8 @@ mod parser;
 mod tests;
 mod truth;
 
+use std::collections::BTreeSet;
+use std::hash::{BuildHasher, Hash, Hasher};
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
@@ -21,21 +26,45 @@ use std::task::{Context, Poll, Waker};
 use arrow::array::{ArrayRef, NullArray, RecordBatch, RecordBatchOptions};
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::{Field, Schema};
+use foldhash::quality::FixedState;
 
 pub use self::cache::EvaluationCache;
+use self::column::Column;
 use self::evaluator::Evaluator;
 use self::expression::Conjunct;
+pub use self::key_column::{ColumnKeys, KeyColumn};
+pub use self::key_condition::{KeyCondition, KeyPage, KeyPredicate};
+pub use self::key_dictionary::{KeyDictionary, KeyLease};
+use self::matcher::Matcher;
 use crate::{Result, TableSchema};
 
 /// The conjuncts of a longer text are not cached, because a cache entry keeps its expression.
 const MAX_CACHEABLE_TEXT_BYTES: usize = 16 << 10;
 
-/// A parsed and type-checked `where` expression.
+/// A parsed and type-checked `where` expression. Equal predicates select the same rows.
 #[derive(Clone, Debug)]
 pub struct Predicate {
     /// The cheapest first.
     conjuncts: Arc<[Conjunct]>,
     columns: Arc<[usize]>,
+    /// A hash of the columns and constants.
+    fingerprint: u64,
+}
+
+impl PartialEq for Predicate {
+    fn eq(&self, other: &Self) -> bool {
+        let [left, right] = [self, other]
+            .map(|predicate| predicate.conjuncts.iter().map(|conjunct| &conjunct.expression));
+        Arc::ptr_eq(&self.conjuncts, &other.conjuncts) || left.eq(right)
+    }
+}
+
+impl Eq for Predicate {}
+
+impl Hash for Predicate {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        state.write_u64(self.fingerprint);
+    }
 }
 
 impl Predicate {
@@ -45,7 +74,19 @@ impl Predicate {
         let (expression, columns) =
             parser::parse_predicate(text, schema).map_err(|error| error.with_context("where"))?;
         let conjuncts = expression.into_conjuncts(text.len() <= MAX_CACHEABLE_TEXT_BYTES);
-        Ok(Self { conjuncts: conjuncts.into(), columns: columns.into_iter().collect() })
+        Ok(Self { columns: columns.into_iter().collect(), ..Self::from_conjuncts(conjuncts) })
+    }
+
+    fn from_conjuncts(conjuncts: Vec<Conjunct>) -> Self {
+        let (mut columns, mut hasher) = (BTreeSet::new(), FixedState::default().build_hasher());
+        for conjunct in &conjuncts {
+            conjunct.expression.visit_columns(&mut |column, matcher| {
+                columns.insert(column.path[0]);
+                (&column.path, matcher.map(Matcher::hash_constants)).hash(&mut hasher);
+            });
+        }
+        let columns = columns.into_iter().collect();
+        Self { conjuncts: conjuncts.into(), columns, fingerprint: hasher.finish() }
     }
 
     /// Returns the indexes of the columns that the predicate reads, ascending.
@@ -61,12 +102,17 @@ impl Predicate {
     /// Returns the predicate without the conjuncts that read other `columns`. It is true for every
     /// row for which this one is.
     pub fn restrict_to_columns(&self, columns: &[usize]) -> Self {
-        let is_available = |column| columns.contains(&column);
-        let conjuncts =
-            self.conjuncts.iter().filter(|item| item.expression.reads_only(&is_available));
+        let is_available = |conjunct: &&Conjunct| {
+            let mut is_available = true;
+            let mut check = |column: &Column, _: Option<&Matcher>| {
+                is_available &= columns.contains(&column.path[0]);
+            };
+            conjunct.expression.visit_columns(&mut check);
+            is_available
+        };
         Self {
-            conjuncts: conjuncts.cloned().collect(),
-            columns: self.columns.iter().copied().filter(|&column| is_available(column)).collect(),
+            columns: self.columns.iter().copied().filter(|item| columns.contains(item)).collect(),
+            ..Self::from_conjuncts(self.conjuncts.iter().filter(is_available).cloned().collect())
         }
     }
 

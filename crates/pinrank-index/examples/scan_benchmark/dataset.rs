@@ -111,7 +111,7 @@ fn record_queries(
 ) {
     let index = SegmentIndex::build(metric, dimension, Vec::new().into(), Vec::new().into());
     let index = Arc::new(index.with_query_sample(sample.clone()));
-    let targets: Arc<[_]> = Arc::new([ScanTarget { index, filter: None, live: None }]);
+    let targets: Arc<[_]> = Arc::new([ScanTarget::new(index)]);
     let create_query = |vector: &[f32]| ScanQuery {
         vector: vector.into(),
         k: 1,

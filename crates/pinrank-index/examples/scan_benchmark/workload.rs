@@ -130,7 +130,7 @@ fn create_targets(dataset: &Dataset, selection: &BooleanBuffer) -> Arc<[ScanTarg
     let targets = dataset.segments.iter().map(|(rows, index)| {
         let mask = index.create_mask(&selection.slice(rows.start, rows.len()));
         let filter = (mask.row_count() < rows.len()).then(|| Arc::new(mask));
-        ScanTarget { index: index.clone(), filter, live: None }
+        ScanTarget { filter, ..ScanTarget::new(index.clone()) }
     });
     targets.collect()
 }

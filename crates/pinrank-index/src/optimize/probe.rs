@@ -78,7 +78,7 @@ impl Probe {
         let index = Arc::new(SegmentIndex { query_sample: None, ..index.clone() });
         // The best hit of a row that stands in for a query is the row itself.
         let k = 2 + index.row_count() / PROBE_SELECTIVITY;
-        let targets: Arc<[ScanTarget]> = Arc::new([ScanTarget { index, filter: None, live: None }]);
+        let targets: Arc<[ScanTarget]> = Arc::new([ScanTarget::new(index)]);
         let create_query = |vector: &Arc<[f32]>| ScanQuery {
             vector: vector.to_vec(),
             k,

@@ -274,7 +274,7 @@ mod tests {
         let row_count = 100_000;
         let ids = (0..row_count as i64).rev().collect();
         let index = Arc::new(SegmentIndex::build(Metric::Dot, 1, vec![1.0; row_count].into(), ids));
-        let targets = Arc::new([ScanTarget { index, filter: None, live: None }]);
+        let targets = Arc::new([ScanTarget::new(index)]);
         let query = ScanQuery { vector: vec![1.0], k: 3, min_score: None, targets };
         let collector = Collector::new(Kernel::get_default(), &query, 3, Mode::Speculative);
         for position in 0..row_count as u32 {

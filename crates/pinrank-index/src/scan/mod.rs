@@ -29,6 +29,7 @@ use self::collector::{Collector, Mode};
 use self::plan::{Coverage, plan_passes};
 use self::sample::Sample;
 use self::worker::Worker;
+use crate::filter::evaluate_filters;
 use crate::{Hit, Kernel, ScanQuery};
 
 /// Larger batches are split, so that the queries of a pass stay in the L2 cache.
@@ -97,6 +98,7 @@ impl Scanner {
     }
 
     fn rank_batch(&self, queries: &[ScanQuery]) -> Vec<Vec<Hit>> {
+        evaluate_filters(self.kernel, queries, &self.checkpoint);
         let collectors: Vec<_> = queries
             .iter()
             .map(|query| Collector::new(self.kernel, query, query.k, Mode::Speculative))

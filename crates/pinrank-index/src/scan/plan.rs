@@ -181,7 +181,7 @@ fn group_targets<'a>(collectors: &[Collector<'a>]) -> Vec<Vec<MaskGroup<'a>>> {
                     segments.len() - 1
                 });
             let groups = &mut segments[segment_index];
-            let masks = [&target.filter, &target.live].map(|mask| mask.as_ref().map(Arc::as_ptr));
+            let masks = target.get_selection_key();
             let group_index = *group_indexes.entry((segment_index, masks)).or_insert_with(|| {
                 let (members, selection) = Default::default();
                 groups.push(MaskGroup { target, codes, density, members, selection });

@@ -99,16 +99,7 @@ impl<'a> Refiner<'a> {
         for (end, EncodedMember { member, fine_code, .. }) in
             self.sort_pairs(members.len()).into_iter().zip(members)
         {
-            let mut pairs = &self.sorted_pairs[mem::replace(&mut start, end)..end];
-            let target =
-                &self.collectors[member.query_index].query.targets[member.target_index as usize];
-            let matching_pairs;
-            if target.has_deferred_mask() {
-                let is_match = |pair: &KeptPair| target.contains(pair.row_index as usize);
-                matching_pairs = Vec::from_iter(pairs.iter().copied().filter(is_match));
-                pairs = &matching_pairs;
-            }
-            let pairs = pairs.iter();
+            let pairs = self.sorted_pairs[mem::replace(&mut start, end)..end].iter();
             let candidates = pairs.clone().map(|pair| Candidate {
                 upper_bound: fine_code.compute_upper_bound(pair.key),
                 target_index: member.target_index,

@@ -70,7 +70,7 @@ mod tests {
         sample.list_slots(0..row_count).for_each(|position| values[position] += 1e6);
         let ids = (0..row_count as i64).collect();
         let index = Arc::new(SegmentIndex::build(Metric::Dot, 1, values.clone().into(), ids));
-        let targets = Arc::new([ScanTarget { index, filter: None, live: None }]);
+        let targets = Arc::new([ScanTarget::new(index)]);
         let query = ScanQuery { vector: vec![1.0], k, min_score: None, targets };
 
         let retry_count = THRESHOLD_RETRIES.get();

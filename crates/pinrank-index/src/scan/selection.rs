@@ -8,7 +8,7 @@ use crate::codes::RowCodes;
 use crate::mask::{create_full_word, is_bit_set};
 use crate::memory::prefetch_elements;
 
-/// The slots that are in all masks of a target, except deferred ones.
+/// The slots that are in all row sets of a target.
 pub struct Selection {
     row_count: usize,
     masks: Vec<Arc<[u64]>>,
@@ -16,9 +16,7 @@ pub struct Selection {
 
 impl Selection {
     pub fn new(target: &ScanTarget, codes: &RowCodes) -> Self {
-        let masks =
-            target.iter_scanned_masks().map(|mask| mask.get_slot_words(codes.order.as_ref()));
-        Self { row_count: codes.row_count(), masks: masks.collect() }
+        Self { row_count: codes.row_count(), masks: target.list_slot_words() }
     }
 
     /// Starts loading the words of `tiles`.

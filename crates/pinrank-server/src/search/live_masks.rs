@@ -10,7 +10,7 @@ use pinrank_core::{FileId, Result};
 use pinrank_index::RowMask;
 use roaring::RoaringBitmap;
 
-use super::filter_masks::compute_weight;
+use super::filter_slots::compute_weight;
 use super::loaded_segment::{LiveMask, LoadedSegment};
 
 /// Masks that depend on at most this many rows are computed without a thread switch.

@@ -10,6 +10,7 @@ use pinrank_table::IdIndex;
 use roaring::RoaringBitmap;
 use tokio::sync::watch;
 
+use super::filter_codes::{FilterCodes, FilterColumns};
 use super::index_file::{read_index_file, write_index_file};
 use super::local_files::SegmentFiles;
 use super::row_file::{RowFile, get_components};
@@ -26,7 +27,9 @@ pub(super) struct LiveMask {
 #[derive(Default)]
 pub(super) struct TableUsage {
     pub query_sample: Arc<QuerySample>,
+    /// The columns that the general evaluator has read.
     pub filter_columns: Mutex<BTreeSet<usize>>,
+    pub coded_columns: FilterColumns,
 }
 
 pub(super) struct LoadedSegment {
@@ -37,6 +40,7 @@ pub(super) struct LoadedSegment {
     pub last_live_mask: Mutex<Option<LiveMask>>,
     /// What filters have computed from the rows.
     pub filter_cache: EvaluationCache,
+    pub filter_codes: FilterCodes,
     /// Whether an optimization is scheduled or running.
     pub is_optimizing: watch::Sender<bool>,
     /// The size of the rows when they are in memory, without their IDs.
@@ -85,6 +89,7 @@ impl LoadedSegment {
             usage,
             last_live_mask: Mutex::default(),
             filter_cache: EvaluationCache::default(),
+            filter_codes: FilterCodes::default(),
             is_optimizing: watch::Sender::new(false),
             schema,
             files,
@@ -122,7 +127,8 @@ impl LoadedSegment {
         let (rows, index) = self.state.lock().clone();
         let file_bytes = if let SegmentRows::File(rows) = rows { rows.memory_bytes() } else { 0 };
         let id_bytes = self.id_index.ids().inner().len() + self.id_index.memory_bytes();
-        file_bytes + id_bytes + index.memory_bytes() + self.filter_cache.memory_bytes()
+        let filter_bytes = self.filter_cache.memory_bytes() + self.filter_codes.memory_bytes();
+        file_bytes + id_bytes + index.memory_bytes() + filter_bytes
     }
 
     /// Frees the memory of the rows, except for columns that filters read. It blocks.
@@ -154,6 +160,7 @@ impl LoadedSegment {
     /// Replaces the index with a faster one, and stores that. It blocks.
     pub fn optimize_index(&self) -> Result<()> {
         let Some(optimized) = self.get_index().optimize() else { return Ok(()) };
+        self.filter_codes.reorder_rows(&optimized);
         self.replace_state(None, Some(optimized));
         self.files
             .as_ref()

@@ -12,7 +12,9 @@ pinrank_core::define_metrics! {
     SEGMENT_BYTES: IntGauge = "pinrank_search_segment_bytes",
         "Memory of segments and their indexes";
     FILTER_EVALUATIONS: IntCounter = "pinrank_search_filter_evaluations_total",
-        "Filter mask cache misses";
+        "Segments on which the general evaluator ran a filter";
+    ENCODED_VALUES: IntCounter = "pinrank_search_filter_values_encoded_total",
+        "Column values that were converted to filter codes";
 }
 
 fn create_doubling_buckets(first_bound: f64) -> Vec<f64> {

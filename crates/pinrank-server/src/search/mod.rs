@@ -1,9 +1,13 @@
 //! The search role: holds segments in memory, ranks their rows and serves their narrow columns.
 
 pub(crate) mod capacity;
+mod code_filters;
 mod config;
+mod filter_codes;
 mod filter_masks;
+mod filter_parser;
 mod filter_queue;
+mod filter_slots;
 pub(crate) mod hit_lists;
 mod index_file;
 mod live_masks;
@@ -25,6 +29,7 @@ mod segment_loader;
 mod segment_rows;
 mod service;
 mod targets;
+mod use_counts;
 
 use std::sync::Arc;
 
@@ -34,7 +39,7 @@ use pinrank_index::Kernel;
 use pinrank_rpc::Router;
 use pinrank_storage::{CacheKind, FileCache, Storage};
 use pinrank_table::Tables;
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 use tokio_util::task::AbortOnDropHandle;
 
 pub use self::config::SearchConfig;
@@ -96,6 +101,8 @@ impl SearchNode {
                 mask_budget_bytes - live_mask_bytes,
                 config.thread_count,
             ),
+            filter_parser: Default::default(),
+            encoding_permits: Arc::new(Semaphore::new(config.thread_count.div_ceil(2))),
             scheduler,
             config,
         };
@@ -135,6 +142,6 @@ impl SearchNode {
 
     #[cfg(test)]
     pub(crate) fn count_filter_masks(&self, segment: pinrank_core::FileId) -> usize {
-        self.service.filter_masks.count_masks(segment)
+        self.service.filter_masks.slots.count_slots(segment)
     }
 }

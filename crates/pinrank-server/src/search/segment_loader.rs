@@ -112,6 +112,9 @@ impl SegmentLoader {
             }
         };
         let loaded = Arc::new(loaded);
+        let (segment, schema) = (loaded.clone(), source.schema.clone());
+        // After a failure, the first filter tries again and reports the error.
+        let _ = run_blocking(move || segment.encode_filter_columns(&schema)).await;
         self.schedule_optimization(&loaded);
         Ok(loaded)
     }

@@ -13,8 +13,12 @@ use pinrank_rpc::trace::measure_phase;
 use pinrank_storage::FileCache;
 use pinrank_table::Tables;
 use roaring::RoaringBitmap;
+use tokio::sync::Semaphore;
 
-use super::filter_masks::FilterMaskCache;
+use super::SearchConfig;
+use super::filter_masks::{FilterMaskCache, MaskRequest};
+use super::filter_parser::FilterParser;
+use super::filter_slots::MIN_USE_COUNT;
 use super::hit_lists::HitLists;
 use super::live_masks::LiveMaskCache;
 use super::part::{Access, PartSegments};
@@ -25,7 +29,6 @@ use super::protocol::{
 };
 use super::scheduler::Scheduler;
 use super::segment_cache::SegmentCache;
-use super::{Priority, SearchConfig};
 
 /// Takes of at most this many rows run without a thread switch.
 const MAX_INLINE_TAKE_ROW_COUNT: usize = 256;
@@ -42,6 +45,9 @@ pub(super) struct SearchService {
     pub shard_maps: ShardMapCache,
     pub live_masks: LiveMaskCache,
     pub filter_masks: FilterMaskCache,
+    pub filter_parser: FilterParser,
+    /// Leaves half of the cores to other requests while many segments need filter codes.
+    pub encoding_permits: Arc<Semaphore>,
     pub scheduler: Scheduler,
 }
 
@@ -63,7 +69,7 @@ impl FileCache for SearchService {
     fn remove_files(&self, file_ids: &[FileId]) -> Result<()> {
         // A query can be the vector of any deleted row, also of a segment on another node.
         self.segments.loader.clear_query_samples();
-        self.filter_masks.remove_masks(file_ids);
+        self.filter_masks.slots.remove_slots(file_ids);
         self.segments.remove_segments(file_ids)
     }
 }
@@ -166,20 +172,18 @@ impl SearchService {
                 run_computation(is_expensive, find_positions).await
             }
             RowSelector::Predicate(text) => {
-                let (PartSegments { snapshot, segments, patch_lists, .. }, text) =
-                    (&*loaded, text.as_str().into());
-                // A takedown may wait for this, so it is never refused.
-                let masks = self
-                    .filter_masks
-                    .get_masks(
-                        segments,
-                        patch_lists,
-                        &snapshot.schema,
-                        &text,
-                        Priority::Interactive,
-                        Duration::MAX,
-                    )
-                    .await?;
+                let (text, schema) = (text.as_str().into(), &loaded.snapshot.schema);
+                let filter = &self.filter_parser.parse_filter(&text, schema).await?;
+                let request = MaskRequest {
+                    filter,
+                    predicate: &filter.predicate,
+                    is_cached: self.filter_masks.slots.record_use(&filter.predicate, MIN_USE_COUNT),
+                    is_scanned: false,
+                    // A takedown may wait for this, so it is never refused.
+                    max_backlog: Duration::MAX,
+                };
+                let offsets = Vec::from_iter(0..loaded.segments.len());
+                let masks = self.filter_masks.get_masks(&loaded, &offsets, request).await?;
                 let is_expensive =
                     masks.iter().map(|mask| mask.row_count()).sum::<usize>() > MAX_INLINE_HIT_COUNT;
                 let convert_masks =

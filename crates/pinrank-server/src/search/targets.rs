@@ -1,10 +1,13 @@
-//! Turns the segments of a part into the targets of a scan.
+//! Turns the segments of a part into the targets of a scan. See journal/filter-codes.md.
 
 use std::sync::Arc;
 
 use pinrank_core::Result;
 use pinrank_index::ScanTarget;
 
+use super::filter_masks::MaskRequest;
+use super::filter_parser::ParsedFilter;
+use super::filter_slots::{MIN_CHEAP_USE_COUNT, MIN_USE_COUNT};
 use super::part::PartSegments;
 use super::protocol::RankRows;
 use super::service::SearchService;
@@ -13,29 +16,49 @@ impl SearchService {
     /// Returns the live rows of each segment that match the filter of `operation`.
     pub async fn create_targets(
         &self,
-        loaded: &PartSegments,
+        loaded: &Arc<PartSegments>,
         operation: &RankRows,
     ) -> Result<Arc<[ScanTarget]>> {
-        let PartSegments { snapshot, segments, patch_lists, .. } = loaded;
+        let PartSegments { snapshot, segments, .. } = &**loaded;
         let mut targets = Vec::with_capacity(segments.len());
         for (segment, &index) in segments.iter().zip(&loaded.indexes) {
             let deleted = &snapshot.segments[index as usize].deleted;
             let live = self.live_masks.get_mask(segment, deleted).await?;
-            targets.push(ScanTarget { index: segment.get_index(), filter: None, live });
+            targets.push(ScanTarget { live, ..ScanTarget::new(segment.get_index()) });
         }
-        if let Some(filter) = &operation.filter {
-            let max_backlog = self.config.get_max_backlog(operation.priority);
-            let masks = self.filter_masks.get_masks(
-                segments,
-                patch_lists,
-                &snapshot.schema,
-                filter,
-                operation.priority,
-                max_backlog,
-            );
-            let masks = masks.await?;
-            targets.iter_mut().zip(masks).for_each(|(target, mask)| target.filter = Some(mask));
+        let Some(text) = &operation.filter else { return Ok(targets.into()) };
+        let filter = &self.filter_parser.parse_filter(text, &snapshot.schema).await?;
+        let is_recurring = self.filter_masks.slots.record_use(&filter.predicate, MIN_USE_COUNT);
+        if let Some(keyed) = &filter.keyed
+            && self.should_use_codes(filter, is_recurring)
+        {
+            self.add_code_filters(loaded, filter, keyed, &mut targets).await?;
+        }
+        let (coded, uncoded): (Vec<_>, Vec<_>) =
+            (0..targets.len()).partition(|&offset| targets[offset].code_filter.is_some());
+        let max_backlog = self.config.get_max_backlog(operation.priority);
+        for (offsets, predicate, is_cached) in [
+            (coded, filter.residual.as_ref(), true),
+            (uncoded, Some(&filter.predicate), is_recurring),
+        ] {
+            let Some(predicate) = predicate.filter(|_| !offsets.is_empty()) else { continue };
+            let request =
+                MaskRequest { filter, predicate, is_cached, is_scanned: true, max_backlog };
+            let masks = self.filter_masks.get_masks(loaded, &offsets, request).await?;
+            for (offset, mask) in offsets.into_iter().zip(masks) {
+                targets[offset].filter = Some(mask);
+            }
         }
         Ok(targets.into())
+    }
+
+    /// A residual is evaluated on all rows only if it recurs in different filters. Otherwise the general
+    /// evaluator takes the whole filter, and tests the residual only on the rows that the rest selects.
+    fn should_use_codes(&self, filter: &ParsedFilter, is_recurring: bool) -> bool {
+        let slots = &self.filter_masks.slots;
+        filter.residual.as_ref().is_none_or(|residual| match is_recurring {
+            true => slots.has_slots(residual),
+            false => slots.record_use(residual, MIN_CHEAP_USE_COUNT),
+        })
     }
 }

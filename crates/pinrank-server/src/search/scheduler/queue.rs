@@ -206,7 +206,7 @@ mod tests {
     fn create_queries(count: usize) -> Vec<ScanQuery> {
         let index =
             SegmentIndex::build(Metric::Dot, 128, vec![1.0; 128_000].into(), (0..1000).collect());
-        let targets = [ScanTarget { index: Arc::new(index), filter: None, live: None }].into();
+        let targets = [ScanTarget::new(Arc::new(index))].into();
         vec![ScanQuery { vector: vec![1.0; 128], k: 1000, min_score: None, targets }; count]
     }
 

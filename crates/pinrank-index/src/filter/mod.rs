@@ -1,0 +1,140 @@
+//! Filters that a scan evaluates itself, on codes in its own row order. See journal/filter-codes.md.
+
+mod column_codes;
+mod layout;
+mod program;
+#[cfg(test)]
+mod tests;
+
+use std::sync::{Arc, OnceLock, Weak};
+use std::{iter, ptr};
+
+use parking_lot::Mutex;
+use pinrank_core::KeyCondition;
+use rayon::prelude::*;
+
+use self::column_codes::CHUNK_TILES;
+pub use self::column_codes::ColumnCodes;
+use self::program::Program;
+use crate::codes::RowOrder;
+use crate::kernel::TILE_ROWS;
+use crate::mask::create_full_word;
+use crate::{Kernel, ScanQuery};
+
+/// One thread evaluates at most this many filters of a segment together.
+const MAX_GROUP_FILTERS: usize = 32;
+/// Another thread is woken only for at least this many row-filter pairs, or about 100 µs.
+const MIN_PARALLEL_PAIRS: usize = 4 << 20;
+
+/// The rows of one segment that satisfy a condition. The first scan that needs them evaluates it.
+pub struct CodeFilter {
+    /// `None` once `matches` is set, so that a cached filter keeps no codes alive.
+    source: Mutex<Option<Arc<Source>>>,
+    matches: OnceLock<Matches>,
+    order: Weak<RowOrder>,
+}
+
+struct Source {
+    condition: Arc<KeyCondition>,
+    columns: Vec<Arc<ColumnCodes>>,
+}
+
+pub(crate) struct Matches {
+    /// One bit for each slot. Bits past the last row are zero.
+    pub words: Arc<[u64]>,
+    pub row_count: usize,
+}
+
+impl CodeFilter {
+    /// Creates the filter without evaluating it. It is valid for the indexes that `columns` are.
+    ///
+    /// # Panics
+    /// If `columns` is empty, or its codes differ in their rows or order.
+    pub fn new(condition: Arc<KeyCondition>, columns: Vec<Arc<ColumnCodes>>) -> Self {
+        let get_rows =
+            |codes: &ColumnCodes| (codes.row_count, codes.order.as_ref().map(Arc::as_ptr));
+        assert!(
+            columns.iter().all(|codes| get_rows(codes) == get_rows(&columns[0])),
+            "the columns of a filter must have the same rows in the same order"
+        );
+        let order = columns[0].order.as_ref().map(Arc::downgrade).unwrap_or_default();
+        let source = Mutex::new(Some(Arc::new(Source { condition, columns })));
+        Self { source, matches: OnceLock::new(), order }
+    }
+
+    /// Returns the matching slots of `order`, and evaluates the filter if no scan has.
+    pub(crate) fn get_matches(&self, order: Option<&Arc<RowOrder>>) -> &Matches {
+        assert!(
+            self.order.as_ptr() == order.map_or(Weak::new().as_ptr(), Arc::as_ptr),
+            "the codes of a filter must have the row order of the target's index"
+        );
+        if self.matches.get().is_none() {
+            evaluate_group(Kernel::get_default(), &[self]);
+        }
+        self.matches.get().expect("a filter without a source has matches")
+    }
+}
+
+/// Evaluates the new filters of `queries` on the current thread pool.
+pub(crate) fn evaluate_filters(
+    kernel: Kernel,
+    queries: &[ScanQuery],
+    checkpoint: impl Fn() + Sync,
+) {
+    let requests = queries.chunk_by(|left, right| Arc::ptr_eq(&left.targets, &right.targets));
+    let targets = requests.flat_map(|request| request[0].targets.iter());
+    let mut pending = Vec::from_iter(targets.filter_map(|target| {
+        let filter = target.code_filter.as_deref()?;
+        filter.matches.get().is_none().then_some((&*target.index, filter))
+    }));
+    pending.sort_unstable_by_key(|&(index, filter)| (ptr::from_ref(index), ptr::from_ref(filter)));
+    pending.dedup_by(|left, right| ptr::eq(left.1, right.1));
+    let segments = pending.chunk_by(|left, right| ptr::eq(left.0, right.0));
+    let groups = segments.flat_map(|filters| filters.chunks(MAX_GROUP_FILTERS));
+    let groups =
+        Vec::from_iter(groups.map(|group| Vec::from_iter(group.iter().map(|item| item.1))));
+    let evaluate = |filters: &Vec<&CodeFilter>| {
+        checkpoint();
+        evaluate_group(kernel, filters);
+    };
+    match pending.iter().map(|(index, _)| index.row_count()).sum::<usize>() {
+        ..MIN_PARALLEL_PAIRS => groups.iter().for_each(evaluate),
+        _ => groups.par_iter().with_max_len(1).for_each(evaluate),
+    }
+}
+
+/// Evaluates `filters` of one segment chunk by chunk, so that they share the loads from memory. Two
+/// scans may evaluate a filter at the same time, because neither may wait for the other.
+fn evaluate_group(kernel: Kernel, filters: &[&CodeFilter]) {
+    let (filters, sources): (Vec<&CodeFilter>, Vec<_>) =
+        filters.iter().filter_map(|&filter| Some((filter, filter.source.lock().clone()?))).unzip();
+    let Some(row_count) = sources.first().map(|source| source.columns[0].row_count) else { return };
+    let tile_count = row_count.div_ceil(TILE_ROWS);
+    let programs =
+        Vec::from_iter(sources.iter().map(|item| Program::new(&item.condition, &item.columns)));
+    let mut outputs = Vec::from_iter(programs.iter().map(|_| Arc::new_uninit_slice(tile_count)));
+    let mut match_counts = vec![0; programs.len()];
+    for (chunk_index, start) in (0..tile_count).step_by(CHUNK_TILES).enumerate() {
+        let tiles = start..tile_count.min(start + CHUNK_TILES);
+        for ((program, output), count) in iter::zip(&programs, &mut outputs).zip(&mut match_counts)
+        {
+            let words = &mut [u64::MAX; CHUNK_TILES][..tiles.len()];
+            words[tiles.len() - 1] = create_full_word(row_count, tiles.end - 1);
+            program.retain_rows(kernel, chunk_index, words);
+            *count += kernel.vectorize(
+                #[inline(always)]
+                |_| words.iter().map(|word| word.count_ones() as usize).sum::<usize>(),
+            );
+            let output = Arc::get_mut(output).expect("the output is not shared yet");
+            iter::zip(&mut output[tiles.clone()], words).for_each(|(output, word)| {
+                output.write(*word);
+            });
+        }
+    }
+    for ((filter, output), row_count) in filters.into_iter().zip(outputs).zip(match_counts) {
+        // SAFETY: The chunks cover all tiles, and the loop above wrote each of their words.
+        let words = unsafe { output.assume_init() };
+        filter.matches.get_or_init(|| Matches { words, row_count });
+        *filter.source.lock() = None;
+    }
+}

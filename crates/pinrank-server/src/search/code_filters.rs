@@ -1,0 +1,150 @@
+//! Gives the targets of a scan the filters that it evaluates on codes.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use futures::future::try_join_all;
+use pinrank_core::blocking::run_blocking;
+use pinrank_core::{KeyPredicate, Result};
+use pinrank_index::{CodeFilter, ScanTarget, SegmentIndex};
+
+use super::filter_codes::{CodeRequest, EncodedColumn, EncodedColumns, FilterColumn};
+use super::filter_parser::ParsedFilter;
+use super::filter_slots::{CachedCodeFilter, FilterSlot, MIN_CHEAP_USE_COUNT};
+use super::part::PartSegments;
+use super::service::SearchService;
+
+/// Codes follow at most this many changed values without a thread switch.
+const MAX_INLINE_VALUE_COUNT: u64 = 1024;
+
+impl SearchService {
+    /// Sets the code filter of each target whose columns have suitable codes.
+    pub async fn add_code_filters(
+        &self,
+        loaded: &Arc<PartSegments>,
+        filter: &ParsedFilter,
+        keyed: &KeyPredicate,
+        targets: &mut [ScanTarget],
+    ) -> Result<()> {
+        let usage = loaded.segments.first().map(|segment| &segment.usage);
+        let Some(columns) =
+            usage.and_then(|usage| usage.coded_columns.add_columns(keyed.columns()))
+        else {
+            return Ok(());
+        };
+        let encoded = self.get_codes(loaded, &columns, targets).await?;
+        let cache = &self.filter_masks.slots;
+        let slots = match cache.record_use(keyed.predicate(), MIN_CHEAP_USE_COUNT) {
+            true => {
+                cache.get_slots(keyed.predicate(), filter.estimate_memory_bytes(), &loaded.segments)
+            }
+            false => Vec::new(),
+        };
+        // `encoded` holds the leases of all segments, so one condition is valid for all of them.
+        let mut condition = None;
+        for (index, (target, encoded)) in targets.iter_mut().zip(&encoded).enumerate() {
+            let supports_sets = |&column: &usize| {
+                encoded[column].as_ref().is_some_and(|column| column.codes.supports_sets())
+            };
+            if encoded.iter().any(Option::is_none) || !keyed.set_columns().iter().all(supports_sets)
+            {
+                continue;
+            }
+            let encoded = encoded.iter().flatten();
+            let mut create_filter = || {
+                let condition = condition.get_or_insert_with(|| {
+                    Arc::new(keyed.compile(&Vec::from_iter(columns.iter().map(|c| &*c.dictionary))))
+                });
+                let codes = encoded.clone().map(|column| column.codes.clone());
+                Arc::new(CodeFilter::new(condition.clone(), codes.collect()))
+            };
+            target.code_filter = Some(match slots.get(index) {
+                Some(slot) => get_cached_filter(slot, encoded.clone(), create_filter),
+                None => create_filter(),
+            });
+        }
+        Ok(())
+    }
+
+    /// Returns the codes of `columns` for each target, and creates those that do not exist.
+    async fn get_codes(
+        &self,
+        loaded: &Arc<PartSegments>,
+        columns: &[Arc<FilterColumn>],
+        targets: &[ScanTarget],
+    ) -> Result<Vec<EncodedColumns>> {
+        let (now, mut encodings) = (Instant::now(), Vec::new());
+        let mut encoded = Vec::with_capacity(targets.len());
+        for (offset, (segment, target)) in loaded.segments.iter().zip(targets).enumerate() {
+            let patches = &loaded.patch_lists[offset];
+            let request = CodeRequest { index: &target.index, patches, columns };
+            encoded.push(segment.filter_codes.find_columns(request, now).unwrap_or_else(|| {
+                encodings.push(Box::pin(self.encode_columns(
+                    loaded,
+                    offset,
+                    &target.index,
+                    columns,
+                )));
+                Vec::new()
+            }));
+        }
+        let missing = encoded.iter_mut().filter(|columns| columns.is_empty());
+        missing.zip(try_join_all(encodings).await?).for_each(|(entry, columns)| *entry = columns);
+        Ok(encoded)
+    }
+
+    /// Creates codes for the segment at `offset`. Requests share a long encoding, which ends even if
+    /// they do not wait for it.
+    async fn encode_columns(
+        &self,
+        loaded: &Arc<PartSegments>,
+        offset: usize,
+        index: &Arc<SegmentIndex>,
+        columns: &[Arc<FilterColumn>],
+    ) -> Result<EncodedColumns> {
+        let (segment, patches) = (&loaded.segments[offset], &loaded.patch_lists[offset]);
+        let (codes, request) = (&segment.filter_codes, CodeRequest { index, patches, columns });
+        let is_short =
+            |count: Option<u64>| count.is_some_and(|count| count <= MAX_INLINE_VALUE_COUNT);
+        let mut plan = codes.plan_encoding(request);
+        let mut guards = None;
+        if !is_short(plan.count_changed_rows(index)) {
+            let guard = codes.encoding_lock.clone().lock_owned().await;
+            if let Some(encoded) = codes.find_columns(request, Instant::now()) {
+                return Ok(encoded);
+            }
+            plan = codes.plan_encoding(request);
+            if !is_short(plan.count_changed_rows(index)) {
+                guards = Some((guard, self.encoding_permits.clone().acquire_owned().await));
+            }
+        }
+        if guards.is_none() && (plan.count_changed_rows(index) == Some(0) || !loaded.reads_files())
+        {
+            return plan.encode_columns(segment, &loaded.snapshot.schema, request);
+        }
+        let (loaded, index, columns) = (loaded.clone(), index.clone(), columns.to_vec());
+        run_blocking(move || {
+            let (_guards, patches) = (guards, &loaded.patch_lists[offset]);
+            let request = CodeRequest { index: &index, patches, columns: &columns };
+            plan.encode_columns(&loaded.segments[offset], &loaded.snapshot.schema, request)
+        })
+        .await
+    }
+}
+
+/// Returns the filter in `slot` if it is for `columns`, and otherwise replaces it.
+fn get_cached_filter<'a>(
+    slot: &FilterSlot,
+    columns: impl Iterator<Item = &'a EncodedColumn> + Clone,
+    mut create_filter: impl FnMut() -> Arc<CodeFilter>,
+) -> Arc<CodeFilter> {
+    let mut cached = slot.code_filter.lock();
+    let addresses = columns.clone().map(|column| Arc::as_ptr(&column.codes));
+    if let Some(CachedCodeFilter { columns, filter }) = &*cached
+        && columns.iter().map(|codes| codes.as_ptr()).eq(addresses)
+    {
+        return filter.clone();
+    }
+    let columns = columns.map(|column| Arc::downgrade(&column.codes)).collect();
+    cached.insert(CachedCodeFilter { columns, filter: create_filter() }).filter.clone()
+}
