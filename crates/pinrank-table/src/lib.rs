@@ -28,7 +28,9 @@ pub use lease::{
 };
 use log::compare_head;
 pub use log::{LogEntry, PatchEdit, PayloadFormat, PreparedAppend};
-pub use patch::{Patch, PatchFiles, PatchList, PatchValues, apply_patches, gather_patched_rows};
+pub use patch::{
+    Patch, PatchFiles, PatchList, PatchValues, SegmentValues, ValueIndex, apply_patches,
+};
 pub use segment::{
     IdIndex, PackUsage, Segment, SegmentRef, gather_columns, read_pack_list, write_segment,
 };

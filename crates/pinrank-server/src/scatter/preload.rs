@@ -105,10 +105,11 @@ impl Preloader for SearchCluster {
         let Ok(routes) = self.state.routes.get_routes(snapshot) else { return };
         let loads = files.iter().flat_map(|&(segment_id, file)| {
             let owners = routes.get_owner_indexes(ShardId::from_segment(segment_id));
-            owners.iter().map(move |&owner| (owner, file))
+            owners.iter().map(move |&owner| (owner, (segment_id, file)))
         });
         let loads = loads.unique().collect();
-        send_preloads(&routes.node_set, loads, |files| PreloadPatchFiles { files }).await;
+        let create_request = |files| PreloadPatchFiles { schema: snapshot.schema.clone(), files };
+        send_preloads(&routes.node_set, loads, create_request).await;
     }
 }
 

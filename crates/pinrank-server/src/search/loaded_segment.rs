@@ -14,6 +14,7 @@ use super::filter_codes::{FilterCodes, FilterColumns};
 use super::index_file::{read_index_file, write_index_file};
 use super::local_files::SegmentFiles;
 use super::row_file::{RowFile, get_components};
+use super::segment_patches::SegmentPatches;
 use super::segment_rows::{FileRows, SegmentRows};
 
 /// The mask of the rows that are not in `deleted`.
@@ -35,6 +36,7 @@ pub(super) struct TableUsage {
 pub(super) struct LoadedSegment {
     pub id: FileId,
     pub id_index: IdIndex,
+    pub patches: SegmentPatches,
     pub usage: Arc<TableUsage>,
     /// The base from which the next live mask is derived.
     pub last_live_mask: Mutex<Option<LiveMask>>,
@@ -82,6 +84,7 @@ impl LoadedSegment {
             id,
             row_bytes: column_bytes.saturating_sub(ids.inner().len()),
             id_index,
+            patches: SegmentPatches::new(files.clone()),
             state: Mutex::new((
                 rows,
                 Arc::new(index.with_query_sample(usage.query_sample.clone())),
@@ -117,9 +120,14 @@ impl LoadedSegment {
         matches!(self.state.lock().0, SegmentRows::Memory(_))
     }
 
-    /// Returns whether the rows are in a file that has failed a read.
+    /// Returns whether reading rows under their patches may wait for a disk.
+    pub fn reads_files(&self) -> bool {
+        !self.is_in_memory() || self.patches.reads_files()
+    }
+
+    /// Returns whether rows or patch values are in a file that has failed a read.
     pub fn is_damaged(&self) -> bool {
-        self.state.lock().1.has_failed_read()
+        self.state.lock().1.has_failed_read() || self.patches.is_damaged()
     }
 
     /// Returns the memory that the segment takes besides rows that are in memory.
@@ -128,7 +136,7 @@ impl LoadedSegment {
         let file_bytes = if let SegmentRows::File(rows) = rows { rows.memory_bytes() } else { 0 };
         let id_bytes = self.id_index.ids().inner().len() + self.id_index.memory_bytes();
         let filter_bytes = self.filter_cache.memory_bytes() + self.filter_codes.memory_bytes();
-        file_bytes + id_bytes + index.memory_bytes() + filter_bytes
+        file_bytes + id_bytes + index.memory_bytes() + filter_bytes + self.patches.memory_bytes()
     }
 
     /// Frees the memory of the rows, except for columns that filters read. It blocks.

@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
 use pinrank_core::{Error, FileId, Result, TableSchema, compute_checksum};
 use serde::Serialize;
@@ -22,8 +22,10 @@ use serde::de::DeserializeOwned;
 const FORMAT_VERSION: u32 = 2;
 /// The files of a segment that is not loaded stay this long, for a restart or a move back.
 const UNUSED_FILE_RETENTION: Duration = Duration::from_secs(600);
+/// With less space than this, a few large compactions could fill the disk.
+const LOW_DISK_BYTES: u64 = 2 << 30;
 const FOOTER_BYTES: u64 = 8;
-const WRITE_BUFFER_BYTES: usize = 1 << 20;
+pub(super) const WRITE_BUFFER_BYTES: usize = 1 << 20;
 
 /// Where a search node keeps its files.
 #[derive(Clone, Debug)]
@@ -50,6 +52,14 @@ pub(super) enum FileKind {
     Index,
     /// The vectors and the other columns.
     Rows,
+}
+
+/// How urgently files must be deleted.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum DiskSpace {
+    Sufficient,
+    Low,
+    Full,
 }
 
 /// The files of all segments.
@@ -111,16 +121,27 @@ impl LocalFiles {
         Ok(())
     }
 
-    /// Deletes the files of segments that have long been unloaded. If the disk is nearly full, it
-    /// deletes those of all unloaded segments, and all scan structures.
-    pub fn remove_unused_files(&self) -> Result<()> {
-        let is_disk_full = self.directory.measure_available_bytes()? == 0;
+    pub fn measure_disk_space(&self) -> Result<DiskSpace> {
+        Ok(match self.directory.measure_available_bytes()? {
+            0 => DiskSpace::Full,
+            1..LOW_DISK_BYTES => DiskSpace::Low,
+            _ => DiskSpace::Sufficient,
+        })
+    }
+
+    /// Deletes the files of segments that have long been unloaded. With low `space`, it deletes
+    /// those of all unloaded segments but `owned_ids`. With none, those too, and all scan structures.
+    pub fn remove_unused_files(&self, space: DiskSpace, owned_ids: &HashSet<FileId>) -> Result<()> {
+        let is_disk_full = space == DiskSpace::Full;
         let (mut used, mut unused) = (Vec::new(), Vec::new());
         for (&id, (files, last_use_time)) in self.segments.lock().iter_mut() {
             if Arc::strong_count(files) > 1 {
                 *last_use_time = Instant::now();
                 used.extend(is_disk_full.then(|| files.clone()));
-            } else if is_disk_full || last_use_time.elapsed() >= UNUSED_FILE_RETENTION {
+            } else if is_disk_full
+                || (space == DiskSpace::Low && !owned_ids.contains(&id))
+                || last_use_time.elapsed() >= UNUSED_FILE_RETENTION
+            {
                 unused.push(id);
             }
         }
@@ -146,14 +167,7 @@ impl SegmentFiles {
         expected_bytes: usize,
         write_body: impl FnOnce(&mut dyn Write) -> Result<T>,
     ) -> Result<()> {
-        let available_bytes = self.directory.measure_available_bytes()?;
-        if expected_bytes as u64 > available_bytes {
-            return Err(Error::overloaded(format!(
-                "the disk is full: {expected_bytes} bytes do not fit in the {available_bytes} bytes \
-                 that {} may use",
-                self.directory.path.display()
-            )));
-        }
+        self.check_disk_space(expected_bytes)?;
         let path = self.get_path(kind, ".partial");
         let file = self.change_directory(|| File::create_new(&path))?;
         let write = || {
@@ -168,6 +182,29 @@ impl SegmentFiles {
             self.change_directory(|| fs::rename(&path, self.get_path(kind, "")))
         };
         write().inspect_err(|_| drop(fs::remove_file(&path)))
+    }
+
+    /// Creates a file without a name for about `expected_bytes`. Closing it frees its space.
+    pub fn create_unnamed_file(&self, expected_bytes: usize) -> Result<File> {
+        self.check_disk_space(expected_bytes)?;
+        let path = self.directory.path.join(format!("{}.unnamed", self.id));
+        self.change_directory(|| {
+            let file = File::create_new(&path)?;
+            fs::remove_file(&path).map(|()| file)
+        })
+    }
+
+    /// Fails with `OVERLOADED` unless `expected_bytes` fit.
+    fn check_disk_space(&self, expected_bytes: usize) -> Result<()> {
+        let available_bytes = self.directory.measure_available_bytes()?;
+        if expected_bytes as u64 <= available_bytes {
+            return Ok(());
+        }
+        Err(Error::overloaded(format!(
+            "the disk is full: {expected_bytes} bytes do not fit in the {available_bytes} bytes that \
+             {} may use",
+            self.directory.path.display()
+        )))
     }
 
     /// Passes a file, the length of its body and its trailer to `read_body`. If the file is missing
@@ -322,6 +359,23 @@ pub(super) mod tests {
         assert!(files.write_file(FileKind::Rows, &schema, 0, remove_while_writing).is_err());
         assert!(files.write_file(FileKind::Index, &schema, 0, |_| Ok(2)).is_err());
         assert_eq!((local_files.list_segments(), count_files(&directory)), (vec![], 0));
+    }
+
+    #[test]
+    fn low_disk_space_removes_the_files_that_are_neither_loaded_nor_owned() {
+        let (directory, schema) = (TempDir::new().unwrap(), create_schema(Metric::Dot));
+        let (local_files, _loaded) = open_files(&directory);
+        let (owned_id, replaced_id) = (FileId([8; 16]), FileId([9; 16]));
+        for id in [ID, owned_id, replaced_id] {
+            local_files.get_files(id).write_file(FileKind::Rows, &schema, 0, |_| Ok(())).unwrap();
+        }
+        for (space, expected_count) in
+            [(DiskSpace::Sufficient, 3), (DiskSpace::Low, 2), (DiskSpace::Full, 1)]
+        {
+            local_files.remove_unused_files(space, &HashSet::from_iter([owned_id])).unwrap();
+            assert_eq!(count_files(&directory), expected_count);
+            assert_eq!(local_files.list_segments().contains(&replaced_id), expected_count == 3);
+        }
     }
 
     #[test]

@@ -17,6 +17,7 @@ mod metrics;
 mod ownership;
 mod part;
 pub(crate) mod part_route;
+mod patch_loader;
 pub(crate) mod placement;
 mod preload;
 pub(crate) mod protocol;
@@ -26,10 +27,12 @@ mod row_file;
 mod scheduler;
 mod segment_cache;
 mod segment_loader;
+mod segment_patches;
 mod segment_rows;
 mod service;
 mod targets;
 mod use_counts;
+mod value_file;
 
 use std::sync::Arc;
 
@@ -48,6 +51,7 @@ use self::filter_masks::FilterMaskCache;
 use self::live_masks::LiveMaskCache;
 pub use self::local_files::LocalDirectory;
 use self::ownership::OwnershipTracker;
+use self::patch_loader::PatchLoader;
 pub use self::protocol::Priority;
 use self::scheduler::Scheduler;
 #[cfg(test)]
@@ -93,6 +97,7 @@ impl SearchNode {
             config.get_load_concurrency(),
         );
         let service = SearchService {
+            patch_loader: PatchLoader::new(tables.patch_files().clone(), segments.clone()),
             tables,
             segments,
             shard_maps: Default::default(),
@@ -138,6 +143,11 @@ impl SearchNode {
     /// Returns what the node holds in memory.
     pub fn get_status(&self) -> SearchStatus {
         self.service.segments.get_status()
+    }
+
+    #[cfg(test)]
+    pub(crate) fn get_file_cache(&self) -> &dyn FileCache {
+        &*self.service
     }
 
     #[cfg(test)]

@@ -14,6 +14,7 @@ use super::loaded_segment::LoadedSegment;
 use super::placement::{ShardId, compute_digest};
 use super::protocol::{Part, PartOutput, PartResult, Refusal, SegmentSelection};
 use super::segment_loader::{TableSegment, is_quick_to_load};
+use super::segment_patches::PatchPin;
 use super::segment_rows::gather_rows;
 use super::service::SearchService;
 
@@ -47,6 +48,8 @@ pub(super) struct PartSegments {
     pub segments: Vec<Arc<LoadedSegment>>,
     /// The loaded patches of each segment. It is empty under [`Access::Ids`].
     pub patch_lists: Vec<PatchList>,
+    /// Keeps the values of `patch_lists` loaded.
+    patch_pins: Vec<PatchPin>,
 }
 
 impl PartSegments {
@@ -56,7 +59,7 @@ impl PartSegments {
 
     /// Returns whether reading rows may wait for a disk.
     pub fn reads_files(&self) -> bool {
-        self.segments.iter().any(|segment| !segment.is_in_memory())
+        self.segments.iter().any(|segment| segment.reads_files())
     }
 
     /// Returns `columns` of `rows`, each of which is an index into `segments` and a position.
@@ -90,8 +93,14 @@ impl SearchService {
             let segments = measure_phase("load", segments).await?;
             let indexes = indexes[offset..][..segments.len()].to_vec();
             let snapshot = snapshot.clone();
-            let mut loaded =
-                PartSegments { snapshot, offset, indexes, segments, patch_lists: Vec::new() };
+            let mut loaded = PartSegments {
+                snapshot,
+                offset,
+                indexes,
+                segments,
+                patch_lists: Vec::new(),
+                patch_pins: Vec::new(),
+            };
             if access != Access::Ids {
                 self.load_patches(&mut loaded).await?;
             }
@@ -127,11 +136,8 @@ impl SearchService {
     async fn load_patches(&self, loaded: &mut PartSegments) -> Result<()> {
         loaded.patch_lists = loaded.list_entries().map(|entry| entry.patches.clone()).collect();
         let PartSegments { snapshot, segments, patch_lists, .. } = &*loaded;
-        let unloaded = segments.iter().zip(patch_lists).filter(|(_, patches)| !patches.is_loaded());
-        let loads = Vec::from_iter(unloaded.map(|(segment, patches)| {
-            patches.load_values(self.tables.patch_files(), &snapshot.schema, segment.id_index.ids())
-        }));
-        try_join_all(loads).await.map(drop)
+        loaded.patch_pins = self.patch_loader.load_patches(snapshot, segments, patch_lists).await?;
+        Ok(())
     }
 
     async fn get_snapshot(

@@ -6,7 +6,6 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use pinrank_core::Result;
 use pinrank_rpc::Router;
-use pinrank_table::PatchValues;
 use tokio::time::timeout;
 
 use super::Urgency;
@@ -32,13 +31,10 @@ impl SearchService {
         });
         let service = self.clone();
         router.add(move |request| service.clone().preload_shards(request));
-        let patch_files = self.tables.patch_files().clone();
-        router.add(move |PreloadPatchFiles { files }| {
-            let patch_files = patch_files.clone();
-            async move {
-                let read = async |file| patch_files.read_values(&PatchValues::File(file)).await;
-                try_join_all(files.into_iter().map(read)).await.map(drop)
-            }
+        let service = self.clone();
+        router.add(move |PreloadPatchFiles { schema, files }| {
+            let service = service.clone();
+            async move { service.patch_loader.preload_files(&schema, files).await }
         });
     }
 

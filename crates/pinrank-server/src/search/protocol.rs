@@ -13,7 +13,7 @@ use arrow::ipc::writer::{DictionaryTracker, IpcDataGenerator, IpcWriteOptions};
 use arrow::ipc::{MetadataVersion, root_as_message};
 use bytes::Bytes;
 use pinrank_core::api::RowSelector;
-use pinrank_core::{Error, FileRef, Result, SnapshotId, TableId, TableSchema};
+use pinrank_core::{Error, FileId, FileRef, Result, SnapshotId, TableId, TableSchema};
 use pinrank_rpc::Request;
 use pinrank_rpc::trace::RequestId;
 use pinrank_table::SegmentRef;
@@ -299,7 +299,9 @@ impl Request for PreloadShards {
 /// Asks a node to read patch files before a version names them, and returns when it has.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PreloadPatchFiles {
-    pub files: Vec<FileRef>,
+    pub schema: Arc<TableSchema>,
+    /// Each file with the ID of a segment that it patches.
+    pub files: Vec<(FileId, FileRef)>,
 }
 
 impl Request for PreloadPatchFiles {

@@ -19,15 +19,17 @@ const MAX_READ_BYTES: u64 = 1 << 20;
 pub(super) struct RecordReader {
     file: File,
     files: Arc<SegmentFiles>,
+    /// `None` for a file without a name.
+    kind: Option<FileKind>,
     is_damaged: AtomicBool,
 }
 
 impl RecordReader {
-    /// Reads from `file`, the row file of `files`.
-    pub fn new(file: File, files: Arc<SegmentFiles>) -> Self {
+    /// Reads from `file`, which is one of `files`.
+    pub fn new(file: File, files: Arc<SegmentFiles>, kind: Option<FileKind>) -> Self {
         #[cfg(target_os = "linux")]
         let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random);
-        Self { file, files, is_damaged: false.into() }
+        Self { file, files, kind, is_damaged: false.into() }
     }
 
     /// Returns whether a read has failed. The file is then deleted.
@@ -81,8 +83,10 @@ impl RecordReader {
         let id = self.files.id;
         let error =
             Error::unavailable(format!("the local file of segment {id} is damaged: {cause}"));
-        if !self.is_damaged.swap(true, Ordering::Relaxed) {
-            self.files.discard_file(FileKind::Rows, &error);
+        if !self.is_damaged.swap(true, Ordering::Relaxed)
+            && let Some(kind) = self.kind
+        {
+            self.files.discard_file(kind, &error);
         }
         error
     }

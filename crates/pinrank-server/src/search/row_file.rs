@@ -75,7 +75,7 @@ impl RowFile {
             ids.shrink_to_fit();
             record_offsets.shrink_to_fit();
             Ok(Self {
-                records: RecordReader::new(file, files.clone()),
+                records: RecordReader::new(file, files.clone(), Some(FileKind::Rows)),
                 schema: schema.clone(),
                 converter: create_converter(&decode_batch(record_types)?)?,
                 ids: ids.into(),
@@ -158,19 +158,7 @@ impl RowFile {
 
     fn decode_records(&self, positions: &[u32]) -> Result<Vec<ArrayRef>> {
         let start = self.locate_vector(self.ids.len() as u32).start;
-        let locate_record = |position: u32| {
-            let get_offset = |index: u32| start + u64::from(self.record_offsets[index as usize]);
-            get_offset(position)..get_offset(position + 1)
-        };
-        let (mut bytes, mut ranges) = (Vec::new(), Vec::with_capacity(positions.len()));
-        self.records.read_records(positions, locate_record, |record| {
-            ranges.push(bytes.len()..bytes.len() + record.len());
-            bytes.extend_from_slice(record);
-        })?;
-        let parser = self.converter.parser();
-        Ok(self
-            .converter
-            .convert_rows(ranges.into_iter().map(|range| parser.parse(&bytes[range])))?)
+        read_rows(&self.records, &self.converter, start, &self.record_offsets, positions)
     }
 
     fn read_vector_array(&self, positions: &[u32]) -> Result<ArrayRef> {
@@ -209,8 +197,29 @@ pub(super) fn get_components(vectors: &ArrayRef) -> &ScalarBuffer<f32> {
     vectors.as_fixed_size_list().values().as_primitive::<Float32Type>().values()
 }
 
+/// Returns the columns of the rows at `positions`, which [`write_rows`] wrote from byte `start` on.
+pub(super) fn read_rows(
+    records: &RecordReader,
+    converter: &RowConverter,
+    start: u64,
+    offsets: &[u32],
+    positions: &[u32],
+) -> Result<Vec<ArrayRef>> {
+    let locate_record = |position: u32| {
+        let get_offset = |index: u32| start + u64::from(offsets[index as usize]);
+        get_offset(position)..get_offset(position + 1)
+    };
+    let (mut bytes, mut ranges) = (Vec::new(), Vec::with_capacity(positions.len()));
+    records.read_records(positions, locate_record, |record| {
+        ranges.push(bytes.len()..bytes.len() + record.len());
+        bytes.extend_from_slice(record);
+    })?;
+    let parser = converter.parser();
+    Ok(converter.convert_rows(ranges.into_iter().map(|range| parser.parse(&bytes[range])))?)
+}
+
 /// Writes a record with `columns` for each row, and returns their offsets.
-fn write_rows(
+pub(super) fn write_rows(
     writer: &mut dyn Write,
     files: &SegmentFiles,
     converter: &RowConverter,
@@ -237,7 +246,7 @@ fn write_rows(
     Ok(offsets)
 }
 
-fn create_converter(types: &RecordBatch) -> Result<RowConverter> {
+pub(super) fn create_converter(types: &RecordBatch) -> Result<RowConverter> {
     let fields = types.columns().iter().map(|array| SortField::new(array.data_type().clone()));
     Ok(RowConverter::new(fields.collect())?)
 }

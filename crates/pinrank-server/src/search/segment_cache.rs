@@ -102,6 +102,8 @@ pub(super) struct CacheState {
     unreadable_ids: HashSet<FileId>,
     /// Whether rows can move to local files. It is false while the disk is full.
     pub stores_rows: bool,
+    /// The files and the decoded rows of the large segments that are being read.
+    pub loading_bytes: usize,
 }
 
 impl CacheState {
@@ -245,8 +247,10 @@ impl SegmentCache {
         let id = source.segment.file.id;
         let permits = self.loader.acquire_permits(&source.segment, &promotion).await;
         self.reserve_memory(&mut self.state.lock(), &source, LoadReason::Preload)?;
+        let loading_bytes = self.free_memory_for_load(&source.segment).await;
         let result = self.loader.load_segment(&source).await;
         let mut state = self.state.lock();
+        state.loading_bytes -= loading_bytes;
         if let Err(error) = &result {
             tracing::warn!(segment = %id, %error, "loading a segment failed");
             state.entries.remove(&id);

@@ -180,7 +180,9 @@ pub(super) fn gather_rows(
         states.iter().zip(&position_lists).map(read_source).collect::<Result<_>>()?;
     let sources = Vec::from_iter(sources.iter().map(|columns| &**columns));
     let batch = gather_columns(&sources, schema, &source_rows, columns)?;
-    apply_patches(batch, &Vec::from_iter(patch_lists), rows, columns)
+    apply_patches(batch, patch_lists, rows, columns, |index, file_id, positions| {
+        segments[index].patches.locate_rows(file_id, positions)
+    })
 }
 
 /// Returns one array for each of the segment's columns. Only those in `columns` have values.

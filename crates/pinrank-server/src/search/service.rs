@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::compute::concat_batches;
+use itertools::Itertools;
 use pinrank_core::api::RowSelector;
 use pinrank_core::blocking::run_computation;
 use pinrank_core::{Error, FileId, Result};
@@ -23,6 +24,7 @@ use super::hit_lists::HitLists;
 use super::live_masks::LiveMaskCache;
 use super::part::{Access, PartSegments};
 use super::part_route::{PartServer, add_part_route};
+use super::patch_loader::PatchLoader;
 use super::placement::ShardMapCache;
 use super::protocol::{
     EncodedRows, FindIds, FindRows, Part, PartOutput, PartResult, RankOutput, RankRows, TakeRows,
@@ -42,6 +44,7 @@ pub(super) struct SearchService {
     pub config: SearchConfig,
     pub tables: Tables,
     pub segments: Arc<SegmentCache>,
+    pub patch_loader: PatchLoader,
     pub shard_maps: ShardMapCache,
     pub live_masks: LiveMaskCache,
     pub filter_masks: FilterMaskCache,
@@ -63,13 +66,18 @@ impl PartServer for SearchService {
 
 impl FileCache for SearchService {
     fn list_files(&self) -> Vec<FileId> {
-        self.segments.list_segments()
+        let segments = self.segments.list_loaded_segments();
+        let patch_files = segments.iter().flat_map(|segment| segment.patches.list_files());
+        patch_files.unique().chain(self.segments.list_segments()).collect()
     }
 
     fn remove_files(&self, file_ids: &[FileId]) -> Result<()> {
         // A query can be the vector of any deleted row, also of a segment on another node.
         self.segments.loader.clear_query_samples();
         self.filter_masks.slots.remove_slots(file_ids);
+        for segment in self.segments.list_loaded_segments() {
+            segment.patches.remove_values(file_ids);
+        }
         self.segments.remove_segments(file_ids)
     }
 }

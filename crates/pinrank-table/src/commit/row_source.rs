@@ -13,8 +13,10 @@ use pinrank_core::{Error, FileId, FileRef, Predicate, Result, TableId, TableSche
 use pinrank_storage::Storage;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
+use tokio::sync::Mutex;
 
-use crate::{PatchFiles, Segment, SegmentEntry, SegmentRef, Snapshot, gather_patched_rows};
+use crate::patch::PatchedSegment;
+use crate::{PatchFiles, Segment, SegmentEntry, SegmentRef, Snapshot};
 
 const SEGMENT_CACHE_BYTES: u32 = 256 << 20;
 
@@ -117,7 +119,7 @@ pub trait Preloader: Send + Sync + 'static {
 pub struct LocalRowSource {
     storage: Storage,
     patch_files: PatchFiles,
-    segments: Cache<FileId, (Arc<Segment>, u32)>,
+    segments: Cache<FileId, (Arc<Mutex<PatchedSegment>>, u32)>,
 }
 
 impl LocalRowSource {
@@ -135,17 +137,19 @@ impl LocalRowSource {
         &self,
         snapshot: &'a Snapshot,
         segment_id: FileId,
-    ) -> Result<(Arc<Segment>, &'a SegmentEntry)> {
+    ) -> Result<(PatchedSegment, &'a SegmentEntry)> {
         let entry = snapshot.get_segment(segment_id)?;
         let segment = self.load_segment(&entry.segment).await?;
-        entry.patches.load_values(&self.patch_files, &snapshot.schema, segment.ids()).await?;
-        Ok((segment, entry))
+        let mut segment = segment.lock().await;
+        segment.load_patches(&self.patch_files, &snapshot.schema, &entry.patches).await?;
+        Ok((segment.clone(), entry))
     }
 
-    async fn load_segment(&self, segment: &SegmentRef) -> Result<Arc<Segment>> {
+    async fn load_segment(&self, segment: &SegmentRef) -> Result<Arc<Mutex<PatchedSegment>>> {
         let weight = segment.memory_bytes.min(SEGMENT_CACHE_BYTES.into()) as u32;
         let load = async {
-            Ok::<_, Error>((Arc::new(Segment::load(&self.storage, segment).await?), weight))
+            let segment = PatchedSegment::new(Segment::load(&self.storage, segment).await?);
+            Ok::<_, Error>((Arc::new(Mutex::new(segment)), weight))
         };
         let loaded = self.segments.try_get_with(segment.file.id, load).await;
         self.segments.run_pending_tasks().await;
@@ -165,10 +169,10 @@ impl RowSource for LocalRowSource {
         for reference in segments {
             let (segment, entry) = self.load_patched_segment(snapshot, reference.file.id).await?;
             let positions = match selector {
-                RowSelector::Ids(ids) => segment.find_ids(ids),
+                RowSelector::Ids(ids) => segment.segment.find_ids(ids),
                 RowSelector::Predicate(text) => {
                     let predicate = Predicate::parse(text, &snapshot.schema)?;
-                    segment.find_matches(&snapshot.schema, &entry.patches, &predicate)?
+                    segment.find_matches(&snapshot.schema, &predicate)?
                 }
             };
             matches.push(positions - &*entry.deleted);
@@ -184,15 +188,9 @@ impl RowSource for LocalRowSource {
     ) -> Result<RecordBatch> {
         let mut batches = Vec::new();
         for run in addresses.chunk_by(|left, right| left.segment == right.segment) {
-            let (segment, entry) = self.load_patched_segment(snapshot, run[0].segment).await?;
-            let rows = Vec::from_iter(run.iter().map(|address| (0, address.position as usize)));
-            batches.push(gather_patched_rows(
-                &[&segment],
-                &[&entry.patches],
-                &snapshot.schema,
-                &rows,
-                columns,
-            )?);
+            let (segment, _) = self.load_patched_segment(snapshot, run[0].segment).await?;
+            let positions = run.iter().map(|address| address.position);
+            batches.push(segment.take_rows(&snapshot.schema, positions, columns)?);
         }
         Ok(concat_batches(&Arc::new(snapshot.schema.stored_schema().project(columns)?), &batches)?)
     }

@@ -1,17 +1,16 @@
-//! Replaces the patches of a segment by one, so that lists and shared files stay small. It writes
-//! only the patched columns of the patched rows.
+//! Replaces the last patches of a segment by one, so that lists and shared files stay small. It
+//! writes only the patched columns of the patched rows. See journal/column-patches.md.
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use pinrank_core::{FileId, FileRef, Result};
+use roaring::RoaringBitmap;
 
 use crate::commit::WriteFiles;
 use crate::patch::sort_by_id;
 use crate::segment::{count_array_bytes, run_cpu_task};
-use crate::{
-    Patch, PatchEdit, PatchList, PatchValues, RowAddress, SegmentEntry, Snapshot, WriterContext,
-};
+use crate::{Patch, PatchEdit, PatchValues, RowAddress, SegmentEntry, Snapshot, WriterContext};
 
 /// Every node holds the patch lists of all segments, and a checkpoint stores them.
 const MAX_TABLE_PATCH_COUNT: usize = 8192;
@@ -20,25 +19,86 @@ const MIN_LIST_LIMIT: usize = 4;
 const MAX_LIST_LIMIT: usize = 64;
 /// A node that loads a segment reads whole patch files, so a larger one must not stay shared.
 const MAX_SHARED_FILE_BYTES: u64 = 4 << 20;
+/// A patch is kept if it is this many times as large as all later ones together, and not small.
+const KEPT_SIZE_RATIO: u64 = 2;
+const MIN_KEPT_BYTES: u64 = 64 << 10;
+
+/// Decides which patches of one snapshot's segments are compacted.
+struct PatchPolicy {
+    list_limit: usize,
+    /// The number of patches that use each file.
+    use_counts: HashMap<FileId, u64>,
+}
+
+impl PatchPolicy {
+    fn new(snapshot: &Snapshot) -> Self {
+        let list_limit = (MAX_TABLE_PATCH_COUNT / snapshot.segments.len().max(1))
+            .clamp(MIN_LIST_LIMIT, MAX_LIST_LIMIT);
+        let mut use_counts = HashMap::new();
+        for file in snapshot.segments.iter().flat_map(|entry| entry.patches.list_value_files()) {
+            *use_counts.entry(file.id).or_default() += 1;
+        }
+        Self { list_limit, use_counts }
+    }
+
+    /// Estimates the bytes that rewriting `patch` takes: its IDs, and its share of its file.
+    fn estimate_bytes(&self, patch: &Patch) -> u64 {
+        let share = patch.values.get_file().map(|file| file.length / self.use_counts[&file.id]);
+        share.unwrap_or(0).max(patch.positions.len() * size_of::<i64>() as u64)
+    }
+
+    /// Returns the index of the first patch that must be rewritten however short the list is: its
+    /// large file is shared, or large files set one of its columns twice for the average row.
+    fn find_first_wasteful_patch(&self, entry: &SegmentEntry) -> Option<usize> {
+        let mut totals = HashMap::<usize, (u64, u64)>::new();
+        for patch in entry.patches.iter().filter(|patch| patch.values.get_file().is_some()) {
+            for &column in &patch.columns {
+                let (row_count, byte_count) = totals.entry(column).or_default();
+                *row_count += patch.positions.len();
+                *byte_count += self.estimate_bytes(patch);
+            }
+        }
+        let is_overwritten = |column: &usize| {
+            let (row_count, byte_count) = totals[column];
+            row_count >= 2 * u64::from(entry.segment.row_count)
+                && byte_count > MAX_SHARED_FILE_BYTES
+        };
+        entry.patches.iter().position(|patch| {
+            patch.values.get_file().is_some_and(|file| {
+                (file.length > MAX_SHARED_FILE_BYTES && self.use_counts[&file.id] > 1)
+                    || patch.columns.iter().any(is_overwritten)
+            })
+        })
+    }
+
+    /// Returns how many leading patches stay, so that small updates do not rewrite a large one.
+    fn count_kept_patches(&self, entry: &SegmentEntry) -> usize {
+        let max_count = (self.find_first_wasteful_patch(entry).unwrap_or(usize::MAX))
+            .min(self.list_limit / MIN_LIST_LIMIT)
+            .min(entry.patches.len().saturating_sub(1));
+        let sizes = Vec::from_iter(entry.patches.iter().map(|patch| self.estimate_bytes(patch)));
+        let is_kept = |&count: &usize| {
+            let later_bytes: u64 = sizes[count..].iter().sum();
+            sizes[count - 1] >= MIN_KEPT_BYTES.max(KEPT_SIZE_RATIO * later_bytes)
+        };
+        (1..=max_count).rfind(is_kept).unwrap_or(0)
+    }
+}
 
 /// Returns the segments of `snapshot` whose patches should be compacted.
 pub(super) fn list_overpatched_segments(snapshot: &Snapshot) -> Vec<FileId> {
-    let limit = (MAX_TABLE_PATCH_COUNT / snapshot.segments.len().max(1))
-        .clamp(MIN_LIST_LIMIT, MAX_LIST_LIMIT);
-    let mut use_counts = HashMap::<_, usize>::new();
-    for file in snapshot.list_auxiliary_files().filter(|file| file.length > MAX_SHARED_FILE_BYTES) {
-        *use_counts.entry(file.id).or_default() += 1;
-    }
+    let policy = PatchPolicy::new(snapshot);
     let needs_compaction = |entry: &&Arc<SegmentEntry>| {
-        entry.patches.len() >= limit
-            || entry.patches.list_files().any(|file| use_counts.get(&file.id) > Some(&1))
+        entry.patches.len() >= policy.list_limit
+            || policy.find_first_wasteful_patch(entry).is_some()
     };
     snapshot.segments.iter().filter(needs_compaction).map(|entry| entry.segment.file.id).collect()
 }
 
-/// One patch with the effect that all patches of `entry` have on its live rows.
+/// One patch with the effect that the patches of `entry` after `kept_count` have on its live rows.
 pub(crate) struct PatchCompaction {
     entry: Arc<SegmentEntry>,
+    kept_count: usize,
     /// `None` if no patched row is live.
     patch: Option<Arc<Patch>>,
 }
@@ -51,12 +111,14 @@ impl PatchCompaction {
         snapshot: &Snapshot,
         segment_ids: &[FileId],
     ) -> Result<Vec<Self>> {
-        let mut compactions = Vec::new();
+        let (policy, mut compactions) = (PatchPolicy::new(snapshot), Vec::new());
         for entry in segment_ids.iter().filter_map(|&id| snapshot.find_segment(id)) {
-            let columns =
-                BTreeSet::from_iter(entry.patches.iter().flat_map(|patch| &patch.columns));
+            let kept_count = policy.count_kept_patches(entry);
+            let replaced = &entry.patches[kept_count..];
+            let columns = BTreeSet::from_iter(replaced.iter().flat_map(|patch| &patch.columns));
             let columns = Vec::from_iter(columns.into_iter().copied());
-            let positions = entry.patches.list_differing_rows(&PatchList::default(), &columns)
+            let positions = (replaced.iter())
+                .fold(RoaringBitmap::new(), |positions, patch| positions | &patch.positions)
                 - &*entry.deleted;
             let mut patch = None;
             if !positions.is_empty() {
@@ -78,7 +140,7 @@ impl PatchCompaction {
                     PatchValues::write_file(rows, files.get_upload().await?).await?,
                 ));
             }
-            compactions.push(Self { entry: entry.clone(), patch });
+            compactions.push(Self { entry: entry.clone(), kept_count, patch });
         }
         Ok(compactions)
     }
@@ -97,7 +159,7 @@ impl PatchCompaction {
         let later_patches = current.patches.strip_prefix(&self.entry.patches[..])?;
         Some(PatchEdit {
             segment_id,
-            kept_count: 0,
+            kept_count: self.kept_count,
             added: self.patch.iter().chain(later_patches).cloned().collect(),
         })
     }

@@ -3,119 +3,124 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, RecordBatch, RecordBatchOptions};
+use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
 use arrow::compute::interleave;
-use pinrank_core::{Error, Predicate, Result, TableSchema};
-use roaring::RoaringBitmap;
+use arrow::datatypes::Field;
+use pinrank_core::{Error, FileId, Result};
 
-use super::PatchList;
-use crate::{Segment, gather_columns};
+use super::{Patch, PatchList};
 
-/// Returns `columns` of `rows`, in stored form and in the given order. Each row is an index into
-/// `segments` and `patch_lists`, and a position in that segment. The patches must be loaded.
-pub fn gather_patched_rows(
-    segments: &[&Segment],
-    patch_lists: &[&PatchList],
-    schema: &TableSchema,
-    rows: &[(usize, usize)],
-    columns: &[usize],
-) -> Result<RecordBatch> {
-    let sources = Vec::from_iter(segments.iter().map(|segment| segment.columns()));
-    apply_patches(gather_columns(&sources, schema, rows, columns)?, patch_lists, rows, columns)
+/// The rows that take a value from one patch.
+struct PatchRead<'a> {
+    segment_index: usize,
+    patch: &'a Patch,
+    positions: Vec<u32>,
+}
+
+/// A value that a patch replaces.
+#[derive(Clone)]
+struct Replacement {
+    output_index: usize,
+    read_index: usize,
+    /// The index in [`PatchRead::positions`].
+    position_index: usize,
 }
 
 /// Returns `batch`, which holds `columns` of `rows` as they were written, under their segments'
-/// loaded patches. Each row is an index into `patch_lists`, and a position in that segment.
+/// patches. Each row is an index into `patch_lists`, and a position in that segment.
+///
+/// The lists' inline values must be loaded. `locate_rows` takes a segment's index, a patch file and
+/// positions, and answers like [`SegmentValues::locate_rows`](super::SegmentValues::locate_rows).
 pub fn apply_patches(
     batch: RecordBatch,
-    patch_lists: &[&PatchList],
+    patch_lists: &[PatchList],
     rows: &[(usize, usize)],
     columns: &[usize],
+    locate_rows: impl Fn(usize, FileId, &[u32]) -> Result<(RecordBatch, Vec<u32>)>,
 ) -> Result<RecordBatch> {
-    let mut patched_rows = Vec::new();
-    for (output_index, &(segment_index, position)) in rows.iter().enumerate() {
-        let Some(shared) = &patch_lists[segment_index].0 else { continue };
-        let positions = shared
-            .loaded_positions
-            .get()
-            .ok_or_else(|| Error::internal("a segment's patches are not loaded"))?;
-        if positions.contains(position as u32) {
-            patched_rows.push((output_index, patch_lists[segment_index], position as u32));
-        }
-    }
-    if patched_rows.is_empty() {
+    let (reads, replacements) = plan_reads(patch_lists, rows, columns)?;
+    if reads.is_empty() {
         return Ok(batch);
     }
-    let arrays = batch
-        .columns()
-        .iter()
-        .zip(columns)
-        .map(|(array, &column)| patch_column(array, column, &patched_rows));
+    let read_values = |read: &PatchRead| match read.patch.values.get_file() {
+        Some(file) => locate_rows(read.segment_index, file.id, &read.positions),
+        None => (read.patch.inline_values.get().expect("plan_reads checked the list"))
+            .locate_rows(&read.positions),
+    };
+    let values: Vec<_> = reads.iter().map(read_values).collect::<Result<_>>()?;
+    let arrays = (batch.columns().iter().zip(batch.schema_ref().fields()).zip(&replacements))
+        .map(|((base, field), replacements)| replace_values(base, field, replacements, &values));
     let options = RecordBatchOptions::new().with_row_count(Some(rows.len()));
     Ok(RecordBatch::try_new_with_options(batch.schema(), arrays.collect::<Result<_>>()?, &options)?)
 }
 
-/// Replaces values of `base`. Each of `patched_rows` is an index in it, a list and a position.
-fn patch_column(
-    base: &ArrayRef,
-    column: usize,
-    patched_rows: &[(usize, &PatchList, u32)],
-) -> Result<ArrayRef> {
-    let (mut arrays, mut array_indexes) = (vec![&**base], HashMap::new());
-    let mut sources = Vec::new();
-    for rows in patched_rows.chunk_by(|left, right| std::ptr::eq(left.1, right.1)) {
-        let mut candidates = Vec::new();
-        for patch in rows[0].1.iter().rev() {
-            let Some(index) = patch.columns.iter().position(|&other| other == column) else {
-                continue;
-            };
-            candidates.push((patch, &*patch.arrays.get().expect("the list is loaded")[index]));
+/// Returns the reads, and the replacements of each of `columns`. A row is read once from a patch,
+/// however many columns it takes from it.
+fn plan_reads<'a>(
+    patch_lists: &'a [PatchList],
+    rows: &[(usize, usize)],
+    columns: &[usize],
+) -> Result<(Vec<PatchRead<'a>>, Vec<Vec<Replacement>>)> {
+    let (mut reads, mut read_indexes) = (Vec::new(), HashMap::new());
+    let (mut replacements, mut pending) = (vec![Vec::new(); columns.len()], Vec::new());
+    let mut patched_columns = vec![None; patch_lists.len()];
+    for (output_index, &(segment_index, position)) in rows.iter().enumerate() {
+        let (patches, position) = (&patch_lists[segment_index], position as u32);
+        let Some(shared) = &patches.0 else { continue };
+        let patched_positions = (shared.loaded_positions.get())
+            .ok_or_else(|| Error::internal("a segment's patches are not loaded"))?;
+        if !patched_positions.contains(position) {
+            continue;
         }
-        for &(output_index, _, position) in rows {
-            let Some(&(patch, array)) =
-                candidates.iter().find(|(patch, _)| patch.positions.contains(position))
-            else {
-                continue;
+        pending.clone_from(patched_columns[segment_index].get_or_insert_with(|| {
+            let is_patched = |index: &usize| {
+                patches.iter().any(|patch| patch.columns.contains(&columns[*index]))
             };
-            let array_index = *array_indexes.entry(Arc::as_ptr(patch)).or_insert_with(|| {
-                arrays.push(array);
-                arrays.len() - 1
-            });
-            if sources.is_empty() {
-                sources.extend((0..base.len()).map(|index| (0, index)));
+            Vec::from_iter((0..columns.len()).filter(is_patched))
+        }));
+        for patch in patches.iter().rev() {
+            let is_set = |index: &usize| patch.columns.contains(&columns[*index]);
+            if !pending.iter().any(is_set) || !patch.positions.contains(position) {
+                continue;
             }
-            let value_index = if array.len() == 1 { 0 } else { patch.positions.rank(position) - 1 };
-            sources[output_index] = (array_index, value_index as usize);
+            let read_index =
+                *read_indexes.entry((segment_index, Arc::as_ptr(patch))).or_insert_with(|| {
+                    reads.push(PatchRead { segment_index, patch, positions: Vec::new() });
+                    reads.len() - 1
+                });
+            let position_index = reads[read_index].positions.len();
+            reads[read_index].positions.push(position);
+            for index in pending.extract_if(.., |index| is_set(index)) {
+                replacements[index].push(Replacement { output_index, read_index, position_index });
+            }
         }
     }
-    if sources.is_empty() { Ok(base.clone()) } else { Ok(interleave(&arrays, &sources)?) }
+    Ok((reads, replacements))
 }
 
-impl Segment {
-    /// Returns the rows, deleted ones included, that satisfy `predicate` under loaded `patches`.
-    pub fn find_matches(
-        &self,
-        schema: &TableSchema,
-        patches: &PatchList,
-        predicate: &Predicate,
-    ) -> Result<RoaringBitmap> {
-        let matches: RoaringBitmap =
-            predicate.evaluate(&self.get_rows(schema))?.set_indices_u32().collect();
-        let patched = patches.list_differing_rows(&PatchList::default(), predicate.columns());
-        Ok((matches - &patched) | self.filter_positions(schema, patches, predicate, &patched)?)
+/// Returns `base`, the column `field`, with `replacements` taken from the results of the reads.
+fn replace_values(
+    base: &ArrayRef,
+    field: &Field,
+    replacements: &[Replacement],
+    values: &[(RecordBatch, Vec<u32>)],
+) -> Result<ArrayRef> {
+    if replacements.is_empty() {
+        return Ok(base.clone());
     }
-
-    /// Returns those of `positions` that satisfy `predicate` under loaded `patches`.
-    fn filter_positions(
-        &self,
-        schema: &TableSchema,
-        patches: &PatchList,
-        predicate: &Predicate,
-        positions: &RoaringBitmap,
-    ) -> Result<RoaringBitmap> {
-        let rows = Vec::from_iter(positions.iter().map(|position| (0, position as usize)));
-        let batch = gather_patched_rows(&[self], &[patches], schema, &rows, predicate.columns())?;
-        let selection = predicate.evaluate(&predicate.expand_projection(&batch)?)?;
-        Ok(selection.set_indices().map(|index| rows[index].1 as u32).collect())
+    let (mut arrays, mut array_indexes) = (vec![&**base], vec![0; values.len()]);
+    let mut sources = Vec::from_iter((0..base.len()).map(|index| (0, index)));
+    for &Replacement { output_index, read_index, position_index } in replacements {
+        let ((batch, rows), array_index) = (&values[read_index], &mut array_indexes[read_index]);
+        if *array_index == 0 {
+            let (name, data_type) = (field.name(), field.data_type());
+            let array = batch.column_by_name(name).filter(|array| array.data_type() == data_type);
+            *array_index = arrays.len();
+            arrays.push(&**array.ok_or_else(|| {
+                Error::data_corrupted(format!("a patch has no values for column '{name}'"))
+            })?);
+        }
+        sources[output_index] = (*array_index, rows[position_index] as usize);
     }
+    Ok(interleave(&arrays, &sources)?)
 }

@@ -2,21 +2,25 @@
 //!
 //! An update leaves the segment's file, vectors and scan codes in place, and appends a patch to the
 //! segment's entry in the snapshot. A reader takes each value from the last patch that has it.
+//!
+//! A patch holds only its inline values. Those in files are held by whoever holds the segment's
+//! rows, so that cached versions keep none of them in memory.
 
 mod apply;
 mod encryption;
+mod patched_segment;
+mod segment_values;
 mod values;
 
 use std::sync::{Arc, OnceLock};
 
-use arrow::array::ArrayRef;
-use arrow::buffer::ScalarBuffer;
-use futures::future::try_join_all;
 use pinrank_core::{FileRef, Result, TableSchema};
 use roaring::RoaringBitmap;
 
-pub use self::apply::{apply_patches, gather_patched_rows};
+pub use self::apply::apply_patches;
 pub(crate) use self::encryption::ValueKey;
+pub(crate) use self::patched_segment::PatchedSegment;
+pub use self::segment_values::{SegmentValues, ValueIndex};
 pub use self::values::{PatchFiles, PatchValues};
 pub(crate) use self::values::{select_values, sort_by_id};
 
@@ -29,14 +33,14 @@ pub struct Patch {
     pub columns: Vec<usize>,
     /// Where the values are.
     pub values: PatchValues,
-    /// One array for each column, with one value for each position or one for all.
-    arrays: OnceLock<Vec<ArrayRef>>,
+    /// The decoded `values`, unless they are in a file.
+    inline_values: OnceLock<SegmentValues>,
 }
 
 impl Patch {
     /// Creates a patch, without I/O.
     pub fn new(positions: RoaringBitmap, columns: Vec<usize>, values: PatchValues) -> Arc<Self> {
-        Arc::new(Self { positions, columns, values, arrays: OnceLock::new() })
+        Arc::new(Self { positions, columns, values, inline_values: OnceLock::new() })
     }
 
     fn sets_any_column(&self, columns: &[usize]) -> bool {
@@ -60,7 +64,7 @@ pub struct PatchList(Option<Arc<SharedPatches>>);
 #[derive(Debug)]
 struct SharedPatches {
     patches: Vec<Arc<Patch>>,
-    /// The union of the patches' positions. It is set once all their values are loaded.
+    /// The union of the patches' positions. It is set once their inline values are loaded.
     loaded_positions: OnceLock<RoaringBitmap>,
 }
 
@@ -87,27 +91,27 @@ impl PatchList {
         self.iter().filter_map(|patch| patch.values.get_required_file())
     }
 
-    /// Returns whether rows can be read without calling [`Self::load_values`].
-    pub fn is_loaded(&self) -> bool {
+    /// Iterates over the files that hold values. A file may appear more than once.
+    pub fn list_value_files(&self) -> impl Iterator<Item = FileRef> {
+        self.iter().filter_map(|patch| patch.values.get_file())
+    }
+
+    /// Returns whether [`Self::load_inline_values`] has nothing to do.
+    pub fn has_inline_values_loaded(&self) -> bool {
         self.0.as_ref().is_none_or(|shared| shared.loaded_positions.get().is_some())
     }
 
-    /// Loads the values for the list's segment, whose IDs are `ids`. They stay in memory as long as
-    /// their patch does. Only a patch with a file that is not cached costs I/O.
-    pub async fn load_values(
-        &self,
-        files: &PatchFiles,
-        schema: &Arc<TableSchema>,
-        ids: &ScalarBuffer<i64>,
-    ) -> Result<()> {
-        let Some(shared) = self.0.as_ref().filter(|_| !self.is_loaded()) else { return Ok(()) };
-        let missing = self.iter().filter(|patch| patch.arrays.get().is_none());
-        try_join_all(missing.map(async |patch| {
-            let arrays = files.read_arrays(schema, patch, ids).await?;
-            patch.arrays.get_or_init(|| arrays);
-            Ok::<_, pinrank_core::Error>(())
-        }))
-        .await?;
+    /// Decodes the values that are not in files. Only a key that is not cached costs I/O.
+    pub async fn load_inline_values(&self, files: &PatchFiles) -> Result<()> {
+        let Some(shared) = self.0.as_ref().filter(|_| !self.has_inline_values_loaded()) else {
+            return Ok(());
+        };
+        for patch in self.iter() {
+            if patch.values.get_file().is_none() && patch.inline_values.get().is_none() {
+                let values = SegmentValues::from_constant(files.read_values(&patch.values).await?)?;
+                patch.inline_values.get_or_init(|| values);
+            }
+        }
         shared.loaded_positions.get_or_init(|| {
             self.iter().fold(RoaringBitmap::new(), |positions, patch| positions | &patch.positions)
         });

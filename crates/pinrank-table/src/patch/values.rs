@@ -8,7 +8,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::{ArrayRef, AsArray, RecordBatch, UInt32Array};
-use arrow::buffer::ScalarBuffer;
 use arrow::compute::{sort_to_indices, take, take_record_batch};
 use arrow::datatypes::Int64Type;
 use bytes::Bytes;
@@ -19,7 +18,6 @@ use pinrank_core::{Error, FileId, FileRef, Result, TableSchema};
 use pinrank_storage::{Storage, Upload};
 use serde::{Deserialize, Serialize};
 
-use super::Patch;
 use super::encryption::{ValueKey, ValueKeyCache};
 use crate::segment::{count_array_bytes, run_cpu_task};
 
@@ -30,7 +28,7 @@ const MAX_INLINE_BYTES: usize = 2048;
 /// Every node and every checkpoint holds all inline values, so only a label or a number may be
 /// inline: 16 bytes of text, with its offsets.
 const MAX_INLINE_VALUE_BYTES: u64 = 24;
-/// Each segment copies its own rows, so a file is cached only for the other segments that share it.
+/// A rewrite reads a file once for each segment that shares it. Search nodes bypass the cache.
 const FILE_CACHE_BYTES: u32 = 256 << 20;
 const FILE_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -67,7 +65,7 @@ impl PatchValues {
     }
 
     /// Encodes `batch` into a file, whatever its size.
-    pub(crate) async fn write_file(batch: RecordBatch, upload: &Upload) -> Result<Self> {
+    pub async fn write_file(batch: RecordBatch, upload: &Upload) -> Result<Self> {
         Ok(Self::File(upload.write_file(encode_values(batch).await?).await?))
     }
 
@@ -118,24 +116,33 @@ impl PatchFiles {
         self.keys.read_key(&self.storage, file).await
     }
 
-    /// Returns the decoded `values`, and caches them. A read continues if its caller is cancelled.
-    pub async fn read_values(&self, values: &PatchValues) -> Result<RecordBatch> {
-        let file = match values {
-            PatchValues::Inline(bytes) => return decode_values(bytes.clone()),
+    /// Returns the decoded `values`, and caches their file.
+    pub(crate) async fn read_values(&self, values: &PatchValues) -> Result<RecordBatch> {
+        match values {
+            PatchValues::Inline(bytes) => decode_values(bytes.clone()),
             PatchValues::Encrypted { key_file, ciphertext } => {
-                return decode_values(self.read_key(*key_file).await?.decrypt(ciphertext)?);
+                decode_values(self.read_key(*key_file).await?.decrypt(ciphertext)?)
             }
-            &PatchValues::File(file) => file,
-        };
-        let (storage, batches) = (self.storage.clone(), self.batches.clone());
-        let read = async move {
-            let bytes = storage.read_file(&file).await?;
-            let batch = run_cpu_task(file.length, move || decode_values(bytes)).await?;
-            Ok::<_, Error>((batch, file.length.min(FILE_CACHE_BYTES.into()) as u32))
-        };
+            &PatchValues::File(file) => self.read_cached_file(file).await,
+        }
+    }
+
+    /// A read continues if its caller is cancelled.
+    pub(super) async fn read_cached_file(&self, file: FileRef) -> Result<RecordBatch> {
+        let (files, batches) = (self.clone(), self.batches.clone());
+        let weight = file.length.min(FILE_CACHE_BYTES.into()) as u32;
+        let read = async move { Ok::<_, Error>((files.read_file(file).await?, weight)) };
         let cached = tokio::spawn(async move { batches.try_get_with(file.id, read).await });
-        let result = cached.await.map_err(Error::internal)?.map_err(Arc::unwrap_or_clone);
-        Ok(result.map_err(|error| error.with_context(format_args!("patch file {}", file.id)))?.0)
+        Ok(cached.await.map_err(Error::internal)?.map_err(Arc::unwrap_or_clone)?.0)
+    }
+
+    /// Returns the decoded values of `file`, without caching them.
+    pub async fn read_file(&self, file: FileRef) -> Result<RecordBatch> {
+        let read = async {
+            let bytes = self.storage.read_file(&file).await?;
+            run_cpu_task(file.length, move || decode_values(bytes)).await
+        };
+        read.await.map_err(|error| error.with_context(format_args!("patch file {}", file.id)))
     }
 
     /// Frees the files that have been idle. The cache does so only when it is used.
@@ -155,22 +162,6 @@ impl PatchFiles {
         }
         self.keys.0.run_pending_tasks().await;
         self.batches.run_pending_tasks().await;
-    }
-
-    /// Returns the value of [`Patch::arrays`] for a segment with the row IDs `ids`.
-    pub(super) async fn read_arrays(
-        &self,
-        schema: &Arc<TableSchema>,
-        patch: &Arc<Patch>,
-        ids: &ScalarBuffer<i64>,
-    ) -> Result<Vec<ArrayRef>> {
-        let batch = self.read_values(&patch.values).await?;
-        let (schema, patch, ids) = (schema.clone(), patch.clone(), ids.clone());
-        run_cpu_task(count_array_bytes(batch.columns())?, move || {
-            let ids = patch.positions.iter().map(|position| ids[position as usize]);
-            select_values(&schema, &batch, &patch.columns, ids)
-        })
-        .await
     }
 }
 

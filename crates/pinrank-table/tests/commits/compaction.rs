@@ -94,3 +94,37 @@ async fn check_maintenance(
     assert!(cluster.storage.list_stored_files().await.unwrap().len() < 150);
     cluster.read_head_rows().await
 }
+
+#[tokio::test(start_paused = true)]
+async fn small_updates_do_not_rewrite_a_table_wide_patch() {
+    let cluster = Cluster::start().await;
+    let node = cluster.add_node_with_roles(0, COORDINATOR_ROLE, "").await;
+    node.create_table(&create_rows(0..10_000, 0), None).await.unwrap();
+    node.commit(Write::MergeLabels((0..10_000).map(|id| (id, id)).collect())).await;
+    let feed = cluster.get_head().await.segments[0].patches[0].clone();
+    for round in 0..2 {
+        for id in 0..70 {
+            node.commit(Write::SetLabel(select_ids([70 * round + id]), -1)).await;
+        }
+        node.writer.compact(TABLE, false).await.unwrap();
+        let patches = cluster.get_head().await.segments[0].patches.clone();
+        assert_eq!((patches.len(), &patches[0]), (2, &feed));
+        assert_eq!(patches[1].positions.len(), 70 * (round as u64 + 1));
+    }
+    let rows = cluster.read_head_rows().await;
+    assert!(rows.iter().all(|(&id, row)| row.label == if id < 140 { -1 } else { id }));
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeated_feeds_of_a_column_become_one_patch() {
+    let cluster = Cluster::start().await;
+    let node = cluster.add_node_with_roles(0, COORDINATOR_ROLE, "").await;
+    node.create_table(&create_rows(0..20_000, 0), None).await.unwrap();
+    for label in 1..=16 {
+        node.commit(Write::MergeLabels((0..20_000).map(|id| (id, label)).collect())).await;
+    }
+    let version = node.writer.compact(TABLE, false).await.unwrap();
+    assert_eq!(cluster.get_head().await.segments[0].patches.len(), 1);
+    assert_eq!(node.writer.compact(TABLE, false).await, Ok(version));
+    assert!(cluster.read_head_rows().await.values().all(|row| row.label == 16));
+}

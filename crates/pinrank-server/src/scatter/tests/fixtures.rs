@@ -62,7 +62,8 @@ async fn search_messages_match_their_fixtures() {
     check_operation(shards, FindIds { ids: [10].into() }, vec![(10, 8, 11)]);
 
     let (schema, segments) = (snapshot.schema.clone(), snapshot.list_segments());
-    check_call_fixtures(&PreloadPatchFiles { files: vec![segments[0].file] }, &());
+    let files = vec![(segments[0].file.id, segments[0].file)];
+    check_call_fixtures(&PreloadPatchFiles { schema: schema.clone(), files }, &());
     let table_id = SNAPSHOT.table_id;
     check_call_fixtures(&PreloadSegments { table_id, schema, segments }, &());
     check_call_fixtures(

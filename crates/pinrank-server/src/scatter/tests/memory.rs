@@ -144,3 +144,30 @@ async fn lookups_work_and_upserts_are_refused_when_scan_codes_do_not_fit() {
         assert_eq!(error.code, ErrorCode::InvalidArgument, "{error}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn patch_values_count_against_the_budget_and_every_version_stays_exact() {
+    let directory = TempDir::new().unwrap();
+    let (cluster, node, mut table) = start_small_node(directory.path()).await;
+    // Feed `step` sets 200 bytes in every `step`-th row, so the first alone is most of the budget.
+    let create_caption = |step: i64, id: i64| (id % step == 0).then(|| format!("{step} {id:0200}"));
+    let (mut snapshots, mut file_ids) = (Vec::new(), Vec::new());
+    for step in 1..=3 {
+        file_ids.push(table.merge_captions(|id| create_caption(step, id)).await);
+        snapshots.push(table.snapshot.clone());
+    }
+    let cache = node.search.get_file_cache();
+    for last_step in [1, 3, 2, 3, 1] {
+        let snapshot = &snapshots[last_step as usize - 1];
+        let (ids, addresses): (Vec<_>, Vec<_>) = list_live_rows(snapshot).unzip();
+        let rows = cluster.search.take_rows(snapshot, &addresses, &[3, 0]).await.unwrap();
+        let expected =
+            ids.iter().map(|&id| (1..=last_step).rev().find_map(|step| create_caption(step, id)));
+        let captions = rows.column(0).as_string::<i32>().iter();
+        itertools::assert_equal(captions.map(|caption| caption.map(String::from)), expected);
+        assert!(cache.list_files().contains(&file_ids[0]));
+        wait_until(|| node.search.get_status().memory_bytes <= 6 << 20).await;
+    }
+    cache.remove_files(&file_ids).unwrap();
+    assert!(cache.list_files().iter().all(|id| !file_ids.contains(id)));
+}

@@ -10,7 +10,8 @@ use pinrank_core::api::Retention;
 use pinrank_core::{FileId, Metric, TableSchema, compare_ranks, compute_score};
 use pinrank_storage::Upload;
 use pinrank_table::{
-    LogEntry, PreparedAppend, RowAddress, RowSource, SegmentRef, Snapshot, Tables, write_segment,
+    LogEntry, Patch, PatchEdit, PatchValues, PreparedAppend, RowAddress, RowSource, SegmentEntry,
+    SegmentRef, Snapshot, Tables, write_segment,
 };
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -118,6 +119,33 @@ impl TestTable {
             ..LogEntry::new("delete")
         })
         .await;
+    }
+
+    /// Commits one patch file that sets the caption of the rows that `create_caption` accepts.
+    pub async fn merge_captions(
+        &mut self,
+        create_caption: impl Fn(i64) -> Option<String>,
+    ) -> FileId {
+        let all_ids = 0..self.vectors.len() as i64;
+        let (ids, captions): (Vec<_>, Vec<_>) =
+            all_ids.filter_map(|id| Some((id, create_caption(id)?))).unzip();
+        let columns: [(_, ArrayRef); _] = [
+            ("id", Arc::new(Int64Array::from(ids))),
+            ("caption", Arc::new(StringArray::from(captions))),
+        ];
+        let values = RecordBatch::try_from_iter(columns).unwrap();
+        let values = PatchValues::write_file(values, &self.upload).await.unwrap();
+        let create_edit = |entry: &Arc<SegmentEntry>| {
+            let SegmentRef { file, row_count, min_id, .. } = entry.segment;
+            let is_patched =
+                |&position: &u32| create_caption(min_id + i64::from(position)).is_some();
+            let patch =
+                Patch::new((0..row_count).filter(is_patched).collect(), vec![3], values.clone());
+            PatchEdit { segment_id: file.id, kept_count: entry.patches.len(), added: vec![patch] }
+        };
+        let patch_edits = self.snapshot.segments.iter().map(create_edit).collect();
+        self.commit_entry(LogEntry { patch_edits, ..LogEntry::new("merge") }).await;
+        values.get_file().unwrap().id
     }
 
     pub async fn commit_entry(&mut self, entry: LogEntry) {

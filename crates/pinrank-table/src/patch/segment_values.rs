@@ -1,0 +1,90 @@
+//! The part of a patch file that belongs to one segment.
+
+use std::sync::Arc;
+
+use arrow::array::{AsArray, RecordBatch, UInt32Array};
+use arrow::compute::take_record_batch;
+use arrow::datatypes::Int64Type;
+use pinrank_core::{Error, Result, TableSchema};
+use roaring::RoaringBitmap;
+
+use crate::IdIndex;
+
+/// The values that a patch file has for the IDs of one segment. They depend on no version, so they
+/// can be selected before their write commits.
+#[derive(Debug)]
+pub struct SegmentValues {
+    /// The file's columns without the IDs, in the order of the rows' positions.
+    pub batch: RecordBatch,
+    /// Locates positions in `batch`.
+    pub index: ValueIndex,
+}
+
+/// Maps a segment's positions to the rows of a [`SegmentValues::batch`].
+#[derive(Clone, Debug)]
+pub enum ValueIndex {
+    /// One row applies to every position.
+    Constant,
+    /// The batch replaces whole columns.
+    AllRows,
+    /// The batch has one row for each of these positions.
+    SomeRows(Arc<RoaringBitmap>),
+}
+
+impl SegmentValues {
+    /// Copies the rows of the segment with `id_index` out of `file_values`.
+    pub fn select(
+        schema: &TableSchema,
+        file_values: &RecordBatch,
+        id_index: &IdIndex,
+    ) -> Result<Self> {
+        let mut batch = file_values.clone();
+        let id_name = schema.stored_schema().field(schema.id_column()).name();
+        let Ok(id_column) = batch.schema_ref().index_of(id_name) else {
+            return Self::from_constant(batch);
+        };
+        let ids = batch.remove_column(id_column);
+        let ids = (ids.as_primitive_opt::<Int64Type>())
+            .filter(|ids| ids.values().is_sorted())
+            .ok_or_else(|| Error::data_corrupted("a patch's IDs are not ascending integers"))?;
+        let (positions, rows): (RoaringBitmap, Vec<_>) =
+            id_index.join_ids(ids.values()).into_iter().unzip();
+        let index = match rows.len() == id_index.ids().len() {
+            true => ValueIndex::AllRows,
+            false => ValueIndex::SomeRows(Arc::new(positions)),
+        };
+        Ok(Self { batch: take_record_batch(&batch, &UInt32Array::from(rows))?, index })
+    }
+
+    pub(super) fn from_constant(batch: RecordBatch) -> Result<Self> {
+        if batch.num_rows() != 1 {
+            return Err(Error::data_corrupted("a patch has neither IDs nor a single row"));
+        }
+        Ok(Self { batch, index: ValueIndex::Constant })
+    }
+
+    /// Returns the batch, and the row in it of each of `positions`.
+    pub fn locate_rows(&self, positions: &[u32]) -> Result<(RecordBatch, Vec<u32>)> {
+        Ok((self.batch.clone(), self.index.find_rows(positions)?))
+    }
+}
+
+impl ValueIndex {
+    /// Returns the row of each of `positions`.
+    pub fn find_rows(&self, positions: &[u32]) -> Result<Vec<u32>> {
+        let find_row = |&position: &u32| match self {
+            Self::Constant => Ok(0),
+            Self::AllRows => Ok(position),
+            Self::SomeRows(all) if all.contains(position) => Ok(all.rank(position) as u32 - 1),
+            Self::SomeRows(_) => {
+                Err(Error::data_corrupted(format!("a patch has no values for position {position}")))
+            }
+        };
+        positions.iter().map(find_row).collect()
+    }
+
+    /// Returns the approximate allocated size.
+    pub fn memory_bytes(&self) -> usize {
+        if let Self::SomeRows(positions) = self { positions.serialized_size() } else { 0 }
+    }
+}
