@@ -41,6 +41,7 @@ mod options;
 mod random;
 mod record;
 mod report;
+mod retry;
 mod run;
 mod scenario;
 mod tcp;

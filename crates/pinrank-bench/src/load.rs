@@ -14,8 +14,8 @@ use pinrank_client::{Client, ErrorCode};
 use crate::clock::parse_seconds;
 use crate::dataset::{Dataset, DatasetOptions, Row, VECTOR_COLUMN};
 use crate::options::Shard;
+use crate::retry::retry_request;
 
-const MEAN_RETRY_DELAY: Duration = Duration::from_secs(2);
 const DEFAULT_COMMIT_ROWS: u64 = 40_000;
 
 /// Which rows to load, and in how many commits.
@@ -68,7 +68,7 @@ pub async fn load_table(
     options: &LoadOptions,
 ) -> Result<LoadSummary> {
     let (dataset, start_time) = (&Arc::new(Dataset::open(dataset)?), Instant::now());
-    retry_write(options.retry_timeout, || create_table(client, dataset))
+    retry_request(options.retry_timeout, || create_table(client, dataset))
         .await
         .context("cannot create the table")?;
 
@@ -101,7 +101,7 @@ async fn write_ranges<F: Future<Output = pinrank_client::Result<()>>>(
 ) -> Result<()> {
     let write = &write;
     let write_range = |positions: Range<u64>| async move {
-        retry_write(options.retry_timeout, || write(positions.clone()))
+        retry_request(options.retry_timeout, || write(positions.clone()))
             .await
             .with_context(|| format!("cannot write rows {positions:?}"))
     };
@@ -167,25 +167,5 @@ async fn create_table(client: &Client, dataset: &Dataset) -> pinrank_client::Res
     match client.create_table(definition, dataset.build_batch(&[])).await {
         Err(error) if error.code != ErrorCode::AlreadyExists => Err(error),
         _ => Ok(()),
-    }
-}
-
-async fn retry_write<T, F: Future<Output = pinrank_client::Result<T>>>(
-    timeout: Duration,
-    write: impl Fn() -> F,
-) -> Result<T> {
-    let mut first_failure_time = None;
-    loop {
-        let error = match write().await {
-            Ok(value) => return Ok(value),
-            Err(error) => error,
-        };
-        if !error.is_retryable()
-            || first_failure_time.get_or_insert_with(Instant::now).elapsed() >= timeout
-        {
-            return Err(error.into());
-        }
-        eprintln!("retrying a write: {error}");
-        tokio::time::sleep(MEAN_RETRY_DELAY.mul_f64(rand::random_range(0.5..1.5))).await;
     }
 }

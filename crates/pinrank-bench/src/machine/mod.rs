@@ -87,15 +87,21 @@ impl MachineOptions {
                 measurement.add_output(output, &name)?;
             }
         }
+        let clock_error = measurement.machines.iter().map(|machine| machine.clock_error).max();
+        let clock_tolerance = 2 * clock_error.unwrap_or_default() + CLOCK_DRIFT;
+        let write_report = |measurement: &Measurement| {
+            let report = measurement.create_report(clock_tolerance);
+            std::fs::write(self.output_dir.join("report.txt"), report.to_string()).map(|()| report)
+        };
+        // The oracle can take minutes, and the other figures are of use without it.
+        let mut report = write_report(&measurement)?;
         if !self.no_oracle {
             let oracle = tokio::task::block_in_place(|| measurement.run_oracle(Shard::WHOLE))?;
             Output::Oracle(oracle.clone()).write_file(&self.output_dir.join("oracle.bench"))?;
             measurement.oracles.push(oracle);
+            report = write_report(&measurement)?;
         }
-        let clock_error = measurement.machines.iter().map(|machine| machine.clock_error).max();
-        let report = measurement.create_report(2 * clock_error.unwrap_or_default() + CLOCK_DRIFT);
         print!("{report}");
-        std::fs::write(self.output_dir.join("report.txt"), report.to_string())?;
         report.check_answers()
     }
 }

@@ -14,11 +14,14 @@ use super::LoadDriver;
 use crate::clock::get_time;
 use crate::dataset::{RowState, get_column, read_row_states};
 use crate::record::{RunOutput, VersionObservation};
+use crate::retry::retry_request;
 use crate::workload::{Progress, Step, Workload, Writer};
 
 const STEPS_PER_LOOKUP: usize = 1024;
 const PERIODIC_PROBE_STEPS: usize = 16;
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// How long the first and the last lookups wait for a cluster that is loading or overloaded.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// What the rows of some steps show in one snapshot.
 struct Lookup {
@@ -39,7 +42,8 @@ pub async fn probe_initial_state(
     loop {
         let previous = output.initial_steps.progress;
         let steps = list_next_steps(workload, previous, STEPS_PER_LOOKUP);
-        let lookup = look_up_steps(client, workload, steps, usize::MAX).await?;
+        let look_up = || look_up_steps(client, workload, steps.clone(), usize::MAX);
+        let lookup = retry_request(RETRY_TIMEOUT, look_up).await?;
         output.initial_version = lookup.snapshot.version;
         output.initial_steps.extend(list_applied_steps(&lookup.steps));
         output.observe_version(lookup.snapshot.version, lookup.observation, []);
@@ -126,7 +130,8 @@ impl LoadDriver {
     pub(super) async fn check_final_progress(&self) {
         let steps = self.output.lock().writes.iter().map(|write| write.step).collect_vec();
         for steps in steps.chunks(STEPS_PER_LOOKUP) {
-            if let Err(error) = self.observe_steps(steps.to_vec(), usize::MAX).await {
+            let observe = || self.observe_steps(steps.to_vec(), usize::MAX);
+            if let Err(error) = retry_request(RETRY_TIMEOUT, observe).await {
                 self.record_violation(format!(
                     "the acknowledged writes are unreadable after the run: {error:#}"
                 ));
