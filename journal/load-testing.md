@@ -55,6 +55,38 @@ step is sent only once its ingest is acknowledged; otherwise the arrival goes to
 A slow machine is simulated by stopping its node for a part of every 10 ms. Real-time threads that spin
 would also slow the kernel, as a host's steal does, but need root and would harm a shared machine.
 
+## Rows that a takedown could have named
+
+A run reads from the table which steps earlier runs applied. With overlapping writes it accepted any set of
+steps, so a lost row passed as an earlier takedown. After deleting a quarter of a table of 4,000 rows, `run`
+without searches reported 0 wrong answers, and the test had been narrowed to rows that no takedown names.
+
+| Option | Outcome |
+| --- | --- |
+| A ledger of the writes in a second table | Not built: the system under test would vouch for itself |
+| Allow gaps up to the number of overlapping writes | Not built: an open loop has no such number |
+| No gaps at the start, and all rows of a step in one state | Chosen. The same loss gives 21 violations |
+
+A run waits for all its acknowledgments, so only a killed writer leaves a gap, and its table must be loaded again.
+One loss still passes in `run`: exactly the rows of the next deletes. `machine` starts from a new table, and refuses
+that too. The lookups of every second still read one row of each step, because they are unmeasured load.
+
+## Traits of the traffic
+
+| Trait | How, and why |
+| --- | --- |
+| Rights feed | The load writes another `rights_status`, and merges then write the generated one. The checks need no further state, and a lost merge is a wrong column |
+| Correlated filters | 80% of the topics belong to one agency each. With all topics owned, some agencies would have no rows, and each short answer costs an oracle query |
+| New filters | The selectivity is drawn first, and lists are filled from the agencies' computed shares. Independent ranges and lists would often match fewer than K rows |
+| Predicates | They need a shoot of which no other step names a row, so a hash reserves shoots for predicates or for IDs |
+| Overload | `burst:FACTOR` needed the capacity to be known before the run. Now each editors' process offers 1.6 times the last second's answers, or 1.2 times once saturated, and later 3.09 times its best 4 s. On loopback that offered 308% of a capacity of 4,515 a second. With a capacity that varied from 109 to 247 between windows it offered 162%; a second `overload` event starts from the higher figure |
+
+On the servers from before the traits existed, two search nodes that shared 4 cores answered 110 to 250 of 400 searches a
+second on only 100,000 rows. Takedowns with a predicate then took 180 to 200 ms at p50, and those by ID 7.
+
+One process on two hyperthreads sent 1,000 searches a second with a lateness p99 of 3.7 ms, and 5,000 (3,800
+answered and checked) with 19 ms. No function took over 4% of its profile, so I left the generator as it was.
+
 ## Cost
 
 Eight pinned cores of a shared AMD EPYC, release build without `target-cpu`.
