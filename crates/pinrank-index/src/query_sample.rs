@@ -3,7 +3,7 @@
 //! A query can be the vector of a row that is later erased. So only aggregates of many distinct
 //! queries leave the sample, and it can drop the queries themselves. See journal/local-files.md.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use pinrank_core::Metric;
@@ -42,6 +42,14 @@ struct State {
     profile: Option<Arc<QueryProfile>>,
 }
 
+impl State {
+    /// Returns a state without queries.
+    fn from_profile(profile: Option<Arc<QueryProfile>>) -> Self {
+        let due_count = if profile.is_some() { MIN_REPLACING_QUERY_COUNT } else { 0 };
+        Self { profile, due_count, ..Self::default() }
+    }
+}
+
 impl QuerySample {
     /// Adds a query. The profile changes each time that the query count doubles, and then once in
     /// each window, which bounds how often structures are rebuilt.
@@ -68,12 +76,26 @@ impl QuerySample {
     /// Drops every recorded query. The profile keeps their mean and covariance.
     pub fn clear_queries(&self) {
         let mut state = self.state.lock();
-        let profile = state.profile.take().map(|profile| match profile.is_synthetic {
-            true => profile,
-            false => Arc::new(profile.synthesize_queries()),
-        });
-        let due_count = if profile.is_some() { MIN_REPLACING_QUERY_COUNT } else { 0 };
-        *state = State { profile, due_count, ..State::default() };
+        let profile = state.profile.take().map(QueryProfile::into_synthetic);
+        *state = State::from_profile(profile);
+    }
+
+    /// Returns the components of synthetic queries like the recorded ones, which may be stored.
+    /// They are empty until enough queries were recorded.
+    pub fn export_profile(&self) -> Vec<f32> {
+        self.get_profile()
+            .map(|profile| profile.into_synthetic().vectors.concat())
+            .unwrap_or_default()
+    }
+
+    /// Adopts the `components` that [`Self::export_profile`] gave, unless there is a profile.
+    pub fn import_profile(&self, metric: Metric, dimension: usize, components: &[f32]) {
+        let vectors = Vec::from_iter(components.chunks_exact(dimension).map(Arc::from));
+        let mut state = self.state.lock();
+        if state.profile.is_none() && !vectors.is_empty() {
+            let profile = QueryProfile { is_synthetic: true, ..QueryProfile::new(metric, vectors) };
+            *state = State::from_profile(Some(Arc::new(profile)));
+        }
     }
 
     /// Returns `None` until enough queries were recorded.
@@ -90,6 +112,8 @@ pub(crate) struct QueryProfile {
     variance: f64,
     /// Whether none of `vectors` is a real query.
     is_synthetic: bool,
+    /// There is only one, because many sums of the same queries would tell more about each.
+    synthetic: OnceLock<Arc<Self>>,
 }
 
 impl QueryProfile {
@@ -104,7 +128,15 @@ impl QueryProfile {
             mean_square += weight * point.iter().map(|value| value * value).sum::<f64>();
         }
         let variance = mean_square - mean.iter().map(|value| value * value).sum::<f64>();
-        Self { vectors, mean: mean.into(), variance: variance.max(0.0), is_synthetic: false }
+        let (mean, variance) = (mean.into(), variance.max(0.0));
+        Self { vectors, mean, variance, is_synthetic: false, synthetic: OnceLock::new() }
+    }
+
+    fn into_synthetic(self: Arc<Self>) -> Arc<Self> {
+        match self.is_synthetic {
+            true => self,
+            false => self.synthetic.get_or_init(|| Arc::new(self.synthesize_queries())).clone(),
+        }
     }
 
     /// Returns this profile with queries that each add the deviations of several real ones to
@@ -126,7 +158,8 @@ impl QueryProfile {
             Arc::from(query)
         };
         let vectors = (0..count).map(synthesize_query).collect();
-        Self { vectors, mean: self.mean.clone(), variance: self.variance, is_synthetic: true }
+        let (mean, variance) = (self.mean.clone(), self.variance);
+        Self { vectors, mean, variance, is_synthetic: true, synthetic: OnceLock::new() }
     }
 
     /// Returns whether structures that were fitted to queries with this `mean` suit these too.
@@ -156,6 +189,21 @@ mod tests {
         let synthetic = QueryProfile::new(Metric::L2, vectors);
         assert!(synthetic.has_similar_mean(&real.mean));
         assert!((0.5..2.0).contains(&(synthetic.variance / real.variance)));
+    }
+
+    #[test]
+    fn imported_profile_has_no_real_query_and_outlasts_a_first_batch() {
+        let (sample, restarted) = (QuerySample::default(), QuerySample::default());
+        let queries = Vec::from_iter((0..1000).map(|index| [index as f32, (index as f32).sin()]));
+        queries.iter().for_each(|query| sample.record_query(Metric::L2, query));
+        let components = sample.export_profile();
+        assert!(components.as_chunks().0.iter().all(|vector| !queries.contains(vector)));
+        assert_eq!(components, sample.export_profile());
+
+        restarted.import_profile(Metric::L2, 2, &components);
+        (0..1000).for_each(|index| restarted.record_query(Metric::L2, &[-9000.0, index as f32]));
+        let mean = &sample.get_profile().unwrap().mean;
+        assert!(restarted.get_profile().unwrap().has_similar_mean(mean));
     }
 
     #[test]

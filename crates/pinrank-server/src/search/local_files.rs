@@ -19,7 +19,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 /// Change this with the layout of any file. A file of another version is rebuilt.
-const FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION: u32 = 3;
 /// The files of a segment that is not loaded stay this long, for a restart or a move back.
 const UNUSED_FILE_RETENTION: Duration = Duration::from_secs(600);
 /// With less space than this, a few large compactions could fill the disk.
