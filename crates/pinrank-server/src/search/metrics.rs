@@ -3,6 +3,8 @@
 pinrank_core::define_metrics! {
     PASS_SECONDS: Histogram = "pinrank_search_pass_seconds",
         "Duration of a scan pass", create_doubling_buckets(0.00025);
+    PART_SECONDS: Histogram = "pinrank_search_part_seconds",
+        "Time of an interactive ranking on a search node", create_doubling_buckets(0.00025);
     PASS_QUERIES: Histogram = "pinrank_search_pass_queries",
         "Queries in a scan pass", create_doubling_buckets(1.0);
     SCANNED_PAIRS: IntCounter = "pinrank_search_scanned_pairs_total",

@@ -1,5 +1,6 @@
 //! Records that are verified one at a time, so that any of them can be read alone.
 
+use std::cell::Cell;
 use std::fs::File;
 use std::io::Write;
 use std::ops::Range;
@@ -7,6 +8,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use pinrank_core::blocking::run_blocking;
 use pinrank_core::{Error, Result, compute_checksum};
 
 use super::local_files::{FileKind, SegmentFiles};
@@ -15,6 +17,35 @@ use super::local_files::{FileKind, SegmentFiles};
 pub(super) const CHECKSUM_BYTES: usize = size_of::<u32>();
 /// Adjacent records are read together within aligned ranges of this size.
 const MAX_READ_BYTES: u64 = 1 << 20;
+
+thread_local! {
+    /// While the thread must not wait for a disk: whether a read has failed for that reason.
+    static HAS_MISSED_CACHE: Cell<Option<bool>> = const { Cell::new(None) };
+}
+
+/// Runs `read`, which may use a [`RecordReader`], inline unless it `is_expensive` or needs a record
+/// that the kernel has not cached. Then it runs on a blocking thread, from its start.
+pub(super) async fn run_record_reads<T: Send + 'static>(
+    is_expensive: bool,
+    read: impl Fn() -> Result<T> + Send + 'static,
+) -> Result<T> {
+    /// Lets the thread wait for disks again, also after a panic.
+    struct InlineScope;
+    impl Drop for InlineScope {
+        fn drop(&mut self) {
+            HAS_MISSED_CACHE.set(None);
+        }
+    }
+    if !is_expensive {
+        HAS_MISSED_CACHE.set(Some(false));
+        let _scope = InlineScope;
+        let result = read();
+        if HAS_MISSED_CACHE.get() == Some(false) {
+            return result;
+        }
+    }
+    run_blocking(read).await
+}
 
 pub(super) struct RecordReader {
     file: File,
@@ -55,6 +86,10 @@ impl RecordReader {
             let range = locate_run(run);
             buffer.resize((range.end - range.start) as usize, 0);
             if has_prefetched || !read_cached_bytes(&self.file, &mut buffer, range.start) {
+                if HAS_MISSED_CACHE.get().is_some() {
+                    HAS_MISSED_CACHE.set(Some(true));
+                    return Err(Error::unavailable("a record is not in the page cache"));
+                }
                 // From the first miss on, the disk serves all remaining reads in parallel.
                 if !std::mem::replace(&mut has_prefetched, true) {
                     runs.clone().for_each(|run| prefetch_bytes(&self.file, locate_run(run)));
@@ -130,3 +165,27 @@ fn read_cached_bytes(_file: &File, _buffer: &mut [u8], _offset: u64) -> bool {
 
 #[cfg(not(target_os = "linux"))]
 fn prefetch_bytes(_file: &File, _range: Range<u64>) {}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::search::local_files::tests::open_files;
+
+    #[tokio::test]
+    async fn only_a_blocking_thread_reads_what_is_not_cached() {
+        let directory = tempfile::TempDir::new().unwrap();
+        let (_local_files, files) = open_files(&directory);
+        let reader = RecordReader::new(tempfile::tempfile().unwrap(), files, None);
+        let get_thread_id = || std::thread::current().id();
+        let inline_id = run_record_reads(false, move || Ok(get_thread_id())).await;
+        assert_eq!(inline_id, Ok(get_thread_id()));
+
+        // No cache has a record beyond the end of the file.
+        let read = move || {
+            assert!(reader.read_records(&[0], |_| 0..8, |_| ()).is_err());
+            Ok((get_thread_id(), reader.is_damaged()))
+        };
+        let (thread_id, is_damaged) = run_record_reads(false, read).await.unwrap();
+        assert!(thread_id != get_thread_id() && is_damaged);
+    }
+}

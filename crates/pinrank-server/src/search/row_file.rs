@@ -40,6 +40,8 @@ struct Trailer {
 pub(super) struct RowFile {
     records: RecordReader,
     schema: Arc<TableSchema>,
+    /// As in [`Trailer`].
+    record_types: Bytes,
     converter: RowConverter,
     ids: ScalarBuffer<i64>,
     column_sizes: Vec<usize>,
@@ -77,7 +79,8 @@ impl RowFile {
             Ok(Self {
                 records: RecordReader::new(file, files.clone(), Some(FileKind::Rows)),
                 schema: schema.clone(),
-                converter: create_converter(&decode_batch(record_types)?)?,
+                converter: create_converter(&decode_batch(record_types.clone())?)?,
+                record_types,
                 ids: ids.into(),
                 column_sizes,
                 record_offsets,
@@ -112,24 +115,44 @@ impl RowFile {
         count_chunk_rows(self.ids.len(), read.map(|(_, size)| size).sum())
     }
 
+    /// Returns whether [`Self::read_from_files`] accepts this file of a table together with `other`.
+    pub fn has_same_columns(&self, other: &Self) -> bool {
+        self.record_types == other.record_types
+    }
+
     /// Returns `columns`, which the segment must have, of the rows at `positions`.
     pub fn read_rows(&self, positions: &[u32], columns: &[usize]) -> Result<Vec<ArrayRef>> {
-        if let Some(position) = positions.iter().find(|&&row| row as usize >= self.ids.len()) {
-            return Err(Error::internal(format!(
-                "position {position} is outside a segment of {} rows",
-                self.ids.len()
-            )));
-        }
-        let (id_column, vector_column) = (self.schema.id_column(), self.schema.vector_column());
+        Self::read_from_files(&[(self, positions)], columns)
+    }
+
+    /// Like [`Self::read_rows`] for each of one or more files in turn, but builds each array once.
+    pub fn read_from_files(reads: &[(&Self, &[u32])], columns: &[usize]) -> Result<Vec<ArrayRef>> {
+        let Self { schema, converter, .. } = reads[0].0;
+        let (id_column, vector_column) = (schema.id_column(), schema.vector_column());
         let needs_records =
             columns.iter().any(|column| ![id_column, vector_column].contains(column));
-        let decoded = if needs_records { self.decode_records(positions)? } else { Vec::new() };
+        let (mut ids, mut records) = (Vec::new(), RowRecords::default());
+        for &(file, positions) in reads {
+            for &position in positions {
+                ids.push(*file.ids.get(position as usize).ok_or_else(|| {
+                    let row_count = file.ids.len();
+                    Error::internal(format!(
+                        "position {position} is outside a segment of {row_count} rows"
+                    ))
+                })?);
+            }
+            if needs_records {
+                let start = file.locate_vector(file.ids.len() as u32).start;
+                records.read_rows(&file.records, start, &file.record_offsets, positions)?;
+            }
+        }
+        let decoded = if needs_records { records.decode_rows(converter)? } else { Vec::new() };
+        let ids: ArrayRef = Arc::new(Int64Array::from(ids));
         let get_array = |&column: &usize| -> Result<ArrayRef> {
             Ok(if column == id_column {
-                let ids = positions.iter().map(|&position| self.ids[position as usize]);
-                Arc::new(Int64Array::from_iter_values(ids))
+                ids.clone()
             } else if column == vector_column {
-                self.read_vector_array(positions)?
+                Self::read_vector_array(reads)?
             } else {
                 decoded[column - usize::from(column > vector_column)].clone()
             })
@@ -151,21 +174,21 @@ impl RowFile {
             None if *column == self.id_column() => {
                 Ok(Arc::new(Int64Array::new(self.ids.clone(), None)) as ArrayRef)
             }
-            None => self.read_vector_array(&positions),
+            None => Self::read_vector_array(&[(self, &positions)]),
         };
         columns.iter().map(get_array).collect()
     }
 
-    fn decode_records(&self, positions: &[u32]) -> Result<Vec<ArrayRef>> {
-        let start = self.locate_vector(self.ids.len() as u32).start;
-        read_rows(&self.records, &self.converter, start, &self.record_offsets, positions)
-    }
-
-    fn read_vector_array(&self, positions: &[u32]) -> Result<ArrayRef> {
-        let dimension = self.schema.dimension();
-        let mut components = vec![0.0; positions.len() * dimension];
+    fn read_vector_array(reads: &[(&Self, &[u32])]) -> Result<ArrayRef> {
+        let dimension = reads[0].0.schema.dimension();
+        let row_count: usize = reads.iter().map(|(_, positions)| positions.len()).sum();
+        let mut components = vec![0.0; row_count * dimension];
         advise_huge_pages(&mut components);
-        self.read_vectors(positions, &mut components)?;
+        let mut start = 0;
+        for (file, positions) in reads {
+            file.read_vectors(positions, &mut components[start..])?;
+            start += positions.len() * dimension;
+        }
         let item = Field::new_list_field(DataType::Float32, true).into();
         let components = Arc::new(Float32Array::from(components));
         Ok(Arc::new(FixedSizeListArray::try_new(item, dimension as i32, components, None)?))
@@ -197,25 +220,38 @@ pub(super) fn get_components(vectors: &ArrayRef) -> &ScalarBuffer<f32> {
     vectors.as_fixed_size_list().values().as_primitive::<Float32Type>().values()
 }
 
-/// Returns the columns of the rows at `positions`, which [`write_rows`] wrote from byte `start` on.
-pub(super) fn read_rows(
-    records: &RecordReader,
-    converter: &RowConverter,
-    start: u64,
-    offsets: &[u32],
-    positions: &[u32],
-) -> Result<Vec<ArrayRef>> {
-    let locate_record = |position: u32| {
-        let get_offset = |index: u32| start + u64::from(offsets[index as usize]);
-        get_offset(position)..get_offset(position + 1)
-    };
-    let (mut bytes, mut ranges) = (Vec::new(), Vec::with_capacity(positions.len()));
-    records.read_records(positions, locate_record, |record| {
-        ranges.push(bytes.len()..bytes.len() + record.len());
-        bytes.extend_from_slice(record);
-    })?;
-    let parser = converter.parser();
-    Ok(converter.convert_rows(ranges.into_iter().map(|range| parser.parse(&bytes[range])))?)
+/// Rows that have been read but not yet decoded.
+#[derive(Default)]
+pub(super) struct RowRecords {
+    bytes: Vec<u8>,
+    ranges: Vec<Range<usize>>,
+}
+
+impl RowRecords {
+    /// Appends the rows at `positions`, which [`write_rows`] wrote from byte `start` on.
+    pub fn read_rows(
+        &mut self,
+        records: &RecordReader,
+        start: u64,
+        offsets: &[u32],
+        positions: &[u32],
+    ) -> Result<()> {
+        let locate_record = |position: u32| {
+            let get_offset = |index: u32| start + u64::from(offsets[index as usize]);
+            get_offset(position)..get_offset(position + 1)
+        };
+        records.read_records(positions, locate_record, |record| {
+            self.ranges.push(self.bytes.len()..self.bytes.len() + record.len());
+            self.bytes.extend_from_slice(record);
+        })
+    }
+
+    /// Returns the columns of the rows.
+    pub fn decode_rows(self, converter: &RowConverter) -> Result<Vec<ArrayRef>> {
+        let parser = converter.parser();
+        Ok(converter
+            .convert_rows(self.ranges.into_iter().map(|range| parser.parse(&self.bytes[range])))?)
+    }
 }
 
 /// Writes a record with `columns` for each row, and returns their offsets.

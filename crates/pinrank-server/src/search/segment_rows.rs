@@ -161,23 +161,39 @@ pub(super) fn gather_rows(
     rows: &[(usize, usize)],
     columns: &[usize],
 ) -> Result<RecordBatch> {
-    let states = Vec::from_iter(segments.iter().map(|segment| segment.get_rows()));
-    // A file's source holds only the requested rows, so their positions change.
-    let mut position_lists = vec![Vec::new(); segments.len()];
-    let locate_row = |&(index, position): &(usize, usize)| match states.get(index) {
-        Some(SegmentRows::File(_)) => {
-            position_lists[index].push(position as u32);
-            (index, position_lists[index].len() - 1)
+    if rows.is_empty() {
+        return Ok(RecordBatch::new_empty(schema.stored_schema().project(columns)?.into()));
+    }
+    let (mut position_lists, mut source_rows) = (vec![Vec::new(); segments.len()], Vec::new());
+    for &(index, position) in rows {
+        source_rows.push((index, position_lists[index].len()));
+        position_lists[index].push(position as u32);
+    }
+    // Each segment's source, and its first row there if the source has only the requested rows.
+    let mut locations = vec![(0, None); segments.len()];
+    let (mut sources, mut files) = (Vec::new(), Vec::new());
+    for index in (0..segments.len()).filter(|&index| !position_lists[index].is_empty()) {
+        match segments[index].get_rows() {
+            SegmentRows::File(rows) => files.push((index, rows.file.clone())),
+            SegmentRows::Memory(columns) => {
+                locations[index] = (sources.len(), None);
+                sources.push(columns);
+            }
         }
-        _ => (index, position),
-    };
-    let source_rows = Vec::from_iter(rows.iter().map(locate_row));
-    let read_source = |(state, positions): (&SegmentRows, &Vec<u32>)| match state {
-        SegmentRows::Memory(columns) => Ok(columns.clone()),
-        SegmentRows::File(rows) => read_source(&rows.file, positions, columns),
-    };
-    let sources: Vec<_> =
-        states.iter().zip(&position_lists).map(read_source).collect::<Result<_>>()?;
+    }
+    for group in files.chunk_by(|(_, left), (_, right)| left.has_same_columns(right)) {
+        let (mut reads, mut row_count) = (Vec::new(), 0);
+        for (index, file) in group {
+            locations[*index] = (sources.len(), Some(row_count));
+            reads.push((&**file, &position_lists[*index][..]));
+            row_count += position_lists[*index].len();
+        }
+        sources.push(read_source(&reads, row_count, columns)?);
+    }
+    for (row, &(index, position)) in source_rows.iter_mut().zip(rows) {
+        let (source_index, first_row) = locations[index];
+        *row = (source_index, first_row.map_or(position, |first_row| first_row + row.1));
+    }
     let sources = Vec::from_iter(sources.iter().map(|columns| &**columns));
     let batch = gather_columns(&sources, schema, &source_rows, columns)?;
     apply_patches(batch, patch_lists, rows, columns, |index, file_id, positions| {
@@ -185,12 +201,16 @@ pub(super) fn gather_rows(
     })
 }
 
-/// Returns one array for each of the segment's columns. Only those in `columns` have values.
-fn read_source(file: &RowFile, positions: &[u32], columns: &[usize]) -> Result<Arc<[ArrayRef]>> {
-    let column_count = if positions.is_empty() { 0 } else { file.column_sizes().len() };
-    let mut arrays = vec![Arc::new(NullArray::new(positions.len())) as ArrayRef; column_count];
+/// Returns one array for each of the files' columns. Only those in `columns` have values.
+fn read_source(
+    reads: &[(&RowFile, &[u32])],
+    row_count: usize,
+    columns: &[usize],
+) -> Result<Arc<[ArrayRef]>> {
+    let column_count = reads[0].0.column_sizes().len();
+    let mut arrays = vec![Arc::new(NullArray::new(row_count)) as ArrayRef; column_count];
     let columns = Vec::from_iter(columns.iter().copied().filter(|&column| column < column_count));
-    for (&column, array) in columns.iter().zip(file.read_rows(positions, &columns)?) {
+    for (&column, array) in columns.iter().zip(RowFile::read_from_files(reads, &columns)?) {
         arrays[column] = array;
     }
     Ok(arrays.into())

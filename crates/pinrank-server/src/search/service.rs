@@ -16,7 +16,6 @@ use pinrank_table::Tables;
 use roaring::RoaringBitmap;
 use tokio::sync::Semaphore;
 
-use super::SearchConfig;
 use super::filter_masks::{FilterMaskCache, MaskRequest};
 use super::filter_parser::FilterParser;
 use super::filter_slots::MIN_USE_COUNT;
@@ -29,8 +28,10 @@ use super::placement::ShardMapCache;
 use super::protocol::{
     EncodedRows, FindIds, FindRows, Part, PartOutput, PartResult, RankOutput, RankRows, TakeRows,
 };
+use super::records::run_record_reads;
 use super::scheduler::Scheduler;
 use super::segment_cache::SegmentCache;
+use super::{Priority, SearchConfig, metrics};
 
 /// Takes of at most this many rows run without a thread switch.
 const MAX_INLINE_TAKE_ROW_COUNT: usize = 256;
@@ -92,6 +93,8 @@ impl SearchService {
     }
 
     async fn rank_rows(self: Arc<Self>, part: Part<RankRows>) -> PartResult<RankOutput> {
+        let _timer = (part.operation.priority == Priority::Interactive)
+            .then(|| metrics::PART_SECONDS.start_timer());
         let rank = |loaded| self.rank_segments(loaded, &part.operation);
         let PartOutput { digest, mut output } = self.serve_part(&part, Access::Scan, rank).await?;
         Ok(PartOutput { digest, output: output.remove(0) })
@@ -124,12 +127,12 @@ impl SearchService {
         }
         let (columns, attached_count) = (operation.columns.clone(), operation.attached_count);
         let is_expensive = hit_lists.iter().map(Vec::len).sum::<usize>() > MAX_INLINE_HIT_COUNT
-            || (attached_count > 0 && loaded.reads_files());
+            || attached_count * hit_lists.len() > MAX_INLINE_TAKE_ROW_COUNT;
         let encode_hits = move || {
             let rows = encode_attached_rows(&loaded, &hit_lists, &columns, attached_count)?;
             Ok(RankOutput { hit_lists: HitLists::encode(&hit_lists, &loaded.indexes), rows })
         };
-        run_computation(is_expensive, encode_hits).await
+        run_record_reads(is_expensive, encode_hits).await
     }
 
     async fn take_rows(self: Arc<Self>, part: Part<TakeRows>) -> PartResult<EncodedRows> {
@@ -139,9 +142,9 @@ impl SearchService {
             let rows = Vec::from_iter(position_lists.enumerate().flat_map(|(index, positions)| {
                 positions.iter().map(move |&position| (index, position as usize))
             }));
-            let is_expensive = rows.len() > MAX_INLINE_TAKE_ROW_COUNT || loaded.reads_files();
+            let is_expensive = rows.len() > MAX_INLINE_TAKE_ROW_COUNT;
             let columns = columns.clone();
-            run_computation(is_expensive, move || {
+            run_record_reads(is_expensive, move || {
                 let batch = loaded.gather_rows(&rows, &columns)?;
                 Ok((batch.schema(), EncodedRows::encode(&batch)?))
             })

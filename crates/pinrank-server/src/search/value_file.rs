@@ -13,7 +13,7 @@ use pinrank_table::{SegmentValues, ValueIndex};
 
 use super::local_files::{SegmentFiles, WRITE_BUFFER_BYTES};
 use super::records::RecordReader;
-use super::row_file::{create_converter, read_rows, write_rows};
+use super::row_file::{RowRecords, create_converter, write_rows};
 
 const CHUNK_ROW_COUNT: usize = 4096;
 
@@ -70,7 +70,9 @@ impl ValueFile {
     }
 
     fn read_batch(&self, rows: &[u32]) -> Result<RecordBatch> {
-        let columns = read_rows(&self.records, &self.converter, 0, &self.offsets, rows)?;
+        let mut records = RowRecords::default();
+        records.read_rows(&self.records, 0, &self.offsets, rows)?;
+        let columns = records.decode_rows(&self.converter)?;
         Ok(RecordBatch::try_new(self.schema.clone(), columns)?)
     }
 }
