@@ -12,6 +12,8 @@ use crate::scatter::RoutingConfig;
 
 /// The assumed memory of a machine that does not report it.
 const FALLBACK_MEMORY_BYTES: u64 = 4 << 30;
+/// A machine whose cores all scan delays its messages. See journal/search-scheduling.md.
+const MAX_RESERVED_CORE_COUNT: usize = 2;
 
 /// How soon a preloaded segment is needed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,7 +27,8 @@ pub(crate) enum Urgency {
 /// The resource limits of a [`SearchNode`](super::SearchNode).
 #[derive(Clone, Debug)]
 pub struct SearchConfig {
-    /// The number of threads of a scan pass. Default: the available cores.
+    /// The number of threads of a scan pass. Default: the available cores, less a quarter of them
+    /// but at most two, which serve messages, filters and background work.
     pub thread_count: usize,
     /// The memory for segments, indexes and masks. Default: 60% of the machine or container.
     pub memory_budget_bytes: usize,
@@ -51,7 +54,7 @@ impl Default for SearchConfig {
     fn default() -> Self {
         let memory_bytes = read_memory_limit().unwrap_or(FALLBACK_MEMORY_BYTES);
         Self {
-            thread_count: std::thread::available_parallelism().map_or(1, usize::from),
+            thread_count: count_cores() - (count_cores() / 4).min(MAX_RESERVED_CORE_COUNT),
             memory_budget_bytes: (memory_bytes / 10 * 6) as usize,
             local_directory: None,
             interactive_queue_budget: Duration::from_millis(150),
@@ -61,6 +64,10 @@ impl Default for SearchConfig {
             routing: RoutingConfig::default(),
         }
     }
+}
+
+fn count_cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
 }
 
 /// Returns the lowest memory limit of the machine, this process's cgroup and that cgroup's ancestors.
@@ -82,7 +89,7 @@ impl SearchConfig {
         let defaults = Self::default();
         let group_size = node_count.get() / count_automatic_groups(node_count.get());
         Self {
-            thread_count: defaults.thread_count.div_ceil(group_size),
+            thread_count: count_cores().div_ceil(group_size),
             memory_budget_bytes: defaults.memory_budget_bytes / node_count,
             ..defaults
         }

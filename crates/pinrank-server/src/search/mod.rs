@@ -87,8 +87,8 @@ impl SearchNode {
         let mask_budget_bytes = config.memory_budget_bytes / MASK_BUDGET_DIVISOR;
         let live_mask_bytes = (mask_budget_bytes / 8).min(MAX_LIVE_MASK_BYTES);
         let loader = SegmentLoader::new(storage.clone(), &config)?;
+        let scheduler = Scheduler::start(&config, &loader.background_budget)?;
         let segments = SegmentCache::new(loader, config.memory_budget_bytes - mask_budget_bytes);
-        let scheduler = Scheduler::start(&config, &membership)?;
         let heads = tables.subscribe_heads().await?;
         let tracker = OwnershipTracker::new(
             membership,

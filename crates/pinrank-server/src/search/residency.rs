@@ -12,6 +12,7 @@ use tokio::time::sleep;
 
 use super::loaded_segment::LoadedSegment;
 use super::local_files::DiskSpace;
+use super::scheduler::run_at_low_priority;
 use super::segment_cache::{CacheState, Entry, SEGMENT_IDLE_TIMEOUT, SegmentCache};
 use super::segment_loader::is_quick_to_load;
 use super::segment_patches::MovableValues;
@@ -95,7 +96,7 @@ impl SegmentCache {
                 Some(file_id) => segment.patches.move_values(file_id),
                 None => segment.move_rows_to_file(),
             };
-            let Err(error) = run_blocking(move_to_file).await else { continue };
+            let Err(error) = run_at_low_priority(move_to_file).await else { continue };
             if error.code == ErrorCode::Overloaded
                 && let Some(space) = remedies.next()
             {
@@ -217,7 +218,7 @@ impl SegmentCache {
             Some(file_id) => segment.patches.move_values(file_id),
             None => segment.move_rows_to_memory(),
         };
-        run_blocking(move_to_memory).await.is_ok()
+        run_at_low_priority(move_to_memory).await.is_ok()
     }
 }
 

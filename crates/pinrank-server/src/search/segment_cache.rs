@@ -248,7 +248,7 @@ impl SegmentCache {
         let permits = self.loader.acquire_permits(&source.segment, &promotion).await;
         self.reserve_memory(&mut self.state.lock(), &source, LoadReason::Preload)?;
         let loading_bytes = self.free_memory_for_load(&source.segment).await;
-        let result = self.loader.load_segment(&source).await;
+        let result = self.loader.load_segment(&source, &promotion).await;
         let mut state = self.state.lock();
         state.loading_bytes -= loading_bytes;
         if let Err(error) = &result {

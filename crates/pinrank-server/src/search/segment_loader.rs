@@ -1,6 +1,5 @@
 //! Loads segments from the storage or from local files, and optimizes their indexes.
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, Weak};
 
 use foldhash::HashMap;
@@ -16,15 +15,13 @@ use super::capacity::estimate_required_bytes;
 use super::loaded_segment::{LoadedSegment, TableUsage};
 use super::local_files::LocalFiles;
 use super::row_file::RowFile;
+use super::scheduler::{BackgroundBudget, lower_thread_priority, run_at_low_priority};
 use super::segment_rows::{FileRows, SegmentRows};
 use super::{SearchConfig, metrics};
 
 /// The files of one urgency that are read but not yet decoded take at most this part of the memory
 /// budget, in addition to it. A larger file is loaded alone. See journal/search-memory.md.
 const LOAD_BUDGET_DIVISOR: usize = 20;
-/// Leaves a thread about a tenth of a busy core. The first optimizer has normal priority, because a
-/// saturated node needs faster indexes most.
-const OPTIMIZER_NICENESS: i32 = 10;
 /// An optimization keeps a segment's vectors in memory, so one runs for each this much of budget.
 const BUDGET_BYTES_PER_OPTIMIZER: usize = 1 << 30;
 
@@ -53,40 +50,44 @@ impl TableSegment {
 
 pub(super) struct SegmentLoader {
     pub local_files: Option<LocalFiles>,
+    pub background_budget: Arc<BackgroundBudget>,
     storage: Storage,
     usages: Mutex<HashMap<TableId, Weak<TableUsage>>>,
     urgent_permits: Arc<Semaphore>,
     background_permits: Arc<Semaphore>,
     permit_count: u64,
     bytes_per_permit: u64,
-    optimizer_pool: Option<rayon::ThreadPool>,
+    /// `None` if indexes are not optimized.
+    optimizer_permits: Option<Arc<Semaphore>>,
 }
 
 impl SegmentLoader {
     pub fn new(storage: Storage, config: &SearchConfig) -> Result<Self> {
-        let optimizer_count = (config.memory_budget_bytes / BUDGET_BYTES_PER_OPTIMIZER)
-            .clamp(1, config.thread_count.div_ceil(2));
-        let create_pool = || {
-            create_background_pool("optimize", optimizer_count, |index| {
-                if index == 0 { 0 } else { OPTIMIZER_NICENESS }
-            })
-        };
+        let optimizer_count =
+            (config.memory_budget_bytes / BUDGET_BYTES_PER_OPTIMIZER).clamp(1, config.thread_count);
         let permit_count = config.get_load_concurrency();
         let bytes_per_permit = config.memory_budget_bytes / LOAD_BUDGET_DIVISOR / permit_count;
         Ok(Self {
             local_files: config.local_directory.clone().map(LocalFiles::open).transpose()?,
+            background_budget: Arc::new(BackgroundBudget::new(config.thread_count)),
             storage,
             usages: Mutex::default(),
             urgent_permits: Arc::new(Semaphore::new(permit_count)),
             background_permits: Arc::new(Semaphore::new(permit_count)),
             permit_count: permit_count as u64,
             bytes_per_permit: bytes_per_permit.max(1) as u64,
-            optimizer_pool: config.optimizes_indexes.then(create_pool).transpose()?,
+            optimizer_permits: config
+                .optimizes_indexes
+                .then(|| Semaphore::new(optimizer_count).into()),
         })
     }
 
     /// Loads a segment from whatever local files it has, and else from the storage.
-    pub async fn load_segment(&self, source: &TableSegment) -> Result<Arc<LoadedSegment>> {
+    pub async fn load_segment(
+        &self,
+        source: &TableSegment,
+        promotion: &CancellationToken,
+    ) -> Result<Arc<LoadedSegment>> {
         let _timer = metrics::LOAD_SECONDS.start_timer();
         let (id, usage) = (source.segment.file.id, self.get_usage(source.table_id));
         let files = self.local_files.as_ref().map(|files| files.get_files(id));
@@ -102,19 +103,21 @@ impl SegmentLoader {
             // This fails only if the file is damaged.
             create_from_file(id_index, rows).ok()
         };
-        let loaded = match run_blocking(move || Ok(load_from_file())).await? {
+        let loaded = match run_load_step(promotion, move || Ok(load_from_file())).await? {
             Some(loaded) => loaded,
             None => {
                 let (id_index, columns) =
                     Segment::load(&self.storage, &source.segment).await?.into_parts();
-                run_blocking(move || create_segment(id_index, SegmentRows::Memory(columns.into())))
-                    .await?
+                run_load_step(promotion, move || {
+                    create_segment(id_index, SegmentRows::Memory(columns.into()))
+                })
+                .await?
             }
         };
         let loaded = Arc::new(loaded);
         let (segment, schema) = (loaded.clone(), source.schema.clone());
         // After a failure, the first filter tries again and reports the error.
-        let _ = run_blocking(move || segment.encode_filter_columns(&schema)).await;
+        let _ = run_load_step(promotion, move || segment.encode_filter_columns(&schema)).await;
         self.schedule_optimization(&loaded);
         Ok(loaded)
     }
@@ -125,29 +128,35 @@ impl SegmentLoader {
         &self,
         segment: &SegmentRef,
         promotion: &CancellationToken,
-    ) -> Option<OwnedSemaphorePermit> {
+    ) -> [Option<OwnedSemaphorePermit>; 2] {
         if is_quick_to_load(segment) {
-            return None;
+            return [None, None];
         }
         let count = segment.file.length.div_ceil(self.bytes_per_permit).min(self.permit_count);
         let acquire = |permits: &Arc<Semaphore>| permits.clone().acquire_many_owned(count as u32);
-        match promotion.run_until_cancelled(acquire(&self.background_permits)).await {
-            Some(permits) => permits.ok(),
-            None => acquire(&self.urgent_permits).await.ok(),
+        let acquire_background = async {
+            let memory_permits = acquire(&self.background_permits).await.ok();
+            [memory_permits, Some(self.background_budget.acquire_permit().await)]
+        };
+        match promotion.run_until_cancelled(acquire_background).await {
+            Some(permits) => permits,
+            None => [acquire(&self.urgent_permits).await.ok(), None],
         }
     }
 
     /// Optimizes the index of `segment` in the background, if it is flat or its queries have changed.
     pub fn schedule_optimization(&self, segment: &Arc<LoadedSegment>) {
-        let Some(pool) = &self.optimizer_pool else { return };
+        let Some(permits) = self.optimizer_permits.clone() else { return };
         if !segment.get_index().needs_optimization() || segment.is_optimizing.send_replace(true) {
             return;
         }
         // A weak reference lets the cache evict the segment meanwhile.
-        let segment = Arc::downgrade(segment);
-        pool.spawn_fifo(move || {
+        let (segment, budget) = (Arc::downgrade(segment), self.background_budget.clone());
+        tokio::spawn(async move {
+            let _permits = (permits.acquire().await, budget.acquire_permit().await);
             let Some(segment) = segment.upgrade() else { return };
-            if let Ok(Err(error)) = catch_unwind(AssertUnwindSafe(|| segment.optimize_index())) {
+            let optimized = segment.clone();
+            if let Err(error) = run_at_low_priority(move || optimized.optimize_index()).await {
                 tracing::info!(segment = %segment.id, %error, "scan structures were not stored");
             }
             segment.is_optimizing.send_replace(false);
@@ -171,24 +180,28 @@ impl SegmentLoader {
     }
 }
 
-/// Returns a pool whose threads have the niceness that `get_niceness` gives for their index. Only
-/// Linux has per-thread niceness.
+/// Runs a blocking `step` of a load, at low priority unless something waits for that load.
+async fn run_load_step<T: Send + 'static>(
+    promotion: &CancellationToken,
+    step: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
+    if promotion.is_cancelled() {
+        run_blocking(step).await
+    } else {
+        run_at_low_priority(step).await
+    }
+}
+
+/// Returns a pool whose threads have the niceness that `get_niceness` gives for their index.
 pub(super) fn create_background_pool(
     name: &'static str,
     thread_count: usize,
     get_niceness: impl Fn(usize) -> i32 + Send + Sync + 'static,
 ) -> Result<rayon::ThreadPool> {
-    let lower_priority = move |index| {
-        if cfg!(target_os = "linux")
-            && let Err(error) = rustix::process::nice(get_niceness(index))
-        {
-            tracing::warn!(%error, pool = name, "a background thread runs at normal priority");
-        }
-    };
     rayon::ThreadPoolBuilder::new()
         .num_threads(thread_count)
         .thread_name(move |index| format!("{name}-{index}"))
-        .start_handler(lower_priority)
+        .start_handler(move |index| lower_thread_priority(get_niceness(index)))
         .panic_handler(move |_| tracing::error!(pool = name, "a background task panicked"))
         .build()
         .map_err(Error::internal)

@@ -56,7 +56,8 @@ pub struct NodeOptions {
     /// Ask the cloud's instance metadata service for S3 credentials
     #[arg(long)]
     allow_instance_credentials: bool,
-    /// The number of scan threads [default: one for each core; `cluster up` divides them]
+    /// The number of scan threads [default: 3 of 4 cores, and all but 2 from 8 on; `cluster up`
+    /// divides all cores]
     #[arg(long, value_name = "N")]
     search_threads: Option<NonZeroUsize>,
     /// The memory for loaded segments, such as 3GiB [default: 60%; `cluster up` divides it]

@@ -3,27 +3,28 @@
 //! Each priority has its own threads. A batch pass pauses while an interactive pass runs, and gets a
 //! time slice after it. See journal/search-scheduling.md.
 
-mod affinity;
+mod background;
 mod queue;
+mod utilization;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, RwLock};
-use pinrank_catalog::Membership;
 use pinrank_core::{Error, Result};
 use pinrank_index::{Hit, ScanQuery, Scanner};
 use tokio::sync::oneshot;
 
-use self::affinity::CoreBinding;
+pub(super) use self::background::{BackgroundBudget, lower_thread_priority, run_at_low_priority};
 use self::queue::{ScanQueue, Task};
+use self::utilization::ScanUtilization;
 use super::{Priority, SearchConfig, metrics};
 
 const PRIORITIES: [Priority; 2] = [Priority::Interactive, Priority::Batch];
-/// A waiting batch gets the time that an interactive pass leaves of this, but no more than that
-/// pass took. So batches slow down first as the interactive load grows.
-const TARGET_PASS_INTERVAL: Duration = Duration::from_millis(16);
+/// What a waiting batch adds to the wait of an interactive query. It gets this after each interactive
+/// pass, but at most half of that pass's time. So batches slow down first as the load grows.
+const BATCH_TIME_SLICE: Duration = Duration::from_millis(3);
 /// However long interactive passes become, they get at most this many times a batch's time.
 const MAX_INTERACTIVE_TIME_RATIO: u32 = 8;
 
@@ -43,25 +44,25 @@ struct SharedState {
     interactive_time: RwLock<Duration>,
     /// Held during a batch pass.
     batch_pass: Mutex<()>,
+    utilization: Arc<ScanUtilization>,
 }
 
 impl Scheduler {
-    pub fn start(config: &SearchConfig, membership: &Membership) -> Result<Self> {
+    pub fn start(config: &SearchConfig, background_budget: &BackgroundBudget) -> Result<Self> {
         let queue = Mutex::new(Some(ScanQueue::new(config.clone())));
-        let scheduler = Self { shared: Arc::new(SharedState { queue, ..SharedState::default() }) };
+        let utilization = background_budget.utilization.clone();
+        let shared = SharedState { queue, utilization, ..SharedState::default() };
+        let scheduler = Self { shared: Arc::new(shared) };
         for priority in PRIORITIES {
             let mut scanner = Scanner::new(config.thread_count);
             if priority == Priority::Batch {
                 let shared = scheduler.shared.clone();
                 scanner = scanner.with_checkpoint(move || shared.wait_for_interactive_pass());
             }
-            let (shared, binding) =
-                (scheduler.shared.clone(), CoreBinding::new(config, membership));
+            let shared = scheduler.shared.clone();
             std::thread::Builder::new()
                 .name(format!("scan-{priority:?}").to_lowercase())
-                .spawn(move || {
-                    scanner.run_on_scan_thread(|| shared.run_passes(priority, &scanner, binding))
-                })
+                .spawn(move || scanner.run_on_scan_thread(|| shared.run_passes(priority, &scanner)))
                 .map_err(|error| Error::internal(format!("starting a scan thread: {error}")))?;
         }
         Ok(scheduler)
@@ -76,7 +77,7 @@ impl Scheduler {
     ) -> Result<Vec<oneshot::Receiver<Vec<Hit>>>> {
         let mut guard = self.shared.queue.lock();
         let queue = guard.as_mut().expect("the queue exists until the scheduler is dropped");
-        queue.push_queries(queries, priority, Instant::now())
+        queue.push_queries(queries, priority)
     }
 
     /// Wakes the threads that have queries waiting.
@@ -107,15 +108,15 @@ impl SharedState {
         }
     }
 
-    fn run_passes(&self, priority: Priority, scanner: &Scanner, mut binding: CoreBinding) {
+    fn run_passes(&self, priority: Priority, scanner: &Scanner) {
         while let Some(tasks) = self.wait_for_pass(priority) {
-            binding.update_threads(scanner);
             let (query_count, cost) = (tasks.len(), tasks.iter().map(|task| task.cost).sum());
             metrics::SCANNED_PAIRS.inc_by(tasks.iter().map(|task| task.row_count as u64).sum());
             let duration = match priority {
                 Priority::Interactive => self.run_interactive_pass(|| rank_tasks(scanner, tasks)),
                 Priority::Batch => self.run_batch_pass(|| rank_tasks(scanner, tasks)),
             };
+            self.utilization.record_pass(priority, duration, Instant::now());
             metrics::PASS_SECONDS.observe(duration.as_secs_f64());
             metrics::PASS_QUERIES.observe(query_count as f64);
             if let Some(queue) = &mut *self.queue.lock() {
@@ -154,7 +155,9 @@ impl SharedState {
     fn wait_for_pass(&self, priority: Priority) -> Option<Vec<Task>> {
         let mut guard = self.queue.lock();
         loop {
-            let tasks = guard.as_mut()?.take_pass(priority, Instant::now());
+            let interactive_share =
+                self.utilization.get_share(Priority::Interactive, Instant::now());
+            let tasks = guard.as_mut()?.take_pass(priority, interactive_share);
             if !tasks.is_empty() {
                 return Some(tasks);
             }
@@ -174,9 +177,8 @@ fn rank_tasks(scanner: &Scanner, tasks: Vec<Task>) {
 }
 
 fn compute_batch_time_slice(interactive_duration: Duration) -> Duration {
-    TARGET_PASS_INTERVAL
-        .saturating_sub(interactive_duration)
-        .clamp(interactive_duration / MAX_INTERACTIVE_TIME_RATIO, interactive_duration)
+    BATCH_TIME_SLICE
+        .clamp(interactive_duration / MAX_INTERACTIVE_TIME_RATIO, interactive_duration / 2)
 }
 
 #[cfg(test)]
@@ -199,8 +201,8 @@ mod tests {
     }
 
     #[test]
-    fn batch_gets_from_a_ninth_to_half_of_a_saturated_node() {
-        for (pass_us, expected_us) in [(200, 200), (12_000, 4_000), (80_000, 10_000)] {
+    fn batch_gets_from_a_ninth_to_a_third_of_a_saturated_node() {
+        for (pass_us, expected_us) in [(200, 100), (12_000, 3_000), (80_000, 10_000)] {
             let time_slice = compute_batch_time_slice(Duration::from_micros(pass_us));
             assert_eq!(time_slice, Duration::from_micros(expected_us));
         }

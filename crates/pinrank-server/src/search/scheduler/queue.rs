@@ -2,30 +2,26 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use pinrank_core::{Error, Result};
 use pinrank_index::{Hit, ScanQuery};
 use tokio::sync::oneshot;
 
+use super::MAX_INTERACTIVE_TIME_RATIO;
 use crate::search::{Priority, SearchConfig};
 
 /// The limit on the interactive work of a pass. Only a backlog reaches it, and shorter passes
 /// would then hold too few queries to be efficient.
 const INTERACTIVE_PASS_BUDGET: Duration = Duration::from_millis(80);
-/// The limit on a batch pass, which cancellation cannot interrupt.
+/// The limit on a batch pass with its pauses. Neither cancellation nor a small request interrupts it.
 const BATCH_PASS_BUDGET: Duration = Duration::from_millis(400);
-/// The same limit during interactive traffic, which can pause a pass for 8/9 of its time.
-const PREEMPTED_BATCH_PASS_BUDGET: Duration = Duration::from_millis(60);
-/// Interactive traffic is assumed to continue for this long after an interactive query.
-const INTERACTIVE_TRAFFIC_WINDOW: Duration = Duration::from_millis(100);
 /// A batch pass of this many queries is compute-bound. It takes no further request, so that the
 /// results of one request are sent while the next is scanned.
 const MIN_BATCH_QUERY_COUNT: usize = 48;
-/// A request that is too small to measure, such as the first slice of a batch, overtakes larger ones
-/// that have waited less than this.
-/// So batches that start together all get their first rows early.
-const MAX_OVERTAKING_DURATION: Duration = Duration::from_secs(1);
+/// A batch request of fewer queries, such as the first slice of a batch, waits for at most one pass
+/// of larger ones. So batches that start together all get their first rows early.
+const MIN_LARGE_QUERY_COUNT: usize = 16;
 
 /// Selecting and rescoring one hit takes about as long as scanning this many rows.
 const ROWS_PER_HIT: usize = 750;
@@ -38,9 +34,6 @@ const MIN_MEASURED_SECONDS: f64 = 0.002;
 pub(super) struct Task {
     pub query: ScanQuery,
     pub row_count: usize,
-    /// The queue is sorted by this.
-    due_time: Instant,
-    is_large: bool,
     /// The estimated work, in rows times dimensions.
     pub cost: u64,
     pub sender: oneshot::Sender<Vec<Hit>>,
@@ -59,15 +52,6 @@ impl TaskQueue {
         (min_count..self.tasks.len())
             .find(|&index| !Arc::ptr_eq(get_targets(index - 1), get_targets(index)))
             .unwrap_or(self.tasks.len())
-    }
-
-    /// Returns the most tasks of a batch pass. A large request would delay small ones by its whole
-    /// pass, so it does not join them.
-    fn limit_batch_pass(&self) -> usize {
-        match self.tasks.iter().take_while(|task| !task.is_large).count() {
-            0 => self.find_request_end(MIN_BATCH_QUERY_COUNT),
-            small_count => small_count.min(self.find_request_end(MIN_BATCH_QUERY_COUNT)),
-        }
     }
 
     /// Removes up to `max_count` tasks of up to `max_cost`, but at least one. Drops cancelled tasks.
@@ -90,8 +74,10 @@ impl TaskQueue {
 pub(super) struct ScanQueue {
     config: SearchConfig,
     interactive: TaskQueue,
-    batch: TaskQueue,
-    last_interactive_time: Option<Instant>,
+    /// The small and the large batch requests, whose passes alternate.
+    batch: [TaskQueue; 2],
+    /// The index in `batch` of the last pass.
+    last_batch_index: usize,
     /// The measured scan time divided by the nominal one.
     slowdown: f64,
 }
@@ -99,7 +85,7 @@ pub(super) struct ScanQueue {
 impl ScanQueue {
     pub fn new(config: SearchConfig) -> Self {
         let (interactive, batch) = Default::default();
-        Self { config, interactive, batch, last_interactive_time: None, slowdown: 1.0 }
+        Self { config, interactive, batch, last_batch_index: 1, slowdown: 1.0 }
     }
 
     /// Enqueues all of `queries`, or none if the queue of `priority` is past its budget.
@@ -107,55 +93,55 @@ impl ScanQueue {
         &mut self,
         queries: Vec<ScanQuery>,
         priority: Priority,
-        now: Instant,
     ) -> Result<Vec<oneshot::Receiver<Vec<Hit>>>> {
         let (rate, budget) = (self.get_scan_rate(), self.config.get_max_backlog(priority));
-        let queue = match priority {
-            Priority::Interactive => &mut self.interactive,
-            Priority::Batch => &mut self.batch,
-        };
-        if queue.total_cost as f64 > budget.as_secs_f64() * rate {
+        let queues = self.get_queues(priority);
+        if queues.iter().map(|queue| queue.total_cost as f64).sum::<f64>()
+            > budget.as_secs_f64() * rate
+        {
             return Err(Error::overloaded(format!(
                 "the {} waiting queries of a search node exceed its queue budget of {budget:?}",
-                queue.tasks.len()
+                queues.iter().map(|queue| queue.tasks.len()).sum::<usize>()
             )));
         }
-        let is_large = queries.len() >= MIN_MEASURED_QUERY_COUNT && priority == Priority::Batch;
-        let due_time = if is_large { now + MAX_OVERTAKING_DURATION } else { now };
-        let mut later_tasks =
-            queue.tasks.split_off(queue.tasks.partition_point(|task| task.due_time <= due_time));
+        let queue = match priority {
+            Priority::Interactive => &mut self.interactive,
+            Priority::Batch => &mut self.batch[usize::from(queries.len() >= MIN_LARGE_QUERY_COUNT)],
+        };
         let push_query = |query: ScanQuery| {
             let (sender, receiver) = oneshot::channel();
             let row_count = query.targets.iter().map(|target| target.index.row_count()).sum();
             let cost = estimate_scan_cost(row_count, query.vector.len(), query.k);
             queue.total_cost += cost;
-            queue.tasks.push_back(Task { query, row_count, due_time, is_large, cost, sender });
+            queue.tasks.push_back(Task { query, row_count, cost, sender });
             receiver
         };
-        let receivers = queries.into_iter().map(push_query).collect();
-        queue.tasks.append(&mut later_tasks);
-        Ok(receivers)
+        Ok(queries.into_iter().map(push_query).collect())
     }
 
-    /// Removes the tasks of a pass of `priority` that starts at `now`, possibly none.
-    pub fn take_pass(&mut self, priority: Priority, now: Instant) -> Vec<Task> {
+    /// Removes the tasks of a pass of `priority`, possibly none. `interactive_share` is the part of
+    /// the time for which a batch pass will be paused.
+    pub fn take_pass(&mut self, priority: Priority, interactive_share: f64) -> Vec<Task> {
         let rate = self.get_scan_rate();
-        let (max_count, budget, queue) = match priority {
-            Priority::Interactive => (usize::MAX, INTERACTIVE_PASS_BUDGET, &mut self.interactive),
-            Priority::Batch => {
-                let is_recent = |time| now < time + INTERACTIVE_TRAFFIC_WINDOW;
-                let budget = match self.last_interactive_time.is_some_and(is_recent) {
-                    true => PREEMPTED_BATCH_PASS_BUDGET,
-                    false => BATCH_PASS_BUDGET,
-                };
-                (self.batch.limit_batch_pass(), budget, &mut self.batch)
-            }
-        };
-        let pass = queue.take_tasks(budget.as_secs_f64() * rate, max_count);
-        if priority == Priority::Interactive && !pass.is_empty() {
-            self.last_interactive_time = Some(now);
+        if priority == Priority::Interactive {
+            let max_cost = INTERACTIVE_PASS_BUDGET.as_secs_f64() * rate;
+            return self.interactive.take_tasks(max_cost, usize::MAX);
         }
-        pass
+        let share = (1.0 - interactive_share).max(f64::from(MAX_INTERACTIVE_TIME_RATIO).recip());
+        let max_cost = BATCH_PASS_BUDGET.as_secs_f64() * share * rate;
+        for index in [1 - self.last_batch_index, self.last_batch_index] {
+            let queue = &mut self.batch[index];
+            let max_count = match index {
+                0 => usize::MAX,
+                _ => queue.find_request_end(MIN_BATCH_QUERY_COUNT),
+            };
+            let pass = queue.take_tasks(max_cost, max_count);
+            if !pass.is_empty() {
+                self.last_batch_index = index;
+                return pass;
+            }
+        }
+        Vec::new()
     }
 
     /// Estimates the scan time of the waiting interactive queries.
@@ -164,9 +150,13 @@ impl ScanQueue {
     }
 
     pub fn has_tasks(&self, priority: Priority) -> bool {
+        self.get_queues(priority).iter().any(|queue| !queue.tasks.is_empty())
+    }
+
+    fn get_queues(&self, priority: Priority) -> &[TaskQueue] {
         match priority {
-            Priority::Interactive => !self.interactive.tasks.is_empty(),
-            Priority::Batch => !self.batch.tasks.is_empty(),
+            Priority::Interactive => std::slice::from_ref(&self.interactive),
+            Priority::Batch => &self.batch,
         }
     }
 
@@ -216,67 +206,54 @@ mod tests {
 
     #[test]
     fn batch_passes_are_short_only_during_interactive_traffic() {
-        let (mut queue, now) = (create_queue(), Instant::now());
-        let _batch =
-            queue.push_queries(create_queries(500), Priority::Batch, Instant::now()).unwrap();
-        let _interactive =
-            queue.push_queries(create_queries(3), Priority::Interactive, Instant::now()).unwrap();
-        assert_eq!(queue.take_pass(Priority::Interactive, now).len(), 3);
-        assert_eq!(queue.take_pass(Priority::Batch, now).len(), 119);
-        let later = now + INTERACTIVE_TRAFFIC_WINDOW;
-        assert_eq!(queue.take_pass(Priority::Interactive, later).len(), 0);
-        assert_eq!(queue.take_pass(Priority::Batch, later).len(), 381);
+        let mut queue = create_queue();
+        let _batch = queue.push_queries(create_queries(500), Priority::Batch).unwrap();
+        assert_eq!(queue.take_pass(Priority::Batch, 1.0).len(), 99);
+        assert_eq!(queue.take_pass(Priority::Batch, 0.0).len(), 401);
     }
 
     #[test]
     fn batch_passes_merge_only_small_requests() {
         let mut queue = create_queue();
-        let _receivers = [250, 20, 20, 20, 30].map(|count| {
-            queue.push_queries(create_queries(count), Priority::Batch, Instant::now()).unwrap()
-        });
+        let _receivers = [250, 20, 20, 20, 30]
+            .map(|count| queue.push_queries(create_queries(count), Priority::Batch).unwrap());
         for expected_count in [250, 60, 30, 0] {
-            assert_eq!(queue.take_pass(Priority::Batch, Instant::now()).len(), expected_count);
+            assert_eq!(queue.take_pass(Priority::Batch, 0.0).len(), expected_count);
         }
     }
 
     #[test]
-    fn small_batch_request_overtakes_only_recent_large_ones() {
-        let (mut queue, now) = (create_queue(), Instant::now());
-        let later = now + MAX_OVERTAKING_DURATION;
-        let _receivers = [(100, now), (200, later), (8, later)].map(|(count, time)| {
-            queue.push_queries(create_queries(count), Priority::Batch, time).unwrap()
-        });
-        assert_eq!(queue.take_pass(Priority::Batch, later).len(), 100);
-        assert_eq!(queue.take_pass(Priority::Batch, later).len(), 8);
+    fn small_and_large_batch_requests_take_turns() {
+        let mut queue = create_queue();
+        let mut receivers = Vec::new();
+        for (counts, expected_count) in
+            [(&[100, 200, 300, 2][..], 2), (&[8; 30], 100), (&[2], 242), (&[], 200), (&[], 300)]
+        {
+            for &count in counts {
+                receivers.push(queue.push_queries(create_queries(count), Priority::Batch).unwrap());
+            }
+            assert_eq!(queue.take_pass(Priority::Batch, 0.0).len(), expected_count);
+        }
     }
 
     #[test]
     fn cancelled_queries_are_skipped() {
         let mut queue = create_queue();
-        drop(
-            queue.push_queries(create_queries(200), Priority::Interactive, Instant::now()).unwrap(),
-        );
-        let _receivers =
-            queue.push_queries(create_queries(2), Priority::Interactive, Instant::now()).unwrap();
-        assert_eq!(queue.take_pass(Priority::Interactive, Instant::now()).len(), 2);
+        drop(queue.push_queries(create_queries(200), Priority::Interactive).unwrap());
+        let _receivers = queue.push_queries(create_queries(2), Priority::Interactive).unwrap();
+        assert_eq!(queue.take_pass(Priority::Interactive, 0.0).len(), 2);
         assert!(!queue.has_tasks(Priority::Interactive));
     }
 
     #[test]
     fn each_priority_is_refused_past_its_own_budget() {
         let mut queue = create_queue();
-        let _receivers = queue
-            .push_queries(create_queries(2410), Priority::Interactive, Instant::now())
-            .unwrap();
+        let _receivers = queue.push_queries(create_queries(2410), Priority::Interactive).unwrap();
         assert_eq!(queue.estimate_backlog().as_millis(), 1206);
-        let error = queue
-            .push_queries(create_queries(1), Priority::Interactive, Instant::now())
-            .unwrap_err();
+        let error = queue.push_queries(create_queries(1), Priority::Interactive).unwrap_err();
         assert_eq!(error.code, ErrorCode::Overloaded);
-        assert!(queue.push_queries(create_queries(1), Priority::Batch, Instant::now()).is_ok());
-        queue.take_pass(Priority::Interactive, Instant::now());
-        assert!(
-            queue.push_queries(create_queries(1), Priority::Interactive, Instant::now()).is_ok()
-        );
+        assert!(queue.push_queries(create_queries(1), Priority::Batch).is_ok());
+        queue.take_pass(Priority::Interactive, 0.0);
+        assert!(queue.push_queries(create_queries(1), Priority::Interactive).is_ok());
     }
 }
