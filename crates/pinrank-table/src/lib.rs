@@ -20,7 +20,9 @@ mod tables;
 mod tests;
 
 pub use bars::{Bar, BarChange, BarEdit, Bars, LoadedBars};
-pub use commit::{LocalRowSource, Preloader, RowAddress, RowSource, TableWriter, WriterContext};
+pub use commit::{
+    LocalRowSource, Preloader, Readiness, RowAddress, RowSource, TableWriter, WriterContext,
+};
 use ingest::{PACK_HEADER_BYTES, TARGET_PACK_BYTES, write_packs};
 pub use keys::validate_name;
 pub use lease::{
@@ -32,7 +34,8 @@ pub use patch::{
     Patch, PatchFiles, PatchList, PatchValues, SegmentValues, ValueIndex, apply_patches,
 };
 pub use segment::{
-    IdIndex, PackUsage, Segment, SegmentRef, gather_columns, read_pack_list, write_segment,
+    IdIndex, PackUsage, SHARD_COUNT, Segment, SegmentRef, ShardId, gather_columns, read_pack_list,
+    write_segment,
 };
 use segment::{MAX_SEGMENT_BYTES, MAX_SEGMENT_ROWS, decode_handles, encode_handles};
 pub use snapshot::{HeadSnapshots, SegmentEntry, Snapshot, VersionSummary};

@@ -26,6 +26,7 @@ pub(crate) use self::read::{LeasePolicy, count_batch_bytes, parse_read_request};
 use crate::context::NodeContext;
 use crate::scatter::SearchCluster;
 use crate::search::SearchConfig;
+use crate::search::placement::run_controller;
 
 const DEFAULT_ID_COLUMN: &str = "id";
 
@@ -51,6 +52,7 @@ impl Coordinator {
         search_config: &SearchConfig,
     ) -> Arc<Self> {
         let search = SearchCluster::new(
+            context.tables.catalog().clone(),
             context.membership.clone(),
             context.rpc_client.clone(),
             search_config,
@@ -82,9 +84,15 @@ impl Coordinator {
         self.add_read_routes(router);
     }
 
-    /// Maintains the tables for which this node is elected, and expires cursors. Never returns.
+    /// Maintains the tables for which this node is elected, assigns shards if it is elected for that,
+    /// and expires cursors. Never returns.
     pub async fn run_maintenance(self: Arc<Self>) {
-        tokio::join!(self.writer.run_maintenance(), self.cursors.expire_abandoned());
+        let NodeContext { tables, membership, rpc_client, .. } = &*self.context;
+        tokio::join!(
+            self.writer.run_maintenance(),
+            self.cursors.expire_abandoned(),
+            run_controller(tables, membership, rpc_client)
+        );
     }
 
     /// Takes `byte_count` from the budget that all reads share, or fails with `OVERLOADED`.

@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use pinrank_core::{Error, Result};
-use pinrank_rpc::policy::LatencyEstimate;
 use tokio::time::Instant;
 
 /// Enough concurrent searches to share scan passes efficiently.
@@ -17,14 +16,10 @@ const MIN_LIMIT: usize = 32;
 /// A queue is standing if every search that ends in such a window has met it. So neither a burst
 /// nor a slow node that other replicas can relieve causes refusals.
 const WINDOW: Duration = Duration::from_millis(200);
-/// Above this share of the target backlog, extra work delays searches by more than it saves one.
-const SPARE_BACKLOG_DIVISOR: u32 = 5;
 
 /// Counts as a running search until it is dropped.
 #[derive(Debug)]
 pub struct SearchPermit {
-    /// Whether the limit is far and the nodes' queues are short, so that extra work delays no other.
-    pub has_spare_capacity: bool,
     _permits: Arc<()>,
 }
 
@@ -40,38 +35,30 @@ pub(super) struct ConcurrencyLimit {
 
 struct LimitState {
     limit: usize,
-    recent_backlog: LatencyEstimate,
     /// The start of the current window, and the least backlog in it.
     window: Option<(Instant, Duration)>,
 }
 
 impl ConcurrencyLimit {
     pub fn new(max_limit: usize, target_backlog: Duration) -> Self {
-        let state = Mutex::new(LimitState {
-            limit: max_limit,
-            recent_backlog: LatencyEstimate::default(),
-            window: None,
-        });
+        let state = Mutex::new(LimitState { limit: max_limit, window: None });
         Self { max_limit, target_backlog, permits: Arc::default(), state }
     }
 
     pub fn try_acquire_permit(&self) -> Result<SearchPermit> {
-        let LimitState { limit, recent_backlog, .. } = *self.state.lock();
+        let limit = self.state.lock().limit;
         let running_count = self.count_permits();
         if running_count >= limit {
             return Err(Error::overloaded(format!(
                 "the search nodes are at capacity, and {running_count} searches are waiting"
             )));
         }
-        let has_spare_capacity = running_count < limit / 2
-            && recent_backlog.get_mean() < Some(self.target_backlog / SPARE_BACKLOG_DIVISOR);
-        Ok(SearchPermit { has_spare_capacity, _permits: self.permits.clone() })
+        Ok(SearchPermit { _permits: self.permits.clone() })
     }
 
     /// Records the largest backlog among the nodes that answered a ranking.
     pub fn record_ranking(&self, backlog: Duration, now: Instant) {
-        let LimitState { limit, recent_backlog, window } = &mut *self.state.lock();
-        recent_backlog.record_sample(backlog);
+        let LimitState { limit, window } = &mut *self.state.lock();
         let (start_time, min_backlog) = window.get_or_insert((now, backlog));
         *min_backlog = backlog.min(*min_backlog);
         if now - *start_time < WINDOW {
@@ -115,9 +102,7 @@ mod tests {
             drop(permits);
             acquire_permits(&limit).len()
         };
-        assert!(limit.try_acquire_permit().unwrap().has_spare_capacity);
         assert_eq!(measure_next_limit([900, 50, 900]), 384);
-        assert!(!limit.try_acquire_permit().unwrap().has_spare_capacity);
         assert_eq!(measure_next_limit([900, 400, 900]), 96);
         assert_eq!(measure_next_limit([900, 900, 900]), 32);
         assert_eq!(measure_next_limit([0, 0, 0]), 48);

@@ -17,11 +17,11 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
 
+use super::lane::Lane;
 use super::metrics;
-use super::node_load::Lane;
-use super::remote_node::RemoteNode;
+use super::remote_node::{PendingMessage, RemoteNode};
 use super::reply_budget::ReplyBudget;
-use super::routes::NodeSet;
+use super::routes::Routes;
 use crate::search::protocol::{Operation, Part, PartMessage, PartReplies, PartResult};
 
 /// Longer than a full batch queue plus a cold load. Hedges and pings react much sooner.
@@ -62,18 +62,18 @@ impl<O: Operation> MessageBatcher<O> {
 
     /// Chooses the group with the least pending work for each node, rotating among equals. All
     /// requests of one message batch get the same group.
-    pub fn choose_group(&self, NodeSet { topology, nodes }: &NodeSet, lane: Lane) -> usize {
-        let (choice, group_count) = (&mut *self.group_choice.lock(), topology.groups.len());
+    pub fn choose_group(&self, Routes { groups, nodes, .. }: &Routes, lane: Lane) -> usize {
+        let (choice, group_count) = (&mut *self.group_choice.lock(), groups.len());
         if let Some(index) = choice.batch_index.filter(|_| !lane.is_bulk()) {
             return index;
         }
         let get_load = |&index: &usize| {
-            let group = &nodes[topology.groups[index].clone()];
-            group.iter().map(|node| node.lock_lane(lane).pending_shard_count << 8).sum::<usize>()
-                / group.len()
+            let counts =
+                groups[index].iter().map(|&node| nodes[node].count_pending_shards(lane) << 8);
+            counts.sum::<usize>().checked_div(groups[index].len()).unwrap_or(usize::MAX)
         };
         let indexes = (1..=group_count).map(|offset| (choice.last_index + offset) % group_count);
-        choice.last_index = indexes.min_by_key(get_load).expect("there is at least one group");
+        choice.last_index = indexes.min_by_key(get_load).unwrap_or_default();
         choice.batch_index = choice.batch_index.or((!lane.is_bulk()).then_some(choice.last_index));
         choice.last_index
     }
@@ -112,7 +112,7 @@ async fn send_batches<O: Operation>(
         parts.extend(std::iter::from_fn(|| queue.try_recv().ok()).flatten());
         let mut messages: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for part in parts.into_iter().filter(|part| !part.sender.is_closed()) {
-            messages.entry(part.node.member.id).or_default().push(part);
+            messages.entry(part.node.id).or_default().push(part);
         }
         next_batch_time = Instant::now() + message_interval * messages.len() as u32;
         for parts in messages.into_values() {
@@ -121,47 +121,20 @@ async fn send_batches<O: Operation>(
     }
 }
 
-/// Counts a message in its node's load until its first reply.
-struct PendingMessage {
-    node: Arc<RemoteNode>,
-    lane: Lane,
-    /// Zero once the message has had a reply.
-    shard_count: usize,
-    send_time: Instant,
-}
-
-impl PendingMessage {
-    fn record_reply(&mut self, backlog: Duration) {
-        let shard_count = std::mem::take(&mut self.shard_count);
-        if shard_count > 0 {
-            let mut load = self.node.lock_lane(self.lane);
-            load.record_reply(shard_count, self.send_time, backlog, Instant::now());
-        }
-    }
-}
-
-impl Drop for PendingMessage {
-    fn drop(&mut self) {
-        if self.shard_count > 0 {
-            let mut load = self.node.lock_lane(self.lane);
-            load.record_cancellation(self.shard_count, self.send_time, Instant::now());
-        }
-    }
-}
-
 /// Sends `parts`, which have one destination, and cancels the call once all of them are cancelled.
 /// The message counts as pending even before the future is polled.
 fn send_message<O: Operation>(lane: Lane, parts: Vec<OutgoingPart<O>>) -> impl Future<Output = ()> {
-    let (node, send_time) = (parts[0].node.clone(), Instant::now());
+    let node = parts[0].node.clone();
     let shard_count = parts.iter().map(|part| part.shard_count).sum();
-    node.lock_lane(lane).record_message(shard_count, send_time);
-    let mut pending = PendingMessage { node: node.clone(), lane, shard_count, send_time };
+    let mut pending = Some(PendingMessage::new(node.clone(), lane, shard_count));
     let (parts, senders): (Vec<_>, Vec<_>) =
         parts.into_iter().map(|outgoing| (outgoing.part, Some(outgoing.sender))).unzip();
     async move {
         let senders = Mutex::new(senders);
         let deliver_replies = |mut replies: PartReplies<O::Output>, payload| {
-            pending.record_reply(replies.backlog);
+            if let Some(pending) = pending.take() {
+                pending.record_reply(replies.service_time + replies.backlog);
+            }
             replies.restore_payload::<O>(payload);
             for (index, result) in replies.results {
                 if let Some(sender) = senders.lock().get_mut(index).and_then(Option::take) {
@@ -183,7 +156,7 @@ fn send_message<O: Operation>(lane: Lane, parts: Vec<OutgoingPart<O>>) -> impl F
         let call = async {
             metrics::MESSAGES.inc();
             metrics::PARTS.inc_by(message.parts.len() as u64);
-            let address = &node.member.address;
+            let address = &node.address;
             node.rpc_client.call_streaming(address, &message, CALL_TIMEOUT, deliver_replies).await
         };
         if senders.lock().iter().flatten().all(oneshot::Sender::is_closed) {

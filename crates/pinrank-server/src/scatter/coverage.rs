@@ -19,10 +19,9 @@ use tokio::time::{Instant, sleep_until};
 
 use super::attempts::{Attempt, AttemptState, NodeChooser};
 use super::batcher::{Delivery, MessageBatcher, OutgoingPart};
+use super::lane::Lane;
 use super::metrics;
-use super::node_load::Lane;
-use super::remote_node::RemoteNode;
-use super::replica_choice::{Availability, ReplicaStatus};
+use super::remote_node::{Availability, RemoteNode};
 use super::routes::RouteCache;
 use crate::search::SearchConfig;
 use crate::search::placement::Shard;
@@ -32,6 +31,8 @@ use crate::search::protocol::{Operation, Part, PartOutput, Refusal, SegmentSelec
 const CHECK_INTERVALS: (Duration, Duration) = (Duration::from_millis(5), Duration::from_millis(25));
 /// A node is pinged when it has answered nothing for half of a part's age, within these bounds.
 const PING_DELAYS: (Duration, Duration) = (Duration::from_millis(25), Duration::from_millis(200));
+/// A part is stuck if it is late by this much, whatever the node's other parts do.
+const STUCK_DELAY: Duration = Duration::from_secs(1);
 /// Covers the requests that a busy coordinator sends to a node before it notices a stall.
 const MAX_HEDGE_BURST: u32 = 32;
 
@@ -63,6 +64,7 @@ pub(super) struct Scatterer<O: Operation> {
 /// The state of one request. Each uncovered shard is in `unassigned` or in one pending attempt.
 struct Progress<'a, T> {
     request: ScatterRequest<'a>,
+    start_time: Instant,
     group_index: usize,
     is_covered: Vec<bool>,
     uncovered_count: usize,
@@ -98,10 +100,13 @@ impl<O: Operation> Scatterer<O> {
         self.get_hedge_budget(lane).record_request();
         let group_index = match self.prefers_first_group {
             true => 0,
-            false => self.batcher.choose_group(&*self.routes.get_node_set()?, lane),
+            false => self.batcher.choose_group(&*self.routes.get_routes()?, lane),
         };
+        let (start_time, mut deliveries, mut sent_count) =
+            (Instant::now(), FuturesUnordered::new(), 0);
         let mut progress = Progress {
             request,
+            start_time,
             group_index,
             is_covered: vec![false; shard_count],
             uncovered_count: shard_count,
@@ -109,8 +114,6 @@ impl<O: Operation> Scatterer<O> {
             attempts: Vec::new(),
             replies: Vec::new(),
         };
-        let (start_time, mut deliveries, mut sent_count) =
-            (Instant::now(), FuturesUnordered::new(), 0);
         let mut check_timer =
             pin!(sleep_until(start_time + lane.get_lateness_margin().min(CHECK_INTERVALS.1)));
         loop {
@@ -136,7 +139,7 @@ impl<O: Operation> Scatterer<O> {
                     progress.record_delivery(index, delivery)?;
                     if progress.uncovered_count == 0 {
                         let (method, count) = (O::METHOD, progress.attempts.len());
-                        let address = &progress.attempts[index].node.member.address;
+                        let address = &progress.attempts[index].node.address;
                         record_note(format_args!("{method}: {count} parts, last from {address}"));
                         return Ok(progress.replies);
                     }
@@ -160,18 +163,39 @@ impl<O: Operation> Scatterer<O> {
 
     /// If groups share cores, moving work slows down the busy node that it is meant to relieve. So
     /// only pings count there.
-    fn get_status(&self, node: &RemoteNode, lane: Lane, now: Instant) -> ReplicaStatus {
+    fn get_availability(&self, node: &RemoteNode, lane: Lane, now: Instant) -> Availability {
         match self.prefers_first_group {
-            true => ReplicaStatus { availability: node.get_availability(), expected_latency: None },
-            false => node.get_status(lane, now),
+            true => node.get_ping_availability(),
+            false => node.get_availability(lane, now),
         }
     }
 
     fn create_chooser<'a>(&self, progress: &'a Progress<O::Output>) -> Result<NodeChooser<'a>> {
-        let (ScatterRequest { snapshot, shards, lane }, now) = (&progress.request, Instant::now());
-        let (routes, get_status) =
-            (self.routes.get_routes(snapshot)?, |node: &_| self.get_status(node, *lane, now));
-        Ok(NodeChooser::new(routes, shards, &progress.attempts, progress.group_index, get_status))
+        let Progress { ref request, ref attempts, start_time, group_index, .. } = *progress;
+        let (routes, shards, now) = (self.routes.get_routes()?, request.shards, Instant::now());
+        let availabilities = routes
+            .nodes
+            .iter()
+            .map(|node| self.get_availability(node, request.lane, now))
+            .collect();
+        // A take or a lookup does not wait in the queue.
+        let is_queued =
+            matches!(request.lane, Lane::Search | Lane::BulkScan) && !self.prefers_first_group;
+        let costs = routes
+            .nodes
+            .iter()
+            .map(|node| node.delay.lock().get_cost(now).filter(|_| is_queued))
+            .collect();
+        Ok(NodeChooser {
+            routes,
+            shards,
+            attempts,
+            group_index,
+            availabilities,
+            costs,
+            start_time,
+            now,
+        })
     }
 
     fn assign_shards(&self, progress: &mut Progress<O::Output>) -> Result<()> {
@@ -189,20 +213,26 @@ impl<O: Operation> Scatterer<O> {
     /// Pings silent nodes, replaces the parts of dead ones, and hedges those of late ones.
     fn check_attempts(&self, progress: &mut Progress<O::Output>, now: Instant) -> Result<()> {
         let lane = progress.request.lane;
+        // If most nodes are late, the request is expensive, and would be as late on other replicas.
+        let running_count = progress.attempts.iter().filter(|attempt| attempt.is_running()).count();
+        let is_straggling = 2 * running_count <= progress.attempts.len();
         for index in 0..progress.attempts.len() {
             let Attempt { node, shard_indexes, start_time, state: AttemptState::Pending, .. } =
                 &progress.attempts[index]
             else {
                 continue;
             };
-            let (age, availability) =
-                (now - *start_time, self.get_status(node, lane, now).availability);
+            let age = now - *start_time;
             if age >= PING_DELAYS.0 {
                 let silence_start = now - (age / 2).clamp(PING_DELAYS.0, PING_DELAYS.1);
-                node.rpc_client.probe_if_silent_since(&node.member.address, silence_start);
+                node.rpc_client.probe_if_silent_since(&node.address, silence_start);
             }
+            let availability = match is_straggling {
+                true => self.get_availability(node, lane, now),
+                false => node.get_ping_availability(),
+            };
             if availability == Availability::Ready
-                && age < node.lock_lane(lane).get_max_part_age(lane)
+                && age < node.latencies.get_limit(lane) + STUCK_DELAY
             {
                 continue;
             }
@@ -220,7 +250,7 @@ impl<O: Operation> Scatterer<O> {
                     continue;
                 };
                 metrics::HEDGES.inc();
-                record_note(format_args!("hedged {} after {age:.0?}", node.member.address));
+                record_note(format_args!("hedged {} after {age:.0?}", node.address));
                 progress.attempts.extend(hedges);
             }
             progress.attempts[index].state = AttemptState::Replaced;
@@ -235,7 +265,7 @@ impl<T> Progress<'_, T> {
         let part_shards = attempt.shard_indexes.iter().map(|&index| &shards[index]);
         let expected_digest =
             part_shards.clone().map(|shard| shard.digest).fold(0, u64::wrapping_add);
-        let address = &attempt.node.member.address;
+        let address = &attempt.node.address;
         let refusal = match result {
             Ok(PartOutput { digest, output }) if digest == expected_digest => {
                 let cover_shard =
@@ -258,9 +288,6 @@ impl<T> Progress<'_, T> {
                 if ids.is_empty() {
                     ids.extend(part_shards.map(|shard| shard.id));
                 }
-                attempt
-                    .node
-                    .track_loads(self.request.snapshot.id, ids.iter().map(|&id| (id, None)));
                 Refusal::Loading(ids)
             }
             Err(refusal) => refusal,

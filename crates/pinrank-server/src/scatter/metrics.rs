@@ -11,6 +11,10 @@ pinrank_core::define_metrics! {
         "Parts repeated because a node was presumed dead";
     REFUSALS: IntCounter = "pinrank_scatter_refusals_total",
         "Parts that failed or found a segment loading";
+    RANKINGS: IntCounter = "pinrank_scatter_rankings_total",
+        "Queries with interactive priority";
+    TAKES: IntCounter = "pinrank_scatter_takes_total",
+        "Small searches that needed more rows than their replies had";
     SECOND_ROUNDS: IntCounter = "pinrank_scatter_second_rounds_total",
         "Queries for which a quota was too small";
 }

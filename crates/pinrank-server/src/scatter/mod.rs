@@ -5,17 +5,17 @@ mod attempts;
 mod batcher;
 mod config;
 mod coverage;
+mod lane;
 mod merge;
 mod metrics;
-mod node_load;
 mod preload;
 mod quota;
 mod rank;
 mod remote_node;
-mod replica_choice;
 mod reply_budget;
 mod routes;
 mod rows;
+mod shedding;
 #[cfg(test)]
 pub(crate) mod tests;
 
@@ -23,7 +23,7 @@ use std::sync::Arc;
 
 use moka::sync::Cache;
 use parking_lot::Mutex;
-use pinrank_catalog::Membership;
+use pinrank_catalog::{Catalog, Membership};
 use pinrank_core::TableId;
 use pinrank_rpc::RpcClient;
 
@@ -31,15 +31,14 @@ use self::admission::ConcurrencyLimit;
 pub use self::admission::SearchPermit;
 pub use self::config::RoutingConfig;
 use self::coverage::Scatterer;
-use self::node_load::Lane;
+use self::lane::Lane;
 use self::quota::QuotaPolicy;
 pub(crate) use self::rank::is_interactive_size;
 pub use self::rank::{RankRequest, Ranking};
 use self::routes::RouteCache;
-pub(crate) use self::rows::estimate_row_bytes;
 pub use crate::search::Priority;
 use crate::search::SearchConfig;
-use crate::search::placement::ShardMapCache;
+use crate::search::placement::{AssignmentWatch, ShardMapCache};
 use crate::search::protocol::{FindIds, FindRows, RankRows, TakeRows};
 
 const MAX_QUOTA_POLICY_COUNT: u64 = 10_000;
@@ -70,8 +69,14 @@ struct ClusterState {
 impl SearchCluster {
     /// Creates the client of the search nodes in `membership`. It needs a Tokio runtime, and sends
     /// nothing while it is idle.
-    pub fn new(membership: Membership, rpc_client: RpcClient, config: &SearchConfig) -> Self {
-        let routes = Arc::new(RouteCache::new(membership, rpc_client));
+    pub fn new(
+        catalog: Catalog,
+        membership: Membership,
+        rpc_client: RpcClient,
+        config: &SearchConfig,
+    ) -> Self {
+        let routes =
+            Arc::new(RouteCache::new(AssignmentWatch::new(catalog), membership, rpc_client));
         let state = ClusterState {
             shard_maps: ShardMapCache::default(),
             ranks: Scatterer::start(routes.clone(), Lane::Search, config),

@@ -3,20 +3,23 @@
 /// The quota covers this many standard deviations of a node's share of a random top K.
 const DEVIATION_COUNT: f64 = 4.0;
 const MIN_SLACK: f64 = 4.0;
-/// The slack settles where this fraction of queries needs a second round: below the p99.
-const TARGET_SECOND_ROUND_RATE: f64 = 0.005;
+/// A slack settles where this fraction of queries needs another round: below the p99.
+const TARGET_MISS_RATE: f64 = 0.005;
 const LEARNING_RATE: f64 = 0.2;
+/// Every node sends its attached rows, so beyond this a take costs less than avoiding it.
+const MAX_ATTACHED_SLACK: f64 = 12.0;
 
 /// Learns how unevenly the top rows of one table are spread over nodes. Near-duplicates that were
 /// written together, and tables sorted by topic, concentrate them far more than chance would.
 #[derive(Clone, Copy)]
 pub(super) struct QuotaPolicy {
     slack: f64,
+    attached_slack: f64,
 }
 
 impl Default for QuotaPolicy {
     fn default() -> Self {
-        Self { slack: 2.0 * MIN_SLACK }
+        Self { slack: 2.0 * MIN_SLACK, attached_slack: MIN_SLACK }
     }
 }
 
@@ -26,18 +29,34 @@ impl QuotaPolicy {
         bound_top_row_count(k, share, self.slack)
     }
 
+    /// Returns for how many of those hits the part returns the columns too.
+    pub fn count_attached_rows(self, k: usize, share: f64) -> usize {
+        bound_top_row_count(k, share, self.attached_slack.min(self.slack))
+    }
+
     /// Records that `second_round_count` of `query_count` queries for `k` rows had too few.
     pub fn record_outcome(&mut self, k: usize, query_count: usize, second_round_count: usize) {
-        let excess = second_round_count as f64 - TARGET_SECOND_ROUND_RATE * query_count as f64;
-        let factor = (LEARNING_RATE * excess).min(1.0).exp();
         // A limit of `k` would cut short the step after each second round, and so raise their rate.
-        self.slack = (self.slack * factor).min(2.0 * k as f64).max(MIN_SLACK);
+        self.slack = adjust_slack(self.slack, query_count, second_round_count)
+            .min(2.0 * k as f64)
+            .max(MIN_SLACK);
     }
+
+    /// Records whether a search with attached rows needed a take.
+    pub fn record_take(&mut self, needs_take: bool) {
+        self.attached_slack =
+            adjust_slack(self.attached_slack, 1, needs_take.into()).clamp(1.0, MAX_ATTACHED_SLACK);
+    }
+}
+
+fn adjust_slack(slack: f64, query_count: usize, miss_count: usize) -> f64 {
+    let excess = miss_count as f64 - TARGET_MISS_RATE * query_count as f64;
+    slack * (LEARNING_RATE * excess).min(1.0).exp()
 }
 
 /// Returns `slack` more than the most rows of a random top `k` that the fraction `share` of the rows
 /// is likely to hold, but at most `k`.
-pub(super) fn bound_top_row_count(k: usize, share: f64, slack: f64) -> usize {
+fn bound_top_row_count(k: usize, share: f64, slack: f64) -> usize {
     let mean = k as f64 * share;
     let deviation = (mean * (1.0 - share)).sqrt();
     k.min((mean + DEVIATION_COUNT * deviation + slack).ceil() as usize)

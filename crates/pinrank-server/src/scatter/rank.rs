@@ -16,10 +16,9 @@ use tokio::sync::OwnedMutexGuard;
 use tokio::time::Instant;
 
 use super::coverage::{Reply, ScatterRequest};
+use super::lane::Lane;
 use super::merge::{MergedHits, NodeHits, Shortfall};
-use super::node_load::Lane;
-use super::quota::bound_top_row_count;
-use super::{SearchCluster, SearchPermit, estimate_row_bytes, metrics};
+use super::{SearchCluster, SearchPermit, metrics};
 use crate::search::Priority;
 use crate::search::placement::Shard;
 use crate::search::protocol::{RankQuery, RankRows, SegmentSelection};
@@ -31,8 +30,8 @@ const MAX_INTERACTIVE_HIT_COUNT: usize = 16_384;
 const MAX_SHARED_HIT_COUNT: usize = 2048;
 /// The columns of a result up to this size return with its hits, which usually saves a round of
 /// takes. See journal/search-columns.md.
-const MAX_ATTACHED_ROW_COUNT: usize = 128;
-const MAX_ATTACHED_BYTES: usize = 64 << 10;
+const MAX_ATTACHED_ROW_COUNT: usize = 512;
+const MAX_ATTACHED_BYTES: usize = 256 << 10;
 /// A request is divided into chunks that bound the size of a message.
 const MAX_CHUNK_QUERY_COUNT: usize = 512;
 const MAX_CHUNK_HIT_COUNT: usize = 1 << 20;
@@ -118,7 +117,10 @@ impl SearchCluster {
         if !is_interactive_size(query_count, k) {
             request.priority = Priority::Batch;
         }
-        let group_count = self.state.routes.get_node_set()?.topology.groups.len();
+        if request.priority == Priority::Interactive {
+            metrics::RANKINGS.inc_by(query_count as u64);
+        }
+        let group_count = self.state.routes.get_routes()?.groups.len().max(1);
         let group_count = if self.state.prefers_first_group { 1 } else { group_count };
         let chunk_count = (query_count / MIN_CHUNK_QUERY_COUNT).clamp(1, group_count);
         let chunk_length = (query_count.div_ceil(chunk_count))
@@ -140,14 +142,17 @@ impl SearchCluster {
     async fn rank_chunk(&self, request: RankRequest) -> Result<Ranking> {
         let request = &Arc::new(request);
         let (snapshot, query_count, k) = (&request.snapshot, request.vectors.len(), request.k);
-        let shards = &self.state.shard_maps.get_shards(snapshot).0;
+        let shards = &self.state.shard_maps.get_shards(snapshot).shards;
         let shared_policy =
             self.state.quota_policies.get_with((snapshot.id.table_id, k.ilog2()), Arc::default);
         let policy = *shared_policy.lock();
-        // Most of a large quota is slack, whose rows are rarely in the result.
+        let attaches_columns = self.can_attach_columns(request);
         let plan_part = |row_count: u64| {
             let share = row_count as f64 / snapshot.summary.row_count as f64;
-            (policy.compute_quota(k, share), bound_top_row_count(k, share, 1.0))
+            (
+                policy.compute_quota(k, share),
+                usize::from(attaches_columns) * policy.count_attached_rows(k, share),
+            )
         };
         let all_queries = (0..query_count).collect();
         let replies =
@@ -165,12 +170,26 @@ impl SearchCluster {
         if request.columns.is_empty() {
             return merged.take_ranking(request);
         }
-        if !can_attach_columns(request) {
+        if !attaches_columns {
             return process_hits(request, move |request| merged.take_ranking(request)).await;
         }
         let ranking = merged.take_ranking(request)?;
+        let needs_take =
+            (0..ranking.ids.len()).any(|index| merged.find_attached_row(index).is_none());
+        metrics::TAKES.inc_by(needs_take.into());
+        shared_policy.lock().record_take(needs_take);
         let rows = self.gather_columns(request, &merged, &ranking.addresses).await?;
         Ok(Ranking { rows, ..ranking })
+    }
+
+    fn can_attach_columns(
+        &self,
+        RankRequest { snapshot, vectors, k, columns, .. }: &RankRequest,
+    ) -> bool {
+        let row_count = vectors.len().saturating_mul(*k);
+        !columns.is_empty()
+            && row_count <= MAX_ATTACHED_ROW_COUNT
+            && row_count * self.estimate_row_bytes(snapshot, columns) <= MAX_ATTACHED_BYTES
     }
 
     /// Returns the columns of the result's rows, if it has any. It takes those that no reply has.
@@ -217,11 +236,12 @@ impl SearchCluster {
         let get_min_score = |query_index| {
             merged.find_kth_row(query_index).map(|(score, _)| score).or(request.min_score)
         };
+        let attached_count = usize::from(self.can_attach_columns(request)) * request.k;
         let rounds =
             shortfalls.into_iter().map(|Shortfall { shard_indexes, query_indexes }| async move {
                 let shards = shard_indexes.iter().map(|&index| shards[index].clone()).collect_vec();
                 self.run_round(request, &shards, query_indexes, get_min_score, |_| {
-                    (request.k, request.k)
+                    (request.k, attached_count)
                 })
                 .await
             });
@@ -243,11 +263,8 @@ impl SearchCluster {
         let create_query =
             |&index: &usize| RankQuery::new(&request.vectors[index], get_min_score(index));
         let queries: Arc<[_]> = query_indexes.iter().map(create_query).collect();
-        let attaches_columns = can_attach_columns(request);
         let plan_part = |shard_indexes: &[usize]| {
-            let (quota, attached_count) =
-                plan_part(shard_indexes.iter().map(|&index| shards[index].live_row_count).sum());
-            (quota, if attaches_columns { attached_count } else { 0 })
+            plan_part(shard_indexes.iter().map(|&index| shards[index].live_row_count).sum())
         };
         let filter = request.filter.as_deref().map(Arc::from);
         let create_part = |shard_indexes: &[usize]| {
@@ -296,13 +313,6 @@ async fn process_hits<T: Send + 'static>(
 pub(crate) fn is_interactive_size(query_count: usize, k: usize) -> bool {
     query_count <= MAX_INTERACTIVE_QUERY_COUNT
         && query_count.saturating_mul(k) <= MAX_INTERACTIVE_HIT_COUNT
-}
-
-fn can_attach_columns(RankRequest { snapshot, vectors, k, columns, .. }: &RankRequest) -> bool {
-    let row_count = vectors.len().saturating_mul(*k);
-    !columns.is_empty()
-        && row_count <= MAX_ATTACHED_ROW_COUNT
-        && row_count * estimate_row_bytes(snapshot, columns) <= MAX_ATTACHED_BYTES
 }
 
 /// Refuses bad input even if the snapshot has no segment on which a search node would notice it.

@@ -1,103 +1,124 @@
-//! One search node as a coordinator sees it: its speed, its health and the shards that it lacks.
+//! One search node as a coordinator sees it: its unanswered messages and its health.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use foldhash::HashMap;
-use parking_lot::{Mutex, MutexGuard};
-use pinrank_core::{Error, Result, SnapshotId, TableId};
+use parking_lot::Mutex;
+use pinrank_core::{Error, NodeId, Result};
 use pinrank_rpc::policy::PeerState;
 use pinrank_rpc::{Request, RpcClient};
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
-use super::node_load::{Lane, NodeLoad};
-use super::replica_choice::{Availability, ReplicaStatus};
-use crate::search::placement::{Member, ShardId};
-use crate::search::protocol::PreloadShards;
+use super::lane::{Lane, LaneLatencies};
+use super::shedding::DelayEstimate;
 
-const PRELOAD_TIMEOUT: Duration = Duration::from_secs(60);
-/// After a preload fails, other replicas are preferred for this long.
-const FAILURE_BACKOFF: Duration = Duration::from_millis(250);
+/// A load takes as long as it takes. Pings detect a failed node long before this.
+const PRELOAD_TIMEOUT: Duration = Duration::from_secs(3600);
 
-/// The shards that a node is loading, each with a former owner that still holds it.
-pub(super) type ShardLoads = HashMap<(TableId, ShardId), Option<Arc<Member>>>;
+/// Whether a node can serve a shard now, from best to worst.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Availability {
+    Ready,
+    /// It has been silent for unusually long.
+    Late,
+    /// It lacks the shard's segments or the snapshot.
+    Loading,
+    /// It is presumed dead.
+    Unreachable,
+}
 
 pub(super) struct RemoteNode {
-    pub member: Arc<Member>,
+    pub id: NodeId,
+    pub address: String,
     pub rpc_client: RpcClient,
-    pub loads: Mutex<ShardLoads>,
-    lanes: [Mutex<NodeLoad>; Lane::COUNT],
+    pub latencies: Arc<LaneLatencies>,
+    pub delay: Mutex<DelayEstimate>,
+    pub lanes: [Mutex<LaneActivity>; Lane::COUNT],
+}
+
+#[derive(Default)]
+pub(super) struct LaneActivity {
+    /// The shards of the messages that have had no reply.
+    pending_shard_count: usize,
+    /// When the node last replied or, if that is later, was sent a message while none was pending.
+    silence_start: Option<Instant>,
+}
+
+/// Counts a message as unanswered until it is dropped.
+pub(super) struct PendingMessage {
+    node: Arc<RemoteNode>,
+    lane: Lane,
+    shard_count: usize,
+    send_time: Instant,
+}
+
+impl PendingMessage {
+    pub fn new(node: Arc<RemoteNode>, lane: Lane, shard_count: usize) -> Self {
+        let (send_time, mut activity) = (Instant::now(), node.lanes[lane as usize].lock());
+        if activity.pending_shard_count == 0 {
+            activity.silence_start = Some(send_time);
+        }
+        activity.pending_shard_count += shard_count;
+        drop(activity);
+        Self { node, lane, shard_count, send_time }
+    }
+
+    /// `delay` is the time that the node says a part takes on it.
+    pub fn record_reply(self, delay: Duration) {
+        let (Self { node, lane, send_time, .. }, now) = (&self, Instant::now());
+        node.lanes[*lane as usize].lock().silence_start = Some(now);
+        node.latencies.record_latency(*lane, now - *send_time);
+        if *lane == Lane::Search {
+            node.delay.lock().record_delay(delay, now);
+        }
+    }
+}
+
+impl Drop for PendingMessage {
+    fn drop(&mut self) {
+        self.node.lanes[self.lane as usize].lock().pending_shard_count -= self.shard_count;
+    }
 }
 
 impl RemoteNode {
-    pub fn new(member: Arc<Member>, rpc_client: RpcClient) -> Arc<Self> {
-        Arc::new(Self { member, rpc_client, loads: Mutex::default(), lanes: Default::default() })
+    pub fn count_pending_shards(&self, lane: Lane) -> usize {
+        self.lanes[lane as usize].lock().pending_shard_count
     }
 
-    pub fn lock_lane(&self, lane: Lane) -> MutexGuard<'_, NodeLoad> {
-        self.lanes[lane as usize].lock()
-    }
-
-    /// Returns the status for the shards that the node holds. Searches are its most frequent
-    /// traffic, so they measure its speed for every lane.
-    pub fn get_status(&self, lane: Lane, now: Instant) -> ReplicaStatus {
-        // A brief stall costs a bulk scan less than repeating it would.
-        let is_late = [lane, if lane == Lane::BulkScan { lane } else { Lane::Search }]
-            .into_iter()
-            .any(|lane| self.lock_lane(lane).is_late(lane, now));
-        let expected_latency = self.lock_lane(Lane::Search).get_expected_latency(now);
-        let availability = match self.get_availability() {
-            Availability::Ready if is_late => Availability::Late,
-            availability => availability,
+    /// Returns the availability for the shards that the node holds. A node with a long queue keeps
+    /// replying, so it is not late: repeating its parts would only lengthen other queues.
+    pub fn get_availability(&self, lane: Lane, now: Instant) -> Availability {
+        let is_late = |lane: Lane| {
+            let LaneActivity { pending_shard_count, silence_start } =
+                *self.lanes[lane as usize].lock();
+            pending_shard_count > 0
+                && silence_start.is_some_and(|start| now - start > self.latencies.get_limit(lane))
         };
-        ReplicaStatus { availability, expected_latency }
+        // Searches notice a stall first. But it costs a bulk scan less than repeating it would.
+        match self.get_ping_availability() {
+            Availability::Ready
+                if is_late(lane) || lane != Lane::BulkScan && is_late(Lane::Search) =>
+            {
+                Availability::Late
+            }
+            availability => availability,
+        }
     }
 
     /// Returns what pings alone show.
-    pub fn get_availability(&self) -> Availability {
-        match self.rpc_client.get_peer_state(&self.member.address) {
+    pub fn get_ping_availability(&self) -> Availability {
+        match self.rpc_client.get_peer_state(&self.address) {
             PeerState::Responsive | PeerState::Degraded => Availability::Ready,
             PeerState::Late => Availability::Late,
             PeerState::Unreachable => Availability::Unreachable,
         }
     }
 
-    /// Counts `shards` as loading until the node has them. The end of a load is learned from a
-    /// preload call, because probing with requests would cost each of them a second round.
-    pub fn track_loads(
-        self: &Arc<Self>,
-        snapshot: SnapshotId,
-        shards: impl IntoIterator<Item = (ShardId, Option<Arc<Member>>)>,
-    ) {
-        let (mut loads, mut request) =
-            (self.loads.lock(), PreloadShards { snapshot, shards: Vec::new() });
-        for (shard, former_owner) in shards {
-            loads.entry((snapshot.table_id, shard)).or_insert_with(|| {
-                request.shards.push(shard);
-                former_owner
-            });
-        }
-        if request.shards.is_empty() {
-            return;
-        }
-        let node = self.clone();
-        tokio::spawn(async move {
-            if node.preload(&request).await.is_err() {
-                sleep(FAILURE_BACKOFF).await;
-            }
-            let mut loads = node.loads.lock();
-            request
-                .shards
-                .iter()
-                .for_each(|&shard| drop(loads.remove(&(snapshot.table_id, shard))));
-        });
-    }
-
     /// Returns when the node has answered `request`. Fails once it is unreachable, so that a commit
     /// stops waiting for a dead node.
     pub async fn preload(&self, request: &impl Request<Response = ()>) -> Result<()> {
-        let (rpc_client, address) = (&self.rpc_client, &self.member.address);
-        if self.get_availability() != Availability::Unreachable {
+        let (rpc_client, address) = (&self.rpc_client, &self.address);
+        if self.get_ping_availability() != Availability::Unreachable {
             tokio::select! {
                 biased;
                 result = rpc_client.call(address, request, PRELOAD_TIMEOUT) => return result,

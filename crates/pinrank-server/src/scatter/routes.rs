@@ -1,140 +1,110 @@
-//! The nodes that probably hold each shard of a snapshot.
+//! The stored assignment of shards, resolved to the search nodes that are members now.
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use moka::sync::Cache;
 use parking_lot::Mutex;
-use pinrank_catalog::Membership;
-use pinrank_core::{Error, Result, SnapshotId, TableId};
+use pinrank_catalog::{Membership, NodeInfo};
+use pinrank_core::{Error, NodeId, Result};
 use pinrank_rpc::RpcClient;
-use pinrank_table::Snapshot;
+use pinrank_table::ShardId;
 
+use super::lane::LaneLatencies;
 use super::remote_node::RemoteNode;
-use crate::search::placement::{Member, Placement, ShardId, Topology, TopologyTracker};
+use crate::search::placement::{Assignment, AssignmentWatch};
 
-const SNAPSHOT_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
-const TABLE_IDLE_TIMEOUT: Duration = Duration::from_secs(600);
-
-/// The current search nodes.
 #[derive(Default)]
-pub(super) struct NodeSet {
-    pub topology: Arc<Topology>,
-    /// Indexed like [`Topology::members`].
-    pub nodes: Vec<Arc<RemoteNode>>,
-}
-
-impl NodeSet {
-    pub fn find_index(&self, member: &Member) -> Option<usize> {
-        self.nodes.iter().position(|node| *node.member == *member)
-    }
-
-    fn find_node(&self, member: &Member) -> Option<&Arc<RemoteNode>> {
-        Some(&self.nodes[self.find_index(member)?])
-    }
-}
-
-/// The routes of one snapshot. Its topology has at least one group.
 pub(super) struct Routes {
-    pub node_set: Arc<NodeSet>,
-    pub table_id: TableId,
-    placement: Arc<Placement>,
-    /// The placement of the newest version that this coordinator has seen.
-    newest: Arc<Placement>,
+    pub assignment: Arc<Assignment>,
+    members: Arc<Vec<NodeInfo>>,
+    /// Sorted by ID. The other fields and the methods name a node by its index here.
+    pub nodes: Vec<Arc<RemoteNode>>,
+    /// For each group, the owner of each shard.
+    owners: Vec<Vec<Option<u16>>>,
+    /// The members of each group.
+    pub groups: Vec<Vec<usize>>,
 }
 
 impl Routes {
-    /// Returns the owner of `shard` in each group, as an index into [`NodeSet::nodes`].
-    pub fn get_owner_indexes(&self, shard: ShardId) -> &[u16] {
-        // Nodes load by the latest version, so an older snapshot follows it where it can.
-        match self.newest.has_same_rows(&self.placement, shard) {
-            true => self.newest.get_owner_indexes(shard),
-            false => self.placement.get_owner_indexes(shard),
-        }
+    /// Lists the owners of `shard`, starting with the one in group `group_index`.
+    pub fn list_owners(&self, shard: ShardId, group_index: usize) -> impl Iterator<Item = usize> {
+        let groups = self.owners.iter().cycle().skip(group_index).take(self.owners.len());
+        groups.filter_map(move |owners| owners[shard.get_index()].map(usize::from))
+    }
+
+    /// Lists the owners of `shard` and the targets of its moves, with repetitions.
+    pub fn list_holders(&self, shard: ShardId) -> impl Iterator<Item = usize> {
+        self.assignment.list_holders(shard).filter_map(|node_id| self.find_index(node_id))
+    }
+
+    pub fn find_index(&self, node_id: NodeId) -> Option<usize> {
+        self.nodes.binary_search_by_key(&node_id, |node| node.id).ok()
     }
 }
 
 pub(super) struct RouteCache {
+    pub assignment: Arc<AssignmentWatch>,
+    membership: Membership,
     rpc_client: RpcClient,
-    topology: TopologyTracker,
-    node_set: Mutex<Arc<NodeSet>>,
-    by_snapshot: Cache<SnapshotId, Arc<Placement>>,
-    /// The newest version with its placement.
-    by_table: Cache<TableId, (u64, Arc<Placement>)>,
+    latencies: Arc<LaneLatencies>,
+    current: Mutex<Arc<Routes>>,
+    empty_assignment: Arc<Assignment>,
 }
 
 impl RouteCache {
-    pub fn new(membership: Membership, rpc_client: RpcClient) -> Self {
-        Self {
-            rpc_client,
-            topology: TopologyTracker::new(membership),
-            node_set: Mutex::default(),
-            by_snapshot: Cache::builder().time_to_idle(SNAPSHOT_IDLE_TIMEOUT).build(),
-            by_table: Cache::builder().time_to_idle(TABLE_IDLE_TIMEOUT).build(),
+    pub fn new(
+        assignment: Arc<AssignmentWatch>,
+        membership: Membership,
+        rpc_client: RpcClient,
+    ) -> Self {
+        let (latencies, current, empty_assignment) = Default::default();
+        Self { assignment, membership, rpc_client, latencies, current, empty_assignment }
+    }
+
+    /// Returns the current routes, or `UNAVAILABLE` if there is no search node.
+    pub fn get_routes(&self) -> Result<Arc<Routes>> {
+        let routes = &mut *self.current.lock();
+        let members = self.membership.get_nodes();
+        let assignment =
+            self.assignment.get_assignment().unwrap_or_else(|| self.empty_assignment.clone());
+        if !(Arc::ptr_eq(&routes.members, &members) && Arc::ptr_eq(&routes.assignment, &assignment))
+        {
+            *routes = Arc::new(self.create_routes(routes, assignment, members));
+        }
+        match routes.nodes.is_empty() {
+            true => Err(Error::unavailable("no live node has the search role")),
+            false => Ok(routes.clone()),
         }
     }
 
-    /// Returns the current nodes, or `UNAVAILABLE` if there are none.
-    pub fn get_node_set(&self) -> Result<Arc<NodeSet>> {
-        let (node_set, topology) = (&mut *self.node_set.lock(), self.topology.get_topology());
-        if !Arc::ptr_eq(&node_set.topology, &topology) {
-            let get_node = |member: &Arc<Member>| {
-                (node_set.find_node(member).cloned())
-                    .unwrap_or_else(|| RemoteNode::new(member.clone(), self.rpc_client.clone()))
-            };
-            let nodes = topology.members.iter().map(get_node).collect();
-            *node_set = Arc::new(NodeSet { topology, nodes });
-        }
-        if node_set.nodes.is_empty() {
-            return Err(Error::unavailable("no live node has the search role"));
-        }
-        Ok(node_set.clone())
-    }
-
-    pub fn get_routes(&self, snapshot: &Snapshot) -> Result<Routes> {
-        let SnapshotId { table_id, version, .. } = snapshot.id;
-        let (node_set, previous) = (self.get_node_set()?, self.by_table.get(&table_id));
-        let is_current =
-            |placement: &Arc<Placement>| Arc::ptr_eq(&placement.topology, &node_set.topology);
-        let placement =
-            self.by_snapshot.get(&snapshot.id).filter(is_current).unwrap_or_else(|| {
-                let segments = snapshot.segments.iter().map(|entry| &entry.segment);
-                let previous = previous.as_ref().map(|(_, placement)| placement);
-                let placement = Placement::compute(&node_set.topology, segments, previous);
-                self.by_snapshot.insert(snapshot.id, placement.clone());
-                placement
-            });
-        let newest = match previous {
-            Some((newest_version, newest)) if newest_version >= version && is_current(&newest) => {
-                newest
-            }
-            previous => {
-                if let Some((_, old)) = previous.filter(|(_, old)| !Arc::ptr_eq(old, &placement)) {
-                    track_moves(&node_set, snapshot.id, &placement, &old);
-                }
-                self.by_table.insert(table_id, (version, placement.clone()));
-                placement.clone()
-            }
+    fn create_routes(
+        &self,
+        previous: &Routes,
+        assignment: Arc<Assignment>,
+        members: Arc<Vec<NodeInfo>>,
+    ) -> Routes {
+        let get_node = |member: &NodeInfo| {
+            let known = previous.find_index(member.id).map(|index| &previous.nodes[index]);
+            known.filter(|node| node.address == member.address).cloned().unwrap_or_else(|| {
+                Arc::new(RemoteNode {
+                    id: member.id,
+                    address: member.address.clone(),
+                    rpc_client: self.rpc_client.clone(),
+                    latencies: self.latencies.clone(),
+                    delay: Mutex::default(),
+                    lanes: Default::default(),
+                })
+            })
         };
-        Ok(Routes { node_set, table_id, placement, newest })
-    }
-
-    pub fn get_newest_placement(&self, table_id: TableId) -> Option<Arc<Placement>> {
-        self.by_table.get(&table_id).map(|(_, placement)| placement)
-    }
-}
-
-/// Keeps each moved shard on its former owner until the new one has loaded it.
-fn track_moves(node_set: &NodeSet, snapshot: SnapshotId, placement: &Placement, old: &Placement) {
-    for (shard, owner, former_owner) in placement.list_moves(old) {
-        // A former owner that had not finished its own load passes on the one before it.
-        let holder = former_owner.and_then(|former| {
-            let load =
-                node_set.find_node(former)?.loads.lock().get(&(snapshot.table_id, shard)).cloned();
-            load.unwrap_or_else(|| Some(former.clone()))
-        });
-        if let Some(node) = node_set.find_node(owner) {
-            node.track_loads(snapshot, [(shard, holder)]);
+        let nodes = members.iter().filter(|member| member.roles.search).map(get_node).collect();
+        let mut routes =
+            Routes { assignment: assignment.clone(), members, nodes, ..Routes::default() };
+        for group in &assignment.groups {
+            let find_index = |&node_id: &NodeId| routes.find_index(node_id);
+            let owners = group.owners.iter().map(|owner| Some(find_index(owner)? as u16)).collect();
+            let members = group.members.keys().filter_map(find_index).collect();
+            routes.owners.push(owners);
+            routes.groups.push(members);
         }
+        routes
     }
 }

@@ -17,8 +17,8 @@ use roaring::RoaringBitmap;
 
 use super::SearchCluster;
 use super::coverage::ScatterRequest;
-use super::node_load::Lane;
-use crate::search::placement::{Shard, ShardId, ShardMap};
+use super::lane::Lane;
+use crate::search::placement::{Shard, ShardMap};
 use crate::search::protocol::{FindIds, FindRows, SegmentSelection, TakeRows};
 
 /// A larger take gets messages of its own, each of which asks for about this much.
@@ -46,7 +46,7 @@ impl RowSource for SearchCluster {
             RowSelector::Ids(ids) if ids.len() <= MAX_SHARED_ID_COUNT => Lane::Lookup,
             _ => Lane::BulkScan,
         };
-        let shards = &ShardMap::new(snapshot, output_indexes.keys().copied()).0;
+        let shards = &ShardMap::new(snapshot, output_indexes.keys().copied()).shards;
         let create_part = |shard_indexes: &[usize]| {
             let indexes = list_segment_indexes(shards, shard_indexes).collect_vec();
             let segments = indexes.iter().map(|&index| &snapshot.segments[index as usize].segment);
@@ -75,8 +75,9 @@ impl RowSource for SearchCluster {
         excluded: &[FileId],
         ids: &[i64],
     ) -> Result<Vec<(i64, RowAddress)>> {
+        let excluded_entries = excluded.iter().filter_map(|&id| snapshot.find_segment(id));
         let excluded_shards =
-            excluded.iter().map(|&id| ShardId::from_segment(id)).sorted().collect_vec();
+            excluded_entries.map(|entry| entry.segment.shard).sorted().collect_vec();
         let excluded = excluded.iter().filter_map(|&id| get_segment_index(snapshot, id).ok());
         let excluded: Arc<[u32]> = excluded.sorted().collect();
         let reduce_shard = |shard: &Shard| {
@@ -88,7 +89,7 @@ impl RowSource for SearchCluster {
             Shard::new(shard.id, snapshot, indexes.copied().collect())
         };
         let shard_map = self.state.shard_maps.get_shards(snapshot);
-        let shards = shard_map.0.iter().map(reduce_shard);
+        let shards = shard_map.shards.iter().map(reduce_shard);
         let shards = &shards.filter(|shard| !shard.segment_indexes.is_empty()).collect_vec();
         let (is_small, all_ids) = (ids.len() <= MAX_SHARED_ID_COUNT, Arc::<[i64]>::from(ids));
         let create_part = |shard_indexes: &[usize]| {
@@ -126,7 +127,7 @@ impl RowSource for SearchCluster {
             return Ok(RecordBatch::try_new_with_options(schema, Vec::new(), &options)?);
         }
         let node_count =
-            self.state.routes.get_node_set().map_or(1, |nodes| nodes.topology.groups[0].len());
+            self.state.routes.get_routes()?.groups.iter().map(Vec::len).fold(1, usize::max);
         let get_row_bytes = |segment| {
             snapshot
                 .find_segment(segment)
@@ -146,6 +147,12 @@ impl RowSource for SearchCluster {
 }
 
 impl SearchCluster {
+    /// Estimates the size of `columns` of a row from the segment with the largest rows, at least 1.
+    pub(crate) fn estimate_row_bytes(&self, snapshot: &Snapshot, columns: &[usize]) -> usize {
+        let widest = self.state.shard_maps.get_shards(snapshot).widest_segment;
+        widest.map_or(1, |segment| compute_row_bytes(&segment, &snapshot.schema, columns))
+    }
+
     async fn take_chunk(
         &self,
         snapshot: &Snapshot,
@@ -166,7 +173,7 @@ impl SearchCluster {
         let rows_by_segment: HashMap<_, _> = (rows_by_segment.into_iter())
             .map(|(id, rows)| Ok((get_segment_index(snapshot, id)?, rows)))
             .collect::<Result<_>>()?;
-        let shards = ShardMap::new(snapshot, rows_by_segment.keys().copied()).0;
+        let shards = ShardMap::new(snapshot, rows_by_segment.keys().copied()).shards;
         let create_part = |shard_indexes: &[usize]| {
             let indexes = list_segment_indexes(&shards, shard_indexes).collect_vec();
             let positions = indexes.iter().map(|index| rows_by_segment[index].0.clone()).collect();
@@ -197,14 +204,6 @@ impl SearchCluster {
         })
         .await
     }
-}
-
-/// Estimates the size of `columns` of a row from the segment with the largest rows, at least 1.
-pub(crate) fn estimate_row_bytes(snapshot: &Snapshot, columns: &[usize]) -> usize {
-    let segments = snapshot.segments.iter().map(|entry| &entry.segment);
-    let largest =
-        segments.max_by_key(|segment| segment.memory_bytes / u64::from(segment.row_count.max(1)));
-    largest.map_or(1, |segment| compute_row_bytes(segment, &snapshot.schema, columns))
 }
 
 /// Returns the mean size of `columns` of a row, at least 1. All narrow columns count as selected.

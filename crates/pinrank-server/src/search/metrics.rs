@@ -11,6 +11,8 @@ pinrank_core::define_metrics! {
         "Rows times queries of the scan passes, before filters and pruning";
     LOAD_SECONDS: Histogram = "pinrank_search_load_seconds",
         "Time to load a segment", create_doubling_buckets(0.001);
+    SHARD_MOVES: IntCounter = "pinrank_search_shard_moves_total",
+        "Moves of a shard's replica that this node has started as the controller";
     SEGMENT_BYTES: IntGauge = "pinrank_search_segment_bytes",
         "Memory of segments and their indexes";
     FILTER_EVALUATIONS: IntCounter = "pinrank_search_filter_evaluations_total",

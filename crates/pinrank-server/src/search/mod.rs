@@ -30,6 +30,7 @@ mod segment_loader;
 mod segment_patches;
 mod segment_rows;
 mod service;
+mod speed;
 mod targets;
 mod use_counts;
 mod value_file;
@@ -38,6 +39,7 @@ use std::sync::Arc;
 
 use pinrank_catalog::Membership;
 use pinrank_core::Result;
+use pinrank_core::blocking::run_blocking;
 use pinrank_index::Kernel;
 use pinrank_rpc::Router;
 use pinrank_storage::{CacheKind, FileCache, Storage};
@@ -52,6 +54,7 @@ use self::live_masks::LiveMaskCache;
 pub use self::local_files::LocalDirectory;
 use self::ownership::OwnershipTracker;
 use self::patch_loader::PatchLoader;
+use self::placement::{AssignmentWatch, GetNodeReport};
 pub use self::protocol::Priority;
 use self::scheduler::Scheduler;
 #[cfg(test)]
@@ -60,6 +63,7 @@ pub use self::segment_cache::SearchStatus;
 use self::segment_cache::SegmentCache;
 use self::segment_loader::SegmentLoader;
 use self::service::SearchService;
+use self::speed::SpeedMeter;
 
 /// Masks get this part of the memory budget, and segments the rest.
 const MASK_BUDGET_DIVISOR: usize = 10;
@@ -69,8 +73,9 @@ const MAX_LIVE_MASK_BYTES: usize = 64 << 20;
 #[derive(Clone)]
 pub struct SearchNode {
     service: Arc<SearchService>,
+    tracker: Arc<OwnershipTracker>,
     is_ready: watch::Receiver<bool>,
-    _tasks: Arc<[AbortOnDropHandle<()>; 2]>,
+    _tasks: Arc<[AbortOnDropHandle<()>; 3]>,
 }
 
 impl SearchNode {
@@ -89,13 +94,15 @@ impl SearchNode {
         let loader = SegmentLoader::new(storage.clone(), &config)?;
         let scheduler = Scheduler::start(&config, &loader.background_budget)?;
         let segments = SegmentCache::new(loader, config.memory_budget_bytes - mask_budget_bytes);
-        let heads = tables.subscribe_heads().await?;
-        let tracker = OwnershipTracker::new(
-            membership,
-            heads,
-            segments.clone(),
-            config.get_load_concurrency(),
-        );
+        let thread_count = config.thread_count;
+        let tracker = Arc::new(OwnershipTracker {
+            local_id: membership.local_node().id,
+            assignment: AssignmentWatch::new(tables.catalog().clone()),
+            heads: tables.subscribe_heads().await?,
+            segments: segments.clone(),
+            speed: Arc::new(run_blocking(move || Ok(SpeedMeter::new(thread_count))).await?),
+            load_concurrency: config.get_load_concurrency(),
+        });
         let service = SearchService {
             patch_loader: PatchLoader::new(tables.patch_files().clone(), segments.clone()),
             tables,
@@ -118,15 +125,18 @@ impl SearchNode {
         storage.register_cache(Arc::downgrade(&cache), kind).await?;
         let (ready_sender, is_ready) = watch::channel(false);
         let tasks = [
-            tokio::spawn(tracker.run(ready_sender)),
+            tokio::spawn(tracker.clone().run(ready_sender)),
+            tokio::spawn(tracker.speed.clone().run_samples()),
             tokio::spawn(service.segments.clone().run_maintenance()),
         ];
-        Ok(Self { service, is_ready, _tasks: Arc::new(tasks.map(AbortOnDropHandle::new)) })
+        Ok(Self { service, tracker, is_ready, _tasks: Arc::new(tasks.map(AbortOnDropHandle::new)) })
     }
 
-    /// Adds the handlers for ranking, finding rows, taking rows and preloading.
+    /// Adds the handlers for ranking, finding rows, taking rows, preloading and reports.
     pub fn add_routes(&self, router: &mut Router) {
         self.service.add_routes(router);
+        let tracker = self.tracker.clone();
+        router.add(move |GetNodeReport {}| std::future::ready(Ok(tracker.create_report())));
     }
 
     /// Returns whether the node has finished its first attempt to load every segment that it owns.

@@ -1,56 +1,46 @@
-//! Keeps the segments that the local node owns loaded, and drops those that nothing needs.
+//! Keeps the segments of the local node's shards loaded, and reports on them to the controller.
 
-use std::collections::HashMap;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use pinrank_catalog::Membership;
-use pinrank_core::TableId;
-use pinrank_table::{HeadSnapshots, SegmentRef};
+use pinrank_core::NodeId;
+use pinrank_table::{HeadSnapshots, ShardId};
 use tokio::sync::watch;
 use tokio::time::{MissedTickBehavior, interval};
 
 use super::Urgency;
-use super::placement::{Placement, ShardId, TopologyTracker};
+use super::placement::{AssignmentWatch, NodeReport};
 use super::segment_cache::SegmentCache;
 use super::segment_loader::TableSegment;
+use super::speed::SpeedMeter;
 
 /// How often idle segments are dropped and failed loads are retried.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(5);
 
-type HeadReceiver = watch::Receiver<HeadSnapshots>;
-
 pub(super) struct OwnershipTracker {
-    membership: Membership,
-    topology: TopologyTracker,
-    heads: HeadReceiver,
-    placements: HashMap<TableId, Arc<Placement>>,
-    segments: Arc<SegmentCache>,
-    load_concurrency: usize,
+    pub local_id: NodeId,
+    pub assignment: Arc<AssignmentWatch>,
+    pub heads: watch::Receiver<HeadSnapshots>,
+    pub segments: Arc<SegmentCache>,
+    pub speed: Arc<SpeedMeter>,
+    pub load_concurrency: usize,
 }
 
 impl OwnershipTracker {
-    pub fn new(
-        membership: Membership,
-        heads: HeadReceiver,
-        segments: Arc<SegmentCache>,
-        load_concurrency: usize,
-    ) -> Self {
-        let topology = TopologyTracker::new(membership.clone());
-        Self { membership, topology, heads, placements: HashMap::new(), segments, load_concurrency }
-    }
-
-    /// Follows the members and the tables' latest versions. Never returns.
-    pub async fn run(mut self, is_ready: watch::Sender<bool>) {
-        let (mut nodes, mut heads) = (self.membership.subscribe(), self.heads.clone());
+    /// Follows the assignment and the tables' latest versions. Never returns.
+    pub async fn run(self: Arc<Self>, is_ready: watch::Sender<bool>) {
+        let (mut assignments, mut heads) = (self.assignment.subscribe(), self.heads.clone());
+        assignments.wait_for(Option::is_some).await.ok();
         let mut sweeps = interval(SWEEP_INTERVAL);
         sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             let owned = self.list_owned_segments();
-            self.segments.set_owned_segments(&owned);
-            // A change abandons the loads that have not started, so the first node of a starting
-            // cluster does not go on to load the whole table.
+            self.segments.set_owned_segments(&Vec::from_iter(
+                owned.iter().map(|(source, _)| source.clone()),
+            ));
+            // A change abandons the loads that have not started.
             let loads = async {
                 self.load_segments(owned).await;
                 is_ready.send_replace(true);
@@ -61,41 +51,62 @@ impl OwnershipTracker {
                 () = loads => {}
                 _ = sweeps.tick() => self.segments.drop_idle_segments(),
                 Ok(()) = heads.changed() => {}
-                Ok(()) = nodes.changed() => {}
+                Ok(()) = assignments.changed() => {}
             }
         }
     }
 
-    fn list_owned_segments(&mut self) -> Vec<TableSegment> {
-        let (topology, local_id) = (self.topology.get_topology(), self.membership.local_node().id);
-        let heads = self.heads.borrow().clone();
-        let mut previous_placements = std::mem::take(&mut self.placements);
-        let mut owned = Vec::new();
-        for (table_id, head) in heads {
-            let segments = head.list_segments();
-            let previous = previous_placements.remove(&table_id);
-            let placement = Placement::compute(&topology, &segments, previous.as_ref());
-            let is_owned = |segment: &SegmentRef| {
-                let shard = ShardId::from_segment(segment.file.id);
-                placement.list_owners(shard).any(|owner| owner.id == local_id)
-            };
-            owned.extend(
-                segments
-                    .into_iter()
-                    .filter(is_owned)
-                    .map(|segment| TableSegment::new(&head, segment)),
+    pub fn create_report(&self) -> NodeReport {
+        let (mut loaded_shards, mut unready_shards) = (BTreeSet::new(), BTreeSet::new());
+        for (TableSegment { segment, .. }, _) in self.list_owned_segments() {
+            let loaded = self.segments.find_segment(segment.file.id);
+            loaded_shards.extend(loaded.is_some().then_some(segment.shard));
+            unready_shards.extend(
+                loaded.is_none_or(|loaded| loaded.is_optimizing()).then_some(segment.shard),
             );
-            self.placements.insert(table_id, placement);
+        }
+        let status = self.segments.get_status();
+        NodeReport {
+            speed: self.speed.get_speed(),
+            budget_bytes: status.budget_bytes,
+            required_bytes: status.required_bytes,
+            ready_shards: &loaded_shards - &unready_shards,
+            loaded_shards,
+        }
+    }
+
+    /// Searches are routed to an owner already, so only the target of a move loads in the background.
+    fn list_owned_segments(&self) -> Vec<(TableSegment, Urgency)> {
+        let assignment = self.assignment.get_assignment().unwrap_or_default();
+        let find_urgency = |shard: ShardId| match assignment
+            .groups
+            .iter()
+            .any(|group| group.get_owner(shard) == self.local_id)
+        {
+            true => Some(Urgency::NewRows),
+            false => assignment
+                .list_holders(shard)
+                .any(|node| node == self.local_id)
+                .then_some(Urgency::Background),
+        };
+        let mut owned = Vec::new();
+        for head in self.heads.borrow().values() {
+            owned.extend(head.segments.iter().filter_map(|entry| {
+                let urgency = find_urgency(entry.segment.shard)?;
+                Some((TableSegment::new(head, entry.segment), urgency))
+            }));
         }
         owned
     }
 
     /// Loads the smallest segments first. One that fails or does not fit is left to requests,
     /// which report the error.
-    async fn load_segments(&self, mut segments: Vec<TableSegment>) {
-        segments.sort_by_key(|source| source.segment.memory_bytes);
-        let load_segment = |source| async move {
-            self.segments.start_preload(&source, Urgency::Background).await.ok();
+    async fn load_segments(&self, mut segments: Vec<(TableSegment, Urgency)>) {
+        segments.sort_by_key(|(source, urgency)| {
+            (*urgency == Urgency::Background, source.segment.memory_bytes)
+        });
+        let load_segment = |(source, urgency)| async move {
+            self.segments.start_preload(&source, urgency).await.ok();
         };
         stream::iter(segments).for_each_concurrent(self.load_concurrency, load_segment).await;
     }

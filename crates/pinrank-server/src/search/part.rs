@@ -11,7 +11,7 @@ use pinrank_table::{PatchList, SegmentEntry, SegmentRef, Snapshot};
 use tokio::time::{sleep, timeout};
 
 use super::loaded_segment::LoadedSegment;
-use super::placement::{ShardId, compute_digest};
+use super::placement::compute_digest;
 use super::protocol::{Part, PartOutput, PartResult, Refusal, SegmentSelection};
 use super::segment_loader::{TableSegment, is_quick_to_load};
 use super::segment_patches::PatchPin;
@@ -209,7 +209,7 @@ impl SearchService {
         {
             return Ok(loaded?);
         }
-        let shards = missing.iter().map(|segment| ShardId::from_segment(segment.file.id));
+        let shards = missing.iter().map(|segment| segment.shard);
         Err(Refusal::Loading(shards.collect()))
     }
 }

@@ -10,7 +10,7 @@ use futures::stream::FuturesUnordered;
 use pinrank_core::Error;
 use pinrank_rpc::Router;
 use pinrank_rpc::trace::{RequestId, RequestTrace};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::protocol::{Operation, Part, PartMessage, PartReplies, PartResult};
 
@@ -40,7 +40,8 @@ pub(crate) fn add_part_route<S, O, F>(
 {
     let server = server.clone();
     router.add_streaming(move |PartMessage { parts, .. }: PartMessage<O>, _, sender| {
-        let (server, mut remaining_count) = (server.clone(), parts.len());
+        let (server, mut remaining_count, start_time) =
+            (server.clone(), parts.len(), Instant::now());
         let run_part = |(index, part): (usize, Part<O>)| {
             let trace = RequestTrace::new(part.request_id.unwrap_or_else(RequestId::generate));
             let result = trace.run_request(O::METHOD, serve_part(server.clone(), part));
@@ -57,7 +58,8 @@ pub(crate) fn add_part_route<S, O, F>(
                 let others = collect_results(&*server, &mut running, &mut results, remaining_count);
                 timeout(REPLY_DELAY, others).await.ok();
                 remaining_count -= results.len();
-                let mut replies = PartReplies { results, backlog: server.estimate_backlog() };
+                let (backlog, service_time) = (server.estimate_backlog(), start_time.elapsed());
+                let mut replies = PartReplies { results, backlog, service_time };
                 let payload = replies.take_payload::<O>();
                 if remaining_count == 0 {
                     return Ok((replies, payload));

@@ -10,7 +10,7 @@ use tokio::time::timeout;
 
 use super::Urgency;
 use super::capacity::GetCapacity;
-use super::protocol::{PreloadPatchFiles, PreloadSegments, PreloadShards, SegmentSelection};
+use super::protocol::{PreloadPatchFiles, PreloadSegments};
 use super::segment_loader::TableSegment;
 use super::service::SearchService;
 
@@ -20,17 +20,17 @@ const MASK_PRECOMPUTATION_TIMEOUT: Duration = Duration::from_secs(1);
 impl SearchService {
     pub fn add_preload_routes(self: &Arc<Self>, router: &mut Router) {
         let service = self.clone();
-        router.add(move |PreloadSegments { table_id, schema, segments }| {
+        router.add(move |PreloadSegments { table_id, schema, segments, urgency }| {
             let create_source =
                 |segment| TableSegment { table_id, schema: schema.clone(), segment };
-            service.clone().preload_segments(segments.into_iter().map(create_source).collect())
+            service
+                .clone()
+                .preload_segments(segments.into_iter().map(create_source).collect(), urgency)
         });
         let segments = self.segments.clone();
         router.add(move |GetCapacity(table_id)| {
             std::future::ready(Ok(segments.get_capacity(table_id)))
         });
-        let service = self.clone();
-        router.add(move |request| service.clone().preload_shards(request));
         let service = self.clone();
         router.add(move |PreloadPatchFiles { schema, files }| {
             let service = service.clone();
@@ -38,22 +38,18 @@ impl SearchService {
         });
     }
 
-    async fn preload_shards(self: Arc<Self>, request: PreloadShards) -> Result<()> {
-        let snapshot = self.tables.get_snapshot(request.snapshot).await?;
-        let selection = SegmentSelection::Shards { ids: request.shards, excluded: Arc::default() };
-        let indexes = self.select_segments(&snapshot, &selection);
-        let segments = indexes.iter().map(|&index| snapshot.segments[index as usize].segment);
-        self.preload_segments(
-            segments.map(|segment| TableSegment::new(&snapshot, segment)).collect(),
-        )
-        .await
-    }
-
-    async fn preload_segments(self: Arc<Self>, sources: Vec<TableSegment>) -> Result<()> {
+    async fn preload_segments(
+        self: Arc<Self>,
+        sources: Vec<TableSegment>,
+        urgency: Urgency,
+    ) -> Result<()> {
         let loads = Vec::from_iter(
-            sources.iter().map(|source| self.segments.start_preload(source, Urgency::NewRows)),
+            sources.iter().map(|source| self.segments.start_preload(source, urgency)),
         );
         for (segment, source) in try_join_all(loads).await?.iter().zip(&sources) {
+            if urgency == Urgency::Background {
+                self.segments.wait_until_optimized(segment).await;
+            }
             let precomputation = self.filter_masks.precompute_masks(segment, &source.schema);
             let _ = timeout(MASK_PRECOMPUTATION_TIMEOUT, precomputation).await;
         }

@@ -16,13 +16,13 @@ use pinrank_core::api::RowSelector;
 use pinrank_core::{Error, FileId, FileRef, Result, SnapshotId, TableId, TableSchema};
 use pinrank_rpc::Request;
 use pinrank_rpc::trace::RequestId;
-use pinrank_table::SegmentRef;
+use pinrank_table::{SegmentRef, ShardId};
 use roaring::RoaringBitmap;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::Urgency;
 use super::hit_lists::HitLists;
-use super::placement::ShardId;
 
 /// Serialization copies bytes on a runtime thread at each end, so more than this many bypass it.
 const MAX_SERIALIZED_BYTES: usize = 64 << 10;
@@ -98,6 +98,8 @@ pub(crate) struct PartReplies<T> {
     pub results: Vec<(usize, PartResult<T>)>,
     /// The time that the node needs for its waiting interactive queries, at its measured speed.
     pub backlog: Duration,
+    /// The time since the node received the message.
+    pub service_time: Duration,
 }
 
 pub(crate) type PartResult<T> = Result<PartOutput<T>, Refusal>;
@@ -277,22 +279,12 @@ pub(crate) struct PreloadSegments {
     pub table_id: TableId,
     pub schema: Arc<TableSchema>,
     pub segments: Vec<SegmentRef>,
+    /// With [`Urgency::Background`], the node also optimizes the indexes before it returns.
+    pub urgency: Urgency,
 }
 
 impl Request for PreloadSegments {
     const METHOD: &'static str = "search.preload_segments";
-    type Response = ();
-}
-
-/// Like [`PreloadSegments`], for a snapshot and its segments in `shards`.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct PreloadShards {
-    pub snapshot: SnapshotId,
-    pub shards: Vec<ShardId>,
-}
-
-impl Request for PreloadShards {
-    const METHOD: &'static str = "search.preload_shards";
     type Response = ();
 }
 

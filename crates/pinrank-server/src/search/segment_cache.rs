@@ -411,6 +411,7 @@ mod tests {
             max_id: 0,
             blob_bytes: 0,
             memory_bytes: SEGMENT_BYTES,
+            shard: Default::default(),
         };
         TableSegment { table_id: TableId([0; 16]), schema: schema.clone(), segment }
     }

@@ -12,6 +12,7 @@ use super::base_version::{BaseVersion, RowSet};
 use super::fence::FenceConditions;
 use super::matches::RowMatches;
 use super::part::{Part, WriteFiles};
+use super::placement::SegmentPlacement;
 use super::proposal::Proposal;
 use super::request::WriteRequest;
 use super::restoration::Restoration;
@@ -30,6 +31,7 @@ pub(super) struct Change {
     schema: Arc<TableSchema>,
     files: WriteFiles,
     parts: Vec<Part>,
+    placement: SegmentPlacement,
     barred: BarredIds,
     base: Option<BaseVersion>,
     edit: TableEdit,
@@ -80,6 +82,8 @@ impl Change {
             _ => {}
         }
         let fences = FenceConditions::new(request);
+        let placement =
+            SegmentPlacement::new(writer.pending_segments.get_or_create(request.table_id));
         let (writer, request, schema) = (writer.clone(), request.clone(), schema.clone());
         let mut change = Self {
             writer,
@@ -87,6 +91,7 @@ impl Change {
             schema,
             files,
             parts,
+            placement,
             barred: BarredIds::new(id_lists),
             base: None,
             edit,
@@ -218,6 +223,13 @@ impl Change {
                 change_bars(&barred_ids, None);
             }
             _ => {}
+        }
+        if !entry.added_segments.is_empty() {
+            // The newest version also has the segments of writes that ended after this one began.
+            let context = &self.writer.context;
+            let newest = context.tables.find_cached_head(snapshot.id.table_id);
+            let head = newest.as_deref().unwrap_or(snapshot);
+            self.placement.place_segments(entry, Some(head), &*context.preloader);
         }
         proposal.finish_entry(snapshot)
     }

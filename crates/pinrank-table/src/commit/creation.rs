@@ -8,8 +8,9 @@ use pinrank_catalog::Transaction;
 use pinrank_core::api::{Acknowledgment, Retention};
 use pinrank_core::{Error, ErrorCode, Result, TableSchema};
 
+use super::Readiness;
 use super::execution::MAX_CONFIRMATION_AGE;
-use super::execution::estimate_load_time;
+use super::placement::SegmentPlacement;
 use super::request_log::{RequestId, RequestKey, RequestRecord, mark_outcome_unknown};
 use super::{TableWriter, metrics};
 use crate::LogEntry;
@@ -39,21 +40,22 @@ impl TableWriter {
         let staged = stage_rows(&upload, &mut input).await?;
         fingerprint += input.finish().await?.fingerprint;
         let _timer = metrics::COMMIT_SECONDS.with_label_values(&["create"]).start_timer();
-        let entry = LogEntry {
+        let mut entry = LogEntry {
             schema: Some(schema),
             added_segments: staged.iter().map(|staged| staged.segment).collect(),
             value_key: Some(ValueKey::generate(&upload).await?.file),
             ..LogEntry::new("create")
         };
+        let preloader = &*self.context.preloader;
+        preloader.locate_shards().await;
+        SegmentPlacement::default().place_segments(&mut entry, None, preloader);
         let creation = tables.prepare_create(name, retention, entry).await?;
         let snapshot = creation.snapshot();
-        let segments = snapshot.list_segments();
-        self.context
-            .preloader
-            .check_capacity(snapshot.id.table_id, &snapshot.schema, &[], &segments)
-            .await?;
-        let timeout = estimate_load_time(&segments);
-        self.preload_segments(snapshot, Vec::new(), segments, timeout).await;
+        let (table_id, segments) = (snapshot.id.table_id, snapshot.list_segments());
+        preloader.check_capacity(table_id, &snapshot.schema, &[], &segments).await?;
+        preloader
+            .preload_segments(table_id, &snapshot.schema, &segments, Readiness::OneReplica)
+            .await;
 
         let acknowledgment = Acknowledgment {
             version: 1,

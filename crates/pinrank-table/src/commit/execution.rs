@@ -7,9 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pinrank_core::api::Acknowledgment;
-use pinrank_core::{Error, ErrorCode, FileId, Result};
-use pinrank_rpc::trace::{continue_request, measure_phase};
-use tokio::time::timeout;
+use pinrank_core::{Error, ErrorCode, Result};
+use pinrank_rpc::trace::measure_phase;
 
 use super::change::Change;
 use super::fence::{Fence, needs_fence};
@@ -18,17 +17,12 @@ use super::request::WriteRequest;
 use super::request_log::{RequestState, mark_outcome_unknown};
 use super::validation::check_table_id;
 use super::{Mutation, TableWriter, metrics};
-use crate::{LogEntry, Pin, SegmentRef, Snapshot, SnapshotSelector};
+use crate::{Pin, SnapshotSelector};
 
 /// Replicas that were written or confirmed this recently need no confirmation.
 pub(super) const MAX_CONFIRMATION_AGE: Duration = Duration::from_millis(250);
 /// The limit is longer once a write is admitted, because a confirmation then delays other writes.
 const MAX_ADMITTED_CONFIRMATION_AGE: Duration = Duration::from_secs(60);
-
-const MIN_PRELOAD_TIMEOUT: Duration = Duration::from_millis(20);
-const MAX_PRELOAD_TIMEOUT: Duration = Duration::from_secs(20);
-/// A low estimate of how fast a busy search node loads segments.
-const PRELOAD_BYTES_PER_MS: u64 = 8 << 10;
 
 impl TableWriter {
     /// Commits `request` through this node's queue, unless it is committed already.
@@ -178,95 +172,5 @@ impl TableWriter {
                 "the upload expired and nothing was committed; repeat the write",
             )),
         }
-    }
-
-    /// Has search nodes load the files that `change` would add to `snapshot`, except `preloaded_files`.
-    /// Fails if an upsert would not fit on them. Every other write must work on a full cluster.
-    async fn preload_change(
-        &self,
-        change: &Change,
-        snapshot: &Arc<Snapshot>,
-        preloaded_files: &mut HashSet<FileId>,
-    ) -> Result<()> {
-        if !change.may_add_files() {
-            return Ok(());
-        }
-        let LogEntry { mut added_segments, mut removed_segments, patch_edits, .. } =
-            change.create_proposal(snapshot, 0).entry;
-        // A restore removes and adds a segment to reset its deleted rows.
-        removed_segments.retain(|id| added_segments.iter().all(|segment| segment.file.id != *id));
-        added_segments.retain(|segment| {
-            snapshot.find_segment(segment.file.id).is_none()
-                && preloaded_files.insert(segment.file.id)
-        });
-        let mut patch_files = Vec::new();
-        for edit in &patch_edits {
-            let files = edit.added.iter().filter_map(|patch| patch.values.get_file());
-            patch_files.extend(
-                files
-                    .filter(|file| !preloaded_files.contains(&file.id))
-                    .map(|file| (edit.segment_id, file)),
-            );
-        }
-        let new_patch_files =
-            patch_files.iter().filter(|(_, file)| preloaded_files.insert(file.id));
-        let patch_bytes: u64 = new_patch_files.map(|(_, file)| file.length).sum();
-        if patch_bytes > 0 {
-            let (preloader, snapshot) = (self.context.preloader.clone(), snapshot.clone());
-            wait_for_preload(get_preload_timeout(patch_bytes), async move {
-                preloader.preload_patch_files(&snapshot, &patch_files).await
-            })
-            .await;
-        }
-        if !added_segments.is_empty() {
-            let mut retained = snapshot.list_segments();
-            retained.retain(|segment| !removed_segments.contains(&segment.file.id));
-            if let Mutation::Upsert(_) = *change.request.mutation {
-                let (preloader, table_id) = (&self.context.preloader, snapshot.id.table_id);
-                preloader
-                    .check_capacity(table_id, &snapshot.schema, &retained, &added_segments)
-                    .await?;
-            }
-            // No client waits for a compaction, whereas searches would wait for its segments.
-            let timeout = match *change.request.mutation {
-                Mutation::Compact { .. } => MAX_PRELOAD_TIMEOUT,
-                _ => estimate_load_time(&added_segments),
-            };
-            self.preload_segments(snapshot, retained, added_segments, timeout).await;
-        }
-        Ok(())
-    }
-
-    /// Waits for the `added` segments of `snapshot`'s table to load.
-    pub(super) async fn preload_segments(
-        &self,
-        snapshot: &Snapshot,
-        retained: Vec<SegmentRef>,
-        added: Vec<SegmentRef>,
-        timeout: Duration,
-    ) {
-        let preloader = self.context.preloader.clone();
-        let (table_id, schema) = (snapshot.id.table_id, snapshot.schema.clone());
-        wait_for_preload(timeout, async move {
-            preloader.preload_segments(table_id, &schema, &retained, &added).await
-        })
-        .await;
-    }
-}
-
-pub(super) fn estimate_load_time(segments: &[SegmentRef]) -> Duration {
-    get_preload_timeout(segments.iter().map(|segment| segment.memory_bytes).sum())
-}
-
-fn get_preload_timeout(byte_count: u64) -> Duration {
-    let limit = MIN_PRELOAD_TIMEOUT + Duration::from_millis(byte_count / PRELOAD_BYTES_PER_MS);
-    limit.min(MAX_PRELOAD_TIMEOUT)
-}
-
-/// Loading continues after `limit`.
-async fn wait_for_preload(limit: Duration, preload: impl Future<Output = ()> + Send + 'static) {
-    let preload = timeout(limit, tokio::spawn(continue_request(preload)));
-    if measure_phase("preload", preload).await.is_err() {
-        metrics::PRELOAD_TIMEOUTS.inc();
     }
 }

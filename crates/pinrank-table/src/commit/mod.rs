@@ -27,6 +27,8 @@ mod maintenance;
 mod matches;
 mod metrics;
 mod part;
+mod placement;
+mod preload;
 mod proposal;
 mod queue;
 mod replaced_schemas;
@@ -41,6 +43,7 @@ mod value_key;
 mod writer;
 
 pub(crate) use part::WriteFiles;
+pub use preload::{Preloader, Readiness};
 pub(crate) use request::Mutation;
-pub use row_source::{LocalRowSource, Preloader, RowAddress, RowSource};
+pub use row_source::{LocalRowSource, RowAddress, RowSource};
 pub use writer::{TableWriter, WriterContext};

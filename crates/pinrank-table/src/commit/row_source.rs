@@ -1,4 +1,4 @@
-//! How a commit reads stored rows and announces new segments. In a cluster, search nodes do both.
+//! How a commit reads stored rows. In a cluster, search nodes serve them.
 
 use std::sync::Arc;
 
@@ -9,12 +9,13 @@ use async_trait::async_trait;
 use moka::future::Cache;
 use moka::policy::EvictionPolicy;
 use pinrank_core::api::RowSelector;
-use pinrank_core::{Error, FileId, FileRef, Predicate, Result, TableId, TableSchema};
+use pinrank_core::{Error, FileId, Predicate, Result, TableId, TableSchema};
 use pinrank_storage::Storage;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 
+use super::{Preloader, Readiness};
 use crate::patch::PatchedSegment;
 use crate::{PatchFiles, Segment, SegmentEntry, SegmentRef, Snapshot};
 
@@ -83,36 +84,6 @@ pub trait RowSource: Send + Sync + 'static {
         addresses: &[RowAddress],
         columns: &[usize],
     ) -> Result<RecordBatch>;
-}
-
-/// Loads new segments on the nodes that will serve them, before a version names them.
-#[async_trait]
-pub trait Preloader: Send + Sync + 'static {
-    /// Fails with `INVALID_ARGUMENT` if a version with `retained` and `added` could not be searched
-    /// for lack of memory.
-    async fn check_capacity(
-        &self,
-        _table_id: TableId,
-        _schema: &TableSchema,
-        _retained: &[SegmentRef],
-        _added: &[SegmentRef],
-    ) -> Result<()> {
-        Ok(())
-    }
-
-    /// Returns when `added` is loaded or has failed to load. `retained` lists the other segments
-    /// that the next version is expected to have. The caller bounds its own wait.
-    async fn preload_segments(
-        &self,
-        table_id: TableId,
-        schema: &Arc<TableSchema>,
-        retained: &[SegmentRef],
-        added: &[SegmentRef],
-    );
-
-    /// Returns when the nodes that serve each segment of `snapshot` have read the patch file that
-    /// is listed with it, or have failed to. The caller bounds its own wait.
-    async fn preload_patch_files(&self, _snapshot: &Snapshot, _files: &[(FileId, FileRef)]) {}
 }
 
 /// A [`RowSource`] that loads segments into this process, through a bounded cache.
@@ -202,8 +173,8 @@ impl Preloader for LocalRowSource {
         &self,
         _: TableId,
         _: &Arc<TableSchema>,
-        _: &[SegmentRef],
         added: &[SegmentRef],
+        _: Readiness,
     ) {
         for segment in added {
             if let Err(error) = self.load_segment(segment).await {

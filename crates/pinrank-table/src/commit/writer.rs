@@ -17,6 +17,7 @@ use tokio::sync::{Mutex, Semaphore};
 use super::admission::{SharedValues, TableAdmission};
 use super::change::Change;
 use super::id_lookup::RecentSegments;
+use super::placement::PendingSegments;
 use super::queue::CommitQueues;
 use super::request::{Selection, WriteRequest, sort_ids};
 use super::request_log::{RequestId, RequestKey};
@@ -59,6 +60,7 @@ pub struct WriterState {
     /// Held while a request executes on this node.
     pub(super) executions: SharedValues<RequestKey, Mutex<()>>,
     pub(super) recent_segments: RecentSegments,
+    pub(super) pending_segments: SharedValues<TableId, PendingSegments>,
     pub(super) rewrite_permits: Semaphore,
     /// Rotates delegated rewrites over the workers.
     pub(super) next_rewriter_index: AtomicUsize,
@@ -83,6 +85,7 @@ impl TableWriter {
             admissions: SharedValues::default(),
             executions: SharedValues::default(),
             recent_segments: RecentSegments::default(),
+            pending_segments: SharedValues::default(),
             rewrite_permits: Semaphore::new(MAX_LARGE_REWRITES),
             next_rewriter_index: rand::random_range(0..1 << 30).into(),
             table_ids: Cache::new(MAX_TABLE_ID_COUNT),

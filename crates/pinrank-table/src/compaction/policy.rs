@@ -1,11 +1,11 @@
 //! Selects the segments to rewrite, from their metadata alone.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use pinrank_core::FileId;
 
-use crate::{MAX_SEGMENT_BYTES, MAX_SEGMENT_ROWS, SegmentEntry};
+use crate::{MAX_SEGMENT_BYTES, MAX_SEGMENT_ROWS, SegmentEntry, ShardId};
 
 /// The exclusive upper bound of each tier's weight. A heavier segment is full and is never merged.
 const TIER_LIMITS: [u64; 4] = [200, 1600, 12_800, 90_000];
@@ -15,7 +15,7 @@ const FIRST_LARGE_TIER: usize = 2;
 /// A tier is merged when it has this many segments.
 const MERGE_SEGMENT_COUNT: usize = 8;
 /// A job takes no more segments once it has this weight, so its output fits one segment.
-const TARGET_WEIGHT: u64 = MAX_SEGMENT_ROWS / 2;
+pub(crate) const TARGET_WEIGHT: u64 = MAX_SEGMENT_ROWS / 2;
 /// A segment is rewritten automatically when one row in this many is deleted...
 const DELETED_ROW_DIVISOR: u64 = 5;
 /// ...and those rows, with their blobs, take about this much space.
@@ -29,7 +29,8 @@ const MAX_PATCH_FILE_BYTES: u64 = 64 << 20;
 pub(crate) enum Policy {
     /// The small tiers that have too many segments.
     SmallSegments,
-    /// The large tiers that have too many segments, and segments with many deleted rows.
+    /// The shards whose small segments add up to a full one, the large tiers that have too many
+    /// segments, and segments with many deleted rows.
     LargeSegments,
     /// Every segment that is not full, and full segments with many deleted rows.
     AllSegments,
@@ -54,10 +55,17 @@ impl Policy {
                 || references_sparse_pack(entry.segment.file.id)
         };
         let mut tiers: [Vec<&SegmentEntry>; FULL_TIER + 1] = Default::default();
+        let mut filled_shards = find_filled_shards(segments);
+        // A job of `SmallSegments` that took one of these segments would make their merge start over.
+        filled_shards.retain(|_, _| self != Self::SparsePacks);
         for entry in segments {
-            tiers[get_size_tier(entry)].push(entry);
+            let tier = get_size_tier(entry);
+            if tier == FULL_TIER || !filled_shards.contains_key(&entry.segment.shard) {
+                tiers[tier].push(entry);
+            }
         }
         let mut jobs = Vec::from_iter(tiers[FULL_TIER].iter().map(|&entry| vec![entry]));
+        jobs.extend(filled_shards.into_values().filter(|_| self != Self::SmallSegments));
         let mut candidates = Vec::new();
         for (tier, entries) in tiers[..FULL_TIER].iter().enumerate() {
             let merges_tier = self.merges_tier(tier, entries.len());
@@ -112,6 +120,23 @@ pub(crate) fn get_size_tier(entry: &SegmentEntry) -> usize {
     TIER_LIMITS.partition_point(|&limit| limit <= weight)
 }
 
+/// Returns the weight of a segment that compaction may merge, and 0 for a full one.
+pub(crate) fn compute_mergeable_weight(entry: &SegmentEntry) -> u64 {
+    if get_size_tier(entry) == FULL_TIER { 0 } else { compute_weight(entry) }
+}
+
+/// Returns the segments that are not full, for each shard in which they make a full one.
+fn find_filled_shards(segments: &[Arc<SegmentEntry>]) -> BTreeMap<ShardId, Vec<&SegmentEntry>> {
+    let mut shards = BTreeMap::<_, Vec<&SegmentEntry>>::new();
+    for entry in segments.iter().filter(|entry| get_size_tier(entry) < FULL_TIER) {
+        shards.entry(entry.segment.shard).or_default().push(entry);
+    }
+    shards.retain(|_, entries| {
+        entries.iter().copied().map(compute_weight).sum::<u64>() >= TARGET_WEIGHT
+    });
+    shards
+}
+
 /// Returns the live row count, scaled up for rows so wide that a segment's byte limit applies.
 fn compute_weight(entry: &SegmentEntry) -> u64 {
     let live_row_count = entry.count_live_rows();
@@ -162,6 +187,7 @@ pub(crate) mod tests {
             max_id: 0,
             blob_bytes: 0,
             memory_bytes,
+            shard: ShardId::default(),
         };
         Arc::new(SegmentEntry::new(segment))
     }
@@ -191,6 +217,24 @@ pub(crate) mod tests {
             "{max_small_count} small segments; {rewritten_rows} rewrites of {written_rows} rows"
         );
         assert!(max_small_count <= 40 && rewritten_rows < 4 * written_rows);
+    }
+
+    #[test]
+    fn filled_shards_are_merged_by_themselves() {
+        let create_segment = |index: usize| {
+            let segment = create_entry(50_000, 700).segment;
+            Arc::new(SegmentEntry::new(SegmentRef {
+                shard: ShardId::from_index(index % 7),
+                ..segment
+            }))
+        };
+        let segments = Vec::from_iter((0..20).map(create_segment));
+        let list_shard = |shard| {
+            segments.iter().skip(shard).step_by(7).map(|entry| entry.segment.file.id).collect()
+        };
+        let expected: Vec<BTreeSet<_>> = (0..6).map(list_shard).collect();
+        assert_eq!(Policy::LargeSegments.plan_jobs(&segments, |_| false), expected);
+        assert!(Policy::SmallSegments.plan_jobs(&segments, |_| false).is_empty());
     }
 
     #[test]

@@ -1,7 +1,8 @@
 //! The encodings of payloads. docs/catalog-format.md describes them.
 //!
 //! The derived serialization of [`LogEntry`] and [`Snapshot`] is format version 1, which has neither
-//! patches nor bars. Version 2 appends those, and version 3 the value key and the erasure marks.
+//! patches nor bars. Version 2 appends those, and version 3 the value key, the erasure marks
+//! and the shards of the segments.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -13,7 +14,7 @@ use roaring::RoaringBitmap;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{Bars, LogEntry, Patch, PatchEdit, PatchValues, Snapshot};
+use crate::{Bars, LogEntry, Patch, PatchEdit, PatchValues, SegmentRef, ShardId, Snapshot};
 
 const FORMAT_VERSION: u8 = 3;
 const MAX_QUICK_CHANGE_COUNT: usize = 64;
@@ -51,12 +52,14 @@ impl PayloadFormat for LogEntry {
         let patches = StoredEdits::new(
             self.patch_edits.iter().map(|edit| (edit.segment_id, edit.kept_count, &edit.added[..])),
         );
-        encode_versioned_value(FORMAT_VERSION, &(self, (patches, &self.bar_edits), self.value_key))
+        let extension = (self.value_key, list_shards(&self.added_segments));
+        encode_versioned_value(FORMAT_VERSION, &(self, (patches, &self.bar_edits), extension))
     }
 
     fn decode(bytes: &[u8]) -> Result<Self> {
-        let (entry, (patches, bar_edits), value_key): (Self, (StoredEdits, _), _) =
+        let (mut entry, (patches, bar_edits), (value_key, shards)): (Self, (StoredEdits, _), _) =
             decode_with_extensions(bytes)?;
+        set_shards(&mut entry.added_segments, shards);
         Ok(Self { patch_edits: patches.into_edits()?, bar_edits, value_key, ..entry })
     }
 }
@@ -66,23 +69,40 @@ impl PayloadFormat for Snapshot {
         let patched = self.segments.iter().filter(|entry| !entry.patches.is_empty());
         let patches =
             StoredEdits::new(patched.map(|entry| (entry.segment.file.id, 0, &entry.patches[..])));
-        let extension = (self.value_key, self.bars.erasure_marks);
+        let shards = list_shards(self.segments.iter().map(|entry| &entry.segment));
+        let extension = (self.value_key, self.bars.erasure_marks, shards);
         encode_versioned_value(FORMAT_VERSION, &(self, (patches, &self.bars), extension))
     }
 
     fn decode(bytes: &[u8]) -> Result<Self> {
-        let (snapshot, (patches, mut bars), (value_key, erasure_marks)): (
+        let (mut snapshot, (patches, mut bars), (value_key, erasure_marks, shards)): (
             Self,
             (StoredEdits, Bars),
             _,
         ) = decode_with_extensions(bytes)?;
         bars.erasure_marks = erasure_marks;
+        set_shards(
+            snapshot.segments.iter_mut().map(|entry| &mut Arc::make_mut(entry).segment),
+            shards,
+        );
         let mut snapshot =
             Self { bars: Arc::new(bars), value_key, ..snapshot }.validate_checkpoint()?;
         for edit in patches.into_edits()? {
             snapshot.edit_patches(&edit).map_err(|error| Error::data_corrupted(error.message))?;
         }
         Ok(snapshot)
+    }
+}
+
+fn list_shards<'a>(segments: impl IntoIterator<Item = &'a SegmentRef>) -> Vec<ShardId> {
+    segments.into_iter().map(|segment| segment.shard).collect()
+}
+
+/// `shards` is empty before format version 3.
+fn set_shards<'a>(segments: impl IntoIterator<Item = &'a mut SegmentRef>, shards: Vec<ShardId>) {
+    let mut shards = shards.into_iter().map(|shard| ShardId::from_index(shard.get_index()));
+    for segment in segments {
+        segment.shard = shards.next().unwrap_or_else(|| ShardId::from_segment(segment.file.id));
     }
 }
 

@@ -5,6 +5,7 @@ mod gather;
 mod id_index;
 mod pack_list;
 mod page_headers;
+mod shard;
 #[cfg(test)]
 pub(crate) mod tests;
 
@@ -23,6 +24,7 @@ pub use self::id_index::IdIndex;
 use self::pack_list::build_pack_list;
 pub(crate) use self::pack_list::encode_pack_list;
 pub use self::pack_list::{PackUsage, decode_handles, encode_handles, read_pack_list};
+pub use self::shard::{SHARD_COUNT, ShardId};
 
 /// The row count at which writers start another segment.
 pub const MAX_SEGMENT_ROWS: u64 = 256 << 10;
@@ -54,6 +56,9 @@ pub struct SegmentRef {
     pub blob_bytes: u64,
     /// The size of the stored rows as Arrow arrays.
     pub memory_bytes: u64,
+    /// Only [`PayloadFormat`](crate::PayloadFormat) stores it.
+    #[serde(skip)]
+    pub shard: ShardId,
 }
 
 /// A segment in memory. Any row can be read in constant time.
@@ -180,7 +185,8 @@ pub async fn write_segment(
         }
     };
     let (file, pack_list) = tokio::try_join!(upload.write_file(segment), write_pack_list)?;
-    Ok(SegmentRef { file, pack_list, row_count, min_id, max_id, blob_bytes, memory_bytes })
+    let shard = ShardId::from_segment(file.id);
+    Ok(SegmentRef { file, pack_list, row_count, min_id, max_id, blob_bytes, memory_bytes, shard })
 }
 
 fn compute_id_range(schema: &TableSchema, batches: &[RecordBatch]) -> Result<(i64, i64)> {

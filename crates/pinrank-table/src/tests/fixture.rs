@@ -163,6 +163,7 @@ impl Draft {
         let usages =
             Vec::from_iter(packs.iter().map(|&pack| PackUsage { pack, referenced_bytes: 1 }));
         self.entry.added_segments.push(SegmentRef {
+            shard: crate::ShardId::from_index(7),
             file: upload.write_file(Bytes::from_static(b"segment")).await?,
             pack_list: Some(upload.write_file(encode_pack_list(&usages)?).await?),
             row_count: SEGMENT_ROW_COUNT,

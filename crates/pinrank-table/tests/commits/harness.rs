@@ -25,8 +25,8 @@ use pinrank_core::{
 use pinrank_rpc::{Router, RpcClient};
 use pinrank_storage::{LiveFiles, Storage};
 use pinrank_table::{
-    LocalRowSource, Preloader, RowAddress, RowSource, SegmentRef, Snapshot, TableWriter, Tables,
-    WriterContext,
+    LocalRowSource, Preloader, Readiness, RowAddress, RowSource, SegmentRef, Snapshot, TableWriter,
+    Tables, WriterContext,
 };
 use roaring::RoaringBitmap;
 use serde_json::json;
@@ -472,7 +472,7 @@ impl Preloader for InstrumentedSource {
         _: TableId,
         _: &Arc<TableSchema>,
         _: &[SegmentRef],
-        _: &[SegmentRef],
+        _: Readiness,
     ) {
         self.preload_started.notify_waiters();
         self.delay_bulk_call().await;

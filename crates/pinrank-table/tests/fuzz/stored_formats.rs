@@ -14,7 +14,16 @@ use crate::samples::{create_runtime, create_stored_table, create_table};
 fn create_reference(id: u8) -> SegmentRef {
     let file = FileRef { id: FileId([id; 16]), group: GroupId(7), length: 9000, checksum: 1 };
     let (row_count, blob_bytes, memory_bytes) = (100_000, 1, 1);
-    SegmentRef { file, pack_list: None, row_count, min_id: 0, max_id: 1, blob_bytes, memory_bytes }
+    SegmentRef {
+        file,
+        pack_list: None,
+        row_count,
+        min_id: 0,
+        max_id: 1,
+        blob_bytes,
+        memory_bytes,
+        shard: Default::default(),
+    }
 }
 
 /// Like [`fuzz_decoder`], for a decoder that reads its input from a file.

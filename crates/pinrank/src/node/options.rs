@@ -73,6 +73,10 @@ pub struct NodeOptions {
     /// The share of the search work that hedges may repeat [default: 5]
     #[arg(long, value_name = "PERCENT", value_parser = clap::value_parser!(u8).range(0..=100))]
     search_hedge_percent: Option<u8>,
+    /// The time between a coordinator's messages to search nodes, on average. A longer one saves
+    /// CPU time and adds latency [default: 350]
+    #[arg(long, value_name = "MICROSECONDS", value_parser = clap::value_parser!(u64).range(0..=10_000))]
+    search_message_interval_us: Option<u64>,
     /// The interactive searches that a coordinator runs at once [default: 384]
     #[arg(long, value_name = "N")]
     max_concurrent_searches: Option<NonZeroUsize>,
@@ -207,7 +211,9 @@ impl NodeOptions {
                 max_concurrent_searches: self
                     .max_concurrent_searches
                     .map_or(defaults.routing.max_concurrent_searches, usize::from),
-                ..defaults.routing
+                message_interval: self
+                    .search_message_interval_us
+                    .map_or(defaults.routing.message_interval, Duration::from_micros),
             },
             ..defaults
         }

@@ -16,7 +16,7 @@ use super::ranked::{self, RankedRows, SliceRows};
 use super::selected::{SelectedRows, read_vectors};
 use crate::coordinator::admission::Reservation;
 use crate::coordinator::metrics::observe_phase;
-use crate::scatter::{SearchCluster, estimate_row_bytes};
+use crate::scatter::SearchCluster;
 
 /// The first block is small, so that it arrives early and reveals the size of a row.
 const FIRST_BLOCK_ROW_COUNT: usize = 1024;
@@ -131,7 +131,7 @@ impl Cursor {
         let block_row_count = AtomicUsize::new(match columns.len() {
             1 => FIRST_ID_BLOCK_ROW_COUNT,
             _ => FIRST_BLOCK_ROW_COUNT
-                .min(BLOCK_BYTES.div_ceil(estimate_row_bytes(&snapshot, &columns))),
+                .min(BLOCK_BYTES.div_ceil(search.estimate_row_bytes(&snapshot, &columns))),
         });
         let cursor = Self {
             search,

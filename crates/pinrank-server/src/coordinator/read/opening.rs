@@ -1,12 +1,11 @@
 //! Pins a snapshot and starts to open a cursor on it. See journal/search-latency.md.
 //!
-//! A pin costs a round trip to the catalog. A small search does not wait for it, or only briefly if
-//! the cluster is congested, but starts on the newest version that the node has seen. That work is
+//! A pin costs a round trip to the catalog. A small search does not wait for it,
+//! but starts on the newest version that the node has seen. That work is
 //! kept only if the pin returns the same snapshot, so results are the same either way. A search gives
 //! up its permit when that work ends, so those that wait for a catalog election cause no refusals.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use futures::FutureExt;
@@ -16,7 +15,6 @@ use pinrank_core::api::ReadRequest;
 use pinrank_core::{Result, TableId};
 use pinrank_rpc::Caller;
 use pinrank_table::{Pin, Snapshot};
-use tokio::time::timeout;
 
 use super::barred_rows::BarredRows;
 use super::cursor::Cursor;
@@ -24,8 +22,6 @@ use crate::coordinator::Coordinator;
 use crate::scatter::SearchPermit;
 
 const MAX_TABLE_ID_HINT_COUNT: u64 = 10_000;
-/// A pin that takes longer suggests a stalled catalog, which commits nothing meanwhile.
-const CONGESTED_SPECULATION_DELAY: Duration = Duration::from_millis(60);
 
 /// A cursor with its first block.
 type Opening = MaybeDone<BoxFuture<'static, Result<(Cursor, RecordBatch)>>>;
@@ -56,11 +52,7 @@ impl Coordinator {
         let may_speculate = permit.is_some()
             && (&request.version, &request.tag, &request.lease) == (&None, &None, &None);
         let mut admission = Box::pin(maybe_done(self.admit_request(&request)));
-        if may_speculate && permit.as_ref().is_some_and(|permit| !permit.has_spare_capacity) {
-            timeout(CONGESTED_SPECULATION_DELAY, &mut admission).await.ok();
-        }
-        let is_pending = admission.as_mut().output_mut().is_none();
-        let head = (may_speculate && is_pending).then(|| self.find_watched_head(&request.table));
+        let head = may_speculate.then(|| self.find_watched_head(&request.table));
         let mut speculation = None;
         if let Some(head) = head.flatten() {
             request.validate()?;

@@ -1,8 +1,10 @@
 //! An in-process cluster of real and mock search nodes.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use pinrank_catalog::{Catalog, ClusterClock, Membership, NodeInfo, Roles};
 use pinrank_core::NodeId;
 use pinrank_rpc::testing::{
@@ -14,9 +16,12 @@ use pinrank_table::Tables;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tokio::time::{sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::scatter::SearchCluster;
+use crate::scatter::routes::Routes;
 use crate::search::part_route::{PartServer, add_part_route};
+use crate::search::placement::{Controller, GetNodeReport, NodeReport};
 use crate::search::protocol::{Operation, Part, PartMessage, PartReplies, PartResult};
 use crate::search::{SearchConfig, SearchNode};
 
@@ -36,6 +41,9 @@ pub struct TestCluster {
     pub membership: Membership,
     mock_memberships: Vec<Membership>,
     mock_servers: Vec<TestServer>,
+    /// The controller takes these for healthy, so that requests meet their faults.
+    mock_addresses: Arc<Mutex<HashSet<String>>>,
+    _controller: AbortOnDropHandle<()>,
     rng: StdRng,
 }
 
@@ -99,15 +107,48 @@ pub async fn join_node(
     Membership::join(catalog.clone(), node).await.unwrap()
 }
 
+pub fn start_controller<F: Future<Output = pinrank_core::Result<NodeReport>> + Send>(
+    tables: Tables,
+    membership: Membership,
+    get_report: impl Fn(NodeInfo) -> F + Send + Sync + 'static,
+) -> AbortOnDropHandle<()> {
+    AbortOnDropHandle::new(tokio::spawn(async move {
+        Controller::default().run_rounds(&tables, &membership, get_report).await
+    }))
+}
+
+pub fn create_mock_report() -> NodeReport {
+    NodeReport { speed: 1.0, budget_bytes: 1 << 40, ..NodeReport::default() }
+}
+
 impl TestCluster {
     /// Starts a coordinator without search nodes.
     pub async fn start() -> Self {
         let catalog = Catalog::in_memory();
         let clock = ClusterClock::start(catalog.clone()).await.unwrap();
         let membership = join_node(&catalog, NodeId([0; 16]), "", None).await;
+        let tables = Tables::new(catalog.clone(), Storage::in_memory(catalog.clone()), clock);
+        let (mock_addresses, client) = (Arc::<Mutex<HashSet<_>>>::default(), create_client());
+        let mocks = mock_addresses.clone();
+        let get_report = move |node: NodeInfo| {
+            let (is_mock, client) = (mocks.lock().contains(&node.address), client.clone());
+            async move {
+                match is_mock {
+                    true => Ok(create_mock_report()),
+                    false => client.call(&node.address, &GetNodeReport {}, TEST_TIMEOUT).await,
+                }
+            }
+        };
         Self {
-            tables: Tables::new(catalog.clone(), Storage::in_memory(catalog), clock),
-            search: SearchCluster::new(membership.clone(), create_client(), &create_config()),
+            _controller: start_controller(tables.clone(), membership.clone(), get_report),
+            mock_addresses,
+            tables,
+            search: SearchCluster::new(
+                catalog,
+                membership.clone(),
+                create_client(),
+                &create_config(),
+            ),
             membership,
             mock_memberships: Vec::new(),
             mock_servers: Vec::new(),
@@ -119,10 +160,6 @@ impl TestCluster {
         let mut nodes = Vec::new();
         for _ in 0..count {
             nodes.push(self.add_node(search_group, create_config()).await);
-        }
-        // A node whose view lacks later nodes would also load their segments.
-        for node in &nodes {
-            node.membership.refresh().await.unwrap();
         }
         nodes
     }
@@ -139,7 +176,9 @@ impl TestCluster {
         let search = SearchNode::start(tables, storage, membership.clone(), config).await.unwrap();
         let mut router = Router::new();
         search.add_routes(&mut router);
-        TestNode { search, membership, server: Some(start_server_on(listener, router)) }
+        let server = Some(start_server_on(listener, router));
+        self.wait_until_assigned(&membership).await;
+        TestNode { search, membership, server }
     }
 
     /// Adds a member that answers pings and the methods of `router`.
@@ -150,8 +189,21 @@ impl TestCluster {
     }
 
     pub async fn add_mock_address(&mut self, search_group: u32, address: &str) {
+        self.mock_addresses.lock().insert(address.to_owned());
         let membership = self.register_node(address, Some(search_group)).await;
+        self.wait_until_assigned(&membership).await;
         self.mock_memberships.push(membership);
+    }
+
+    async fn wait_until_assigned(&self, membership: &Membership) {
+        let has_node = |routes: Arc<Routes>| {
+            routes
+                .assignment
+                .groups
+                .iter()
+                .any(|group| group.members.contains_key(&membership.local_node().id))
+        };
+        wait_until(|| self.search.state.routes.get_routes().is_ok_and(has_node)).await;
     }
 
     async fn register_node(&mut self, address: &str, search_group: Option<u32>) -> Membership {

@@ -1,5 +1,6 @@
 //! The messages between coordinators and search nodes, against their golden fixtures.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use pinrank_core::api::RowSelector;
@@ -7,15 +8,15 @@ use pinrank_core::{CommitId, Error, FileId, SnapshotId, TableId};
 use pinrank_index::Hit;
 use pinrank_rpc::testing::{check_call_fixtures, check_fixture};
 use pinrank_rpc::trace::RequestId;
-use pinrank_table::RowSource;
+use pinrank_table::{RowSource, ShardId};
 
 use super::cluster::TestCluster;
 use super::table::{TestTable, list_live_rows};
-use crate::search::Priority;
 use crate::search::capacity::{Capacity, GetCapacity};
 use crate::search::hit_lists::HitLists;
-use crate::search::placement::{ShardId, compute_digest};
+use crate::search::placement::{GetNodeReport, NodeReport, compute_digest};
 use crate::search::protocol::*;
+use crate::search::{Priority, Urgency};
 
 const SNAPSHOT: SnapshotId =
     SnapshotId { table_id: TableId([1; 16]), version: 2, commit_id: CommitId([3; 16]) };
@@ -25,10 +26,14 @@ fn check_operation<O: Operation>(selection: SegmentSelection, operation: O, outp
     let part = Part { request_id, snapshot: SNAPSHOT, selection, waits_for_loads: true, operation };
     let results = vec![
         (0, Ok(PartOutput { digest: 4, output })),
-        (1, Err(Refusal::Loading(vec![ShardId(5)]))),
+        (1, Err(Refusal::Loading(vec![ShardId::from_index(5)]))),
         (2, Err(Error::overloaded("the queue is full").into())),
     ];
-    let replies = PartReplies { results, backlog: Duration::from_millis(6) };
+    let replies = PartReplies {
+        results,
+        backlog: Duration::from_millis(6),
+        service_time: Duration::from_millis(13),
+    };
     check_call_fixtures(&PartMessage { parts: vec![part], is_bulk: false }, &replies);
 }
 
@@ -41,7 +46,8 @@ async fn search_messages_match_their_fixtures() {
     let addresses = Vec::from_iter(list_live_rows(&snapshot).map(|(_, address)| address));
     let rows = cluster.search.take_rows(&snapshot, &addresses, &[0]).await.unwrap();
     let encode_rows = || EncodedRows::encode(&rows).unwrap();
-    let shards = SegmentSelection::Shards { ids: vec![ShardId(5)], excluded: [7].into() };
+    let shards =
+        SegmentSelection::Shards { ids: vec![ShardId::from_index(5)], excluded: [7].into() };
     let segments = SegmentSelection::Segments(vec![8]);
 
     let rank = RankRows {
@@ -65,12 +71,23 @@ async fn search_messages_match_their_fixtures() {
     let files = vec![(segments[0].file.id, segments[0].file)];
     check_call_fixtures(&PreloadPatchFiles { schema: schema.clone(), files }, &());
     let table_id = SNAPSHOT.table_id;
-    check_call_fixtures(&PreloadSegments { table_id, schema, segments }, &());
+    check_call_fixtures(
+        &PreloadSegments { table_id, schema, segments, urgency: Urgency::NewRows },
+        &(),
+    );
     check_call_fixtures(
         &GetCapacity(table_id),
         &Capacity { available_bytes: 12, stores_rows: true },
     );
-    check_call_fixtures(&PreloadShards { snapshot: SNAPSHOT, shards: vec![ShardId(5)] }, &());
+    let shards = BTreeSet::from([ShardId::from_index(5)]);
+    let report = NodeReport {
+        speed: 1.5,
+        budget_bytes: 2,
+        required_bytes: 3,
+        loaded_shards: shards.clone(),
+        ready_shards: shards,
+    };
+    check_call_fixtures(&GetNodeReport {}, &report);
     check_fixture("priorities", &[Priority::Interactive, Priority::Batch]);
 }
 
@@ -79,7 +96,7 @@ async fn search_messages_match_their_fixtures() {
 fn shards_and_digests_never_change() {
     let segment = FileId([1; 16]);
     assert_eq!(
-        (ShardId::from_segment(segment).0, compute_digest([(2, segment)])),
+        (ShardId::from_segment(segment).get_index(), compute_digest([(2, segment)])),
         (526, 1509789176344183436)
     );
 }

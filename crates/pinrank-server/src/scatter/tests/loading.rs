@@ -1,12 +1,12 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use futures::FutureExt;
-use parking_lot::Mutex;
 use pinrank_core::ErrorCode;
 use pinrank_rpc::Router;
-use pinrank_rpc::testing::create_client;
-use pinrank_table::{LogEntry, Preloader, SegmentRef};
+use pinrank_rpc::testing::{bind_loopback, create_client};
+use pinrank_table::{LogEntry, Preloader, Readiness};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
@@ -14,8 +14,8 @@ use super::cluster::{
     TEST_TIMEOUT, TestCluster, TestNode, add_mock_route, create_config, wait_until,
 };
 use super::table::TestTable;
-use crate::scatter::SearchCluster;
-use crate::search::protocol::{Part, PreloadSegments, PreloadShards, RankRows, Refusal};
+use crate::scatter::{RankRequest, SearchCluster};
+use crate::search::protocol::{Part, PreloadSegments, RankRows, Refusal};
 use crate::search::{SEGMENT_IDLE_TIMEOUT, SearchConfig};
 
 fn count_loaded_segments(nodes: &[TestNode]) -> usize {
@@ -36,9 +36,9 @@ async fn owners_load_segments_without_requests_and_drop_removed_ones() {
     wait_until(|| count_loaded_segments(&nodes) >= 2 * 5).await;
 
     let late_node = cluster.add_node(Some(7), create_config()).await;
+    wait_until(|| late_node.search.get_status().loaded_segment_count == 5).await;
     late_node.search.wait_until_ready().await;
     assert!(late_node.search.is_ready());
-    assert_eq!(late_node.search.get_status().loaded_segment_count, 5);
 
     remove_all_segments(&mut table).await;
     wait_until(|| nodes.iter().all(|node| node.search.get_status().owned_segment_count == 0)).await;
@@ -48,35 +48,75 @@ async fn owners_load_segments_without_requests_and_drop_removed_ones() {
 }
 
 #[tokio::test]
-async fn added_segments_are_preloaded_before_those_that_they_displace() {
-    let (mut cluster, requests) = (TestCluster::start().await, Arc::new(Mutex::new(Vec::new())));
-    for _ in 0..4 {
-        let (mut router, requests) = (Router::new(), requests.clone());
-        router.add(move |request: PreloadSegments| {
-            requests.lock().push(request.segments);
-            async { Ok(()) }
+async fn new_rows_wait_for_one_replica_and_a_compaction_for_all() {
+    let (mut cluster, load_ends) =
+        (TestCluster::start().await, [(); 2].map(|()| CancellationToken::new()));
+    for (group, load_end) in (0..).zip(load_ends.clone()) {
+        let mut router = Router::new();
+        router.add(move |_: PreloadSegments| load_end.clone().cancelled_owned().map(Ok));
+        cluster.add_mock_node(group, router).await;
+    }
+    let table = TestTable::create_random(&cluster, &[1]).await;
+    let (snapshot, segments) = (&table.snapshot, table.snapshot.list_segments());
+    let [mut upsert, mut compaction] =
+        [Readiness::OneReplica, Readiness::AllReplicas].map(|readiness| {
+            cluster.search.preload_segments(
+                snapshot.id.table_id,
+                &snapshot.schema,
+                &segments,
+                readiness,
+            )
         });
-        cluster.add_mock_node(0, router).await;
+    for (preload, load_end) in [&mut upsert, &mut compaction].into_iter().zip(load_ends) {
+        assert!(timeout(Duration::from_millis(100), &mut *preload).await.is_err());
+        load_end.cancel();
+        timeout(TEST_TIMEOUT, preload).await.unwrap();
     }
-    let mut table = TestTable::create_random(&cluster, &[]).await;
-    let vectors = table.generate_vectors(10);
-    let template = table.write_segment(vectors).await;
-    let segments = Vec::from_iter((0..30).map(|index| {
-        let mut segment = SegmentRef { row_count: 100_000, ..template };
-        segment.file.id.0.fill(index);
-        segment
-    }));
+}
 
-    let (table_id, schema, mut displaced_count) =
-        (table.snapshot.id.table_id, &table.snapshot.schema, 0);
-    for count in 1..segments.len() {
-        let (retained, added) = (&segments[..count], &segments[count..=count]);
-        cluster.search.preload_segments(table_id, schema, retained, added).await;
-        let requests = std::mem::take(&mut *requests.lock());
-        assert_eq!(requests[0], added);
-        displaced_count += requests.len() - 1;
-    }
-    assert!(displaced_count > 0);
+#[tokio::test(flavor = "multi_thread")]
+async fn shards_move_to_a_new_node_while_every_search_finds_them_loaded() {
+    let mut cluster = TestCluster::start().await;
+    let first_node = cluster.add_node(Some(0), create_config()).await;
+    let mut table = TestTable::create_random(&cluster, &[1000; 12]).await;
+    wait_until(|| first_node.search.get_status().loaded_segment_count == 12).await;
+    let second_node = cluster.add_node(Some(0), create_config()).await;
+    let second_id = second_node.membership.local_node().id;
+    let moves = async {
+        while first_node.search.get_status().owned_segment_count == 12 {
+            let routes = cluster.search.state.routes.get_routes().unwrap();
+            let segments = table.snapshot.segments.iter();
+            let routed_count = segments
+                .filter(|entry| {
+                    routes.assignment.groups[0].get_owner(entry.segment.shard) == second_id
+                })
+                .count();
+            assert!(routed_count <= second_node.search.get_status().loaded_segment_count);
+            table.verify_mixed_requests().await;
+        }
+    };
+    timeout(TEST_TIMEOUT, moves).await.unwrap();
+    assert!(second_node.search.get_status().loaded_segment_count > 0);
+    table.verify_mixed_requests().await;
+}
+
+/// A coordinator that returned from a partition once made substitutes load most of the table.
+#[tokio::test(flavor = "multi_thread")]
+async fn search_goes_only_to_assigned_nodes_whatever_the_coordinator_presumes() {
+    let (mut cluster, part_count) = (TestCluster::start().await, Arc::new(AtomicUsize::new(0)));
+    // To the controller, this node is healthy.
+    let (_silent_listener, silent_address) = bind_loopback();
+    cluster.add_mock_address(0, &silent_address).await;
+    let mut table = TestTable::create_random(&cluster, &[100]).await;
+    let (mut router, counter) = (Router::new(), part_count.clone());
+    add_mock_route(&mut router, move |_: Part<RankRows>| {
+        counter.fetch_add(1, Ordering::Relaxed);
+        std::future::pending()
+    });
+    cluster.add_mock_node(0, router).await;
+    let search = cluster.search.rank(table.create_request(1, 5, 100));
+    assert!(timeout(Duration::from_secs(3), search).await.is_err());
+    assert_eq!(part_count.load(Ordering::Relaxed), 0);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -92,9 +132,14 @@ async fn preloading_reaches_exactly_the_future_owners() {
     let snapshot = &table.snapshot;
     cluster
         .search
-        .preload_segments(snapshot.id.table_id, &snapshot.schema, &[], &added_segments)
+        .preload_segments(
+            snapshot.id.table_id,
+            &snapshot.schema,
+            &added_segments,
+            Readiness::AllReplicas,
+        )
         .await;
-    wait_until(|| count_loaded_segments(&nodes) == 2 * 4).await;
+    assert_eq!(count_loaded_segments(&nodes), 2 * 4);
 
     table.commit_entry(LogEntry { added_segments, ..LogEntry::new("upsert") }).await;
     let list_statuses = || nodes.iter().map(|node| node.search.get_status());
@@ -112,28 +157,36 @@ async fn preloading_evaluates_the_filters_in_use() {
     let node = cluster.add_node(None, create_config()).await;
     let mut table = TestTable::create_random(&cluster, &[100]).await;
     for percent in [10, 20, 10] {
-        cluster.search.rank(table.create_request(1, 5, percent)).await.unwrap();
+        let filter = Some(format!("caption LIKE '%{percent}%'"));
+        cluster
+            .search
+            .rank(RankRequest { filter, ..table.create_request(1, 5, 100) })
+            .await
+            .unwrap();
     }
     let vectors = table.generate_vectors(5000);
     let segment = table.write_segment(vectors).await;
     let snapshot = &table.snapshot;
-    cluster.search.preload_segments(snapshot.id.table_id, &snapshot.schema, &[], &[segment]).await;
+    cluster
+        .search
+        .preload_segments(snapshot.id.table_id, &snapshot.schema, &[segment], Readiness::OneReplica)
+        .await;
     assert_eq!(node.search.count_filter_masks(segment.file.id), 2);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn loading_node_gets_no_part_until_its_preload_returns() {
+async fn loading_node_is_passed_over_at_once() {
     let mut cluster = TestCluster::start().await;
-    // Every request prefers the mock, and none is hedged to it.
+    // Every request prefers the mock, and none is hedged.
     let config = SearchConfig { prefers_first_group: true, ..create_config() };
-    cluster.search = SearchCluster::new(cluster.membership.clone(), create_client(), &config);
-    let (part_count, load_end) = (Arc::new(AtomicUsize::new(0)), CancellationToken::new());
-    let (mut router, counter, signal) = (Router::new(), part_count.clone(), load_end.clone());
-    add_mock_route(&mut router, move |_: Part<RankRows>| {
-        counter.fetch_add(1, Ordering::Relaxed);
+    let (catalog, membership) = (cluster.tables.catalog().clone(), cluster.membership.clone());
+    cluster.search = SearchCluster::new(catalog, membership, create_client(), &config);
+    let part_count = Arc::new(AtomicUsize::new(0));
+    let (mut router, counter) = (Router::new(), part_count.clone());
+    add_mock_route(&mut router, move |part: Part<RankRows>| {
+        counter.fetch_add(usize::from(!part.waits_for_loads), Ordering::Relaxed);
         async { Err(Refusal::Loading(Vec::new())) }
     });
-    router.add(move |_: PreloadShards| signal.clone().cancelled_owned().map(Ok));
     cluster.add_mock_node(0, router).await;
     let node = cluster.add_node(Some(1), create_config()).await;
     let mut table = TestTable::create_random(&cluster, &[100]).await;
@@ -143,14 +196,7 @@ async fn loading_node_gets_no_part_until_its_preload_returns() {
     for _ in 0..20 {
         cluster.search.rank(request.clone()).await.unwrap();
     }
-    assert_eq!(part_count.load(Ordering::Relaxed), 1);
-    load_end.cancel();
-    let next_part = async {
-        while part_count.load(Ordering::Relaxed) == 1 {
-            cluster.search.rank(request.clone()).await.unwrap();
-        }
-    };
-    timeout(TEST_TIMEOUT, next_part).await.unwrap();
+    assert_eq!(part_count.load(Ordering::Relaxed), 20);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,131 +1,168 @@
-//! Bounded-load rendezvous hashing of shards onto the nodes of each search group.
-//!
-//! The groups are assigned independently, so the other replicas of one node's shards are scattered
-//! over many nodes. See journal/search-routing.md.
+//! The stored assignment of shards to search nodes. It is the same for all tables.
 
-use std::cmp::Reverse;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
+use std::time::Duration;
 
 use itertools::Itertools;
-use pinrank_table::SegmentRef;
-use twox_hash::XxHash3_64;
+use pinrank_catalog::{Catalog, Mirror};
+use pinrank_core::{Error, NodeId, Result};
+use pinrank_table::{SHARD_COUNT, ShardId};
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Notify, watch};
+use tokio::time::sleep;
+use tokio_util::task::AbortOnDropHandle;
 
-use super::shards::SHARD_COUNT;
-use super::{Member, ShardId, Topology};
+pub(crate) const ASSIGNMENT_KEY: &str = "search/assignment";
+const RETRY_DELAY: Duration = Duration::from_millis(500);
 
-/// Segments with fewer rows count toward no node's load, so that small commits move nothing.
-pub(crate) const MIN_BALANCED_ROW_COUNT: u32 = 8192;
-
-/// A node's capacity is at least this multiple of the mean load.
-const CAPACITY_SLACK: f64 = 1.04;
-
-/// The capacity is rounded up to a term of a geometric series with this ratio, so that it stays
-/// constant while the table grows slowly.
-const CAPACITY_STEP: f64 = 1.055;
-
-/// The owners of the shards of one version of a table.
-pub(crate) struct Placement {
-    pub topology: Arc<Topology>,
-    /// The balanced rows of each shard.
-    row_counts: Vec<u64>,
-    /// For each shard and then each group, an index into [`Topology::members`].
-    owners: Vec<u16>,
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Assignment {
+    pub groups: Vec<Group>,
 }
 
-impl Placement {
-    /// Assigns the shards of `segments`. Returns `previous` if that is the same assignment.
-    pub fn compute<'a>(
-        topology: &Arc<Topology>,
-        segments: impl IntoIterator<Item = &'a SegmentRef>,
-        previous: Option<&Arc<Self>>,
-    ) -> Arc<Self> {
-        let mut row_counts = vec![0; SHARD_COUNT];
-        for segment in segments {
-            if segment.row_count >= MIN_BALANCED_ROW_COUNT {
-                let shard = ShardId::from_segment(segment.file.id);
-                row_counts[shard.get_index()] += u64::from(segment.row_count);
-            }
+/// Nodes that together hold one replica of every shard.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Group {
+    /// The `search_group` of its members.
+    pub number: Option<u32>,
+    /// Each member gets rows in proportion to its weight.
+    pub members: BTreeMap<NodeId, f64>,
+    /// The node to which each shard is routed. A former member stays until its shard has moved.
+    #[serde(with = "owner_indexes")]
+    pub owners: Vec<NodeId>,
+    pub moves: BTreeMap<ShardId, Move>,
+}
+
+/// A replica that is being prepared.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Move {
+    pub target: NodeId,
+    /// Whether it only serves while every owner of the shard is down.
+    pub is_substitute: bool,
+}
+
+impl Group {
+    pub fn get_owner(&self, shard: ShardId) -> NodeId {
+        self.owners[shard.get_index()]
+    }
+
+    /// Returns the owner of `shard` once its move has finished.
+    pub fn get_next_owner(&self, shard: ShardId) -> NodeId {
+        self.moves.get(&shard).map_or(self.get_owner(shard), |pending| pending.target)
+    }
+}
+
+impl Assignment {
+    /// Lists the nodes that must keep `shard` loaded, with repetitions.
+    pub fn list_holders(&self, shard: ShardId) -> impl Iterator<Item = NodeId> {
+        self.groups
+            .iter()
+            .flat_map(move |group| [group.get_owner(shard), group.get_next_owner(shard)])
+    }
+
+    /// Returns the shard whose owners have the least of a table's `row_counts` for their weights.
+    ///
+    /// Rows that have all their owners in common count once more. That scatters the other replicas
+    /// of one node's rows over many nodes, which share its load when it is gone. Ties, as in a new
+    /// table, go to `first_candidate` or the next shard, so that tables do not all take the same one.
+    pub fn choose_shard(&self, row_counts: &[u64], first_candidate: ShardId) -> ShardId {
+        let owner_lists = Vec::from_iter(ShardId::list_all().map(|shard| {
+            self.groups.iter().map(|group| group.get_next_owner(shard)).collect_vec()
+        }));
+        let (mut node_rows, mut shared_rows) = (HashMap::<_, f64>::new(), HashMap::<_, f64>::new());
+        for (owners, &row_count) in owner_lists.iter().zip(row_counts) {
+            owners
+                .iter()
+                .for_each(|owner| *node_rows.entry(owner).or_default() += row_count as f64);
+            *shared_rows.entry(owners).or_default() += row_count as f64;
         }
-        let reusable = previous.filter(|previous| {
-            Arc::ptr_eq(&previous.topology, topology) && previous.row_counts == row_counts
-        });
-        reusable.cloned().unwrap_or_else(|| {
-            let owners = assign_with_bounded_load(topology, &row_counts);
-            Arc::new(Self { topology: topology.clone(), row_counts, owners })
-        })
-    }
-
-    /// Returns the owner of `shard` in each group, as an index into [`Topology::members`].
-    pub fn get_owner_indexes(&self, shard: ShardId) -> &[u16] {
-        let group_count = self.topology.groups.len();
-        &self.owners[shard.get_index() * group_count..][..group_count]
-    }
-
-    /// Lists the owner of `shard` in each group.
-    pub fn list_owners(&self, shard: ShardId) -> impl Iterator<Item = &Arc<Member>> {
-        self.get_owner_indexes(shard).iter().map(|&index| &self.topology.members[index as usize])
-    }
-
-    /// Returns whether `shard` seems to have the same large segments in both placements.
-    pub fn has_same_rows(&self, other: &Self, shard: ShardId) -> bool {
-        self.row_counts[shard.get_index()] == other.row_counts[shard.get_index()]
-    }
-
-    /// Lists the owners that `previous` lacks, for each large shard that has not changed otherwise.
-    /// Each comes with one owner that it has replaced, if there is one.
-    pub fn list_moves<'a>(
-        &'a self,
-        previous: &'a Self,
-    ) -> impl Iterator<Item = (ShardId, &'a Arc<Member>, Option<&'a Arc<Member>>)> {
-        let list_exclusive_owners = |placement: &'a Self, other: &'a Self, shard| {
-            (placement.list_owners(shard))
-                .filter(move |owner| !other.list_owners(shard).contains(owner))
+        let compute_cost = |shard: ShardId| {
+            let owners = &owner_lists[shard.get_index()];
+            let added_rows = shared_rows[owners] / 4.0;
+            let costs = self.groups.iter().zip(owners).map(|(group, owner)| {
+                // Relative to the group's mean, so that a group of fast nodes counts as much as any.
+                let share =
+                    group.members.get(owner).unwrap_or(&0.0) / group.members.values().sum::<f64>();
+                match share > 0.0 {
+                    true => (node_rows[owner] + added_rows) / (share * group.members.len() as f64),
+                    false => f64::INFINITY,
+                }
+            });
+            (costs.sum::<f64>().to_bits(), row_counts[shard.get_index()])
         };
-        (0..SHARD_COUNT as u16)
-            .map(ShardId)
-            .filter(|&id| self.row_counts[id.get_index()] > 0 && self.has_same_rows(previous, id))
-            .flat_map(move |shard| {
-                let mut former_owners = list_exclusive_owners(previous, self, shard);
-                list_exclusive_owners(self, previous, shard)
-                    .map(move |owner| (shard, owner, former_owners.next()))
-            })
+        let start = first_candidate.get_index();
+        let shards = (start..start + SHARD_COUNT).map(ShardId::from_index);
+        shards.min_by_key(|&shard| compute_cost(shard)).expect("there are shards")
     }
 }
 
-/// Returns the rendezvous weight: a shard prefers the members of highest weight.
-pub(crate) fn compute_weight(shard: ShardId, member: &Member) -> u64 {
-    XxHash3_64::oneshot_with_seed(shard.0.into(), &member.id.0)
+/// Stores the owners as a list of nodes and an index into it for each shard.
+mod owner_indexes {
+    use serde::{Deserializer, Serializer, de};
+
+    use super::*;
+
+    pub fn serialize<S: Serializer>(owners: &[NodeId], serializer: S) -> Result<S::Ok, S::Error> {
+        let nodes = owners.iter().sorted().dedup().collect_vec();
+        let indexes = owners.iter().map(|owner| nodes.partition_point(|&node| node < owner));
+        (&nodes, indexes.collect_vec()).serialize(serializer)
+    }
+
+    pub fn deserialize<'a, D: Deserializer<'a>>(deserializer: D) -> Result<Vec<NodeId>, D::Error> {
+        let (nodes, indexes) = <(Vec<NodeId>, Vec<usize>)>::deserialize(deserializer)?;
+        let owners: Option<Vec<_>> =
+            indexes.iter().map(|&index| nodes.get(index).copied()).collect();
+        (owners.filter(|owners| owners.len() == SHARD_COUNT))
+            .ok_or_else(|| de::Error::custom("a search group lacks the owner of a shard"))
+    }
 }
 
-/// Assigns the largest shards first, so that a change among smaller ones cannot move them. Each
-/// goes to the node of highest weight among those that it overfills least, usually not at all.
-fn assign_with_bounded_load(topology: &Topology, row_counts: &[u64]) -> Vec<u16> {
-    let order = (0..SHARD_COUNT).sorted_by_key(|&index| Reverse(row_counts[index])).collect_vec();
-    let (total_row_count, group_count) = (row_counts.iter().sum(), topology.groups.len());
-    let mut owners = vec![0; SHARD_COUNT * group_count];
-    let mut loads = vec![0; topology.members.len()];
-    for (group_index, group) in topology.groups.iter().enumerate() {
-        let capacity = compute_capacity(total_row_count, group.len());
-        for &shard_index in &order {
-            let row_count = row_counts[shard_index];
-            let rank_member = |&index: &usize| {
-                let excess = u64::saturating_sub(loads[index] + row_count, capacity);
-                let weight = compute_weight(ShardId(shard_index as u16), &topology.members[index]);
-                (Reverse(if row_count == 0 { 0 } else { excess }), weight)
-            };
-            let owner = group.clone().max_by_key(rank_member).expect("a group is not empty");
-            loads[owner] += row_count;
-            owners[shard_index * group_count + group_index] = owner as u16;
+/// A node's copy of the assignment, which is empty until it has been read. The watch starts on first
+/// use, because most fetch workers never need it.
+pub(crate) struct AssignmentWatch {
+    current: watch::Receiver<Option<Arc<Assignment>>>,
+    first_use: Arc<Notify>,
+    _task: AbortOnDropHandle<()>,
+}
+
+impl AssignmentWatch {
+    pub fn new(catalog: Catalog) -> Arc<Self> {
+        let ((sender, current), first_use) = (watch::channel(None), Arc::new(Notify::new()));
+        let start = first_use.clone().notified_owned();
+        let task = tokio::spawn(async move {
+            start.await;
+            while let Err(error) = follow_assignment(&catalog, &sender).await {
+                tracing::debug!(%error, "cannot read the assignment of shards");
+                sleep(RETRY_DELAY).await;
+            }
+        });
+        Arc::new(Self { current, first_use, _task: AbortOnDropHandle::new(task) })
+    }
+
+    /// Returns `None` until the catalog has answered. The `Arc` changes only with the assignment.
+    pub fn get_assignment(&self) -> Option<Arc<Assignment>> {
+        let current = self.current.borrow().clone();
+        if current.is_none() {
+            self.first_use.notify_one();
         }
+        current
     }
-    owners
+
+    pub fn subscribe(&self) -> watch::Receiver<Option<Arc<Assignment>>> {
+        self.first_use.notify_one();
+        self.current.clone()
+    }
 }
 
-fn compute_capacity(row_count: u64, node_count: usize) -> u64 {
-    // Unlike `powf`, repeated multiplication rounds identically on every platform.
-    let mut capacity = f64::from(MIN_BALANCED_ROW_COUNT);
-    while capacity < CAPACITY_SLACK * row_count as f64 / node_count as f64 {
-        capacity *= CAPACITY_STEP;
+async fn follow_assignment(
+    catalog: &Catalog,
+    sender: &watch::Sender<Option<Arc<Assignment>>>,
+) -> Result<()> {
+    let mirror = Mirror::<Arc<Assignment>>::start(catalog.clone(), ASSIGNMENT_KEY).await?;
+    let mut changes = mirror.subscribe();
+    loop {
+        sender.send_replace(Some(mirror.get("").unwrap_or_default()));
+        changes.changed().await.map_err(Error::internal)?;
     }
-    capacity as u64
 }

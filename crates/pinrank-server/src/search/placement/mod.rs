@@ -1,15 +1,24 @@
-//! Which search node owns which segment: a segment belongs to a shard, and each search group has one
-//! replica of each shard.
+//! Which search node serves which segment: a segment belongs to a shard, and each search group has
+//! one replica of each shard. See journal/search-placement.md.
 //!
-//! Placement is a pure function of the members and a table's segments, so coordinators and search
-//! nodes agree on it without messages. It is only a hint: any node can serve any shard.
+//! One elected controller stores the assignment in the catalog. It is only a hint: any node can
+//! serve any shard.
 
 mod assignment;
+mod balance;
+mod controller;
+mod planner;
 mod shards;
 #[cfg(test)]
 mod tests;
-mod topology;
 
-pub(crate) use assignment::{MIN_BALANCED_ROW_COUNT, Placement, compute_weight};
-pub(crate) use shards::{Shard, ShardId, ShardMap, ShardMapCache, compute_digest};
-pub(crate) use topology::{Member, Topology, TopologyTracker, count_automatic_groups};
+pub(crate) use assignment::{Assignment, AssignmentWatch};
+pub(crate) use controller::run_controller;
+pub(crate) use planner::{GetNodeReport, NodeReport, count_automatic_groups};
+pub(crate) use shards::{Shard, ShardMap, ShardMapCache, compute_digest};
+#[cfg(test)]
+pub(crate) use {
+    assignment::ASSIGNMENT_KEY,
+    controller::Controller,
+    planner::{ClusterView, plan_assignment},
+};

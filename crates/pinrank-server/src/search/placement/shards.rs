@@ -6,28 +6,10 @@ use std::time::Duration;
 use itertools::Itertools;
 use moka::sync::Cache;
 use pinrank_core::{FileId, SnapshotId};
-use pinrank_table::Snapshot;
-use serde::{Deserialize, Serialize};
+use pinrank_table::{SegmentRef, ShardId, Snapshot};
 use twox_hash::XxHash3_64;
 
-/// Bounds the routing work and the bytes of a request, and leaves a group of 64 nodes enough shards
-/// to balance. It is part of the protocol.
-pub(super) const SHARD_COUNT: usize = 1024;
 const SNAPSHOT_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// A segment's shard depends on nothing but its ID, so it never changes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub(crate) struct ShardId(pub u16);
-
-impl ShardId {
-    pub fn from_segment(segment: FileId) -> Self {
-        Self((XxHash3_64::oneshot(&segment.0) % SHARD_COUNT as u64) as u16)
-    }
-
-    pub fn get_index(self) -> usize {
-        self.0.into()
-    }
-}
 
 /// Some segments of one snapshot that are in one shard.
 #[derive(Clone)]
@@ -58,25 +40,37 @@ pub(crate) fn compute_digest(segments: impl IntoIterator<Item = (u32, FileId)>) 
     segments.into_iter().map(hash_segment).fold(0, u64::wrapping_add)
 }
 
-/// Nonempty shards, sorted by ID.
-pub(crate) struct ShardMap(pub Vec<Shard>);
+pub(crate) struct ShardMap {
+    /// Nonempty shards, sorted by ID.
+    pub shards: Vec<Shard>,
+    /// The segment with the largest rows.
+    pub widest_segment: Option<SegmentRef>,
+}
 
 impl ShardMap {
     /// Divides the segments at the distinct `segment_indexes` of `snapshot`.
     pub fn new(snapshot: &Snapshot, segment_indexes: impl IntoIterator<Item = u32>) -> Self {
-        let get_shard =
-            |index: u32| ShardId::from_segment(snapshot.segments[index as usize].segment.file.id);
-        let mut pairs =
-            segment_indexes.into_iter().map(|index| (get_shard(index), index)).collect_vec();
+        let get_segment = |index: u32| snapshot.segments[index as usize].segment;
+        let mut pairs = segment_indexes
+            .into_iter()
+            .map(|index| (get_segment(index).shard, index))
+            .collect_vec();
         pairs.sort_unstable();
         let create_shard = |pairs: &[(ShardId, u32)]| {
             Shard::new(pairs[0].0, snapshot, pairs.iter().map(|pair| pair.1).collect())
         };
-        Self(pairs.chunk_by(|left, right| left.0 == right.0).map(create_shard).collect())
+        Self {
+            shards: pairs.chunk_by(|left, right| left.0 == right.0).map(create_shard).collect(),
+            widest_segment: (pairs.iter().map(|pair| get_segment(pair.1)))
+                .max_by_key(|segment| segment.memory_bytes / u64::from(segment.row_count.max(1))),
+        }
     }
 
     pub fn find_shard(&self, id: ShardId) -> Option<&Shard> {
-        self.0.binary_search_by_key(&id, |shard| shard.id).ok().map(|index| &self.0[index])
+        self.shards
+            .binary_search_by_key(&id, |shard| shard.id)
+            .ok()
+            .map(|index| &self.shards[index])
     }
 }
 

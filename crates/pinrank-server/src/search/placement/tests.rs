@@ -1,115 +1,221 @@
-use std::collections::HashMap;
-use std::ops::RangeInclusive;
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet};
 
-use pinrank_catalog::{NodeInfo, Roles};
-use pinrank_core::{FileId, FileRef, GroupId, NodeId};
-use pinrank_table::SegmentRef;
+use itertools::Itertools;
+use pinrank_catalog::{decode_value, encode_value};
+use pinrank_core::NodeId;
+use pinrank_table::{SHARD_COUNT, ShardId};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use super::*;
+use super::balance::ShardLoads;
+use super::planner::{ClusterView, plan_assignment};
+use super::{Assignment, NodeReport};
 
-const FULL_SEGMENT: RangeInclusive<u32> = 262_144..=262_144;
+const SEGMENT_ROW_COUNT: u64 = 160_000;
 
-fn create_nodes(rng: &mut StdRng, count: usize, search_group: Option<u32>) -> Vec<NodeInfo> {
-    let create_node = |index| NodeInfo {
-        id: NodeId(rng.random()),
-        address: format!("127.0.0.1:{index}"),
-        http_url: String::new(),
-        roles: Roles::ALL,
-        search_group,
-    };
-    (0..count).map(create_node).collect()
+/// Nodes that load whatever they are assigned within one round.
+struct Model {
+    assignment: Assignment,
+    view: ClusterView,
+    row_counts: Vec<u64>,
+    rng: StdRng,
 }
 
-fn create_segments(
-    rng: &mut StdRng,
-    count: usize,
-    row_counts: RangeInclusive<u32>,
-) -> Vec<SegmentRef> {
-    let create_segment = |_| SegmentRef {
-        file: FileRef { id: FileId(rng.random()), group: GroupId(0), length: 0, checksum: 0 },
-        pack_list: None,
-        row_count: rng.random_range(row_counts.clone()),
-        min_id: 0,
-        max_id: 0,
-        blob_bytes: 0,
-        memory_bytes: 0,
-    };
-    (0..count).map(create_segment).collect()
-}
-
-fn compute_placement(nodes: &[NodeInfo], segments: &[SegmentRef]) -> Arc<Placement> {
-    Placement::compute(&Arc::new(Topology::new(nodes)), segments, None)
-}
-
-fn list_owners(placement: &Placement, segment: &SegmentRef) -> Vec<NodeId> {
-    placement.list_owners(ShardId::from_segment(segment.file.id)).map(|owner| owner.id).collect()
-}
-
-fn count_moved_segments(old: &Placement, new: &Placement, segments: &[SegmentRef]) -> usize {
-    segments.iter().filter(|segment| list_owners(old, segment) != list_owners(new, segment)).count()
-}
-
-#[test]
-fn groups_follow_the_configuration_or_the_node_count() {
-    let rng = &mut StdRng::seed_from_u64(1);
-    let list_sizes = |nodes: &[NodeInfo]| -> Vec<_> {
-        Topology::new(nodes).groups.iter().map(|group| group.len()).collect()
-    };
-    for (count, expected) in
-        [(0, &[][..]), (1, &[1]), (2, &[1, 1]), (5, &[2, 3]), (250, &[62, 63, 62, 63])]
-    {
-        assert_eq!(list_sizes(&create_nodes(rng, count, None)), expected);
-    }
-    let mut nodes = [create_nodes(rng, 4, Some(7)), create_nodes(rng, 2, Some(9))].concat();
-    nodes[0].roles.search = false;
-    assert_eq!(list_sizes(&nodes), [3, 2]);
-}
-
-#[test]
-fn rows_are_balanced_and_few_segments_move() {
-    let rng = &mut StdRng::seed_from_u64(2);
-    for (node_count, segment_count, row_counts) in [
-        (4, 16, FULL_SEGMENT),
-        (50, 191, FULL_SEGMENT),
-        (62, 350, 20_000..=262_144),
-        (64, 8000, FULL_SEGMENT),
-    ] {
-        let nodes = create_nodes(rng, node_count, Some(0));
-        let segments = create_segments(rng, segment_count, row_counts);
-        let placement = compute_placement(&nodes, &segments);
-        let mut loads: HashMap<_, f64> = HashMap::new();
-        for segment in &segments {
-            *loads.entry(list_owners(&placement, segment)[0]).or_default() +=
-                f64::from(segment.row_count);
-        }
-        let mean_load = loads.values().sum::<f64>() / node_count as f64;
-        let imbalance = loads.into_values().fold(0.0, f64::max) / mean_load;
-        let count_moves = |nodes, segments| {
-            count_moved_segments(&placement, &compute_placement(nodes, segments), segments)
+impl Model {
+    fn new(speeds: impl IntoIterator<Item = f64>, segment_count: usize) -> Self {
+        let (assignment, view) = Default::default();
+        let mut model = Self {
+            assignment,
+            view,
+            row_counts: vec![0; SHARD_COUNT],
+            rng: StdRng::seed_from_u64(1),
         };
-        let (node_moves, segment_moves) =
-            (count_moves(&nodes[1..], &segments), count_moves(&nodes, &segments[1..]));
-        println!("{node_count} x {segment_count}: {imbalance:.3}, {node_moves}, {segment_moves}");
-        assert!(imbalance <= 1.1);
-        assert!(node_moves <= segment_count / 2 && segment_moves <= segment_count / 4);
+        speeds.into_iter().for_each(|speed| _ = model.add_node(speed));
+        model.run_round();
+        for _ in 0..segment_count {
+            let shard = model.assignment.choose_shard(&model.row_counts, ShardId::default());
+            model.row_counts[shard.get_index()] += SEGMENT_ROW_COUNT;
+        }
+        model
+    }
+
+    fn add_node(&mut self, speed: f64) -> NodeId {
+        let (node, report) = (
+            NodeId(self.rng.random()),
+            NodeReport { speed, budget_bytes: 1 << 40, ..NodeReport::default() },
+        );
+        self.view.live_nodes.insert(node, (None, report));
+        node
+    }
+
+    fn list_shards(&self) -> Vec<ShardId> {
+        ShardId::list_all().filter(|shard| self.row_counts[shard.get_index()] > 0).collect()
+    }
+
+    /// Asserts the invariants of a move, and returns how many replicas changed their owner.
+    fn run_round(&mut self) -> usize {
+        let (shards, previous) = (self.list_shards(), self.assignment.clone());
+        self.view.loads = ShardLoads::default();
+        self.view.loads.add_table(
+            shards.iter().map(|&shard| (shard, self.row_counts[shard.get_index()] as f64 * 128.0)),
+        );
+        for (node, (_, report)) in &mut self.view.live_nodes {
+            report.loaded_shards = shards
+                .iter()
+                .copied()
+                .filter(|&shard| previous.list_holders(shard).contains(node))
+                .collect();
+            report.ready_shards = report.loaded_shards.clone();
+        }
+        self.assignment =
+            decode_value(&encode_value(&plan_assignment(&previous, &self.view))).unwrap();
+        let mut changed_count = 0;
+        for (old, new) in previous.groups.iter().zip(&self.assignment.groups) {
+            for &shard in
+                shards.iter().filter(|&&shard| old.get_owner(shard) != new.get_owner(shard))
+            {
+                assert_eq!(
+                    old.get_next_owner(shard),
+                    new.get_owner(shard),
+                    "the new owner was not prepared"
+                );
+                changed_count += 1;
+            }
+        }
+        let moves = self.assignment.groups.iter().flat_map(|group| &group.moves);
+        assert!(moves.clone().map(|(shard, _)| shard).all_unique());
+        assert!(
+            moves
+                .filter(|(_, pending)| !pending.is_substitute)
+                .map(|(_, pending)| pending.target)
+                .all_unique()
+        );
+        changed_count
+    }
+
+    /// Runs rounds until nothing changes, and returns the number of moved replicas.
+    fn settle(&mut self) -> usize {
+        let mut moved_count = 0;
+        for _ in 0..100 {
+            let previous = self.assignment.clone();
+            moved_count += self.run_round();
+            if self.assignment == previous {
+                return moved_count;
+            }
+        }
+        panic!("the moves do not end");
+    }
+
+    fn count_rows(&self, node: NodeId) -> u64 {
+        let owned = self.list_shards().into_iter().filter(|&shard| {
+            self.assignment.groups.iter().any(|group| group.get_owner(shard) == node)
+        });
+        owned.map(|shard| self.row_counts[shard.get_index()]).sum()
+    }
+
+    /// Returns the longest scan time of a node over the mean of its group.
+    fn measure_imbalance(&self) -> f64 {
+        let measure_group = |members: &BTreeMap<NodeId, f64>| {
+            let get_speed = |node: &NodeId| self.view.live_nodes[node].1.speed;
+            let mean = self.row_counts.iter().sum::<u64>() as f64
+                / members.keys().map(get_speed).sum::<f64>();
+            members
+                .keys()
+                .map(|node| self.count_rows(*node) as f64 / get_speed(node) / mean)
+                .fold(0.0, f64::max)
+        };
+        self.assignment.groups.iter().map(|group| measure_group(&group.members)).fold(0.0, f64::max)
     }
 }
 
 #[test]
-fn small_segments_move_nothing_and_history_does_not_matter() {
-    let rng = &mut StdRng::seed_from_u64(3);
-    let nodes = create_nodes(rng, 10, None);
-    let large = create_segments(rng, 40, FULL_SEGMENT);
-    let mut previous = compute_placement(&nodes, &large);
-    for version in 1..20 {
-        let segments = [&large[version / 10..], &create_segments(rng, 30, 1..=1000)].concat();
-        let next = Placement::compute(&previous.topology, &segments, Some(&previous));
-        let expected = compute_placement(&nodes, &segments);
-        assert_eq!(count_moved_segments(&next, &expected, &segments), 0);
-        assert!(version == 10 || count_moved_segments(&previous, &expected, &segments) == 0);
-        previous = next;
+fn commits_balance_rows_by_speed_and_scatter_their_replicas_without_moves() {
+    let mut model = Model::new((0..34).map(|index| if index % 6 == 0 { 0.6 } else { 1.0 }), 312);
+    assert_eq!(model.settle(), 0);
+    assert!(model.measure_imbalance() < 1.12, "{}", model.measure_imbalance());
+    let [first, second] = &model.assignment.groups[..] else { panic!("expected two groups") };
+    let pairs = model
+        .list_shards()
+        .into_iter()
+        .map(|shard| (first.get_owner(shard), second.get_owner(shard)));
+    assert!(pairs.counts().into_values().all(|count| count <= 4));
+}
+
+#[test]
+fn a_new_or_slower_node_moves_little_more_than_its_share() {
+    let mut model = Model::new([1.0; 16], 160);
+    let node = model.add_node(1.0);
+    assert!((15..=18).contains(&model.settle()));
+    model.view.live_nodes.get_mut(&node).unwrap().1.speed = 0.5;
+    assert!((5..=9).contains(&model.settle()));
+    assert!(model.measure_imbalance() < 1.12, "{}", model.measure_imbalance());
+}
+
+#[test]
+fn noisy_speeds_move_nothing() {
+    let mut model = Model::new([1.0; 16], 160);
+    for _ in 0..50 {
+        model
+            .view
+            .live_nodes
+            .values_mut()
+            .for_each(|(_, report)| report.speed = model.rng.random_range(0.93..1.07));
+        assert_eq!(model.settle(), 0);
     }
+}
+
+#[test]
+fn a_missing_node_keeps_its_shards_until_its_grace_period_ends() {
+    let mut model = Model::new([1.0; 8], 40);
+    let (node, _) = model.view.live_nodes.pop_first().unwrap();
+    model.view.awaited_nodes.insert(node);
+    assert_eq!((model.settle(), model.count_rows(node)), (0, 10 * SEGMENT_ROW_COUNT));
+    assert!(model.assignment.groups.iter().all(|group| group.moves.is_empty()));
+    model.view.awaited_nodes.clear();
+    assert_eq!((model.settle(), model.count_rows(node)), (10, 0));
+}
+
+#[test]
+fn substitutes_serve_only_while_every_owner_is_down() {
+    let mut model = Model::new([1.0; 8], 40);
+    model.settle();
+    let (original, live_nodes, shard) =
+        (model.assignment.clone(), model.view.live_nodes.clone(), model.list_shards()[0]);
+    model.view.awaited_nodes = BTreeSet::from_iter(original.list_holders(shard));
+    model.view.live_nodes.retain(|node, _| !model.view.awaited_nodes.contains(node));
+    assert_eq!(model.settle(), 0);
+    for shard in model.list_shards() {
+        assert!(
+            model
+                .assignment
+                .list_holders(shard)
+                .any(|node| model.view.live_nodes.contains_key(&node))
+        );
+    }
+    model.view.live_nodes = live_nodes;
+    assert_eq!((model.settle(), &model.assignment), (0, &original));
+}
+
+#[test]
+fn automatic_groups_stay_equal_when_one_loses_nodes() {
+    let mut model = Model::new([1.0; 12], 60);
+    for node in model.assignment.groups[0].members.keys().take(4) {
+        model.view.live_nodes.remove(node);
+    }
+    model.settle();
+    assert!(model.assignment.groups.iter().all(|group| group.members.len() == 4));
+    assert!(model.measure_imbalance() < 1.12, "{}", model.measure_imbalance());
+}
+
+#[test]
+fn a_fast_node_gets_no_more_rows_than_its_memory_holds() {
+    let mut model = Model::new([3.0, 1.0, 1.0, 1.0, 1.0, 1.0], 60);
+    let row_limit = 25 * SEGMENT_ROW_COUNT;
+    for node in model.view.live_nodes.keys().copied().collect_vec() {
+        let required_bytes = model.count_rows(node) as usize;
+        let report = &mut model.view.live_nodes.get_mut(&node).unwrap().1;
+        (report.required_bytes, report.budget_bytes) = (required_bytes, row_limit as usize);
+    }
+    model.settle();
+    assert!(model.view.live_nodes.keys().all(|&node| model.count_rows(node) <= row_limit));
 }

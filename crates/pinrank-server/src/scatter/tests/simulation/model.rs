@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use crate::search::hit_lists::HitLists;
 use crate::search::placement::ShardMap;
 use crate::search::protocol::{
-    PartMessage, PartOutput, PartReplies, PreloadShards, RankOutput, RankRows, SegmentSelection,
+    PartMessage, PartOutput, PartReplies, RankOutput, RankRows, SegmentSelection,
 };
 
 /// The costs of the small machines in docs/sizing.md, for all four cores of one.
@@ -116,7 +116,7 @@ impl SearchMachine {
     async fn run_passes(self: Arc<Self>) {
         loop {
             self.machine.wait_until_running().await.ok();
-            let (mut pair_count, mut is_read) = (0, vec![false; self.shards.0.len()]);
+            let (mut pair_count, mut is_read) = (0, vec![false; self.shards.shards.len()]);
             let pass = {
                 let queue = &mut *self.queue.lock();
                 queue.retain(|query| !query.done.is_closed());
@@ -135,7 +135,8 @@ impl SearchMachine {
             pass.iter()
                 .flat_map(|query| &query.shard_indexes)
                 .for_each(|&index| is_read[index] = true);
-            let read_shards = self.shards.0.iter().zip(is_read).filter(|(_, is_read)| *is_read);
+            let read_shards =
+                self.shards.shards.iter().zip(is_read).filter(|(_, is_read)| *is_read);
             let row_count: u64 = read_shards.map(|(shard, _)| shard.live_row_count).sum();
             *self.scanned_pairs.lock() += pair_count;
             let cost = Duration::from_secs_f64(row_count as f64 * READ_SECONDS_PER_ROW)
@@ -164,7 +165,6 @@ impl SearchMachine {
                 Ok(())
             }
         });
-        router.add(|_: PreloadShards| async { Ok(()) });
         router.add_streaming(move |message, _, _: ReplySender<PartMessage<RankRows>>| {
             let (node, coordinator) = machines.clone();
             async move { Ok((node.rank_parts(&coordinator, message).await?, Default::default())) }
@@ -179,12 +179,13 @@ impl SearchMachine {
     ) -> Result<PartReplies<RankOutput>> {
         sleep(ONE_WAY_DELAY).await;
         self.machine.wait_until_running().await?;
-        let (mut results, mut receivers) = (Vec::new(), Vec::new());
+        let (mut results, mut receivers, start_time) = (Vec::new(), Vec::new(), Instant::now());
         for (part_index, part) in parts.iter().enumerate() {
             let SegmentSelection::Shards { ids, .. } = &part.selection else { unreachable!() };
-            let find_index = |id| self.shards.0.binary_search_by_key(id, |shard| shard.id).unwrap();
+            let find_index =
+                |id| self.shards.shards.binary_search_by_key(id, |shard| shard.id).unwrap();
             let shard_indexes = Vec::from_iter(ids.iter().map(find_index));
-            let shards = shard_indexes.iter().map(|&index| &self.shards.0[index]);
+            let shards = shard_indexes.iter().map(|&index| &self.shards.shards[index]);
             let digest = shards.clone().map(|shard| shard.digest).fold(0, u64::wrapping_add);
             let row_count = shards.map(|shard| shard.live_row_count).sum();
             let (done, receiver) = oneshot::channel();
@@ -198,10 +199,11 @@ impl SearchMachine {
         self.queue_changed.notify_one();
         receivers.pop().unwrap().await.unwrap();
         self.machine.wait_until_running().await?;
+        let service_time = start_time.elapsed();
         let queued_pairs = self.queue.lock().iter().map(|query| query.row_count).sum();
         let backlog = self.estimate_scan_time(queued_pairs).div_f64(self.machine.0.lock().speed);
         sleep(ONE_WAY_DELAY).await;
         coordinator.run_work(MESSAGE_COST + PART_COST * parts.len() as u32).await;
-        Ok(PartReplies { results, backlog })
+        Ok(PartReplies { results, backlog, service_time })
     }
 }

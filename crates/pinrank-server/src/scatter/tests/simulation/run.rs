@@ -7,22 +7,24 @@ use std::time::Duration;
 
 use arrow::datatypes::{DataType, Field, Schema};
 use parking_lot::Mutex;
-use pinrank_catalog::Catalog;
+use pinrank_catalog::{Catalog, Operation, Transaction, encode_value};
 use pinrank_core::{
     CommitId, ErrorCode, FileId, FileRef, GroupId, Metric, NodeId, TableId, TableSchema,
 };
 use pinrank_rpc::testing::create_client;
-use pinrank_table::{LogEntry, SegmentRef, Snapshot};
+use pinrank_table::{LogEntry, Preloader, SHARD_COUNT, SegmentRef, Snapshot};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
 use super::model::{Machine, SearchMachine};
-use crate::scatter::tests::cluster::join_node;
+use crate::scatter::tests::cluster::{create_mock_report, join_node};
 use crate::scatter::{Priority, RankRequest, SearchCluster};
 use crate::search::SearchConfig;
-use crate::search::placement::ShardMap;
+use crate::search::placement::{
+    ASSIGNMENT_KEY, Assignment, ClusterView, ShardMap, plan_assignment,
+};
 
 /// The target's rows for each search node, and its searches a second for each group of two.
 const ROWS_PER_NODE: u64 = 3_030_000;
@@ -92,13 +94,20 @@ impl History {
     }
 }
 
-fn create_snapshot(row_count: u64, rng: &mut StdRng) -> Arc<Snapshot> {
+fn create_snapshot(row_count: u64, assignment: &Assignment, rng: &mut StdRng) -> Arc<Snapshot> {
     let schema = Schema::new(vec![
         Field::new("id", DataType::Int64, false),
         Field::new("vector", DataType::new_fixed_size_list(DataType::Float32, 1, true), false),
     ]);
     let schema = TableSchema::new(&schema, "id", "vector", None, Metric::Dot, &[]).unwrap();
+    let mut row_counts = vec![0; SHARD_COUNT];
+    let mut choose_shard = || {
+        let shard = assignment.choose_shard(&row_counts, Default::default());
+        row_counts[shard.get_index()] += u64::from(SEGMENT_ROW_COUNT);
+        shard
+    };
     let create_segment = |_| SegmentRef {
+        shard: choose_shard(),
         file: FileRef { id: FileId(rng.random()), group: GroupId(0), length: 0, checksum: 0 },
         pack_list: None,
         row_count: SEGMENT_ROW_COUNT,
@@ -124,12 +133,20 @@ pub async fn simulate_cluster(
     mut apply_faults: impl FnMut(u64, &mut Machines),
 ) -> History {
     let (catalog, mut rng) = (Catalog::in_memory(), StdRng::seed_from_u64(seed));
-    let snapshot = create_snapshot(ROWS_PER_NODE * node_count as u64 / 2, &mut rng);
+    let node_ids = Vec::from_iter((0..node_count).map(|_| NodeId(rng.random())));
+    let live_nodes = node_ids.iter().map(|&id| (id, (None, create_mock_report()))).collect();
+    let assignment = plan_assignment(
+        &Assignment::default(),
+        &ClusterView { live_nodes, ..ClusterView::default() },
+    );
+    let put = Operation::put(ASSIGNMENT_KEY, encode_value(&assignment));
+    catalog.transact(Transaction::new([], [put])).await.unwrap();
+    let snapshot = create_snapshot(ROWS_PER_NODE * node_count as u64 / 2, &assignment, &mut rng);
     let shards = Arc::new(ShardMap::new(&snapshot, 0..snapshot.segments.len() as u32));
     let (mut nodes, mut memberships) = (Vec::new(), Vec::new());
-    for index in 0..node_count {
+    for (index, node_id) in node_ids.into_iter().enumerate() {
         nodes.push(SearchMachine::start(shards.clone()));
-        memberships.push(join_node(&catalog, NodeId(rng.random()), &index.to_string(), None).await);
+        memberships.push(join_node(&catalog, node_id, &index.to_string(), None).await);
     }
     memberships[0].refresh().await.unwrap();
     let coordinators = Vec::from_iter((0..COORDINATOR_COUNT).map(|_| Machine::new()));
@@ -140,8 +157,16 @@ pub async fn simulate_cluster(
             routers.push(Arc::new(node.create_router(coordinator)));
             client.set_local_router(&index.to_string(), routers.last().unwrap());
         }
-        SearchCluster::new(memberships[0].clone(), client, &SearchConfig::default())
+        SearchCluster::new(
+            catalog.clone(),
+            memberships[0].clone(),
+            client,
+            &SearchConfig::default(),
+        )
     }));
+    for cluster in &clusters {
+        cluster.locate_shards().await;
+    }
     let request = RankRequest {
         snapshot: snapshot.clone(),
         vectors: vec![vec![1.0]],

@@ -1,0 +1,79 @@
+//! Takes shards from a node whose queue is longer than another replica's. It does no I/O and reads
+//! no clock. See journal/search-routing.md.
+//!
+//! It follows the time that parts spend on a node, and not its latency: a slow link raises that too,
+//! and shedding does not lower it. So nodes with short queues keep every shard.
+
+use std::time::Duration;
+
+use pinrank_table::ShardId;
+use tokio::time::Instant;
+
+/// A shard leaves a node whose queue is longer than another replica's by a factor in this range.
+/// Each shard has its own factor, on which all coordinators agree. So a slow node sheds in
+/// proportion to its slowness, and always the same shards, which its passes then need not read.
+const SHEDDING_FACTORS: (f64, f64) = (1.1, 1.7);
+/// Added to every delay. Smaller differences do not pay for another part.
+const DELAY_TOLERANCE: Duration = Duration::from_millis(10);
+/// An older report says nothing, so a node that has been avoided gets another chance.
+const MAX_SAMPLE_AGE: Duration = Duration::from_secs(1);
+/// Shedding that follows each swing of a queue amplifies it. So the last report has only this
+/// weight, against the mean over about [`MAX_SAMPLE_AGE`].
+const LAST_SAMPLE_WEIGHT: f64 = 1.0 / 3.0;
+
+/// The delays that one node has reported.
+#[derive(Default)]
+pub(super) struct DelayEstimate {
+    sample_time: Option<Instant>,
+    /// Logarithms of seconds, with the tolerance.
+    last: f64,
+    mean: f64,
+}
+
+impl DelayEstimate {
+    pub fn record_delay(&mut self, delay: Duration, now: Instant) {
+        let elapsed = self.sample_time.replace(now).map_or(MAX_SAMPLE_AGE, |time| now - time);
+        self.last = (delay + DELAY_TOLERANCE).as_secs_f64().ln();
+        self.mean += (self.last - self.mean) * elapsed.div_duration_f64(MAX_SAMPLE_AGE).min(1.0);
+    }
+
+    /// Returns a cost for [`should_shed`].
+    pub fn get_cost(&self, now: Instant) -> Option<f64> {
+        self.sample_time.filter(|&time| now - time <= MAX_SAMPLE_AGE)?;
+        Some((self.mean + LAST_SAMPLE_WEIGHT * (self.last - self.mean)).exp())
+    }
+}
+
+/// Returns whether `shard` goes to another replica than the preferred one.
+pub(super) fn should_shed(
+    shard: ShardId,
+    preferred_cost: Option<f64>,
+    other_cost: Option<f64>,
+) -> bool {
+    let (low, high) = SHEDDING_FACTORS;
+    // 157 of 256 is near the golden ratio, so any run of shards has evenly spread factors.
+    let factor = low + (high - low) * (shard.get_index() * 157 % 256) as f64 / 256.0;
+    preferred_cost.zip(other_cost).is_some_and(|(preferred, other)| other * factor < preferred)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_long_queue_sheds_and_in_proportion() {
+        let now = Instant::now();
+        let get_cost = |delay_us, age| {
+            let mut estimate = DelayEstimate::default();
+            estimate.record_delay(Duration::from_micros(delay_us), now);
+            estimate.get_cost(now + MAX_SAMPLE_AGE * age)
+        };
+        for (delay_us, age, expected_count) in
+            [(1500, 0, 0), (4700, 0, 512), (9000, 0, 1024), (9000, 2, 0)]
+        {
+            let is_shed =
+                |&shard: &ShardId| should_shed(shard, get_cost(delay_us, age), get_cost(500, 0));
+            assert!(ShardId::list_all().filter(is_shed).count().abs_diff(expected_count) <= 4);
+        }
+    }
+}

@@ -1,0 +1,134 @@
+//! Has search nodes load the files of a version before it is published, so that no search waits
+//! for them. If that fails, searches load them on demand.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use pinrank_core::{FileId, FileRef, Result, TableId, TableSchema};
+use pinrank_rpc::trace::{continue_request, measure_phase};
+use tokio::time::timeout;
+
+use super::change::Change;
+use super::{Mutation, TableWriter, metrics};
+use crate::{LogEntry, PatchEdit, SegmentRef, ShardId, Snapshot};
+
+const MIN_PATCH_TIMEOUT: Duration = Duration::from_millis(20);
+const MAX_PATCH_TIMEOUT: Duration = Duration::from_secs(20);
+/// A low estimate of how fast a busy search node loads patch files.
+const PATCH_BYTES_PER_MS: u64 = 8 << 10;
+
+/// When preloaded segments may be published.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Readiness {
+    /// A client waits for them: as soon as one replica of each can be searched.
+    OneReplica,
+    /// They replace segments that are being searched: when every replica is as fast as it gets.
+    AllReplicas,
+}
+
+/// The search nodes, as a commit that adds files sees them.
+#[async_trait]
+pub trait Preloader: Send + Sync + 'static {
+    /// Learns where the shards are, if this node has not needed to know before.
+    async fn locate_shards(&self) {}
+
+    /// Returns the shard whose nodes have the most room, if the shards have `row_counts` rows of a
+    /// table. It is `first_candidate` if none is better.
+    fn choose_shard(&self, _row_counts: &[u64], first_candidate: ShardId) -> ShardId {
+        first_candidate
+    }
+
+    /// Fails with `INVALID_ARGUMENT` if a version with `retained` and `added` could not be searched
+    /// for lack of memory.
+    async fn check_capacity(
+        &self,
+        _table_id: TableId,
+        _schema: &TableSchema,
+        _retained: &[SegmentRef],
+        _added: &[SegmentRef],
+    ) -> Result<()> {
+        Ok(())
+    }
+
+    /// Returns when `added` has `readiness`, not counting the nodes that fail or do not answer.
+    async fn preload_segments(
+        &self,
+        table_id: TableId,
+        schema: &Arc<TableSchema>,
+        added: &[SegmentRef],
+        readiness: Readiness,
+    );
+
+    /// Returns when the nodes that serve each segment of `snapshot` have read the patch file that
+    /// is listed with it, or have failed to. The caller bounds its own wait.
+    async fn preload_patch_files(&self, _snapshot: &Snapshot, _files: &[(FileId, FileRef)]) {}
+}
+
+impl TableWriter {
+    /// Preloads the files that `change` would add to `snapshot`, except `preloaded_files`. Fails if
+    /// an upsert would not fit on the search nodes. Every other write must work on a full cluster.
+    pub(super) async fn preload_change(
+        &self,
+        change: &Change,
+        snapshot: &Arc<Snapshot>,
+        preloaded_files: &mut HashSet<FileId>,
+    ) -> Result<()> {
+        if !change.may_add_files() {
+            return Ok(());
+        }
+        let LogEntry { schema, mut added_segments, patch_edits, .. } =
+            change.create_proposal(snapshot, 0).entry;
+        self.preload_patches(snapshot, &patch_edits, preloaded_files).await;
+        // A restore removes and adds a segment to reset its deleted rows.
+        added_segments.retain(|segment| {
+            snapshot.find_segment(segment.file.id).is_none()
+                && preloaded_files.insert(segment.file.id)
+        });
+        if added_segments.is_empty() {
+            return Ok(());
+        }
+        let (preloader, table_id) = (&self.context.preloader, snapshot.id.table_id);
+        let schema = schema.as_ref().unwrap_or(&snapshot.schema);
+        if let Mutation::Upsert(_) = *change.request.mutation {
+            let retained = snapshot.list_segments();
+            preloader.check_capacity(table_id, schema, &retained, &added_segments).await?;
+        }
+        let readiness = match *change.request.mutation {
+            Mutation::Compact { .. } => Readiness::AllReplicas,
+            _ => Readiness::OneReplica,
+        };
+        let preload = preloader.preload_segments(table_id, schema, &added_segments, readiness);
+        measure_phase("preload", preload).await;
+        Ok(())
+    }
+
+    /// A takedown may be waiting, so the loads continue without it after a short time.
+    async fn preload_patches(
+        &self,
+        snapshot: &Arc<Snapshot>,
+        edits: &[PatchEdit],
+        preloaded_files: &mut HashSet<FileId>,
+    ) {
+        let mut files = Vec::new();
+        for edit in edits {
+            let added = edit.added.iter().filter_map(|patch| patch.values.get_file());
+            let added = added.filter(|file| !preloaded_files.contains(&file.id));
+            files.extend(added.map(|file| (edit.segment_id, file)));
+        }
+        let distinct_files = files.iter().filter(|(_, file)| preloaded_files.insert(file.id));
+        let byte_count: u64 = distinct_files.map(|(_, file)| file.length).sum();
+        if byte_count == 0 {
+            return;
+        }
+        let (preloader, snapshot) = (self.context.preloader.clone(), snapshot.clone());
+        let preload = async move { preloader.preload_patch_files(&snapshot, &files).await };
+        let limit = MIN_PATCH_TIMEOUT + Duration::from_millis(byte_count / PATCH_BYTES_PER_MS);
+        let preload =
+            timeout(limit.min(MAX_PATCH_TIMEOUT), tokio::spawn(continue_request(preload)));
+        if measure_phase("preload", preload).await.is_err() {
+            metrics::PRELOAD_TIMEOUTS.inc();
+        }
+    }
+}
