@@ -5,11 +5,10 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::buffer::ScalarBuffer;
-use arrow::compute::interleave_record_batch;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use pinrank_core::blocking::{run_blocking, run_computation};
+use pinrank_core::blocking::{run_bulk_computation, run_computation};
 use pinrank_core::{Error, Predicate, Result};
 use pinrank_table::{RowAddress, RowSource, Snapshot};
 use tokio::sync::OwnedMutexGuard;
@@ -21,7 +20,7 @@ use super::merge::{MergedHits, NodeHits, Shortfall};
 use super::{SearchCluster, SearchPermit, metrics};
 use crate::search::Priority;
 use crate::search::placement::Shard;
-use crate::search::protocol::{RankQuery, RankRows, SegmentSelection};
+use crate::search::protocol::{EncodedRows, RankQuery, RankRows, SegmentSelection};
 
 /// Larger requests have batch priority, whatever they ask for.
 const MAX_INTERACTIVE_QUERY_COUNT: usize = 16;
@@ -136,7 +135,7 @@ impl SearchCluster {
             })
             .collect();
         let rankings: Vec<_> = stream::iter(chunks).buffered(2 * group_count).try_collect().await?;
-        run_blocking(move || Ok(Ranking::concat(&rankings))).await
+        run_bulk_computation(true, move || Ok(Ranking::concat(&rankings))).await
     }
 
     async fn rank_chunk(&self, request: RankRequest) -> Result<Ranking> {
@@ -203,26 +202,30 @@ impl SearchCluster {
             return Ok(None);
         }
         let schema = Arc::new(snapshot.schema.stored_schema().project(columns)?);
-        // The first batch has the taken rows. Only the replies that contribute a row are decoded.
-        let mut batches = vec![RecordBatch::new_empty(schema.clone())];
-        let mut batch_indexes = vec![None; merged.replies.len()];
-        let (mut sources, mut missing_addresses) = (Vec::new(), Vec::new());
-        for (index, &address) in addresses.iter().enumerate() {
-            let Some((reply_index, rows, row_index)) = merged.find_attached_row(index) else {
-                sources.push((0, missing_addresses.len()));
-                missing_addresses.push(address);
+        // Only the replies that contribute a row are sources. The taken rows follow them.
+        let (mut sources, mut source_indexes) = (Vec::new(), vec![None; merged.replies.len()]);
+        let (mut rows, mut missing_indexes) = (vec![(0, 0); addresses.len()], Vec::new());
+        for (index, row) in rows.iter_mut().enumerate() {
+            let Some((reply_index, source, row_index)) = merged.find_attached_row(index) else {
+                missing_indexes.push(index);
                 continue;
             };
-            let batch_index = *batch_indexes[reply_index].get_or_insert(batches.len());
-            if batch_index == batches.len() {
-                batches.push(rows.decode(schema.clone())?);
+            let source_index = *source_indexes[reply_index].get_or_insert_with(|| {
+                sources.push(source);
+                sources.len() - 1
+            });
+            *row = (source_index, row_index);
+        }
+        let taken_rows;
+        if !missing_indexes.is_empty() {
+            let missing = missing_indexes.iter().map(|&index| addresses[index]).collect_vec();
+            taken_rows = EncodedRows::encode(&self.take_rows(snapshot, &missing, columns).await?)?;
+            for (row_index, index) in missing_indexes.into_iter().enumerate() {
+                rows[index] = (sources.len(), row_index);
             }
-            sources.push((batch_index, row_index));
+            sources.push(&taken_rows);
         }
-        if !missing_addresses.is_empty() {
-            batches[0] = self.take_rows(snapshot, &missing_addresses, columns).await?;
-        }
-        Ok(Some(interleave_record_batch(&batches.iter().collect_vec(), &sources)?))
+        EncodedRows::gather(schema, sources, &rows).map(Some)
     }
 
     async fn run_second_round(
@@ -306,7 +309,7 @@ async fn process_hits<T: Send + 'static>(
 ) -> Result<T> {
     let request = request.clone();
     let is_expensive = request.vectors.len() * request.k > MAX_INTERACTIVE_HIT_COUNT;
-    run_computation(is_expensive, move || process(&request)).await
+    run_bulk_computation(is_expensive, move || process(&request)).await
 }
 
 /// Returns whether a request is small enough for interactive priority.

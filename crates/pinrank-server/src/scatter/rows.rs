@@ -4,13 +4,13 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{RecordBatch, RecordBatchOptions};
-use arrow::compute::{concat_batches, interleave_record_batch};
+use arrow::compute::concat_batches;
 use async_trait::async_trait;
 use foldhash::{HashMap, HashMapExt};
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use pinrank_core::api::RowSelector;
-use pinrank_core::blocking::run_computation;
+use pinrank_core::blocking::run_bulk_computation;
 use pinrank_core::{FileId, Result, TableSchema};
 use pinrank_table::{RowAddress, RowSource, SegmentRef, Snapshot};
 use roaring::RoaringBitmap;
@@ -19,7 +19,7 @@ use super::SearchCluster;
 use super::coverage::ScatterRequest;
 use super::lane::Lane;
 use crate::search::placement::{Shard, ShardMap};
-use crate::search::protocol::{FindIds, FindRows, SegmentSelection, TakeRows};
+use crate::search::protocol::{EncodedRows, FindIds, FindRows, SegmentSelection, TakeRows};
 
 /// A larger take gets messages of its own, each of which asks for about this much.
 const REPLY_BYTES: usize = 256 << 10;
@@ -142,7 +142,8 @@ impl RowSource for SearchCluster {
             .collect();
         let batches: Vec<_> =
             stream::iter(chunks).buffered(CONCURRENT_CHUNK_COUNT).try_collect().await?;
-        run_computation(batches.len() > 1, move || Ok(concat_batches(&schema, &batches)?)).await
+        run_bulk_computation(batches.len() > 1, move || Ok(concat_batches(&schema, &batches)?))
+            .await
     }
 }
 
@@ -185,22 +186,20 @@ impl SearchCluster {
         let request = ScatterRequest { snapshot, shards: &shards, lane };
         let replies = self.state.takes.cover_shards(request, create_part).await?;
         let output_schema = Arc::new(snapshot.schema.stored_schema().project(columns)?);
-        run_computation(is_bulk, move || {
+        run_bulk_computation(is_bulk, move || {
             // The rows of one segment, such as most of a scan's, arrive in the order of the output.
             if let ([reply], 1) = (replies.as_slice(), rows_by_segment.len()) {
                 return reply.output.decode(output_schema);
             }
             let mut sources = vec![(0, 0); row_count];
-            let mut batches = Vec::with_capacity(replies.len());
-            for (batch_index, reply) in replies.into_iter().enumerate() {
+            for (batch_index, reply) in replies.iter().enumerate() {
                 let reply_rows = list_segment_indexes(&shards, &reply.shard_indexes)
                     .flat_map(|index| rows_by_segment[&index].1.iter().cloned().flatten());
                 for (row_index, output_index) in reply_rows.enumerate() {
                     sources[output_index] = (batch_index, row_index);
                 }
-                batches.push(reply.output.decode(output_schema.clone())?);
             }
-            Ok(interleave_record_batch(&batches.iter().collect_vec(), &sources)?)
+            EncodedRows::gather(output_schema, replies.iter().map(|reply| &reply.output), &sources)
         })
         .await
     }

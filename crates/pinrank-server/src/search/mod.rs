@@ -24,6 +24,7 @@ pub(crate) mod protocol;
 mod records;
 mod residency;
 mod row_file;
+mod row_gather;
 mod scheduler;
 mod segment_cache;
 mod segment_loader;

@@ -238,6 +238,16 @@ impl EncodedRows {
         self.header.len() + self.body.len()
     }
 
+    /// Returns row `rows[i].1` of source `rows[i].0`, for each `i`.
+    pub fn gather<'a>(
+        schema: SchemaRef,
+        sources: impl IntoIterator<Item = &'a Self>,
+        rows: &[(usize, usize)],
+    ) -> Result<RecordBatch> {
+        let sources = sources.into_iter().map(|source| (&source.header[..], &source.body[..]));
+        super::row_gather::gather_rows(schema, sources, rows)
+    }
+
     pub fn decode(&self, schema: SchemaRef) -> Result<RecordBatch> {
         let message = root_as_message(&self.header).map_err(Error::internal)?;
         let header = (message.header_as_record_batch())
