@@ -102,5 +102,30 @@ With a budget of 2500MiB and the same table, the peaks were 3,202 and 3,179 MiB 
 **Wrong guesses**, tried before the fix: huge pages (2,842 MiB without them, 3,053 with), the purge delay alone (2,545),
 and suspended filter evaluations (2,381 with neither filters nor a delay).
 
-**Still outside the budget.** Free memory that the allocator keeps adds about 500 MiB to the peak, and its purge
-threshold never falls. The fix has not been measured on separate machines, so the target of 3 GiB is not shown to be met.
+## Loads and free memory
+
+**Problem.** Two things remained outside the budget. A load holds its file and its decoded rows, up to 400 MB, and room
+was made only afterwards. And the allocator's purge threshold never fell, so one peak set the resident size for good.
+
+A load now moves other rows to files before it reads, until the segments and all running loads fit. Above
+`--search-memory`, the allocator purges after each 48 MiB of growth. Below it nothing changes, so batches keep their buffers.
+Patch values are in [column-patches.md](column-patches.md#values-outside-the-search-memory).
+
+One node with a budget of 1200MiB, while 1.5M rows arrived in commits of 25,000 and were compacted. One run each; the
+two changes were not measured apart.
+
+| Build | Peak resident MiB | 15 s after the load |
+| --- | --- | --- |
+| Before | 1,546 | 1,488 |
+| Both changes | 1,412 | 1,222 |
+
+**Still outside the budget.** An optimization's vectors, requests, and the part of a load that exceeds 60% of the budget.
+These do not shrink with the budget: with 400 MiB, a node that loaded full segments peaked at 659 MiB.
+
+## Files of replaced segments
+
+A segment's files stayed for ten minutes after it was unloaded, or until no byte was free. But a row file is refused as soon as
+it does not fit, so the disk never became full enough: a load stopped at 975,000 of 1.3M rows on a disk of the documented size.
+
+A refused file now deletes the files of replaced segments and is tried again, and then the stored scan structures. Below 2 GiB
+of free space, replaced segments and their files go after 5 s. The same load completes without a refusal.

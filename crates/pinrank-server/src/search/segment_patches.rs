@@ -200,3 +200,39 @@ impl SegmentPatches {
         self.state.lock().entries.values().any(is_counted)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::{ArrayRef, Int64Array};
+    use pinrank_core::{FileRef, GroupId};
+    use pinrank_table::{Patch, PatchValues, ValueIndex};
+
+    use super::*;
+
+    /// Loads the file `index` into `patches`, and returns a list that has only that file.
+    fn load_list(patches: &SegmentPatches, index: u8) -> PatchList {
+        let file = FileRef { id: FileId([index; 16]), group: GroupId(0), length: 1, checksum: 0 };
+        let column: ArrayRef = Arc::new(Int64Array::from(vec![1]));
+        let batch = RecordBatch::try_from_iter([("label", column)]).unwrap();
+        patches.insert_values(file.id, SegmentValues { batch, index: ValueIndex::Constant });
+        PatchList::from_iter([Patch::new([0].into(), vec![2], PatchValues::File(file))])
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_values_that_no_request_and_no_newest_version_needs_are_dropped() {
+        let patches = SegmentPatches::new(None);
+        let drop_values = || {
+            patches.drop_idle_values(Duration::ZERO);
+            itertools::sorted(patches.list_files()).map(|id| id.0[0]).collect::<Vec<_>>()
+        };
+        let [old, newest, _preloaded] = [1, 2, 3].map(|index| load_list(&patches, index));
+        drop(patches.pin_values(&newest, 2).unwrap());
+        let pin = patches.pin_values(&old, 1).unwrap();
+        assert_eq!(drop_values(), [1, 2, 3]);
+        drop(pin);
+        assert_eq!(drop_values(), [2, 3]);
+        assert!(patches.pin_values(&old, 1).is_none());
+        tokio::time::advance(SEGMENT_IDLE_TIMEOUT).await;
+        assert_eq!(drop_values(), [2]);
+    }
+}

@@ -72,6 +72,7 @@ impl TableWriter {
         loop {
             sleep(POLL_INTERVAL).await;
             self.recent_segments.evict_old_segments();
+            self.context.tables.patch_files().evict_idle_files().await;
             if !self.may_coordinate_tables() {
                 maintained.clear();
                 continue;
