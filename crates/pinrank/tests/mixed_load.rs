@@ -133,8 +133,9 @@ async fn run_machines(
     let are_free = |&first: &u16| {
         (first..first + port_count).all(|port| TcpListener::bind(("127.0.0.1", port)).is_ok())
     };
+    // Below the ports that `cluster up` chooses, which it could take between this check and their use.
     let first_port =
-        std::iter::repeat_with(|| rand::random_range(10_000..12_000)).find(are_free).unwrap();
+        std::iter::repeat_with(|| rand::random_range(8_000..9_900)).find(are_free).unwrap();
     let addresses: Vec<_> = (first_port..)
         .step_by(PORTS_PER_MACHINE.into())
         .take(roles.len())
