@@ -15,6 +15,14 @@ pub type Stream = Either<TcpStream, Box<TlsStream<TcpStream>>>;
 /// Every node of a large cluster can connect at the same moment.
 const LISTEN_BACKLOG: u32 = 4096;
 
+/// Returns the socket of `stream`, for setting its options.
+pub fn get_socket(stream: &Stream) -> &TcpStream {
+    match stream {
+        Stream::Left(socket) => socket,
+        Stream::Right(tls) => tls.get_ref().0,
+    }
+}
+
 /// Binds a listener that a restarted process can bind again at once.
 pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = create_socket(address)?;

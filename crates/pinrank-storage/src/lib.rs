@@ -29,7 +29,7 @@ pub use caches::{CacheKind, FileCache};
 pub use config::{StorageConfig, StoreLocation};
 pub use contents::{FileContents, FileContentsBuilder};
 pub use controller::{LiveFileListing, LiveFiles};
-pub use disk::UploadKind;
+pub use disk::{OpenFile, UploadKind};
 pub use health::LocalHealth;
 pub use references::ObjectRoot;
 pub use status::{

@@ -1,7 +1,17 @@
 //! The fetch role: sends the blobs of this worker's packs directly to assemblers.
 
+#[cfg(target_os = "linux")]
+mod admission;
+mod buffers;
+#[cfg(target_os = "linux")]
+mod direct;
 mod metrics;
+#[cfg(target_os = "linux")]
+mod prefetch;
+mod reply;
 mod send;
+#[cfg(test)]
+mod tests;
 
 use std::collections::HashMap;
 use std::io;
@@ -22,7 +32,8 @@ use pinrank_storage::{LocalFile, Storage};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
-use self::send::{Part, UnreadableBlob, send_parts};
+use self::reply::{Part, Reply, UnreadableBlob};
+use self::send::Sender;
 
 /// Longer than the time for which an assembler keeps an idle connection.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -34,7 +45,8 @@ const STORE_READ_CONCURRENCY: usize = 16;
 /// Adds the blob service and the handler of checksum mismatch reports.
 pub fn add_routes(router: &mut Router, storage: Storage, secret: Secret, clock: ClusterClock) {
     let store_buffer = Semaphore::new(STORE_BUFFER_BYTES);
-    let service = Arc::new(FetchService { storage, secret, clock, store_buffer });
+    let service =
+        Arc::new(FetchService { storage, secret, clock, store_buffer, sender: Sender::new() });
     let stream_service = service.clone();
     router.add_stream_service(BLOB_SERVICE, Role::Read, move |stream| {
         let service = stream_service.clone();
@@ -51,6 +63,7 @@ struct FetchService {
     secret: Secret,
     clock: ClusterClock,
     store_buffer: Semaphore,
+    sender: Arc<Sender>,
 }
 
 impl FetchService {
@@ -68,8 +81,8 @@ impl FetchService {
                 };
             let header = Part::Memory(encode_frame(request_id, &reply).await?);
             let byte_count: usize = parts.iter().flatten().map(Part::length).sum();
-            let parts = std::iter::once(header).chain(parts.into_iter().flatten()).collect();
-            stream = send_parts(stream, parts).await?;
+            let parts = std::iter::once(header).chain(parts.into_iter().flatten());
+            stream = self.sender.clone().send_reply(stream, Reply::new(parts)).await?;
             metrics::FETCH_REQUESTS.inc();
             metrics::SENT_BLOB_BYTES.inc_by(byte_count as u64);
         }

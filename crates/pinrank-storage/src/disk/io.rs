@@ -3,13 +3,9 @@
 use std::fs::File;
 use std::io::{self, ErrorKind, IoSlice};
 use std::path::Path;
-use std::sync::Arc;
-use std::time::Duration;
 
-use moka::sync::Cache;
-use pinrank_core::{Error, FileId, Result};
+use pinrank_core::{Error, Result};
 use rustix::io::{pwritev, retry_on_intr};
-use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
 
 use crate::contents::split_chunks;
@@ -141,33 +137,5 @@ impl Space {
             )));
         }
         Ok(())
-    }
-}
-
-/// Recently used file descriptors, within a quarter of the process's limit.
-#[derive(Clone)]
-pub(crate) struct OpenFiles(Cache<FileId, Arc<File>>);
-
-impl OpenFiles {
-    pub fn new() -> Self {
-        let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-        let capacity = (descriptor_limit / 4).min(32_768);
-        Self(Cache::builder().max_capacity(capacity).time_to_live(Duration::from_secs(300)).build())
-    }
-
-    pub fn get_file(&self, file_id: FileId) -> Option<Arc<File>> {
-        self.0.get(&file_id)
-    }
-
-    pub fn open_file(&self, file_id: FileId, path: &Path) -> Result<Arc<File>> {
-        let file = Arc::new(File::open(path).map_err(|error| convert_io_error(path, error))?);
-        self.0.insert(file_id, file.clone());
-        Ok(file)
-    }
-
-    /// Closes descriptors now, because an open descriptor keeps a deleted file's bytes on the disk.
-    pub fn close_files(&self, file_ids: &[FileId]) {
-        file_ids.iter().for_each(|file_id| self.0.invalidate(file_id));
-        self.0.run_pending_tasks();
     }
 }

@@ -3,6 +3,7 @@
 mod incoming;
 mod inventory;
 mod io;
+mod open_files;
 #[cfg(test)]
 mod tests;
 
@@ -17,11 +18,13 @@ pub(crate) use incoming::IncomingFile;
 use inventory::{Inventory, format_file_name};
 pub use io::UploadKind;
 pub(crate) use io::{
-    CHUNK_BYTES, OpenFiles, Space, WritePurpose, convert_io_error, create_directory,
-    sync_directory, write_chunks,
+    CHUNK_BYTES, Space, WritePurpose, convert_io_error, create_directory, sync_directory,
+    write_chunks,
 };
 use moka::policy::EvictionPolicy;
 use moka::sync::Cache;
+pub use open_files::OpenFile;
+pub(crate) use open_files::OpenFiles;
 use parking_lot::{Mutex, MutexGuard};
 use pinrank_core::blocking::run_blocking;
 use pinrank_core::{Error, FileId, FileRef, Result};
@@ -131,7 +134,7 @@ impl Disk {
     }
 
     /// Returns a cached descriptor, or `None` if the disk does not have the file.
-    pub async fn open_file(self: &Arc<Self>, file_id: FileId) -> Result<Option<Arc<File>>> {
+    pub async fn open_file(self: &Arc<Self>, file_id: FileId) -> Result<Option<Arc<OpenFile>>> {
         let file = match self.inventory.lock().entries.get_mut(&file_id) {
             Some(entry) => {
                 entry.last_access = Instant::now();

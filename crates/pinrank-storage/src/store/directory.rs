@@ -8,7 +8,7 @@ use pinrank_core::blocking::run_blocking;
 use pinrank_core::{FileId, Result};
 
 use crate::disk::{
-    OpenFiles, Space, WritePurpose, convert_io_error, create_directory, sync_directory,
+    OpenFile, OpenFiles, Space, WritePurpose, convert_io_error, create_directory, sync_directory,
     write_chunks,
 };
 use crate::{FileContents, UploadKind};
@@ -51,7 +51,7 @@ impl StoreDirectory {
         .await
     }
 
-    pub async fn open_file(self: &Arc<Self>, file_id: FileId) -> Result<Arc<File>> {
+    pub async fn open_file(self: &Arc<Self>, file_id: FileId) -> Result<Arc<OpenFile>> {
         if let Some(file) = self.open_files.get_file(file_id) {
             return Ok(file);
         }

@@ -1,6 +1,5 @@
 //! A pack that is open for serving.
 
-use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
@@ -10,6 +9,7 @@ use pinrank_core::{Error, FileId, GroupId, Result};
 
 use super::Worker;
 use crate::context::Context;
+use crate::disk::OpenFile;
 use crate::store::Store;
 
 /// A pack that this worker can serve. Hold it only for one request: an open file keeps the bytes
@@ -22,7 +22,7 @@ pub struct LocalFile {
 
 #[derive(Clone)]
 enum Source {
-    File(Arc<File>),
+    File(Arc<OpenFile>),
     Store(Store),
 }
 
@@ -54,8 +54,7 @@ impl LocalFile {
     }
 
     /// Returns the open file for `sendfile`, or `None` if the pack is only in the object store.
-    /// The descriptor is shared, so use only positioned reads.
-    pub fn as_file(&self) -> Option<&Arc<File>> {
+    pub fn as_file(&self) -> Option<&Arc<OpenFile>> {
         match &self.source {
             Source::File(file) => Some(file),
             Source::Store(_) => None,
