@@ -21,6 +21,13 @@ const SWEEP_INTERVAL: Duration = Duration::from_secs(10);
 
 pub(super) type Connection = BufReader<Stream>;
 
+/// After an idle period, Linux acknowledges each of the next 16 packets, which can be a whole reply.
+/// This restores one acknowledgment for two packets, until the next such period.
+pub(super) fn delay_acknowledgments(_connection: &Connection) {
+    #[cfg(target_os = "linux")]
+    let _ = pinrank_rpc::get_socket(_connection.get_ref()).set_quickack(false);
+}
+
 pub(super) struct ConnectionPool {
     /// Leaves half of the process's file descriptors for other uses.
     max_idle_count: u64,

@@ -23,6 +23,10 @@ const RECEIVED_BYTES_PER_CREDIT: usize = 20;
 /// Awaited blobs have their own credit, this much smaller, because congestion exhausts the other.
 const AWAITED_CREDIT_DIVISOR: isize = 4;
 const MAX_CREDIT_BYTES: isize = 32 << 20;
+/// If this many transfers run and more than this share is late, the cause is the stream's own link
+/// or process. The 8 transfers that one worker may have are never enough.
+const MIN_CONGESTED_TRANSFER_COUNT: usize = 20;
+const MAX_LATE_PERCENT: usize = 40;
 
 /// The progress of a running transfer.
 #[derive(Clone, Copy)]
@@ -66,6 +70,7 @@ pub(super) struct HedgePolicy {
     /// May be overdrawn, so that a blob of any size can be hedged.
     credit_bytes: isize,
     awaited_credit_bytes: isize,
+    is_congested: bool,
 }
 
 impl HedgePolicy {
@@ -76,6 +81,7 @@ impl HedgePolicy {
             max_duration: TailLimit::new(),
             credit_bytes: MAX_CREDIT_BYTES,
             awaited_credit_bytes: MAX_CREDIT_BYTES / AWAITED_CREDIT_DIVISOR,
+            is_congested: false,
         }
     }
 
@@ -108,12 +114,24 @@ impl HedgePolicy {
         self.awaited_credit_bytes -= byte_count as isize;
     }
 
-    /// Returns whether the transfer is late and there is credit, or its worker has failed.
-    pub fn should_hedge(&self, timing: TransferTiming) -> bool {
+    /// Suspends hedges while many of the running transfers are late together, as at a stream's start.
+    pub fn detect_congestion(&mut self, timings: impl Iterator<Item = TransferTiming>) {
+        let (count, late_count) = timings.fold((0, 0), |(count, late_count), timing| {
+            (count + 1, late_count + usize::from(self.is_late(timing)))
+        });
+        self.is_congested =
+            count >= MIN_CONGESTED_TRANSFER_COUNT && 100 * late_count > MAX_LATE_PERCENT * count;
+    }
+
+    pub fn is_late(&self, timing: TransferTiming) -> bool {
         let max_age =
             self.max_duration.value.max(2 * MIN_HEDGE_DELAY) * count_mebibytes(timing.byte_count);
-        let is_late = timing.silence > self.max_silence.value || timing.age > max_age;
-        (is_late && self.credit_bytes > 0)
+        timing.silence > self.max_silence.value || timing.age > max_age
+    }
+
+    /// Returns whether the transfer is late and a hedge can help, or its worker has failed.
+    pub fn should_hedge(&self, timing: TransferTiming) -> bool {
+        (self.is_late(timing) && self.credit_bytes > 0 && !self.is_congested)
             || timing.silence > MIN_FAILOVER_DELAY.max(2 * self.max_silence.value)
     }
 
@@ -124,7 +142,7 @@ impl HedgePolicy {
     }
 }
 
-fn count_mebibytes(byte_count: usize) -> u32 {
+pub(super) fn count_mebibytes(byte_count: usize) -> u32 {
     byte_count.div_ceil(1 << 20) as u32
 }
 
@@ -182,6 +200,18 @@ mod tests {
         assert!(policy.should_hedge_awaited_blobs(timing));
         policy.record_awaited_hedge(MAX_CREDIT_BYTES as usize);
         assert!(!policy.should_hedge_awaited_blobs(timing));
+    }
+
+    #[test]
+    fn transfers_that_are_late_together_wait_for_failover() {
+        let (mut policy, late_timing) = (HedgePolicy::new(), create_timing(1, 300, 300));
+        for (count, late_count, expected) in [(32, 32, false), (32, 8, true), (8, 8, true)] {
+            let choose_timing =
+                |index| if index < late_count { late_timing } else { create_timing(1, 10, 0) };
+            policy.detect_congestion((0..count).map(choose_timing));
+            assert_eq!(policy.should_hedge(late_timing), expected);
+            assert!(policy.should_hedge(create_timing(1, 1100, 1100)));
+        }
     }
 
     #[test]

@@ -4,15 +4,18 @@
 //! of receiving an equal share for which the whole stream waits. See journal/fetch-scheduling.md.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::time::Duration;
 
+use foldhash::quality::FixedState;
 use pinrank_core::GroupId;
 use pinrank_rpc::blob::MAX_FETCH_BLOB_COUNT;
 use pinrank_rpc::plan::Locations;
 use tokio::time::Instant;
 
 use super::buffer::BlobSlot;
+use super::hedging::count_mebibytes;
 
 /// How long a late or failed worker gets only the blobs that no other worker has.
 const AVOIDANCE_DURATION: Duration = Duration::from_secs(1);
@@ -25,6 +28,13 @@ const LONG_QUEUE_JOB_COUNT: usize = 128;
 const MAX_TRANSFERS_PER_WORKER: usize = 8;
 /// Bounds the CPU time of one request on a worker that is the worse replica of most of its blobs.
 const MAX_SKIPPED_JOB_COUNT: usize = 256;
+/// The weight of the latest transfer in a worker's latency.
+const LATENCY_WEIGHT: f32 = 0.25;
+/// Between these ratios of two replicas' latencies, the share of their blobs that the slower one
+/// declines grows from none to all. A step would make all streams switch replicas together.
+const DECLINING_RATIOS: [f32; 2] = [1.3, 3.0];
+/// A slow worker still gets a few blobs, or its latency would never be measured again.
+const MAX_DECLINED_SHARE: f32 = 0.95;
 
 /// The obligation to fill one slot. Each unfilled slot that needs a transfer has exactly one job:
 /// queued, running or deferred.
@@ -36,10 +46,20 @@ pub(super) struct Job {
     pub permanent_failure_count: u32,
 }
 
+impl Job {
+    /// Returns whether the transfer that the job was taken from has filled its slot after all.
+    pub fn is_obsolete(&self) -> bool {
+        !self.excluded_workers.is_empty() && self.slot.is_filled()
+    }
+}
+
 pub(super) struct Worker {
     pub address: Arc<str>,
     pub transfer_count: usize,
     pub avoided_until: Instant,
+    /// The moving average of its transfers' seconds for each MiB. Unlike `transfer_count`, it shows
+    /// the load from other streams.
+    latency: Option<f32>,
     /// The ascending positions of the jobs offered to this worker. Others may have taken some.
     offers: VecDeque<u64>,
 }
@@ -48,6 +68,29 @@ impl Worker {
     /// Orders the replicas of a blob: a slow worker has more running transfers than the others.
     fn get_load(&self, now: Instant) -> (Instant, usize) {
         (self.avoided_until.max(now), self.transfer_count)
+    }
+
+    pub fn record_transfer(&mut self, byte_count: usize, duration: Duration) {
+        let sample = duration.as_secs_f32() / count_mebibytes(byte_count) as f32;
+        self.latency =
+            Some(self.latency.map_or(sample, |mean| mean + LATENCY_WEIGHT * (sample - mean)));
+    }
+
+    fn has_capacity(&self) -> bool {
+        self.transfer_count < MAX_TRANSFERS_PER_WORKER
+    }
+
+    /// Returns whether this worker leaves the job at `position` to `other`. The relation has no
+    /// cycles, so some replica takes each job.
+    fn declines_job(&self, position: u64, other: &Self, now: Instant) -> bool {
+        if self.avoided_until.max(now) != other.avoided_until.max(now) {
+            return self.avoided_until > other.avoided_until;
+        }
+        let Some((latency, other_latency)) = self.latency.zip(other.latency) else { return false };
+        let [min_ratio, max_ratio] = DECLINING_RATIOS;
+        let share = (latency / other_latency - min_ratio) / (max_ratio - min_ratio);
+        let fraction = f32::from(FixedState::default().hash_one(position) as u16) / 65536.0;
+        other.has_capacity() && fraction < share && fraction < MAX_DECLINED_SHARE
     }
 
     /// Offers the job at `position`. No job is queued before `first_position`.
@@ -105,6 +148,7 @@ impl Routes {
                 address: address.as_str().into(),
                 transfer_count: 0,
                 avoided_until: Instant::now(),
+                latency: None,
                 offers: VecDeque::new(),
             });
             self.workers.len() - 1
@@ -138,22 +182,25 @@ impl Routes {
 
     /// Returns the least loaded replica of the first job, unless the job is after `max_position` or
     /// must wait for a transfer to end. Ties are broken at random, which spreads hot rows.
-    pub fn find_next_worker(&self, max_position: u64, now: Instant) -> Option<usize> {
+    pub fn find_next_worker(&mut self, max_position: u64, now: Instant) -> Option<usize> {
+        // An obsolete hedge must not block the queue while its only replica is at its limit.
+        while let Some(entry) = self.jobs.first_entry().filter(|entry| entry.get().is_obsolete()) {
+            entry.remove();
+        }
         let (_, job) = self.jobs.first_key_value().filter(|(key, _)| **key <= max_position)?;
         let candidates = list_candidates(&self.replicas, job).filter(|&index| {
-            self.workers[index].transfer_count < MAX_TRANSFERS_PER_WORKER
-                && self.is_suitable(job, index, now)
+            self.workers[index].has_capacity() && self.is_suitable(job, index, now)
         });
         candidates.min_by_key(|&index| (self.workers[index].get_load(now), rand::random::<u32>()))
     }
 
-    /// Returns whether the worker is a replica of `job`, and no other is much less loaded.
+    /// Returns whether the worker is a replica of `job`, and does not leave it to another.
     fn is_suitable(&self, job: &Job, worker_index: usize, now: Instant) -> bool {
-        let (avoided_until, transfer_count) = self.workers[worker_index].get_load(now);
+        let worker = &self.workers[worker_index];
         let mut is_candidate = false;
         let has_better_replica = list_candidates(&self.replicas, job).any(|index| {
             is_candidate |= index == worker_index;
-            self.workers[index].get_load(now) < (avoided_until, transfer_count / 2)
+            worker.declines_job(job.slot.position, &self.workers[index], now)
         });
         is_candidate && !has_better_replica
     }
@@ -203,4 +250,56 @@ impl Routes {
 fn list_candidates(replicas: &Replicas, job: &Job) -> impl Iterator<Item = usize> {
     let indexes = replicas.get(&job.slot.signed_handle().handle.group).into_iter().flatten();
     indexes.copied().filter(|index| !job.excluded_workers.contains(index))
+}
+
+#[cfg(test)]
+mod tests {
+    use pinrank_core::{BlobHandle, LeaseId};
+    use pinrank_rpc::plan::SignedHandle;
+    use pinrank_rpc::testing::get_secret;
+
+    use super::*;
+    use crate::fetch::{BlobBuffer, BufferPool};
+
+    /// Returns two workers with the same 1,000 blobs of one byte, and a job for each blob.
+    fn create_routes() -> (Routes, Arc<BlobBuffer>, impl Iterator<Item = Job>) {
+        let handle = BlobHandle { length: 1, ..BlobHandle::EMPTY };
+        let signed = SignedHandle::sign(&get_secret(), LeaseId([0; 16]), handle);
+        let buffer = BlobBuffer::new(vec![signed; 1000], BufferPool::default().add_budget(1024));
+        let mut routes = Routes::new();
+        routes
+            .update_locations([(handle.group, vec!["a".into(), "b".into()])].into_iter().collect());
+        let create_job =
+            |slot| Job { slot, excluded_workers: Vec::new(), permanent_failure_count: 0 };
+        let jobs = Vec::from_iter(buffer.list_slots(0).map(create_job));
+        (routes, buffer, jobs.into_iter())
+    }
+
+    /// Returns how many jobs the first worker takes if its transfers last `duration_ms`.
+    fn count_taken_jobs(duration_ms: u64, other_transfer_count: usize) -> usize {
+        let (mut routes, _, jobs) = create_routes();
+        jobs.take(200).for_each(|job| routes.queue_job(job));
+        routes.workers[0].record_transfer(1 << 20, Duration::from_millis(duration_ms));
+        routes.workers[1].record_transfer(1 << 20, Duration::from_millis(100));
+        routes.workers[1].transfer_count = other_transfer_count;
+        routes.take_jobs(0, Instant::now()).len()
+    }
+
+    #[test]
+    fn slower_replica_takes_fewer_jobs_unless_the_faster_is_at_its_limit() {
+        assert_eq!(count_taken_jobs(125, 0), 200);
+        assert!((70..130).contains(&count_taken_jobs(215, 0)));
+        assert!((1..25).contains(&count_taken_jobs(5000, 0)));
+        assert_eq!(count_taken_jobs(5000, MAX_TRANSFERS_PER_WORKER), 200);
+    }
+
+    #[test]
+    fn obsolete_hedge_to_a_paused_worker_does_not_block_later_jobs() {
+        let (mut routes, buffer, mut jobs) = create_routes();
+        routes.queue_job(Job { excluded_workers: vec![0], ..jobs.next().unwrap() });
+        routes.queue_job(jobs.next().unwrap());
+        routes.workers[1].transfer_count = MAX_TRANSFERS_PER_WORKER;
+        buffer.copy_blob(0, b"x");
+        assert_eq!(routes.find_next_worker(u64::MAX, Instant::now()), Some(0));
+    }
 }

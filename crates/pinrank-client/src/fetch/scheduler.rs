@@ -74,9 +74,11 @@ impl RunningTransfer {
         TransferTiming { byte_count: self.byte_count, age, silence }
     }
 
-    fn is_superseded(&self) -> bool {
+    /// Returns whether other transfers have filled all its slots. They may be its hedges, or, if it
+    /// `is_stalled`, the transfers that it was a hedge of.
+    fn is_superseded(&self, is_stalled: bool) -> bool {
         let mut slots = self.hedged_slots.iter().chain(self.jobs.iter().map(|job| &job.slot));
-        self.is_replaced && slots.all(|slot| slot.is_filled())
+        (self.is_replaced || is_stalled) && slots.all(|slot| slot.is_filled())
     }
 }
 
@@ -157,7 +159,7 @@ impl Scheduler {
 
     fn start_transfer(&mut self, worker_index: usize, grant: LeaseGrant, now: Instant) {
         let mut jobs = self.routes.take_jobs(worker_index, now);
-        jobs.retain(|job| job.excluded_workers.is_empty() || !job.slot.is_filled());
+        jobs.retain(|job| !job.is_obsolete());
         if jobs.is_empty() {
             return;
         }
@@ -220,6 +222,7 @@ impl Scheduler {
         worker.transfer_count -= 1;
         if transfer.is_replaced || outcome.as_ref().is_ok_and(BlobErrors::is_empty) {
             let duration = now - transfer.start_time;
+            worker.record_transfer(transfer.byte_count, duration);
             self.policy.record_transfer(transfer.byte_count, duration, transfer.longest_silence);
         }
         if outcome.is_err() {
@@ -245,9 +248,12 @@ impl Scheduler {
     }
 
     fn hedge_late_transfers(&mut self, awaited_position: u64, now: Instant) {
+        let transfers = self.transfers.values_mut().filter(|transfer| !transfer.is_replaced);
+        self.policy.detect_congestion(transfers.map(|transfer| transfer.measure_timing(now)));
         for transfer in self.transfers.values_mut() {
             let timing = transfer.measure_timing(now);
-            if transfer.is_superseded() || timing.silence > SILENCE_TIMEOUT {
+            let is_stalled = self.policy.is_late(timing) && !timing.silence.is_zero();
+            if transfer.is_superseded(is_stalled) || timing.silence > SILENCE_TIMEOUT {
                 transfer.task.abort();
                 continue;
             }

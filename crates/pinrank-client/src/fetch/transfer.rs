@@ -15,7 +15,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::BlobFetcher;
 use super::buffer::BlobSlot;
-use super::connections::Connection;
+use super::connections::{Connection, delay_acknowledgments};
 
 const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -55,6 +55,7 @@ impl Transfer {
         let request_id = rand::random();
         let handles = self.slots.iter().map(|slot| *slot.signed_handle()).collect();
         let request = encode_frame(request_id, &FetchBlobs { grant: self.grant, handles }).await?;
+        delay_acknowledgments(connection);
         connection.write_all(&request).await?;
         connection.flush().await?;
 
