@@ -155,16 +155,18 @@ def test_new_filters_read_each_value_once(tmp_path):
             check_filters(random, table, version, rows, filters)
             return read_counter(cluster, ENCODED_VALUES) - previous_count
 
-        assert count_encoded_values(1, rows) == 2 * ROW_COUNT
-        # A new segment has its codes from its load on, and keeps them through its optimization.
+        # A segment has its codes from its load on, and keeps them through its optimization.
+        wait_until(lambda: count_files(cluster, "index") == 1)
+        assert count_encoded_values(1, rows) == 0
         added = generate_rows(random, ROW_COUNT)
         version, rows = table.upsert(added).version, pa.concat_tables([rows, added])
         wait_until(lambda: count_files(cluster, "index") == 2)
         assert count_encoded_values(version, rows) == 0
 
         days = generate_column(random, "day", len(rows))
-        version, rows = merge_values(table, rows, "day", random.random(len(rows)) < 0.9, days)
-        assert count_encoded_values(version, rows) <= len(rows)
+        is_changed = random.random(len(rows)) < 0.9
+        version, rows = merge_values(table, rows, "day", is_changed, days)
+        assert count_encoded_values(version, rows) == is_changed.sum()
         assert count_encoded_values(version, rows) == 0
         version = table.update({"agency": "other"}, ids=[5]).version
         agencies = pc.if_else(pc.equal(rows["id"], 5), "other", rows["agency"]).combine_chunks()

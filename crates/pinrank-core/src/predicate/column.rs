@@ -21,8 +21,12 @@ impl Column {
     pub fn resolve_name(schema: &TableSchema, name: &Word) -> Result<Self> {
         let fields = schema.arrow_schema().fields();
         let index = find_field(fields, name).map_or_else(|| schema.find_column(&name.value), Ok)?;
+        Ok(Self::from_index(schema, index))
+    }
+
+    pub fn from_index(schema: &TableSchema, index: usize) -> Self {
         let is_narrow = index != schema.vector_column() && !schema.blob_columns().contains(&index);
-        Ok(Self { path: vec![index], field: fields[index].clone(), is_narrow })
+        Self { path: vec![index], field: schema.arrow_schema().fields()[index].clone(), is_narrow }
     }
 
     pub fn resolve_child(mut self, name: &Word) -> Result<Self> {

@@ -19,8 +19,6 @@ const MAX_SET_KEY_COUNT: usize = 4096;
 pub struct KeyPredicate {
     predicate: Predicate,
     columns: Vec<KeyColumn>,
-    /// The indexes of those `columns` that are tested for membership in a set.
-    set_columns: Vec<usize>,
 }
 
 /// A condition on the keys of a row. Each test names its column by an index into
@@ -33,7 +31,8 @@ pub enum KeyCondition {
     Not(Box<KeyCondition>),
     /// The key is in the range.
     Range(usize, RangeInclusive<i128>),
-    /// The key is in one of the pages, which ascend.
+    /// The key is in one of the pages, which ascend. All keys of the column are those of a type of at
+    /// most two bytes.
     Set(usize, Vec<KeyPage>),
 }
 
@@ -73,9 +72,9 @@ fn count_tests(expression: &Expression) -> Option<usize> {
         }
         Expression::Not(operand) | Expression::Is(operand, Some(_)) => count_tests(operand)?,
         Expression::Is(operand, None) => 2 * count_tests(operand)?,
-        Expression::IsNull(column) => KeyColumn::new(column).map(|_| 1)?,
+        Expression::IsNull(column) => KeyColumn::new(column, None).map(|_| 1)?,
         Expression::Match(column, matcher) => {
-            KeyColumn::new(column)?;
+            KeyColumn::new(column, Some(matcher))?;
             (matcher.count_constants()? <= MAX_SET_KEY_COUNT).then_some(1)?
         }
         Expression::Compare(_) => return None,
@@ -85,21 +84,14 @@ fn count_tests(expression: &Expression) -> Option<usize> {
 
 impl KeyPredicate {
     fn new(predicate: Predicate) -> Self {
-        let (mut columns, mut set_columns) = (Vec::new(), Vec::new());
+        let mut columns = Vec::new();
         for conjunct in predicate.conjuncts.iter() {
             conjunct.expression.visit_columns(&mut |column, matcher| {
-                let column = KeyColumn::new(column).expect("count_tests accepted the column");
-                let index =
-                    columns.iter().position(|other| *other == column).unwrap_or_else(|| {
-                        columns.push(column);
-                        columns.len() - 1
-                    });
-                if matcher.is_some_and(|matcher| !matches!(matcher, Matcher::KeyRange(_))) {
-                    set_columns.push(index);
-                }
+                let column = KeyColumn::new(column, matcher);
+                columns.extend(column.filter(|column| !columns.contains(column)));
             });
         }
-        Self { predicate, columns, set_columns }
+        Self { predicate, columns }
     }
 
     /// Returns the same conjuncts for the general evaluator.
@@ -110,11 +102,6 @@ impl KeyPredicate {
     /// Returns the tested columns. There is at least one.
     pub fn columns(&self) -> &[KeyColumn] {
         &self.columns
-    }
-
-    /// Returns the indexes of the columns for which the condition may have a [`KeyCondition::Set`].
-    pub fn set_columns(&self) -> &[usize] {
-        &self.set_columns
     }
 
     /// Returns the condition under which the predicate is true, given the dictionary of each column.
@@ -153,10 +140,10 @@ impl Compiler<'_> {
                 KeyCondition::intersect([true, false].map(is_not)).negate_if(!expected)
             }
             Expression::IsNull(column) => {
-                KeyCondition::exclude_nulls(self.find_column(column)).negate_if(expected)
+                KeyCondition::exclude_nulls(self.find_column(column, None)).negate_if(expected)
             }
             Expression::Match(column, matcher) => {
-                let column = self.find_column(column);
+                let column = self.find_column(column, Some(matcher));
                 let test = self.compile_matcher(column, matcher);
                 if expected { test } else { test.complement_test(column) }
             }
@@ -167,13 +154,17 @@ impl Compiler<'_> {
     fn compile_matcher(&self, column: usize, matcher: &Matcher) -> KeyCondition {
         let widen = |keys: Vec<u16>| Vec::from_iter(keys.into_iter().map(i128::from));
         let dictionary = self.dictionaries[column];
+        let translate = |keys: Vec<i128>| match self.columns[column].uses_dictionary {
+            true => widen(dictionary.find_keys(keys.into_iter().map(i128::to_le_bytes))),
+            false => keys,
+        };
         let keys = match matcher {
             Matcher::KeyRange(range) => return KeyCondition::Range(column, range.clone()),
             Matcher::KeyTable { start, is_match } => {
                 let offsets = (0..is_match.len()).filter(|&offset| is_match[offset]);
-                offsets.map(|offset| start + offset as i128).collect()
+                translate(offsets.map(|offset| start + offset as i128).collect())
             }
-            Matcher::KeySet(keys) => keys.iter().copied().collect(),
+            Matcher::KeySet(keys) => translate(keys.iter().copied().collect()),
             Matcher::Bytes(Operator::Equal, value) => widen(dictionary.find_keys([value])),
             Matcher::Bytes(operator, bound) => {
                 widen(dictionary.select_keys(|value| operator.accepts_order(value.cmp(bound))))
@@ -186,8 +177,8 @@ impl Compiler<'_> {
         KeyCondition::from_keys(column, &keys)
     }
 
-    fn find_column(&self, column: &Column) -> usize {
-        let column = KeyColumn::new(column);
+    fn find_column(&self, column: &Column, matcher: Option<&Matcher>) -> usize {
+        let column = KeyColumn::new(column, matcher);
         let index = self.columns.iter().position(|other| Some(other) == column.as_ref());
         index.expect("the predicate lists all of its columns")
     }
@@ -195,7 +186,7 @@ impl Compiler<'_> {
 
 impl KeyCondition {
     /// Returns the test of `column` for membership in `keys`.
-    pub fn from_keys(column: usize, keys: &[i128]) -> Self {
+    fn from_keys(column: usize, keys: &[i128]) -> Self {
         if let &[key] = keys {
             return Self::Range(column, key..=key);
         }

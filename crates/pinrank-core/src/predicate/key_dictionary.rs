@@ -1,6 +1,6 @@
-//! Numbers the distinct strings of a column, alike for all segments of a table.
+//! Numbers the distinct values of a column, alike for all segments of a table.
 //!
-//! A filter therefore translates its strings to keys once, and not for each segment.
+//! A filter therefore translates its constants to keys once, and not for each segment.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -13,7 +13,7 @@ const MAX_KEY_COUNT: usize = 1 << 16;
 /// The memory of a value besides its bytes.
 const ENTRY_OVERHEAD_BYTES: usize = 80;
 
-/// Maps strings or binary values to small integers. It holds a value only while a [`KeyLease`] does,
+/// Maps the bytes of values to small integers. It holds a value only while a [`KeyLease`] does,
 /// so the values of a dropped segment leave memory with it.
 #[derive(Default)]
 pub struct KeyDictionary(RwLock<Entries>);
@@ -47,9 +47,9 @@ impl KeyDictionary {
     }
 
     /// Returns the keys of those `values` that the dictionary has.
-    pub(super) fn find_keys<'a>(&self, values: impl IntoIterator<Item = &'a Vec<u8>>) -> Vec<u16> {
+    pub(super) fn find_keys(&self, values: impl IntoIterator<Item: AsRef<[u8]>>) -> Vec<u16> {
         let entries = self.read_entries();
-        values.into_iter().filter_map(|value| entries.keys.get(&value[..]).copied()).collect()
+        values.into_iter().filter_map(|value| entries.keys.get(value.as_ref()).copied()).collect()
     }
 
     /// Returns the keys of all values for which `is_match` holds.
@@ -144,8 +144,8 @@ mod tests {
         let (keys, second) = dictionary.add_values(&[b"c", b"b"]).unwrap();
         assert_eq!(keys, [2, 1]);
         drop(first);
-        let values = [b"a", b"b", b"c"].map(Vec::from);
-        assert_eq!(dictionary.find_keys(&values), [1, 2]);
+        let values = [b"a", b"b", b"c"];
+        assert_eq!(dictionary.find_keys(values), [1, 2]);
 
         let (keys, third) = dictionary.add_values(&[b"d"]).unwrap();
         assert_eq!(keys, [0]);

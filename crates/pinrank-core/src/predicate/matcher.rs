@@ -236,21 +236,20 @@ fn match_bytes(array: &dyn Array, is_match: impl Fn(&[u8]) -> bool) -> BooleanBu
     }
 }
 
-/// Passes the values of a string or binary array, also those of nulls, to `visit` while it returns
-/// true. Returns whether it always did.
-pub(super) fn visit_bytes<'a>(array: &'a dyn Array, visit: impl FnMut(&'a [u8]) -> bool) -> bool {
-    fn iter_values<T: ByteArrayType>(array: &dyn Array) -> impl Iterator<Item = &[u8]> {
+/// Iterates over the values of a string or binary array. Those of nulls are arbitrary.
+pub(super) fn iter_bytes(array: &dyn Array) -> Box<dyn Iterator<Item = &[u8]> + '_> {
+    fn iter_typed<T: ByteArrayType>(array: &dyn Array) -> Box<dyn Iterator<Item = &[u8]> + '_> {
         let values = array.as_bytes::<T>();
-        (0..values.len()).map(|row| values.value(row).as_ref())
+        Box::new((0..values.len()).map(|row| values.value(row).as_ref()))
     }
     match array.data_type() {
-        DataType::Utf8 => iter_values::<Utf8Type>(array).all(visit),
-        DataType::LargeUtf8 => iter_values::<LargeUtf8Type>(array).all(visit),
-        DataType::Binary => iter_values::<BinaryType>(array).all(visit),
-        DataType::LargeBinary => iter_values::<LargeBinaryType>(array).all(visit),
+        DataType::Utf8 => iter_typed::<Utf8Type>(array),
+        DataType::LargeUtf8 => iter_typed::<LargeUtf8Type>(array),
+        DataType::Binary => iter_typed::<BinaryType>(array),
+        DataType::LargeBinary => iter_typed::<LargeBinaryType>(array),
         _ => {
             let values = array.as_fixed_size_binary();
-            (0..values.len()).map(|row| values.value(row)).all(visit)
+            Box::new((0..values.len()).map(|row| values.value(row)))
         }
     }
 }

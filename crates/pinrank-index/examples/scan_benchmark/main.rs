@@ -3,9 +3,11 @@
 //! `cargo run --release -p pinrank-index --example scan_benchmark -- 500x1000 1x50 16x50:mixed`
 
 mod dataset;
+mod new_filters;
 mod roofline;
 mod workload;
 
+use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -13,7 +15,7 @@ use clap::Parser;
 use pinrank_index::{Kernel, Scanner};
 
 use self::dataset::{Dataset, DatasetOptions};
-use self::workload::Workload;
+use self::workload::{Queries, Workload};
 
 /// The allocator of the server.
 #[global_allocator]
@@ -31,8 +33,9 @@ struct Options {
     seconds: f64,
     /// QUERIESxK, optionally followed by :filter=RATE, :deleted=RATE, :mixed (filters of 100%,
     /// 5%, 50%, 1%, 85% and 15% in turn), :editors (40 filters, of which 32 match over half the
-    /// rows), :distant (similar queries, and a filter without their best 10%) or
-    /// :foreign (queries from another distribution).
+    /// rows), :distant (similar queries, and a filter without their best 10%), :foreign (queries
+    /// from another distribution), or :independent=RATE, :near=RATE, :excluded=RATE or :far=RATE (a
+    /// new filter for each query: a range, and a list of topics with that relation to the query).
     #[arg(default_values = ["500x1000", "500x50", "16x50", "1x50"])]
     workloads: Vec<Workload>,
 }
@@ -45,9 +48,11 @@ fn main() -> Result<()> {
     roofline::print_limits(thread_count, &dataset);
     let scanner = Scanner::new(thread_count);
     println!("{:<25}ms/call G pairs/s/core    (worst-best)   refined  rescored  retries", "");
+    let attributes = OnceLock::new();
     for workload in &options.workloads {
         let duration = Duration::from_secs_f64(options.seconds);
-        measure_workload(&scanner, thread_count, &dataset, workload, duration)?;
+        let queries = workload.create_queries(&dataset, &attributes);
+        measure_workload(&scanner, thread_count, &dataset, (workload, queries), duration)?;
     }
     Ok(())
 }
@@ -56,19 +61,19 @@ fn measure_workload(
     scanner: &Scanner,
     thread_count: usize,
     dataset: &Dataset,
-    workload: &Workload,
+    (workload, queries): (&Workload, Queries),
     duration: Duration,
 ) -> Result<()> {
-    let (queries, expected_ids) = workload.create_queries(dataset);
-    let hits = scanner.rank(&queries[..workload.query_count]).swap_remove(0);
-    ensure!(hits.iter().map(|hit| hit.id).eq(expected_ids), "query 0 differs from brute force");
+    let first_call = queries.iter_calls(workload.query_count).next().expect("calls never end");
+    let ids = Vec::from_iter(scanner.rank(&first_call)[0].iter().map(|hit| hit.id));
+    ensure!(ids == queries.expected_ids, "query 0 differs from brute force");
 
     let counter_names = ["refined_rows", "rescored_rows", "threshold_retries"];
     let initial_counts = counter_names.map(read_counter);
     let (start, mut seconds) = (Instant::now(), Vec::new());
-    for batch in queries.chunks_exact(workload.query_count).cycle() {
+    for batch in queries.iter_calls(workload.query_count) {
         let call_start = Instant::now();
-        scanner.rank(batch);
+        scanner.rank(&batch);
         seconds.push(call_start.elapsed().as_secs_f64());
         if seconds.len() >= 3 && start.elapsed() >= duration {
             break;

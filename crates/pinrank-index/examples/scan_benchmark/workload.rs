@@ -1,17 +1,18 @@
 //! Query shapes and their brute-force results.
 
 use std::str::FromStr;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, Error, Result, bail};
 use arrow::buffer::BooleanBuffer;
-use pinrank_core::{compare_ranks, compute_score};
+use pinrank_core::{KeyCondition, compare_ranks, compute_score};
 use pinrank_index::{ScanQuery, ScanTarget};
 use rand::prelude::*;
 use rand_distr::StandardNormal;
 use rayon::prelude::*;
 
 use crate::dataset::{Dataset, compute_norm};
+use crate::new_filters::{Attributes, Correlation};
 
 const EDITOR_FILTER_COUNT: usize = 40;
 
@@ -31,6 +32,8 @@ enum Variant {
     Editors,
     Distant,
     Foreign,
+    /// A new filter for each query of each call, with this fraction of the rows.
+    New(Correlation, f64),
 }
 
 impl FromStr for Workload {
@@ -46,6 +49,9 @@ impl FromStr for Workload {
             ("editors", "") => Variant::Editors,
             ("distant", "") => Variant::Distant,
             ("foreign", "") => Variant::Foreign,
+            (correlation, rate) if !rate.is_empty() => {
+                Variant::New(correlation.parse()?, rate.parse()?)
+            }
             _ => bail!("unknown variant {variant:?}"),
         };
         Ok(Self {
@@ -57,9 +63,35 @@ impl FromStr for Workload {
     }
 }
 
+/// The queries of one or more calls.
+pub struct Queries<'a> {
+    queries: Vec<ScanQuery>,
+    /// For new filters, the condition of each query.
+    conditions: Option<(&'a Attributes, Vec<Arc<KeyCondition>>)>,
+    /// What the first query must return.
+    pub expected_ids: Vec<i64>,
+}
+
+impl Queries<'_> {
+    /// Iterates without end over calls of `query_count` queries.
+    pub fn iter_calls(&self, query_count: usize) -> impl Iterator<Item = Vec<ScanQuery>> {
+        let create_query = |index: usize| match &self.conditions {
+            Some((attributes, conditions)) => {
+                attributes.add_filter(&self.queries[index], &conditions[index])
+            }
+            None => self.queries[index].clone(),
+        };
+        let starts = (0..=self.queries.len() - query_count).step_by(query_count).cycle();
+        starts.map(move |start| (start..start + query_count).map(create_query).collect())
+    }
+}
+
 impl Workload {
-    /// Returns the queries of one or more calls, and the IDs that the first query must return.
-    pub fn create_queries(&self, dataset: &Dataset) -> (Vec<ScanQuery>, Vec<i64>) {
+    pub fn create_queries<'a>(
+        &self,
+        dataset: &Dataset,
+        attributes: &'a OnceLock<Attributes>,
+    ) -> Queries<'a> {
         let mut rng = SmallRng::seed_from_u64(4);
         let mut vectors: Vec<_> =
             dataset.queries.chunks(dataset.dimension).map(Vec::from).collect();
@@ -81,15 +113,26 @@ impl Workload {
             Variant::Editors => {
                 (0..EDITOR_FILTER_COUNT).map(get_editor_filter_rate).map(select_randomly).collect()
             }
-            Variant::Foreign => [1.0].map(select_randomly).into(),
+            Variant::Foreign | Variant::New(..) => [1.0].map(select_randomly).into(),
             Variant::Distant => vec![select_distant_rows(dataset, &center)],
         };
+        let total_count = vectors.len().max(self.query_count);
+        let (mut conditions, mut first_selection) = (None, selections[0].clone());
+        if let Variant::New(correlation, rate) = self.variant {
+            let attributes = attributes.get_or_init(|| Attributes::generate(dataset));
+            let create = |query: &Vec<f32>| {
+                attributes.create_condition(&mut rng, query, (correlation, rate))
+            };
+            let created =
+                Vec::from_iter(vectors.iter().cycle().take(total_count).map(create).map(Arc::new));
+            first_selection = attributes.select_rows(&created[0]);
+            conditions = Some((attributes, created));
+        }
         let mut expected_ids = rank_all_rows(dataset, &vectors[0]);
-        expected_ids.retain(|&id| selections[0].value(id as usize));
+        expected_ids.retain(|&id| first_selection.value(id as usize));
         expected_ids.truncate(self.k);
 
         let targets: Vec<_> = selections.iter().map(|rows| create_targets(dataset, rows)).collect();
-        let total_count = vectors.len().max(self.query_count);
         let inputs = vectors.into_iter().zip(targets.into_iter().cycle()).cycle().take(total_count);
         let queries = inputs.map(|(vector, targets)| ScanQuery {
             vector,
@@ -97,7 +140,7 @@ impl Workload {
             min_score: None,
             targets,
         });
-        (queries.collect(), expected_ids)
+        Queries { queries: queries.collect(), conditions, expected_ids }
     }
 }
 

@@ -56,8 +56,11 @@ impl ColumnCodes {
 
     /// Returns these codes with new keys at some positions, or `None` as [`Self::build`] does. It
     /// copies only their chunks, unless a key needs wider codes.
-    pub fn assign_keys(&self, keys: &[(u32, Option<i128>)]) -> Option<Self> {
-        let added = keys.iter().filter_map(|&(_, key)| key);
+    pub fn assign_keys(
+        &self,
+        keys: impl Iterator<Item = (u32, Option<i128>)> + Clone,
+    ) -> Option<Self> {
+        let added = keys.clone().filter_map(|(_, key)| key);
         let key_range = extend_range(Some(self.key_range.clone()), added)?;
         let CodeLayout { min_key, max_key, .. } = self.layout;
         let mut codes = match min_key <= *key_range.start() && *key_range.end() <= max_key {
@@ -67,7 +70,7 @@ impl ColumnCodes {
                 Self::encode_keys(self.order.clone(), self.row_count, key_range, get_key)?
             }
         };
-        for &(position, key) in keys {
+        for (position, key) in keys {
             let slot = codes.locate_row(position as usize);
             let chunk = Arc::make_mut(&mut codes.chunks[slot / CHUNK_ROWS]);
             chunk.write_key(&codes.layout, slot % CHUNK_ROWS, key);
@@ -79,11 +82,6 @@ impl ColumnCodes {
     /// Returns whether the codes are in the row order of `index`.
     pub fn has_order_of(&self, index: &SegmentIndex) -> bool {
         self.order.as_ref().map(Arc::as_ptr) == index.get_row_order().map(Arc::as_ptr)
-    }
-
-    /// Returns whether the codes can be tested for a `KeyCondition::Set`.
-    pub fn supports_sets(&self) -> bool {
-        self.layout.byte_count <= 2
     }
 
     /// Returns the heap size of `versions`, in which a shared chunk counts once.

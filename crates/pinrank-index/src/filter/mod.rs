@@ -23,8 +23,8 @@ use crate::{Kernel, ScanQuery};
 
 /// One thread evaluates at most this many filters of a segment together.
 const MAX_GROUP_FILTERS: usize = 32;
-/// Another thread is woken only for at least this many row-filter pairs, or about 100 µs.
-const MIN_PARALLEL_PAIRS: usize = 4 << 20;
+/// Another thread is woken only for at least this many row-filter pairs: 100 µs with cold caches.
+const MIN_PARALLEL_PAIRS: usize = 256 << 10;
 
 /// The rows of one segment that satisfy a condition. The first scan that needs them evaluates it.
 pub struct CodeFilter {

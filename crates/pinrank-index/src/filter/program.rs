@@ -70,7 +70,11 @@ impl<'a> Program<'a> {
     }
 
     fn from_pages(codes: &'a ColumnCodes, pages: &'a [KeyPage]) -> Self {
-        assert!(codes.supports_sets(), "codes of {} bytes have no sets", codes.layout.byte_count);
+        assert!(
+            codes.layout.byte_count <= 2,
+            "codes of {} bytes have no sets",
+            codes.layout.byte_count
+        );
         let start = pages.partition_point(|page| page.number < codes.key_range.start() >> 8);
         let end = pages.partition_point(|page| page.number <= codes.key_range.end() >> 8);
         match &pages[start..end] {

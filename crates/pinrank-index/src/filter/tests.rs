@@ -181,7 +181,7 @@ struct Version {
     index: SegmentIndex,
     batch: RecordBatch,
     columns: Vec<Option<Arc<ColumnCodes>>>,
-    _keys: Vec<ColumnKeys>,
+    _keys: Vec<Option<ColumnKeys>>,
 }
 
 struct Table {
@@ -198,26 +198,42 @@ impl Table {
         let batch = create_batch(&Vec::from_iter(domains.iter().map(|d| d.generate_rows(rng, 0))));
         let schema =
             TableSchema::new(&batch.schema(), "id", "vector", None, Metric::Dot, &[]).unwrap();
-        let create_column = |domain: &Domain| {
-            let predicate = Predicate::parse(&format!("{} IS NULL", domain.name), &schema).unwrap();
-            (predicate.split_key_conjuncts().0.unwrap().columns()[0].clone(), Arc::default())
-        };
-        Self { columns: domains.iter().map(create_column).collect(), domains, schema }
+        let mut columns = Vec::new();
+        for domain in &domains {
+            // A list needs the column in another form than a range does.
+            let lists =
+                (0..10).map(|_| Vec::from_iter((0..9).map(|_| domain.generate_literal(rng))));
+            let tests = lists.map(|items| format!("IN ({})", items.join(",")));
+            for test in tests.chain(["IS NULL".to_owned()]) {
+                let predicate = Predicate::parse(&format!("{} {test}", domain.name), &schema).ok();
+                let keyed = predicate.and_then(|predicate| predicate.split_key_conjuncts().0);
+                let column = keyed.map(|keyed| keyed.columns()[0].clone());
+                let column = column.filter(|new| columns.iter().all(|(column, _)| column != new));
+                columns.extend(column.map(|column| (column, Arc::default())));
+            }
+        }
+        Self { domains, schema, columns }
     }
 
-    fn generate_rows(&self, rng: &mut StdRng, row_count: usize) -> (RecordBatch, Vec<ColumnKeys>) {
+    fn generate_rows(
+        &self,
+        rng: &mut StdRng,
+        row_count: usize,
+    ) -> (RecordBatch, Vec<Option<ColumnKeys>>) {
         let arrays = Vec::from_iter(self.domains.iter().map(|d| d.generate_rows(rng, row_count)));
-        let read_keys = |((column, dictionary), array): (&(KeyColumn, _), _)| {
-            column.read_keys(array, dictionary).unwrap().unwrap()
+        let batch = create_batch(&arrays);
+        let read_keys = |(column, dictionary): &(KeyColumn, _)| {
+            column.read_keys(batch.column(column.column_index()), dictionary).unwrap()
         };
-        (create_batch(&arrays), self.columns.iter().zip(&arrays).map(read_keys).collect())
+        let keys = self.columns.iter().map(read_keys).collect();
+        (batch, keys)
     }
 
     fn generate_segment(&self, rng: &mut StdRng, row_count: usize) -> Version {
         let (index, (batch, keys)) =
             (create_index(rng, row_count), self.generate_rows(rng, row_count));
         let build = |keys: &ColumnKeys| ColumnCodes::build(&index, |row| keys.get_key(row));
-        let columns = keys.iter().map(|keys| build(keys).map(Arc::new)).collect();
+        let columns = keys.iter().map(|keys| build(keys.as_ref()?).map(Arc::new)).collect();
         Version { index, batch, columns, _keys: keys }
     }
 
@@ -228,9 +244,10 @@ impl Table {
         let rate = *[0.001, 0.1, 1.0].choose(rng).unwrap();
         let positions = Vec::from_iter((0..row_count).filter(|_| rng.random_bool(rate)));
         let index = create_index(rng, row_count);
-        let assign = |(codes, keys): (&Option<Arc<ColumnCodes>>, &ColumnKeys)| {
+        let assign = |(codes, keys): (&Option<Arc<ColumnCodes>>, &Option<ColumnKeys>)| {
+            let keys = keys.as_ref()?;
             let assigned = positions.iter().map(|&row| (row as u32, keys.get_key(row)));
-            let codes = codes.as_ref()?.assign_keys(&Vec::from_iter(assigned))?;
+            let codes = codes.as_ref()?.assign_keys(assigned)?;
             Some(Arc::new(if codes.has_order_of(&index) {
                 codes
             } else {
@@ -248,13 +265,11 @@ impl Table {
     fn check_filter(&self, version: &Version, text: &str) -> bool {
         let Ok(predicate) = Predicate::parse(text, &self.schema) else { return false };
         let (Some(keyed), residual) = predicate.split_key_conjuncts() else { return false };
-        let indexes =
-            Vec::from_iter(keyed.columns().iter().map(|column| column.column_index() - 2));
+        let find_index = |column| self.columns.iter().position(|(other, _)| other == column);
+        let indexes = keyed.columns().iter().map(find_index).collect::<Option<Vec<_>>>();
+        let Some(indexes) = indexes else { return false };
         let columns = indexes.iter().map(|&index| version.columns[index].clone());
         let Some(columns) = columns.collect::<Option<Vec<_>>>() else { return false };
-        if !keyed.set_columns().iter().all(|&index| columns[index].supports_sets()) {
-            return false;
-        }
         let dictionaries = Vec::from_iter(indexes.iter().map(|&index| &*self.columns[index].1));
         let condition = Arc::new(keyed.compile(&dictionaries));
         let expected = keyed.predicate().evaluate(&version.batch).unwrap();
@@ -311,7 +326,7 @@ fn codes_select_the_rows_that_the_evaluator_does() {
 fn a_small_change_copies_only_its_chunk() {
     let index = create_index(&mut StdRng::seed_from_u64(1), 100_000);
     let base = ColumnCodes::build(&index, |row| Some(20_000 + row as i128 % 7_000)).unwrap();
-    let patched = base.assign_keys(&[(77, Some(28_000))]).unwrap();
+    let patched = base.assign_keys(iter::once((77, Some(28_000)))).unwrap();
     let base_bytes = ColumnCodes::count_bytes([&base]);
     assert!((200_000..220_000).contains(&base_bytes), "{base_bytes}");
     assert!(ColumnCodes::count_bytes([&base, &patched]) <= base_bytes + 18_000);

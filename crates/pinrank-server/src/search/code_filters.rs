@@ -8,7 +8,8 @@ use pinrank_core::blocking::run_blocking;
 use pinrank_core::{KeyPredicate, Result};
 use pinrank_index::{CodeFilter, ScanTarget, SegmentIndex};
 
-use super::filter_codes::{CodeRequest, EncodedColumn, EncodedColumns, FilterColumn};
+use super::filter_codes::{CodeRequest, EncodedColumn, EncodedColumns};
+use super::filter_columns::FilterColumn;
 use super::filter_parser::ParsedFilter;
 use super::filter_slots::{CachedCodeFilter, FilterSlot, MIN_CHEAP_USE_COUNT};
 use super::part::PartSegments;
@@ -18,7 +19,7 @@ use super::service::SearchService;
 const MAX_INLINE_VALUE_COUNT: u64 = 1024;
 
 impl SearchService {
-    /// Sets the code filter of each target whose columns have suitable codes.
+    /// Sets the code filter of each target whose columns have codes.
     pub async fn add_code_filters(
         &self,
         loaded: &Arc<PartSegments>,
@@ -28,7 +29,7 @@ impl SearchService {
     ) -> Result<()> {
         let usage = loaded.segments.first().map(|segment| &segment.usage);
         let Some(columns) =
-            usage.and_then(|usage| usage.coded_columns.add_columns(keyed.columns()))
+            usage.and_then(|usage| usage.coded_columns.use_columns(keyed.columns()))
         else {
             return Ok(());
         };
@@ -43,11 +44,7 @@ impl SearchService {
         // `encoded` holds the leases of all segments, so one condition is valid for all of them.
         let mut condition = None;
         for (index, (target, encoded)) in targets.iter_mut().zip(&encoded).enumerate() {
-            let supports_sets = |&column: &usize| {
-                encoded[column].as_ref().is_some_and(|column| column.codes.supports_sets())
-            };
-            if encoded.iter().any(Option::is_none) || !keyed.set_columns().iter().all(supports_sets)
-            {
+            if encoded.iter().any(Option::is_none) {
                 continue;
             }
             let encoded = encoded.iter().flatten();

@@ -3,58 +3,24 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use itertools::Itertools;
 use parking_lot::Mutex;
-use pinrank_core::{ColumnKeys, KeyColumn, KeyDictionary, KeyLease, Result, TableSchema};
+use pinrank_core::{KeyLease, Result, TableSchema};
 use pinrank_index::{ColumnCodes, SegmentIndex};
 use pinrank_table::PatchList;
 use roaring::RoaringBitmap;
 
+use super::filter_columns::FilterColumn;
+use super::key_reader::KeyReader;
 use super::loaded_segment::LoadedSegment;
-use super::metrics;
-use super::segment_rows::{SegmentRows, gather_rows};
 
-/// Filters on further columns of a table use the general evaluator.
-const MAX_COLUMN_COUNT: usize = 32;
 const MAX_VERSION_COUNT: usize = 4;
 /// How long an unused version stays, unless it is the last used one of its column.
 const VERSION_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
-/// Rows are read in batches of this many.
-const BATCH_ROW_COUNT: usize = 32 << 10;
-/// A column is encoded anew if at least one row in this many has changed.
-const MAX_ROWS_PER_CHANGED_ROW: u64 = 2;
-/// A larger column of a row file, such as a caption, is not read to find that it has no codes.
-const MAX_FILE_BYTES_PER_ROW: usize = 256;
-
-/// A column that filters of a table test.
-pub(super) struct FilterColumn {
-    column: KeyColumn,
-    pub dictionary: Arc<KeyDictionary>,
-}
-
-/// The columns of a table that have codes.
-#[derive(Default)]
-pub(super) struct FilterColumns(Mutex<Vec<Arc<FilterColumn>>>);
-
-impl FilterColumns {
-    /// Returns the entries of `columns` and adds those that are new, or `None` if there are too many.
-    pub fn add_columns(&self, columns: &[KeyColumn]) -> Option<Vec<Arc<FilterColumn>>> {
-        let mut entries = self.0.lock();
-        let add_column = |column: &KeyColumn| {
-            let is_new = entries.iter().all(|entry| entry.column != *column);
-            if is_new && entries.len() < MAX_COLUMN_COUNT {
-                let (column, dictionary) = (column.clone(), Arc::default());
-                entries.push(Arc::new(FilterColumn { column, dictionary }));
-            }
-            entries.iter().find(|entry| entry.column == *column).cloned()
-        };
-        columns.iter().map(add_column).collect()
-    }
-
-    /// Returns those that `schema` has.
-    pub fn list_columns(&self, schema: &TableSchema) -> Vec<Arc<FilterColumn>> {
-        self.0.lock().iter().filter(|entry| entry.column.exists_in(schema)).cloned().collect()
-    }
-}
+/// A smaller segment is encoded quickly enough when a filter needs it.
+const MIN_SPECULATIVE_ROW_COUNT: usize = 8192;
+/// The most memory for the codes of columns that no filter has used. The smallest are kept.
+const MAX_SPECULATIVE_BYTES_PER_ROW: usize = 12;
 
 /// Codes, and the lease that keeps their keys' meaning. A condition must be compiled while it lives.
 #[derive(Clone)]
@@ -133,7 +99,7 @@ impl FilterCodes {
 
     /// Returns how to derive the requested codes from the existing versions.
     pub fn plan_encoding(&self, request: CodeRequest) -> EncodingPlan {
-        let (versions, row_count) = (self.versions.lock().clone(), request.index.row_count());
+        let versions = self.versions.lock().clone();
         let plan_column = |column: &Arc<FilterColumn>| {
             let versions = versions.iter().filter(|version| Arc::ptr_eq(&version.column, column));
             let candidates = versions.map(|version| {
@@ -143,8 +109,7 @@ impl FilterCodes {
             let (version, changed_rows) = candidates.min_by_key(|(version, changed_rows)| {
                 (!version.has_order_of(request.index), changed_rows.len())
             })?;
-            (changed_rows.len() * MAX_ROWS_PER_CHANGED_ROW < row_count as u64)
-                .then(|| (version.clone(), changed_rows))
+            Some((version.clone(), changed_rows))
         };
         EncodingPlan(request.columns.iter().map(plan_column).collect())
     }
@@ -164,6 +129,35 @@ impl FilterCodes {
             });
         }
         remove_versions(&mut versions, |_, newer_count| newer_count >= MAX_VERSION_COUNT);
+    }
+}
+
+impl EncodedColumn {
+    /// Returns these codes in the order of `index`, with the present keys of `changed_rows`.
+    fn update_codes(
+        &self,
+        reader: &KeyReader,
+        column: &FilterColumn,
+        changed_rows: &RoaringBitmap,
+        index: &SegmentIndex,
+    ) -> Result<Option<Self>> {
+        let mut updated = self.clone();
+        if !self.codes.has_order_of(index) {
+            updated.codes = Arc::new(self.codes.reorder_rows(index));
+        }
+        for rows in reader.group_rows(column, changed_rows) {
+            let Some(keys) = reader.read_keys(column, &rows)? else { return Ok(None) };
+            let assigned = rows
+                .positions
+                .iter()
+                .enumerate()
+                .map(|(row, position)| (position, keys.get_key(row)));
+            let Some(codes) = updated.codes.assign_keys(assigned) else { return Ok(None) };
+            updated.codes = Arc::new(codes);
+            updated.lease =
+                keys.lease.iter().fold(updated.lease, |merged, lease| merged.merge(lease));
+        }
+        Ok(Some(updated))
     }
 }
 
@@ -217,16 +211,15 @@ impl EncodingPlan {
         let planned = || request.columns.iter().zip(&self.0);
         // The columns are read together, because a row file holds all of a row in one record.
         let new_columns = planned().filter(|(_, base)| base.is_none()).map(|(column, _)| &**column);
-        let all_rows = 0..segment.row_count() as u32;
-        let mut new_keys = reader.read_keys(&Vec::from_iter(new_columns), all_rows)?.into_iter();
+        let mut new_keys = reader.read_all_keys(&Vec::from_iter(new_columns))?.into_iter();
         let mut encode_column = |column: &FilterColumn, base: &Option<(Version, _)>| match base {
             Some((version, changed_rows)) => match &version.encoded {
-                Some(encoded) => reader.update_codes(column, encoded, changed_rows, request.index),
+                Some(encoded) => encoded.update_codes(&reader, column, changed_rows, request.index),
                 None => Ok(None),
             },
             None => Ok(new_keys.next().flatten().and_then(|keys| {
                 let codes = ColumnCodes::build(request.index, |row| keys.get_key(row))?;
-                Some(EncodedColumn { codes: Arc::new(codes), lease: keys.merge_leases(None)? })
+                Some(EncodedColumn { codes: Arc::new(codes), lease: keys.lease? })
             })),
         };
         let columns = planned().map(|(column, base)| encode_column(column, base));
@@ -237,97 +230,31 @@ impl EncodingPlan {
 }
 
 impl LoadedSegment {
-    /// Encodes the columns that the table's filters have used, without patches. It blocks.
+    /// Encodes, without patches, the columns that the table's filters have used and those that they
+    /// are likely to. Later, that may mean reading the whole row file. It blocks.
     pub fn encode_filter_columns(self: &Arc<Self>, schema: &TableSchema) -> Result<()> {
-        let (index, columns) = (self.get_index(), self.usage.coded_columns.list_columns(schema));
+        let (index, table_columns) = (self.get_index(), &self.usage.coded_columns);
+        let mut columns = table_columns.list_used_columns(schema);
+        let used_count = columns.len();
+        if self.row_count() >= MIN_SPECULATIVE_ROW_COUNT {
+            columns.extend(table_columns.add_unused_columns(schema));
+        }
         let request =
             CodeRequest { index: &index, patches: &PatchList::default(), columns: &columns };
-        self.filter_codes.plan_encoding(request).encode_columns(self, schema, request).map(drop)
-    }
-}
-
-/// The keys of some rows, in batches of [`BATCH_ROW_COUNT`].
-#[derive(Default)]
-struct KeyBatches(Vec<ColumnKeys>);
-
-impl KeyBatches {
-    #[inline]
-    fn get_key(&self, row_index: usize) -> Option<i128> {
-        self.0[row_index / BATCH_ROW_COUNT].get_key(row_index % BATCH_ROW_COUNT)
-    }
-
-    fn merge_leases(&self, base: Option<&Arc<KeyLease>>) -> Option<Arc<KeyLease>> {
-        let mut leases = base.into_iter().chain(self.0.iter().map(|keys| &keys.lease));
-        let first = leases.next()?.clone();
-        Some(leases.fold(first, |merged, lease| merged.merge(lease)))
-    }
-}
-
-struct KeyReader<'a> {
-    segment: &'a Arc<LoadedSegment>,
-    schema: &'a TableSchema,
-    patches: &'a PatchList,
-}
-
-impl KeyReader<'_> {
-    /// Returns the keys of each of `columns` at `positions`, or `None` for one without keys.
-    fn read_keys(
-        &self,
-        columns: &[&FilterColumn],
-        mut positions: impl Iterator<Item = u32>,
-    ) -> Result<Vec<Option<KeyBatches>>> {
-        let create_batches = |column| self.is_small_column(column).then(KeyBatches::default);
-        let mut results = Vec::from_iter(columns.iter().copied().map(create_batches));
-        loop {
-            let pending = columns.iter().zip(&mut results).filter(|(_, result)| result.is_some());
-            let pending = Vec::from_iter(pending);
-            let batch_size = if pending.is_empty() { 0 } else { BATCH_ROW_COUNT };
-            let rows = positions.by_ref().take(batch_size).map(|position| (0, position as usize));
-            let rows = Vec::from_iter(rows);
-            if rows.is_empty() {
-                return Ok(results);
-            }
-            metrics::ENCODED_VALUES.inc_by((rows.len() * pending.len()) as u64);
-            let indexes = Vec::from_iter(pending.iter().map(|item| item.0.column.column_index()));
-            let (segments, patch_lists) =
-                (std::slice::from_ref(self.segment), std::slice::from_ref(self.patches));
-            let batch = gather_rows(segments, patch_lists, self.schema, &rows, &indexes)?;
-            for ((column, result), array) in pending.into_iter().zip(batch.columns()) {
-                match (column.column.read_keys(array, &column.dictionary)?, &mut *result) {
-                    (Some(keys), Some(batches)) => batches.0.push(keys),
-                    _ => *result = None,
-                }
-            }
-        }
-    }
-
-    /// Returns `base` in the order of `index`, with the present keys of `changed_rows`.
-    fn update_codes(
-        &self,
-        column: &FilterColumn,
-        base: &EncodedColumn,
-        changed_rows: &RoaringBitmap,
-        index: &SegmentIndex,
-    ) -> Result<Option<EncodedColumn>> {
-        let codes = match base.codes.has_order_of(index) {
-            true => base.codes.clone(),
-            false => Arc::new(base.codes.reorder_rows(index)),
+        let encoded =
+            self.filter_codes.plan_encoding(request).encode_columns(self, schema, request)?;
+        let unused = columns.iter().zip(encoded).skip(used_count);
+        let count_bytes = |encoded: EncodedColumn| {
+            ColumnCodes::count_bytes([&*encoded.codes]) + encoded.lease.memory_bytes()
         };
-        if changed_rows.is_empty() {
-            return Ok(Some(EncodedColumn { codes, lease: base.lease.clone() }));
+        let sizes = unused.map(|(column, encoded)| (encoded.map_or(0, count_bytes), column));
+        let mut total_bytes = 0;
+        for (byte_count, column) in sizes.sorted_by_key(|&(byte_count, _)| byte_count) {
+            total_bytes += byte_count;
+            if total_bytes > MAX_SPECULATIVE_BYTES_PER_ROW * self.row_count() {
+                self.filter_codes.versions.lock().retain(|item| !Arc::ptr_eq(&item.column, column));
+            }
         }
-        Ok(self.read_keys(&[column], changed_rows.iter())?.remove(0).and_then(|keys| {
-            let rows = changed_rows.iter().enumerate();
-            let assigned =
-                Vec::from_iter(rows.map(|(row, position)| (position, keys.get_key(row))));
-            let codes = Arc::new(codes.assign_keys(&assigned)?);
-            Some(EncodedColumn { codes, lease: keys.merge_leases(Some(&base.lease))? })
-        }))
-    }
-
-    fn is_small_column(&self, column: &FilterColumn) -> bool {
-        let SegmentRows::File(rows) = self.segment.get_rows() else { return true };
-        let size = rows.file.column_sizes().get(column.column.column_index());
-        size.is_none_or(|&size| size <= MAX_FILE_BYTES_PER_ROW * self.segment.row_count())
+        Ok(())
     }
 }

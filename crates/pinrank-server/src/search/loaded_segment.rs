@@ -10,7 +10,8 @@ use pinrank_table::IdIndex;
 use roaring::RoaringBitmap;
 use tokio::sync::watch;
 
-use super::filter_codes::{FilterCodes, FilterColumns};
+use super::filter_codes::FilterCodes;
+use super::filter_columns::FilterColumns;
 use super::index_file::{read_index_file, write_index_file};
 use super::local_files::SegmentFiles;
 use super::row_file::{RowFile, get_components};
