@@ -44,4 +44,4 @@ times before the variants and three times after, not alternately.
 | No `POSIX_FADV_WILLNEED`, empty page cache | 1.32 to 1.41 | 2.05 to 2.27 |
 
 We expected more from the prefetch advice. Here 16 requests share one disk, which probably gives it
-queue depth already. A worker with its own disk and one request has yet to be measured.
+queue depth already. [fetch-disk-reads.md](fetch-disk-reads.md) measures workers with their own disks.

@@ -108,3 +108,59 @@ limits, and 5% of a 640 MB stream was hedged without a fault, which is about the
 `time_tls` compares a stream with the TLS transport alone, both ends on the same busy cores at `opt-level = 1`: 1.69 to 1.76
 against 1.02 to 1.05 CPU s/GB. So where TLS's CPU time is the limit, a stream reaches about 60% of it. The transport repeats one
 cached MiB, while a stream also copies from the page cache, writes to uncached buffers and verifies. Kernel TLS was not tried.
+
+## Workers of uneven speed
+
+These runs had the conditions of [fetch-disk-reads.md](fetch-disk-reads.md), with nearly all bytes read directly. Each is one
+run of 10 s, and adds one change to the row above. Raw TCP gave 8.59 GB/s. Repeats differ by up to 4%, which
+is more than most steps.
+
+| Change | GB/s | Idle time of the idlest worker | Blobs hedged | Packets from the consumer for each MB |
+| --- | --- | --- | --- | --- |
+| Before | 6.42, 6.14 | 64, 66% | 20,345, 22,227 | 10.6, 11.0 |
+| Replicas weighed by latency | 6.64 | 34% | 20,912 | 11.0 |
+| No hedges while over 40% of the transfers are late | 6.70 | 36% | 12,314 | 11.0 |
+| **`TCP_QUICKACK` off before each request** | 6.83 | 30% | 12,080 | 9.0 |
+| A 5 ms sleep after each empty read; not kept | 6.79 | 45% | 10,076 | 7.3 |
+| Also a read buffer of 512 KiB; not kept | 6.83 | 48% | 10,754 | 5.7 |
+
+**Latency.** The estimate that gained nothing above gains 3% here. Under raw TCP these workers sent between 109 and 258 MB/s,
+while streams left the fast ones half idle, and waited 200 ms for the slow ones against 50. A stream rarely has two
+transfers at one worker, so its counts show none of that. The difference from the first trial is that a slow worker now
+also declines the later blobs with which it would fill its request. Over 20 s, ratios of 1.1 to 2 gave 7.19 GB/s, 1.3 to 3 gave 7.13, and
+no weighing 6.89. We chose the wider range, because declining shrinks requests when queues are short: with 400 local
+workers they have 14.3 blobs instead of 14.9, and 10.8 instead of 11.2 with a slow consumer. It has not run on hundreds of machines.
+
+On 4 local cores, `main-job` gave 3.0 to 4.1 GB/s against 2.8 to 4.0 before. Its longest gap was 81 to 93 ms, against 31 to 73 and once 219. A paused
+worker keeps its good latency until its transfers are hedged, which may be the cause.
+
+**The start.** A trace shows the first 32 transfers ending together after 300 to 600 ms, with silences of 100 to 200 ms on all
+of them. A fresh process spent 27% of its early CPU time clearing pages for its buffers. All those transfers were late by the initial
+limits, so the whole initial credit went into hedges that only lengthened the queue. The start still costs about half a second.
+
+**Gaps of 3 s with a paused worker.** Two runs had gaps of 2.7 and 3.0 s. We found the cause by reading the code. A hedge to the
+paused worker has no third replica, so it was never replaced, and stayed open after the first transfer had filled its blobs. With
+8 of them the worker was at its limit, and the next such hedge blocked the head of the queue. Now a stalled transfer ends once its slots
+are filled, and a filled job leaves the queue. Three runs then had gaps of 0.36 to 0.60 s, as without a fault.
+
+**What gained nothing,** against 6.63 GB/s with cached blobs, or 6.79 from disk:
+
+| Variant | GB/s |
+| --- | --- |
+| Cached: `SO_RCVBUF` of 2 MiB; `SO_RCVLOWAT` of 256 KiB | 6.96; 6.89 |
+| Cached: requests for the front 90% of the window; awaited blobs hedged only after 1 s | 6.95; 6.85 |
+| Cached: replicas compared by their exact transfer counts; late workers avoided for 100 ms | 6.73; 6.57 |
+| From disk: 48 MiB in flight; the same with requests of 2 MiB | 6.67; 6.63 |
+
+The cached runs drifted downwards in the order of this table, with the baseline last. The sent bytes of a baseline at their start
+equalled those of the best, so we read no gain into them.
+
+**What remains.** A worker spends 4.05 CPU s/GB against 3.4 for raw TCP, and a consumer 3.85 against 3.3, of which 0.5 are in the
+process, the benchmark's checks included. Both are near their limits here, so halving the acknowledgments left workers idler but no
+faster. Hedges add about 1.2%. Tail loss probes resend 3 to 4% of the packets, for raw TCP too.
+
+## Why transfers do not use the shared hedge loop
+
+`pinrank_rpc::hedge` repeats one request on equivalent candidates, and takes the first answer. A transfer's blobs have different
+replicas, so its hedge is several requests, which also carry other blobs. Both attempts write to the same regions, and neither
+need finish. With one loop for each blob, a stream would keep 4,000 futures and timers, and would still need this scheduler to merge them into requests.
