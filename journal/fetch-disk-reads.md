@@ -38,7 +38,7 @@ each blob. The table of misses is sized by the machine's memory, which was ten t
   the disk. io_uring was not tried, because containers usually forbid it.
 - **`cachestat`** tells a hit from a miss without starting a read. Kernels before 6.5 keep the old path.
 - **The direct descriptor is kept** with the pack's other one. Opening it for each blob was 4.5% of a worker's
-  profile. Keeping it took the node from 1.02 to 1.09 s/GB down to 0.94 to 0.98.
+  profile. Keeping it took the node from 1.05 to 1.10 s/GB down to 0.94 to 0.98.
 
 ## Wrong guesses
 
