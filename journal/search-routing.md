@@ -97,6 +97,25 @@ with its mean over a second lowers the gain at the frequency of the swings, and 
 
 The median rule gained nothing there, and was dropped. Small shards stay where they are.
 
+### Only a slow node sheds
+
+At 50 million rows a search had 35 to 38 parts where a group has 17 nodes. Links differ by more than the factor of 1.1, and
+shedding does not make a link faster, so nothing ever pulled a shard back. With [assigned shards](search-placement.md) I
+tried to delete shedding. Simulated with 16 nodes, p50 / p99 in ms and work done over work asked for:
+
+| Rule | Three nodes become slow | Noisy nodes near capacity |
+| --- | --- | --- |
+| No shedding; avoid and hedge a node whose oldest message is older than twice the mean | 58 / 120; 1.06 | 110 / 197; 1.05 |
+| The same, but avoid at 1.3 times the mean and hedge at 3 times | 45 / 111; 1.01 | 84 / 159; 1.00 |
+| Shed by the reported backlog alone; hedge on silence | 42 / 126; 1.03 | 93 / 185; 1.01 |
+| Shed by latency and backlog | 36 / 74; 1.00 | 69 / 121; 1.00 |
+| Shed by the node's own service time and backlog (chosen) | 36 / 69; 1.00 | 67 / 113; 1.00 |
+
+**Wrong guess:** that a limit on the oldest message would shed just the excess. It switches all of a node's shards at once, a whole pass
+too late. The controller's moves take half a minute, so something must act within the second, and proportional shedding stays.
+Its signal no longer includes the link. Choosing the group by pending parts instead of shards also hurt (51 against 42 ms at p50): each
+shed shard then counted as a whole part against the healthy group.
+
 ## When to hedge
 
 The old detectors asked whether a request was old, or a ping late. Both are true of every node when the coordinator or

@@ -59,14 +59,12 @@ impl TableWriter {
         Ok(())
     }
 
-    /// A job occupies one worker, and then the search nodes that index its output. So the number of
-    /// search nodes bounds the share of their time that searches lose. A requested compaction takes more.
-    fn count_concurrent_jobs(&self, policy: Policy) -> usize {
-        let search_nodes_per_job =
-            if matches!(policy, Policy::AllSegments | Policy::Purge) { 2 } else { 4 };
+    /// A job occupies one worker, and then waits for the search nodes that index its output. Those
+    /// limit their own background work, so one job for each only keeps them from idling.
+    fn count_concurrent_jobs(&self) -> usize {
         let search_node_count =
             self.context.membership.get_nodes().iter().filter(|node| node.roles.search).count();
-        (search_node_count / search_nodes_per_job).min(self.list_rewriters().len()).max(1)
+        search_node_count.min(self.list_rewriters().len()).max(1)
     }
 
     /// Returns when the segments and packs that `policy` selects in the head are no longer in it.
@@ -97,7 +95,7 @@ impl TableWriter {
             };
             stream::iter(jobs)
                 .map(Ok)
-                .try_for_each_concurrent(self.count_concurrent_jobs(policy), run_job)
+                .try_for_each_concurrent(self.count_concurrent_jobs(), run_job)
                 .await?;
             if referencing.is_empty() {
                 return Ok(());
