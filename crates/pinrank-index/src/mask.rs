@@ -149,8 +149,8 @@ mod tests {
 
     #[test]
     fn reordered_copy_equals_the_mask_after_every_assignment() {
-        let codes = Vec::from_iter((0..1000 * 16_u32).map(|index| (index.pow(2) % 251) as u8));
-        let order = Arc::new(RowOrder::cluster_rows(codes.as_chunks().0.to_vec()));
+        let order =
+            Arc::new(RowOrder::from_positions((0..1000).map(|slot| slot * 37 % 1000).collect()));
         for step in [2, 50] {
             let selection = BooleanBuffer::collect_bool(1000, |row| row.is_multiple_of(step));
             let mut mask = RowMask::from_selection(&selection);

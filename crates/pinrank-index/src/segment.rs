@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow::buffer::{BooleanBuffer, ScalarBuffer};
 use pinrank_core::Metric;
 
-use crate::codes::{Prefilter, RowCodes, RowOrder, Stage};
+use crate::codes::{Prefilter, RowCodes, RowOrder};
 use crate::memory::LINE_BYTES;
 use crate::optimize::{MIN_OPTIMIZED_ROWS, Optimization, optimize_structures};
 use crate::query_sample::QueryProfile;
@@ -82,8 +82,8 @@ impl SegmentIndex {
 
     /// Estimates the most memory that the scan structures of a large segment take for a row.
     pub fn estimate_row_bytes(dimension: usize) -> usize {
-        // The row codes and their terms, 4-bit prefilter codes, and a prefix's terms and order.
-        dimension.next_multiple_of(LINE_BYTES) + 8 + dimension / 2 + 44
+        // The row codes and their terms, the residuals with their axes, and their terms and order.
+        dimension.next_multiple_of(LINE_BYTES) + 8 + dimension * 17 / 32 + 40
     }
 
     /// Returns whether [`Self::optimize`] has work to do: it has not run yet, or the queries have
@@ -174,12 +174,10 @@ impl fmt::Debug for SegmentIndex {
             Some(Prefilter::Runs(runs)) => {
                 write!(formatter, " with runs of {:.1} rows", runs.runs_per_row().recip())
             }
-            Some(Prefilter::Prefix(prefix)) => {
-                let order = if self.get_row_order().is_some() { " in cluster order" } else { "" };
-                let [typical, longest] =
-                    [prefix.get_typical_stage(), prefix.quantizer.get_last_stage()]
-                        .map(Stage::axis_count);
-                write!(formatter, " with a PCA prefix of {typical} to {longest}{order}")
+            Some(Prefilter::Clusters(clusters)) => {
+                let (cluster_count, axis_count) =
+                    (clusters.cluster_count(), clusters.typical_axis_count);
+                write!(formatter, " with {cluster_count} clusters and typically {axis_count} axes")
             }
         }
     }

@@ -15,7 +15,7 @@ use crate::memory::allocate_zeroed;
 use crate::{SegmentIndex, VectorSource};
 
 /// Increase this whenever the layout or the meaning of a stored field changes.
-const FORMAT_VERSION: usize = 1;
+const FORMAT_VERSION: usize = 2;
 
 /// Receives the bytes in order.
 pub type Sink<'a> = dyn FnMut(&[u8]) -> io::Result<()> + 'a;
@@ -117,7 +117,7 @@ impl SegmentIndex {
             None => 0.write_to(sink),
             // These are derived from the row codes as fast as they could be read.
             Some(Prefilter::Nibbles(_)) => 1.write_to(sink),
-            Some(Prefilter::Prefix(prefix)) => 2.write_to(sink).and(prefix.write_to(sink)),
+            Some(Prefilter::Clusters(clusters)) => 2.write_to(sink).and(clusters.write_to(sink)),
             Some(Prefilter::Runs(runs)) => 3.write_to(sink).and(runs.write_to(sink)),
         }
     }
@@ -139,7 +139,7 @@ impl SegmentIndex {
             let prefilter = match usize::read_from(bytes)? {
                 0 => None,
                 1 => Some(Prefilter::Nibbles(NibbleCodes::build(codes.clone()?))),
-                2 => Some(Prefilter::Prefix(Stored::read_from(bytes)?)),
+                2 => Some(Prefilter::Clusters(Stored::read_from(bytes)?)),
                 _ => Some(Prefilter::Runs(Stored::read_from(bytes)?)),
             };
             let prefilter = prefilter.map(Arc::new);

@@ -244,7 +244,7 @@ fn the_prefilter_suits_the_rows_and_fits_its_memory_limit() {
         let index = &table.segments[0].index;
         let (expected, max_row_bytes) = match case.1 {
             Distribution::Uniform => ("4-bit", 200),
-            _ => ("PCA", 250),
+            _ => ("clusters", 250),
         };
         assert!(format!("{index:?}").contains(expected), "{index:?}");
         let row_bytes = index.memory_bytes() / index.row_count();
@@ -258,14 +258,21 @@ fn the_prefilter_suits_the_rows_and_fits_its_memory_limit() {
 #[test]
 fn rows_in_cluster_order_are_exact() {
     use Distribution::*;
-    let distributions =
-        [LowRank, HugeLowRank, SubnormalLowRank, OffsetLowRank, LowRankTies, LowRankOutliers];
+    let distributions = [
+        LowRank,
+        HugeLowRank,
+        SubnormalLowRank,
+        OffsetLowRank,
+        LowRankTies,
+        LowRankOutliers,
+        Clusters,
+    ];
     for_each_case(&distributions, |rng, case| {
         let dimension = rng.random_range(60..100);
         let table = Table::generate(rng, case, dimension, &[8_200, 100]);
         let description = format!("{:?}", table.segments[0].index);
-        assert!(description.contains("cluster order"), "{case:?}: {description}");
-        for query_count in [2, 150] {
+        assert!(description.contains("clusters"), "{case:?}: {description}");
+        for query_count in [2, 150, 450] {
             table.check_batch(rng, query_count, &[1, 10, 300]);
         }
     });
@@ -290,12 +297,13 @@ fn structures_that_are_refitted_to_shifted_queries_are_exact() {
                 (ScanQuery { vector, k: 5, min_score: None, targets: targets.clone() }, expected)
             };
             let cases: Vec<_> = Uniform
-                .generate_vectors(rng, case.0, 72, 64)
+                .generate_vectors(rng, case.0, 72, 264)
                 .into_iter()
                 .map(create_case)
                 .collect();
+            let mut cases = cases.into_iter();
             for count in [1, 7, 64, 64, 64, 64] {
-                assert_results(cases[..count].to_vec(), 2, &format!("{case:?}"));
+                assert_results(cases.by_ref().take(count).collect(), 2, &format!("{case:?}"));
             }
         };
         check_shifted_queries(rng, &table);

@@ -12,7 +12,8 @@ use rayon::prelude::*;
 use self::vectors::{Distribution, METRICS};
 use super::*;
 use crate::kernel::{Kernel, TILE_ROWS, TileBuffer, list_tile_slots};
-use crate::optimize::list_survivors;
+use crate::mask::is_bit_set;
+use crate::optimize::{list_cluster_survivors, list_survivors, visit_bounds};
 
 #[test]
 fn no_code_discards_a_row_at_its_own_score() {
@@ -21,49 +22,104 @@ fn no_code_discards_a_row_at_its_own_score() {
         for metric in METRICS {
             for dimension in [1, 2, 5, 16, 17, 50, 70] {
                 let rows = distribution.generate_vectors(rng, metric, dimension, TILE_ROWS);
-                let mut queries = rows[..10].to_vec();
-                queries
-                    .extend(rows[..6].iter().map(|row| row.iter().map(|value| -value).collect()));
-                // The bound of a run of two rows is tightest along their difference.
-                queries.extend([(0, 1), (1, 0)].map(|(left, right)| {
-                    let components = rows[left].iter().zip(&rows[right]);
-                    components.map(|(left, right)| left / 2.0 - right / 2.0).collect()
-                }));
-                queries.retain(|query| {
-                    metric != Metric::Cosine || query.iter().any(|&value| value != 0.0)
-                });
-                for query_distribution in Distribution::ALL {
-                    queries.extend(query_distribution.generate_vectors(rng, metric, dimension, 3));
-                }
-                // Any axis is valid, and half of the cases use the direction of a query.
-                let axis: Vec<f64> =
-                    queries.choose(rng).unwrap().iter().map(|&value| value.into()).collect();
-                check_bounds(metric, &rows, &queries, rng.random_bool(0.5).then_some(&axis));
+                let queries = generate_queries(rng, metric, &rows);
+                check_bounds(metric, &rows, &queries, choose_axis(rng, &queries).as_deref());
             }
         }
     });
+}
+
+#[test]
+fn no_stage_or_tile_bound_of_clusters_discards_a_row_at_its_own_score() {
+    Distribution::ALL.into_par_iter().enumerate().for_each(|(seed, distribution)| {
+        let rng = &mut StdRng::seed_from_u64(seed as u64);
+        for metric in METRICS {
+            for (dimension, row_count) in [(16, 700), (17, 64), (50, 500), (70, 333), (200, 100)] {
+                let rows = distribution.generate_vectors(rng, metric, dimension, row_count);
+                check_cluster_bounds(rng, metric, &rows);
+            }
+        }
+    });
+}
+
+#[test]
+fn clusters_of_the_largest_dimension_discard_no_row_at_its_own_score() {
+    let distributions = [Distribution::Signs, Distribution::Clusters, Distribution::LowRank];
+    METRICS.into_par_iter().zip(distributions).for_each(|(metric, distribution)| {
+        let rng = &mut StdRng::seed_from_u64(metric as u64);
+        let rows = distribution.generate_vectors(rng, metric, 1024, 100);
+        check_cluster_bounds(rng, metric, &rows);
+    });
+}
+
+/// Returns some of `rows`, their opposites, two differences, and vectors of every distribution.
+fn generate_queries(rng: &mut StdRng, metric: Metric, rows: &[Vec<f32>]) -> Vec<Vec<f32>> {
+    let mut queries = rows[..10].to_vec();
+    queries.extend(rows[..6].iter().map(|row| row.iter().map(|value| -value).collect()));
+    // The bound of a run or a cluster is tightest along the difference of two of its rows.
+    queries.extend([(0, 1), (1, 0)].map(|(left, right)| {
+        let components = rows[left].iter().zip(&rows[right]);
+        components.map(|(left, right)| left / 2.0 - right / 2.0).collect()
+    }));
+    queries.retain(|query| metric != Metric::Cosine || query.iter().any(|&value| value != 0.0));
+    for distribution in Distribution::ALL {
+        queries.extend(distribution.generate_vectors(rng, metric, rows[0].len(), 3));
+    }
+    queries
+}
+
+/// Any axis is valid, and half of the cases use the direction of a query.
+fn choose_axis(rng: &mut StdRng, queries: &[Vec<f32>]) -> Option<Vec<f64>> {
+    let axis = queries.choose(rng).unwrap().iter().map(|&value| value.into()).collect();
+    rng.random_bool(0.5).then_some(axis)
+}
+
+fn check_cluster_bounds(rng: &mut StdRng, metric: Metric, rows: &[Vec<f32>]) {
+    let (queries, vectors) = (generate_queries(rng, metric, rows), rows.concat());
+    let axis = choose_axis(rng, &queries);
+    let codes = RowCodes::build(metric, rows[0].len(), &vectors, axis.as_deref());
+    let linear_queries =
+        Vec::from_iter(queries.iter().map(|query| codes.frame.transform_query(query)));
+    // The scales of a tiny sample leave rows with clipped codes or with terms out of range.
+    let sample_count = *[3, 20, rows.len(), rows.len()].choose(rng).unwrap();
+    let past_queries = &linear_queries[..*[0, 1, queries.len()].choose(rng).unwrap()];
+    let (clusters, order) =
+        ClusterCodes::build((&codes, &vectors), sample_count, past_queries).unwrap();
+    for (vector, query) in queries.iter().zip(&linear_queries) {
+        let scores = Vec::from_iter(rows.iter().map(|row| compute_score(metric, vector, row)));
+        // The bounds of the best rows are the tightest, and only their tiles may be skipped.
+        let mut positions = Vec::from_iter(0..rows.len());
+        positions.sort_by(|&left, &right| scores[right].total_cmp(&scores[left]));
+        for position in positions[..4].iter().chain(positions.choose_multiple(rng, 4)) {
+            let threshold = scores[*position];
+            for (kernel, stage_index) in Kernel::list_supported()
+                .into_iter()
+                .flat_map(|kernel| (0..clusters.stage_count()).map(move |index| (kernel, index)))
+            {
+                let mut words = vec![0; clusters.tile_count()];
+                visit_bounds(kernel, (&clusters, words.len()), (query, threshold), |mut bounds| {
+                    bounds.force_stage(stage_index);
+                    list_cluster_survivors(bounds, &mut words);
+                });
+                let is_lost = |&position: &usize| {
+                    scores[position] >= threshold
+                        && !is_bit_set(&words, order.slots[position] as usize)
+                };
+                let lost_row = (0..rows.len()).find(is_lost).map(|position| &rows[position]);
+                assert_eq!(lost_row, None, "{kernel} {metric} stage {stage_index} {vector:?}");
+            }
+        }
+    }
 }
 
 fn check_bounds(metric: Metric, rows: &[Vec<f32>], queries: &[Vec<f32>], axis: Option<&[f64]>) {
     let (dimension, vectors) = (rows[0].len(), rows.concat());
     let codes = Arc::new(RowCodes::build(metric, dimension, &vectors, axis));
     let run_starts = &[0, 2, 3, 5, 8, 16, 18, 20, 21, 32, TILE_ROWS as u32];
-    let mut prefilters = vec![
+    let prefilters = [
         Prefilter::Nibbles(NibbleCodes::build(codes.clone())),
         Prefilter::Runs(RunCodes::encode_runs(&codes.frame, &vectors, run_starts)),
     ];
-    // The scales of a tiny sample leave rows with clipped codes or with terms out of range.
-    let linear_queries: Vec<_> =
-        queries.iter().map(|query| codes.frame.transform_query(query)).collect();
-    for (sample, queries) in [(&vectors[..], &[][..]), (&vectors[..3 * dimension], &linear_queries)]
-    {
-        if let Some(quantizer) = PrefixQuantizer::fit(&codes.frame, sample, queries) {
-            let (prefix, _) = PrefixCodes::build(&codes.frame, quantizer, &vectors, None);
-            let stages = (0..prefix.quantizer.stages.len())
-                .map(|index| prefix.clone().with_typical_stage(index));
-            prefilters.extend(stages.map(Prefilter::Prefix));
-        }
-    }
     let slots = list_tile_slots(TILE_ROWS, 0);
     let buffer = &mut TileBuffer::default();
     for kernel in Kernel::list_supported() {

@@ -56,10 +56,6 @@ impl Frame {
         Self { metric, center, axis, unit: power_of_two(exponent) }
     }
 
-    pub fn metric(&self) -> Metric {
-        self.metric
-    }
-
     pub fn dimension(&self) -> usize {
         self.center.len()
     }

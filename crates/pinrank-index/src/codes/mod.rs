@@ -2,21 +2,19 @@
 
 #[cfg(test)]
 mod bound_tests;
+mod clusters;
 mod frame;
 mod nibbles;
 mod order;
-mod prefix;
 mod quantize;
 mod rows;
 mod runs;
 mod terms;
 
+pub use clusters::{BlockBounds, BoundBuffers, BoundWork, ClusterCodes, ClusterQueries};
 pub use frame::{Frame, LinearQuery, convert_vector, sample_rows};
 pub use nibbles::NibbleCodes;
 pub use order::RowOrder;
-pub use prefix::{
-    FeatureWeights, MAX_STAGE_COUNT, PrefixCodes, PrefixQuantizer, PrefixQuery, Stage,
-};
 pub use quantize::QueryCode;
 pub use rows::RowCodes;
 pub use runs::RunCodes;
@@ -27,8 +25,8 @@ pub use terms::{Precision, RowTerms};
 pub enum Prefilter {
     /// Every dimension at 4 bits: half the memory traffic.
     Nibbles(NibbleCodes),
-    /// The leading principal components at 8 and 4 bits: less memory traffic and less arithmetic.
-    Prefix(PrefixCodes),
+    /// Centroids and 4-bit residuals, of which a scan skips most: less memory traffic and arithmetic.
+    Clusters(ClusterCodes),
     /// One code for several consecutive rows: less memory traffic and less arithmetic.
     Runs(RunCodes),
 }
@@ -37,7 +35,7 @@ impl Prefilter {
     pub fn memory_bytes(&self) -> usize {
         match self {
             Self::Nibbles(nibbles) => nibbles.memory_bytes(),
-            Self::Prefix(prefix) => prefix.memory_bytes(),
+            Self::Clusters(clusters) => clusters.memory_bytes(),
             Self::Runs(runs) => runs.memory_bytes(),
         }
     }

@@ -11,7 +11,7 @@ pub const TERM_LINES_PER_TILE: usize = TILE_ROWS * size_of::<RowTerms>() / LINE_
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Precision {
     Full,
-    /// The high 4 bits of each row code, or the first half of the components of a PCA prefix.
+    /// The high 4 bits of each row code.
     Half,
 }
 

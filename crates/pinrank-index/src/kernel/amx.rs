@@ -9,10 +9,8 @@ use std::sync::LazyLock;
 
 use bytemuck::{Zeroable, cast_slice, cast_slice_mut};
 
-use super::avx512::{
-    self, TileLanes, compare_keys, compare_prefix_keys, interleave_terms, unpack_group, weigh_terms,
-};
-use super::{GROUP_LINES, MATRIX_ROWS, PrefixQueries, PrefixTile, QueryLines, Tile, TileQuery};
+use super::avx512::{self, TileLanes, compare_keys, unpack_group};
+use super::{GROUP_LINES, MATRIX_ROWS, QueryLines, Tile, TileQuery};
 use crate::memory::{LINE_BYTES, Line, prefetch_elements};
 
 pub fn is_supported() -> bool {
@@ -56,10 +54,10 @@ pub fn scan_tile(
             !tile.is_packed && tile.codes.len().is_multiple_of(MATRIX_ROWS * GROUP_LINES);
         let groups = match is_whole {
             true => cast_slice(tile.codes),
-            false => pad_groups::<false>(&[], tile.codes, tile.is_packed, rows),
+            false => pad_groups(tile, rows),
         };
         let (terms, mut outputs) = (*tile.terms, queries.iter().zip(words));
-        multiply_queries(matrices, groups, dots, [upcoming, &[]], |dots| {
+        multiply_queries(matrices, groups, dots, upcoming, |dots| {
             for (dots, (query, word)) in dots.iter().zip(&mut outputs) {
                 let initial_dot = _mm512_set1_epi32(query.terms.initial_dot);
                 let dots = array::from_fn(|line| _mm512_add_epi32(dots[line], initial_dot));
@@ -69,54 +67,22 @@ pub fn scan_tile(
     });
 }
 
-#[target_feature(enable = "avx512bw,avx512vnni")]
-pub fn scan_prefix(
-    tile: &PrefixTile,
-    (queries, matrices): (&PrefixQueries, &[QueryLines]),
-    members: &[u32],
-    words: &mut [u64],
-    upcoming: [&[Line]; 2],
-) {
-    WORKSPACE.with_borrow_mut(|Workspace { rows, dots }| {
-        let (row_terms, mut outputs) = (interleave_terms(tile), members.iter().zip(words));
-        let groups = pad_groups::<true>(tile.codes[0], tile.codes[1], tile.is_packed, rows);
-        multiply_queries(matrices, groups, dots, upcoming, |dots| {
-            for (dots, (&member, word)) in dots.iter().zip(&mut outputs) {
-                let terms = queries.get_query(member).0;
-                let mut keys = weigh_terms(row_terms, terms);
-                keys.iter_mut()
-                    .zip(dots)
-                    .for_each(|(key, &dots)| *key = _mm512_add_epi32(*key, dots));
-                compare_prefix_keys(keys, &terms.min_key, word);
-            }
-        });
-    });
-}
-
-/// Copies two runs of a tile into `buffer`, unpacks the second if `is_packed`, and returns whole
-/// matrices of groups. The padding has any values, because the queries are padded with zeros.
+/// Copies the codes of `tile` into `buffer`, unpacked, and returns whole matrices of groups. The
+/// padding has any values, because the queries are padded with zeros.
 #[target_feature(enable = "avx512f")]
 #[inline]
-fn pad_groups<'a, const IS_PREFIX: bool>(
-    first_run: &[Line],
-    second_run: &[Line],
-    is_packed: bool,
-    buffer: &'a mut Vec<TileLanes>,
-) -> &'a [TileLanes] {
-    let first_groups: &[TileLanes] = cast_slice(first_run);
-    let group_count = first_groups.len() + (second_run.len() << u32::from(is_packed)) / GROUP_LINES;
+fn pad_groups<'a>(tile: Tile, buffer: &'a mut Vec<TileLanes>) -> &'a [TileLanes] {
+    let group_count = (tile.codes.len() << u32::from(tile.is_packed)) / GROUP_LINES;
     let padded_count = group_count.next_multiple_of(MATRIX_ROWS);
     if buffer.len() < padded_count {
         buffer.resize(padded_count, Zeroable::zeroed());
     }
-    let (first_outputs, second_outputs) = buffer[..group_count].split_at_mut(first_groups.len());
-    first_outputs.copy_from_slice(first_groups);
-    if is_packed {
-        for (output, lines) in second_outputs.iter_mut().zip(cast_slice(second_run)) {
-            *output = unpack_group::<{ GROUP_LINES / 2 }, IS_PREFIX>(lines);
+    if tile.is_packed {
+        for (output, lines) in buffer.iter_mut().zip(cast_slice(tile.codes)) {
+            *output = unpack_group::<{ GROUP_LINES / 2 }>(lines);
         }
     } else {
-        second_outputs.copy_from_slice(cast_slice(second_run));
+        buffer[..group_count].copy_from_slice(cast_slice(tile.codes));
     }
     &buffer[..padded_count]
 }
@@ -155,17 +121,17 @@ fn multiply_queries(
     matrices: &[QueryLines],
     groups: &[TileLanes],
     buffers: &mut [MatrixDots; 2],
-    upcoming: [&[Line]; 2],
+    upcoming: &[Line],
     mut visit_dots: impl FnMut(&MatrixDots),
 ) {
     let mut matrices = matrices.chunks_exact(groups.len() / MATRIX_ROWS);
     let count = matrices.len();
-    let mut upcoming = upcoming.map(|lines| lines.chunks(lines.len().div_ceil(count + 1).max(1)));
+    let mut upcoming = upcoming.chunks(upcoming.len().div_ceil(count + 1).max(1));
     for index in 0..=count {
         if let Some(queries) = matrices.next() {
             multiply_matrices(queries, groups, &mut buffers[index % 2]);
         }
-        upcoming.iter_mut().filter_map(Iterator::next).for_each(prefetch_elements);
+        prefetch_elements(upcoming.next().unwrap_or_default());
         if index > 0 {
             visit_dots(&buffers[(index - 1) % 2]);
         }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytemuck::{Zeroable, cast_slice_mut};
 
-use super::{GROUP_DIMENSIONS, Kernel, PrefixQueries, PrefixTile, QUERY_GROUP, Tile, TileQuery};
+use super::{GROUP_DIMENSIONS, Kernel, QUERY_GROUP, Tile, TileQuery};
 use crate::memory::Line;
 
 /// A matrix register has this many rows of one line: queries, or groups of dimensions.
@@ -86,72 +86,10 @@ impl QueryMatrices {
         }
     }
 
-    /// Like [`Kernel::scan_prefix`] for the packed `queries`.
-    #[inline(always)]
-    pub fn scan_prefix(
-        &self,
-        tile: &PrefixTile,
-        queries: &PrefixQueries,
-        members: &[u32],
-        words: &mut [u64],
-        upcoming: [&[Line]; 2],
-    ) {
-        let range = members[0] as usize..members[members.len() - 1] as usize + 1;
-        // Members ascend, so they are consecutive if their range has no other.
-        match self.get_matrices(range.clone()).filter(|_| range.len() == members.len()) {
-            #[cfg(target_arch = "x86_64")]
-            // SAFETY: As above.
-            Some(matrices) => unsafe {
-                super::amx::scan_prefix(tile, (queries, matrices), members, words, upcoming);
-            },
-            _ => self.kernel.scan_prefix(tile, queries, members, words, upcoming),
-        }
-    }
-
     #[inline(always)]
     fn get_matrices(&self, queries: Range<usize>) -> Option<&[QueryLines]> {
         let [start, end] = [queries.start, queries.end].map(|index| index.div_ceil(MATRIX_ROWS));
         (!self.matrices.is_empty() && queries.start.is_multiple_of(MATRIX_ROWS))
             .then(|| &self.matrices[start * self.step_count..end * self.step_count])
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use rand::prelude::*;
-
-    use super::*;
-    use crate::kernel::{GROUP_LINES, PrefixTerms, TermLanes};
-
-    #[test]
-    fn matrices_keep_the_same_rows_of_a_prefix_as_vector_instructions() {
-        let (kernel, rng) = (Kernel::list_supported()[0], &mut StdRng::seed_from_u64(1));
-        for (wide_groups, narrow_groups, query_count) in [(8, 8, 48), (8, 24, 77), (16, 3, 130)] {
-            let is_packed = kernel.reads_packed_tiles() && query_count % 2 == 0;
-            let narrow_lines = (narrow_groups * GROUP_LINES) >> u32::from(is_packed);
-            let lines = [wide_groups * GROUP_LINES, narrow_lines]
-                .map(|count| (0..count).map(|_| Line(rng.random())).collect::<Vec<_>>());
-            let [biases, errors] = &[0; 2].map(|_| TermLanes(rng.random()));
-            let tile = PrefixTile { codes: [&lines[0], &lines[1]], is_packed, biases, errors };
-
-            let group_count = wide_groups + narrow_groups;
-            let mut generate_word =
-                || i32::from_ne_bytes([0; 4].map(|_| rng.random_range(-64..=64_i8) as u8));
-            let codes: Vec<i32> = (0..query_count * group_count).map(|_| generate_word()).collect();
-            let terms = PrefixTerms { weights: [5, -3], min_key: 100 };
-            let queries = PrefixQueries::new(
-                group_count,
-                codes.chunks(group_count).map(|codes| (terms, codes)),
-            );
-            let members: Vec<u32> = (0..query_count as u32).collect();
-
-            let [mut words, mut expected] = [0; 2].map(|_| vec![0; query_count]);
-            let matrices = QueryMatrices::new(kernel, group_count, codes.chunks(group_count));
-            assert_eq!(matrices.matrices.is_empty(), !kernel.has_matrix_registers());
-            matrices.scan_prefix(&tile, &queries, &members, &mut words, [&[]; 2]);
-            kernel.scan_prefix(&tile, &queries, &members, &mut expected, [&[]; 2]);
-            assert_eq!(words, expected);
-            assert!(words.iter().any(|&word| word != 0 && word != u64::MAX));
-        }
     }
 }

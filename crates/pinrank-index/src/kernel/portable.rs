@@ -3,12 +3,13 @@
 use std::array;
 
 use super::{
-    CodeMatrix, ExactQuery, FINE_QUERY_BITS, GROUP_DIMENSIONS, GROUP_LINES, InstructionSet, Kernel,
-    PAIR_LANES, PrefixQueries, PrefixTerms, PrefixTile, SCORE_LANES, TERM_FRACTION_BITS, TILE_ROWS,
-    Tile, TileQuery, TileTerms, write_tile_row,
+    CodeMatrix, ExactQuery, FINE_QUERY_BITS, FloatLanes, GROUP_DIMENSIONS, InstructionSet, Kernel,
+    LINE_LANES, MAX_STAGE_COUNT, MAX_TILE_CLUSTERS, PAIR_LANES, PRODUCT_ROWS, ResidualQueries,
+    ResidualQuery, ResidualTile, SCORE_LANES, StagedMembers, Step, StepPrefetcher, TILE_ROWS, Tile,
+    TileQuery, TileTerms, WIDE_STEPS, locate_row, write_tile_row,
 };
 use crate::mask::iter_set_bits;
-use crate::memory::{Line, prefetch_elements};
+use crate::memory::{LINE_BYTES, Line, prefetch_elements};
 
 /// The pairs of adjacent codes in one group of dimensions of a tile.
 const GROUP_PAIRS: usize = TILE_ROWS * GROUP_DIMENSIONS / 2;
@@ -29,39 +30,12 @@ pub fn scan_tile(tile: Tile, queries: &[TileQuery], words: &mut [u64], upcoming:
     }
 }
 
-pub fn scan_prefix(
-    tile: &PrefixTile,
-    queries: &PrefixQueries,
-    members: &[u32],
-    words: &mut [u64],
-    upcoming: [&[Line]; 2],
-) {
-    upcoming.into_iter().for_each(prefetch_elements);
-    for (word, &member) in words.iter_mut().zip(members) {
-        *word = bound_prefix(tile, queries.get_query(member));
-    }
-}
-
 #[inline(always)]
 pub fn list_nonzero_words(words: &[u64], output: &mut [u32]) -> usize {
     (0..).zip(words).fold(0, |count, (index, &word)| {
         output[count] = index;
         count + usize::from(word != 0)
     })
-}
-
-fn bound_prefix(tile: &PrefixTile, (terms, mut codes): (&PrefixTerms, &[i32])) -> u64 {
-    let [bias_weight, error_weight] = terms.weights.map(i32::from);
-    let mut keys: [i32; TILE_ROWS] = array::from_fn(|row| {
-        let (bias, error) = (i32::from(tile.biases.0[row]), i32::from(tile.errors.0[row]));
-        (bias * bias_weight + error * error_weight) >> TERM_FRACTION_BITS
-    });
-    for run in tile.codes {
-        let dots = multiply_tile(run, bytemuck::cast_slice(codes));
-        keys.iter_mut().zip(dots).for_each(|(key, dot)| *key += dot);
-        codes = &codes[run.len() / GROUP_LINES..];
-    }
-    pack_bits(|row| keys[row] >= terms.min_key)
 }
 
 #[inline(always)]
@@ -147,4 +121,116 @@ pub fn score_rows(
 fn multiply_codes(row: &[u8], query: &[i8]) -> i32 {
     let multiply = |(&row, &query)| i32::from(row).wrapping_mul(i32::from(query));
     row.iter().zip(query).map(multiply).fold(0, i32::wrapping_add)
+}
+
+pub fn scan_residuals(
+    tile: &ResidualTile,
+    queries: &ResidualQueries,
+    members: &StagedMembers,
+    words: &mut [u64],
+    mut prefetcher: StepPrefetcher,
+) {
+    prefetcher.prefetch_steps(members.count_steps(queries.step_counts));
+    for (index, (word, &member)) in
+        words.iter_mut().zip(&members.members[..members.count]).enumerate()
+    {
+        let stage_index = members.get_stage_index(index);
+        let ResidualQuery { terms, codes, min_keys } = queries.get_query(member, stage_index);
+        let steps = &tile.steps[..queries.step_counts[stage_index] - WIDE_STEPS];
+        let wide_dots = multiply_tile(tile.wide_groups.as_flattened(), bytemuck::cast_slice(codes));
+        let mut dots = multiply_steps(steps, &codes[WIDE_STEPS..]);
+        dots.iter_mut().zip(wide_dots).for_each(|(dot, wide)| *dot = dot.wrapping_add(wide as i16));
+        let errors = tile.get_errors(stage_index);
+        *word = pack_bits(|row| {
+            let (dot, scale) = (dots[locate_row(row)], tile.scales.0[row]);
+            let key = multiply_fraction(dot.wrapping_add(terms.initial_dot as i16), scale)
+                .saturating_add(multiply_fraction(terms.bias_weights[0], tile.biases.0[row]))
+                .saturating_add(multiply_fraction(terms.error_weights[0], errors.0[row]));
+            key >= min_keys[scale as usize % MAX_TILE_CLUSTERS]
+        });
+    }
+}
+
+#[inline(always)]
+pub fn list_staged_members(stages: &[[u8; LINE_LANES]], output: &mut StagedMembers) {
+    const LOW_BITS: u64 = 0x0101_0101_0101_0101;
+    /// For each byte, the indexes of its set bits, one in each byte.
+    static BIT_INDEXES: [u64; 256] = {
+        let (mut table, mut byte) = ([0; 256], 1_usize);
+        while byte < 256 {
+            table[byte] = table[byte & (byte - 1)] << 8 | byte.trailing_zeros() as u64;
+            byte += 1;
+        }
+        table
+    };
+    let mut count = 0;
+    for stage_index in (0..MAX_STAGE_COUNT as u8).rev() {
+        let mut starts = 0;
+        for line in stages {
+            output.stage_indexes[count..count + LINE_LANES].fill(stage_index);
+            for &octet in line.as_chunks().0 {
+                let bits = u64::from_le_bytes(octet) >> stage_index & LOW_BITS;
+                let byte = bits.wrapping_mul(0x0102_0408_1020_4080) >> 56;
+                let members = BIT_INDEXES[byte as usize] + starts;
+                output.members[count..count + 8].copy_from_slice(&members.to_le_bytes());
+                (count, starts) =
+                    (count + byte.count_ones() as usize, starts.wrapping_add(8 * LOW_BITS));
+            }
+        }
+    }
+    output.count = count;
+}
+
+/// Returns `value * fraction / 2^15`, rounded.
+#[inline(always)]
+fn multiply_fraction(value: i16, fraction: i16) -> i16 {
+    ((i32::from(value) * i32::from(fraction) + (1 << 14)) >> 15) as i16
+}
+
+/// Returns each lane's inner product with `query`, modulo 2^16.
+fn multiply_steps(steps: &[Step], query: &[[i32; 2]]) -> [i16; TILE_ROWS] {
+    let mut sums = [0_i16; GROUP_PAIRS];
+    for (step, &codes) in bytemuck::cast_slice::<_, [u16; GROUP_PAIRS]>(steps).iter().zip(query) {
+        let codes = bytemuck::cast::<_, [i8; 8]>(codes).map(i16::from);
+        // The nibbles of a 16-bit lane, from the lowest.
+        let weights = [0, 4, 1, 5].map(|axis| repeat_pair([codes[axis], codes[axis + 2]]));
+        for index in 0..GROUP_PAIRS {
+            let nibbles = u16::from_le(step[index]);
+            let multiply = |at: usize| (nibbles >> (4 * at) & 0x0F) as i16 * weights[at][index];
+            sums[index] =
+                sums[index].wrapping_add(multiply(0) + multiply(1) + multiply(2) + multiply(3));
+        }
+    }
+    array::from_fn(|lane| sums[2 * lane].wrapping_add(sums[2 * lane + 1]))
+}
+
+pub fn multiply_columns(
+    rows: [&[i32]; PRODUCT_ROWS],
+    columns: &[Line],
+) -> [[i32; LINE_LANES]; PRODUCT_ROWS] {
+    rows.map(|row| {
+        let mut sums = [0; LINE_LANES];
+        for (column, &codes) in columns.iter().zip(row) {
+            let codes: [u8; LINE_BYTES] = bytemuck::cast([codes; LINE_LANES]);
+            let products: [i16; LINE_BYTES] =
+                array::from_fn(|index| i16::from(codes[index]) * i16::from(column.0[index] as i8));
+            for (sum, products) in sums.iter_mut().zip(products.as_chunks::<4>().0) {
+                *sum += products.iter().map(|&product| i32::from(product)).sum::<i32>();
+            }
+        }
+        sums
+    })
+}
+
+pub fn project_vectors(
+    vectors: &[[f32; PRODUCT_ROWS]],
+    axes: &[FloatLanes],
+) -> [FloatLanes; PRODUCT_ROWS] {
+    array::from_fn(|row| {
+        let mut sums = [0.0; LINE_LANES];
+        for (values, weights) in vectors.iter().zip(axes) {
+            sums.iter_mut().zip(weights.0).for_each(|(sum, weight)| *sum += values[row] * weight);
+        }
+        FloatLanes(sums)
+    })
 }

@@ -6,12 +6,9 @@ use std::sync::Arc;
 
 use self::probe::Probe;
 #[cfg(test)]
-pub use self::probe::list_survivors;
+pub use self::probe::{list_cluster_survivors, list_survivors, visit_bounds};
 use crate::SegmentIndex;
-use crate::codes::{
-    FeatureWeights, NibbleCodes, Prefilter, PrefixCodes, PrefixQuantizer, RowCodes, RunCodes,
-    Stage, sample_rows,
-};
+use crate::codes::{ClusterCodes, NibbleCodes, Prefilter, RowCodes, RunCodes, sample_rows};
 use crate::kernel::TILE_ROWS;
 use crate::query_sample::QueryProfile;
 
@@ -77,11 +74,14 @@ fn build_prefilter(
     let nibbles = Prefilter::Nibbles(NibbleCodes::build(sample_codes.clone()));
     let mut options =
         vec![(probe.estimate_cost(&sample_codes.frame, &nibbles, tile_count), nibbles)];
-    if let Some(quantizer) = PrefixQuantizer::fit(frame, &sample, &queries) {
-        let weights = FeatureWeights::fit(frame, &quantizer, &sample, &queries);
-        let (prefix, _) = PrefixCodes::build(frame, quantizer, &sample, Some(&weights));
-        let (cost, stage_index) = probe.estimate_prefix_cost(frame, &prefix, tile_count);
-        options.push((cost, Prefilter::Prefix(prefix.with_typical_stage(stage_index))));
+    let mut order = None;
+    if let Some((mut clusters, cluster_order)) =
+        ClusterCodes::build((&codes, index.vectors.components()), SAMPLE_ROWS, &queries)
+    {
+        clusters.typical_axis_count = probe.count_axes(frame, &clusters);
+        let (tile_count, clusters) = (clusters.tile_count(), Prefilter::Clusters(clusters));
+        options.push((probe.estimate_cost(frame, &clusters, tile_count), clusters));
+        order = Some(cluster_order);
     }
     // The sample has no consecutive rows, so this option is built for all rows.
     if let Some(runs) = RunCodes::build(frame, index.vectors.components()).map(Prefilter::Runs) {
@@ -94,23 +94,10 @@ fn build_prefilter(
         Some((_, Prefilter::Nibbles(_))) => {
             (codes.clone(), Some(Prefilter::Nibbles(NibbleCodes::build(codes))))
         }
-        Some((_, Prefilter::Prefix(PrefixCodes { mut quantizer, typical_stage_index, .. }))) => {
-            // If tiles need all axes in any order, a cluster order only makes masks cost more.
-            let weights = (typical_stage_index + 1 < quantizer.stages.len())
-                .then(|| FeatureWeights::fit(frame, &quantizer, &sample, &queries));
-            let stage_count = count_affordable_stages(dimension, &quantizer.stages);
-            quantizer.truncate_stages(stage_count.max(typical_stage_index + 2));
-            let (prefix, order) =
-                PrefixCodes::build(frame, quantizer, index.vectors.components(), weights.as_ref());
-            let codes = order.map_or(codes.clone(), |order| Arc::new(codes.reorder_rows(order)));
-            (codes, Some(Prefilter::Prefix(prefix.with_typical_stage(typical_stage_index))))
-        }
+        Some((_, clusters @ Prefilter::Clusters(_))) => (
+            order.map_or(codes.clone(), |order| Arc::new(codes.reorder_rows(order))),
+            Some(clusters),
+        ),
         best => (codes, best.map(|(_, runs)| runs)),
     }
-}
-
-/// Returns how many of `stages` are stored even if typical queries do not need them.
-fn count_affordable_stages(dimension: usize, stages: &[Stage]) -> usize {
-    let max_bytes = (dimension * 3 / 8).max(dimension.min(160) * 5 / 8);
-    stages.partition_point(|stage| stage.code_bytes() <= max_bytes)
 }

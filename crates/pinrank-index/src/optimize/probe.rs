@@ -3,8 +3,12 @@
 use std::sync::Arc;
 use std::{panic, thread};
 
-use crate::codes::{Frame, LinearQuery, Prefilter, PrefixCodes, RunCodes};
+use crate::codes::{
+    BlockBounds, BoundBuffers, BoundWork, ClusterCodes, ClusterQueries, Frame, LinearQuery,
+    Prefilter, RunCodes,
+};
 use crate::kernel::{TILE_ROWS, TileBuffer, convert_to_tiles};
+use crate::scan::clusters::INITIAL_DEVIATIONS;
 use crate::scan::cost::{TileCost, estimate_relative_cost};
 use crate::{Kernel, ScanQuery, ScanTarget, Scanner, SegmentIndex};
 
@@ -13,8 +17,7 @@ const PROBE_SELECTIVITY: usize = 16_384;
 /// The batch sizes whose costs count equally.
 const BATCH_SIZES: [usize; 3] = [1, 16, 256];
 
-/// Returns, for each of the first `tile_count` tiles, the rows that survive `prefilter`. A PCA prefix
-/// is evaluated at its typical stage.
+/// Returns, for each of the first `tile_count` tiles, the rows that survive `prefilter`.
 pub fn list_survivors(
     kernel: Kernel,
     (frame, prefilter): (&Frame, &Prefilter),
@@ -50,22 +53,47 @@ pub fn list_survivors(
                 }
             }
         }
-        Prefilter::Prefix(prefix) => {
-            let (stage_index, mut lines) = (prefix.typical_stage_index, Vec::new());
-            let codes = kernel.vectorize(
-                #[inline(always)]
-                |kernel| prefix.quantizer.encode_queries(kernel, std::slice::from_ref(query)),
-            );
-            let queries = prefix.quantizer.pack_queries(&codes, &[threshold], stage_index);
-            for (tile_index, words) in tiles {
-                let buffer = (!kernel.reads_packed_tiles()).then_some(&mut lines);
-                let tile = prefix.load_tile(tile_index, stage_index, buffer);
-                kernel.scan_prefix(&tile, &queries, &[0], words, [&[]; 2]);
-                words[0] |= prefix.get_unbounded_rows(tile_index);
-            }
+        Prefilter::Clusters(clusters) => {
+            visit_bounds(kernel, (clusters, tile_count), (query, threshold), |bounds| {
+                list_cluster_survivors(bounds, &mut words)
+            });
         }
     }
     words
+}
+
+/// Calls `visit` with the bounds of the first `tile_count` tiles of `clusters` for one query, and
+/// returns the work that it did.
+pub fn visit_bounds(
+    kernel: Kernel,
+    (clusters, tile_count): (&ClusterCodes, usize),
+    (query, threshold): (&LinearQuery, f64),
+    visit: impl FnOnce(BlockBounds),
+) -> BoundWork {
+    let queries = ClusterQueries::new(kernel, clusters, std::slice::from_ref(query));
+    let buffers = &mut BoundBuffers::default();
+    visit(kernel.vectorize(
+        #[inline(always)]
+        |kernel| {
+            BlockBounds::new(
+                kernel,
+                (clusters, 0..tile_count),
+                (&queries, &[threshold]),
+                &[INITIAL_DEVIATIONS],
+                buffers,
+            )
+        },
+    ));
+    buffers.work
+}
+
+/// Sets `words` to the rows of each tile that survive the `bounds` of one query.
+pub fn list_cluster_survivors(mut bounds: BlockBounds, words: &mut [u64]) {
+    let mut kept_words = Vec::new();
+    for tile_index in bounds.list_tiles() {
+        bounds.bound_rows((tile_index, &[]), |_| u64::MAX, &mut kept_words);
+        words[tile_index] = kept_words.pop().map_or(0, |(_, word)| word);
+    }
 }
 
 /// Typical queries, each with the threshold at which its search of a segment ends.
@@ -106,28 +134,19 @@ impl Probe {
         average_batch_costs(frame, tile_cost, rates.iter().sum::<f64>() / tile_count as f64)
     }
 
-    /// Returns the relative cost of scans that use the best stage of `prefix` for each tile, and the
-    /// mean index of those stages.
-    pub fn estimate_prefix_cost(
-        &self,
-        frame: &Frame,
-        prefix: &PrefixCodes,
-        tile_count: usize,
-    ) -> (f64, usize) {
-        let mut best_stages = vec![(f64::INFINITY, 0); tile_count];
-        for (stage_index, &stage) in prefix.quantizer.stages.iter().enumerate() {
-            let prefilter = Prefilter::Prefix(prefix.clone().with_typical_stage(stage_index));
-            let rates = self.measure_survival(frame, &prefilter, tile_count);
-            for (best, rate) in best_stages.iter_mut().zip(rates) {
-                let cost = average_batch_costs(frame, TileCost::for_stage(stage), rate);
-                if cost <= best.0 {
-                    *best = (cost, stage_index);
-                }
-            }
-        }
-        let (costs, indexes): (Vec<f64>, Vec<usize>) = best_stages.into_iter().unzip();
-        let mean_index = (indexes.iter().sum::<usize>() + tile_count / 2) / tile_count;
-        (costs.iter().sum::<f64>() / tile_count as f64, mean_index)
+    /// Returns the mean number of axes that the queries multiply for a row of `clusters`.
+    pub fn count_axes(&self, frame: &Frame, clusters: &ClusterCodes) -> usize {
+        let count_query_axes = |(vector, threshold): &(Vec<f32>, f64)| {
+            let (tiles, query) =
+                ((clusters, clusters.tile_count()), (&frame.transform_query(vector), *threshold));
+            let words = &mut vec![0; clusters.tile_count()];
+            visit_bounds(Kernel::get_default(), tiles, query, |bounds| {
+                list_cluster_survivors(bounds, words)
+            })
+            .axis_count
+        };
+        self.queries.iter().map(count_query_axes).sum::<usize>()
+            / (self.queries.len() * clusters.tile_count()).max(1)
     }
 
     /// Returns, for each of the first tiles, the fraction of the row-query pairs that survive.

@@ -4,7 +4,7 @@ use super::collector::Collector;
 use super::plan::{Member, Pass};
 use crate::Kernel;
 use crate::codes::{
-    NibbleCodes, Precision, Prefilter, PrefixCodes, PrefixQuery, QueryCode, RunCodes,
+    ClusterCodes, ClusterQueries, NibbleCodes, Precision, Prefilter, QueryCode, RunCodes,
 };
 
 /// A member with its query quantized for the row codes.
@@ -18,7 +18,7 @@ pub struct EncodedMember {
 /// A prefilter, and each member's query quantized for it.
 pub enum PrefilterQueries<'a> {
     Nibbles(&'a NibbleCodes, Vec<QueryCode>),
-    Prefix(&'a PrefixCodes, Vec<PrefixQuery>),
+    Clusters(&'a ClusterCodes, ClusterQueries),
     Runs(&'a RunCodes, Vec<QueryCode>),
 }
 
@@ -54,10 +54,10 @@ impl<'a> EncodedQueries<'a> {
                 }
                 Some(PrefilterQueries::Runs(runs, codes))
             }
-            Some(Prefilter::Prefix(prefix)) => {
-                let codes = prefix.quantizer.encode_queries(kernel, &queries);
-                Some(PrefilterQueries::Prefix(prefix, codes))
-            }
+            Some(Prefilter::Clusters(clusters)) => Some(PrefilterQueries::Clusters(
+                clusters,
+                ClusterQueries::new(kernel, clusters, &queries),
+            )),
             None => None,
         };
         Self { members, prefilter }

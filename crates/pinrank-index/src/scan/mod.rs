@@ -1,15 +1,14 @@
 //! Ranks batches of queries: guess thresholds from a sample, scan, rescore, verify.
 
 mod block;
+pub(crate) mod clusters;
 mod collector;
 pub(crate) mod cost;
-mod depth;
 mod encode;
 mod flat;
 mod metrics;
 mod pairs;
 mod plan;
-mod prefix;
 mod refine;
 mod rescore;
 mod runs;

@@ -42,12 +42,14 @@ impl Sample {
             .then_some(rank as usize)
     }
 
-    /// Returns the sampled slots in `range`.
-    pub fn list_slots(self, range: Range<usize>) -> impl Iterator<Item = usize> {
+    /// Returns the sampled slots in `range` of one target. Ordered segments have their best rows in
+    /// similar slots, so each target has other offsets.
+    pub fn list_slots(self, target_index: u32, range: Range<usize>) -> impl Iterator<Item = usize> {
         let strata = range.start / self.stride..range.end.div_ceil(self.stride);
         let choose_slot = move |stratum: usize| {
             // Fibonacci hashing keeps the sample from aligning with periodic data.
-            let hash = (stratum as u64).wrapping_mul(0x9E37_79B9_7F4A_7C15);
+            let hash =
+                (stratum as u64 + u64::from(target_index)).wrapping_mul(0x9E37_79B9_7F4A_7C15);
             stratum * self.stride + (hash >> (u64::BITS - self.stride.ilog2())) as usize
         };
         strata.map(choose_slot).filter(move |slot| range.contains(slot))
@@ -67,7 +69,7 @@ mod tests {
         let sample = Sample { stride: 1024 };
         let (row_count, k) = (100 * sample.stride, MIN_TOTAL_K);
         let mut values: Vec<f32> = (0..row_count).map(|position| position as f32).collect();
-        sample.list_slots(0..row_count).for_each(|position| values[position] += 1e6);
+        sample.list_slots(0, 0..row_count).for_each(|position| values[position] += 1e6);
         let ids = (0..row_count as i64).collect();
         let index = Arc::new(SegmentIndex::build(Metric::Dot, 1, values.clone().into(), ids));
         let targets = Arc::new([ScanTarget::new(index)]);

@@ -5,12 +5,12 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use super::MAX_BLOCK_TILES;
 use super::block::{BlockScanner, RemainingWork};
+use super::clusters::{ClusterFilter, ClusterState};
 use super::collector::Collector;
 use super::cost::{TileCost, estimate_relative_cost};
 use super::encode::{EncodedMember, EncodedQueries, PrefilterQueries};
 use super::flat::FlatFilter;
 use super::plan::{Access, Coverage, MaskGroup, Pass, count_members};
-use super::prefix::{PrefixFilter, PrefixState};
 use super::refine::Refiner;
 use super::runs::RunFilter;
 use super::schedule::BlockSchedule;
@@ -25,14 +25,14 @@ pub struct Worker<'a> {
     collectors: &'a [Collector<'a>],
     schedule: BlockSchedule,
     block_scanner: BlockScanner<'a>,
-    prefix_state: PrefixState,
+    cluster_state: ClusterState,
 }
 
 impl<'a> Worker<'a> {
     pub fn new(kernel: Kernel, collectors: &'a [Collector<'a>], checkpoint: &'a dyn Fn()) -> Self {
         let block_scanner = BlockScanner::new(kernel, Refiner::new(kernel, collectors), checkpoint);
-        let (schedule, prefix_state) = Default::default();
-        Self { kernel, collectors, schedule, block_scanner, prefix_state }
+        let (schedule, cluster_state) = Default::default();
+        Self { kernel, collectors, schedule, block_scanner, cluster_state }
     }
 
     /// Takes passes that no thread has started, then helps with the unfinished ones.
@@ -94,7 +94,12 @@ impl<'a> Worker<'a> {
         );
         let dimension = pass.codes.frame.dimension();
         let pairs_per_row = work.pair_count as f64 / range.len() as f64;
-        let tile_cost = TileCost::for_prefilter(prefilter, dimension);
+        let tile_cost = match prefilter {
+            Prefilter::Clusters(clusters) => {
+                self.cluster_state.finish_block(clusters, tiles.len(), members.len())
+            }
+            _ => TileCost::for_prefilter(prefilter, dimension),
+        };
         let cost = estimate_relative_cost(tile_cost, dimension, members.len(), pairs_per_row)
             + work.dense_word_count as f64 / (tiles.len() * members.len()) as f64;
         cost * TileCost::for_rows(dimension).estimate_cycles(members.len(), 1.0)
@@ -130,7 +135,9 @@ impl<'a> Worker<'a> {
             (group.get_selection(), &members[first_member..][..group.members.len()]);
         let mut matches = Vec::new();
         if let Coverage::Sample(sample) = coverage {
-            let sampled = sample.list_slots(range).filter(|&slot| selection.contains(slot));
+            let sampled = sample
+                .list_slots(members[0].member.target_index, range)
+                .filter(|&slot| selection.contains(slot));
             matches.extend(sampled.map(|slot| slot as u32));
         } else {
             let mut words = Vec::new();
@@ -162,7 +169,7 @@ impl<'a> Worker<'a> {
         prefilter_queries: Option<&PrefilterQueries>,
         selections: &[u64],
     ) -> RemainingWork {
-        let Self { kernel, collectors, block_scanner, prefix_state, .. } = self;
+        let Self { kernel, collectors, block_scanner, cluster_state, .. } = self;
         let get_threshold =
             |encoded: &EncodedMember| collectors[encoded.member.query_index].get_threshold();
         let thresholds: Vec<f64> = members.iter().map(get_threshold).collect();
@@ -191,9 +198,14 @@ impl<'a> Worker<'a> {
                 let queries = apply_thresholds(codes.iter(), &thresholds);
                 block_scanner.scan_block(&block, RunFilter::new(*kernel, &block, runs, &queries))
             }
-            Some(PrefilterQueries::Prefix(prefix, codes)) => {
-                let filter =
-                    PrefixFilter::new(*kernel, &block, (prefix, codes), &thresholds, prefix_state);
+            Some(PrefilterQueries::Clusters(clusters, queries)) => {
+                let filter = ClusterFilter::new(
+                    *kernel,
+                    &block,
+                    (clusters, queries),
+                    &thresholds,
+                    cluster_state,
+                );
                 block_scanner.scan_block(&block, filter)
             }
         }

@@ -34,10 +34,12 @@ pub enum Distribution {
     SparseOutliers,
     /// Runs of about ten similar rows, some of them equal, with a mean away from the origin.
     Runs,
+    /// 40 distant clusters, from equal rows to rows that differ by a third of their norm.
+    Clusters,
 }
 
 impl Distribution {
-    pub const ALL: [Self; 16] = [
+    pub const ALL: [Self; 17] = [
         Self::Uniform,
         Self::LowRank,
         Self::HugeLowRank,
@@ -54,6 +56,7 @@ impl Distribution {
         Self::Offset,
         Self::SparseOutliers,
         Self::Runs,
+        Self::Clusters,
     ];
 
     /// Returns `count` vectors that are valid under `metric`.
@@ -102,6 +105,10 @@ impl Distribution {
                 Self::OffsetLowRank => 1e3 + low_rank,
                 Self::LowRankTies => combine_factors(factors.map(f32::signum)),
                 Self::Duplicates => ((index + variant) % 3) as f32 - 0.7,
+                Self::Clusters => {
+                    let center = ((variant % 40 + 1) as f32 * (index + 1).pow(2) as f32).sin();
+                    center + value * [0.0, 1e-4, 0.1, 0.2, 0.4][variant % 5]
+                }
                 Self::Signs => value.signum(),
                 Self::Huge => value * f32::MAX,
                 Self::Subnormal => value * 1e-43,

@@ -1,5 +1,6 @@
 //! The kernel for x86-64 CPUs with AVX-512 VNNI.
 
+mod residual;
 mod scan;
 
 use std::arch::x86_64::*;
@@ -7,6 +8,7 @@ use std::array;
 
 use bytemuck::{cast, cast_slice_mut};
 
+pub use self::residual::*;
 pub use self::scan::*;
 pub use super::avx2::deposit_bits;
 use super::{

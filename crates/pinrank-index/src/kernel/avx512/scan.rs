@@ -1,14 +1,11 @@
 //! Bounds tiles for up to four queries at once.
 
 use std::arch::x86_64::*;
-use std::{array, ptr};
+use std::ptr;
 
 use bytemuck::{cast, cast_mut, cast_ref, cast_slice};
 
-use crate::kernel::{
-    GROUP_LINES, PrefixQueries, PrefixTerms, PrefixTile, QUERY_GROUP, QueryTerms,
-    TERM_FRACTION_BITS, Tile, TileQuery, TileTerms,
-};
+use crate::kernel::{GROUP_LINES, QUERY_GROUP, QueryTerms, Tile, TileQuery, TileTerms};
 use crate::memory::{Line, prefetch_element};
 
 /// One 32-bit lane for each row of a tile.
@@ -116,14 +113,7 @@ fn scan_lines<const LINES: usize>(
             dots[index] = [_mm512_set1_epi32(queries[index].terms.initial_dot); GROUP_LINES];
         }
         // SAFETY: Each of `codes` comes from a slice with one word for each group.
-        unsafe {
-            add_products::<LINES, COUNT, PREFETCHES, false>(
-                &mut dots,
-                groups,
-                (codes, 0),
-                prefetcher,
-            )
-        };
+        unsafe { add_products::<LINES, COUNT, PREFETCHES>(&mut dots, groups, codes, prefetcher) };
         for ((query, dots), word) in queries.iter().zip(dots).zip(&mut words[start..][..COUNT]) {
             compare_keys(tile.terms, &query.terms, dots, word);
         }
@@ -144,119 +134,21 @@ pub fn compare_keys(rows: &TileTerms, query: &QueryTerms, dots: TileLanes, word:
     }
 }
 
-#[target_feature(enable = "avx512bw,avx512vnni")]
-pub fn scan_prefix(
-    tile: &PrefixTile,
-    queries: &PrefixQueries,
-    members: &[u32],
-    words: &mut [u64],
-    upcoming: [&[Line]; 2],
-) {
-    match tile.is_packed {
-        true => scan_prefix_lines::<{ GROUP_LINES / 2 }>(tile, queries, members, words, upcoming),
-        false => scan_prefix_lines::<GROUP_LINES>(tile, queries, members, words, upcoming),
-    }
-}
-
-/// Scans a tile whose second run stores each group of dimensions in `LINES` lines.
-#[target_feature(enable = "avx512bw,avx512vnni")]
-fn scan_prefix_lines<const LINES: usize>(
-    tile: &PrefixTile,
-    queries: &PrefixQueries,
-    members: &[u32],
-    words: &mut [u64],
-    upcoming: [&[Line]; 2],
-) {
-    let row_terms = interleave_terms(tile);
-    let (first_run, second_run) = (cast_slice(tile.codes[0]), cast_slice(tile.codes[1]));
-    assert_eq!(first_run.len() + second_run.len(), queries.group_count());
-    let first_prefetcher = &mut Prefetcher::new(upcoming[0], first_run, members.len());
-    let second_prefetcher = &mut Prefetcher::new(upcoming[1], second_run, members.len());
-    let words = &mut words[..members.len()];
-    for_each_query_group!(
-        members.len(),
-        !upcoming[0].is_empty() || !upcoming[1].is_empty(),
-        |start| {
-            let mut codes = [ptr::null(); COUNT];
-            let (mut keys, mut min_keys) = ([row_terms; COUNT], [&0; COUNT]);
-            for (index, &member) in members[start..start + COUNT].iter().enumerate() {
-                let (terms, query_codes) = queries.get_query(member);
-                (codes[index], min_keys[index]) = (query_codes.as_ptr(), &terms.min_key);
-                keys[index] = weigh_terms(row_terms, terms);
-            }
-            // SAFETY: Each query has one word for each group of both runs, as asserted above.
-            unsafe {
-                add_products::<GROUP_LINES, COUNT, PREFETCHES, true>(
-                    &mut keys,
-                    first_run,
-                    (codes, 0),
-                    first_prefetcher,
-                );
-                add_products::<LINES, COUNT, PREFETCHES, true>(
-                    &mut keys,
-                    second_run,
-                    (codes, first_run.len()),
-                    second_prefetcher,
-                );
-            }
-            for (index, word) in words[start..start + COUNT].iter_mut().enumerate() {
-                compare_prefix_keys(keys[index], min_keys[index], word);
-            }
-        }
-    );
-}
-
-/// Returns each row's bias and error norm in one lane.
-#[target_feature(enable = "avx512f")]
-#[inline]
-pub fn interleave_terms(tile: &PrefixTile) -> TileLanes {
-    let [biases, errors]: [[__m256i; GROUP_LINES]; 2] = cast([*tile.biases, *tile.errors]);
-    array::from_fn(|line| {
-        let errors = _mm512_slli_epi32::<16>(_mm512_cvtepu16_epi32(errors[line]));
-        _mm512_or_si512(_mm512_cvtepu16_epi32(biases[line]), errors)
-    })
-}
-
-/// Returns the part of each row's key that comes from its interleaved terms.
-#[target_feature(enable = "avx512bw")]
-#[inline]
-pub fn weigh_terms(mut row_terms: TileLanes, query: &PrefixTerms) -> TileLanes {
-    let weights = _mm512_set1_epi32(cast(query.weights));
-    for terms in &mut row_terms {
-        *terms = _mm512_srai_epi32::<TERM_FRACTION_BITS>(_mm512_madd_epi16(*terms, weights));
-    }
-    row_terms
-}
-
-#[target_feature(enable = "avx512f")]
-#[inline]
-pub fn compare_prefix_keys(keys: TileLanes, min_key: &i32, word: &mut u64) {
-    let min_key = _mm512_set1_epi32(*min_key);
-    for (mask, key) in cast_mut::<_, [u16; GROUP_LINES]>(word).iter_mut().zip(keys) {
-        *mask = _mm512_cmpge_epi32_mask(key, min_key);
-    }
-}
-
-/// Adds the products of `groups` and of each query's `codes`, from the word `start`, to its `sums`.
+/// Adds the products of `groups` and of each query's `codes` to its `sums`.
 ///
 /// # Safety
-/// Each of `codes` must point to at least `start + groups.len()` words.
+/// Each of `codes` must point to at least `groups.len()` words.
 #[target_feature(enable = "avx512bw,avx512vnni")]
 #[inline]
-unsafe fn add_products<
-    const LINES: usize,
-    const COUNT: usize,
-    const PREFETCHES: usize,
-    const IS_PREFIX: bool,
->(
+unsafe fn add_products<const LINES: usize, const COUNT: usize, const PREFETCHES: usize>(
     sums: &mut [TileLanes; COUNT],
     groups: &[[__m512i; LINES]],
-    (codes, start): ([*const i32; COUNT], usize),
+    codes: [*const i32; COUNT],
     prefetcher: &mut Prefetcher,
 ) {
-    for (word_index, group) in (start..).zip(groups) {
+    for (word_index, group) in groups.iter().enumerate() {
         prefetcher.prefetch_lines::<PREFETCHES, LINES>();
-        let group = unpack_group::<LINES, IS_PREFIX>(group);
+        let group = unpack_group(group);
         for (sums, words) in sums.iter_mut().zip(codes) {
             // SAFETY: The caller guarantees that the word exists.
             let word = _mm512_set1_epi32(unsafe { *words.add(word_index) });
@@ -268,23 +160,11 @@ unsafe fn add_products<
 }
 
 /// Returns the codes of one group of dimensions. Unpacking uses ports that multiplying leaves idle.
-/// A packed code is a low nibble in a prefix, and otherwise a high one.
 #[target_feature(enable = "avx512f")]
 #[inline]
-pub fn unpack_group<const LINES: usize, const IS_PREFIX: bool>(
-    lines: &[__m512i; LINES],
-) -> [__m512i; GROUP_LINES] {
+pub fn unpack_group<const LINES: usize>(lines: &[__m512i; LINES]) -> [__m512i; GROUP_LINES] {
     if LINES == GROUP_LINES {
         return cast(*lines);
-    }
-    if IS_PREFIX {
-        let mask = _mm512_set1_epi8(0x0F);
-        return [
-            _mm512_and_si512(lines[0], mask),
-            _mm512_and_si512(_mm512_srli_epi32::<4>(lines[0]), mask),
-            _mm512_and_si512(lines[1], mask),
-            _mm512_and_si512(_mm512_srli_epi32::<4>(lines[1]), mask),
-        ];
     }
     let mask = _mm512_set1_epi8(0xF0_u8 as i8);
     [

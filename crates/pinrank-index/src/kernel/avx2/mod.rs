@@ -1,15 +1,17 @@
 //! The kernel for x86-64 CPUs with AVX2 and FMA.
 
+mod residual;
+
 pub use std::arch::x86_64::_pdep_u64 as deposit_bits;
 use std::arch::x86_64::*;
 use std::array;
 
 use bytemuck::{cast, cast_ref, cast_slice, cast_slice_mut};
 
+pub use self::residual::*;
 use super::{
-    CodeMatrix, ExactQuery, FINE_QUERY_BITS, InstructionSet, Kernel, PAIR_LANES, PrefixQueries,
-    PrefixTerms, PrefixTile, QUERY_GROUP, SCORE_LANES, TERM_FRACTION_BITS, TILE_ROWS, Tile,
-    TileQuery, portable,
+    CodeMatrix, ExactQuery, FINE_QUERY_BITS, InstructionSet, Kernel, PAIR_LANES, QUERY_GROUP,
+    SCORE_LANES, TILE_ROWS, Tile, TileQuery, portable,
 };
 use crate::memory::{Line, prefetch_elements};
 
@@ -126,62 +128,9 @@ fn add_narrow_products(
 }
 
 #[target_feature(enable = "avx2")]
-pub fn scan_prefix(
-    tile: &PrefixTile,
-    queries: &PrefixQueries,
-    members: &[u32],
-    words: &mut [u64],
-    upcoming: [&[Line]; 2],
-) {
-    let mut upcoming = upcoming.map(|lines| split_lines(lines, members.len()));
-    let terms = interleave_terms(tile);
-    for (word, &member) in words.iter_mut().zip(members) {
-        upcoming.iter_mut().filter_map(Iterator::next).for_each(prefetch_elements);
-        *word = bound_prefix(tile, &terms, queries.get_query(member));
-    }
-}
-
-#[target_feature(enable = "avx2")]
 #[inline]
 pub fn list_nonzero_words(words: &[u64], output: &mut [u32]) -> usize {
     portable::list_nonzero_words(words, output)
-}
-
-#[target_feature(enable = "avx2")]
-#[inline]
-fn interleave_terms(tile: &PrefixTile) -> [__m256i; TILE_REGISTERS] {
-    let [biases, errors]: [[__m128i; TILE_REGISTERS]; 2] = cast([*tile.biases, *tile.errors]);
-    array::from_fn(|index| {
-        let errors = _mm256_slli_epi32::<16>(_mm256_cvtepu16_epi32(errors[index]));
-        _mm256_or_si256(_mm256_cvtepu16_epi32(biases[index]), errors)
-    })
-}
-
-#[target_feature(enable = "avx2")]
-#[inline]
-fn bound_prefix(
-    tile: &PrefixTile,
-    row_terms: &[__m256i; TILE_REGISTERS],
-    (terms, codes): (&PrefixTerms, &[i32]),
-) -> u64 {
-    let [wide_groups, narrow_groups] = tile.codes.map(cast_slice::<_, [__m256i; TILE_REGISTERS]>);
-    let (mut keys, (wide_codes, narrow_codes)) = (*row_terms, codes.split_at(wide_groups.len()));
-    for key in &mut keys {
-        let weighted = _mm256_madd_epi16(*key, _mm256_set1_epi32(cast(terms.weights)));
-        *key = _mm256_srai_epi32::<{ TERM_FRACTION_BITS as i32 }>(weighted);
-    }
-    for (group, &codes) in wide_groups.iter().zip(wide_codes) {
-        for (key, &rows) in keys.iter_mut().zip(group) {
-            *key = add_products(*key, rows, _mm256_set1_epi32(codes));
-        }
-    }
-    add_narrow_products(&mut keys, narrow_groups, narrow_codes, 1, || ());
-    let mut discarded_rows = 0;
-    for (index, key) in keys.into_iter().enumerate() {
-        let is_discarded = _mm256_cmpgt_epi32(_mm256_set1_epi32(terms.min_key), key);
-        discarded_rows |= (_mm256_movemask_ps(cast(is_discarded)) as u64) << (index * LANES);
-    }
-    !discarded_rows
 }
 
 #[target_feature(enable = "avx2")]

@@ -1,0 +1,342 @@
+//! Bounds a block of tiles: first each whole tile, and then its rows at a predicted stage.
+
+use std::array;
+use std::ops::Range;
+
+use bytemuck::cast_slice;
+
+use super::lanes::{Lanes, compute_lanes, round_value, select_max, select_min};
+use super::queries::QueryLanes;
+use super::{ClusterCodes, ClusterQueries};
+use crate::kernel::{
+    Kernel, LINE_LANES, MAX_STAGE_COUNT, MAX_STAGED_MEMBERS, MAX_TILE_CLUSTERS, PRODUCT_ROWS,
+    QUERY_GROUP, ResidualQueries, SPARE_INDEXES, STEP_AXES, StagedMembers, StepPrefetcher,
+    WIDE_STEPS,
+};
+use crate::memory::{Line, prefetch_elements};
+
+/// A row rarely has both the highest bias and the highest product, so a prediction adds the root of
+/// the sum of their squared ranges. Two straight lines with these constants approximate that.
+const SPREAD_OVERLAP: f32 = 0.5;
+const MIN_RADIUS_SHARE: f32 = 0.3;
+/// More survivors of a tile than this cost more from their row codes than from the last stage.
+const MAX_EARLY_SURVIVORS: u32 = 2;
+
+/// What a thread keeps from one block to the next.
+#[derive(Default)]
+pub struct BoundBuffers {
+    /// For each line of queries and each cluster, the key that a residual must reach.
+    min_keys: Vec<Lanes>,
+    /// The same for each query and each cluster, in 16 bits.
+    narrow_min_keys: Vec<i16>,
+    /// For each tile and query, the bit of its stage index, or zero if it skips the tile.
+    stages: Vec<[u8; LINE_LANES]>,
+    /// For each tile, the union of those bits.
+    stage_unions: Vec<u8>,
+    members: StagedMembers,
+    words: Vec<u64>,
+    kept_indexes: Vec<u32>,
+    /// The work of the latest block.
+    pub work: BoundWork,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct BoundWork {
+    /// The sum over the tiles and members of the axes that were multiplied.
+    pub axis_count: usize,
+    /// About the rows that survived a stage other than the last.
+    pub mispredicted_count: usize,
+}
+
+pub struct BlockBounds<'a> {
+    kernel: Kernel,
+    clusters: &'a ClusterCodes,
+    queries: &'a ClusterQueries,
+    tiles: Range<usize>,
+    first_cluster: usize,
+    /// At least [`MAX_TILE_CLUSTERS`] from the first cluster of any tile.
+    cluster_stride: usize,
+    buffers: &'a mut BoundBuffers,
+}
+
+impl<'a> BlockBounds<'a> {
+    /// Bounds each of `tiles` as a whole, and chooses its stage for each query that needs its rows.
+    /// A stage must discard the rows whose products are up to the query's `deviations` above zero.
+    #[inline(always)]
+    pub fn new(
+        kernel: Kernel,
+        (clusters, tiles): (&'a ClusterCodes, Range<usize>),
+        (queries, thresholds): (&'a ClusterQueries, &[f64]),
+        deviations: &[f32],
+        buffers: &'a mut BoundBuffers,
+    ) -> Self {
+        let summaries = &clusters.summaries[tiles.clone()];
+        let (first_cluster, last) =
+            (summaries[0].first_cluster as usize, summaries[tiles.len() - 1]);
+        let cluster_count = (last.first_cluster + last.cluster_count) as usize - first_cluster;
+        let cluster_stride = cluster_count.next_multiple_of(PRODUCT_ROWS) + MAX_TILE_CLUSTERS;
+        let line_count = queries.lanes.len();
+        buffers.work = BoundWork::default();
+        buffers.min_keys.resize(cluster_stride, Lanes::default());
+        buffers.narrow_min_keys.resize(line_count * LINE_LANES * cluster_stride, 0);
+        buffers.stages.resize(tiles.len() * line_count, [0; LINE_LANES]);
+        buffers.words.resize(MAX_STAGED_MEMBERS, 0);
+        buffers.kept_indexes.resize(MAX_STAGED_MEMBERS + SPARE_INDEXES, 0);
+        let mut bounds =
+            Self { kernel, clusters, queries, tiles, first_cluster, cluster_stride, buffers };
+        for (line, thresholds) in thresholds.chunks(LINE_LANES).enumerate() {
+            bounds.compute_min_keys(kernel, line, thresholds, cluster_count);
+            bounds.choose_stages(
+                kernel,
+                line,
+                &deviations[line * LINE_LANES..][..thresholds.len()],
+            );
+        }
+        bounds
+    }
+
+    /// Sets the minimum keys of one line of queries.
+    #[inline(always)]
+    fn compute_min_keys(
+        &mut self,
+        kernel: Kernel,
+        line: usize,
+        thresholds: &[f64],
+        cluster_count: usize,
+    ) {
+        let Self { clusters, queries, first_cluster, cluster_stride, .. } = *self;
+        let mut keys = [f32::MAX; LINE_LANES];
+        for (lane, &threshold) in thresholds.iter().enumerate() {
+            keys[lane] = queries.convert_threshold(line * LINE_LANES + lane, threshold);
+        }
+        let group_count = queries.columns.len() / queries.lanes.len();
+        let columns = &queries.columns[line * group_count..][..group_count];
+        let QueryLanes {
+            centroid_weights: [dot_weights, bias_weights, norm_weights],
+            zero_dots,
+            ..
+        } = &queries.lanes[line];
+        let (centroids, last_cluster) = (&clusters.centroids, clusters.cluster_count() - 1);
+        for start in (0..cluster_count).step_by(PRODUCT_ROWS) {
+            let indexes: [_; PRODUCT_ROWS] =
+                array::from_fn(|row| (first_cluster + start + row).min(last_cluster));
+            let dots = kernel.multiply_columns(
+                indexes.map(|index| cast_slice(centroids.get_lines(index))),
+                columns,
+            );
+            let mut narrow = [[0; LINE_LANES]; PRODUCT_ROWS];
+            for row in 0..PRODUCT_ROWS {
+                let terms = centroids.terms[indexes[row]];
+                let bias_error = terms.bias.abs() / (1 << 20) as f32;
+                let min_keys: Lanes = compute_lanes(
+                    #[inline(always)]
+                    |lane| {
+                        let dot = (dots[row][lane] - zero_dots[lane]) as f32 * terms.scale;
+                        let error = kernel.multiply_add(
+                            terms.norm,
+                            norm_weights[lane],
+                            bias_error * bias_weights[lane].abs(),
+                        );
+                        let key = kernel.multiply_add(terms.bias, bias_weights[lane], error);
+                        keys[lane] - kernel.multiply_add(dot, dot_weights[lane], key)
+                    },
+                );
+                self.buffers.min_keys[start + row] = min_keys;
+                narrow[row] = compute_lanes(
+                    #[inline(always)]
+                    |lane| {
+                        let key = min_keys[lane];
+                        round_value(select_min(select_max(key, i16::MIN.into()), i16::MAX.into()))
+                            as i16
+                    },
+                );
+            }
+            let outputs =
+                &mut self.buffers.narrow_min_keys[line * LINE_LANES * cluster_stride + start..];
+            for lane in 0..thresholds.len().min(LINE_LANES) {
+                let keys: [i16; PRODUCT_ROWS] = array::from_fn(|row| narrow[row][lane]);
+                outputs[lane * cluster_stride..][..PRODUCT_ROWS].copy_from_slice(&keys);
+            }
+        }
+    }
+
+    /// Sets, for each tile and each query of a line, the bit of the shortest stage that is likely to
+    /// discard all of the tile's rows, or zero if its bound as a whole discards them.
+    #[inline(always)]
+    fn choose_stages(&mut self, kernel: Kernel, line: usize, query_deviations: &[f32]) {
+        let Self { clusters, queries, first_cluster, .. } = *self;
+        let QueryLanes { bias_weights, norm_weights, error_weights, mut spreads, .. } =
+            queries.lanes[line];
+        let (mut last_bits, mut deviations) = ([0_u32; LINE_LANES], Lanes::default());
+        for (lane, &deviation) in query_deviations.iter().enumerate() {
+            (last_bits[lane], deviations[lane]) = (1 << (clusters.stage_count() - 1), deviation);
+        }
+        for spreads in &mut spreads {
+            *spreads = compute_lanes(
+                #[inline(always)]
+                |lane| spreads[lane] * deviations[lane],
+            );
+        }
+        let overlaps =
+            compute_lanes(|lane| -SPREAD_OVERLAP * spreads[clusters.stage_count() / 2][lane]);
+        let negated_halves =
+            compute_lanes(|lane| -(bias_weights[0][lane] + bias_weights[1][lane]) / 2.0);
+        let half_magnitudes = negated_halves.map(f32::abs);
+        let BoundBuffers { stages, min_keys, .. } = &mut *self.buffers;
+        let outputs = stages.chunks_exact_mut(queries.lanes.len());
+        for (summary, outputs) in clusters.summaries[self.tiles.clone()].iter().zip(outputs) {
+            let pieces =
+                &clusters.pieces[summary.first_piece as usize..][..summary.cluster_count as usize];
+            let mut excess = [if summary.unbounded_rows == 0 { -1.0 } else { 0.0 }; LINE_LANES];
+            let mut slack = [f32::MAX; LINE_LANES];
+            for (piece, min_keys) in
+                pieces.iter().zip(&min_keys[summary.first_cluster as usize - first_cluster..])
+            {
+                for lane in 0..LINE_LANES {
+                    let bound =
+                        kernel.multiply_add(bias_weights[0][lane], piece.max_key, -min_keys[lane]);
+                    let bound = kernel.multiply_add(bias_weights[1][lane], piece.min_bias, bound);
+                    let bound = kernel.multiply_add(norm_weights[0][lane], piece.max_norm, bound);
+                    let bound = kernel.multiply_add(norm_weights[1][lane], piece.min_norm, bound);
+                    excess[lane] = select_max(bound, excess[lane]);
+                    let radius = half_magnitudes[lane] * (piece.max_bias - piece.min_bias);
+                    let radius = select_max(
+                        kernel.multiply_add(overlaps[lane], summary.typical_scale, radius),
+                        radius * MIN_RADIUS_SHARE,
+                    );
+                    let rest = kernel.multiply_add(
+                        negated_halves[lane],
+                        piece.max_bias + piece.min_bias,
+                        min_keys[lane] - radius,
+                    );
+                    slack[lane] = select_min(rest, slack[lane]);
+                }
+            }
+            let mut bits = last_bits;
+            for stage in (0..MAX_STAGE_COUNT - 1).rev() {
+                bits = compute_lanes(
+                    #[inline(always)]
+                    |lane| {
+                        let spread = spreads[stage][lane] * summary.typical_scale;
+                        let key = kernel.multiply_add(
+                            error_weights[stage][lane],
+                            summary.typical_errors[stage],
+                            spread,
+                        );
+                        if key < slack[lane] { 1 << stage } else { bits[lane] }
+                    },
+                );
+            }
+            outputs[line] = compute_lanes(
+                #[inline(always)]
+                |lane| if excess[lane] < 0.0 { 0 } else { bits[lane].min(last_bits[lane]) as u8 },
+            );
+        }
+    }
+
+    #[inline(always)]
+    fn get_stages(&self, tile_index: usize) -> &[[u8; LINE_LANES]] {
+        &self.buffers.stages[tile_index * self.queries.lanes.len()..][..self.queries.lanes.len()]
+    }
+
+    /// Makes a member skip each tile whose word of `selections` is zero.
+    #[inline(always)]
+    pub fn skip_tiles(&mut self, member: usize, selections: &[u64]) {
+        let bits = self.buffers.stages.as_flattened_mut()[member..].iter_mut();
+        for (bit, &word) in bits.step_by(self.queries.lanes.len() * LINE_LANES).zip(selections) {
+            *bit &= u8::from(word == 0).wrapping_sub(1);
+        }
+    }
+
+    /// Returns the tiles that any member needs. It must precede the methods below.
+    #[inline(always)]
+    pub fn list_tiles(&mut self) -> Vec<usize> {
+        self.buffers.stage_unions.clear();
+        for tile_index in 0..self.tiles.len() {
+            let lines = self.get_stages(tile_index).iter();
+            let union = lines.fold(0, |union, &line| union | u128::from_ne_bytes(line));
+            let union = (union >> 64 | union) as u64;
+            let union = [32, 16, 8].iter().fold(union, |union, shift| union | union >> shift);
+            self.buffers.stage_unions.push(union as u8);
+        }
+        let mut tiles = Vec::from_iter(0..self.tiles.len());
+        crate::memory::retain_branchless(&mut tiles, |index| self.buffers.stage_unions[index] != 0);
+        tiles
+    }
+
+    /// Makes every member that needs a tile use this stage.
+    #[cfg(test)]
+    pub fn force_stage(&mut self, stage_index: usize) {
+        let bits = self.buffers.stages.as_flattened_mut().iter_mut();
+        bits.for_each(|bit| *bit = u8::from(*bit != 0) << stage_index);
+    }
+
+    /// Returns the lines that the members need of a listed tile.
+    #[inline(always)]
+    pub fn get_tile_lines(&self, tile_index: usize) -> &'a [Line] {
+        let stage_index = self.buffers.stage_unions[tile_index].ilog2() as usize;
+        self.clusters.get_stage_lines(self.tiles.start + tile_index, stage_index)
+    }
+
+    /// Appends to `output` each member that keeps a row of a listed tile, with the rows among its
+    /// selection. It prefetches `upcoming` meanwhile.
+    #[inline(always)]
+    pub fn bound_rows(
+        &mut self,
+        (tile_index, mut upcoming): (usize, &[Line]),
+        get_selection: impl Fn(usize) -> u64,
+        output: &mut Vec<(u32, u64)>,
+    ) {
+        let Self { kernel, clusters, queries, cluster_stride, .. } = *self;
+        let BoundBuffers { narrow_min_keys, stages, members, words, kept_indexes, work, .. } =
+            &mut *self.buffers;
+        let (segment_tile, last_stage) =
+            (self.tiles.start + tile_index, clusters.stage_count() - 1);
+        let (tile, summary) = (clusters.get_tile(segment_tile), &clusters.summaries[segment_tile]);
+        let min_keys = &narrow_min_keys[summary.first_cluster as usize - self.first_cluster..];
+        let stages = &stages[tile_index * queries.lanes.len()..][..queries.lanes.len()];
+        for (call, stages) in stages.chunks(MAX_STAGED_MEMBERS / LINE_LANES).enumerate() {
+            let first_member = call * MAX_STAGED_MEMBERS;
+            let queries = ResidualQueries::new(
+                &clusters.quantizer.step_counts,
+                (
+                    &queries.terms[first_member..],
+                    &queries.codes[first_member * (WIDE_STEPS + tile.steps.len())..],
+                ),
+                (&min_keys[first_member * cluster_stride..], cluster_stride as u32),
+            );
+            kernel.list_staged_members(stages, members);
+            while members.count > 0 {
+                let words = &mut words[..members.count];
+                let step_count = members.count_steps(queries.step_counts);
+                let prefetcher = StepPrefetcher::new(std::mem::take(&mut upcoming), step_count);
+                kernel.scan_residuals(&tile, &queries, members, words, prefetcher);
+                work.axis_count +=
+                    step_count * STEP_AXES * members.count / members.count.div_ceil(QUERY_GROUP);
+                members.count = 0;
+                if summary.unbounded_rows != 0 {
+                    words.iter_mut().for_each(|word| *word |= summary.unbounded_rows);
+                }
+                let kept_count = kernel.list_nonzero_words(words, kept_indexes);
+                for &index in &kept_indexes[..kept_count] {
+                    let (member, index) = (members.members[index as usize], index as usize);
+                    let word = words[index] & get_selection(first_member + usize::from(member));
+                    let early_count =
+                        word.count_ones() * u32::from(members.get_stage_index(index) < last_stage);
+                    work.mispredicted_count += early_count.min(MAX_EARLY_SURVIVORS) as usize;
+                    if early_count > MAX_EARLY_SURVIVORS {
+                        members.members[members.count] = member;
+                        members.count += 1;
+                    } else {
+                        output.push((first_member as u32 + u32::from(member), word));
+                    }
+                }
+                if members.count > 0 {
+                    members.stage_indexes[..members.count].fill(last_stage as u8);
+                    prefetch_elements(clusters.get_stage_lines(segment_tile, last_stage));
+                }
+            }
+        }
+        prefetch_elements(upcoming);
+    }
+}

@@ -1,0 +1,159 @@
+//! Bounds tiles of residuals, and multiplies queries by centroids and axes.
+
+use std::arch::x86_64::*;
+
+use bytemuck::{bytes_of, cast, cast_mut, cast_ref, cast_slice};
+
+use crate::kernel::residual::bound_member_groups;
+use crate::kernel::{
+    FloatLanes, GROUP_LINES, LINE_LANES, MAX_STAGE_COUNT, MAX_TILE_CLUSTERS, PRODUCT_ROWS,
+    QUERY_GROUP, ResidualQueries, ResidualQuery, ResidualTile, StagedMembers, StepPrefetcher,
+    WIDE_STEPS, portable,
+};
+use crate::memory::{LINE_BYTES, Line};
+
+#[target_feature(enable = "avx512bw,avx512vnni")]
+pub fn scan_residuals(
+    tile: &ResidualTile,
+    queries: &ResidualQueries,
+    members: &StagedMembers,
+    words: &mut [u64],
+    prefetcher: StepPrefetcher,
+) {
+    bound_member_groups!(bound_residuals, tile, queries, members, words, prefetcher);
+}
+
+#[target_feature(enable = "avx512bw,avx512vnni")]
+#[inline]
+fn bound_residuals<const COUNT: usize, const PREFETCHES: usize>(
+    tile: &ResidualTile,
+    queries: [ResidualQuery; COUNT],
+    (stage_index, step_count): (usize, usize),
+    words: &mut [u64; COUNT],
+    prefetcher: &mut StepPrefetcher,
+) {
+    let code_count = step_count.max(tile.wide_groups.len().div_ceil(2));
+    assert!(queries.iter().all(|query| query.codes.len() >= code_count));
+    let mask = _mm512_set1_epi8(0x0F);
+    let mut dots = [[mask; GROUP_LINES]; COUNT];
+    for index in 0..COUNT {
+        dots[index] = [_mm512_set1_epi32(queries[index].terms.initial_dot); GROUP_LINES];
+    }
+    let groups: &[[__m512i; GROUP_LINES]] = cast_slice(tile.wide_groups);
+    for (group_index, rows) in groups.iter().enumerate() {
+        prefetcher.prefetch_quarters(PREFETCHES * GROUP_LINES / 2);
+        for index in 0..COUNT {
+            // SAFETY: The lengths were asserted above.
+            let word = unsafe { *queries[index].codes.as_flattened().get_unchecked(group_index) };
+            let codes = _mm512_set1_epi32(word);
+            for line in 0..GROUP_LINES {
+                dots[index][line] = _mm512_dpbusd_epi32(dots[index][line], rows[line], codes);
+            }
+        }
+    }
+    let steps: &[[__m512i; GROUP_LINES]] = cast_slice(&tile.steps[..step_count - WIDE_STEPS]);
+    for (step_index, packed) in (WIDE_STEPS..).zip(steps) {
+        prefetcher.prefetch_quarters(PREFETCHES * GROUP_LINES);
+        for half in 0..2 {
+            let mut rows = *packed;
+            for rows in &mut rows {
+                let shifted = if half == 0 { *rows } else { _mm512_srli_epi32::<4>(*rows) };
+                *rows = _mm512_and_si512(shifted, mask);
+            }
+            for index in 0..COUNT {
+                // SAFETY: The lengths were asserted above.
+                let codes = unsafe { queries[index].codes.get_unchecked(step_index) };
+                let codes = _mm512_set1_epi32(codes[half]);
+                for line in 0..GROUP_LINES {
+                    dots[index][line] = _mm512_dpbusd_epi32(dots[index][line], rows[line], codes);
+                }
+            }
+        }
+    }
+    let [scales, biases, errors]: [&[__m512i; 2]; 3] =
+        [cast_ref(tile.scales), cast_ref(tile.biases), cast_ref(tile.get_errors(stage_index))];
+    for half in 0..2 {
+        let clusters =
+            _mm512_and_si512(scales[half], _mm512_set1_epi16(MAX_TILE_CLUSTERS as i16 - 1));
+        let bytes = _mm512_mullo_epi16(clusters, _mm512_set1_epi16(0x0202));
+        let bytes = _mm512_add_epi16(bytes, _mm512_set1_epi16(0x0100));
+        for index in 0..COUNT {
+            let ResidualQuery { terms, min_keys, .. } = queries[index];
+            let dot = _mm512_packs_epi32(dots[index][2 * half], dots[index][2 * half + 1]);
+            let bias =
+                _mm512_mulhrs_epi16(biases[half], _mm512_set1_epi32(cast(terms.bias_weights)));
+            let error =
+                _mm512_mulhrs_epi16(errors[half], _mm512_set1_epi32(cast(terms.error_weights)));
+            let key = _mm512_adds_epi16(_mm512_mulhrs_epi16(dot, scales[half]), bias);
+            let min_key = _mm512_shuffle_epi8(_mm512_broadcast_i32x4(cast(*min_keys)), bytes);
+            cast_mut::<_, [u32; 2]>(&mut words[index])[half] =
+                _mm512_cmpge_epi16_mask(_mm512_adds_epi16(key, error), min_key);
+        }
+    }
+}
+
+#[target_feature(enable = "popcnt")]
+#[inline]
+pub fn list_staged_members(stages: &[[u8; LINE_LANES]], output: &mut StagedMembers) {
+    match is_x86_feature_detected!("avx512vbmi2") {
+        // SAFETY: The one additional CPU feature was just detected.
+        true => unsafe { compress_members(stages.as_flattened(), output) },
+        false => portable::list_staged_members(stages, output),
+    }
+}
+
+#[target_feature(enable = "avx512bw,avx512vbmi2,popcnt")]
+fn compress_members(stages: &[u8], output: &mut StagedMembers) {
+    let (lanes, mut count) = (cast(std::array::from_fn::<u8, LINE_BYTES, _>(|lane| lane as u8)), 0);
+    let mut append_members = |stage_index: u8, start: usize, bits: __m512i| {
+        let selected = _mm512_test_epi8_mask(bits, _mm512_set1_epi8(1 << stage_index));
+        let members = _mm512_add_epi8(lanes, _mm512_set1_epi8(start as i8));
+        let members = _mm512_mask_compress_epi8(members, selected, members);
+        output.members[count..count + LINE_BYTES].copy_from_slice(bytes_of(&members));
+        output.stage_indexes[count..count + LINE_BYTES].fill(stage_index);
+        count += selected.count_ones() as usize;
+    };
+    let (lines, rest) = stages.as_chunks::<LINE_BYTES>();
+    // SAFETY: The mask selects the bytes of `rest`.
+    let last_bits = unsafe { _mm512_maskz_loadu_epi8((1 << rest.len()) - 1, rest.as_ptr().cast()) };
+    for stage_index in (0..MAX_STAGE_COUNT as u8).rev() {
+        for (index, &line) in lines.iter().enumerate() {
+            append_members(stage_index, index * LINE_BYTES, cast(line));
+        }
+        append_members(stage_index, lines.len() * LINE_BYTES, last_bits);
+    }
+    output.count = count;
+}
+
+#[target_feature(enable = "avx512vnni")]
+#[inline]
+pub fn multiply_columns(
+    rows: [&[i32]; PRODUCT_ROWS],
+    columns: &[Line],
+) -> [[i32; LINE_LANES]; PRODUCT_ROWS] {
+    assert!(rows.iter().all(|row| row.len() >= columns.len()));
+    let mut sums = [_mm512_setzero_si512(); PRODUCT_ROWS];
+    for (index, &column) in columns.iter().enumerate() {
+        for (sum, row) in sums.iter_mut().zip(rows) {
+            // SAFETY: The lengths were asserted above.
+            let codes = _mm512_set1_epi32(unsafe { *row.get_unchecked(index) });
+            *sum = _mm512_dpbusd_epi32(*sum, codes, cast(column));
+        }
+    }
+    cast(sums)
+}
+
+#[target_feature(enable = "avx512f")]
+#[inline]
+pub fn project_vectors(
+    vectors: &[[f32; PRODUCT_ROWS]],
+    axes: &[FloatLanes],
+) -> [FloatLanes; PRODUCT_ROWS] {
+    let mut sums = [_mm512_setzero_ps(); PRODUCT_ROWS];
+    for (values, &weights) in vectors.iter().zip(axes) {
+        for (sum, &value) in sums.iter_mut().zip(values) {
+            *sum = _mm512_fmadd_ps(_mm512_set1_ps(value), cast(weights), *sum);
+        }
+    }
+    cast(sums)
+}

@@ -1,0 +1,143 @@
+//! Bounds tiles from their clusters' centroids and their rows' residuals.
+
+use super::MAX_BLOCK_TILES;
+use super::block::TileFilter;
+use super::cost::{TileCost, estimate_pair_cycles};
+use super::encode::EncodedMember;
+use super::source::Block;
+use super::survivors::Survivors;
+use crate::Kernel;
+use crate::codes::{BlockBounds, BoundBuffers, BoundWork, ClusterCodes, ClusterQueries};
+use crate::kernel::TILE_ROWS;
+use crate::memory::prefetch_elements;
+
+/// The standard deviations that a stage allows for at the start of a scan, and their limits.
+pub const INITIAL_DEVIATIONS: f32 = 2.3;
+const DEVIATION_RANGE: [f32; 2] = [0.5, 4.0];
+/// Only selected rows cost anything if they survive, so a sparse mask needs up to this many fewer.
+const MAX_SPARSE_REDUCTION: f32 = 1.2;
+/// A deviation more adds about a third to the cost of the stages, and divides their survivors by ten.
+/// The sum is lowest where the survivors' estimated cost is this fraction of the stages'.
+const SURVIVOR_COST_FRACTION: f64 = 0.05;
+/// The largest change of the deviations after a block of the largest size.
+const MAX_ADJUSTMENT: f32 = 0.2;
+
+/// What a thread keeps from one block to the next.
+pub struct ClusterState {
+    buffers: BoundBuffers,
+    deviations: f32,
+}
+
+impl Default for ClusterState {
+    fn default() -> Self {
+        Self { buffers: BoundBuffers::default(), deviations: INITIAL_DEVIATIONS }
+    }
+}
+
+impl ClusterState {
+    /// Returns the cost of the latest block's stages, and adapts the next ones to its survivors.
+    pub fn finish_block(
+        &mut self,
+        clusters: &ClusterCodes,
+        tile_count: usize,
+        member_count: usize,
+    ) -> TileCost {
+        let BoundWork { axis_count, mispredicted_count } = self.buffers.work;
+        let cost = TileCost::for_clusters(clusters, axis_count / (tile_count * member_count));
+        let stage_cycles =
+            cost.estimate_cycles(member_count, 1.0) * (tile_count * TILE_ROWS) as f64;
+        let survivor_cycles = mispredicted_count as f64
+            * estimate_pair_cycles(clusters.dimension(), cost, member_count);
+        let excess =
+            (survivor_cycles / (SURVIVOR_COST_FRACTION * stage_cycles) - 1.0).min(2.0) as f32;
+        let adjustment = excess * MAX_ADJUSTMENT * tile_count as f32 / MAX_BLOCK_TILES as f32;
+        self.deviations =
+            (self.deviations + adjustment).clamp(DEVIATION_RANGE[0], DEVIATION_RANGE[1]);
+        cost
+    }
+}
+
+/// Filters a block of consecutive tiles.
+pub struct ClusterFilter<'a> {
+    block: &'a Block<'a>,
+    bounds: BlockBounds<'a>,
+    /// The tiles that any member needs.
+    tiles: Vec<usize>,
+    kept_words: Vec<(u32, u64)>,
+}
+
+impl<'a> ClusterFilter<'a> {
+    pub fn new(
+        kernel: Kernel,
+        block: &'a Block<'a>,
+        (clusters, queries): (&'a ClusterCodes, &'a ClusterQueries),
+        thresholds: &[f64],
+        state: &'a mut ClusterState,
+    ) -> Self {
+        kernel.vectorize(
+            #[inline(always)]
+            |kernel| {
+                let tiles = block.locate_tile(0)..block.locate_tile(block.tile_count());
+                let get_words = |member: &EncodedMember| {
+                    &block.selections[member.group_index * block.tile_count()..]
+                        [..block.tile_count()]
+                };
+                let mut deviations = Vec::with_capacity(block.members.len());
+                for words in block.members.iter().map(get_words) {
+                    let sample =
+                        [0, 1, 2, 3].map(|quarter| words[words.len() * quarter / 4].count_ones());
+                    let density = sample.iter().sum::<u32>() as f32 / (4 * TILE_ROWS) as f32;
+                    deviations.push(
+                        (state.deviations - MAX_SPARSE_REDUCTION * (1.0 - density.sqrt())).max(0.0),
+                    );
+                }
+                let mut bounds = BlockBounds::new(
+                    kernel,
+                    (clusters, tiles),
+                    (queries, thresholds),
+                    &deviations,
+                    &mut state.buffers,
+                );
+                for (member, words) in block.members.iter().map(get_words).enumerate() {
+                    // A fold vectorizes better than a search.
+                    if words.iter().fold(false, |has_empty, &word| has_empty | (word == 0)) {
+                        bounds.skip_tiles(member, words);
+                    }
+                }
+                Self { block, tiles: bounds.list_tiles(), bounds, kept_words: Vec::new() }
+            },
+        )
+    }
+}
+
+impl TileFilter for ClusterFilter<'_> {
+    fn list_tiles(&self) -> Vec<usize> {
+        self.tiles.clone()
+    }
+
+    fn step_count(&self) -> usize {
+        1
+    }
+
+    fn prefetch_tile(&self, tile_index: usize) {
+        prefetch_elements(self.bounds.get_tile_lines(tile_index));
+    }
+
+    #[inline(always)]
+    fn filter_tile(
+        &mut self,
+        tile_index: usize,
+        upcoming_tile: Option<usize>,
+        output: &mut Survivors,
+        mut start_step: impl FnMut(),
+    ) {
+        start_step();
+        let upcoming = self.bounds.get_tile_lines(upcoming_tile.unwrap_or(tile_index));
+        let get_selection = |member| self.block.get_selection(member, tile_index);
+        self.kept_words.clear();
+        self.bounds.bound_rows((tile_index, upcoming), get_selection, &mut self.kept_words);
+        if !self.kept_words.is_empty() {
+            output.append_words(tile_index, &self.kept_words);
+        }
+    }
+}
