@@ -106,9 +106,10 @@ impl SegmentLoader {
         let loaded = match run_load_step(promotion, move || Ok(load_from_file())).await? {
             Some(loaded) => loaded,
             None => {
-                let (id_index, columns) =
-                    Segment::load(&self.storage, &source.segment).await?.into_parts();
+                let segment = source.segment;
+                let bytes = self.storage.read_file(&segment.file).await?;
                 run_load_step(promotion, move || {
+                    let (id_index, columns) = Segment::decode(bytes, &segment)?.into_parts();
                     create_segment(id_index, SegmentRows::Memory(columns.into()))
                 })
                 .await?

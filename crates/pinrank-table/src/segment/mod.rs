@@ -12,6 +12,7 @@ pub(crate) mod tests;
 use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use arrow::buffer::ScalarBuffer;
 use arrow::datatypes::{Float32Type, Int64Type, Schema};
+use bytes::Bytes;
 use pinrank_core::blocking::run_computation;
 use pinrank_core::{BlobHandle, Error, FileId, FileRef, Result, TableSchema};
 use pinrank_storage::{Storage, Upload};
@@ -71,16 +72,18 @@ pub struct Segment {
 impl Segment {
     /// Reads and decodes a segment, and indexes its IDs.
     pub async fn load(storage: &Storage, segment: &SegmentRef) -> Result<Self> {
-        let (bytes, memory_bytes) = (storage.read_file(&segment.file).await?, segment.memory_bytes);
-        let decode = move || {
-            let (footer, columns) = decode_segment(bytes, memory_bytes)?;
-            let ids = columns[footer.id_column].as_primitive::<Int64Type>().values().clone();
-            let components = columns[footer.vector_column].as_fixed_size_list().values();
-            let vectors = components.as_primitive::<Float32Type>().values().clone();
-            Ok(Self { columns, vectors, id_index: IdIndex::new(ids) })
-        };
-        let result = run_cpu_task(memory_bytes, decode).await;
-        result.map_err(|error| error.with_context(format_args!("segment {}", segment.file.id)))
+        let (bytes, segment) = (storage.read_file(&segment.file).await?, *segment);
+        run_cpu_task(segment.memory_bytes, move || Self::decode(bytes, &segment)).await
+    }
+
+    /// Decodes `bytes`, the file of `segment`, and indexes its IDs. It blocks.
+    pub fn decode(bytes: Bytes, segment: &SegmentRef) -> Result<Self> {
+        let (footer, columns) = decode_segment(bytes, segment.memory_bytes)
+            .map_err(|error| error.with_context(format_args!("segment {}", segment.file.id)))?;
+        let ids = columns[footer.id_column].as_primitive::<Int64Type>().values().clone();
+        let components = columns[footer.vector_column].as_fixed_size_list().values();
+        let vectors = components.as_primitive::<Float32Type>().values().clone();
+        Ok(Self { columns, vectors, id_index: IdIndex::new(ids) })
     }
 
     /// Returns the columns that the table had when the segment was written, in stored form.
