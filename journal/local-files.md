@@ -31,3 +31,19 @@ replaced by synthetic queries with the same mean and covariance, until 4,096 new
 
 **Found on the way.** The reservoir chose its slot by Fibonacci hashing of the query count. The product of a count and
 its hash takes few values, so some slots kept their first query for good. It now uses a seeded generator.
+
+## The profile after a restart
+
+**Problem.** A restarted node had fitted indexes but no profile. Its first 256 queries made a new one, so by reading, a single
+batch of image queries could refit every segment twice.
+
+| Option | Verdict |
+| --- | --- |
+| A file for each table | It needs its own lifetime, and its own part in erasure and in dropping a table |
+| The synthetic queries in the trailer of each index file (chosen) | 256 KiB at 128 dimensions. It is deleted with the structures, which hold aggregates of the same queries |
+
+A profile is synthesized only once, because many different sums of the same queries would tell more about each. A restored one
+stays for 4,096 queries. In one restart with 1M rows in local files, the 7 loads took 0.15 s together, and no index file was
+rewritten during the next 12 s of searches.
+
+**Still open.** A node that has never served a table has no profile, so it fits the segments of a new shard to their rows, and refits them after its first queries.

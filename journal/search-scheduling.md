@@ -93,8 +93,67 @@ alternating runs of 3 to 6 s:
 | Four nodes that share 8 cores, 700/s | 18 / 37, 20 / 61, 14 / 27 | 18 / 36, 16 / 31, 17 / 33 |
 
 Lone requests on SIFT, as medians of 15 alternating runs, bound against free: a batch took 194 against 196 ms
-on one node and 216 against 216 on four; a single query took 5.4 against 5.5 and 5.6 against 6.0. Binding stays
-for that last figure, and applies only when a group has exactly one thread for each core.
+on one node and 216 against 216 on four; a single query took 5.4 against 5.5 and 5.6 against 6.0. Binding stayed
+for that last figure, and applied only when a group had exactly one thread for each core.
+
+It was removed when scans stopped using every core. On the node of the next section, with the threads bound from
+outside in alternating windows, a part took 7.7, 9.5, 8.3, 6.2, 5.4 and 6.0 ms bound, against 8.5, 9.9, 11.2, 6.3, 6.1 and 6.3
+free. So the removal costs a few percent where the threads fill the cores. Binding fewer threads than cores would be
+wrong as soon as two nodes share a machine.
+
+## A budget for everything but interactive scans
+
+Figures from here on: one search node with 2 scan threads on 3 hyperthreads of a shared host, 1M rows in about 30
+segments, mostly in local files, and filtered top-10 searches. The coordinator, etcd and `pinrank-bench` shared one more
+core. One build switched among the variants.
+
+**Problem.** On separate four-core machines, the slowest of 10 plain TCP replies took up to 48 ms with three cores
+busy, and up to 113 ms with all four. Passes follow each other without a gap at any real load, so the scan kept
+every core busy. Loads ran beside it at normal priority on up to 8 threads, and optimizations on 4. Six scan threads
+on eight cores had lost nothing.
+
+| Option | Verdict |
+| --- | --- |
+| The idle scheduling class | Only reasoned about. It fills every idle core, which is the cause of the stalls. A thread cannot leave the class without privileges, so a load that a commit starts to wait for would keep 0.3% of a busy core |
+| Take a thread from the scan for each background task | A third of a four-core node's capacity, for as long as compaction runs |
+| Reserve a quarter of the cores, at most two, and admit background tasks by the scan's utilization (chosen) | A saturated node runs one task, at a niceness of 5. That bounds a priority inversion at a factor of four |
+
+The gain needs separate machines, and was not measured here. With one task, 400 unfiltered searches a second just after a
+load had a p99 of 30 to 71 ms for 8 s of refitting and of 13 to 24 ms afterwards, and none was refused (one run).
+
+**The first filters were the larger problem.** Encoding filter columns on first use stalled all searches for 3 to 5 s
+after a load or a restart, and 1,582 and 1,147 were refused. Loads now encode the likely columns.
+
+**Batch time slices.** A batch used to get the rest of a 16 ms period, so up to half of a lightly loaded node. Giving
+it a few cores of its own was only reasoned about: that lengthens both the wait for a pass and the pass, whereas a slice
+lengthens only the wait. With 300 searches a second beside three unpaced batch jobs:
+
+| After a pass of `d`, a batch gets | A part, ms | Editors' p50 / p99 | Thousand batches an hour |
+| --- | --- | --- | --- |
+| 16 ms - `d`, from `d`/8 to `d` | 8.2, 6.9, 9.9 | 13 / 29, 12 / 30, 16 / 36 | 22, 26, 21 |
+| 3 ms, from `d`/8 to `d`/2 (chosen) | 5.4, 6.5, 7.7 | 10 / 24, 11 / 27, 14 / 32 | 25, 23, 17 |
+
+Small batch requests overtook only large ones that had waited under 1 s, so a longer queue delayed first rows by its
+whole length. The two kinds now take turns. With 30 jobs that start together on this one node, the first rows' p95 was 1.33, 0.71
+and 0.95 s, and the load generator was itself up to 185 ms late. Their takes used about 0.7 cores at normal priority, which no budget limits.
+
+## Gathering attached rows
+
+**Problem.** A part whose segments were in files went to a blocking thread for its attached rows, and built every column
+once for each segment with a hit. Parts of one message therefore ended at different times.
+
+CPU outside the scan threads, in µs a part, at 500 parts a second in about as many messages:
+
+| | Three windows |
+| --- | --- |
+| Before | 808, 659, 681 |
+| The records of all files decoded together | 689, 633, 594 |
+| And inline, unless a read with `RWF_NOWAIT` misses the page cache | 539, 518, 593 |
+
+The host's noise hid any change of latency. A part takes 1.8 to 2.0 mean passes. The ideal of 1.5 holds only for equal passes:
+a part more often waits for a long one, and joins a long one. In a profile, the remainder is about a third gathering and
+encoding, a tenth parsing new filters, and most of the rest system calls and thread switches. The profile also showed new filters being
+evaluated on one thread, for 14% of a pass. The threshold for sharing that work was lowered, which was not timed.
 
 ## Overhead above the scanner
 
