@@ -59,7 +59,9 @@ fn serve_object(listener: TcpListener) -> String {
     let (mut stream, _) = listener.accept().unwrap();
     let lines = BufReader::new(&stream).lines().map(Result::unwrap);
     let mut lines = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
-    stream.write_all(b"HTTP/1.1 200 OK\r\nContent-Length: 3\r\nETag: \"1\"\r\n\r\nabc").unwrap();
+    // The MD5 of the body. With any other ETag, the object would be downloaded again.
+    let etag = "900150983cd24fb0d6963f7d28e17f72";
+    write!(stream, "HTTP/1.1 200 OK\r\nContent-Length: 3\r\nETag: \"{etag}\"\r\n\r\nabc").unwrap();
     lines.swap_remove(0)
 }
 
