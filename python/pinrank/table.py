@@ -181,6 +181,12 @@ class Table(Reader):
                 takedowns[key]["ids"].extend(map(int, part["ids"]))
             if "next_page_token" not in page:
                 id_count = sum(len(takedown["ids"]) for takedown in takedowns.values())
+                # Between pages the count may change, but a single page must have every ID.
+                if "page_token" not in body and id_count < page["id_count"]:
+                    raise InvalidArgumentError(
+                        f"the coordinator lists only {id_count} of {page['id_count']} barred IDs, "
+                        "because it has no paging; upgrade the coordinator"
+                    )
                 return {"id_count": id_count, "takedowns": list(takedowns.values())}
             body["page_token"] = page["next_page_token"]
 

@@ -3,6 +3,7 @@
 import pytest
 import requests
 
+import pinrank
 from support.flight import expect_error
 
 PAGE_ID_COUNT = 50_000
@@ -23,6 +24,14 @@ def test_python_client_joins_all_pages(barred_table):
     actual = [(takedown["reason"], takedown["ids"]) for takedown in listing["takedowns"]]
     assert actual == [("lawsuit", [3]), ("agency 7/8", OLD_IDS)]
     assert barred_table.list_takedowns(iter(OLD_IDS))["takedowns"] == listing["takedowns"][1:]
+
+
+def test_python_client_refuses_the_list_of_a_coordinator_without_paging(barred_table, monkeypatch):
+    page = barred_table._call_action("list_takedowns")
+    del page["next_page_token"]
+    monkeypatch.setattr(barred_table, "_call_action", lambda *_, **__: page)
+    with pytest.raises(pinrank.InvalidArgumentError, match="only 50000 of 100002 barred IDs"):
+        barred_table.list_takedowns()
 
 
 @pytest.mark.parametrize("protocol", ["flight", "http"])

@@ -5,11 +5,11 @@ mod query;
 mod snapshot;
 
 use arrow::datatypes::SchemaRef;
-use pinrank_core::Result;
 use pinrank_core::api::{
     Acknowledgment, CreateTable, Delete, DescribeTable, ListTakedowns, PinSnapshot, ReadRequest,
     RowSelector, TableDescription, TakedownList, Update, WriteCommand, WriteRows,
 };
+use pinrank_core::{Error, Result};
 use serde_json::{Map, Value};
 
 pub use self::partition::Partition;
@@ -134,6 +134,9 @@ impl Table {
         let mut list = TakedownList { id_count: 0, takedowns: Vec::new(), next_page_token: None };
         loop {
             let page = self.client.call_action(&action).await?;
+            if action.page_token.is_none() {
+                check_first_page(&page)?;
+            }
             for takedown in page.takedowns {
                 list.id_count += takedown.ids.len() as u64;
                 match list.takedowns.last_mut() {
@@ -170,5 +173,40 @@ impl std::ops::Deref for Table {
 
     fn deref(&self) -> &Reader {
         &self.reader
+    }
+}
+
+/// A coordinator without paging truncates the list, and sends no `next_page_token`.
+fn check_first_page(page: &TakedownList) -> Result<()> {
+    let listed_count: u64 = page.takedowns.iter().map(|takedown| takedown.ids.len() as u64).sum();
+    if page.next_page_token.is_none() && listed_count < page.id_count {
+        return Err(Error::invalid_argument(format!(
+            "the coordinator lists only {listed_count} of {} barred IDs, because it has no paging; \
+             upgrade the coordinator",
+            page.id_count
+        )));
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn truncated_takedown_list_is_refused() {
+        for (id_count, token, is_accepted) in
+            [(2, None, true), (3, Some("1/9/"), true), (3, None, false)]
+        {
+            let takedowns = json!([{"version": 1, "reason": "", "ids": [7, 8]}]);
+            let page =
+                json!({"id_count": id_count, "takedowns": takedowns, "next_page_token": token});
+            assert_eq!(
+                check_first_page(&serde_json::from_value(page).unwrap()).is_ok(),
+                is_accepted
+            );
+        }
     }
 }
