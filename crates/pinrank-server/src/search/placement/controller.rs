@@ -77,7 +77,8 @@ impl Controller {
                 stored.map(|entry| entry.decode()).transpose()?.unwrap_or_default();
             if reports.iter().any(Result::is_ok) {
                 self.record_reports(&previous, &nodes, reports);
-                let (mut view, heads) = (self.view.clone(), heads.borrow().clone());
+                let (mut view, mut heads) = (self.view.clone(), heads.borrow().clone());
+                refresh_heads(tables, &mut heads).await;
                 let plan = run_blocking(move || {
                     add_loads(&mut view, &heads);
                     let next = plan_assignment(&previous, &view);
@@ -123,6 +124,17 @@ impl Controller {
     }
 }
 
+/// A subscription lags behind commits, and a shard that seems to have no rows changes its owner
+/// without a move. An unreadable table keeps its entry, so that it does not stop the assignment.
+async fn refresh_heads(tables: &Tables, heads: &mut HeadSnapshots) {
+    let ids = tables.list_heads().await.unwrap_or_default().into_iter().map(|(_, id)| id);
+    let loads = ids
+        .filter(|id| heads.get(&id.table_id).is_none_or(|head| head.id.version < id.version))
+        .map(|id| timeout(ROUND_INTERVAL, tables.get_snapshot(id)));
+    let snapshots = join_all(loads).await.into_iter().flatten().flatten();
+    heads.extend(snapshots.map(|snapshot| (snapshot.id.table_id, snapshot)));
+}
+
 fn add_loads(view: &mut ClusterView, heads: &HeadSnapshots) {
     for head in heads.values() {
         let dimension = head.schema.dimension() as f64;
@@ -140,4 +152,23 @@ fn count_new_moves(previous: &Assignment, next: &Assignment) -> usize {
         BTreeSet::from_iter(moves.map(|(&shard, pending)| (shard, pending.target)))
     };
     list_moves(next).difference(&list_moves(previous)).count()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::scatter::tests::cluster::TestCluster;
+    use crate::scatter::tests::table::TestTable;
+
+    #[tokio::test]
+    async fn missing_and_stale_heads_are_refreshed() {
+        let cluster = TestCluster::start().await;
+        let mut table = TestTable::create_random(&cluster, &[10]).await;
+        let mut heads = HeadSnapshots::new();
+        for deleted_id in 0..2 {
+            table.delete_rows(|id| id == deleted_id).await;
+            refresh_heads(&cluster.tables, &mut heads).await;
+            assert_eq!(heads[&table.snapshot.id.table_id].id, table.snapshot.id);
+        }
+    }
 }
