@@ -128,3 +128,57 @@ impl RemoteNode {
         Err(Error::unavailable(format!("{address} does not answer")))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use pinrank_rpc::testing::create_client;
+    use tokio::time::advance;
+
+    use super::*;
+
+    fn create_node() -> Arc<RemoteNode> {
+        Arc::new(RemoteNode {
+            id: NodeId([0; 16]),
+            address: String::new(),
+            rpc_client: create_client(),
+            latencies: Arc::default(),
+            delay: Mutex::default(),
+            lanes: Default::default(),
+        })
+    }
+
+    fn is_late_after(node: &RemoteNode, milliseconds: u64) -> bool {
+        let time = Instant::now() + Duration::from_millis(milliseconds);
+        node.get_availability(Lane::Search, time) == Availability::Late
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn silence_makes_a_node_late_but_a_long_queue_does_not() {
+        let node = create_node();
+        // The other nodes answer in 20 ms, so the limit of a silence is 50 ms.
+        (0..200)
+            .for_each(|_| node.latencies.record_latency(Lane::Search, Duration::from_millis(20)));
+        let mut messages =
+            Vec::from_iter((0..11).map(|_| PendingMessage::new(node.clone(), Lane::Search, 1)));
+        for message in messages.drain(1..) {
+            advance(Duration::from_millis(40)).await;
+            assert!(!is_late_after(&node, 0));
+            message.record_reply(Duration::from_millis(400));
+        }
+        assert!(!is_late_after(&node, 50) && is_late_after(&node, 70));
+        drop(messages);
+        assert!(!is_late_after(&node, 70));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn cancelled_messages_do_not_postpone_lateness() {
+        let node = create_node();
+        let limit = node.latencies.get_limit(Lane::Search);
+        for _ in 0..5 {
+            let _message = PendingMessage::new(node.clone(), Lane::Search, 1);
+            advance(2 * limit).await;
+            assert!(is_late_after(&node, 0));
+        }
+        assert_eq!(node.latencies.get_limit(Lane::Search), limit);
+    }
+}

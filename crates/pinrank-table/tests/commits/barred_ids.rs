@@ -57,7 +57,9 @@ async fn an_upsert_obeys_the_bars_at_its_commit() {
 
     let upsert = node.pause_before_commit(node.try_commit(&write, None)).await;
     node.commit(Write::LiftTakedown(vec![1])).await;
-    assert_eq!(upsert.await.unwrap_err().code, ErrorCode::Unavailable);
+    let error = upsert.await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::Unavailable);
+    assert!(error.message.contains("was lifted"), "{error}");
     assert!(cluster.read_head_rows().await.into_keys().eq([0, 2]));
 }
 

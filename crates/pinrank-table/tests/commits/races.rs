@@ -121,7 +121,9 @@ async fn a_paused_upsert_is_refused_after_its_table_or_column_is_replaced() {
     let upsert = node.pause_before_commit(node.writer.upsert(create_command(None), batches)).await;
     node.commit(Write::Restore(1)).await;
     node.add_column("note", "Utf8", None).await.unwrap();
-    assert_eq!(upsert.await.unwrap_err().code, ErrorCode::Unavailable);
+    let error = upsert.await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::Unavailable);
+    assert!(error.message.contains("removed columns"), "{error}");
     assert_eq!(cluster.read_head_rows().await, Rows::new());
 }
 

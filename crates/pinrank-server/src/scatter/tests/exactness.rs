@@ -85,7 +85,7 @@ async fn only_small_rankings_include_their_columns() {
     let _nodes = cluster.add_nodes(4, Some(0)).await;
     let mut table = TestTable::create_random(&cluster, &[100; 12]).await;
     for (query_count, k, expected_row_count) in
-        [(1, 50, Some(50)), (3, 40, Some(120)), (1, 600, None)]
+        [(1, 50, Some(50)), (3, 40, Some(120)), (1, 512, Some(512)), (1, 513, None)]
     {
         let mut request = table.create_request(query_count, k, 100);
         // Equal queries return the same rows twice.

@@ -16,7 +16,7 @@ use super::cluster::{
 use super::table::TestTable;
 use crate::scatter::{RankRequest, SearchCluster};
 use crate::search::protocol::{Part, PreloadSegments, RankRows, Refusal};
-use crate::search::{SEGMENT_IDLE_TIMEOUT, SearchConfig};
+use crate::search::{SEGMENT_IDLE_TIMEOUT, SearchConfig, SearchNode};
 
 fn count_loaded_segments(nodes: &[TestNode]) -> usize {
     nodes.iter().map(|node| node.search.get_status().loaded_segment_count).sum()
@@ -37,8 +37,14 @@ async fn owners_load_segments_without_requests_and_drop_removed_ones() {
 
     let late_node = cluster.add_node(Some(7), create_config()).await;
     wait_until(|| late_node.search.get_status().loaded_segment_count == 5).await;
-    late_node.search.wait_until_ready().await;
-    assert!(late_node.search.is_ready());
+
+    // A restarted node has its shards from the start, so it is ready only once it has loaded them.
+    let (tables, storage) = (cluster.tables.clone(), cluster.tables.storage().clone());
+    let membership = late_node.membership.clone();
+    let restarted = SearchNode::start(tables, storage, membership, create_config()).await.unwrap();
+    restarted.wait_until_ready().await;
+    assert!(restarted.is_ready());
+    assert_eq!(restarted.get_status().loaded_segment_count, 5);
 
     remove_all_segments(&mut table).await;
     wait_until(|| nodes.iter().all(|node| node.search.get_status().owned_segment_count == 0)).await;

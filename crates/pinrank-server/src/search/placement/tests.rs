@@ -129,6 +129,25 @@ impl Model {
 }
 
 #[test]
+fn groups_follow_the_configuration_or_the_node_count() {
+    let list_sizes = |search_groups: &[Option<u32>]| {
+        let mut model = Model::new([], 0);
+        for &search_group in search_groups {
+            let node = model.add_node(1.0);
+            model.view.live_nodes.get_mut(&node).unwrap().0 = search_group;
+        }
+        model.run_round();
+        model.assignment.groups.iter().map(|group| group.members.len()).sorted().collect_vec()
+    };
+    for (count, expected) in
+        [(0, &[][..]), (1, &[1]), (2, &[1, 1]), (5, &[2, 3]), (250, &[62, 62, 63, 63])]
+    {
+        assert_eq!(list_sizes(&vec![None; count]), expected);
+    }
+    assert_eq!(list_sizes(&[7, 9, 7, 9, 7].map(Some)), [2, 3]);
+}
+
+#[test]
 fn commits_balance_rows_by_speed_and_scatter_their_replicas_without_moves() {
     let mut model = Model::new((0..34).map(|index| if index % 6 == 0 { 0.6 } else { 1.0 }), 312);
     assert_eq!(model.settle(), 0);

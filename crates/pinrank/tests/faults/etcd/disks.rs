@@ -107,6 +107,28 @@ async fn a_running_member_with_a_corrupted_database_is_not_copied() -> Result<()
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn members_that_lose_their_logs_just_after_bootstrapping_do_not_bootstrap_again() -> Result<()>
+{
+    let Some(mut deployment) = Deployment::create(3, None).await? else { return Ok(()) };
+    for index in MEMBER_INDEXES {
+        fs::create_dir(deployment.get_data_directory(index))?;
+        fs::write(deployment.get_data_directory(index).join("bootstrap"), "")?;
+    }
+    start_members(&mut deployment, &MEMBER_INDEXES, &["--bootstrap"])?;
+    for index in MEMBER_INDEXES {
+        wait_until(async || get_etcd_path(&deployment, index, "member/wal").exists()).await;
+    }
+
+    deployment.kill_hosts(&MEMBER_INDEXES).await?;
+    for index in MEMBER_INDEXES {
+        fs::remove_dir_all(deployment.get_data_directory(index).join("etcd"))?;
+    }
+    start_members(&mut deployment, &MEMBER_INDEXES, &[])?;
+    wait_for_members(&deployment, "no member has a log").await;
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_disk_of_an_earlier_cluster_replaces_no_other_and_is_kept() -> Result<()> {
     let Some(mut deployment) = Deployment::create(3, None).await? else { return Ok(()) };
     bootstrap_members(&mut deployment).await?;

@@ -60,12 +60,14 @@ async fn healthy_cluster_repeats_no_work() {
 
 #[tokio::test(start_paused = true)]
 async fn slow_nodes_shed_their_load() {
-    simulate_tolerated_fault("three slow nodes", 100, |elapsed_ms, machines| {
+    let history = simulate_tolerated_fault("three slow nodes", 100, |elapsed_ms, machines| {
         for (node, speed) in machines.nodes.iter().zip([0.5, 0.71, 0.85]) {
             node.machine.set_speed(get_fault_value(elapsed_ms, speed));
         }
     })
     .await;
+    // After its first second, slowness is a normal condition.
+    assert!(history.summarize(2..4).p99 <= Duration::from_millis(100));
 }
 
 #[tokio::test(start_paused = true)]
