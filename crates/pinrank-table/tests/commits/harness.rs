@@ -475,6 +475,8 @@ impl Preloader for InstrumentedSource {
         _: Readiness,
     ) {
         self.preload_started.notify_waiters();
+        // `pause_before_commit` can stop a write only where it is pending.
+        tokio::task::yield_now().await;
         self.delay_bulk_call().await;
     }
 }
