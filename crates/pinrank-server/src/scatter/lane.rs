@@ -32,7 +32,7 @@ impl Lane {
         matches!(self, Self::BulkLookup | Self::BulkScan)
     }
 
-    /// Returns the time by which a silence must exceed twice the mean latency to be late.
+    /// Returns the least time by which a silence must exceed the mean latency to be late.
     pub fn get_lateness_margin(self) -> Duration {
         Duration::from_millis(match self {
             Self::Search | Self::IdLookup | Self::Lookup => 10,
@@ -60,7 +60,7 @@ impl LaneLatencies {
     pub fn get_limit(&self, lane: Lane) -> Duration {
         match *self.0[lane as usize].lock() {
             (_, 0) => INITIAL_LIMIT.max(lane.get_lateness_margin()),
-            (mean, _) => 2 * mean + lane.get_lateness_margin(),
+            (mean, _) => mean + mean.max(lane.get_lateness_margin()),
         }
     }
 }
@@ -78,9 +78,9 @@ mod tests {
             });
             latencies.get_limit(Lane::Search).as_millis()
         };
-        assert_eq!(record_latencies(200, 20), 50);
-        assert_eq!(record_latencies(4, 9000), 55);
-        assert_eq!(record_latencies(2000, 100), 209);
+        assert_eq!(record_latencies(200, 20), 40);
+        assert_eq!(record_latencies(4, 9000), 43);
+        assert_eq!(record_latencies(2000, 100), 199);
         assert_eq!(latencies.get_limit(Lane::Lookup), INITIAL_LIMIT);
     }
 }

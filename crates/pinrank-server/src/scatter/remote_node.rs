@@ -155,19 +155,19 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn silence_makes_a_node_late_but_a_long_queue_does_not() {
         let node = create_node();
-        // The other nodes answer in 20 ms, so the limit of a silence is 50 ms.
+        // The other nodes answer in 20 ms, so the limit of a silence is 40 ms.
         (0..200)
             .for_each(|_| node.latencies.record_latency(Lane::Search, Duration::from_millis(20)));
         let mut messages =
             Vec::from_iter((0..11).map(|_| PendingMessage::new(node.clone(), Lane::Search, 1)));
         for message in messages.drain(1..) {
-            advance(Duration::from_millis(40)).await;
+            advance(Duration::from_millis(30)).await;
             assert!(!is_late_after(&node, 0));
             message.record_reply(Duration::from_millis(400));
         }
-        assert!(!is_late_after(&node, 50) && is_late_after(&node, 70));
+        assert!(!is_late_after(&node, 40) && is_late_after(&node, 60));
         drop(messages);
-        assert!(!is_late_after(&node, 70));
+        assert!(!is_late_after(&node, 60));
     }
 
     #[tokio::test(start_paused = true)]
