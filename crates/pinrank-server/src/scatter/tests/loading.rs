@@ -6,7 +6,7 @@ use futures::FutureExt;
 use pinrank_core::ErrorCode;
 use pinrank_rpc::Router;
 use pinrank_rpc::testing::{bind_loopback, create_client};
-use pinrank_table::{LogEntry, Preloader, Readiness, SegmentRef, ShardId};
+use pinrank_table::{LogEntry, Preloader, Readiness};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
@@ -113,19 +113,13 @@ async fn search_goes_only_to_assigned_nodes_whatever_the_coordinator_presumes() 
     // To the controller, this node is healthy.
     let (_silent_listener, silent_address) = bind_loopback();
     cluster.add_mock_address(0, &silent_address).await;
-    let silent_id = cluster.search.state.routes.get_routes().unwrap().nodes[0].id;
+    let mut table = TestTable::create_random(&cluster, &[100]).await;
     let (mut router, counter) = (Router::new(), part_count.clone());
     add_mock_route(&mut router, move |_: Part<RankRows>| {
         counter.fetch_add(1, Ordering::Relaxed);
         std::future::pending()
     });
     cluster.add_mock_node(0, router).await;
-    let group = &cluster.search.state.routes.get_routes().unwrap().assignment.groups[0];
-    let shard = ShardId::list_all().find(|&shard| group.get_owner(shard) == silent_id).unwrap();
-    let mut table = TestTable::create_random(&cluster, &[]).await;
-    let vectors = table.generate_vectors(100);
-    let added_segments = vec![SegmentRef { shard, ..table.write_segment(vectors).await }];
-    table.commit_entry(LogEntry { added_segments, ..LogEntry::new("upsert") }).await;
     let search = cluster.search.rank(table.create_request(1, 5, 100));
     assert!(timeout(Duration::from_secs(3), search).await.is_err());
     assert_eq!(part_count.load(Ordering::Relaxed), 0);
