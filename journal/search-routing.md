@@ -131,6 +131,17 @@ credit. Only a failed connection or a second of silence bypasses the budget.
 The gap looked sharper, but it is bimodal: a coordinator has no part in some passes. On real machines near capacity, hedges still
 used their whole budget, so the silence must now also be twice the usual latency.
 
+That latency is now the mean of all nodes. Simulated p99 in ms with five stalls a second on 16 nodes, whose limit is 100:
+
+| Late after a silence of | Seed 1 | Seed 3 |
+| --- | --- | --- |
+| Twice the mean plus 10 ms | 103 | 107 |
+| The same, with each sample capped at the limit instead of twice the limit | 101 | 107 |
+| The mean plus the greater of itself and 10 ms (chosen) | 96 | 98 |
+| The same, with that cap | 99 | 97 |
+
+The wrong guess was that stalls inflate the mean. Without a fault, the chosen rule does 0.999 of the work asked for.
+
 **Mistake.** A cancelled message first counted as a latency sample. Each hedge then tripled the wait for the next, and a node that
 answered pings but no part held requests for 1, 3, 9 and 27 s.
 
