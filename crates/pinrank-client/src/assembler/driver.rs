@@ -1,5 +1,6 @@
 //! The task that advances one stream, whether or not its consumer is polling.
 
+use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use pinrank_core::{Error, ErrorCode, Result};
 use pinrank_rpc::plan::PlanBlock;
 use tokio::sync::{mpsc, watch};
 use tokio::task::{JoinSet, yield_now};
-use tokio::time::{MissedTickBehavior, interval, timeout};
+use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
 
 use super::session::Session;
 use super::window::{CompleteBatch, Window};
@@ -21,6 +22,9 @@ const PROGRESS_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// Reopening a read repeats part of its ranking, so the interval doubles between these bounds.
 const MIN_RELOCATION_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_RELOCATION_INTERVAL: Duration = Duration::from_secs(4);
+/// A result of several blocks requests only its first batch for at most this long. Opening
+/// connections and faulting in buffers for the whole window would delay the first row.
+const FIRST_BATCH_PRIORITY_DURATION: Duration = Duration::from_millis(20);
 /// How long a failed stream waits to learn whether a lost lease was the cause.
 const DIAGNOSIS_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -41,8 +45,12 @@ pub(super) fn start_driver(
     // The rows of one query or one scan are distinct.
     let reuse_blobs = options.reuse_blobs && session.header.row_counts.len() > 1;
     let options = StreamOptions { reuse_blobs, ..options };
+    let is_loopback = first_block.locations.values().flatten().all(|address| {
+        address.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_loopback())
+    });
+    let blob_columns = session.header.blob_columns.clone();
     let driver = Driver {
-        window: Window::new(schema, session.header.blob_columns.clone(), budget, &options),
+        window: Window::new(schema, blob_columns, budget, &options, is_loopback),
         scheduler: Scheduler::new(fetcher, options.max_in_flight_bytes, session.recorder.clone()),
         session,
         options,
@@ -168,19 +176,31 @@ impl Driver {
         let mut progress_checks = interval(PROGRESS_CHECK_INTERVAL);
         progress_checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         progress_checks.reset();
-        let end_row = self.session.header.range.end;
+        let (start_row, end_row) = (self.emitted_row, self.session.header.range.end);
         self.accept_block(first_block)?;
+        let priority_deadline = (self.planned_row > start_row && self.planned_row < end_row)
+            .then(|| Instant::now() + FIRST_BATCH_PRIORITY_DURATION);
         while self.emitted_row < end_row || self.window.has_unconsumed_batch() {
             self.window.advance_batches(&mut self.scheduler);
-            self.scheduler
-                .start_transfers(self.window.get_dispatch_position(), self.session.get_grant());
-            let needs_block = self.window.needs_rows() || self.cursor_row < self.planned_row;
+            let awaited_position = self.window.get_awaited_position();
+            let is_starting = self.emitted_row == start_row
+                && priority_deadline.is_some_and(|deadline| Instant::now() < deadline);
+            let dispatch_position =
+                if is_starting { awaited_position } else { self.window.get_dispatch_position() };
+            self.scheduler.start_transfers(dispatch_position, self.session.get_grant());
+            let needs_block =
+                !is_starting && self.window.needs_rows() || self.cursor_row < self.planned_row;
             if needs_block && self.cursor_row < end_row && self.block_call.is_empty() {
                 self.block_call.spawn(self.session.clone().pull_block(self.cursor_row));
             }
-            let awaited_position = self.window.get_awaited_position();
             tokio::select! {
-                () = self.window.wait_for_blobs() => self.emit_batches()?,
+                () = self.window.wait_for_blobs() => {
+                    self.emit_batches()?;
+                    if is_starting {
+                        // The consumer's task is next on this thread, and no other can steal it.
+                        yield_now().await;
+                    }
+                }
                 outcome = self.scheduler.handle_next_event(awaited_position) => outcome?,
                 Some(outcome) = self.block_call.join_next() => {
                     self.accept_block(outcome.map_err(Error::internal)??)?;

@@ -24,7 +24,9 @@ pub(super) struct BlobReuse {
     next_numbers: VecDeque<Option<NonZeroU64>>,
     /// The greatest length that `next_numbers` has had.
     max_occurrence_count: usize,
-    /// The last of those occurrences for each blob.
+    /// The occurrences so far that had an earlier one in the lookahead.
+    repeat_count: u64,
+    /// The last occurrence in `next_numbers` of each blob.
     last_numbers: HashMap<BlobHandle, u64, foldhash::fast::RandomState>,
     /// The blobs that are kept, by the number of their next occurrence.
     retained_blobs: BTreeMap<u64, Arc<SharedBlob>>,
@@ -39,6 +41,7 @@ impl BlobReuse {
         self.max_occurrence_count = self.max_occurrence_count.max(self.next_numbers.len());
         if let Some(previous) = self.last_numbers.insert(handle, number) {
             self.next_numbers[(previous - self.first_number) as usize] = NonZeroU64::new(number);
+            self.repeat_count += 1;
         }
     }
 
@@ -51,6 +54,12 @@ impl BlobReuse {
     /// Otherwise the share would rise as the stream ends, and evict blobs that are about to recur.
     pub fn get_distinct_share(&self) -> f64 {
         self.last_numbers.len() as f64 / self.max_occurrence_count.max(1) as f64
+    }
+
+    /// Returns the share of all occurrences so far that could reuse an earlier one.
+    pub fn get_repeat_share(&self) -> f64 {
+        self.repeat_count as f64
+            / (self.first_number + self.next_numbers.len() as u64).max(1) as f64
     }
 
     /// Removes the first occurrence, and returns its number and that of its blob's next one.

@@ -30,6 +30,9 @@ const COPIED_BATCH_COUNT: f64 = 3.25;
 /// Kept blobs leave the window this share of the memory, times the square of the share of distinct
 /// blobs ahead. With few repeats, memory saves few bytes and the window needs more of it.
 const MIN_WINDOW_SHARE: f64 = 0.8;
+/// On loopback a transfer costs little more than a copy, and kept blobs shrink the window. So blobs
+/// are kept there only if this share of them are repeats. See journal/blob-reuse.md.
+const MIN_LOOPBACK_REPEAT_SHARE: f64 = 0.5;
 
 pub(super) struct Window {
     schema: SchemaRef,
@@ -38,6 +41,8 @@ pub(super) struct Window {
     buffer_bytes: usize,
     /// The memory for the buffers of deferred batches, which are not charged for them.
     copy_reserve_bytes: usize,
+    /// Whether the workers are on this machine.
+    is_loopback: bool,
     lookahead: Lookahead,
     /// The batch that waits for memory.
     next_batch: Option<PendingBatch>,
@@ -67,6 +72,7 @@ impl Window {
         blob_columns: Vec<usize>,
         budget: Arc<Budget>,
         options: &StreamOptions,
+        is_loopback: bool,
     ) -> Self {
         let max_batch_bytes = options.max_batch_bytes.min(options.buffer_bytes / MIN_BATCH_COUNT);
         Self {
@@ -78,6 +84,7 @@ impl Window {
                 blob_columns.clone(),
                 &StreamOptions { max_batch_bytes, ..*options },
             ),
+            is_loopback,
             blob_columns,
             next_batch: None,
             admitted_batches: VecDeque::new(),
@@ -164,7 +171,11 @@ impl Window {
             // A batch may need its own buffer and a separate copy of each blob.
             let window_bytes = (window_bytes as usize).max(2 * batch_bytes);
             let max_retained_bytes =
-                capacity.saturating_sub(self.copy_reserve_bytes + window_bytes);
+                if self.is_loopback && reuse.get_repeat_share() < MIN_LOOPBACK_REPEAT_SHARE {
+                    0
+                } else {
+                    capacity.saturating_sub(self.copy_reserve_bytes + window_bytes)
+                };
             let (sources, released_bytes) =
                 reuse.choose_sources(batch.blobs.get_handles(), max_retained_bytes, &self.budget);
             batch.charged_bytes += released_bytes;
