@@ -22,7 +22,7 @@ pub fn allocate_zeroed<T: Pod>(length: usize) -> Vec<T> {
 /// Starts loading all of `elements`.
 #[inline(always)]
 pub fn prefetch_elements<T>(elements: &[T]) {
-    let indexes = (0..elements.len()).step_by(LINE_BYTES / size_of::<T>());
+    let indexes = (0..elements.len()).step_by((LINE_BYTES / size_of::<T>()).max(1));
     indexes.for_each(|index| prefetch_element(elements, index));
 }
 

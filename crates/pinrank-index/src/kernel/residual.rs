@@ -42,7 +42,7 @@ pub struct ResidualTile<'a> {
     /// Positive. Modulo [`MAX_TILE_CLUSTERS`], a scale is also the row's cluster within the tile.
     pub scales: &'a TermLanes,
     pub biases: &'a TermLanes,
-    /// [`WIDE_GROUPS`] elements. A constant length would unroll their loop and spill registers.
+    /// [`WIDE_GROUPS`] elements. With AVX-512, a constant length would spill registers.
     pub wide_groups: &'a [Step],
     /// The steps after the wide axes.
     pub steps: &'a [Step],

@@ -1,10 +1,11 @@
 //! Groups the (query, segment) pairs of a batch into passes that read each row once.
 
-use std::collections::HashMap;
+use std::cmp::Reverse;
 use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 
+use foldhash::HashMap;
 use parking_lot::Mutex;
 
 use super::collector::Collector;
@@ -141,10 +142,9 @@ impl<'a> Pass<'a> {
 pub fn plan_passes<'a>(collectors: &[Collector<'a>], coverage: Coverage) -> Vec<Pass<'a>> {
     let mut passes = Vec::new();
     for mut groups in group_targets(collectors) {
-        let estimate_member_cycles =
-            |group: &MaskGroup| group.estimate_gather_cycles() / group.members.len() as f64;
-        groups.sort_by(|left, right| {
-            estimate_member_cycles(right).total_cmp(&estimate_member_cycles(left))
+        // The bits of positive numbers order like the numbers.
+        groups.sort_by_cached_key(|group| {
+            Reverse((group.estimate_gather_cycles() / group.members.len() as f64).to_bits())
         });
         let sequential_count = match coverage {
             Coverage::Sample(_) => 0,
@@ -158,14 +158,14 @@ pub fn plan_passes<'a>(collectors: &[Collector<'a>], coverage: Coverage) -> Vec<
             passes.push(Pass::new(Access::Sequential, groups));
         }
     }
-    passes.sort_by_cached_key(|pass| std::cmp::Reverse(pass.estimate_pair_count()));
+    passes.sort_by_cached_key(|pass| Reverse(pass.estimate_pair_count()));
     passes
 }
 
 /// Returns the mask groups of each segment.
 fn group_targets<'a>(collectors: &[Collector<'a>]) -> Vec<Vec<MaskGroup<'a>>> {
     let mut segments: Vec<Vec<MaskGroup>> = Vec::new();
-    let (mut segment_indexes, mut group_indexes) = (HashMap::new(), HashMap::new());
+    let (mut segment_indexes, mut group_indexes) = (HashMap::default(), HashMap::default());
     let queries = collectors.iter().map(|collector| collector.query).enumerate();
     let queries: Vec<_> = queries.filter(|(_, query)| query.k > 0).collect();
     for run in queries.chunk_by(|left, right| Arc::ptr_eq(&left.1.targets, &right.1.targets)) {

@@ -65,6 +65,13 @@ mod tests {
     use crate::{Scanner, SegmentIndex};
 
     #[test]
+    fn the_first_slot_is_sampled_in_its_share_of_the_targets() {
+        let sample = Sample { stride: 64 };
+        let is_sampled = |&target_index: &u32| sample.list_slots(target_index, 0..1).count() == 1;
+        assert!((5..=15).contains(&(0..640).filter(is_sampled).count()));
+    }
+
+    #[test]
     fn a_sample_of_only_the_best_rows_causes_an_exact_retry() {
         let sample = Sample { stride: 1024 };
         let (row_count, k) = (100 * sample.stride, MIN_TOTAL_K);

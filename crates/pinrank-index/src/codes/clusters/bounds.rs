@@ -75,6 +75,10 @@ impl<'a> BlockBounds<'a> {
             (summaries[0].first_cluster as usize, summaries[tiles.len() - 1]);
         let cluster_count = (last.first_cluster + last.cluster_count) as usize - first_cluster;
         let cluster_stride = cluster_count.next_multiple_of(PRODUCT_ROWS) + MAX_TILE_CLUSTERS;
+        prefetch_elements(summaries);
+        prefetch_elements(
+            &clusters.pieces[summaries[0].first_piece as usize..last.first_piece as usize],
+        );
         let line_count = queries.lanes.len();
         buffers.work = BoundWork::default();
         buffers.min_keys.resize(cluster_stride, Lanes::default());
@@ -118,6 +122,10 @@ impl<'a> BlockBounds<'a> {
         } = &queries.lanes[line];
         let (centroids, last_cluster) = (&clusters.centroids, clusters.cluster_count() - 1);
         for start in (0..cluster_count).step_by(PRODUCT_ROWS) {
+            if line == 0 {
+                centroids
+                    .prefetch_centroids(first_cluster + start + 2 * PRODUCT_ROWS, PRODUCT_ROWS);
+            }
             let indexes: [_; PRODUCT_ROWS] =
                 array::from_fn(|row| (first_cluster + start + row).min(last_cluster));
             let dots = kernel.multiply_columns(

@@ -4,7 +4,7 @@ use bytemuck::{Pod, Zeroable, cast_slice, cast_slice_mut};
 
 use crate::codes::quantize::{ZERO_POINT, quantize_row};
 use crate::codes::{Frame, compute_dot};
-use crate::memory::{LINE_BYTES, Line, allocate_zeroed};
+use crate::memory::{LINE_BYTES, Line, allocate_zeroed, prefetch_element};
 use crate::stored::implement_stored;
 
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -59,6 +59,14 @@ impl Centroids {
     #[inline(always)]
     pub fn get_lines(&self, index: usize) -> &[Line] {
         &self.lines[index * self.lines_per_row..][..self.lines_per_row]
+    }
+
+    /// Starts loading up to `count` centroids from `start`.
+    #[inline(always)]
+    pub fn prefetch_centroids(&self, start: usize, count: usize) {
+        prefetch_element(&self.terms, start);
+        let lines = start * self.lines_per_row..(start + count) * self.lines_per_row;
+        lines.for_each(|index| prefetch_element(&self.lines, index));
     }
 
     /// Writes the residual of `row` from a centroid in multiples of `unit`, and returns its bias

@@ -22,8 +22,9 @@ const MIN_CLUSTER_ROWS: usize = (TILE_ROWS - 2) / (MAX_TILE_CLUSTERS - 1) + 1;
 const MIN_MEAN_CLUSTER_ROWS: usize = 32;
 const MAX_CLUSTER_COUNT: usize = 1536;
 const SAMPLE_ROWS: usize = 32_768;
+const PROBE_ROWS: usize = 2048;
 const MIN_CLUSTER_SAMPLE_ROWS: usize = 3;
-const ROUND_COUNT: usize = 12;
+const ROUND_COUNT: usize = 8;
 /// All rows of the sample are assigned again after this many rounds.
 const REASSIGNMENT_INTERVAL_ROUNDS: usize = 4;
 /// Clusters must reduce the mean squared residual to this fraction, or there is only one.
@@ -59,22 +60,26 @@ impl<'a> Clustering<'a> {
         let min_size =
             (MIN_CLUSTER_ROWS * positions.len() / row_count).max(MIN_CLUSTER_SAMPLE_ROWS);
         let mut sample = Self::new(codes, positions);
-        let variance = sample.compute_mean_distance();
+        let mut probe = Self::new(
+            codes,
+            (0..row_count as u32).step_by(row_count.div_ceil(PROBE_ROWS)).collect(),
+        );
+        let variance = probe.compute_mean_distance();
         for round in 1..=ROUND_COUNT {
-            let seed_count = (max_count - sample.sizes.len()).min(max_count.div_ceil(5));
+            let seed_count = (max_count - sample.sizes.len()).min(max_count.div_ceil(4));
             sample.add_clusters(sample.choose_seeds(rng, seed_count), min_size);
             if round.is_multiple_of(REASSIGNMENT_INTERVAL_ROUNDS) {
                 sample.assign_rows(&sample.list_large_centroids(min_size));
-                if sample.compute_mean_distance() > MAX_RELATIVE_DISTANCE * variance {
+                // The rows of the sample are closer to their own means than other rows are.
+                let nearest = probe.find_nearest(&probe.positions, &sample.centroids);
+                probe.distances = probe.measure_distances(&sample.centroids, &nearest);
+                if probe.compute_mean_distance() > MAX_RELATIVE_DISTANCE * variance {
                     return Self::new(codes, (0..row_count as u32).collect());
                 }
             }
         }
         let mut all = Self { positions: (0..row_count as u32).collect(), ..sample };
         all.assign_rows(&all.list_large_centroids(min_size));
-        if all.compute_mean_distance() > MAX_RELATIVE_DISTANCE * variance {
-            return Self::new(codes, all.positions);
-        }
         all.dissolve_small_clusters();
         all
     }
@@ -332,8 +337,11 @@ impl PointColumns {
     ) -> [u32; PRODUCT_ROWS] {
         // The low bits of a score hold its line, so one maximum finds both.
         const LINE_MASK: u32 = (MAX_CLUSTER_COUNT / LINE_LANES).next_power_of_two() as u32 - 1;
-        let rows = positions.map(|position| cast_slice(codes.matrix().get_row(position)));
-        let row_scales = positions.map(|position| codes.terms()[position as usize].scale());
+        let (mut rows, mut row_scales) = ([&[][..]; PRODUCT_ROWS], [0.0; PRODUCT_ROWS]);
+        for (row, position) in positions.into_iter().enumerate() {
+            rows[row] = cast_slice(codes.matrix().get_row(position));
+            row_scales[row] = codes.terms()[position as usize].scale();
+        }
         let mut best = [[f32::NEG_INFINITY; LINE_LANES]; PRODUCT_ROWS];
         let lines = self.columns.chunks(self.columns.len() / self.terms.len()).zip(&self.terms);
         for (line, (columns, [scales, zero_dots, offsets])) in (0..).zip(lines) {

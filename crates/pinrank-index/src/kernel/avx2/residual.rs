@@ -8,7 +8,8 @@ use super::add_products;
 use crate::kernel::residual::bound_member_groups;
 use crate::kernel::{
     FloatLanes, LINE_LANES, MAX_TILE_CLUSTERS, PRODUCT_ROWS, QUERY_GROUP, ResidualQueries,
-    ResidualQuery, ResidualTile, StagedMembers, StepPrefetcher, TILE_ROWS, WIDE_STEPS, portable,
+    ResidualQuery, ResidualTile, StagedMembers, StepPrefetcher, TILE_ROWS, WIDE_GROUPS, WIDE_STEPS,
+    portable,
 };
 use crate::memory::Line;
 
@@ -42,11 +43,11 @@ fn bound_residuals<const COUNT: usize, const PREFETCHES: usize>(
     words: &mut [u64; COUNT],
     prefetcher: &mut StepPrefetcher,
 ) {
-    let code_count = step_count.max(tile.wide_groups.len().div_ceil(2));
+    let code_count = step_count.max(WIDE_STEPS);
     assert!(queries.iter().all(|query| query.codes.len() >= code_count));
     let mask = _mm256_set1_epi8(0x0F);
     let steps: &[[__m256i; 2 * QUARTERS]] = cast_slice(&tile.steps[..step_count - WIDE_STEPS]);
-    let groups: &[[__m256i; 2 * QUARTERS]] = cast_slice(tile.wide_groups);
+    let groups: &[[__m256i; 2 * QUARTERS]] = cast_slice(&tile.wide_groups[..WIDE_GROUPS]);
     let [scales, biases, errors]: [&[__m256i; QUARTERS]; 3] =
         [cast_ref(tile.scales), cast_ref(tile.biases), cast_ref(tile.get_errors(stage_index))];
     let mut is_discarded = [[mask; QUARTERS]; COUNT];
