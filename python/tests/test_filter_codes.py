@@ -165,8 +165,10 @@ def test_new_filters_read_each_value_once(tmp_path):
 
         days = generate_column(random, "day", len(rows))
         is_changed = random.random(len(rows)) < 0.9
+        expected_count = read_counter(cluster, ENCODED_VALUES) + is_changed.sum()
         version, rows = merge_values(table, rows, "day", is_changed, days)
-        assert count_encoded_values(version, rows) == is_changed.sum()
+        # A large patch is folded in without a search, and only its own values are read.
+        wait_until(lambda: read_counter(cluster, ENCODED_VALUES) == expected_count)
         assert count_encoded_values(version, rows) == 0
         version = table.update({"agency": "other"}, ids=[5]).version
         agencies = pc.if_else(pc.equal(rows["id"], 5), "other", rows["agency"]).combine_chunks()

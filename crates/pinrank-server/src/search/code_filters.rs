@@ -16,7 +16,7 @@ use super::part::PartSegments;
 use super::service::SearchService;
 
 /// Codes follow at most this many changed values without a thread switch.
-const MAX_INLINE_VALUE_COUNT: u64 = 1024;
+pub(super) const MAX_INLINE_VALUE_COUNT: u64 = 1024;
 
 impl SearchService {
     /// Sets the code filter of each target whose columns have codes.
@@ -92,7 +92,7 @@ impl SearchService {
 
     /// Creates codes for the segment at `offset`. Requests share a long encoding, which ends even if
     /// they do not wait for it.
-    async fn encode_columns(
+    pub async fn encode_columns(
         &self,
         loaded: &Arc<PartSegments>,
         offset: usize,

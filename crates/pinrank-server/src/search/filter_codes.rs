@@ -87,6 +87,15 @@ impl FilterCodes {
         *self.versions.lock() = versions;
     }
 
+    /// Returns the columns of `schema` that have codes.
+    pub fn list_columns(&self, schema: &TableSchema) -> Vec<Arc<FilterColumn>> {
+        let versions = self.versions.lock();
+        let columns =
+            versions.iter().filter(|item| item.encoded.is_some()).map(|item| &item.column);
+        let columns = columns.unique_by(|&column| Arc::as_ptr(column));
+        columns.filter(|column| column.column.exists_in(schema)).cloned().collect()
+    }
+
     pub fn memory_bytes(&self) -> usize {
         let versions = self.versions.lock();
         let list_encoded = || versions.iter().filter_map(|version| version.encoded.as_ref());

@@ -2,6 +2,7 @@
 
 pub(crate) mod capacity;
 mod code_filters;
+mod code_updater;
 mod config;
 mod filter_codes;
 mod filter_columns;
@@ -78,7 +79,7 @@ pub struct SearchNode {
     service: Arc<SearchService>,
     tracker: Arc<OwnershipTracker>,
     is_ready: watch::Receiver<bool>,
-    _tasks: Arc<[AbortOnDropHandle<()>; 3]>,
+    _tasks: Arc<[AbortOnDropHandle<()>; 4]>,
 }
 
 impl SearchNode {
@@ -131,6 +132,7 @@ impl SearchNode {
             tokio::spawn(tracker.clone().run(ready_sender)),
             tokio::spawn(tracker.speed.clone().run_samples()),
             tokio::spawn(service.segments.clone().run_maintenance()),
+            tokio::spawn(service.clone().run_code_updates(tracker.heads.clone())),
         ];
         Ok(Self { service, tracker, is_ready, _tasks: Arc::new(tasks.map(AbortOnDropHandle::new)) })
     }

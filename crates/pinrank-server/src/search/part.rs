@@ -53,6 +53,17 @@ pub(super) struct PartSegments {
 }
 
 impl PartSegments {
+    /// Returns segments whose patches are not loaded.
+    pub fn new(
+        snapshot: Arc<Snapshot>,
+        offset: usize,
+        indexes: Vec<u32>,
+        segments: Vec<Arc<LoadedSegment>>,
+    ) -> Self {
+        let (patch_lists, patch_pins) = Default::default();
+        Self { snapshot, offset, indexes, segments, patch_lists, patch_pins }
+    }
+
     pub fn list_entries(&self) -> impl Iterator<Item = &SegmentEntry> {
         self.indexes.iter().map(|&index| &*self.snapshot.segments[index as usize])
     }
@@ -92,15 +103,7 @@ impl SearchService {
                 self.get_segments(&snapshot, &references[offset..], access, waits_for_loads);
             let segments = measure_phase("load", segments).await?;
             let indexes = indexes[offset..][..segments.len()].to_vec();
-            let snapshot = snapshot.clone();
-            let mut loaded = PartSegments {
-                snapshot,
-                offset,
-                indexes,
-                segments,
-                patch_lists: Vec::new(),
-                patch_pins: Vec::new(),
-            };
+            let mut loaded = PartSegments::new(snapshot.clone(), offset, indexes, segments);
             if access != Access::Ids {
                 self.load_patches(&mut loaded).await?;
             }
@@ -133,7 +136,7 @@ impl SearchService {
         }
     }
 
-    async fn load_patches(&self, loaded: &mut PartSegments) -> Result<()> {
+    pub async fn load_patches(&self, loaded: &mut PartSegments) -> Result<()> {
         loaded.patch_lists = loaded.list_entries().map(|entry| entry.patches.clone()).collect();
         let PartSegments { snapshot, segments, patch_lists, .. } = &*loaded;
         loaded.patch_pins = self.patch_loader.load_patches(snapshot, segments, patch_lists).await?;
