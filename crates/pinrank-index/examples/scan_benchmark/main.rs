@@ -7,12 +7,12 @@ mod new_filters;
 mod roofline;
 mod workload;
 
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use clap::Parser;
-use pinrank_index::{Kernel, Scanner};
+use pinrank_index::{Kernel, ScanQuery, ScanTarget, Scanner};
 
 use self::dataset::{Dataset, DatasetOptions};
 use self::workload::{Queries, Workload};
@@ -95,7 +95,30 @@ fn measure_workload(
         refined / total_queries,
         rescored / total_queries,
     );
+    if queries.has_new_filters() {
+        let ratio = compare_with_unfiltered(scanner, &queries, workload.query_count);
+        println!("  {ratio:.2} times the same calls without filters");
+    }
     Ok(())
+}
+
+/// Returns the median ratio of alternating calls, which a change in the machine's speed hardly affects.
+fn compare_with_unfiltered(scanner: &Scanner, queries: &Queries, query_count: usize) -> f64 {
+    let measure_seconds = |call: &[ScanQuery]| {
+        let start = Instant::now();
+        scanner.rank(call);
+        start.elapsed().as_secs_f64()
+    };
+    let compare_call = |mut call: Vec<ScanQuery>| {
+        let filtered_seconds = measure_seconds(&call);
+        let targets: Arc<[_]> =
+            call[0].targets.iter().map(|target| ScanTarget::new(target.index.clone())).collect();
+        call.iter_mut().for_each(|query| query.targets = targets.clone());
+        filtered_seconds / measure_seconds(&call)
+    };
+    let mut ratios = Vec::from_iter(queries.iter_calls(query_count).take(11).map(compare_call));
+    ratios.sort_by(f64::total_cmp);
+    ratios[ratios.len() / 2]
 }
 
 fn read_counter(name: &str) -> f64 {

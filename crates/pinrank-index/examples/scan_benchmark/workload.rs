@@ -73,6 +73,10 @@ pub struct Queries<'a> {
 }
 
 impl Queries<'_> {
+    pub fn has_new_filters(&self) -> bool {
+        self.conditions.is_some()
+    }
+
     /// Iterates without end over calls of `query_count` queries.
     pub fn iter_calls(&self, query_count: usize) -> impl Iterator<Item = Vec<ScanQuery>> {
         let create_query = |index: usize| match &self.conditions {
