@@ -60,3 +60,22 @@ twice, to uncached memory. On 24 machines whose batches had 85% distinct rows, i
 
 The noisier topic misses the target of four times the distinct bytes. The plan, the copies and the window take about 15% of the
 budget, and by the model above that is most of the distance from the optimum.
+
+## The local main job
+
+Reuse made the local main job slower and its client larger. Alternating runs on 32 idle cores; the last two rows are of one build:
+
+| Build | Runs | Time, s | Client, MiB | First row, ms |
+| --- | --- | --- | --- | --- |
+| 8bec9d8, before reuse | 7 | 2.23 to 3.30 | 435 to 499 | 28 to 104; median 33 |
+| With reuse | 3 | not printed, because the job failed its memory limit | 622 to 671 | 58 to 66 |
+| Reuse off | 3 | 2.34 to 3.66 | 424 to 442 | 46 to 56 |
+| Reuse off, first batch first | 3 | 2.40 to 2.42 | 421 to 466 | 22 |
+| Reuse, first batch first | 4 | 2.83 to 2.94 | 585 to 637 | 18 to 50 |
+| **Chosen:** on loopback, reuse only if half of the blobs are repeats | 4 | 2.30 to 2.42 | 453 to 482 | 42 to 49 |
+
+- Kept blobs halve the window, and on loopback the bytes that they save are nearly free. The threshold is interpolated between the earlier CPU figures.
+- Remote clients still have the excess memory. `MIMALLOC_PURGE_DELAY=0` lowers it to 493 to 501 MiB, so most of it is memory that moves between
+  blobs and batches and is not yet purged.
+- Requesting only the first batch at first cut the time from the first plan block to the first batch from 6 to 16 ms to 2 to 6.
+  **The first row is not recovered:** it takes either about 20 ms or about 47, and the extra delay lies outside that interval. Its cause is unknown.

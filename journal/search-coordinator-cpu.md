@@ -23,3 +23,29 @@ nothing measurable. A search has 47 parts here, so smaller groups of larger node
 **Found on the way.** While 400 commits grow a table, its placement keeps moving, and a node holds
 displaced segments for 60 s. A node with a share of about 0.3 GB peaked at 2.3 GB. Only
 `--search-memory` bounds that.
+
+## Packets and reply decoding
+
+**Problem.** On real machines a search cost its coordinator 4.5 ms, half of it for packets at about 150 µs each. The aim was half of that. **It was not reached.**
+
+One coordinator and 17 search nodes in one group, all on four shared cores; 3.1M rows of 16 dimensions in 34 segments; 440 top-50 searches a second with captions.
+Packets are the sockets' own counters, in both directions. Ranges are of three or four runs, and only the first two rows alternated.
+
+| For a search | CPU µs | Packets | Messages to nodes | Replies to a message | Catalog reads |
+| --- | --- | --- | --- | --- | --- |
+| Before | 1,133 to 1,212 | 13.9 to 17.2 | 3.4 to 4.3 | 1.45 to 1.58 | 0.2 to 0.4 |
+| A 1 ms reply delay, and a yield before each flush | 1,120 to 1,223 | 11.7 to 16.4 | 3.0 to 4.8 | 1.11 to 1.30 | 0.2 to 0.5 |
+| With gathering too, and assigned shards | 1,108 to 1,151 | 15.2 to 16.9 | 4.8 to 5.4 | 1.00 | 0.5 to 0.7 |
+
+- A pass delivers its results one by one, so the first left alone. The delay removed most of the extra replies, and some pure acknowledgments.
+  The yield merged 5 to 10% of the replies to one client.
+- Decoding 17 Arrow batches to keep three rows of each, and interleaving them, was 17% of the profile. Copying the rows from the IPC buffers is 6%.
+  Arrow's row format would be shorter code, but may change between releases.
+- **The savings went into more messages.** A message batch leaves as soon as the last one is answered, and a catalog read as soon as the last one ends.
+  So whatever gets faster makes both more frequent, up to one message for each `--search-message-interval-us`. Only that interval bounds the cost: a message is
+  two to three packets, not the one that its default assumed. A longer one trades latency for CPU, which loopback cannot judge.
+- The rest of the profile is flat: sockets 12%, the catalog's HTTP/2 9%, MessagePack 7%, the result's encoding 4%, and parsing the filter twice 4%.
+
+**Not built.** A catalog read costs four to five packets, so pacing the pins would save about two a search. But a later pin more often names a newer version than the
+speculative search used, which repeats it. A second runtime for batches would also inherit shared tasks that start lazily, such as connections and pings. Instead,
+their computations take at most half of the cores, and their reads open on the bulk connection. Neither was timed.
