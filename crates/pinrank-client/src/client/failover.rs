@@ -323,7 +323,9 @@ fn describe_unknown_outcome(last_error: Error) -> Error {
 
 #[cfg(test)]
 mod tests {
-    use pinrank_rpc::RpcClient;
+    use futures::{StreamExt, TryStreamExt, stream};
+    use pinrank_rpc::testing::{create_client, start_server};
+    use pinrank_rpc::{Router, RpcClient};
 
     use super::*;
 
@@ -336,6 +338,30 @@ mod tests {
         let error = coordinators.call_any(kind, None, refuse_call).await.unwrap_err();
         assert_eq!(error.code, ErrorCode::Overloaded);
         attempt_count.into_inner()
+    }
+
+    #[tokio::test]
+    async fn searches_leave_a_coordinator_that_answers_only_pings() {
+        let servers = [(); 2].map(|()| start_server(Router::new()));
+        let coordinators = servers.iter().map(|server| {
+            let address = server.address.clone();
+            Arc::new(Coordinator::new(address, create_client(), create_client()).unwrap())
+        });
+        let coordinators = CoordinatorSet::new(coordinators.collect(), Duration::from_secs(30));
+        for stuck_address in [None, Some(&servers[0].address)] {
+            let search = async |coordinator: Arc<Coordinator>| {
+                if Some(&coordinator.address) == stuck_address {
+                    std::future::pending::<()>().await;
+                }
+                sleep(Duration::from_millis(5)).await;
+                Ok(())
+            };
+            let searches = stream::iter(0..600)
+                .map(|_| coordinators.call_any(CallKind::InteractiveSearch, None, search))
+                .buffer_unordered(100);
+            let outcome = tokio::time::timeout(Duration::from_secs(60), searches.try_collect());
+            assert_eq!(outcome.await, Ok(Ok(())));
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -143,6 +143,21 @@ async fn repeated_blobs_are_fetched_once_if_they_fit_and_less_often_if_not() {
     }
 }
 
+#[tokio::test]
+async fn blobs_that_rarely_recur_are_not_kept_on_loopback() {
+    const BLOB_BYTES: usize = 1 << 10;
+    let config = ClusterConfig {
+        get_lengths: |_| [Some(BLOB_BYTES), None],
+        stored_row_count: 1500,
+        result_row_count: 1000,
+        replica_count: 1,
+        ..Default::default()
+    };
+    let cluster = Cluster::start(config).await;
+    cluster.verify_result(&cluster.connect().await).await.unwrap();
+    assert!(cluster.get_worker_reply_bytes() >= 1000 * BLOB_BYTES);
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn reused_blobs_of_uneven_size_are_exact_under_any_budget() {
     let get_lengths =
