@@ -19,6 +19,7 @@ mod local_files;
 mod metrics;
 mod ownership;
 mod part;
+mod part_cache;
 pub(crate) mod part_route;
 mod patch_loader;
 pub(crate) mod placement;
@@ -112,6 +113,7 @@ impl SearchNode {
             tables,
             segments,
             shard_maps: Default::default(),
+            part_cache: Default::default(),
             live_masks: LiveMaskCache::new(live_mask_bytes),
             filter_masks: FilterMaskCache::new(
                 mask_budget_bytes - live_mask_bytes,

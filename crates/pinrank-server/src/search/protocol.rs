@@ -54,7 +54,7 @@ pub(crate) trait Operation: Serialize + DeserializeOwned + Send + Sync + 'static
 }
 
 /// Some segments of a snapshot. A segment is named by its index in the snapshot.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum SegmentSelection {
     /// The segments of these shards that have live rows, except the sorted `excluded` ones.
     Shards {

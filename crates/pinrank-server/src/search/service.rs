@@ -22,6 +22,7 @@ use super::filter_slots::MIN_USE_COUNT;
 use super::hit_lists::HitLists;
 use super::live_masks::LiveMaskCache;
 use super::part::{Access, PartSegments};
+use super::part_cache::PartCache;
 use super::part_route::{PartServer, add_part_route};
 use super::patch_loader::PatchLoader;
 use super::placement::ShardMapCache;
@@ -47,6 +48,7 @@ pub(super) struct SearchService {
     pub segments: Arc<SegmentCache>,
     pub patch_loader: PatchLoader,
     pub shard_maps: ShardMapCache,
+    pub part_cache: PartCache,
     pub live_masks: LiveMaskCache,
     pub filter_masks: FilterMaskCache,
     pub filter_parser: FilterParser,
@@ -95,7 +97,16 @@ impl SearchService {
     async fn rank_rows(self: Arc<Self>, part: Part<RankRows>) -> PartResult<RankOutput> {
         let _timer = (part.operation.priority == Priority::Interactive)
             .then(|| metrics::PART_SECONDS.start_timer());
-        let rank = |loaded| self.rank_segments(loaded, &part.operation);
+        if let Some((loaded, digest)) = self.part_cache.find_part(part.snapshot, &part.selection) {
+            match self.rank_segments(loaded.clone(), &part.operation).await {
+                Err(_) if loaded.segments.iter().any(|segment| segment.is_damaged()) => {}
+                output => return Ok(PartOutput { digest, output: output? }),
+            }
+        }
+        let rank = |loaded| {
+            self.part_cache.insert_part(&part.selection, &loaded);
+            self.rank_segments(loaded, &part.operation)
+        };
         let PartOutput { digest, mut output } = self.serve_part(&part, Access::Scan, rank).await?;
         Ok(PartOutput { digest, output: output.remove(0) })
     }
