@@ -167,3 +167,10 @@ Same node; minimum / median in ms:
 
 128 clients sending separate top-50 requests reached 2,179 a second unfiltered (1,090 million pairs/s
 per core, p99 72 ms) and 2,710 with mixed filters (p99 81 ms), in one 2 s run each.
+
+## Resolving a part
+
+On real machines with 75 to 90 segments a node, the runtime's threads spent 1.3 ms on each part, spread over many steps that
+are repeated for each segment. Concurrent parts of one version and selection now share their segments, patch pins and digest.
+The cache holds weak references, so it needs no part in eviction or erasure. Its gain was not timed. Scan targets are still built for
+each part: a cached one would keep a replaced index, and filter codes follow only one row order at a time.
