@@ -21,7 +21,7 @@ use pinrank_rpc::{Caller, Router};
 use pinrank_table::{TableWriter, WriterContext};
 
 use self::admission::{MemoryBudget, Reservation};
-use self::read::{Cursors, TableIdHints};
+use self::read::{Cursors, Speculations};
 pub(crate) use self::read::{LeasePolicy, count_batch_bytes, parse_read_request};
 use crate::context::NodeContext;
 use crate::scatter::SearchCluster;
@@ -37,7 +37,7 @@ pub(crate) struct Coordinator {
     writer: TableWriter,
     fetcher: BlobFetcher,
     cursors: Cursors,
-    table_id_hints: TableIdHints,
+    speculations: Speculations,
     memory: MemoryBudget,
     default_retention: Retention,
     /// Applies to the leases of tokens below role admin.
@@ -65,14 +65,14 @@ impl Coordinator {
             preloader: Arc::new(search.clone()),
         });
         let fetcher = BlobFetcher::new(context.rpc_client.clone());
-        let (cursors, table_id_hints, memory) = Default::default();
+        let (cursors, speculations, memory) = Default::default();
         Arc::new(Self {
             context,
             search,
             writer,
             fetcher,
             cursors,
-            table_id_hints,
+            speculations,
             memory,
             default_retention,
             max_lease_age,

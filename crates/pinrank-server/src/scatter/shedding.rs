@@ -15,6 +15,8 @@ use tokio::time::Instant;
 const SHEDDING_FACTORS: (f64, f64) = (1.1, 1.7);
 /// Added to every delay. Smaller differences do not pay for another part.
 const DELAY_TOLERANCE: Duration = Duration::from_millis(10);
+/// A node whose parts take less than this sheds nothing: it is not what a search waits for.
+const MIN_SHEDDING_DELAY: Duration = Duration::from_millis(20);
 /// An older report says nothing, so a node that has been avoided gets another chance.
 const MAX_SAMPLE_AGE: Duration = Duration::from_secs(1);
 /// Shedding that follows each swing of a queue amplifies it. So the last report has only this
@@ -53,7 +55,9 @@ pub(super) fn should_shed(
     let (low, high) = SHEDDING_FACTORS;
     // 157 of 256 is near the golden ratio, so any run of shards has evenly spread factors.
     let factor = low + (high - low) * (shard.get_index() * 157 % 256) as f64 / 256.0;
-    preferred_cost.zip(other_cost).is_some_and(|(preferred, other)| other * factor < preferred)
+    let min_cost = (MIN_SHEDDING_DELAY + DELAY_TOLERANCE).as_secs_f64();
+    (preferred_cost.zip(other_cost))
+        .is_some_and(|(preferred, other)| min_cost.max(other * factor) < preferred)
 }
 
 #[cfg(test)]
@@ -63,17 +67,22 @@ mod tests {
     #[test]
     fn only_a_long_queue_sheds_and_in_proportion() {
         let now = Instant::now();
-        let get_cost = |delay_us, age| {
+        let get_cost = |delay_ms, age| {
             let mut estimate = DelayEstimate::default();
-            estimate.record_delay(Duration::from_micros(delay_us), now);
+            estimate.record_delay(Duration::from_millis(delay_ms), now);
             estimate.get_cost(now + MAX_SAMPLE_AGE * age)
         };
-        for (delay_us, age, expected_count) in
-            [(1500, 0, 0), (4700, 0, 512), (9000, 0, 1024), (9000, 2, 0)]
-        {
-            let is_shed =
-                |&shard: &ShardId| should_shed(shard, get_cost(delay_us, age), get_cost(500, 0));
-            assert!(ShardId::list_all().filter(is_shed).count().abs_diff(expected_count) <= 4);
+        for (delays_ms, age, expected_count) in [
+            ((19, 1), 0, 0),
+            ((22, 20), 0, 0),
+            ((32, 20), 0, 512),
+            ((50, 20), 0, 1024),
+            ((50, 20), 2, 0),
+        ] {
+            let costs = (get_cost(delays_ms.0, age), get_cost(delays_ms.1, 0));
+            let shed_count =
+                ShardId::list_all().filter(|&shard| should_shed(shard, costs.0, costs.1)).count();
+            assert!(shed_count.abs_diff(expected_count) <= 4);
         }
     }
 }

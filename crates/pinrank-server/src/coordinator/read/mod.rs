@@ -35,7 +35,7 @@ use self::cursor::{Cursor, FIRST_ID_BLOCK_ROW_COUNT};
 pub(super) use self::cursors::Cursors;
 use self::lease::LeaseGuard;
 pub(crate) use self::lease::LeasePolicy;
-pub(super) use self::opening::TableIdHints;
+pub(super) use self::opening::Speculations;
 use self::plan::{count_blob_bytes, create_plan_block};
 use self::read_ahead::BlockReader;
 use self::service::CallerService;

@@ -1,9 +1,9 @@
 //! Pins a snapshot and starts to open a cursor on it. See journal/search-latency.md.
 //!
-//! A pin costs a round trip to the catalog. A small search does not wait for it,
-//! but starts on the newest version that the node has seen. That work is
-//! kept only if the pin returns the same snapshot, so results are the same either way. A search gives
-//! up its permit when that work ends, so those that wait for a catalog election cause no refusals.
+//! A pin costs a round trip to the catalog. A small search does not wait for it, but starts on the
+//! newest version that the node has seen. That work is kept only if the pin returns the same snapshot,
+//! so results are the same either way. A search gives up its permit when that work ends, so those
+//! that wait for a catalog election cause no refusals.
 
 use std::sync::Arc;
 
@@ -15,6 +15,7 @@ use pinrank_core::api::ReadRequest;
 use pinrank_core::{Result, TableId};
 use pinrank_rpc::Caller;
 use pinrank_table::{Pin, Snapshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::barred_rows::BarredRows;
 use super::cursor::Cursor;
@@ -22,16 +23,25 @@ use crate::coordinator::Coordinator;
 use crate::scatter::SearchPermit;
 
 const MAX_TABLE_ID_HINT_COUNT: u64 = 10_000;
+/// The searches that run again at once. The first commit after a catalog election outdates every
+/// search that has waited for it, and all of them together would make new ones be refused.
+const MAX_REPEAT_COUNT: usize = 32;
 
 /// A cursor with its first block.
 type Opening = MaybeDone<BoxFuture<'static, Result<(Cursor, RecordBatch)>>>;
 
-/// The ID that each table name had when it was last searched.
-pub(in crate::coordinator) struct TableIdHints(Cache<String, TableId>);
+pub(in crate::coordinator) struct Speculations {
+    /// The ID that each table name had when it was last searched.
+    table_ids: Cache<String, TableId>,
+    repeat_permits: Arc<Semaphore>,
+}
 
-impl Default for TableIdHints {
+impl Default for Speculations {
     fn default() -> Self {
-        Self(Cache::new(MAX_TABLE_ID_HINT_COUNT))
+        Self {
+            table_ids: Cache::new(MAX_TABLE_ID_HINT_COUNT),
+            repeat_permits: Arc::new(Semaphore::new(MAX_REPEAT_COUNT)),
+        }
     }
 }
 
@@ -43,12 +53,15 @@ impl Coordinator {
         request: ReadRequest,
         mut permit: Option<SearchPermit>,
     ) -> Result<(Pin, Opening)> {
-        let open_cursor =
-            |snapshot, barred_rows, request, reservation, permit: Option<SearchPermit>| {
-                let opening =
-                    Cursor::open(self.search.clone(), snapshot, barred_rows, request, reservation);
-                maybe_done(opening.inspect(|_| drop(permit)).boxed())
-            };
+        let open_cursor = |snapshot,
+                           barred_rows,
+                           request,
+                           reservation,
+                           permits: (_, Option<OwnedSemaphorePermit>)| {
+            let opening =
+                Cursor::open(self.search.clone(), snapshot, barred_rows, request, reservation);
+            maybe_done(opening.inspect(|_| drop(permits)).boxed())
+        };
         let may_speculate = permit.is_some()
             && (&request.version, &request.tag, &request.lease) == (&None, &None, &None);
         let mut admission = Box::pin(maybe_done(self.admit_request(&request)));
@@ -62,7 +75,7 @@ impl Coordinator {
                 BarredRows::default(),
                 request.clone(),
                 self.reserve_memory(byte_count)?,
-                permit.take(),
+                (permit.take(), None),
             );
             tokio::select! {
                 () = &mut admission => {}
@@ -73,20 +86,30 @@ impl Coordinator {
         admission.as_mut().await;
         let (pin, reservation) = admission.as_mut().take_output().expect("it has completed")?;
         drop(admission);
+        let is_repeat = speculation.is_some();
         if let Some((_, opening)) = speculation.filter(|(id, _)| *id == pin.snapshot().id) {
             return Ok((pin, opening));
         }
         if may_speculate {
-            self.table_id_hints.0.insert(request.table.clone(), pin.snapshot().id.table_id);
+            self.speculations.table_ids.insert(request.table.clone(), pin.snapshot().id.table_id);
         }
         let barred_rows = BarredRows::load(caller, &pin).await?;
-        let opening =
-            open_cursor(pin.snapshot().clone(), barred_rows, request, reservation, permit);
+        let repeat_permit = match is_repeat {
+            true => self.speculations.repeat_permits.clone().acquire_owned().await.ok(),
+            false => None,
+        };
+        let opening = open_cursor(
+            pin.snapshot().clone(),
+            barred_rows,
+            request,
+            reservation,
+            (permit, repeat_permit),
+        );
         Ok((pin, opening))
     }
 
     /// Returns the newest version of a recently searched table that is known without waiting.
     fn find_watched_head(&self, table_name: &str) -> Option<Arc<Snapshot>> {
-        self.context.tables.find_cached_head(self.table_id_hints.0.get(table_name)?)
+        self.context.tables.find_cached_head(self.speculations.table_ids.get(table_name)?)
     }
 }
