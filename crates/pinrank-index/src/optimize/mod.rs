@@ -79,9 +79,12 @@ fn build_prefilter(
         ClusterCodes::build((&codes, index.vectors.components()), SAMPLE_ROWS, &queries)
     {
         clusters.typical_axis_count = probe.count_axes(frame, &clusters);
-        let (tile_count, clusters) = (clusters.tile_count(), Prefilter::Clusters(clusters));
-        options.push((probe.estimate_cost(frame, &clusters, tile_count), clusters));
-        order = Some(cluster_order);
+        // Residuals that need nearly all axes cost about as much as 4-bit codes, and take more memory.
+        if clusters.typical_axis_count <= dimension * 7 / 8 {
+            let (tile_count, clusters) = (clusters.tile_count(), Prefilter::Clusters(clusters));
+            options.push((probe.estimate_cost(frame, &clusters, tile_count), clusters));
+            order = Some(cluster_order);
+        }
     }
     // The sample has no consecutive rows, so this option is built for all rows.
     if let Some(runs) = RunCodes::build(frame, index.vectors.components()).map(Prefilter::Runs) {
