@@ -1,5 +1,7 @@
 # Cluster order and integer keys for the PCA prefix
 
+The PCA prefix was later replaced by [clusters and residuals](scan-clusters.md).
+
 ## Problem
 
 On SIFT, 500 x top 1,000 was 5 to 6 times faster than FAISS, and the goal is 12. The tile kernel was

@@ -1,5 +1,7 @@
 # A prefix that is fitted to the queries, with a length for each tile
 
+The PCA prefix was later replaced by [clusters and residuals](scan-clusters.md).
+
 ## Problem
 
 Nine in ten editors search by text. The PCA prefix was chosen with rows as queries, and text queries
