@@ -38,7 +38,7 @@ The median of three runs is given, and the worst for 32 queries. AVX2: an EPYC w
 | MiniLM, 163,000 rows | 1.07; 1.11 (1.10); 1.09 | |
 | ResNet-18, 262,100 x 512 | 1.07; 1.23 (1.18); 1.02 | |
 | Archive, 524,288 x 768: text, image (one run) | -; 1.21, 1.03; 1.27, 1.17 | |
-| Random | 1.01; 1.02 (0.99); 1.00 | See below |
+| Random, with 4-bit codes and 16-bit sums | 1.01; 1.02 (0.99); 1.00 | 1.09; 1.09; 1.00 (three runs) |
 
 The price: optimizing 262,144 rows takes about 1 s instead of 0.5 with AVX-512, and 2 s instead of 0.6 with AVX2, half of it
 in the assignment of rows. Random rows take 0.6 s instead of 0.1 to find that they have no clusters. At 512 and 768 dimensions
