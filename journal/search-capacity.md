@@ -1,0 +1,41 @@
+# What limits a search node on realistic traffic
+
+Current figures are in docs/benchmarks.md. With [assigned shards](search-placement.md), no search waited for a move or a
+compaction any more. The tail stayed, so these runs looked for what else holds it.
+
+## Rehearsals
+
+44 machines: 10 search nodes of 8 Zen 5 cores in two groups, and 6 coordinators of 4 cores. Each run sent 2,640 searches a
+second with every realistic trait, beside 60 paced batch jobs with 16-byte blobs, straight after the load. 15M rows are the
+target's 5.3 cores for each million. One run each, so only large differences count. No answer was wrong.
+
+| Build | Rows | p50; p99 of the windows, ms | Refused in the first 10 s | Largest node, MiB | What changed |
+| --- | --- | --- | --- | --- | --- |
+| 0c15893 | 15M | 158-193; 245-436 | 15,003 | 3,387 | Assigned shards. Two batches starved and failed |
+| 82398a9 | 15M | 75-102; 146-199 | 6,464 | 4,309 | A compaction job for each search node, and filter columns encoded at load |
+| f0c0ff9 | 7.5M | 20-38; 49-90 after a first window of 486 | | 2,864 | [Clusters](scan-clusters.md), and half the rows |
+| f0c0ff9 | 15M | 57-86; 122-247 | 5,907 | 4,469 | 7 scan threads, and message batches twice as far apart |
+| 0c285b2 | 15M | 54-79; 116-213 | 1,498 | 3,349 | Shedding only above 20 ms, paced repeats, and patches folded in the background |
+
+With 7.5M rows, the four faults of that run's search nodes and coordinators had no failed request and a p99 of 51 to 132 ms,
+and takedowns had a p99 of 86 ms. So routing meets its rows when the scan has headroom.
+
+## The scan is the limit
+
+A pass over 3M rows takes about 0.35 ms of wall time for each query. A group gets 1,320 queries a second, so that is half of a node's time before
+batches, one slowed node or a fault. Passes then grow to 100 queries and 40 to 50 ms, and a part waits for about two.
+
+**Wrong guess:** that small segments were the cause, as on 46 machines (realistic-traffic.md). In the first run only two compaction jobs ran, a node had 75 to 90
+segments, and 357 segments became 274 in 150 s. More jobs halved the p50. But in the last run a query cost the same before and after compaction.
+
+Message handling is the second cost: 18 to 22% of a search machine, about 1.3 ms a part, spread over allocation, copies and work for
+each segment. Sharing resolved segments among concurrent parts addresses it, and was not timed by itself.
+
+## Smaller causes
+
+| Symptom | Cause | Change |
+| --- | --- | --- |
+| The first 3 s stalled, and memory peaked at over 4 GiB | The first query folded the rights feed into every segment's filter codes, on the threads that handle messages | Patches are folded in the background |
+| A search had 7 or 8 parts where a group has 5 nodes | Noise of a few milliseconds passed the shedding factor | No shedding below 20 ms. Near capacity every node is above that, and a search still has about 9 parts |
+| 896 searches were refused just after an etcd election | The first commit outdated every search that had waited, and all were ranked again at once | At most 32 repeats run at once. The next run had no failure |
+| 3.6 to 5% of searches need a take, against a goal of 2% | Probably filters on dates, whose matches lie on few nodes, beyond the number of hits that a node attaches | None. A node could scale that number by its own share of the matches |
