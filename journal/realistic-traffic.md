@@ -1,6 +1,6 @@
 # The tail on realistic traffic
 
-Current figures are in docs/benchmarks.md. Every figure here is one run on 46 machines with 108 cores: 14
+Current figures are in docs/benchmarks.md, and later runs in search-capacity.md. Every figure here is one run on 46 machines with 108 cores: 14
 search nodes of 4 cores for 10.5 million rows (5.3 cores a million), 4 coordinators, 16 workers, 18 paced batch
 jobs with 16-byte blobs, and three slowed nodes. Each run starts straight after a load in 270 commits. Most had a
 new set of machines, whose speeds differ, so only large differences count.
@@ -36,6 +36,60 @@ had sized the bursts for the earlier capacity, so they reached only 2.3 to 2.6 t
 
 With 21 search nodes instead of 14, ten of the 13 fault rows were met, but the steady p99 was still above 100 ms, and
 takedowns were slower. One of its four coordinators was slowed by 37%, which none of the other runs had.
+
+## The four long runs
+
+**The takedown row is met. The editors', memory and overload rows, and most fault rows, are missed.** No answer was
+wrong: each run checked 80 million rows or more, and 108 queries by brute force.
+
+Each cluster has 10.5 million rows, 14 search nodes of 4 cores (the target's 5.3 cores for each million rows), 4
+coordinators of 3 cores, 3 etcd members, 16 one-core workers and 9 client machines. Blobs have 16 bytes and 18 batch
+jobs are paced, so these runs do not measure throughput. Four separate clusters ran at the same time. Run B has
+`--row-order shoots`, and run D has 21 search nodes. Hosts took up to 25, 26, 54 and 41% of a machine's CPU.
+
+```sh
+pinrank-bench machine ... --seed 11 --rows 10500000 --blob-bytes 16 --batch-jobs 18 --batch-row-rate 5200 \
+    --buffer-mib 8 --oracle-samples 12 --events pause:search,pause:fetch,pause:coordinator,slow:search,...,kill:etcd,burst:1.8,burst:5 \
+    -- --replicas 2 --retain-versions 6 --retain-seconds 0 --search-memory 2500MiB
+```
+
+Times are milliseconds, and bold figures miss their limit.
+
+| | A | B | C | D, 8 cores a million |
+| --- | --- | --- | --- | --- |
+| Searches refused in the first 10 s, in which all batches start | **45%** | **44%** | **53%** | **15%** |
+| Editors' p50; p99 in the windows from 20 to 60 s | 93-109; **262-383** | 166-207; **0.5 to 3% refused** | 83-97; **219-320** | 54-68; **158-320** |
+| The same in two windows after compaction, with a worker killed | 44-54; 109-235 | 46-49; 128-160 | 45-46; 106-113 | 46; 114-122 |
+| Takedown p99 in the first 60 s | 124 | 102 | 118 | **226** |
+| Batch first row p95 | **1,721** | **1,558** | **1,512** | **2,038** |
+| Work done / work asked for | 1.09 | 1.08 | 1.08 | 1.13 |
+| Largest search node, MiB | **5,382** | **6,452** | **5,403** | **4,755** |
+
+Each fault's cell has the editors' p99, or the number of failed searches, and then the takedown p99. No write or
+batch failed, and the paced batches lost at most 3%.
+
+| Fault, in the order of the run | A | B | C | D |
+| --- | --- | --- | --- | --- |
+| Search node paused | **8,394 failed**; 252 | **2,875 failed**; 117 | **8,890 failed**; 191 | **302**; 199 |
+| Worker paused | **2,374 failed**; 156 | **1,283 failed**; 110 | **507 failed**; 94 | **394 failed**; 333 |
+| Coordinator paused | **2,573 failed**; 97 | **2,976 failed**; 419 | **2,459 failed**; 215 | **299**; 293 |
+| Search node at half speed | **213 failed**; 131 | **520 failed**; 153 | **487 failed**; 98 | 163; 103 |
+| Worker at half speed | 250; 88 | **491**; 71 | 228; 95 | 109; 114 |
+| Coordinator at half speed | **337**; 90 | **537**; 96 | 233; 80 | 140; 211 |
+| Search node cut off | **317**; 76 | **3,180 failed**; 173 | **463**; 101 | 211; 171 |
+| Worker cut off | 245; 75 | **262**; 66 | 213; 68 | 150; 137 |
+| Coordinator cut off | **80 failed**; 320 | **330**; 124 | **20,110 failed**; 160 | 183; 330 |
+| Search node killed | **273**; 149 | **347**; 281 | **24,596 failed**; 257 | 149; 89 |
+| Worker killed | 235; 74 | 160; 72 | 113; 63 | 122; 95 |
+| Coordinator killed | 235; 183 | **188 failed**; 178 | **445**; 343 | 238; 205 |
+| etcd leader killed: failed searches; outage | 0; 960 | **5,686**; 1,320 | **13**; 1,540 | 0; 1,660 |
+
+| Largest burst | A | B | C | D |
+| --- | --- | --- | --- | --- |
+| Offered; answered a second | 13,200; 5,671 | 13,200; 5,062 | 13,200; 5,475 | 18,500; 5,336 |
+| Offered / capacity | 2.3 | 2.6 | 2.4 | 3.2, of which 92% is answered |
+| Refusal p99; takedown p99 | 63; **268** | 95; 132 | **440**; 180 | **279**; **477** |
+| Editors' p99 from 2 s afterwards | **158** | **143** | **224** | **142** |
 
 ## Seventeen seconds without an answer
 
