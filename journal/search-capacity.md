@@ -49,11 +49,11 @@ Two runs of 668eb5e, with 34 and 64 search nodes; docs/benchmarks.md has their t
 | With 34 nodes, the p50 was 104 to 121 ms while 687 segments became 320 in 70 s, and 50 to 57 ms in the last windows without a slow search node | So the shape of the table, or the work of compacting it, does matter at this size. The rehearsal did not show it |
 | With 64 nodes, the rights feed took 82 s instead of 35, and compaction had ended before the run | The two first minutes are not comparable. We do not know why the feed was slower |
 | With 64 nodes, a pass has 7 queries and takes 4.4 ms, but a ranking takes 33 ms | The scan is no longer the limit. Message batches to 32 nodes leave about 11 ms apart, and a search waits for the slowest of 38 parts. Four groups of 16 nodes should do better, and were not tried |
-| A fault on one of 64 search nodes raises the work done to 1.6 to 1.8 times the work asked for, for that window. The next lies at 0.9 to 1.1 | Not explained. With 34 nodes it was 1.2 |
+| With 64 nodes, each fault of a search node has 1.6 to 1.8 times the work asked for, and the next windows 0.9 | **Wrong guess:** hedges. Paced batches start together every 60 s and rank most queries early, and the order of events put those four faults there. So no later start of batches was measured without a fault |
 | A search has 28 to 35 parts in a group of 17, and 37 to 43 in a group of 32 | Near capacity, delays are above the 20 ms below which nothing is shed. The extra parts then cost capacity |
 | The controller makes 1 to 13 moves in every steady window of 10 s, and never settles | Probably the hosts' steal, up to 45%, changes measured speeds by more than the 8% that starts a move. No search waits for a move, but each costs a load and an optimization |
 | With 34 nodes, one batch waited 27 s for a row | Probably batch passes, which get as little as a ninth of a saturated node, in the first minute |
-| The p99 is highest in the window after a paused or killed search node returns: 357 and 407 ms with 34 nodes | It is asked while it is still loading or catching up: refusals by nodes rise to 0.2 and 1.3 a search |
+| The p99 is highest in the window after a paused or killed search node returns: 357 and 407 ms with 34 nodes | Probably it is asked while it is still loading or catching up: refusals by nodes rise to 0.2 and 1.3 a search |
 
 The next steps, in order of their expected gain: keep a returning node out of routing until it reports that it is ready, spread the first slices
 of batches that start together, use more and smaller groups, and give each scan a threshold in advance (scan-clusters.md).
