@@ -31,6 +31,8 @@ use crate::search::protocol::{Operation, Part, PartOutput, Refusal, SegmentSelec
 const CHECK_INTERVALS: (Duration, Duration) = (Duration::from_millis(5), Duration::from_millis(25));
 /// A node is pinged when it has answered nothing for half of a part's age, within these bounds.
 const PING_DELAYS: (Duration, Duration) = (Duration::from_millis(25), Duration::from_millis(200));
+/// While a request waits for a substitute, every node that has been silent this long is pinged.
+const SUBSTITUTE_PING_INTERVAL: Duration = Duration::from_secs(1);
 /// A part is stuck if it is late by this much, whatever the node's other parts do.
 const STUCK_DELAY: Duration = Duration::from_secs(1);
 /// Covers the requests that a busy coordinator sends to a node before it notices a stall.
@@ -212,6 +214,13 @@ impl<O: Operation> Scatterer<O> {
 
     /// Pings silent nodes, replaces the parts of dead ones, and hedges those of late ones.
     fn check_attempts(&self, progress: &mut Progress<O::Output>, now: Instant) -> Result<()> {
+        if !progress.unassigned.is_empty() {
+            // A node that gets no parts would seem reachable even if this coordinator is cut off.
+            for node in &self.routes.get_routes()?.nodes {
+                node.rpc_client
+                    .probe_if_silent_since(&node.address, now - SUBSTITUTE_PING_INTERVAL);
+            }
+        }
         let lane = progress.request.lane;
         // If most nodes are late, the request is expensive, and would be as late on other replicas.
         let running_count = progress.attempts.iter().filter(|attempt| attempt.is_running()).count();

@@ -15,6 +15,7 @@ use tokio::time::sleep;
 
 use super::cluster::{TestCluster, add_mock_route, forward_part, wait_until};
 use super::table::TestTable;
+use crate::scatter::remote_node::Availability;
 use crate::search::protocol::{
     Operation, Part, PartMessage, RankRows, Refusal, SegmentSelection, TakeRows,
 };
@@ -101,6 +102,19 @@ async fn request_fails_explicitly_when_no_node_can_serve_it() {
     });
     cluster.add_mock_node(1, router).await;
     assert_eq!(cluster.search.rank(request).await.unwrap_err().code, ErrorCode::Overloaded);
+}
+
+#[tokio::test]
+async fn coordinator_that_reaches_no_node_does_not_wait_for_a_substitute() {
+    let mut cluster = TestCluster::start().await;
+    let mut nodes = cluster.add_nodes(3, Some(0)).await;
+    let request = TestTable::create_random(&cluster, &[10]).await.create_request(1, 5, 100);
+    nodes.iter_mut().for_each(|node| node.server = None);
+    assert_eq!(cluster.search.rank(request).await.unwrap_err().code, ErrorCode::Unavailable);
+    // The wait ends early only if the nodes that do not own the shard are pinged too.
+    for node in &cluster.search.state.routes.get_routes().unwrap().nodes {
+        assert_eq!(node.get_ping_availability(), Availability::Unreachable, "{}", node.address);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
