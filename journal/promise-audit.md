@@ -303,3 +303,68 @@ request ID, so neither ever trusts such a refusal.
 **Wrong guesses.** A write of 19.4 s in the first run's window of the minority partition looked like a stall. It began just
 before the power loss. Erasures that never finished looked like a defect; emptied nodes block them until they are
 drained or removed, as documented.
+
+## Sixth audit
+
+Since e4fb4e4, the stored shard assignment, filter codes, evictable patch values, encrypted catalog values, fences, catalog
+checksums, direct reads and the cluster prefilter were added. A model that wrote none of it read them for interleavings, and
+aimed faults at them on one machine. docs/fault-tests.md has the setup. No wrong answer and no lost commit was found.
+
+### Three more checkers
+
+The recorder's tables are too small for a prefilter or for speculative filter codes, so three throwaway programs ran too.
+
+- **A NumPy model**, through a stock Flight client, with 60,000 rows for each metric. Ten columns start in narrow ranges, and
+  writes widen them to the types' limits, NaN and nulls, which changes the codes' layout. Filters are random trees in
+  three-valued logic, and half of the searches name a recent or tagged version. Restores and `add_columns` reuse a name with another type. It
+  compares every ID, score bit and value, and the row count of each update, merge and delete. It detected a planted lost delete.
+- **An eraser** gives a row a blob, a merged value and a short updated value, often restores a version before or during the
+  erasure, and then searches every node's files and unlinked open files for those values and for the table's earlier key.
+  It found the blob, the merged value and the key before each erasure.
+- **A fuzzer** of `pinrank-index` draws segments of 16 to 1,024 dimensions, with ranks from 1 to 16, up to 90% duplicates, scales
+  from 1e-41 to 3e37, and outliers. Queries lie along residual axes, where Cauchy-Schwarz is tight, and two thirds set
+  `min_score` to the k-th score. On 1,410 clustered segments, 169,200 rankings equalled brute force with the portable, AVX2 and
+  AVX-512 kernels. The machine has no AMX.
+
+### Runs
+
+Each schedule shuffles the faults of docs/fault-tests.md. To start a move, it empties a search node, and then kills, pauses or cuts
+off the coordinator whose counter of moves rose. That hit the controller 21 times; otherwise no move began within 8 s.
+
+| Commit | Workload | Faults | Checked | Violations |
+| --- | --- | --- | --- | --- |
+| 37db5d8 | Model | 19 | 5,491 searches | 0 |
+| | Model, across a stop-all upgrade from e4fb4e4 | 15 | 1,903 searches | 0 |
+| | Recorder and load | 28 | 46,510 requests; 1.1 million rows | 0 |
+| | Recorder, with 2 MiB of search memory | 25 | 42,267 requests, of which 91 got `OVERLOADED` | 0 |
+| | Eraser | 28 | 29 erasures | 0 |
+| e7ce831 | Model | 35 | 9,613 searches | 0 |
+| a23526c | Recorder and load | 27 | 57,903 requests; 1.05 million rows | 0 |
+| | Model | 25 | 3,377 searches | 0 |
+| | Eraser | 24 | 18 erasures | 0 |
+
+### Findings
+
+| Finding | Evidence | Outcome |
+| --- | --- | --- |
+| A coordinator that was cut off from all search nodes, but not from its clients, held reads for a substitute | Reads waited 6.9 s of a 7 s fault; the limit is 30 s. Nodes that own none of a request's shards were never pinged, so they counted as reachable | Fixed: a waiting request pings every node. The new test fails without that. A coordinator that is itself a search node still waits |
+| Upserts wait up to 8.3 s when a coordinator fails | 2.2 to 8.3 s, against 2.0 to 3.3 s on e4fb4e4 under a different load | Open; the cause was not traced |
+| An emptied search node's shards have one replica for 60 to 120 s, although its address has a new owner | One more fault in that time stalled reads for 4 to 6 s. We inferred this cause from the order of the faults | Documented |
+| A compaction waits up to an hour for an owner that answers pings but never finishes a load | Reading only | Open. Client writes need one replica |
+
+### Suspicions that reading refuted
+
+| Suspicion | Why it is safe |
+| --- | --- |
+| A dictionary key is freed and reused between compiling a filter and scanning | The filter is compiled while all segments' leases are held, and it keeps the codes themselves |
+| A cached filter matches new codes at a reused address | Its weak references keep the allocations |
+| The part cache shares a part with only some of its segments | A scan loads all of them or fails, and the digest is computed from those that it has |
+| A checksum breaks the ordered compare of range leases | The version has a fixed width and precedes the checksum |
+| A commit that waits for loads delays takedowns | It waits before its admission |
+
+Fences, catalog checksums and direct reads were read and ran under the faults, but no fault was aimed at them. No erased
+value was in an unlinked value file before its erasure, so that case is untested here.
+
+**Wrong guesses.** An erasure that never finished looked like a hang again: `down_nodes` does not list an emptied search node
+whose address is reused, so the eraser had to take its ID from the blockers. We also first attributed the runs on 37db5d8 to a
+later commit, because the binary was copied before its build had ended.
