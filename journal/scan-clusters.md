@@ -87,3 +87,25 @@ Timings varied by 15% even in turn, so most steps were judged by counts: mean ax
 A threshold at twice the final rank, given in advance, gains another 1.2 to 1.4. Scanning each query's best clusters in all segments
 first might get half of that, but needs every segment's encoded queries at once. Reading 24 of a tile's 80 lines takes twice as long as
 reading 24 adjacent ones, so an array for each stage would help single queries. Encoding and planning still cost about 3 µs for each query and segment.
+
+## Against FAISS before the clusters
+
+docs/benchmarks.md has the figures with clusters. The SIFT batch with AVX-512 is at 5.9 times FAISS, where 0.1.0 had 9.1 on the same processor
+family. The two were not run in turn. Fitting structures to queries had cost up to 25% there, and the rest is not explained.
+
+The table gives FAISS's median milliseconds over those of one node. Random and SIFT have 4M rows of 128
+dimensions. The AMD EPYC (family 25, without AVX-512) ran nothing else, and had three runs. The Intel guest (family
+6, model 207) had five runs beside other work on 32 vCPUs, at a load average of 30 to 45. For Archive and CLIP that
+was 85 to 110, and runs differed by up to a factor of 2.7, so those ratios are rough. Under that load, random batches
+gave 4.9 and 8.2. The last column is a family 26 EPYC with AVX-512 (0.1.0).
+
+| Request | Rows | EPYC, `avx2` | Intel, `avx512` | Intel, `amx` | Family 26 |
+| --- | --- | --- | --- | --- | --- |
+| 500 x top 1,000 | Random | 1,278 / 542 = 2.4 | 1,185 / 225 = 5.3 | 1,209 / 150 = 8.1 | 1,187 / 262 = 4.5 |
+| | SIFT | 1,654 / 360 = 4.6 | 1,284 / 168 = 7.6 | 1,234 / 161 = 7.7 | 1,232 / 136 = 9.1 |
+| | Archive, 500,000 x 1,536, text queries | 2,086 / 1,176 = 1.8 | 4,218 / 1,427 = 3.0 | 4,623 / 1,125 = 4.1 | |
+| | CLIP, 65,600 x 512, text queries | | 511 / 301 = 1.7 | 563 / 193 = 2.9 | |
+| 1 x top 50 | Random | 27.4 / 6.2 = 4.4 | 40.9 / 5.9 = 6.9 | 50.3 / 6.1 = 8.2 | 32.8 / 6.0 = 5.5 |
+| | SIFT | 9.8 / 4.8 = 2.1 | 13.5 / 4.1 = 3.3 | 13.6 / 3.8 = 3.6 | 11.8 / 4.5 = 2.6 |
+| | Archive, 500,000 x 1,536, text queries | 70.4 / 12.8 = 5.5 | | | |
+| | CLIP, 65,600 x 512, text queries | | 13.5 / 4.0 = 3.4 | 14.1 / 3.9 = 3.6 | |
