@@ -154,6 +154,12 @@ impl SearchCluster {
         widest.map_or(1, |segment| compute_row_bytes(&segment, &snapshot.schema, columns))
     }
 
+    /// Returns the mean size of all blobs of a row.
+    pub(crate) fn estimate_row_blob_bytes(&self, snapshot: &Snapshot) -> usize {
+        let blob_bytes = self.state.shard_maps.get_shards(snapshot).blob_bytes;
+        (blob_bytes / snapshot.summary.row_count.max(1)) as usize
+    }
+
     async fn take_chunk(
         &self,
         snapshot: &Snapshot,

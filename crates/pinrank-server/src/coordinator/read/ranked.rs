@@ -26,6 +26,9 @@ use crate::scatter::{Priority, RankRequest, Ranking, SearchCluster, is_interacti
 const FIRST_GROWING_SLICE_LENGTH: usize = 2;
 const MAX_GROWING_SLICE_LENGTH: usize = 128;
 const SLICE_GROWTH_FACTOR: usize = 4;
+/// A consumer needs about a second for these blobs. Ranking further ahead would only concentrate the
+/// scans of batches that start together. See journal/search-capacity.md.
+const MAX_SLICE_BLOB_BYTES: usize = 256 << 20;
 const MAX_SLICE_LENGTH: usize = 512;
 const MAX_SLICE_ROW_COUNT: usize = 1 << 20;
 /// Each slice of another result costs a pass over the table, but only the last is merged and sent
@@ -62,6 +65,7 @@ struct Slices {
     priority: Priority,
     /// The query count of the next slice, if the result started with a short one.
     next_growing_slice_length: Option<usize>,
+    max_growing_slice_length: usize,
     resident: VecDeque<Slice>,
 }
 
@@ -122,8 +126,9 @@ impl RankedRows {
         request: ReadRequest,
         columns: &[usize],
     ) -> Result<Self> {
-        let is_wide = columns.contains(&snapshot.schema.vector_column())
-            || columns.iter().any(|column| snapshot.schema.blob_columns().contains(column));
+        let has_blobs =
+            columns.iter().any(|column| snapshot.schema.blob_columns().contains(column));
+        let is_wide = has_blobs || columns.contains(&snapshot.schema.vector_column());
         let (range, min_score) = (request.row_range(), request.min_score);
         let total_query_count = request.query_count().unwrap_or_default();
         let (start_offset, end_offset) = (range.start as usize, range.end as usize);
@@ -148,6 +153,7 @@ impl RankedRows {
         };
         let starts_short =
             is_wide || (query_count > MAX_GROWING_SLICE_LENGTH && search.is_ranking());
+        let row_blob_bytes = if has_blobs { search.estimate_row_blob_bytes(&snapshot) } else { 0 };
         let mut slices = Slices {
             search,
             snapshot,
@@ -159,6 +165,7 @@ impl RankedRows {
             columns: columns.into(),
             priority,
             next_growing_slice_length: starts_short.then_some(FIRST_GROWING_SLICE_LENGTH),
+            max_growing_slice_length: compute_max_slice_length(k.saturating_mul(row_blob_bytes)),
             resident: VecDeque::new(),
         };
         let first_slice = slices.start_slice(first_query..end_query);
@@ -234,7 +241,8 @@ impl Slices {
         }
         let length = match &mut self.next_growing_slice_length {
             Some(length) => {
-                let next_length = (*length * SLICE_GROWTH_FACTOR).min(MAX_GROWING_SLICE_LENGTH);
+                let next_length =
+                    (*length * SLICE_GROWTH_FACTOR).min(self.max_growing_slice_length);
                 std::mem::replace(length, next_length)
             }
             None if query_count > MAX_LAST_SLICE_ROW_COUNT / self.k => {
@@ -283,6 +291,11 @@ impl Slices {
     }
 }
 
+fn compute_max_slice_length(query_blob_bytes: usize) -> usize {
+    (MAX_SLICE_BLOB_BYTES / query_blob_bytes.max(1))
+        .clamp(FIRST_GROWING_SLICE_LENGTH, MAX_GROWING_SLICE_LENGTH)
+}
+
 #[cfg(test)]
 mod tests {
     use tokio::time::timeout;
@@ -290,6 +303,13 @@ mod tests {
     use super::*;
     use crate::scatter::tests::cluster::{TEST_TIMEOUT, TestCluster};
     use crate::scatter::tests::table::TestTable;
+
+    #[test]
+    fn slices_are_shorter_for_larger_blobs() {
+        let lengths =
+            [0, 1 << 10, 64 << 10, 5 << 20].map(|size| compute_max_slice_length(1000 * size));
+        assert_eq!(lengths, [128, 128, 4, 2]);
+    }
 
     #[tokio::test]
     async fn slice_waits_for_the_lookahead_permit_only_until_it_is_selected() {

@@ -45,6 +45,7 @@ pub(crate) struct ShardMap {
     pub shards: Vec<Shard>,
     /// The segment with the largest rows.
     pub widest_segment: Option<SegmentRef>,
+    pub blob_bytes: u64,
 }
 
 impl ShardMap {
@@ -63,6 +64,7 @@ impl ShardMap {
             shards: pairs.chunk_by(|left, right| left.0 == right.0).map(create_shard).collect(),
             widest_segment: (pairs.iter().map(|pair| get_segment(pair.1)))
                 .max_by_key(|segment| segment.memory_bytes / u64::from(segment.row_count.max(1))),
+            blob_bytes: pairs.iter().map(|pair| get_segment(pair.1).blob_bytes).sum(),
         }
     }
 
