@@ -166,24 +166,27 @@ async fn machines_start_load_and_share_batches_unattended() -> Result<()> {
     let directory = tempfile::tempdir()?;
     let roles = ["writer,editor,batch", "etcd,coordinator,batch", "search,fetch", "search,fetch"];
     let arguments = "--rows=4000 --blob-bytes=99 --load-on-workers --duration=5 --editor-rate=20 --batch-jobs=1 \
-                     --batch-queries=3 --batch-k=100 --slow-share=0.5 --tcp-duration=1 -- --replicas=2 --search-threads=1";
+                     --batch-queries=3 --batch-k=100 --slow-share=0.5 --tcp-duration=1 --one-machine-duration=5 \
+                     -- --replicas=2 --search-threads=1";
     run_machines(directory.path(), &roles, roles.len(), arguments)
         .await?
         .into_iter()
         .collect::<Result<()>>()?;
-    let report = Measurement::read_files(&[directory.path().join("0")])?
-        .create_report(Duration::from_secs(1));
-    report.check_answers()?;
-    for name in [
-        "batch successes",
-        "takedown successes",
-        "slowed machines",
-        "oracle queries verified",
-        "raw TCP throughput",
-    ] {
-        assert!(report.get_figure(name)? > 0.0, "{name}: {report}");
+    for stage_name in ["machines-per-job-2", "machines-per-job-1"] {
+        let report = Measurement::read_files(&[directory.path().join("0").join(stage_name)])?
+            .create_report(Duration::from_secs(1));
+        report.check_answers()?;
+        for name in [
+            "batch successes",
+            "takedown successes",
+            "slowed machines",
+            "oracle queries verified",
+            "raw TCP throughput",
+        ] {
+            assert!(report.get_figure(name)? > 0.0, "{name}: {report}");
+        }
+        assert_eq!(report.get_figure("batch errors")?, 0.0, "{report}");
     }
-    assert_eq!(report.get_figure("batch errors")?, 0.0, "{report}");
     Ok(())
 }
 

@@ -5,6 +5,8 @@
 mod hosts;
 mod load;
 mod options;
+mod results;
+mod routes;
 mod servers;
 mod service;
 
@@ -12,15 +14,19 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::Parser;
-use futures::future::{OptionFuture, join_all};
+use futures::future::OptionFuture;
 use itertools::Itertools;
+use pinrank_client::Client;
 use tokio::net::TcpListener;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use self::hosts::{Hosts, Port};
 pub use self::options::MachineOptions;
+use self::options::Stage;
+use self::results::Results;
 use self::servers::Servers;
+use crate::LoadDriver;
 use crate::barrier::{Barrier, sample_clock, serve_barriers};
 use crate::clock::{Timestamp, get_time, set_time, sleep_until};
 use crate::options::Shard;
@@ -29,7 +35,6 @@ use crate::run::record_machine_loads;
 use crate::tcp::{SinkOptions, SourceOptions};
 use crate::timeline::Role;
 use crate::workload::Progress;
-use crate::{LoadDriver, Measurement};
 
 const CLOCK_SAMPLE_COUNT: usize = 20;
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -38,8 +43,6 @@ const RETRY_DELAY: Duration = Duration::from_millis(250);
 const START_DELAY: Duration = Duration::from_secs(1);
 /// How long the barrier server outlives a failure, so that the waiting machines learn its cause.
 const ABORT_DELAY: Duration = Duration::from_secs(1);
-/// Covers the drift of the clocks during a run.
-const CLOCK_DRIFT: Duration = Duration::from_millis(20);
 
 struct Machine<'a> {
     options: &'a MachineOptions,
@@ -72,68 +75,76 @@ impl MachineOptions {
             let _ = timeout(ATTEMPT_TIMEOUT, abort).await;
             sleep(ABORT_DELAY).await;
         }
-        match outcome? {
-            outputs if hosts.local_index == 0 => self.report_outputs(outputs).await,
-            _ => Ok(()),
+        let mut results = outcome?;
+        if hosts.local_index > 0 {
+            return Ok(());
         }
-    }
-
-    async fn report_outputs(&self, outputs: Vec<Vec<Output>>) -> Result<()> {
-        let mut measurement = Measurement::default();
-        for (host_index, outputs) in outputs.into_iter().enumerate() {
-            for (index, output) in outputs.into_iter().enumerate() {
-                let name = format!("machine-{host_index}-{index}.bench");
-                output.write_file(&self.output_dir.join(&name))?;
-                measurement.add_output(output, &name)?;
-            }
-        }
-        let clock_error = measurement.machines.iter().map(|machine| machine.clock_error).max();
-        let clock_tolerance = 2 * clock_error.unwrap_or_default() + CLOCK_DRIFT;
-        let write_report = |measurement: &Measurement| {
-            let report = measurement.create_report(clock_tolerance);
-            std::fs::write(self.output_dir.join("report.txt"), report.to_string()).map(|()| report)
-        };
-        // The oracle can take minutes, and the other figures are of use without it.
-        let mut report = write_report(&measurement)?;
         if !self.no_oracle {
-            let oracle = tokio::task::block_in_place(|| measurement.run_oracle(Shard::WHOLE))?;
-            Output::Oracle(oracle.clone()).write_file(&self.output_dir.join("oracle.bench"))?;
-            measurement.oracles.push(oracle);
-            report = write_report(&measurement)?;
+            tokio::task::block_in_place(|| results.run_oracle())?;
         }
-        print!("{report}");
-        report.check_answers()
+        results.print_reports()
     }
 }
 
-impl Machine<'_> {
-    /// Returns the outputs of all machines on the first one.
-    async fn run_phases(&self) -> Result<Vec<Vec<Output>>> {
-        self.check_routes().await?;
+impl<'a> Machine<'a> {
+    /// Only the first machine gets results.
+    async fn run_phases(&self) -> Result<Results<'a>> {
+        self.check_all_routes().await?;
         let clock_error = self.synchronize_clock().await?;
         let servers = Servers::start(self.options, self.hosts)?;
-        let prepare_driver = |client| {
-            LoadDriver::prepare(
-                client,
-                &self.options.dataset,
-                self.options.select_run_options(self.hosts),
-            )
+        let client = self.keep_routes_open(self.load_table()).await?;
+        let host = self.hosts.get_local_host();
+        let machine = MachineOutput {
+            name: host.get_address(Port::Node),
+            roles: host.roles.clone(),
+            processor: Processor::detect(),
+            clock_error,
+            ..MachineOutput::default()
         };
-        let client = self.load_table().await?;
+        let mut results = Results::new(&self.options.output_dir);
+        for stage in self.options.list_stages() {
+            let mut outputs =
+                self.run_stage(&stage, &servers, client.clone(), machine.clone()).await?;
+            outputs.extend(self.measure_raw_tcp(&stage).await?);
+            let name = stage.get_name();
+            let outputs = self.barrier.gather_values(&format!("{name} results"), &outputs).await?;
+            if self.hosts.local_index == 0 {
+                results.add_stage(&name, outputs)?;
+            }
+        }
+        // The first machine stays until every other has had its reply.
+        let outcome = self.barrier.exchange_values("end", &()).await;
+        if self.hosts.local_index == 0 {
+            outcome?;
+        }
+        Ok(results)
+    }
+
+    async fn run_stage(
+        &self,
+        stage: &Stage,
+        servers: &Servers<'_>,
+        client: Option<Client>,
+        machine: MachineOutput,
+    ) -> Result<Vec<Output>> {
+        let prepare_driver = |client| {
+            let run_options = self.options.select_run_options(self.hosts, stage);
+            LoadDriver::prepare(client, &self.options.dataset, run_options)
+        };
         let driver = OptionFuture::from(client.map(prepare_driver)).await.transpose()?;
         ensure!(
-            driver.as_ref().is_none_or(|driver| driver.get_progress() == Progress::default()),
+            !stage.follows_load
+                || driver
+                    .as_ref()
+                    .is_none_or(|driver| driver.get_progress() == Progress::default()),
             "rows were lost: the new table has the effect of a write that nobody sent"
         );
-        let start_time = self.agree_on_start("run").await?;
+        let start_time = self.agree_on_start(&format!("{} run", stage.get_name())).await?;
         println!("the run started at Unix time {}", start_time.as_secs());
 
-        let seconds = start_time.as_secs()..start_time.as_secs() + self.options.count_seconds();
-        let events = self
-            .options
-            .list_events()
-            .map(|(offset, event)| (seconds.start + offset, event))
-            .collect();
+        let seconds = start_time.as_secs()..start_time.as_secs() + stage.seconds;
+        let events =
+            stage.events.iter().map(|&(offset, event)| (seconds.start + offset, event)).collect();
         let slowdown = servers.slow_some_nodes(self.options.slow_share);
         let run_clients =
             OptionFuture::from(driver.as_ref().map(|driver| driver.record_run(start_time)));
@@ -143,39 +154,8 @@ impl Machine<'_> {
             async { Ok(servers.record_counters(seconds.clone()).await) },
             async { Ok(record_machine_loads(sleep_until(Duration::from_secs(seconds.end))).await) },
         )?;
-        let host = self.hosts.get_local_host();
-        let machine = Output::Machine(MachineOutput {
-            name: host.get_address(Port::Node),
-            roles: host.roles.clone(),
-            processor: Processor::detect(),
-            clock_error,
-            slowdown,
-            events,
-            loads,
-            counters,
-        });
-        let outputs =
-            run.into_iter().chain([machine]).chain(self.measure_raw_tcp().await?).collect();
-        let all_outputs = self.barrier.gather_values("results", &outputs).await?;
-        // The first machine stays until every other has had its reply.
-        let outcome = self.barrier.exchange_values("end", &()).await;
-        if self.hosts.local_index == 0 {
-            outcome?;
-        }
-        Ok(all_outputs)
-    }
-
-    /// Waits until every machine has had a reply from every other.
-    async fn check_routes(&self) -> Result<()> {
-        let check_route = async |address: String| {
-            let outcome = self.retry_until_timeout(|| sample_clock(&address)).await;
-            outcome.err().map(|error| format!("{address} ({error:#})"))
-        };
-        let addresses = self.hosts.hosts.iter().map(|host| host.get_address(Port::Barrier));
-        let failures =
-            join_all(addresses.map(check_route)).await.into_iter().flatten().collect_vec();
-        ensure!(failures.is_empty(), "no route within --start-timeout to {}", failures.join(", "));
-        self.barrier.exchange_values("routes", &()).await.map(drop)
+        let machine = MachineOutput { slowdown, events, loads, counters, ..machine };
+        Ok(run.into_iter().chain([Output::Machine(machine)]).collect())
     }
 
     /// Adopts the first machine's clock, and returns the largest possible error.
@@ -201,7 +181,7 @@ impl Machine<'_> {
         Ok(start_time)
     }
 
-    async fn measure_raw_tcp(&self) -> Result<Option<Output>> {
+    async fn measure_raw_tcp(&self, stage: &Stage) -> Result<Option<Output>> {
         let (host, duration) = (self.hosts.get_local_host(), self.options.tcp_duration);
         if duration == 0 {
             return Ok(None);
@@ -210,9 +190,9 @@ impl Machine<'_> {
             let address = host.get_listen_address(Port::RawTcp);
             AbortOnDropHandle::new(tokio::spawn(SourceOptions::serve_address(address)))
         });
-        self.agree_on_start("tcp").await?;
+        self.agree_on_start(&format!("{} tcp", stage.get_name())).await?;
         let mut output = None;
-        if host.has_any_role(&[Role::Batch]) {
+        if self.options.find_job_shards(self.hosts, stage).is_some() {
             let workers = self.hosts.list_hosts(&[Role::Fetch]);
             let sources = workers.iter().map(|host| host.get_address(Port::RawTcp)).join(",");
             let arguments = [
@@ -224,7 +204,7 @@ impl Machine<'_> {
                 SinkOptions::try_parse_from(arguments)?.measure_throughput().await?;
             output = Some(Output::Tcp { bytes_per_second });
         }
-        self.barrier.exchange_values("tcp end", &()).await?;
+        self.barrier.exchange_values(&format!("{} tcp end", stage.get_name()), &()).await?;
         Ok(output)
     }
 

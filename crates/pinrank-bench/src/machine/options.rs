@@ -61,10 +61,13 @@ pub struct MachineOptions {
     /// The batch machines that read the partitions of one job
     #[arg(long, value_name = "N", default_value_t = 2, value_parser = value_parser!(u64).range(1..))]
     machines_per_job: u64,
+    /// How long to run afterwards with only the first machine of each job, without events
+    #[arg(long, value_name = "SECONDS", default_value_t = 0)]
+    one_machine_duration: u64,
     /// Generate the rows on the workers instead of the client machines, if they are more numerous
     #[arg(long)]
     pub(super) load_on_workers: bool,
-    /// How long to measure raw TCP from the workers to the batch machines after the run
+    /// How long to measure raw TCP from the workers to the batch machines after each run
     #[arg(long, value_name = "SECONDS", default_value_t = 0)]
     pub(super) tcp_duration: u16,
     /// Leave the oracle to `verify`, so that the machines can be released sooner
@@ -83,6 +86,21 @@ pub struct MachineOptions {
     pub(super) dataset: DatasetOptions,
 }
 
+/// One run of the traffic, which has its own report.
+pub(super) struct Stage {
+    machines_per_job: u64,
+    pub follows_load: bool,
+    pub seconds: u64,
+    /// Each event with its start, in seconds from that of the stage.
+    pub events: Vec<(u64, Event)>,
+}
+
+impl Stage {
+    pub fn get_name(&self) -> String {
+        format!("machines-per-job-{}", self.machines_per_job)
+    }
+}
+
 impl MachineOptions {
     pub(super) fn check_hosts(&self, hosts: &Hosts) -> Result<()> {
         let (machine_count, per_job) =
@@ -95,6 +113,10 @@ impl MachineOptions {
         ensure!(
             per_job <= query_count.into(),
             "--machines-per-job {per_job} exceeds --batch-queries {query_count}"
+        );
+        ensure!(
+            per_job > 1 || self.one_machine_duration == 0,
+            "--one-machine-duration needs a --machines-per-job above 1"
         );
         let earlier_events = self.events.iter().take_while(|&&event| event != Event::Overload);
         ensure!(
@@ -111,48 +133,62 @@ impl MachineOptions {
         Ok(())
     }
 
-    /// Lists each event with its start, in seconds from the start of the run.
-    pub(super) fn list_events(&self) -> impl Iterator<Item = (u64, Event)> {
-        let offsets = (self.count_steady_seconds()..).step_by(EVENT_INTERVAL_SECONDS as usize);
-        offsets.zip(self.events.iter().copied())
+    pub(super) fn list_stages(&self) -> Vec<Stage> {
+        let mut seconds = self.run.duration.unwrap_or_default().as_secs();
+        if !self.events.is_empty() {
+            // Events are aligned with the report's windows.
+            seconds = seconds.next_multiple_of(WINDOW_SECONDS);
+        }
+        let offsets = (seconds..).step_by(EVENT_INTERVAL_SECONDS as usize);
+        let main_stage = Stage {
+            machines_per_job: self.machines_per_job,
+            follows_load: true,
+            seconds: seconds + self.events.len() as u64 * EVENT_INTERVAL_SECONDS,
+            events: offsets.zip(self.events.iter().copied()).collect(),
+        };
+        let one_machine_stage = (self.one_machine_duration > 0).then(|| Stage {
+            machines_per_job: 1,
+            follows_load: false,
+            seconds: self.one_machine_duration,
+            events: Vec::new(),
+        });
+        [main_stage].into_iter().chain(one_machine_stage).collect()
     }
 
-    pub(super) fn count_seconds(&self) -> u64 {
-        self.count_steady_seconds() + self.events.len() as u64 * EVENT_INTERVAL_SECONDS
-    }
-
-    /// Events are aligned with the report's windows.
-    fn count_steady_seconds(&self) -> u64 {
-        let seconds = self.run.duration.unwrap_or_default().as_secs();
-        if self.events.is_empty() { seconds } else { seconds.next_multiple_of(WINDOW_SECONDS) }
+    /// Returns this machine's share of the jobs and its partition of their batches, if it reads any.
+    pub(super) fn find_job_shards(&self, hosts: &Hosts, stage: &Stage) -> Option<(Shard, Shard)> {
+        let (Shard { index, count }, per_job) =
+            (hosts.find_local_shard(&[Role::Batch])?, self.machines_per_job);
+        let jobs = Shard { index: index / per_job, count: count / per_job };
+        let partition = Shard { index: index % per_job, count: stage.machines_per_job };
+        (partition.index < partition.count).then_some((jobs, partition))
     }
 
     /// Returns this machine's part of the traffic.
-    pub(super) fn select_run_options(&self, hosts: &Hosts) -> RunOptions {
+    pub(super) fn select_run_options(&self, hosts: &Hosts, stage: &Stage) -> RunOptions {
         let is_writer = hosts.find_local_shard(&[Role::Writer]).is_some();
-        let key = RandomKey(self.run.query_seed.unwrap_or(self.dataset.seed));
+        let key = RandomKey(self.run.query_seed.unwrap_or(self.dataset.seed))
+            .derive_key(stage.machines_per_job);
         let editors = hosts.find_local_shard(&[Role::Editor]);
         let mut options = RunOptions {
-            duration: Some(Duration::from_secs(self.count_seconds())),
+            duration: Some(Duration::from_secs(stage.seconds)),
             monitor: is_writer,
             query_seed: Some(key.derive_key(hosts.local_index as u64).0),
             editor_rate: editors.map_or(0.0, |shard| self.run.editor_rate / shard.count as f64),
             ingest_interval: self.run.ingest_interval.filter(|_| is_writer),
             takedown_rate: if is_writer { self.run.takedown_rate } else { 0.0 },
-            events: self.list_events().collect(),
+            events: stage.events.clone(),
             batch_jobs: 0,
             batch_count: None,
             output: None,
             ..self.run.clone()
         };
-        if let Some(Shard { index, count }) = hosts.find_local_shard(&[Role::Batch]) {
-            let per_job = self.machines_per_job;
-            let group = Shard { index: index / per_job, count: count / per_job };
-            options.batch_jobs = group.select_range(self.run.batch_jobs.into()).count() as u16;
-            options.job_seed = Some(key.derive_key(!group.index).0);
-            options.job_barrier = (per_job > 1).then(|| Barrier {
+        if let Some((jobs, partition)) = self.find_job_shards(hosts, stage) {
+            options.batch_jobs = jobs.select_range(self.run.batch_jobs.into()).count() as u16;
+            options.job_seed = Some(key.derive_key(!jobs.index).0);
+            options.job_barrier = (partition.count > 1).then(|| Barrier {
                 address: hosts.hosts[0].get_address(Port::Barrier),
-                participant: Shard { index: index % per_job, count: per_job },
+                participant: partition,
             });
         }
         options
