@@ -11,13 +11,13 @@ use pinrank_rpc::policy::LatencyEstimate;
 use pinrank_rpc::{Recovery, hedge};
 use rand::Rng;
 use rand::rngs::StdRng;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::checksum::{add_checksums, verify_response};
 use super::metrics;
 use crate::backend::{Backend, CallError, CallResult, Request, Response};
 
-/// Longer than an etcd election (1.0 to 1.7 s) and than a few fsyncs on a slow disk.
+/// Longer than an etcd election and than a few fsyncs on a slow disk.
 pub(crate) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
 /// No attempt starts later than this after the start of its call.
 const RETRY_PERIOD: Duration = Duration::from_secs(5);
@@ -34,6 +34,8 @@ pub(super) struct Policy {
     /// applied twice.
     hedge_delay: Option<Duration>,
     attempt_timeout: Duration,
+    /// Whether an endpoint may get another attempt while its earlier one is unanswered.
+    reuses_late_endpoints: bool,
 }
 
 impl Policy {
@@ -41,19 +43,26 @@ impl Policy {
     pub(super) const POINT_READ: Self = Self::hedge_after(Duration::from_millis(25));
     /// Listings and lease renewals, where early hedges would multiply the load of a busy catalog.
     pub(super) const BACKGROUND: Self = Self::hedge_after(Duration::from_millis(250));
-    pub(super) const IDEMPOTENT_WRITE: Self = Self::hedge_after(Duration::from_millis(750));
-    pub(super) const WRITE: Self = Self { hedge_delay: None, attempt_timeout: ATTEMPT_TIMEOUT };
+    /// etcd never answers a write that it forwarded to a lost leader, so each survivor must get
+    /// the write again after the election. See journal/etcd-elections.md.
+    pub(super) const IDEMPOTENT_WRITE: Self =
+        Self { reuses_late_endpoints: true, ..Self::hedge_after(Duration::from_millis(300)) };
+    pub(super) const WRITE: Self = Self { hedge_delay: None, ..Self::BACKGROUND };
     /// An attempt that was forwarded to a lost leader is never answered, so it is abandoned early.
     pub(super) const LOGGED_READ: Self =
         Self { attempt_timeout: Duration::from_secs(1), ..Self::BACKGROUND };
     /// The first call, which may queue behind the password checks of every other starting node.
     pub(super) const CONNECT: Self = Self {
-        hedge_delay: Some(Duration::from_secs(1)),
         attempt_timeout: Duration::from_secs(60),
+        ..Self::hedge_after(Duration::from_secs(1))
     };
 
     const fn hedge_after(delay: Duration) -> Self {
-        Self { hedge_delay: Some(delay), attempt_timeout: ATTEMPT_TIMEOUT }
+        Self {
+            hedge_delay: Some(delay),
+            attempt_timeout: ATTEMPT_TIMEOUT,
+            reuses_late_endpoints: false,
+        }
     }
 }
 
@@ -116,23 +125,27 @@ impl EndpointPool {
         self.random.lock().random_range(minimum..=maximum)
     }
 
-    /// Sends `request` until an endpoint answers, with at most one attempt running on each.
+    /// Sends `request` until an endpoint answers.
     pub(super) async fn call(&self, request: &Request, policy: Policy) -> Result<Response> {
         let deadline = Instant::now() + RETRY_PERIOD;
         let (endpoint_count, first_index) = (self.endpoints.len(), self.get_preferred_index());
-        // The endpoints without a running attempt, and the delay of the next attempt.
+        // The endpoints that may get an attempt, and the delay of the next attempt.
         let idle_indexes = VecDeque::from_iter((first_index..endpoint_count).chain(0..first_index));
-        let queue = Mutex::new((idle_indexes, Duration::ZERO));
+        let queue = &Mutex::new((idle_indexes, Duration::ZERO));
+        let release_endpoint = |idle_indexes: &mut VecDeque<usize>, index| {
+            if !idle_indexes.contains(&index) {
+                idle_indexes.push_back(index);
+            }
+        };
         let candidates = std::iter::from_fn(|| {
             let (idle_indexes, delay) = &mut *queue.lock();
-            let delay = std::mem::take(delay);
-            Some((idle_indexes.pop_front_if(|_| Instant::now() + delay < deadline)?, delay))
+            let start_time = Instant::now() + std::mem::take(delay);
+            Some((idle_indexes.pop_front_if(|_| start_time < deadline)?, start_time))
         });
-        let attempt = |(index, delay): (usize, Duration)| async move {
-            if !delay.is_zero() {
-                sleep(delay).await;
+        let attempt = |(index, start_time): (usize, Instant)| async move {
+            if start_time > Instant::now() {
+                sleep_until(start_time).await;
             }
-            let start_time = Instant::now();
             let response = self.endpoints[index].call(request, policy.attempt_timeout).await?;
             if request.is_read() {
                 self.read_latency.lock().record_sample(start_time.elapsed());
@@ -142,24 +155,30 @@ impl EndpointPool {
         };
         let min_delay =
             self.read_latency.lock().get_mean().unwrap_or_default() * HEDGE_LATENCY_FACTOR;
-        let wait_until_late = |(_, delay): (usize, Duration), _| async move {
+        let wait_until_late = |(index, start_time): (usize, Instant), _| async move {
             let Some(hedge_delay) = policy.hedge_delay else { return std::future::pending().await };
-            sleep(delay + hedge_delay.max(min_delay)).await;
+            sleep_until(start_time + hedge_delay.max(min_delay)).await;
+            let (idle_indexes, delay) = &mut *queue.lock();
+            *delay = Duration::ZERO;
+            if policy.reuses_late_endpoints {
+                release_endpoint(idle_indexes, index);
+            }
         };
         let (mut backoff, mut is_outcome_unknown) = (Duration::ZERO, false);
         let (mut endpoint_defect, mut next_index) = (None, first_index);
-        let classify_attempt = |(index, _): (usize, Duration), failure, running_count| {
+        let classify_attempt = |(index, _): (usize, Instant), failure, running_count| {
             // A member with damaged data may evaluate a transaction unlike the other members.
             is_outcome_unknown |= matches!(failure, CallError::Unknown(_) | CallError::Damaged(_));
             let call = format!("catalog {} at {}", request.name(), self.endpoints[index].address);
             let (idle_indexes, delay) = &mut *queue.lock();
             let error = match failure {
                 CallError::NotApplied(cause) | CallError::Unknown(cause) => {
-                    idle_indexes.push_back(index);
+                    release_endpoint(idle_indexes, index);
                     Error::unavailable(format!("{call}: {cause}"))
                 }
                 // This call does not try that endpoint again.
                 CallError::Damaged(error) | CallError::Unsupported(error) => {
+                    idle_indexes.retain(|&idle_index| idle_index != index);
                     let error = error.with_context(call);
                     tracing::error!(%error, "refusing a catalog endpoint");
                     endpoint_defect.insert(error).clone()

@@ -112,6 +112,24 @@ async fn idle_client_leaves_an_endpoint_that_answers_only_renewals() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn idempotent_write_is_sent_again_soon_after_an_election() {
+    for election_ms in (100..3000).step_by(170) {
+        let (client, injectors) =
+            create_client(&Catalog::in_memory(), election_ms, FaultConfig::default());
+        injectors.iter().for_each(|injector| injector.set_partitioned(true));
+        let elect_leader = async {
+            sleep(Duration::from_millis(election_ms)).await;
+            injectors[1..].iter().for_each(|injector| injector.set_partitioned(false));
+            Instant::now()
+        };
+        let write = client.transact_idempotent(Transaction::new([], [Operation::put("key", "")]));
+        let (result, election_time) = tokio::join!(write, elect_leader);
+        // The clock is simulated. One more attempt may go to the former leader.
+        assert!(result.unwrap().succeeded && election_time.elapsed() <= Duration::from_millis(750));
+    }
+}
+
 /// An etcd member that accepts writes, but answers reads from `old_state` or, without one, never.
 struct MemberWithFaultyReads {
     current_state: LocalBackend,

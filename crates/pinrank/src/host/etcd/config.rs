@@ -18,6 +18,10 @@ const QUOTA_BYTES: u64 = 8 << 30;
 const SUPPORTED_VERSIONS: [&str; 3] = ["3.4.", "3.5.", "3.6."];
 const SET_ASIDE_DIRECTORY: &str = "set-aside";
 const LOG_LEVELS: [&str; 6] = ["debug", "info", "warn", "error", "panic", "fatal"];
+/// In milliseconds, and half of etcd's defaults. An election starts after 1 to 2 timeouts, and a split
+/// vote doubles that. See journal/etcd-elections.md.
+const ELECTION_VARIABLES: [(&str, &str); 2] =
+    [("ETCD_HEARTBEAT_INTERVAL", "50"), ("ETCD_ELECTION_TIMEOUT", "500")];
 /// These would move the log, replace the flags, or bypass the start decision.
 const REFUSED_VARIABLES: [&str; 8] = [
     "ETCD_WAL_DIR",
@@ -100,6 +104,10 @@ impl MemberConfig {
             // The source address of a connection differs from the host's name behind NAT or with
             // several interfaces. Every certificate of the authority has full control anyway.
             command.arg("--experimental-peer-skip-client-san-verification");
+        }
+        // etcd checks the ratio of the two, so setting one restores its own default for the other.
+        if ELECTION_VARIABLES.iter().all(|(name, _)| std::env::var_os(name).is_none()) {
+            command.envs(ELECTION_VARIABLES);
         }
         // At level warn, etcd logs a line for every hedged read that a node cancels.
         if std::env::var_os("ETCD_LOG_LEVEL").is_none() {
