@@ -3,6 +3,7 @@
 //! Every call carries the ID of the request in whose task it is made. The node that serves the
 //! call continues under that ID, so searching all logs for it gives the whole request.
 
+use std::collections::BTreeMap;
 use std::fmt::{self, Display, Write};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -15,12 +16,13 @@ use tracing::Instrument;
 
 /// The default of [`set_slow_request_threshold`].
 pub const DEFAULT_SLOW_REQUEST_MS: u64 = 100;
-/// Under overload every request is slow, and logging all of them would add to it.
+/// Under overload every request is slow, and logging all of them would add to it. The limit is for
+/// each operation, so that searches do not displace a slow takedown.
 const MAX_LOG_LINES_PER_SECOND: u32 = 20;
 const MAX_NOTE_BYTES: usize = 1024;
 
 static SLOW_REQUEST_MS: AtomicU64 = AtomicU64::new(DEFAULT_SLOW_REQUEST_MS);
-static LOG_LIMIT: Mutex<LogLimit> = Mutex::new(LogLimit::new());
+static LOG_LIMITS: Mutex<BTreeMap<String, LogLimit>> = Mutex::new(BTreeMap::new());
 
 tokio::task_local! {
     static CURRENT_TRACE: Option<Arc<RequestTrace>>;
@@ -147,7 +149,12 @@ impl Drop for SlowRequestLog<'_> {
         if total_ms < SLOW_REQUEST_MS.load(Ordering::Relaxed) {
             return;
         }
-        let Some(omitted_lines) = LOG_LIMIT.lock().admit_line(Instant::now()) else { return };
+        let admission = LOG_LIMITS
+            .lock()
+            .entry(self.operation.to_owned())
+            .or_default()
+            .admit_line(Instant::now());
+        let Some(omitted_lines) = admission else { return };
         tracing::info!(
             parent: None,
             id = %self.trace.id,
@@ -162,6 +169,7 @@ impl Drop for SlowRequestLog<'_> {
     }
 }
 
+#[derive(Default)]
 struct LogLimit {
     window_start: Option<Instant>,
     line_count: u32,
@@ -169,10 +177,6 @@ struct LogLimit {
 }
 
 impl LogLimit {
-    const fn new() -> Self {
-        Self { window_start: None, line_count: 0, omitted_count: 0 }
-    }
-
     /// Returns how many lines were omitted since the last one, or `None` to omit this one too.
     fn admit_line(&mut self, now: Instant) -> Option<u64> {
         if self.window_start.is_none_or(|start| now - start >= Duration::from_secs(1)) {
@@ -227,7 +231,7 @@ mod tests {
 
     #[test]
     fn excess_lines_are_counted_in_the_next_second() {
-        let (mut limit, now) = (LogLimit::new(), Instant::now());
+        let (mut limit, now) = (LogLimit::default(), Instant::now());
         assert_eq!((0..50).filter_map(|_| limit.admit_line(now)).count(), 20);
         assert_eq!(limit.admit_line(now + Duration::from_secs(1)), Some(30));
     }
