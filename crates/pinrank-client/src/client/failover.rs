@@ -35,6 +35,8 @@ pub(super) enum CallKind<'a> {
     Maintenance,
     /// A write with a request ID.
     Write,
+    /// Like `StreamedWrite`, with so few rows in memory that a hedge may send them again.
+    BufferedWrite,
     /// A write with a request ID. The function tells whether its data can be read again.
     StreamedWrite(&'a (dyn Fn() -> bool + Sync)),
     /// A change without a request ID. It is sent again only after a refusal.
@@ -43,7 +45,7 @@ pub(super) enum CallKind<'a> {
 
 impl CallKind<'_> {
     fn can_hedge(self) -> bool {
-        self.is_read() || matches!(self, Self::Write)
+        self.is_read() || matches!(self, Self::Write | Self::BufferedWrite)
     }
 
     fn is_read(self) -> bool {
@@ -53,8 +55,20 @@ impl CallKind<'_> {
     fn can_repeat(self, is_outcome_unknown: bool) -> bool {
         match self {
             Self::Idempotent | Self::InteractiveSearch | Self::Maintenance | Self::Write => true,
+            Self::BufferedWrite => true,
             Self::StreamedWrite(can_replay) => can_replay(),
             Self::AtMostOnce => !is_outcome_unknown,
+        }
+    }
+
+    /// Returns whether the cluster keeps every attempt of the write from committing after `error`.
+    fn is_final_refusal(self, error: &Error) -> bool {
+        match (self, error.code) {
+            (Self::Write, ErrorCode::AlreadyExists) => true,
+            (Self::Write | Self::StreamedWrite(_) | Self::BufferedWrite, code) => {
+                matches!(code, ErrorCode::Conflict | ErrorCode::SnapshotExpired)
+            }
+            _ => false,
         }
     }
 
@@ -156,13 +170,11 @@ impl CoordinatorSet {
                 if error.code == ErrorCode::Overloaded {
                     overload_error = Some(error.clone());
                 }
-                // Any other attempt of a write may still commit.
+                // Any other attempt of a write may still commit, unless the refusal is final.
                 if is_final {
-                    let is_refused_read = kind.is_read() && !error.is_retryable();
-                    return (
-                        if is_refused_read { Recovery::Abort } else { Recovery::Drain },
-                        error,
-                    );
+                    let is_refused =
+                        kind.is_read() && !error.is_retryable() || kind.is_final_refusal(&error);
+                    return (if is_refused { Recovery::Abort } else { Recovery::Drain }, error);
                 }
                 match &overload_error {
                     Some(error)
@@ -185,9 +197,7 @@ impl CoordinatorSet {
             wait_before_retry(round_index).await;
             round_index += 1;
         };
-        // No attempt can commit under a request ID that another write has taken.
-        is_outcome_unknown &=
-            !matches!((kind, error.code), (CallKind::Write, ErrorCode::AlreadyExists));
+        is_outcome_unknown &= !kind.is_final_refusal(&error);
         Err(if is_outcome_unknown { describe_unknown_outcome(error) } else { error })
     }
 
@@ -324,7 +334,7 @@ fn describe_unknown_outcome(last_error: Error) -> Error {
 #[cfg(test)]
 mod tests {
     use futures::{StreamExt, TryStreamExt, stream};
-    use pinrank_rpc::testing::{create_client, start_server};
+    use pinrank_rpc::testing::{bind_loopback, create_client, start_server};
     use pinrank_rpc::{Router, RpcClient};
 
     use super::*;
@@ -361,6 +371,26 @@ mod tests {
                 .buffer_unordered(100);
             let outcome = tokio::time::timeout(Duration::from_secs(60), searches.try_collect());
             assert_eq!(outcome.await, Ok(Ok(())));
+        }
+    }
+
+    #[tokio::test]
+    async fn final_refusal_ends_a_write_whose_first_coordinator_is_paused() {
+        let ((_listener, paused_address), server) = (bind_loopback(), start_server(Router::new()));
+        for kind in [CallKind::Write, CallKind::BufferedWrite, CallKind::StreamedWrite(&|| true)] {
+            let coordinators = Vec::from_iter([&paused_address, &server.address].map(|address| {
+                Arc::new(
+                    Coordinator::new(address.clone(), create_client(), create_client()).unwrap(),
+                )
+            }));
+            let write =
+                async |coordinator: Arc<Coordinator>| match coordinator.address == paused_address {
+                    true => std::future::pending().await,
+                    false => Err::<(), _>(Error::conflict("the row has changed")),
+                };
+            let set = CoordinatorSet::new(coordinators.clone(), Duration::from_secs(30));
+            let error = set.call_any(kind, coordinators.first(), write).await.unwrap_err();
+            assert_eq!(error.code, ErrorCode::Conflict);
         }
     }
 

@@ -81,9 +81,14 @@ impl WriteData {
     /// Returns whether the rows should go straight to a fetch worker. They must be repeatable,
     /// because the loss of a worker must fail no request.
     fn is_direct(&self) -> bool {
+        self.remainder.is_none() && !self.is_small()
+    }
+
+    fn is_small(&self) -> bool {
         let byte_counts = self.batches.iter().map(|batch| measure_rows(batch, 0..batch.num_rows()));
         self.remainder.is_none()
-            && (self.create_batches.is_some() || byte_counts.sum::<usize>() >= MIN_DIRECT_BYTES)
+            && self.create_batches.is_none()
+            && byte_counts.sum::<usize>() < MIN_DIRECT_BYTES
     }
 
     async fn buffer_prefix(&mut self) -> Result<()> {
@@ -123,6 +128,7 @@ impl Client {
         request_id.get_or_insert_with(generate_request_id);
         data.buffer_prefix().await?;
         let worker = if data.is_direct() { self.choose_load_target().await } else { None };
+        let is_small = data.is_small();
         let source = &Arc::new(MessageSource {
             descriptor: FlightDescriptor::new_cmd(encode_json(&command)?),
             schema: data.schema,
@@ -137,9 +143,10 @@ impl Client {
             let body = source.clone().create_body(input_error.lock().clone());
             send_body(channel, self.create_request(stream::empty()), body)
         };
-        let outcome = self
-            .call_flight(CallKind::StreamedWrite(&|| source.can_replay()), worker, attempt)
-            .await;
+        let can_replay = || source.can_replay();
+        let kind =
+            if is_small { CallKind::BufferedWrite } else { CallKind::StreamedWrite(&can_replay) };
+        let outcome = self.call_flight(kind, worker, attempt).await;
         match (outcome, input_error.into_inner().get()) {
             (_, Some(error)) => Err(error.clone()),
             (outcome, None) => decode_result(&outcome?.app_metadata),

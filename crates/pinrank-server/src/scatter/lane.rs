@@ -16,16 +16,18 @@ pub(super) enum Lane {
     Search,
     /// The ID lookups of writes.
     IdLookup,
+    /// The predicates of writes, any of which may be a takedown.
+    WritePredicate,
     /// Other small takes and lookups.
     Lookup,
     /// Large takes and lookups.
     BulkLookup,
-    /// Large rankings, and predicates over whole segments.
+    /// Large rankings, and the predicates of reads.
     BulkScan,
 }
 
 impl Lane {
-    pub const COUNT: usize = 5;
+    pub const COUNT: usize = 6;
 
     /// Returns whether each part gets its own message, on the bulk connection.
     pub fn is_bulk(self) -> bool {
@@ -35,7 +37,7 @@ impl Lane {
     /// Returns the least time by which a silence must exceed the mean latency to be late.
     pub fn get_lateness_margin(self) -> Duration {
         Duration::from_millis(match self {
-            Self::Search | Self::IdLookup | Self::Lookup => 10,
+            Self::Search | Self::IdLookup | Self::WritePredicate | Self::Lookup => 10,
             Self::BulkLookup => 40,
             Self::BulkScan => 2000,
         })

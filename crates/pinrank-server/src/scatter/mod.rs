@@ -57,6 +57,7 @@ struct ClusterState {
     takes: Scatterer<TakeRows>,
     finds: Scatterer<FindRows>,
     id_lookups: Scatterer<FindIds>,
+    write_predicates: Scatterer<FindRows>,
     prefers_first_group: bool,
     interactive_limit: ConcurrencyLimit,
     lookahead_lock: Arc<tokio::sync::Mutex<()>>,
@@ -83,6 +84,7 @@ impl SearchCluster {
             takes: Scatterer::start(routes.clone(), Lane::Lookup, config),
             finds: Scatterer::start(routes.clone(), Lane::Lookup, config),
             id_lookups: Scatterer::start(routes.clone(), Lane::IdLookup, config),
+            write_predicates: Scatterer::start(routes.clone(), Lane::WritePredicate, config),
             prefers_first_group: config.prefers_first_group,
             interactive_limit: ConcurrencyLimit::new(
                 config.routing.max_concurrent_searches,

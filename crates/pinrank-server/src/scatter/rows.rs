@@ -26,6 +26,7 @@ const REPLY_BYTES: usize = 256 << 10;
 const CONCURRENT_CHUNK_COUNT: usize = 4;
 /// Larger requests get messages of their own, so that interactive ones do not wait for them.
 const MAX_SHARED_ID_COUNT: usize = 4096;
+const MAX_SHARED_PREDICATE_BYTES: usize = 32 << 10;
 
 #[async_trait]
 impl RowSource for SearchCluster {
@@ -35,38 +36,23 @@ impl RowSource for SearchCluster {
         segments: &[SegmentRef],
         selector: &RowSelector,
     ) -> Result<Vec<RoaringBitmap>> {
-        let mut output_indexes = HashMap::new();
-        for (output_index, segment) in segments.iter().enumerate() {
-            if !matches!(selector, RowSelector::Ids(ids) if find_id_range(ids, segment).is_empty())
-            {
-                output_indexes.insert(get_segment_index(snapshot, segment.file.id)?, output_index);
-            }
-        }
         let lane = match selector {
             RowSelector::Ids(ids) if ids.len() <= MAX_SHARED_ID_COUNT => Lane::Lookup,
             _ => Lane::BulkScan,
         };
-        let shards = &ShardMap::new(snapshot, output_indexes.keys().copied()).shards;
-        let create_part = |shard_indexes: &[usize]| {
-            let indexes = list_segment_indexes(shards, shard_indexes).collect_vec();
-            let segments = indexes.iter().map(|&index| &snapshot.segments[index as usize].segment);
-            let selector = match selector {
-                RowSelector::Ids(ids) => RowSelector::Ids(restrict_ids(ids, segments)),
-                predicate => predicate.clone(),
-            };
-            (SegmentSelection::Segments(indexes), FindRows { selector })
-        };
-        let request = ScatterRequest { snapshot, shards, lane };
-        let mut matches = vec![RoaringBitmap::new(); segments.len()];
-        for reply in self.state.finds.cover_shards(request, create_part).await? {
-            for (index, positions) in
-                list_segment_indexes(shards, &reply.shard_indexes).zip(reply.output)
-            {
-                matches[output_indexes[&index]] =
-                    positions - &*snapshot.segments[index as usize].deleted;
-            }
-        }
-        Ok(matches)
+        self.match_rows(snapshot, segments, selector, lane).await
+    }
+
+    async fn find_written_rows(
+        &self,
+        snapshot: &Snapshot,
+        segments: &[SegmentRef],
+        predicate: &str,
+    ) -> Result<Vec<RoaringBitmap>> {
+        let is_short = predicate.len() <= MAX_SHARED_PREDICATE_BYTES;
+        let lane = if is_short { Lane::WritePredicate } else { Lane::BulkScan };
+        self.match_rows(snapshot, segments, &RowSelector::Predicate(predicate.to_owned()), lane)
+            .await
     }
 
     async fn find_ids(
@@ -158,6 +144,47 @@ impl SearchCluster {
     pub(crate) fn estimate_row_blob_bytes(&self, snapshot: &Snapshot) -> usize {
         let blob_bytes = self.state.shard_maps.get_shards(snapshot).blob_bytes;
         (blob_bytes / snapshot.summary.row_count.max(1)) as usize
+    }
+
+    async fn match_rows(
+        &self,
+        snapshot: &Snapshot,
+        segments: &[SegmentRef],
+        selector: &RowSelector,
+        lane: Lane,
+    ) -> Result<Vec<RoaringBitmap>> {
+        let mut output_indexes = HashMap::new();
+        for (output_index, segment) in segments.iter().enumerate() {
+            if !matches!(selector, RowSelector::Ids(ids) if find_id_range(ids, segment).is_empty())
+            {
+                output_indexes.insert(get_segment_index(snapshot, segment.file.id)?, output_index);
+            }
+        }
+        let shards = &ShardMap::new(snapshot, output_indexes.keys().copied()).shards;
+        let create_part = |shard_indexes: &[usize]| {
+            let indexes = list_segment_indexes(shards, shard_indexes).collect_vec();
+            let segments = indexes.iter().map(|&index| &snapshot.segments[index as usize].segment);
+            let selector = match selector {
+                RowSelector::Ids(ids) => RowSelector::Ids(restrict_ids(ids, segments)),
+                predicate => predicate.clone(),
+            };
+            (SegmentSelection::Segments(indexes), FindRows { selector })
+        };
+        let scatterer = match lane {
+            Lane::WritePredicate => &self.state.write_predicates,
+            _ => &self.state.finds,
+        };
+        let request = ScatterRequest { snapshot, shards, lane };
+        let mut matches = vec![RoaringBitmap::new(); segments.len()];
+        for reply in scatterer.cover_shards(request, create_part).await? {
+            for (index, positions) in
+                list_segment_indexes(shards, &reply.shard_indexes).zip(reply.output)
+            {
+                matches[output_indexes[&index]] =
+                    positions - &*snapshot.segments[index as usize].deleted;
+            }
+        }
+        Ok(matches)
     }
 
     async fn take_chunk(

@@ -15,7 +15,7 @@ use super::request::WriteClass;
 const PERMIT_COUNT: u32 = 32;
 const BULK_PERMIT_COUNT: u32 = 8;
 /// After being stale this often, a write excludes all others but takedowns. So no segment is added.
-const STALE_COUNT_TO_EXCLUDE_WRITES: u32 = 2;
+pub(super) const STALE_COUNT_TO_EXCLUDE_WRITES: u32 = 2;
 /// After this often, it also excludes small updates. By then only the few rows that they changed
 /// remain to be read, so they wait for one round trip and one commit.
 const STALE_COUNT_TO_EXCLUDE_UPDATES: u32 = 8;

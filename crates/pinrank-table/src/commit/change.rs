@@ -7,6 +7,7 @@ use pinrank_catalog::{Compare, Operation};
 use pinrank_core::{Error, Result, TableSchema};
 use pinrank_storage::UploadTicket;
 
+use super::admission::STALE_COUNT_TO_EXCLUDE_WRITES;
 use super::barred::BarredIds;
 use super::base_version::{BaseVersion, RowSet};
 use super::fence::FenceConditions;
@@ -14,7 +15,7 @@ use super::matches::RowMatches;
 use super::part::{Part, WriteFiles};
 use super::placement::SegmentPlacement;
 use super::proposal::Proposal;
-use super::request::WriteRequest;
+use super::request::{MAX_SMALL_WRITE_IDS, WriteClass, WriteRequest};
 use super::restoration::Restoration;
 use super::validation::{check_table_id, extend_schema};
 use super::value_key::WriteKey;
@@ -260,6 +261,24 @@ impl Change {
             self.writer.context.tables.storage().confirm_replicas(&ticket, max_age).await?;
         }
         Ok(())
+    }
+
+    /// A predicate that matches a few rows is admitted like their IDs, until it has been stale so
+    /// often that it must exclude other writes.
+    pub fn get_class(&self, stale_count: u32) -> WriteClass {
+        let mutation = &*self.request.mutation;
+        let is_small = mutation.has_only_predicate()
+            && stale_count < STALE_COUNT_TO_EXCLUDE_WRITES
+            && !self.may_add_files()
+            && self
+                .parts
+                .iter()
+                .all(|part| part.matches.count_rows() <= MAX_SMALL_WRITE_IDS as u64);
+        match mutation {
+            Mutation::Delete { .. } if is_small => WriteClass::SmallDelete,
+            _ if is_small => WriteClass::SmallUpdate,
+            _ => mutation.get_class(),
+        }
     }
 
     /// Returns false if no proposal names a file that the head lacks, as for a takedown.

@@ -1,6 +1,6 @@
 //! Executes one write on this node: prepare, preload and submit, until it commits.
 //!
-//! A takedown takes two round trips: the lookup of its IDs, and the transaction.
+//! A takedown takes two round trips: the lookup of its IDs or its predicate, and the transaction.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use pinrank_core::api::Acknowledgment;
 use pinrank_core::{Error, ErrorCode, Result};
-use pinrank_rpc::trace::measure_phase;
+use pinrank_rpc::trace::{measure_phase, record_note};
+use tokio::time::sleep;
 
 use super::change::Change;
 use super::fence::{Fence, needs_fence};
@@ -23,6 +24,8 @@ use crate::{Pin, SnapshotSelector};
 pub(super) const MAX_CONFIRMATION_AGE: Duration = Duration::from_millis(250);
 /// The limit is longer once a write is admitted, because a confirmation then delays other writes.
 const MAX_ADMITTED_CONFIRMATION_AGE: Duration = Duration::from_secs(60);
+/// Most takedowns have committed by then, and make no catalog read.
+const RECORD_READ_DELAY: Duration = Duration::from_millis(200);
 
 impl TableWriter {
     /// Commits `request` through this node's queue, unless it is committed already.
@@ -64,14 +67,27 @@ impl TableWriter {
         };
         // The transaction tests the head and the request ID, so a takedown reads neither. But only
         // a snapshot that is known to be current can justify a refusal.
-        if request.mutation.get_class().is_takedown()
+        if request.mutation.may_be_takedown()
             && !is_repeat
             && request.base_version.is_none()
             && let Some(pin) = tables.pin_newest_seen(&request.table_name, request.table_id)
         {
-            match Box::pin(self.retry_until_committed(request, &pin, may_commit_late)).await {
-                Err(error) if !error.is_retryable() => {}
-                result => return result,
+            // A predicate can take long, so a repeat looks for its record meanwhile.
+            let find_record = async {
+                sleep(RECORD_READ_DELAY).await;
+                key.read_record(tables.catalog()).await
+            };
+            tokio::select! {
+                biased;
+                result = Box::pin(self.retry_until_committed(request, &pin, may_commit_late)) => {
+                    match result {
+                        Err(error) if !error.is_retryable() => {}
+                        result => return result,
+                    }
+                }
+                Ok(Some(record)) = find_record, if request.mutation.count_ids().is_none() => {
+                    return record.acknowledge_repeat(request.fingerprint);
+                }
             }
         }
         loop {
@@ -108,8 +124,8 @@ impl TableWriter {
         pin: &Pin,
         may_commit_late: &mut bool,
     ) -> Result<Acknowledgment> {
-        let (tables, class) = (&self.context.tables, request.mutation.get_class());
-        let first_snapshot = pin.snapshot();
+        let (tables, first_snapshot) = (&self.context.tables, pin.snapshot());
+        record_note(request.mutation.describe_rows());
         let admission = self.admissions.get_or_create(request.table_id);
         let mut change =
             Box::new(measure_phase("prepare", Change::new(self, request, first_snapshot)).await?);
@@ -118,6 +134,7 @@ impl TableWriter {
         loop {
             self.preload_change(&change, &snapshot, &mut preloaded_files).await?;
             change.confirm_replicas(MAX_CONFIRMATION_AGE).await?;
+            let class = change.get_class(stale_count);
             let permit =
                 measure_phase("admission", admission.admit_write(class, stale_count)).await;
             snapshot = tables.get_newest_seen(request.table_id).await?;

@@ -20,6 +20,16 @@ pub(super) fn needs_fence(error: &Error) -> bool {
     matches!(error.code, Conflict | InvalidArgument | NotFound | SnapshotExpired)
 }
 
+/// Returns whether no execution of `request` can commit after one of them has returned `error`.
+/// Dropping a table deletes its records, so `NOT_FOUND` does not show that none has committed.
+pub(super) fn is_final_refusal(request: &WriteRequest, error: &Error) -> bool {
+    match error.code {
+        ErrorCode::AlreadyExists => true,
+        ErrorCode::NotFound => false,
+        _ => needs_fence(error) && Fence::for_request(request).is_some(),
+    }
+}
+
 /// The stored value of a fence.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Refusal {

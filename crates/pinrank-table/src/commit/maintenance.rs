@@ -82,6 +82,10 @@ impl TableWriter {
             else {
                 continue;
             };
+            for (name, head) in &heads {
+                self.remember_table_id(name, head.table_id);
+                self.connect_to_coordinator(head.table_id);
+            }
             let mut previous = std::mem::take(&mut maintained);
             for (name, head) in
                 heads.into_iter().filter(|(_, head)| self.is_table_coordinator(head.table_id))

@@ -7,7 +7,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use pinrank_core::api::RowSelector;
 use pinrank_core::{Error, FileId, Predicate, Result, TableSchema};
 use roaring::RoaringBitmap;
 
@@ -275,11 +274,7 @@ impl RowMatches {
             return Ok(());
         };
         let segments = Vec::from_iter(entries.iter().map(|entry| entry.segment));
-        let found = writer
-            .context
-            .row_source
-            .find_rows(snapshot, &segments, &RowSelector::Predicate(text.clone()))
-            .await?;
+        let found = writer.context.row_source.find_written_rows(snapshot, &segments, text).await?;
         if found.len() != segments.len() {
             return Err(Error::internal(format!(
                 "find_rows covered {} of {} segments",

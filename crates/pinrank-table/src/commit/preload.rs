@@ -80,7 +80,8 @@ impl TableWriter {
         }
         let LogEntry { schema, mut added_segments, patch_edits, .. } =
             change.create_proposal(snapshot, 0).entry;
-        self.preload_patches(snapshot, &patch_edits, preloaded_files).await;
+        self.preload_patches(&change.request.mutation, snapshot, &patch_edits, preloaded_files)
+            .await;
         // A restore removes and adds a segment to reset its deleted rows.
         added_segments.retain(|segment| {
             snapshot.find_segment(segment.file.id).is_none()
@@ -104,9 +105,11 @@ impl TableWriter {
         Ok(())
     }
 
-    /// A takedown may be waiting, so the loads continue without it after a short time.
+    /// A takedown may be waiting, so the loads continue without it after a short time. Nothing waits
+    /// for a compaction, and after its commit every search and predicate would wait for the loads.
     async fn preload_patches(
         &self,
+        mutation: &Mutation,
         snapshot: &Arc<Snapshot>,
         edits: &[PatchEdit],
         preloaded_files: &mut HashSet<FileId>,
@@ -124,7 +127,10 @@ impl TableWriter {
         }
         let (preloader, snapshot) = (self.context.preloader.clone(), snapshot.clone());
         let preload = async move { preloader.preload_patch_files(&snapshot, &files).await };
-        let limit = MIN_PATCH_TIMEOUT + Duration::from_millis(byte_count / PATCH_BYTES_PER_MS);
+        let limit = match mutation {
+            Mutation::Compact { .. } | Mutation::CompactPatches { .. } => MAX_PATCH_TIMEOUT,
+            _ => MIN_PATCH_TIMEOUT + Duration::from_millis(byte_count / PATCH_BYTES_PER_MS),
+        };
         let preload =
             timeout(limit.min(MAX_PATCH_TIMEOUT), tokio::spawn(continue_request(preload)));
         if measure_phase("preload", preload).await.is_err() {

@@ -10,8 +10,9 @@ use parking_lot::Mutex;
 use pinrank_catalog::{MAX_TRANSACTION_BYTES, MAX_TRANSACTION_OPERATIONS, Operation, Transaction};
 use pinrank_core::api::Acknowledgment;
 use pinrank_core::{Error, Result, SnapshotId, TableId};
+use pinrank_rpc::trace::record_phase;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::change::Change;
 use super::draft::Draft;
@@ -44,13 +45,15 @@ pub(super) enum Outcome {
 
 struct Submission {
     change: Box<Change>,
-    reply: oneshot::Sender<(Box<Change>, Result<Outcome>)>,
+    /// When the queue added the change to a group.
+    admission_time: Option<Instant>,
+    reply: oneshot::Sender<(Box<Change>, Option<Instant>, Result<Outcome>)>,
 }
 
 impl Submission {
     fn send_outcome(self, outcome: Result<Outcome>) {
         // The write may have been cancelled.
-        let _ = self.reply.send((self.change, outcome));
+        let _ = self.reply.send((self.change, self.admission_time, outcome));
     }
 
     /// A restore could remove a segment of its own group, which no log entry would then name. Its
@@ -70,7 +73,7 @@ impl TableWriter {
         &self,
         change: Box<Change>,
     ) -> Result<(Box<Change>, Outcome)> {
-        let (reply, outcome) = oneshot::channel();
+        let ((reply, outcome), start_time) = (oneshot::channel(), Instant::now());
         {
             let (table_id, mut senders) = (change.request.table_id, self.queues.0.lock());
             if senders.get(&table_id).is_none_or(|sender| sender.is_closed()) {
@@ -86,10 +89,11 @@ impl TableWriter {
                 tokio::spawn(queue.commit_until_idle());
                 senders.insert(table_id, sender);
             }
-            senders[&table_id].send(Submission { change, reply }).ok();
+            senders[&table_id].send(Submission { change, admission_time: None, reply }).ok();
         }
-        let (change, outcome) =
+        let (change, admission_time, outcome) =
             outcome.await.map_err(|_| Error::commit_unknown("the commit queue stopped"))?;
+        admission_time.inspect(|&time| record_phase("queue", time - start_time));
         Ok((change, outcome?))
     }
 }
@@ -120,6 +124,7 @@ impl Group {
     }
 
     fn add_submission(&mut self, mut submission: Submission, writer: &TableWriter) {
+        submission.admission_time = Some(Instant::now());
         let (change, snapshot) = (&mut submission.change, self.draft.current().clone());
         if !change.rebase(&snapshot) {
             return self.stale.push(submission);
@@ -282,6 +287,14 @@ impl TableQueue {
                     transaction.success.extend(keep_replaced_schema(base, schema, now_ms));
                 }
                 let append = tables.prepare_append(&self.table_name, base, entry).await?;
+                if append.create_ticket().is_some() {
+                    let write_count = members.len();
+                    tracing::info!(
+                        table = self.table_name,
+                        write_count,
+                        "a log entry needed a file"
+                    );
+                }
                 transaction.compares.extend(append.compares());
                 transaction.success.extend(append.operations());
                 (Some(append), base.id.version + 1, 0)

@@ -13,7 +13,7 @@ use crate::fingerprint::Fingerprint;
 use crate::ingest::{StagedSegment, StagedValues};
 
 /// A write of at most this many IDs takes about a millisecond of CPU time.
-const MAX_SMALL_WRITE_IDS: usize = 1024;
+pub(super) const MAX_SMALL_WRITE_IDS: usize = 1024;
 
 /// One write. Executing it any number of times, on any nodes, applies it at most once.
 #[derive(Serialize, Deserialize)]
@@ -119,19 +119,13 @@ pub(crate) enum Mutation {
 /// How a write is scheduled.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum WriteClass {
-    /// A delete of a few IDs. It makes no other write stale.
+    /// A delete of a few rows. It makes no other write stale.
     SmallDelete,
-    /// Another change of a few IDs that adds no segment.
+    /// Another change of a few rows that adds no segment.
     SmallUpdate,
     /// An upsert or a merge of a few rows.
     SmallInput,
     Bulk,
-}
-
-impl WriteClass {
-    pub fn is_takedown(self) -> bool {
-        matches!(self, Self::SmallDelete | Self::SmallUpdate)
-    }
 }
 
 impl Mutation {
@@ -174,6 +168,25 @@ impl Mutation {
             Self::Delete { .. } => WriteClass::SmallDelete,
             Self::Upsert(_) | Self::Merge(_) => WriteClass::SmallInput,
             _ => WriteClass::SmallUpdate,
+        }
+    }
+
+    /// Returns whether the write changes a few IDs without input, or has only a predicate.
+    pub(super) fn may_be_takedown(&self) -> bool {
+        matches!(self.get_class(), WriteClass::SmallDelete | WriteClass::SmallUpdate)
+            || self.has_only_predicate()
+    }
+
+    pub(super) fn has_only_predicate(&self) -> bool {
+        matches!(self, Self::Update { selection, .. } | Self::Delete { selection } if selection.ids.is_none())
+    }
+
+    /// Describes the write for a log line, without its values.
+    pub(super) fn describe_rows(&self) -> String {
+        match self.count_ids() {
+            Some(count) => format!("{} of {count} IDs", self.get_name()),
+            None if self.has_only_predicate() => format!("{} by predicate", self.get_name()),
+            None => self.get_name().to_owned(),
         }
     }
 

@@ -12,11 +12,12 @@ use pinrank_catalog::NodeInfo;
 use pinrank_core::api::Acknowledgment;
 use pinrank_core::{Error, ErrorCode, Result, TableId};
 use pinrank_rpc::policy::PeerState;
-use pinrank_rpc::trace::continue_request;
+use pinrank_rpc::trace::{continue_request, record_note};
 use pinrank_rpc::{Recovery, Request, Router, hedge};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::fence::is_final_refusal;
 use super::request::{WriteClass, WriteRequest};
 use super::request_log::mark_outcome_unknown;
 use super::{Mutation, TableWriter, metrics};
@@ -30,6 +31,8 @@ const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(100);
 const MIN_PROBE_TIMEOUT: Duration = Duration::from_millis(150);
 /// Also the timeout for large input: a loader's own link is saturated, so a late reply says little.
 const MAX_PROBE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Networks forget the route of an idle connection, and finding it again can take seconds.
+const MAX_IDLE_TIME: Duration = Duration::from_secs(10);
 
 /// Both instantiations reach the same handler, over different connections.
 #[derive(Serialize, Deserialize)]
@@ -76,6 +79,15 @@ impl TableWriter {
             .is_some_and(|node| node.id == membership.local_node().id)
     }
 
+    /// Keeps a connection to the coordinator of a table in use, so that no write waits for one.
+    pub(super) fn connect_to_coordinator(&self, table_id: TableId) {
+        if self.context.tables.is_open(table_id)
+            && let Some(Some(address)) = self.list_candidates(table_id).first()
+        {
+            self.context.rpc_client.probe_if_silent_since(address, Instant::now() - MAX_IDLE_TIME);
+        }
+    }
+
     /// Returns false if this node maintains no table, whatever tables exist.
     pub(crate) fn may_coordinate_tables(&self) -> bool {
         let membership = &self.context.membership;
@@ -84,7 +96,7 @@ impl TableWriter {
     }
 
     /// Executes `request` on the first of its candidates that works. A refusal is returned only if
-    /// no other execution can still commit.
+    /// no other execution can still commit, which a fence ensures without waiting for them.
     pub(super) async fn route_request(&self, request: WriteRequest) -> Result<Acknowledgment> {
         let _timer =
             metrics::COMMIT_SECONDS.with_label_values(&[request.mutation.get_name()]).start_timer();
@@ -100,18 +112,15 @@ impl TableWriter {
         let classify_failure = |_, error: Error, _| {
             is_outcome_unknown |= error.code == ErrorCode::CommitUnknown;
             match error.code {
-                ErrorCode::AlreadyExists => (Recovery::Abort, error),
+                _ if is_final_refusal(&request, &error) => (Recovery::Abort, error),
                 _ if error.is_retryable() => (Recovery::TryNext, error),
                 _ => (Recovery::Drain, error),
             }
         };
         let outcome = hedge(0..candidates.len(), wait_until_late, execute, classify_failure).await;
-        // A request ID that another write has taken refuses every execution.
-        outcome.map_err(|error| {
-            match is_outcome_unknown && error.code != ErrorCode::AlreadyExists {
-                true => mark_outcome_unknown(error),
-                false => error,
-            }
+        outcome.map_err(|error| match is_outcome_unknown && !is_final_refusal(&request, &error) {
+            true => mark_outcome_unknown(error),
+            false => error,
         })
     }
 
@@ -147,6 +156,7 @@ impl TableWriter {
         request: &Arc<WriteRequest>,
     ) -> Result<Acknowledgment> {
         let Some(address) = address else { return Box::pin(self.execute_request(request)).await };
+        record_note(format_args!("forwarded to {address}"));
         let (rpc_client, is_bulk) = (&self.context.rpc_client, has_many_ids(&request.mutation));
         let reply = match is_bulk {
             true => {
@@ -184,7 +194,10 @@ impl TableWriter {
                 ),
             };
             if !has_succeeded {
-                return;
+                return record_note(format_args!(
+                    "a probe failed after {:.0?}",
+                    start_time.elapsed()
+                ));
             }
         }
     }

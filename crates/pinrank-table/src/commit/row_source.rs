@@ -49,6 +49,16 @@ pub trait RowSource: Send + Sync + 'static {
         selector: &RowSelector,
     ) -> Result<Vec<RoaringBitmap>>;
 
+    /// Like [`Self::find_rows`], for the `predicate` of a write, which may be a takedown.
+    async fn find_written_rows(
+        &self,
+        snapshot: &Snapshot,
+        segments: &[SegmentRef],
+        predicate: &str,
+    ) -> Result<Vec<RoaringBitmap>> {
+        self.find_rows(snapshot, segments, &RowSelector::Predicate(predicate.to_owned())).await
+    }
+
     /// Returns the live rows that have one of the sorted and unique `ids`, in any order. The
     /// `excluded` segments, which are few and may still be loading, are not searched.
     async fn find_ids(

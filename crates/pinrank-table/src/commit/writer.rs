@@ -64,7 +64,7 @@ pub struct WriterState {
     pub(super) rewrite_permits: Semaphore,
     /// Rotates delegated rewrites over the workers.
     pub(super) next_rewriter_index: AtomicUsize,
-    /// The ID that each table name had when it was last written to.
+    /// The ID that each table name had when this node last read it.
     table_ids: Cache<String, TableId>,
 }
 
@@ -203,10 +203,17 @@ impl TableWriter {
             }
         }
         let table_id = self.context.tables.read_head(name).await?.table_id;
-        self.table_ids.insert(name.to_owned(), table_id);
+        self.remember_table_id(name, table_id);
         match refusal {
             Some((refused_id, error)) if refused_id == table_id => Err(error),
             _ => route_to_table(table_id).await,
+        }
+    }
+
+    /// Saves the next write to table `name` a catalog read. A stale ID costs it a refused attempt.
+    pub(super) fn remember_table_id(&self, name: &str, table_id: TableId) {
+        if self.table_ids.get(name) != Some(table_id) {
+            self.table_ids.insert(name.to_owned(), table_id);
         }
     }
 

@@ -22,7 +22,6 @@ use crate::{SnapshotSelector, TableWriter};
 
 /// Bounds the rounds that follow rows which concurrent updates move out of the selected segments.
 const MAX_ROUND_COUNT: usize = 100;
-const SEGMENTS_PER_PATCH_COMPACTION: usize = 16;
 
 impl TableWriter {
     /// Merges the small segments of table `name`, rewrites segments and packs with many deleted
@@ -47,11 +46,8 @@ impl TableWriter {
     /// Compacts the patch lists and the bars that have grown too long.
     pub(crate) async fn compact_metadata(&self, name: &str) -> Result<()> {
         let head = self.context.tables.get_head(name).await?;
-        for segments in
-            patches::list_overpatched_segments(&head).chunks(SEGMENTS_PER_PATCH_COMPACTION)
-        {
-            self.commit_mutation(name, Mutation::CompactPatches { segments: segments.to_vec() })
-                .await?;
+        for segments in patches::plan_patch_compactions(&head) {
+            self.commit_mutation(name, Mutation::CompactPatches { segments }).await?;
         }
         if bars::needs_compaction(&head.bars) {
             self.commit_mutation(name, Mutation::CompactBars).await?;

@@ -8,6 +8,7 @@ use pinrank_core::{FileId, FileRef, Result};
 use roaring::RoaringBitmap;
 
 use crate::commit::WriteFiles;
+use crate::log::MAX_INLINE_BYTES;
 use crate::patch::sort_by_id;
 use crate::segment::{count_array_bytes, run_cpu_task};
 use crate::{Patch, PatchEdit, PatchValues, RowAddress, SegmentEntry, Snapshot, WriterContext};
@@ -22,6 +23,9 @@ const MAX_SHARED_FILE_BYTES: u64 = 4 << 20;
 /// A patch is kept if it is this many times as large as all later ones together, and not small.
 const KEPT_SIZE_RATIO: u64 = 2;
 const MIN_KEPT_BYTES: u64 = 64 << 10;
+const MAX_JOB_SEGMENT_COUNT: usize = 16;
+/// The positions of one job leave half of an inline log entry to later patches and other writes.
+const MAX_JOB_BYTES: usize = MAX_INLINE_BYTES / 2;
 
 /// Decides which patches of one snapshot's segments are compacted.
 struct PatchPolicy {
@@ -85,14 +89,42 @@ impl PatchPolicy {
     }
 }
 
-/// Returns the segments of `snapshot` whose patches should be compacted.
-pub(super) fn list_overpatched_segments(snapshot: &Snapshot) -> Vec<FileId> {
+/// Returns the segments of `snapshot` whose patches should be compacted, as one list for each commit.
+pub(super) fn plan_patch_compactions(snapshot: &Snapshot) -> Vec<Vec<FileId>> {
     let policy = PatchPolicy::new(snapshot);
     let needs_compaction = |entry: &&Arc<SegmentEntry>| {
         entry.patches.len() >= policy.list_limit
             || policy.find_first_wasteful_patch(entry).is_some()
     };
-    snapshot.segments.iter().filter(needs_compaction).map(|entry| entry.segment.file.id).collect()
+    divide_into_jobs(snapshot.segments.iter().filter(needs_compaction).map(|entry| {
+        let positions = list_positions(entry, policy.count_kept_patches(entry));
+        (entry.segment.file.id, positions.serialized_size())
+    }))
+}
+
+/// Each of `segments` comes with the bytes that its compaction adds to a log entry.
+fn divide_into_jobs(segments: impl Iterator<Item = (FileId, usize)>) -> Vec<Vec<FileId>> {
+    let (mut jobs, mut entry_bytes) = (Vec::<Vec<FileId>>::new(), 0);
+    for (segment_id, byte_count) in segments {
+        entry_bytes += byte_count;
+        match jobs.last_mut() {
+            Some(job) if job.len() < MAX_JOB_SEGMENT_COUNT && entry_bytes <= MAX_JOB_BYTES => {
+                job.push(segment_id)
+            }
+            _ => {
+                jobs.push(vec![segment_id]);
+                entry_bytes = byte_count;
+            }
+        }
+    }
+    jobs
+}
+
+/// Returns the live rows that the patches of `entry` after `kept_count` set.
+fn list_positions(entry: &SegmentEntry, kept_count: usize) -> RoaringBitmap {
+    let replaced = entry.patches[kept_count..].iter();
+    replaced.fold(RoaringBitmap::new(), |positions, patch| positions | &patch.positions)
+        - &*entry.deleted
 }
 
 /// One patch with the effect that the patches of `entry` after `kept_count` have on its live rows.
@@ -117,9 +149,7 @@ impl PatchCompaction {
             let replaced = &entry.patches[kept_count..];
             let columns = BTreeSet::from_iter(replaced.iter().flat_map(|patch| &patch.columns));
             let columns = Vec::from_iter(columns.into_iter().copied());
-            let positions = (replaced.iter())
-                .fold(RoaringBitmap::new(), |positions, patch| positions | &patch.positions)
-                - &*entry.deleted;
+            let positions = list_positions(entry, kept_count);
             let mut patch = None;
             if !positions.is_empty() {
                 let addresses =
@@ -162,5 +192,24 @@ impl PatchCompaction {
             kept_count: self.kept_count,
             added: self.patch.iter().chain(later_patches).cloned().collect(),
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn log_entry_of_each_job_fits_in_the_catalog() {
+        let list_job_lengths = |byte_count| {
+            let jobs = divide_into_jobs((0..20).map(|_| (FileId::generate(), byte_count)));
+            Vec::from_iter(jobs.iter().map(Vec::len))
+        };
+        let whole_segment_bytes =
+            RoaringBitmap::from_iter((0..1 << 17).step_by(2)).serialized_size();
+        assert!(whole_segment_bytes < MAX_INLINE_BYTES);
+        assert_eq!(list_job_lengths(whole_segment_bytes), [1; 20]);
+        assert_eq!(list_job_lengths(2000), [8, 8, 4]);
+        assert_eq!(list_job_lengths(100), [16, 4]);
     }
 }

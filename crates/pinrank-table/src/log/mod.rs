@@ -19,12 +19,12 @@ use serde::{Deserialize, Serialize};
 pub use self::append::{PreparedAppend, compare_head};
 pub use self::entry::{LogEntry, PatchEdit};
 pub use self::format::PayloadFormat;
-pub(crate) use self::payload::Payload;
+pub(crate) use self::payload::{MAX_INLINE_BYTES, Payload};
 pub(crate) use self::state::TableState;
 use crate::keys::TableKeys;
 use crate::{Snapshot, VersionSummary};
 
-/// The number of log records in one catalog read: at most 4 MiB.
+/// The number of log records in one catalog read: at most 8 MiB.
 const PAGE_RECORD_COUNT: u64 = 256;
 /// A read of at most this many current records usually has a query waiting for it.
 const MAX_URGENT_RECORD_COUNT: u64 = 16;

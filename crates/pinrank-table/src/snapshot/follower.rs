@@ -13,16 +13,17 @@ use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep};
 
 use super::{Snapshot, SnapshotCache};
-use crate::Tables;
 use crate::keys::format_head_key;
 use crate::log::{LogRecord, TableLog, TableState};
 use crate::tables::{IDLE_TIMEOUT, RETRY_DELAY};
+use crate::{PatchFiles, Tables};
 
 /// A watch that is this far behind the node's reads is reopened, on the endpoint that answered them.
 /// etcd takes up to 100 ms to synchronize a new watch. See journal/watch-lag.md.
 const MAX_WATCH_LAG: Duration = Duration::from_millis(150);
 /// Limits the reopenings while an overloaded catalog delays every watch.
 const MIN_WATCH_DURATION: Duration = Duration::from_secs(2);
+const KEY_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 /// The tables that this node follows.
 #[derive(Clone, Default)]
@@ -56,7 +57,7 @@ impl OpenTables {
         should_close
     }
 
-    async fn run_follower(self, cache: Arc<SnapshotCache>) {
+    async fn run_follower(self, cache: Arc<SnapshotCache>, patch_files: PatchFiles) {
         let table_id = cache.log.table_id();
         let is_idle = |table: &OpenTable| {
             table.last_used.elapsed() >= IDLE_TIMEOUT && cache.head.receiver_count() == 0
@@ -81,6 +82,7 @@ impl OpenTables {
         tokio::select! {
             () = close_when_idle => {}
             () = close_when_dropped => {}
+            () = follow_value_key(&cache, &patch_files) => {}
         }
     }
 }
@@ -103,6 +105,11 @@ impl Tables {
         result
     }
 
+    /// Returns whether this node follows `table_id`. That does not count as a use of the table.
+    pub(crate) fn is_open(&self, table_id: TableId) -> bool {
+        self.inner.open_tables.0.lock().contains_key(&table_id)
+    }
+
     /// Returns the newest version of `table_id` that this node has seen. It may be stale.
     pub(crate) async fn get_newest_seen(&self, table_id: TableId) -> Result<Arc<Snapshot>> {
         Ok(self.open_cache(table_id).await?.head.borrow().clone())
@@ -122,8 +129,27 @@ impl Tables {
             }
         };
         let cache = Arc::new(SnapshotCache::new(log, head));
-        self.spawn_task(self.inner.open_tables.clone().run_follower(cache.clone()));
+        let patch_files = self.patch_files().clone();
+        self.spawn_task(self.inner.open_tables.clone().run_follower(cache.clone(), patch_files));
         Ok(cache)
+    }
+}
+
+/// Keeps the head's value key cached, so that no update, and no read after it, waits for a worker.
+async fn follow_value_key(cache: &SnapshotCache, patch_files: &PatchFiles) {
+    let get_key_file = || cache.head.borrow().value_key;
+    loop {
+        let Some(file) = get_key_file() else {
+            sleep(KEY_CHECK_INTERVAL).await;
+            continue;
+        };
+        // After a failure, the first use reads the key and reports the error.
+        let _ = patch_files.read_key(file).await;
+        while get_key_file() == Some(file) {
+            sleep(KEY_CHECK_INTERVAL).await;
+        }
+        // No pin protected the read, so it may have ended after an erasure emptied the cache.
+        patch_files.evict_files(&[file.id]).await;
     }
 }
 

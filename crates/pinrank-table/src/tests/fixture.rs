@@ -205,7 +205,7 @@ pub async fn list_packs(node: &Tables, segment: &SegmentRef) -> Result<Vec<FileR
 
 /// Returns positions whose bitmap is too large for a catalog value.
 pub fn create_scattered_positions() -> impl Iterator<Item = u32> {
-    (0..SEGMENT_ROW_COUNT).step_by(20)
+    (0..SEGMENT_ROW_COUNT).step_by(10)
 }
 
 pub async fn sleep_seconds(seconds: u64) {

@@ -8,6 +8,7 @@ use pinrank_core::api::Retention;
 use pinrank_core::{CommitId, ErrorCode, FileId, Result, SnapshotId};
 
 use super::fixture::*;
+use crate::patch::ValueKey;
 use crate::{LogEntry, SnapshotSelector};
 
 #[tokio::test(start_paused = true)]
@@ -163,5 +164,21 @@ async fn head_subscription_follows_creates_commits_and_drops() -> Result<()> {
     let other_id = node.read_head("other").await?.table_id;
     assert_eq!(Vec::from_iter(heads.borrow().keys().copied()), [other_id]);
     assert!(single_head.has_changed().is_err());
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn follower_caches_only_the_value_key_of_the_head() -> Result<()> {
+    let cluster = Cluster::start(HEAD_ONLY).await?;
+    let (follower, upload) = (cluster.start_node(), cluster.node.storage().begin_upload().await?);
+    follower.get_head(TABLE).await?;
+    for _ in 0..2 {
+        let (key, mut draft) =
+            (ValueKey::generate(&upload).await?, Draft::begin(&cluster.node).await?);
+        draft.entry.value_key = Some(key.file);
+        draft.commit().await?;
+        sleep_seconds(5).await;
+        assert_eq!(follower.patch_files().list_files(), [key.file.id]);
+    }
     Ok(())
 }

@@ -1,12 +1,13 @@
-//! What a write by ID costs, and what it never waits for. The clock is paused.
+//! What a takedown costs, and what it never waits for. The clock is paused.
 
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
+use pinrank_core::ErrorCode;
 use pinrank_core::api::{Erase, ErasureState};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::harness::{Cluster, TABLE, create_rows, select_ids};
 use crate::model::{Selector, Write};
@@ -34,7 +35,8 @@ async fn a_takedown_costs_one_lookup_and_one_transaction() {
         let read_count = coordinator.source.call_count.load(Ordering::Relaxed) as usize;
         [catalog_call_count, read_count, cluster.storage.list_stored_files().await.unwrap().len()]
     };
-    for takedown in list_takedowns(0) {
+    let predicates = [Write::SetLabel(Selector::Label(1), 2), Write::Delete(Selector::Label(2))];
+    for takedown in list_takedowns(0).into_iter().chain(predicates) {
         let [catalog_call_count, read_count, file_count] = count_work().await;
         assert_eq!(node_with_route.commit(takedown).await.row_count, 2);
         assert_eq!(count_work().await, [catalog_call_count + 1, read_count + 1, file_count]);
@@ -138,4 +140,29 @@ async fn takedowns_leave_a_coordinator_that_is_cut_off_from_the_catalog() {
     assert_eq!(node.commit(Write::Delete(select_ids([0]))).await.row_count, 1);
     // The transaction and the probe: the write did not wait for the catalog client's retries.
     assert_eq!(coordinator.faults.count_calls(), call_count + 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeated_predicate_does_not_wait_for_its_evaluation() {
+    let (_cluster, node) = Cluster::start_with_table(&create_rows(0..10, 0)).await;
+    let write = Write::SetLabel(Selector::Label(0), 1);
+    let acknowledgment = node.try_commit(&write, Some("repeated")).await.unwrap();
+    node.source.bulk_delay_ms.store(3_600_000, Ordering::Relaxed);
+    let start_time = Instant::now();
+    assert_eq!(node.try_commit(&write, Some("repeated")).await, Ok(acknowledgment));
+    assert!(start_time.elapsed() < Duration::from_secs(60));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_final_refusal_does_not_wait_for_a_coordinator_that_is_cut_off() {
+    let (cluster, _) = Cluster::start_with_table(&create_rows(0..10, 0)).await;
+    let (coordinator, router) = cluster.add_coordinator(0).await;
+    let node = cluster.add_node(0).await;
+    node.route_to(&router);
+    node.commit(Write::SetLabel(select_ids([1]), 1)).await;
+    coordinator.faults.set_partitioned(true);
+    let write = Write::BasedOn(1, Box::new(Write::Delete(select_ids([1]))));
+    let start_time = Instant::now();
+    assert_eq!(node.try_commit(&write, None).await.unwrap_err().code, ErrorCode::Conflict);
+    assert!(start_time.elapsed() < Duration::from_secs(1));
 }
