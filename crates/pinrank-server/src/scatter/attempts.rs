@@ -15,6 +15,9 @@ use crate::search::protocol::Refusal;
 
 /// A request waits this long for an unreachable owner to return, or for a substitute to be assigned.
 const UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// A coordinator that reaches only its own search role is probably cut off, so it waits just long
+/// enough for the controller to assign a substitute.
+const ISOLATED_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// One part of a request.
 pub(super) struct Attempt {
@@ -123,6 +126,9 @@ impl NodeChooser<'_> {
         let evaluate_node = |node_index: usize| {
             let (node, mut availability) =
                 (&self.routes.nodes[node_index], self.availabilities[node_index]);
+            if self.routes.is_unready[node_index] {
+                availability = availability.max(Availability::Recovering);
+            }
             for attempt in
                 self.list_history(shard_index).filter(|attempt| Arc::ptr_eq(&attempt.node, node))
             {
@@ -183,11 +189,13 @@ impl NodeChooser<'_> {
                 (is_lost, error)
             })
             .min_by_key(|&(is_lost, error)| (is_lost, error.code == ErrorCode::Unavailable));
+        let can_substitute = |(index, &availability): (usize, &Availability)| {
+            availability < Availability::Unreachable
+                && (Some(index) != self.routes.local_index
+                    || self.now - self.start_time < ISOLATED_TIMEOUT)
+        };
         let may_get_substitute = failure.is_none_or(|(is_lost, _)| is_lost)
-            && self
-                .availabilities
-                .iter()
-                .any(|&availability| availability < Availability::Unreachable);
+            && self.availabilities.iter().enumerate().any(can_substitute);
         if (may_get_substitute || running.next().is_some())
             && self.now - self.start_time < UNREACHABLE_TIMEOUT
         {

@@ -1,6 +1,7 @@
 //! One search node as a coordinator sees it: its unanswered messages and its health.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -23,6 +24,8 @@ pub(super) enum Availability {
     Late,
     /// It lacks the shard's segments or the snapshot.
     Loading,
+    /// It is missing or catching up, according to the assignment.
+    Recovering,
     /// It is presumed dead.
     Unreachable,
 }
@@ -34,6 +37,8 @@ pub(super) struct RemoteNode {
     pub latencies: Arc<LaneLatencies>,
     pub delay: Mutex<DelayEstimate>,
     pub lanes: [Mutex<LaneActivity>; Lane::COUNT],
+    /// Whether its membership has ended. It may still answer pings, but learns of no new version.
+    pub has_left: AtomicBool,
 }
 
 #[derive(Default)]
@@ -105,9 +110,10 @@ impl RemoteNode {
         }
     }
 
-    /// Returns what pings alone show.
+    /// Returns what pings and the membership show.
     pub fn get_ping_availability(&self) -> Availability {
         match self.rpc_client.get_peer_state(&self.address) {
+            _ if self.has_left.load(Ordering::Relaxed) => Availability::Unreachable,
             PeerState::Responsive | PeerState::Degraded => Availability::Ready,
             PeerState::Late => Availability::Late,
             PeerState::Unreachable => Availability::Unreachable,
@@ -144,6 +150,7 @@ mod tests {
             latencies: Arc::default(),
             delay: Mutex::default(),
             lanes: Default::default(),
+            has_left: false.into(),
         })
     }
 

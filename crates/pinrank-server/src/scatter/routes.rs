@@ -1,6 +1,7 @@
 //! The stored assignment of shards, resolved to the search nodes that are members now.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use parking_lot::Mutex;
 use pinrank_catalog::{Membership, NodeInfo};
@@ -18,6 +19,10 @@ pub(super) struct Routes {
     members: Arc<Vec<NodeInfo>>,
     /// Sorted by ID. The other fields and the methods name a node by its index here.
     pub nodes: Vec<Arc<RemoteNode>>,
+    /// Whether each node is one of [`Assignment::unready_nodes`].
+    pub is_unready: Vec<bool>,
+    /// The coordinator itself, if it is a search node.
+    pub local_index: Option<usize>,
     /// For each group, the owner of each shard.
     owners: Vec<Vec<Option<u16>>>,
     /// The members of each group.
@@ -92,12 +97,19 @@ impl RouteCache {
                     latencies: self.latencies.clone(),
                     delay: Mutex::default(),
                     lanes: Default::default(),
+                    has_left: false.into(),
                 })
             })
         };
         let nodes = members.iter().filter(|member| member.roles.search).map(get_node).collect();
         let mut routes =
             Routes { assignment: assignment.clone(), members, nodes, ..Routes::default() };
+        routes.local_index = routes.find_index(self.membership.local_node().id);
+        routes.is_unready =
+            routes.nodes.iter().map(|node| assignment.unready_nodes.contains(&node.id)).collect();
+        for node in previous.nodes.iter().filter(|node| routes.find_index(node.id).is_none()) {
+            node.has_left.store(true, Ordering::Relaxed);
+        }
         for group in &assignment.groups {
             let find_index = |&node_id: &NodeId| routes.find_index(node_id);
             let owners = group.owners.iter().map(|owner| Some(find_index(owner)? as u16)).collect();

@@ -20,11 +20,15 @@ impl SearchService {
     pub async fn run_code_updates(self: Arc<Self>, heads: watch::Receiver<HeadSnapshots>) {
         loop {
             sleep(UPDATE_INTERVAL).await;
-            let snapshots = Vec::from_iter(heads.borrow().values().cloned());
-            for snapshot in &snapshots {
-                // A search that needs the codes tries again, and reports the error.
-                self.update_codes(snapshot).await.ok();
-            }
+            self.update_all_codes(&heads).await;
+        }
+    }
+
+    pub async fn update_all_codes(&self, heads: &watch::Receiver<HeadSnapshots>) {
+        let snapshots = Vec::from_iter(heads.borrow().values().cloned());
+        for snapshot in &snapshots {
+            // A search that needs the codes tries again, and reports the error.
+            self.update_codes(snapshot).await.ok();
         }
     }
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use pinrank_core::{Error, EvaluationCache, FileId, Result, TableSchema};
@@ -46,6 +47,8 @@ pub(super) struct LoadedSegment {
     pub filter_codes: FilterCodes,
     /// Whether an optimization is scheduled or running.
     pub is_optimizing: watch::Sender<bool>,
+    /// Whether the index has been optimized, or needed no optimization when it was loaded.
+    is_indexed: AtomicBool,
     /// The size of the rows when they are in memory, without their IDs.
     pub row_bytes: usize,
     /// That of any version. Only the ID column, the vector column and the metric apply to the rows.
@@ -87,6 +90,7 @@ impl LoadedSegment {
             id,
             row_bytes: column_bytes.saturating_sub(ids.inner().len()),
             id_index,
+            is_indexed: AtomicBool::new(!index.needs_optimization()),
             patches: SegmentPatches::new(files.clone()),
             state: Mutex::new((
                 rows,
@@ -117,6 +121,11 @@ impl LoadedSegment {
 
     pub fn is_optimizing(&self) -> bool {
         *self.is_optimizing.borrow()
+    }
+
+    /// Returns whether its first optimization is pending. A refit gains far less than that one.
+    pub fn is_flat(&self) -> bool {
+        self.is_optimizing() && !self.is_indexed.load(Ordering::Relaxed)
     }
 
     pub fn is_in_memory(&self) -> bool {
@@ -173,6 +182,7 @@ impl LoadedSegment {
         let Some(optimized) = self.get_index().optimize() else { return Ok(()) };
         self.filter_codes.reorder_rows(&optimized);
         self.replace_state(None, Some(optimized));
+        self.is_indexed.store(true, Ordering::Relaxed);
         self.files.as_ref().map_or(Ok(()), |files| {
             write_index_file(files, &self.schema, &self.get_index(), &self.usage.query_sample)
         })

@@ -26,6 +26,7 @@ pub(crate) mod placement;
 mod preload;
 pub(crate) mod protocol;
 mod records;
+mod recovery;
 mod residency;
 mod row_file;
 mod row_gather;
@@ -61,6 +62,7 @@ use self::ownership::OwnershipTracker;
 use self::patch_loader::PatchLoader;
 use self::placement::{AssignmentWatch, GetNodeReport};
 pub use self::protocol::Priority;
+use self::recovery::Recovery;
 use self::scheduler::Scheduler;
 #[cfg(test)]
 pub(crate) use self::segment_cache::SEGMENT_IDLE_TIMEOUT;
@@ -78,9 +80,9 @@ const MAX_LIVE_MASK_BYTES: usize = 64 << 20;
 #[derive(Clone)]
 pub struct SearchNode {
     service: Arc<SearchService>,
-    tracker: Arc<OwnershipTracker>,
+    recovery: Arc<Recovery>,
     is_ready: watch::Receiver<bool>,
-    _tasks: Arc<[AbortOnDropHandle<()>; 4]>,
+    _tasks: Arc<[AbortOnDropHandle<()>; 5]>,
 }
 
 impl SearchNode {
@@ -130,20 +132,28 @@ impl SearchNode {
         let kind = if has_files { CacheKind::Disk } else { CacheKind::Memory };
         storage.register_cache(Arc::downgrade(&cache), kind).await?;
         let (ready_sender, is_ready) = watch::channel(false);
+        let recovery = Recovery::new(service.clone(), tracker.clone());
         let tasks = [
+            tokio::spawn(recovery.clone().run()),
             tokio::spawn(tracker.clone().run(ready_sender)),
             tokio::spawn(tracker.speed.clone().run_samples()),
             tokio::spawn(service.segments.clone().run_maintenance()),
             tokio::spawn(service.clone().run_code_updates(tracker.heads.clone())),
         ];
-        Ok(Self { service, tracker, is_ready, _tasks: Arc::new(tasks.map(AbortOnDropHandle::new)) })
+        Ok(Self {
+            service,
+            recovery,
+            is_ready,
+            _tasks: Arc::new(tasks.map(AbortOnDropHandle::new)),
+        })
     }
 
     /// Adds the handlers for ranking, finding rows, taking rows, preloading and reports.
     pub fn add_routes(&self, router: &mut Router) {
         self.service.add_routes(router);
-        let tracker = self.tracker.clone();
-        router.add(move |GetNodeReport {}| std::future::ready(Ok(tracker.create_report())));
+        let recovery = self.recovery.clone();
+        router
+            .add(move |request: GetNodeReport| std::future::ready(recovery.create_report(request)));
     }
 
     /// Returns whether the node has finished its first attempt to load every segment that it owns.

@@ -56,22 +56,37 @@ impl OwnershipTracker {
         }
     }
 
-    pub fn create_report(&self) -> NodeReport {
+    pub fn create_report(&self, is_recovering: bool) -> NodeReport {
         let (mut loaded_shards, mut unready_shards) = (BTreeSet::new(), BTreeSet::new());
         for (TableSegment { segment, .. }, _) in self.list_owned_segments() {
             let loaded = self.segments.find_segment(segment.file.id);
             loaded_shards.extend(loaded.is_some().then_some(segment.shard));
-            unready_shards.extend(
-                loaded.is_none_or(|loaded| loaded.is_optimizing()).then_some(segment.shard),
-            );
+            unready_shards
+                .extend(loaded.is_none_or(|loaded| loaded.is_flat()).then_some(segment.shard));
         }
-        let status = self.segments.get_status();
+        let (status, speed) = (self.segments.get_status(), self.speed.estimate_speed());
         NodeReport {
-            speed: self.speed.get_speed(),
+            speed: speed.mean,
+            speed_error: speed.relative_error,
+            is_recovering,
             budget_bytes: status.budget_bytes,
             required_bytes: status.required_bytes,
             ready_shards: &loaded_shards - &unready_shards,
             loaded_shards,
+        }
+    }
+
+    /// Returns when the segments that are routed to the node have been loaded and indexed, or have
+    /// failed to.
+    pub async fn prepare_routed_segments(&self) {
+        let mut routed = self.list_owned_segments();
+        routed.retain(|(_, urgency)| *urgency == Urgency::NewRows);
+        self.load_segments(routed.clone()).await;
+        for (source, _) in routed {
+            let loaded = self.segments.find_segment(source.segment.file.id);
+            if let Some(loaded) = loaded.filter(|loaded| loaded.is_flat()) {
+                self.segments.wait_until_optimized(&loaded).await;
+            }
         }
     }
 

@@ -1,17 +1,18 @@
-//! Measures how fast this machine scans, including the time that other tenants take from it.
+//! Measures how fast this machine scans, including the time that its host takes from it.
 //!
 //! It times a fixed task instead of the real passes. Those grow when a node slows down, which makes
-//! them more efficient and hides the difference.
+//! them more efficient and hides the difference. See journal/search-placement.md.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use pinrank_core::Metric;
-use pinrank_core::blocking::run_blocking;
 use pinrank_index::{ScanQuery, ScanTarget, Scanner, SegmentIndex};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use rustix::time::{ClockId, clock_gettime};
 use tokio::time::sleep;
 
 const DIMENSION: usize = 128;
@@ -19,18 +20,46 @@ const ROW_COUNT: usize = 4096;
 const QUERY_COUNT: usize = 16;
 /// Longer than the time slices in which a host shares a core.
 const SAMPLE_DURATION: Duration = Duration::from_millis(20);
-const SAMPLE_INTERVAL: Duration = Duration::from_secs(4);
-/// The estimate follows a change within about half a minute. Shorter ones do not pay for a move.
-const SAMPLE_WEIGHT: f64 = 1.0 / 8.0;
-/// A node is busy while it starts, so its first estimate is the best of this many samples.
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(2);
+/// The samples of 48 s. A shorter slowdown does not pay for moves.
+const WINDOW_SAMPLE_COUNT: usize = 24;
 const INITIAL_SAMPLE_COUNT: usize = 3;
+/// The relative deviation of one imaginary sample, so that a few that agree by chance prove little.
+const PRIOR_DEVIATION: f64 = 0.25;
+
+/// The row-query pairs that all scan threads together scan in a second.
+#[derive(Clone, Copy)]
+pub(super) struct SpeedEstimate {
+    pub mean: f64,
+    /// Two standard errors, relative to `mean`.
+    pub relative_error: f64,
+}
+
+/// The latest samples.
+#[derive(Default)]
+pub(super) struct SpeedWindow(VecDeque<f64>);
+
+impl SpeedWindow {
+    pub fn add_sample(&mut self, sample: f64) {
+        self.0.push_front(sample);
+        self.0.truncate(WINDOW_SAMPLE_COUNT);
+    }
+
+    /// A change of speed raises the error until it has lasted for most of the window.
+    pub fn estimate_speed(&self) -> SpeedEstimate {
+        let count = self.0.len() as f64;
+        let mean = self.0.iter().sum::<f64>() / count;
+        let deviations = self.0.iter().map(|sample| sample / mean - 1.0).chain([PRIOR_DEVIATION]);
+        let square_sum: f64 = deviations.map(|deviation| deviation * deviation).sum();
+        SpeedEstimate { mean, relative_error: 2.0 * square_sum.sqrt() / count }
+    }
+}
 
 pub(super) struct SpeedMeter {
     scanner: Scanner,
     queries: Vec<ScanQuery>,
     thread_count: usize,
-    /// The row-query pairs that one thread scans in a second.
-    thread_speed: Mutex<f64>,
+    window: Mutex<SpeedWindow>,
 }
 
 impl SpeedMeter {
@@ -51,15 +80,13 @@ impl SpeedMeter {
         };
         let queries = (0..QUERY_COUNT).map(create_query).collect();
         let meter =
-            Self { scanner: Scanner::new(1), queries, thread_count, thread_speed: 0.0.into() };
-        *meter.thread_speed.lock() =
-            (0..INITIAL_SAMPLE_COUNT).map(|_| meter.take_sample()).fold(0.0, f64::max);
+            Self { scanner: Scanner::new(1), queries, thread_count, window: Mutex::default() };
+        (0..INITIAL_SAMPLE_COUNT).for_each(|_| meter.take_sample());
         meter
     }
 
-    /// Returns the row-query pairs that all scan threads together scan in a second.
-    pub fn get_speed(&self) -> f64 {
-        *self.thread_speed.lock() * self.thread_count as f64
+    pub fn estimate_speed(&self) -> SpeedEstimate {
+        self.window.lock().estimate_speed()
     }
 
     /// Updates the estimate. Never returns.
@@ -67,22 +94,38 @@ impl SpeedMeter {
         loop {
             sleep(SAMPLE_INTERVAL).await;
             let meter = self.clone();
-            if let Ok(sample) = run_blocking(move || Ok(meter.take_sample())).await {
-                let mut speed = self.thread_speed.lock();
-                *speed += SAMPLE_WEIGHT * (sample - *speed);
-            }
+            tokio::task::spawn_blocking(move || meter.take_sample()).await.ok();
         }
     }
 
-    fn take_sample(&self) -> f64 {
-        let mut speed = 0.0;
+    /// The node's own threads must not make it seem slow, so the time in the run queue counts as if
+    /// the task had run. Time in which the process or the whole machine is stopped does not.
+    fn take_sample(&self) {
         self.scanner.run_on_scan_thread(|| {
+            let (start_wait, start_cpu) = (read_run_queue_seconds(), read_cpu_seconds());
             let (start_time, mut pair_count) = (Instant::now(), 0);
-            while start_time.elapsed() < SAMPLE_DURATION {
+            while pair_count == 0 || start_time.elapsed() < SAMPLE_DURATION {
                 pair_count += self.scanner.rank(&self.queries).len() * ROW_COUNT;
             }
-            speed = pair_count as f64 / start_time.elapsed().as_secs_f64();
+            let (seconds, cpu) =
+                (start_time.elapsed().as_secs_f64(), read_cpu_seconds() - start_cpu);
+            let wait =
+                read_run_queue_seconds().zip(start_wait).map_or(0.0, |(end, start)| end - start);
+            let contention = if cpu > 0.0 { (cpu + wait).min(seconds) / cpu } else { 1.0 };
+            let speed = (pair_count * self.thread_count) as f64 / seconds * contention;
+            self.window.lock().add_sample(speed);
         });
-        speed
     }
+}
+
+/// Returns the CPU time of the calling thread.
+fn read_cpu_seconds() -> f64 {
+    let time = clock_gettime(ClockId::ThreadCPUTime);
+    time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
+}
+
+/// Returns how long the calling thread has waited for a core, if the kernel reports it.
+fn read_run_queue_seconds() -> Option<f64> {
+    let statistics = std::fs::read_to_string("/proc/thread-self/schedstat").ok()?;
+    Some(statistics.split(' ').nth(1)?.parse::<f64>().ok()? / 1e9)
 }

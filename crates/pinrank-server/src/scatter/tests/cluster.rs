@@ -1,6 +1,6 @@
 //! An in-process cluster of real and mock search nodes.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -39,10 +39,10 @@ pub struct TestCluster {
     pub tables: Tables,
     pub search: SearchCluster,
     pub membership: Membership,
-    mock_memberships: Vec<Membership>,
+    pub mock_memberships: Vec<Membership>,
     mock_servers: Vec<TestServer>,
-    /// The controller takes these for healthy, so that requests meet their faults.
-    mock_addresses: Arc<Mutex<HashSet<String>>>,
+    /// By address. The controller takes mock nodes for healthy, so that requests meet their faults.
+    pub mock_reports: Arc<Mutex<HashMap<String, NodeReport>>>,
     _controller: AbortOnDropHandle<()>,
     rng: StdRng,
 }
@@ -110,7 +110,7 @@ pub async fn join_node(
 pub fn start_controller<F: Future<Output = pinrank_core::Result<NodeReport>> + Send>(
     tables: Tables,
     membership: Membership,
-    get_report: impl Fn(NodeInfo) -> F + Send + Sync + 'static,
+    get_report: impl Fn(String, GetNodeReport) -> F + Send + Sync + 'static,
 ) -> AbortOnDropHandle<()> {
     AbortOnDropHandle::new(tokio::spawn(async move {
         Controller::default().run_rounds(&tables, &membership, get_report).await
@@ -128,20 +128,20 @@ impl TestCluster {
         let clock = ClusterClock::start(catalog.clone()).await.unwrap();
         let membership = join_node(&catalog, NodeId([0; 16]), "", None).await;
         let tables = Tables::new(catalog.clone(), Storage::in_memory(catalog.clone()), clock);
-        let (mock_addresses, client) = (Arc::<Mutex<HashSet<_>>>::default(), create_client());
-        let mocks = mock_addresses.clone();
-        let get_report = move |node: NodeInfo| {
-            let (is_mock, client) = (mocks.lock().contains(&node.address), client.clone());
+        let (mock_reports, client) = (Arc::<Mutex<HashMap<_, _>>>::default(), create_client());
+        let mocks = mock_reports.clone();
+        let get_report = move |address: String, request: GetNodeReport| {
+            let (mock_report, client) = (mocks.lock().get(&address).cloned(), client.clone());
             async move {
-                match is_mock {
-                    true => Ok(create_mock_report()),
-                    false => client.call(&node.address, &GetNodeReport {}, TEST_TIMEOUT).await,
+                match mock_report {
+                    Some(report) => Ok(report),
+                    None => client.call(&address, &request, TEST_TIMEOUT).await,
                 }
             }
         };
         Self {
             _controller: start_controller(tables.clone(), membership.clone(), get_report),
-            mock_addresses,
+            mock_reports,
             tables,
             search: SearchCluster::new(
                 catalog,
@@ -189,20 +189,15 @@ impl TestCluster {
     }
 
     pub async fn add_mock_address(&mut self, search_group: u32, address: &str) {
-        self.mock_addresses.lock().insert(address.to_owned());
+        self.mock_reports.lock().insert(address.to_owned(), create_mock_report());
         let membership = self.register_node(address, Some(search_group)).await;
         self.wait_until_assigned(&membership).await;
         self.mock_memberships.push(membership);
     }
 
     async fn wait_until_assigned(&self, membership: &Membership) {
-        let has_node = |routes: Arc<Routes>| {
-            routes
-                .assignment
-                .groups
-                .iter()
-                .any(|group| group.members.contains_key(&membership.local_node().id))
-        };
+        let has_node =
+            |routes: Arc<Routes>| routes.assignment.has_member(membership.local_node().id);
         wait_until(|| self.search.state.routes.get_routes().is_ok_and(has_node)).await;
     }
 

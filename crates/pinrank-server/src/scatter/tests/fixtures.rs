@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use pinrank_core::api::RowSelector;
-use pinrank_core::{CommitId, Error, FileId, SnapshotId, TableId};
+use pinrank_core::{CommitId, Error, FileId, NodeId, SnapshotId, TableId};
 use pinrank_index::Hit;
 use pinrank_rpc::testing::{check_call_fixtures, check_fixture};
 use pinrank_rpc::trace::RequestId;
@@ -82,12 +82,14 @@ async fn search_messages_match_their_fixtures() {
     let shards = BTreeSet::from([ShardId::from_index(5)]);
     let report = NodeReport {
         speed: 1.5,
+        speed_error: 0.25,
+        is_recovering: true,
         budget_bytes: 2,
         required_bytes: 3,
         loaded_shards: shards.clone(),
         ready_shards: shards,
     };
-    check_call_fixtures(&GetNodeReport {}, &report);
+    check_call_fixtures(&GetNodeReport { node_id: NodeId([4; 16]), was_missing: true }, &report);
     check_fixture("priorities", &[Priority::Interactive, Priority::Batch]);
 }
 

@@ -6,5 +6,6 @@ mod faults;
 mod fixtures;
 mod loading;
 mod memory;
+mod recovery;
 mod simulation;
 pub(crate) mod table;

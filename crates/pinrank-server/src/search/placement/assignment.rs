@@ -1,6 +1,6 @@
 //! The stored assignment of shards to search nodes. It is the same for all tables.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,6 +19,10 @@ const RETRY_DELAY: Duration = Duration::from_millis(500);
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Assignment {
     pub groups: Vec<Group>,
+    /// The owners of rows that are missing, or have not caught up since. Searches use them last.
+    pub unready_nodes: BTreeSet<NodeId>,
+    /// The last known address of each member.
+    pub addresses: BTreeMap<NodeId, String>,
 }
 
 /// Nodes that together hold one replica of every shard.
@@ -54,6 +58,10 @@ impl Group {
 }
 
 impl Assignment {
+    pub fn has_member(&self, node: NodeId) -> bool {
+        self.groups.iter().any(|group| group.members.contains_key(&node))
+    }
+
     /// Lists the nodes that must keep `shard` loaded, with repetitions.
     pub fn list_holders(&self, shard: ShardId) -> impl Iterator<Item = NodeId> {
         self.groups
@@ -61,7 +69,8 @@ impl Assignment {
             .flat_map(move |group| [group.get_owner(shard), group.get_next_owner(shard)])
     }
 
-    /// Returns the shard whose owners have the least of a table's `row_counts` for their weights.
+    /// Returns the shard whose owners would have the least of a table's `row_counts` for their
+    /// weights, with the rows of an average shard more.
     ///
     /// Rows that have all their owners in common count once more. That scatters the other replicas
     /// of one node's rows over many nodes, which share its load when it is gone. Ties, as in a new
@@ -77,9 +86,11 @@ impl Assignment {
                 .for_each(|owner| *node_rows.entry(owner).or_default() += row_count as f64);
             *shared_rows.entry(owners).or_default() += row_count as f64;
         }
+        let used_count = row_counts.iter().filter(|&&row_count| row_count > 0).count();
+        let mean_rows = row_counts.iter().sum::<u64>() as f64 / used_count.max(1) as f64;
         let compute_cost = |shard: ShardId| {
             let owners = &owner_lists[shard.get_index()];
-            let added_rows = shared_rows[owners] / 4.0;
+            let added_rows = mean_rows + shared_rows[owners] / 4.0;
             let costs = self.groups.iter().zip(owners).map(|(group, owner)| {
                 // Relative to the group's mean, so that a group of fast nodes counts as much as any.
                 let share =

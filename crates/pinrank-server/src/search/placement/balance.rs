@@ -2,8 +2,10 @@
 //!
 //! A search scans one table, so each table is balanced, and so is their sum. Every move lowers the
 //! sum of the squared loads over the weights, so with constant weights the moves come to an end.
+//! Measured weights are never constant, so a move also needs an imbalance beyond their errors.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use itertools::Itertools;
 use pinrank_core::NodeId;
@@ -12,7 +14,10 @@ use pinrank_table::ShardId;
 use super::assignment::{Group, Move};
 use super::planner::ClusterView;
 
-/// A shard moves if its owner is this many times as loaded as the target would be with it.
+/// A shard moves only from a node whose load is above this range, or to one whose load is below it,
+/// relative to the group's mean. A search waits for the slowest node, so the upper limit is tighter.
+const BALANCED_LOADS: Range<f64> = 0.85..1.1;
+/// Its owner must also be this many times as loaded as the target would be with it.
 const MIN_MOVE_GAIN: f64 = 1.08;
 /// A node is given no further move while it is preparing this load: about one full segment.
 const MAX_MOVING_LOAD: f64 = 100_000.0 * 128.0;
@@ -48,12 +53,23 @@ impl ShardLoads {
 /// A live member, as it will be once the group's moves have finished.
 struct NodeLoad {
     weight: f64,
+    /// The factor by which `weight` may be wrong.
+    uncertainty: f64,
     /// Indexed like [`ShardLoads::shards`].
     table_loads: Vec<f64>,
     moving_load: f64,
 }
 
 impl NodeLoad {
+    fn new(weight: f64, uncertainty: f64, loads: &ShardLoads) -> Self {
+        Self {
+            weight,
+            uncertainty,
+            table_loads: vec![0.0; loads.table_count + 1],
+            moving_load: 0.0,
+        }
+    }
+
     fn add_shard(&mut self, shard: &[(usize, f64)], factor: f64) {
         shard.iter().for_each(|&(index, load)| self.table_loads[index] += factor * load);
     }
@@ -99,10 +115,9 @@ pub(super) fn plan_moves(groups: &mut [Group], group_index: usize, view: &Cluste
 
 impl<'a> Balancer<'a> {
     fn new(view: &'a ClusterView, group: &'a mut Group) -> Self {
-        let members = group.members.iter().filter(|(node, _)| view.live_nodes.contains_key(node));
-        let mut nodes = BTreeMap::from_iter(members.map(|(&node, &weight)| {
-            let table_loads = vec![0.0; view.loads.table_count + 1];
-            (node, NodeLoad { weight, table_loads, moving_load: 0.0 })
+        let mut nodes = BTreeMap::from_iter(group.members.iter().filter_map(|(&node, &weight)| {
+            let uncertainty = view.find_report(node)?.get_weight_uncertainty();
+            Some((node, NodeLoad::new(weight, uncertainty, &view.loads)))
         }));
         for (shard, loads) in &view.loads.shards {
             if let Some(node) = nodes.get_mut(&group.get_next_owner(*shard)) {
@@ -129,15 +144,32 @@ impl<'a> Balancer<'a> {
         costs.min_by(|left, right| left.1.total_cmp(&right.1))
     }
 
-    /// Returns the index of the shard whose move gains most, and its target.
+    /// Returns the live members as one node, whose costs are their means.
+    fn sum_nodes(&self) -> NodeLoad {
+        let mut sum = NodeLoad::new(0.0, 1.0, &self.view.loads);
+        for node in self.nodes.values() {
+            sum.weight += node.weight;
+            sum.add_shard(&node.table_loads.iter().copied().enumerate().collect_vec(), 1.0);
+        }
+        sum
+    }
+
+    /// Returns the index of the shard whose move lowers the sum of squares most, and its target.
     fn find_best_move(&self, shards: &[ShardId]) -> Option<(usize, NodeId)> {
+        let mean = self.sum_nodes();
         let evaluate_move = |(index, &shard): (usize, &ShardId)| {
             let owner = self.nodes.get(&self.group.get_owner(shard))?;
-            let (target, cost) = self.find_best_target(shard)?;
-            let gain = owner.compute_cost(&self.view.loads.shards[&shard], 0.0) / cost;
-            let is_allowed =
-                self.nodes[&target].moving_load < MAX_MOVING_LOAD || !self.is_loaded(shard);
-            (gain > MIN_MOVE_GAIN && is_allowed).then_some((gain, (index, target)))
+            let (target_id, next_cost) = self.find_best_target(shard)?;
+            let (target, loads) = (&self.nodes[&target_id], &self.view.loads.shards[&shard]);
+            let [owner_cost, target_cost, mean_cost] =
+                [owner, target, &mean].map(|node| node.compute_cost(loads, 0.0));
+            let is_needed = owner_cost / owner.uncertainty > BALANCED_LOADS.end * mean_cost
+                || target_cost * target.uncertainty < BALANCED_LOADS.start * mean_cost;
+            let min_gain = MIN_MOVE_GAIN.max(owner.uncertainty * target.uncertainty);
+            let is_allowed = target.moving_load < MAX_MOVING_LOAD || !self.is_loaded(shard);
+            let decrease = owner_cost + owner.compute_cost(loads, -1.0) - target_cost - next_cost;
+            (is_needed && owner_cost > min_gain * next_cost && is_allowed)
+                .then_some((decrease, (index, target_id)))
         };
         let moves = shards.iter().enumerate().filter_map(evaluate_move);
         moves.max_by(|left, right| left.0.total_cmp(&right.0)).map(|(_, best)| best)

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use pinrank_catalog::{Compare, Membership, NodeInfo, Operation, Transaction, encode_value};
 use pinrank_core::blocking::run_blocking;
-use pinrank_core::{NodeId, Result};
+use pinrank_core::{ErrorCode, NodeId, Result};
 use pinrank_rpc::RpcClient;
 use pinrank_table::{HeadSnapshots, Tables};
 use tokio::time::{sleep, timeout};
@@ -29,8 +29,8 @@ pub(crate) async fn run_controller(
     membership: &Membership,
     rpc_client: &RpcClient,
 ) {
-    let get_report = |node: NodeInfo| async move {
-        rpc_client.call(&node.address, &GetNodeReport {}, ROUND_INTERVAL).await
+    let get_report = |address: String, request: GetNodeReport| async move {
+        rpc_client.call(&address, &request, ROUND_INTERVAL).await
     };
     let run_rounds = || Controller::default().run_rounds(tables, membership, get_report);
     tables.catalog().run_as_leader("search-assignment", run_rounds).await
@@ -49,7 +49,7 @@ impl Controller {
         mut self,
         tables: &Tables,
         membership: &Membership,
-        get_report: impl Fn(NodeInfo) -> F,
+        get_report: impl Fn(String, GetNodeReport) -> F,
     ) {
         loop {
             let Err(error) = self.follow_cluster(tables, membership, &get_report).await;
@@ -62,7 +62,7 @@ impl Controller {
         &mut self,
         tables: &Tables,
         membership: &Membership,
-        get_report: impl Fn(NodeInfo) -> F,
+        get_report: impl Fn(String, GetNodeReport) -> F,
     ) -> Result<std::convert::Infallible> {
         let (catalog, heads) = (tables.catalog(), tables.subscribe_heads().await?);
         let mut members = membership.subscribe();
@@ -70,11 +70,17 @@ impl Controller {
         loop {
             let mut nodes = members.borrow_and_update().to_vec();
             nodes.retain(|node| node.roles.search);
-            let reports = join_all(nodes.iter().cloned().map(&get_report)).await;
+            let calls = nodes.iter().map(|node| {
+                let was_missing = self.missed_counts.contains_key(&node.id)
+                    && self.view.find_report(node.id).is_none();
+                get_report(node.address.clone(), GetNodeReport { node_id: node.id, was_missing })
+            });
+            let reports = join_all(calls).await;
             let stored = catalog.get(ASSIGNMENT_KEY).await?;
             let revision = stored.as_ref().map_or(0, |entry| entry.mod_revision);
+            // An assignment is only a hint, so one that cannot be decoded is replaced.
             let previous: Assignment =
-                stored.map(|entry| entry.decode()).transpose()?.unwrap_or_default();
+                stored.and_then(|entry| entry.decode().ok()).unwrap_or_default();
             if reports.iter().any(Result::is_ok) {
                 self.record_reports(&previous, &nodes, reports);
                 let (mut view, mut heads) = (self.view.clone(), heads.borrow().clone());
@@ -113,12 +119,15 @@ impl Controller {
                 Ok(report) => {
                     self.missed_counts.remove(&node.id).map(|_| (node.search_group, report))
                 }
+                Err(error) if error.code == ErrorCode::NotFound => None,
                 Err(_) => last_reports
                     .remove(&node.id)
                     .filter(|_| self.missed_counts[&node.id] < DOWN_ROUND_COUNT),
             };
             self.view.live_nodes.extend(report.map(|report| (node.id, report)));
         }
+        let live_nodes = nodes.iter().filter(|node| self.view.live_nodes.contains_key(&node.id));
+        self.view.addresses = live_nodes.map(|node| (node.id, node.address.clone())).collect();
         let awaited = self.missed_counts.iter().filter(|(_, count)| **count < GRACE_ROUND_COUNT);
         self.view.awaited_nodes = awaited.map(|(&node, _)| node).collect();
     }

@@ -17,14 +17,18 @@ use super::balance::{ShardLoads, plan_moves};
 
 /// A query sends one message to each node of a group, which limits the size of automatic groups.
 const MAX_AUTOMATIC_GROUP_SIZE: usize = 64;
-/// A weight is stored again when it has changed by this factor.
-const WEIGHT_STEP: f64 = 1.1;
+/// A group's weights are stored again when one of them has changed by this factor.
+const WEIGHT_STEP: f64 = 1.05;
 /// A node gets no more rows for its speed than fill this share of its memory.
 const MAX_MEMORY_SHARE: f64 = 0.8;
 
-/// Asks a search node for its [`NodeReport`].
+/// Asks a search node for its [`NodeReport`]. A node with another ID answers `NOT_FOUND`.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct GetNodeReport {}
+pub(crate) struct GetNodeReport {
+    pub node_id: NodeId,
+    /// Whether the controller holds the node to be missing, so that it must catch up.
+    pub was_missing: bool,
+}
 
 impl Request for GetNodeReport {
     const METHOD: &'static str = "search.get_report";
@@ -35,6 +39,10 @@ impl Request for GetNodeReport {
 pub(crate) struct NodeReport {
     /// Proportional to the rows that the node scans in a second.
     pub speed: f64,
+    /// The share of `speed` by which it may be wrong.
+    pub speed_error: f64,
+    /// Whether it is catching up, after its start or an absence.
+    pub is_recovering: bool,
     /// The memory for segments, and what its shards need of it.
     pub budget_bytes: usize,
     pub required_bytes: usize,
@@ -44,11 +52,21 @@ pub(crate) struct NodeReport {
     pub ready_shards: BTreeSet<ShardId>,
 }
 
+impl NodeReport {
+    /// Returns the factor by which the node's weight may be wrong. A limit by memory is exact.
+    pub(super) fn get_weight_uncertainty(&self) -> f64 {
+        let is_full = self.required_bytes as f64 > MAX_MEMORY_SHARE * self.budget_bytes as f64;
+        if is_full { 1.0 } else { 1.0 + self.speed_error }
+    }
+}
+
 /// What the controller knows.
 #[derive(Clone, Default)]
 pub(crate) struct ClusterView {
     /// The search nodes that answer, each with its `search_group`.
     pub live_nodes: BTreeMap<NodeId, (Option<u32>, NodeReport)>,
+    /// Those of `live_nodes`.
+    pub addresses: BTreeMap<NodeId, String>,
     /// The other nodes that are still expected back.
     pub awaited_nodes: BTreeSet<NodeId>,
     pub loads: ShardLoads,
@@ -72,6 +90,7 @@ pub(crate) fn count_automatic_groups(node_count: usize) -> usize {
 
 pub(crate) fn plan_assignment(previous: &Assignment, view: &ClusterView) -> Assignment {
     let mut groups = previous.groups.clone();
+    transfer_to_successors(&mut groups, previous, view);
     update_members(&mut groups, view);
     for group in &mut groups {
         update_weights(group, view);
@@ -83,7 +102,37 @@ pub(crate) fn plan_assignment(previous: &Assignment, view: &ClusterView) -> Assi
     for index in 0..groups.len() {
         plan_moves(&mut groups, index, view);
     }
-    Assignment { groups }
+    let members = groups.iter().flat_map(|group| group.members.keys());
+    let find_address = |node| view.addresses.get(node).or(previous.addresses.get(node)).cloned();
+    let addresses = members.filter_map(|node| Some((*node, find_address(node)?))).collect();
+    let owners = (groups.iter())
+        .flat_map(|group| view.loads.list_shards().map(|shard| group.get_owner(shard)));
+    let is_unready = |&node: &NodeId| view.find_report(node).is_none_or(|node| node.is_recovering);
+    let unready_nodes = owners.filter(is_unready).collect();
+    Assignment { groups, unready_nodes, addresses }
+}
+
+/// A node that restarts with an empty disk has a new ID. It takes over the shards of the missing
+/// member at its address, which would otherwise be awaited in vain.
+fn transfer_to_successors(groups: &mut [Group], previous: &Assignment, view: &ClusterView) {
+    let new_nodes = view.live_nodes.iter().filter(|(node, _)| !previous.has_member(**node));
+    for (&successor, (number, _)) in new_nodes {
+        let Some(address) = view.addresses.get(&successor) else { continue };
+        let is_replaced = |node: &NodeId| {
+            view.find_report(*node).is_none() && previous.addresses.get(node) == Some(address)
+        };
+        let replaced = (groups.iter_mut())
+            .filter(|group| group.number == *number)
+            .find_map(|group| Some((group.members.keys().copied().find(is_replaced)?, group)));
+        let Some((node, group)) = replaced else { continue };
+        group.members.remove(&node);
+        group.members.insert(successor, 0.0);
+        group
+            .owners
+            .iter_mut()
+            .filter(|owner| **owner == node)
+            .for_each(|owner| *owner = successor);
+    }
 }
 
 fn update_members(groups: &mut Vec<Group>, view: &ClusterView) {
@@ -144,12 +193,14 @@ fn update_weights(group: &mut Group, view: &ClusterView) {
     let total_weight = (0..8).fold(f64::INFINITY, |total_weight, _| {
         reports.iter().map(|report| compute_weight(report, total_weight)).sum()
     });
-    for (&node, weight) in &mut group.members {
-        let Some(report) = view.find_report(node) else { continue };
-        let next_weight = compute_weight(report, total_weight);
-        if !(*weight / WEIGHT_STEP..*weight * WEIGHT_STEP).contains(&next_weight) {
-            *weight = next_weight;
-        }
+    let get_weight = |&node| Some((node, compute_weight(view.find_report(node)?, total_weight)));
+    let weights = group.members.keys().filter_map(get_weight).collect_vec();
+    // All or none, so that a change that is common to the nodes never looks like an imbalance.
+    let is_outdated = |(node, weight): &(NodeId, f64)| {
+        !(weight / WEIGHT_STEP..weight * WEIGHT_STEP).contains(&group.members[node])
+    };
+    if weights.iter().any(is_outdated) {
+        group.members.extend(weights);
     }
 }
 

@@ -10,6 +10,7 @@ use rand::{Rng, SeedableRng};
 use super::balance::ShardLoads;
 use super::planner::{ClusterView, plan_assignment};
 use super::{Assignment, NodeReport};
+use crate::search::speed::SpeedWindow;
 
 const SEGMENT_ROW_COUNT: u64 = 160_000;
 
@@ -23,6 +24,11 @@ struct Model {
 
 impl Model {
     fn new(speeds: impl IntoIterator<Item = f64>, segment_count: usize) -> Self {
+        Self::with_groups(speeds.into_iter().map(|speed| (None, speed)), segment_count)
+    }
+
+    /// `nodes` has the `search_group` and the speed of each node.
+    fn with_groups(nodes: impl Iterator<Item = (Option<u32>, f64)>, segment_count: usize) -> Self {
         let (assignment, view) = Default::default();
         let mut model = Self {
             assignment,
@@ -30,13 +36,18 @@ impl Model {
             row_counts: vec![0; SHARD_COUNT],
             rng: StdRng::seed_from_u64(1),
         };
-        speeds.into_iter().for_each(|speed| _ = model.add_node(speed));
-        model.run_round();
-        for _ in 0..segment_count {
-            let shard = model.assignment.choose_shard(&model.row_counts, ShardId::default());
-            model.row_counts[shard.get_index()] += SEGMENT_ROW_COUNT;
+        for (search_group, speed) in nodes {
+            let node = model.add_node(speed);
+            model.view.live_nodes.get_mut(&node).unwrap().0 = search_group;
         }
+        model.run_round();
+        (0..segment_count).for_each(|_| model.add_rows(SEGMENT_ROW_COUNT));
         model
+    }
+
+    fn add_rows(&mut self, row_count: u64) {
+        let shard = self.assignment.choose_shard(&self.row_counts, ShardId::default());
+        self.row_counts[shard.get_index()] += row_count;
     }
 
     fn add_node(&mut self, speed: f64) -> NodeId {
@@ -45,7 +56,37 @@ impl Model {
             NodeReport { speed, budget_bytes: 1 << 40, ..NodeReport::default() },
         );
         self.view.live_nodes.insert(node, (None, report));
+        self.view.addresses.insert(node, node.to_string());
         node
+    }
+
+    fn remove_node(&mut self, node: NodeId) -> String {
+        self.view.live_nodes.remove(&node);
+        self.view.awaited_nodes.insert(node);
+        self.view.addresses.remove(&node).unwrap()
+    }
+
+    /// Runs a round for each of `sample_count` samples of every node. A sample is up to 30% off the
+    /// speed that `get_speed` returns for the node's index. Returns the number of moved replicas.
+    fn run_noisy_rounds(
+        &mut self,
+        windows: &mut [SpeedWindow],
+        sample_count: usize,
+        get_speed: impl Fn(usize) -> f64,
+    ) -> usize {
+        let mut moved_count = 0;
+        for _ in 0..sample_count {
+            for (index, (_, report)) in self.view.live_nodes.values_mut().enumerate() {
+                windows[index].add_sample(get_speed(index) * self.rng.random_range(0.7..1.3));
+                let estimate = windows[index].estimate_speed();
+                (report.speed, report.speed_error) = (estimate.mean, estimate.relative_error);
+            }
+            moved_count += self.run_round();
+        }
+        for (index, (_, report)) in self.view.live_nodes.values_mut().enumerate() {
+            report.speed = get_speed(index);
+        }
+        moved_count
     }
 
     fn list_shards(&self) -> Vec<ShardId> {
@@ -161,6 +202,45 @@ fn commits_balance_rows_by_speed_and_scatter_their_replicas_without_moves() {
 }
 
 #[test]
+fn commits_balance_three_and_four_groups_without_moves() {
+    for (group_count, group_size) in [(3, 22), (4, 16), (4, 22)] {
+        let nodes = (0..group_count * group_size).map(|index| {
+            (
+                Some(index / group_size),
+                if index % 10 == 0 { 0.5 + f64::from(index) / 250.0 } else { 1.0 },
+            )
+        });
+        let mut model = Model::with_groups(nodes, 312);
+        println!("{group_count} x {group_size}: {:.3}", model.measure_imbalance());
+        assert_eq!(model.settle(), 0);
+        assert!(model.measure_imbalance() < 1.08, "{}", model.measure_imbalance());
+    }
+}
+
+#[test]
+fn only_a_lasting_slowdown_moves_shards_when_samples_are_noisy() {
+    let mut model = Model::with_groups((0..48).map(|index| (Some(index % 3), 1.0)), 312);
+    model.add_rows(5000);
+    let mut windows = Vec::from_iter((0..48).map(|_| SpeedWindow::default()));
+    let get_slowed_speed = |index| [0.5, 0.6, 0.7, 0.8].get(index).copied().unwrap_or(1.0);
+    // A steady period, a slowdown of 10 s, and one that is common to all nodes.
+    let mut moved_counts = vec![
+        model.run_noisy_rounds(&mut windows, 100, |_| 1.0),
+        model.run_noisy_rounds(&mut windows, 5, get_slowed_speed),
+        model.run_noisy_rounds(&mut windows, 30, |_| 1.0),
+        model.run_noisy_rounds(&mut windows, 30, |_| 0.7),
+    ];
+    for sample_count in [60, 100] {
+        let get_speed = |index| 0.7 * get_slowed_speed(index);
+        moved_counts.push(model.run_noisy_rounds(&mut windows, sample_count, get_speed));
+        println!("moves {moved_counts:?}, imbalance {:.3}", model.measure_imbalance());
+        assert!(model.measure_imbalance() < 1.2, "{}", model.measure_imbalance());
+    }
+    // The slow nodes have about 26 segments too many.
+    assert!(matches!(moved_counts[..], [0, 0, 0, 0, 18..=30, 0..=3]), "{moved_counts:?}");
+}
+
+#[test]
 fn a_new_or_slower_node_moves_little_more_than_its_share() {
     let mut model = Model::new([1.0; 16], 160);
     let node = model.add_node(1.0);
@@ -192,6 +272,24 @@ fn a_missing_node_keeps_its_shards_until_its_grace_period_ends() {
     assert!(model.assignment.groups.iter().all(|group| group.moves.is_empty()));
     model.view.awaited_nodes.clear();
     assert_eq!((model.settle(), model.count_rows(node)), (10, 0));
+}
+
+#[test]
+fn a_new_node_at_the_address_of_a_missing_one_takes_over_its_shards() {
+    let mut model = Model::new([1.0; 8], 40);
+    model.settle();
+    let node = model.assignment.groups[0].owners[0];
+    let address = model.remove_node(node);
+    model.settle();
+    assert_eq!(model.assignment.unready_nodes, [node].into());
+    let successor = model.add_node(1.0);
+    model.view.addresses.insert(successor, address);
+    model.view.live_nodes.get_mut(&successor).unwrap().1.is_recovering = true;
+    model.assignment = plan_assignment(&model.assignment, &model.view);
+    assert_eq!((model.count_rows(node), model.count_rows(successor)), (0, 10 * SEGMENT_ROW_COUNT));
+    assert_eq!(model.assignment.unready_nodes, [successor].into());
+    model.view.live_nodes.get_mut(&successor).unwrap().1.is_recovering = false;
+    assert_eq!((model.settle(), model.assignment.unready_nodes.len()), (0, 0));
 }
 
 #[test]
