@@ -1,9 +1,8 @@
 //! Sends the parts of concurrent requests in shared messages.
 //!
-//! A message batch is one message to each node that has waiting parts. It leaves at once if no
-//! earlier one is unanswered, and otherwise after a delay that is proportional to the previous one's
-//! size. So an idle coordinator adds no latency, a busy one spends a bounded share of a core on
-//! messages, and a silent node delays nothing by more than that interval.
+//! A message batch is one message to each node that has waiting parts. A token bucket limits the rate
+//! of messages: a batch waits only while the bucket is empty and an earlier batch is unanswered. So a
+//! coordinator adds no latency below that rate, and spends a bounded share of a core above it.
 
 use std::collections::BTreeMap;
 use std::future::poll_fn;
@@ -26,6 +25,9 @@ use crate::search::protocol::{Operation, Part, PartMessage, PartReplies, PartRes
 
 /// Longer than a full batch queue plus a cold load. Hedges and pings react much sooner.
 const CALL_TIMEOUT: Duration = Duration::from_secs(300);
+
+/// The size of the token bucket, as the time in which it fills. It absorbs bursts of random arrivals.
+const BURST_DURATION: Duration = Duration::from_millis(30);
 
 /// A part's result, with the backlog that its node reported.
 pub(super) type Delivery<T> = (PartResult<T>, Duration);
@@ -114,7 +116,9 @@ async fn send_batches<O: Operation>(
         for part in parts.into_iter().filter(|part| !part.sender.is_closed()) {
             messages.entry(part.node.id).or_default().push(part);
         }
-        next_batch_time = Instant::now() + message_interval * messages.len() as u32;
+        let now = Instant::now();
+        next_batch_time = next_batch_time.clamp(now - BURST_DURATION, now)
+            + message_interval * messages.len() as u32;
         for parts in messages.into_values() {
             calls.spawn(send_message(lane, parts));
         }

@@ -9,8 +9,8 @@ use pinrank_rpc::policy::HedgeBudget;
 pub struct RoutingConfig {
     /// The share of the requested work that hedges may repeat.
     pub hedge_ratio: f64,
-    /// The least time between message batches, for each message of the earlier one. The default
-    /// spends under half a core where a message costs 150 µs. See journal/full-scale.md.
+    /// The least mean time between messages. The default spends under one core where a message
+    /// costs 150 µs. See journal/search-capacity.md.
     pub message_interval: Duration,
     /// The limit on running interactive searches while search nodes keep up.
     pub max_concurrent_searches: usize,
@@ -20,7 +20,7 @@ impl Default for RoutingConfig {
     fn default() -> Self {
         Self {
             hedge_ratio: HedgeBudget::DEFAULT_RATIO,
-            message_interval: Duration::from_micros(350),
+            message_interval: Duration::from_micros(200),
             max_concurrent_searches: 384,
         }
     }
