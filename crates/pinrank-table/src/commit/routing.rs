@@ -7,7 +7,6 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::TryFutureExt;
 use pinrank_catalog::NodeInfo;
 use pinrank_core::api::Acknowledgment;
 use pinrank_core::{Error, ErrorCode, Result, TableId};
@@ -61,8 +60,9 @@ impl TableWriter {
         router.add(move |ExecuteWrite::<false>(request)| {
             let writer = writer.clone();
             // The write continues if its caller disconnects, so that a repeat finds it done.
-            let execution = continue_request(async move { writer.execute_request(&request).await });
-            tokio::spawn(execution).map_err(Error::internal)
+            let execution = async move { writer.execute_request(&request).await };
+            // The request's trace is current only while the returned future is polled.
+            async move { tokio::spawn(continue_request(execution)).await.map_err(Error::internal) }
         });
         let catalog = self.context.tables.catalog().clone();
         router.add(move |ProbeWriter {}| {
