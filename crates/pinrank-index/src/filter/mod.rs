@@ -18,8 +18,8 @@ pub use self::column_codes::ColumnCodes;
 use self::program::Program;
 use crate::codes::RowOrder;
 use crate::kernel::TILE_ROWS;
-use crate::mask::create_full_word;
-use crate::{Kernel, ScanQuery};
+use crate::mask::{create_full_word, iter_set_bits};
+use crate::{Kernel, ScanQuery, SegmentIndex};
 
 /// One thread evaluates at most this many filters of a segment together.
 const MAX_GROUP_FILTERS: usize = 32;
@@ -60,6 +60,15 @@ impl CodeFilter {
         let order = columns[0].order.as_ref().map(Arc::downgrade).unwrap_or_default();
         let source = Mutex::new(Some(Arc::new(Source { condition, columns })));
         Self { source, matches: OnceLock::new(), order }
+    }
+
+    /// Returns the positions of the matching rows, in any order.
+    pub fn list_positions(&self, index: &SegmentIndex) -> Vec<u32> {
+        let order = index.get_row_order();
+        let words = self.get_matches(order).words.iter().zip((0..).step_by(TILE_ROWS));
+        let slots =
+            words.flat_map(|(&word, start)| iter_set_bits(word).map(move |bit| start + bit));
+        slots.map(|slot| order.map_or(slot as u32, |order| order.positions[slot])).collect()
     }
 
     /// Returns the matching slots of `order`, and evaluates the filter if no scan has.

@@ -287,6 +287,9 @@ impl Table {
             let is_equal = slots.map(|slot| is_bit_set(&matches.words, slot)).eq(&expected);
             assert!(is_equal, "{kernel}: {text}\n{:?}", self.schema.arrow_schema());
             assert_eq!(matches.row_count, expected.count_set_bits(), "{kernel}: {text}");
+            let mut positions = filter.list_positions(&version.index);
+            positions.sort_unstable();
+            assert!(positions.into_iter().eq(expected.set_indices_u32()), "{kernel}: {text}");
         }
         true
     }

@@ -1,4 +1,4 @@
-//! Gives the targets of a scan the filters that it evaluates on codes.
+//! Evaluates filters on codes: for the targets of a scan, and for predicates that select rows.
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -7,6 +7,7 @@ use futures::future::try_join_all;
 use pinrank_core::blocking::run_blocking;
 use pinrank_core::{KeyPredicate, Result};
 use pinrank_index::{CodeFilter, ScanTarget, SegmentIndex};
+use roaring::RoaringBitmap;
 
 use super::filter_codes::{CodeRequest, EncodedColumn, EncodedColumns};
 use super::filter_columns::FilterColumn;
@@ -61,6 +62,35 @@ impl SearchService {
             });
         }
         Ok(())
+    }
+
+    /// Returns the rows of each segment that satisfy `filter`, or `None` if its codes cannot tell.
+    /// The general evaluator would first read the columns from every row file.
+    pub async fn match_codes(
+        &self,
+        loaded: &Arc<PartSegments>,
+        filter: &ParsedFilter,
+    ) -> Result<Vec<Option<RoaringBitmap>>> {
+        // A column that no segment has encoded may have no codes, which costs a read to find out.
+        let is_encoded = |keyed: &&KeyPredicate| {
+            loaded.segments.iter().any(|segment| {
+                let encoded = segment.filter_codes.list_columns(&loaded.snapshot.schema);
+                keyed.columns().iter().all(|key| encoded.iter().any(|item| item.column == *key))
+            })
+        };
+        let keyed = filter.keyed.as_ref().filter(|_| filter.residual.is_none());
+        let Some(keyed) = keyed.filter(is_encoded) else {
+            return Ok(vec![None; loaded.segments.len()]);
+        };
+        let indexes = loaded.segments.iter().map(|segment| segment.get_index());
+        let mut targets = Vec::from_iter(indexes.map(ScanTarget::new));
+        self.add_code_filters(loaded, filter, keyed, &mut targets).await?;
+        let list_matches = |ScanTarget { index, code_filter, .. }: &ScanTarget| {
+            let mut positions = code_filter.as_ref()?.list_positions(index);
+            positions.sort_unstable();
+            Some(RoaringBitmap::from_iter(positions))
+        };
+        run_blocking(move || Ok(targets.iter().map(list_matches).collect())).await
     }
 
     /// Returns the codes of `columns` for each target, and creates those that do not exist.

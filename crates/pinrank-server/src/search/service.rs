@@ -196,6 +196,7 @@ impl SearchService {
             RowSelector::Predicate(text) => {
                 let (text, schema) = (text.as_str().into(), &loaded.snapshot.schema);
                 let filter = &self.filter_parser.parse_filter(&text, schema).await?;
+                let mut matches = self.match_codes(&loaded, filter).await?;
                 let request = MaskRequest {
                     filter,
                     predicate: &filter.predicate,
@@ -204,12 +205,16 @@ impl SearchService {
                     // A takedown may wait for this, so it is never refused.
                     max_backlog: Duration::MAX,
                 };
-                let offsets = Vec::from_iter(0..loaded.segments.len());
+                let offsets = matches.iter().positions(Option::is_none).collect_vec();
                 let masks = self.filter_masks.get_masks(&loaded, &offsets, request).await?;
                 let is_expensive =
                     masks.iter().map(|mask| mask.row_count()).sum::<usize>() > MAX_INLINE_HIT_COUNT;
-                let convert_masks =
-                    move || Ok(masks.iter().map(|mask| mask.iter_positions().collect()).collect());
+                let convert_masks = move || {
+                    for (offset, mask) in offsets.into_iter().zip(masks) {
+                        matches[offset] = Some(mask.iter_positions().collect());
+                    }
+                    Ok(matches.into_iter().flatten().collect())
+                };
                 run_computation(is_expensive, convert_masks).await
             }
         }
