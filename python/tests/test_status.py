@@ -74,6 +74,23 @@ def test_a_node_with_an_empty_disk_replaces_the_one_at_its_address(tmp_path):
         assert wait_for_causes(cluster, "healthy", set())["down_nodes"] == []
 
 
+def test_a_replaced_node_that_blocks_erasures_is_reported_until_it_is_drained(tmp_path):
+    with Cluster(tmp_path / "cluster") as cluster:
+        client, address = cluster.connect_client(), cluster.urls[2].removeprefix("grpc://")
+        create_table(client, "photos", PHOTOS)
+        (node_id,) = [
+            node["id"] for node in client.get_status()["nodes"] if node["address"] == address
+        ]
+        cluster.kill_node(2)
+        shutil.rmtree(cluster.nodes[2]["data_dir"])
+        cluster.start_node(2)
+        client.drop_table("photos")
+        (problem,) = wait_for_causes(cluster, "degraded", {"erasure_blocked"})["problems"]
+        assert node_id in problem["message"]
+        client.drain_node(node_id)
+        wait_for_causes(cluster, "healthy", set())
+
+
 def test_a_coordinator_without_the_catalog_is_not_ready(tmp_path):
     with Cluster(tmp_path / "cluster", node_count=1) as cluster:
         with cluster.pause_catalog():

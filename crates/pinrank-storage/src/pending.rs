@@ -107,6 +107,28 @@ pub(crate) async fn list_blockers(
     Ok(blockers)
 }
 
+/// Lists the offline nodes that have missed a deletion. It waits for nothing.
+pub(crate) async fn list_offline_blockers(context: &Context) -> Result<Vec<OfflineNode>> {
+    let (markers, map) =
+        (tombstone::list_markers(&context.catalog).await?, context.placement.get_map());
+    let mut nodes = Vec::from_iter(markers.into_iter().map(|marker| marker.node));
+    nodes.retain(|node| {
+        context.get_address(node.node_id).is_none() && !map.is_discarded(node.node_id)
+    });
+    if PendingDeletion::Caches.read_record(&context.catalog).await?.is_some() {
+        nodes.extend(list_offline_caches(context).await?);
+    }
+    nodes.sort_by_key(|node| node.node_id);
+    nodes.dedup_by_key(|node| node.node_id);
+    Ok(nodes)
+}
+
+async fn list_offline_caches(context: &Context) -> Result<Vec<OfflineNode>> {
+    let mut nodes = caches::list_disk_caches(&context.catalog).await?;
+    nodes.retain(|node| context.get_address(node.node_id).is_none());
+    Ok(nodes)
+}
+
 fn describe_offline_node(node: &OfflineNode) -> String {
     format!(
         "offline node {node} may hold copies of deleted files; start it, or destroy its disk and \
@@ -120,8 +142,7 @@ async fn list_pending_causes(context: &Context) -> Result<Vec<String>> {
         causes.extend(kind.read_record(catalog).await?.map(|record| record.cause));
     }
     if let Some(record) = PendingDeletion::Caches.read_record(catalog).await? {
-        let mut nodes = caches::list_disk_caches(catalog).await?;
-        nodes.retain(|node| context.get_address(node.node_id).is_none());
+        let nodes = list_offline_caches(context).await?;
         causes.extend(nodes.is_empty().then_some(record.cause));
         causes.extend(nodes.iter().map(describe_offline_node));
     }

@@ -18,9 +18,9 @@ use crate::references::References;
 use crate::store::Store;
 use crate::worker::Worker;
 use crate::{
-    CacheKind, DeletionReport, FileCache, LiveFiles, LocalFile, LocalHealth, StorageConfig,
-    StorageStatus, StoreLocation, Upload, UploadTicket, caches, controller, health, metrics,
-    placement, read, references, settings, tombstone, upload, worker,
+    CacheKind, DeletionReport, FileCache, LiveFiles, LocalFile, LocalHealth, OfflineNode,
+    StorageConfig, StorageStatus, StoreLocation, Upload, UploadTicket, caches, controller, health,
+    metrics, placement, read, references, settings, tombstone, upload, worker,
 };
 
 /// One node's access to the cluster's files. Its background tasks stop with its last clone.
@@ -226,6 +226,11 @@ impl Storage {
     /// after catalog revision `max_revision` do not count.
     pub async fn list_deletion_blockers(&self, max_revision: Revision) -> Result<Vec<String>> {
         pending::list_blockers(&self.context, max_revision).await
+    }
+
+    /// Lists the offline nodes among those blockers. Each must return or be drained.
+    pub async fn list_offline_blockers(&self) -> Result<Vec<OfflineNode>> {
+        pending::list_offline_blockers(&self.context).await
     }
 
     /// Describes the uploads that began by catalog revision `max_revision` and can still commit.

@@ -15,7 +15,7 @@ use pinrank_rpc::Request;
 use pinrank_rpc::trace::continue_request;
 use pinrank_table::{Preloader, Readiness, SegmentRef, ShardId, Snapshot};
 use tokio::task::JoinHandle;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::SearchCluster;
 use super::remote_node::Availability;
@@ -29,6 +29,10 @@ const CAPACITY_CHECK_BYTES: usize = 1 << 20;
 const CAPACITY_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long a table's creation waits for the first assignment of a new cluster.
 const ASSIGNMENT_TIMEOUT: Duration = Duration::from_secs(5);
+/// A compaction waits this long for a node that answers pings. Publishing sooner costs only speed.
+const COMPACTION_TIMEOUT: Duration = Duration::from_secs(600);
+/// The same, from when another replica has loaded the segments.
+const OTHER_REPLICAS_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[async_trait]
 impl Preloader for SearchCluster {
@@ -100,7 +104,7 @@ impl Preloader for SearchCluster {
             Readiness::OneReplica => Urgency::NewRows,
             Readiness::AllReplicas => Urgency::Background,
         };
-        let mut requested = HashSet::new();
+        let (mut requested, start_time) = (HashSet::new(), Instant::now());
         // A shard can get another owner during a long load.
         while let Ok(routes) = self.state.routes.get_routes() {
             let loads = (added.iter())
@@ -115,15 +119,27 @@ impl Preloader for SearchCluster {
             if unloaded.is_empty() {
                 return;
             }
-            let create_request =
-                |segments| PreloadSegments { table_id, schema: schema.clone(), segments, urgency };
+            let create_request = |segments: Vec<SegmentRef>| {
+                let shards = segments.iter().map(|segment| segment.shard).collect();
+                PreloadSegments { table_id, schema: schema.clone(), segments, shards, urgency }
+            };
             let mut calls = start_preloads(&routes, loads, create_request);
-            while (readiness == Readiness::AllReplicas || !unloaded.is_empty())
-                && let Some(outcome) = calls.next().await
-            {
-                for segment in outcome.iter().flatten().flat_map(|request| &request.segments) {
-                    unloaded.remove(segment);
+            let first_loads = async {
+                while !unloaded.is_empty()
+                    && let Some(outcome) = calls.next().await
+                {
+                    for segment in outcome.iter().flatten().flat_map(|request| &request.segments) {
+                        unloaded.remove(segment);
+                    }
                 }
+            };
+            if readiness == Readiness::OneReplica {
+                first_loads.await;
+            } else if timeout_at(start_time + COMPACTION_TIMEOUT, first_loads).await.is_err()
+                || timeout(OTHER_REPLICAS_TIMEOUT, calls.count()).await.is_err()
+            {
+                tracing::warn!(%table_id, "a search node is too slow to load a compacted segment");
+                return;
             }
         }
     }

@@ -73,6 +73,7 @@ impl OwnershipTracker {
             required_bytes: status.required_bytes,
             ready_shards: &loaded_shards - &unready_shards,
             loaded_shards,
+            held_shards: self.segments.list_held_shards(),
         }
     }
 

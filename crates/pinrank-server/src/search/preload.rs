@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use pinrank_core::Result;
 use pinrank_rpc::Router;
+use pinrank_table::SegmentRef;
 use tokio::time::timeout;
 
 use super::Urgency;
@@ -20,12 +21,16 @@ const MASK_PRECOMPUTATION_TIMEOUT: Duration = Duration::from_secs(1);
 impl SearchService {
     pub fn add_preload_routes(self: &Arc<Self>, router: &mut Router) {
         let service = self.clone();
-        router.add(move |PreloadSegments { table_id, schema, segments, urgency }| {
-            let create_source =
-                |segment| TableSegment { table_id, schema: schema.clone(), segment };
-            service
-                .clone()
-                .preload_segments(segments.into_iter().map(create_source).collect(), urgency)
+        router.add(move |PreloadSegments { table_id, schema, segments, shards, urgency }| {
+            let create_source = |(segment, shard)| TableSegment {
+                table_id,
+                schema: schema.clone(),
+                segment: SegmentRef { shard, ..segment },
+            };
+            service.clone().preload_segments(
+                segments.into_iter().zip(shards).map(create_source).collect(),
+                urgency,
+            )
         });
         let segments = self.segments.clone();
         router.add(move |GetCapacity(table_id)| {

@@ -289,6 +289,8 @@ pub(crate) struct PreloadSegments {
     pub table_id: TableId,
     pub schema: Arc<TableSchema>,
     pub segments: Vec<SegmentRef>,
+    /// The shard of each segment, which [`SegmentRef`] does not serialize.
+    pub shards: Vec<ShardId>,
     /// With [`Urgency::Background`], the node also optimizes the indexes before it returns.
     pub urgency: Urgency,
 }

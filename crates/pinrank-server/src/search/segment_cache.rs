@@ -1,6 +1,7 @@
 //! The segments that a search node holds. The parts that must be in memory decide which segments
 //! fit, and `residency` gives the rest of the budget to rows.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 use pinrank_core::{Error, FileId, Result, TableId, TableSchema};
-use pinrank_table::SegmentRef;
+use pinrank_table::{SegmentRef, ShardId};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -361,6 +362,11 @@ impl SegmentCache {
                 .filter(|id| state.owned.contains_key(id))
                 .min(),
         }
+    }
+
+    /// Lists the shards of the segments that are loaded or loading, published or not.
+    pub fn list_held_shards(&self) -> BTreeSet<ShardId> {
+        self.state.lock().entries.values().map(|entry| entry.source.segment.shard).collect()
     }
 
     /// Lists the segments of which the node holds anything, in memory or in files.

@@ -105,7 +105,8 @@ async fn evaluate_cluster(context: &NodeContext) -> Result<ClusterStatus> {
     let reports = Vec::from_iter(nodes.iter().map(|MemberStatus { node, status }| {
         (node, status.as_ref().map(|status| &status.problems[..]))
     }));
-    let problems = find_problems(&reports, &down_nodes, &storage);
+    let blockers = context.tables.storage().list_offline_blockers().await?;
+    let problems = find_problems(&reports, &down_nodes, &blockers, &storage);
     let mut summary = Summary::default();
     summary.add_problems(&problems);
     // A catalog that refuses writes is one of the problems that this call must report.

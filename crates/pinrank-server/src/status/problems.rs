@@ -3,7 +3,7 @@
 use std::fmt;
 
 use pinrank_catalog::NodeInfo;
-use pinrank_storage::{StorageStatus, StoreLocation};
+use pinrank_storage::{OfflineNode, StorageStatus, StoreLocation};
 use serde::{Deserialize, Serialize};
 
 /// The overall state, or the state that one problem implies. A greater one is worse.
@@ -45,10 +45,11 @@ impl Problem {
 /// A member and the problems that it reports, or `None` if it did not answer.
 pub(super) type MemberReport<'a> = (&'a NodeInfo, Option<&'a [Problem]>);
 
-/// Returns all problems of the cluster, worst first.
+/// Returns all problems of the cluster, worst first. `blockers` have missed a deletion.
 pub(super) fn find_problems(
     members: &[MemberReport],
     down_nodes: &[NodeInfo],
+    blockers: &[OfflineNode],
     storage: &StorageStatus,
 ) -> Vec<Problem> {
     let name_node = |node: &NodeInfo| format!("node {} at {}", node.id, node.address);
@@ -66,6 +67,18 @@ pub(super) fn find_problems(
             })),
         }
     }
+    // A node that was replaced or removed is not expected back, so nothing else would name it.
+    let is_unlisted = |blocker: &&OfflineNode| {
+        let mut listed = members.iter().map(|(node, _)| *node).chain(down_nodes);
+        listed.all(|node| node.id != blocker.node_id)
+    };
+    problems.extend(blockers.iter().filter(is_unlisted).map(|blocker| {
+        let message = format!(
+            "former node {blocker} may hold deleted data, so no erasure can complete; destroy its \
+             disk and then drain it"
+        );
+        Problem::degraded("erasure_blocked", message)
+    }));
     problems.extend(find_missing_roles(members, storage));
     problems.extend(find_storage_problems(storage));
     problems.sort_by_key(|problem| std::cmp::Reverse(problem.state));
@@ -151,7 +164,7 @@ mod tests {
             unreadable_files: Vec::new(),
         };
         let members = Vec::from_iter(reports.iter().map(|report| (&node, *report)));
-        let problems = find_problems(&members, &[], &storage);
+        let problems = find_problems(&members, &[], &[], &storage);
         problems.iter().map(|problem| format!("{} {}", problem.state, problem.cause)).collect()
     }
 

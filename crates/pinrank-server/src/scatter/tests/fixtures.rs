@@ -72,7 +72,13 @@ async fn search_messages_match_their_fixtures() {
     check_call_fixtures(&PreloadPatchFiles { schema: schema.clone(), files }, &());
     let table_id = SNAPSHOT.table_id;
     check_call_fixtures(
-        &PreloadSegments { table_id, schema, segments, urgency: Urgency::NewRows },
+        &PreloadSegments {
+            table_id,
+            schema,
+            segments,
+            shards: vec![ShardId::from_index(5)],
+            urgency: Urgency::NewRows,
+        },
         &(),
     );
     check_call_fixtures(
@@ -86,6 +92,7 @@ async fn search_messages_match_their_fixtures() {
         is_recovering: true,
         budget_bytes: 2,
         required_bytes: 3,
+        held_shards: shards.clone(),
         loaded_shards: shards.clone(),
         ready_shards: shards,
     };

@@ -7,7 +7,7 @@ use pinrank_core::ErrorCode;
 use pinrank_rpc::Router;
 use pinrank_rpc::testing::{bind_loopback, create_client};
 use pinrank_table::{LogEntry, Preloader, Readiness};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::cluster::{
@@ -78,6 +78,53 @@ async fn new_rows_wait_for_one_replica_and_a_compaction_for_all() {
         load_end.cancel();
         timeout(TEST_TIMEOUT, preload).await.unwrap();
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn compaction_stops_waiting_for_an_owner_that_answers_pings_but_never_loads() {
+    let (mut cluster, client) = (TestCluster::start().await, create_client());
+    let (catalog, membership) = (cluster.tables.catalog().clone(), cluster.membership.clone());
+    cluster.search = SearchCluster::new(catalog, membership, client.clone(), &create_config());
+    let table = TestTable::create_random(&cluster, &[1]).await;
+    let (snapshot, segments) = (&table.snapshot, table.snapshot.list_segments());
+    let mut routers = Vec::new();
+    // First the only owner is stuck. Then there is another, which loads at once.
+    for (group, max_seconds) in [(0, 601), (1, 61)] {
+        let mut router = Router::new();
+        router.add(move |_: PreloadSegments| async move {
+            if group == 0 {
+                std::future::pending::<()>().await;
+            }
+            Ok(())
+        });
+        routers.push(Arc::new(router));
+        client.set_local_router(&group.to_string(), routers.last().unwrap());
+        cluster.add_mock_address(group, &group.to_string()).await;
+        let (table_id, start_time) = (snapshot.id.table_id, Instant::now());
+        cluster
+            .search
+            .preload_segments(table_id, &snapshot.schema, &segments, Readiness::AllReplicas)
+            .await;
+        assert!((60..max_seconds).contains(&start_time.elapsed().as_secs()));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn shard_that_is_loaded_for_a_running_commit_keeps_its_owner_when_nodes_join() {
+    let mut cluster = TestCluster::start().await;
+    let node = cluster.add_node(Some(0), create_config()).await;
+    let mut table = TestTable::create_random(&cluster, &[]).await;
+    let mut segments = Vec::new();
+    for _ in 0..20 {
+        let vectors = table.generate_vectors(1);
+        segments.push(table.write_segment(vectors).await);
+    }
+    let (table_id, schema) = (table.snapshot.id.table_id, &table.snapshot.schema);
+    cluster.search.preload_segments(table_id, schema, &segments, Readiness::OneReplica).await;
+    let _new_node = cluster.add_node(Some(0), create_config()).await;
+    let group = &cluster.search.state.routes.get_routes().unwrap().assignment.groups[0];
+    let expected = node.membership.local_node().id;
+    assert!(segments.iter().all(|segment| group.get_owner(segment.shard) == expected));
 }
 
 #[tokio::test(flavor = "multi_thread")]

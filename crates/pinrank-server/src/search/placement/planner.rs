@@ -46,7 +46,9 @@ pub(crate) struct NodeReport {
     /// The memory for segments, and what its shards need of it.
     pub budget_bytes: usize,
     pub required_bytes: usize,
-    /// The shards of which it has any segment loaded.
+    /// The shards of which it holds or is loading any segment, also for a running commit.
+    pub held_shards: BTreeSet<ShardId>,
+    /// The shards of which it has any published segment loaded.
     pub loaded_shards: BTreeSet<ShardId>,
     /// Those whose segments are all loaded and indexed.
     pub ready_shards: BTreeSet<ShardId>,
@@ -205,14 +207,21 @@ fn update_weights(group: &mut Group, view: &ClusterView) {
 }
 
 /// Spreads the shards without rows, and all shards of a new group, by rendezvous hashing. So groups
-/// pair their nodes independently, and a commit finds an empty shard on any node.
+/// pair their nodes independently, and a commit finds an empty shard on any node. A shard that
+/// its owner has loaded for a commit stays, because that commit may end before this round does.
 fn assign_unused_shards(group: &mut Group, view: &ClusterView) {
     let live_members = group.members.keys().filter(|node| view.live_nodes.contains_key(node));
     let choose_owner = |shard: ShardId| {
         let hash_node =
             |node: &&NodeId| XxHash3_64::oneshot_with_seed(shard.get_index() as u64, &node.0);
+        let is_held = |owner: &NodeId| {
+            group.members.contains_key(owner)
+                && view
+                    .find_report(*owner)
+                    .is_some_and(|report| report.held_shards.contains(&shard))
+        };
         match group.owners.get(shard.get_index()) {
-            Some(owner) if view.loads.has_rows(shard) => Some(owner),
+            Some(owner) if view.loads.has_rows(shard) || is_held(owner) => Some(owner),
             owner => live_members.clone().max_by_key(hash_node).or(owner),
         }
     };
