@@ -11,6 +11,8 @@ pinrank_core::define_metrics! {
         "Rows times queries of the scan passes, before filters and pruning";
     LOAD_SECONDS: Histogram = "pinrank_search_load_seconds",
         "Time to load a segment", create_doubling_buckets(0.001);
+    PROBE_SPEED: Histogram = "pinrank_search_probe_pairs_per_second",
+        "Samples of the node's speed, by which it gets rows", create_doubling_buckets(5e7);
     SHARD_MOVES: IntCounter = "pinrank_search_shard_moves_total",
         "Moves of a shard's replica that this node has started as the controller";
     SEGMENT_BYTES: IntGauge = "pinrank_search_segment_bytes",

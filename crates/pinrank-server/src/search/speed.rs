@@ -15,6 +15,8 @@ use rand::{Rng, SeedableRng};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::time::sleep;
 
+use super::metrics;
+
 const DIMENSION: usize = 128;
 const ROW_COUNT: usize = 4096;
 const QUERY_COUNT: usize = 16;
@@ -113,6 +115,7 @@ impl SpeedMeter {
                 read_run_queue_seconds().zip(start_wait).map_or(0.0, |(end, start)| end - start);
             let contention = if cpu > 0.0 { (cpu + wait).min(seconds) / cpu } else { 1.0 };
             let speed = (pair_count * self.thread_count) as f64 / seconds * contention;
+            metrics::PROBE_SPEED.observe(speed);
             self.window.lock().add_sample(speed);
         });
     }
