@@ -43,6 +43,11 @@ impl EvaluationCache {
         bitmap_bytes + built.map(|dictionary| dictionary.memory_bytes()).sum::<usize>()
     }
 
+    /// Builds the dictionary of `values`, the column at `column_index`, before a filter needs it.
+    pub fn prepare_column(&self, column_index: usize, values: &ArrayRef) {
+        self.get_dictionary(&[column_index], values);
+    }
+
     pub(super) fn find_matches(&self, expression: &Expression) -> Option<PartialMatches> {
         let mut conjuncts = lock(&self.conjuncts);
         let index = conjuncts.iter().position(|(other, _)| **other == *expression)?;

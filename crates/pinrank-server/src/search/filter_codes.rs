@@ -18,9 +18,9 @@ const MAX_VERSION_COUNT: usize = 4;
 /// How long an unused version stays, unless it is the last used one of its column.
 const VERSION_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// A smaller segment is encoded quickly enough when a filter needs it.
-const MIN_SPECULATIVE_ROW_COUNT: usize = 8192;
+pub(super) const MIN_SPECULATIVE_ROW_COUNT: usize = 8192;
 /// The most memory for the codes of columns that no filter has used. The smallest are kept.
-const MAX_SPECULATIVE_BYTES_PER_ROW: usize = 12;
+const MAX_SPECULATIVE_BYTES_PER_ROW: usize = 24;
 
 /// Codes, and the lease that keeps their keys' meaning. A condition must be compiled while it lives.
 #[derive(Clone)]

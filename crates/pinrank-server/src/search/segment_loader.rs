@@ -118,7 +118,11 @@ impl SegmentLoader {
         let loaded = Arc::new(loaded);
         let (segment, schema) = (loaded.clone(), source.schema.clone());
         // After a failure, the first filter tries again and reports the error.
-        let _ = run_load_step(promotion, move || segment.encode_filter_columns(&schema)).await;
+        let prepare_filters = move || {
+            segment.encode_filter_columns(&schema)?;
+            segment.prepare_uncoded_columns(&schema)
+        };
+        let _ = run_load_step(promotion, prepare_filters).await;
         self.schedule_optimization(&loaded);
         Ok(loaded)
     }

@@ -1,20 +1,29 @@
 //! A segment's rows, in memory or in a local file, and the reads that work on both.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use arrow::array::{ArrayRef, BooleanBufferBuilder, Int64Array, NullArray, RecordBatch};
 use arrow::buffer::BooleanBuffer;
+use itertools::Itertools;
 use parking_lot::Mutex;
-use pinrank_core::blocking::run_blocking;
 use pinrank_core::{Predicate, Result, TableSchema};
 use pinrank_table::{PatchList, apply_patches, gather_columns};
+use tokio::sync::Semaphore;
 
+use super::filter_codes::MIN_SPECULATIVE_ROW_COUNT;
 use super::loaded_segment::LoadedSegment;
 use super::row_file::RowFile;
+use super::scheduler::run_at_low_priority;
 
 /// A segment in a file keeps columns that filters read in memory up to this size. A larger column,
 /// such as a caption, is read only for the rows that the other conjuncts select.
 const MAX_FILTER_BYTES_PER_ROW: usize = 64;
+
+/// A filter can need a column of every row file at once. Those reads get a quarter of the cores, so
+/// that they delay only the requests that wait for them.
+static COLUMN_READ_PERMITS: LazyLock<Semaphore> = LazyLock::new(|| {
+    Semaphore::new(std::thread::available_parallelism().map_or(1, usize::from).div_ceil(4))
+});
 
 #[derive(Clone)]
 pub(super) enum SegmentRows {
@@ -66,8 +75,9 @@ impl FileRows {
         if missing.is_empty() {
             return Ok(());
         }
-        run_blocking(move || {
-            let (_guard, arrays) = (guard, rows.file.read_columns(&missing)?);
+        let permit = COLUMN_READ_PERMITS.acquire().await;
+        run_at_low_priority(move || {
+            let (_guards, arrays) = ((guard, permit), rows.file.read_columns(&missing)?);
             rows.add_columns(missing.into_iter().zip(arrays));
             Ok(())
         })
@@ -113,6 +123,51 @@ impl FileRows {
 }
 
 impl LoadedSegment {
+    /// Keeps in memory the small columns that only the general evaluator can test, such as lists of
+    /// keywords, and builds their dictionaries. Otherwise the first filter on one would read every
+    /// row file of the node. It blocks, and follows [`Self::encode_filter_columns`].
+    pub fn prepare_uncoded_columns(&self, schema: &TableSchema) -> Result<()> {
+        if self.row_count() < MIN_SPECULATIVE_ROW_COUNT {
+            return Ok(());
+        }
+        let rows = self.get_rows();
+        let sizes = match &rows {
+            SegmentRows::Memory(arrays) => {
+                arrays.iter().map(|array| array.get_array_memory_size()).collect()
+            }
+            SegmentRows::File(rows) => rows.file.column_sizes().to_vec(),
+        };
+        let mut excluded = vec![schema.id_column(), schema.vector_column()];
+        excluded.extend(schema.blob_columns());
+        let coded = self.filter_codes.list_columns(schema);
+        excluded.extend(coded.iter().map(|coded| coded.column.column_index()));
+        let uncoded = (0..sizes.len()).filter(|column| !excluded.contains(column));
+        let uncoded = uncoded.sorted_by_key(|&column| sizes[column]);
+        // Those that filters have read come first, so that no other displaces them.
+        let used = self.usage.filter_columns.lock().clone();
+        let used = used.into_iter().filter(|&column| column != schema.id_column());
+        let mut free_bytes = MAX_FILTER_BYTES_PER_ROW * self.row_count();
+        let columns = Vec::from_iter(used.chain(uncoded).unique().filter(|&column| {
+            let byte_count = sizes.get(column).filter(|&&byte_count| byte_count <= free_bytes);
+            byte_count.map(|byte_count| free_bytes -= byte_count).is_some()
+        }));
+        self.usage.filter_columns.lock().extend(&columns);
+        let arrays = match &rows {
+            SegmentRows::Memory(arrays) => {
+                columns.iter().map(|&column| arrays[column].clone()).collect()
+            }
+            SegmentRows::File(rows) => {
+                let arrays = rows.file.read_columns(&columns)?;
+                rows.add_columns(columns.iter().copied().zip(arrays.clone()));
+                arrays
+            }
+        };
+        for (column, array) in columns.into_iter().zip(&arrays) {
+            self.filter_cache.prepare_column(column, array);
+        }
+        Ok(())
+    }
+
     /// Returns the rows that satisfy `predicate` without patches, in steps as
     /// [`Predicate::evaluate_in_steps`] does.
     pub async fn evaluate_filter(&self, predicate: &Predicate) -> Result<BooleanBuffer> {

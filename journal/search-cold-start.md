@@ -1,0 +1,41 @@
+# The first seconds after a load
+
+**Problem.** On 32 search nodes with 3.1M rows each, the editors' p50 / p99 in the first second after a bulk load was
+850 / 1,340 ms, against 41 / 80 in the steady state. Nearly all of that time was in the phase `scan`.
+
+Local figures: one search node with 3 scan threads on 4 hyperthreads of a busy shared host, 1.55M rows, and 660 top-12 searches
+a second with realistic filters, 2 s after the load. The host's load changed the steady p50 between 6 and 17 ms, so only large
+differences count.
+
+## The first keyword filter
+
+**Wrong guess:** cold scan structures. The passes were slow because they had no cores. 2% of the searches filter a list of
+keywords, which has no filter codes. The first of them had every segment read that column from its row file, all at once, on blocking
+threads of normal priority. A record holds all narrow columns, so that decodes the whole table. And each new thread
+faulted in huge pages of its own: clearing pages was a third of the node's time, and the resident size rose by 450 to 700 MiB.
+
+| Build | First second, p50 / p99 ms |
+| --- | --- |
+| Before, with 1000MiB and with 750MiB of search memory | 222 / 472; 1,410 and 258 refusals |
+| A load keeps the small columns without codes in memory, and builds their dictionaries (three runs) | 35 / 171, 18 / 108, 21 / 84 |
+
+Those runs also had batch requests of 4 queries instead of 500. The first takedown with a predicate caused the same stall, of
+411 ms, because the codes of its column had been dropped: unused codes now get 24 bytes a row instead of 12. Any column that is
+still read from files is read on a quarter of the cores, at low priority. Neither was timed by itself.
+
+## Page faults
+
+The test machines return free pages to their host, so a fault costs far more than usual, and clearing pages was 6% of a node even
+later. A search node was always above its `--search-memory`, so the allocator purged after every 48 MiB of growth, several times for
+each load. Scan threads then faulted their buffers in again. [search-memory.md](search-memory.md#free-memory-as-a-reserve) has that change.
+
+Those machines also page out idle file pages, and nothing runs the search code during a load. So a node without the fetch role locks its
+executable in memory if it may. That was only reasoned about: the local machine drops no pages.
+
+## Background work
+
+A refit gains 1.1 to 1.4 times, and costs 1 to 2 core-seconds for each full segment. **Not built:** spacing refits out. A search waits
+for the slowest of 16 nodes, so refits that are spread over time would delay more searches than ones that all nodes run together.
+
+Switching the background threads to the idle scheduling class in every other second lowered a part's time by about a tenth, but
+they also did a third less work. On a saturated machine they would hardly run, and compaction waits for them, so they keep their niceness.
