@@ -174,3 +174,11 @@ On real machines with 75 to 90 segments a node, the runtime's threads spent 1.3 
 are repeated for each segment. Concurrent parts of one version and selection now share their segments, patch pins and digest.
 The cache holds weak references, so it needs no part in eviction or erasure. Its gain was not timed. Scan targets are still built for
 each part: a cached one would keep a replaced index, and filter codes follow only one row order at a time.
+
+## Small batch requests in interactive passes
+
+**Problem.** Batches with blobs are ranked in slices of 4 queries, so a node gets 30 to 40 batch requests a second. A pass of 1, 7 and 32
+queries over 1.56M rows takes 4.8, 15 and 25 core-ms. So a pass of its own costs such a request about 10 core-ms, and joining another about 2.
+
+A batch request of under 16 queries now joins the interactive queue, as long as the batch work in that queue fits in one time slice of 3 ms.
+Other requests queue as before, so batches that start together or an overloaded node add no more than that to a pass.

@@ -8,7 +8,7 @@ use pinrank_core::{Error, Result};
 use pinrank_index::{Hit, ScanQuery};
 use tokio::sync::oneshot;
 
-use super::MAX_INTERACTIVE_TIME_RATIO;
+use super::{BATCH_TIME_SLICE, MAX_INTERACTIVE_TIME_RATIO};
 use crate::search::{Priority, SearchConfig};
 
 /// The limit on the interactive work of a pass. Only a backlog reaches it, and shorter passes
@@ -36,16 +36,22 @@ pub(super) struct Task {
     pub row_count: usize,
     /// The estimated work, in rows times dimensions.
     pub cost: u64,
+    priority: Priority,
     pub sender: oneshot::Sender<Vec<Hit>>,
 }
 
 #[derive(Default)]
 struct TaskQueue {
     tasks: VecDeque<Task>,
-    total_cost: u64,
+    /// Indexed by [`Priority`].
+    costs: [u64; 2],
 }
 
 impl TaskQueue {
+    fn sum_costs(&self) -> f64 {
+        self.costs.iter().sum::<u64>() as f64
+    }
+
     /// Returns the smallest task count from `min_count` up that divides no request.
     fn find_request_end(&self, min_count: usize) -> usize {
         let get_targets = |index: usize| &self.tasks[index].query.targets;
@@ -61,7 +67,7 @@ impl TaskQueue {
             && let Some(task) = (self.tasks)
                 .pop_front_if(|task| pass_cost == 0 || (pass_cost + task.cost) as f64 <= max_cost)
         {
-            self.total_cost -= task.cost;
+            self.costs[task.priority as usize] -= task.cost;
             if !task.sender.is_closed() {
                 pass_cost += task.cost;
                 pass.push(task);
@@ -73,6 +79,8 @@ impl TaskQueue {
 
 pub(super) struct ScanQueue {
     config: SearchConfig,
+    /// It also has the batch requests that fit in one [`BATCH_TIME_SLICE`]. Most of a pass of so few
+    /// queries is reading the rows, which they then share with the interactive ones.
     interactive: TaskQueue,
     /// The small and the large batch requests, whose passes alternate.
     batch: [TaskQueue; 2],
@@ -96,27 +104,30 @@ impl ScanQueue {
     ) -> Result<Vec<oneshot::Receiver<Vec<Hit>>>> {
         let (rate, budget) = (self.get_scan_rate(), self.config.get_max_backlog(priority));
         let queues = self.get_queues(priority);
-        if queues.iter().map(|queue| queue.total_cost as f64).sum::<f64>()
-            > budget.as_secs_f64() * rate
-        {
+        if queues.iter().map(TaskQueue::sum_costs).sum::<f64>() > budget.as_secs_f64() * rate {
             return Err(Error::overloaded(format!(
                 "the {} waiting queries of a search node exceed its queue budget of {budget:?}",
                 queues.iter().map(|queue| queue.tasks.len()).sum::<usize>()
             )));
         }
-        let queue = match priority {
-            Priority::Interactive => &mut self.interactive,
-            Priority::Batch => &mut self.batch[usize::from(queries.len() >= MIN_LARGE_QUERY_COUNT)],
-        };
-        let push_query = |query: ScanQuery| {
+        let create_task = |query: ScanQuery| {
             let (sender, receiver) = oneshot::channel();
             let row_count = query.targets.iter().map(|target| target.index.row_count()).sum();
             let cost = estimate_scan_cost(row_count, query.vector.len(), query.k);
-            queue.total_cost += cost;
-            queue.tasks.push_back(Task { query, row_count, cost, sender });
-            receiver
+            (Task { query, row_count, cost, priority, sender }, receiver)
         };
-        Ok(queries.into_iter().map(push_query).collect())
+        let (tasks, receivers): (Vec<_>, _) = queries.into_iter().map(create_task).unzip();
+        let cost: u64 = tasks.iter().map(|task| task.cost).sum();
+        let is_large = tasks.len() >= MIN_LARGE_QUERY_COUNT;
+        let shared_cost = self.interactive.costs[Priority::Batch as usize] + cost;
+        let is_shared = !is_large && shared_cost as f64 <= BATCH_TIME_SLICE.as_secs_f64() * rate;
+        let queue = match priority == Priority::Interactive || is_shared {
+            true => &mut self.interactive,
+            false => &mut self.batch[usize::from(is_large)],
+        };
+        queue.costs[priority as usize] += cost;
+        queue.tasks.extend(tasks);
+        Ok(receivers)
     }
 
     /// Removes the tasks of a pass of `priority`, possibly none. `interactive_share` is the part of
@@ -146,7 +157,7 @@ impl ScanQueue {
 
     /// Estimates the scan time of the waiting interactive queries.
     pub fn estimate_backlog(&self) -> Duration {
-        Duration::from_secs_f64(self.interactive.total_cost as f64 / self.get_scan_rate())
+        Duration::from_secs_f64(self.interactive.sum_costs() / self.get_scan_rate())
     }
 
     pub fn has_tasks(&self, priority: Priority) -> bool {
@@ -227,12 +238,24 @@ mod tests {
         let mut queue = create_queue();
         let mut receivers = Vec::new();
         for (counts, expected_count) in
-            [(&[100, 200, 300, 2][..], 2), (&[8; 30], 100), (&[2], 242), (&[], 200), (&[], 300)]
+            [(&[100, 200, 300, 7][..], 7), (&[8; 30], 100), (&[7], 247), (&[], 200), (&[], 300)]
         {
             for &count in counts {
                 receivers.push(queue.push_queries(create_queries(count), Priority::Batch).unwrap());
             }
             assert_eq!(queue.take_pass(Priority::Batch, 0.0).len(), expected_count);
+        }
+    }
+
+    #[test]
+    fn interactive_pass_takes_the_batch_requests_that_fit_in_a_time_slice() {
+        let mut queue = create_queue();
+        for _ in 0..2 {
+            let _search = queue.push_queries(create_queries(20), Priority::Interactive).unwrap();
+            let _receivers = [4, 4, 1]
+                .map(|count| queue.push_queries(create_queries(count), Priority::Batch).unwrap());
+            assert_eq!(queue.take_pass(Priority::Batch, 0.0).len(), 4);
+            assert_eq!(queue.take_pass(Priority::Interactive, 0.0).len(), 25);
         }
     }
 
