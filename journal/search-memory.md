@@ -129,3 +129,27 @@ it does not fit, so the disk never became full enough: a load stopped at 975,000
 
 A refused file now deletes the files of replaced segments and is tried again, and then the stored scan structures. Below 2 GiB
 of free space, replaced segments and their files go after 5 s. The same load completes without a refusal.
+
+## Free memory as a reserve
+
+**Problem.** With 3.1M rows and `--search-memory 2000MiB`, nodes peaked at 2,963 MiB on real machines. Segments took 1,530 MiB, although
+the rows in memory were under a quarter of all, and saved little.
+
+A counting allocator showed where the rest is. With 1.55M rows, 790 MiB were allocated and 1,230 resident just after a purge; with
+3.1M rows, 1,600 and 2,200. 70 MiB of the difference are an empty node. Most of the rest is huge pages that are partly used.
+
+| Option | Resident above allocated, 1.55M rows | Verdict |
+| --- | --- | --- |
+| No huge pages | About 200 MiB less | Passes took about twice as long, in one run on a busy host |
+| Objects of 84 to 512 KiB from the system's allocator, because mimalloc gives each thread a 4 MiB page for each such size | About 110 MiB less | That allocator returns memory at once, so a steady node had 3,000 page faults a second instead of 300 |
+
+Neither was kept. Instead, the node needs less, and reuses what it has:
+
+- While the owned rows do not all fit, they take at most 60% of the budget instead of 85%.
+- A node with only the search role purges only above 1.25 times `--search-memory`.
+- Periodic purges run on a thread of their own. mimalloc runs its own on whichever thread frees memory.
+
+Purges remain during compaction, because mimalloc does not prefer resident memory for a large allocation.
+
+**A budget must hold the replaced segments too.** With 750MiB for 1.55M rows, batches that still read the version before a compaction
+evicted the new segments, and searches evicted the old ones. The node loaded 9 segments a second, and searches stalled for up to 3 s.

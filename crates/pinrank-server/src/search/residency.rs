@@ -24,6 +24,10 @@ const MAX_USED_PERCENT: usize = 85;
 const MIN_USED_PERCENT: usize = 40;
 /// Rows return only up to this share, so that they do not move back and forth.
 const MAX_REFILLED_PERCENT: usize = 80;
+/// The same two shares while the owned rows do not all fit. Loads and the segments that compaction
+/// replaces then reuse free memory, instead of waiting for moves and raising the resident size.
+const MAX_PARTIAL_PERCENT: usize = 60;
+const MAX_PARTIALLY_REFILLED_PERCENT: usize = 55;
 /// Fewer rows than this stay in memory until compaction merges them.
 const MIN_MOVED_BYTES: usize = 16 << 10;
 /// A replaced segment that has not been used for this long is dropped instead of written to a file.
@@ -70,9 +74,17 @@ impl SegmentCache {
     }
 
     fn count_excess_bytes(&self, state: &CacheState) -> usize {
+        let max_percent =
+            if self.can_hold_owned_rows(state) { MAX_USED_PERCENT } else { MAX_PARTIAL_PERCENT };
         let limit_bytes = (self.budget_bytes.saturating_sub(state.loading_bytes))
-            .clamp(self.get_share(MIN_USED_PERCENT), self.get_share(MAX_USED_PERCENT));
+            .clamp(self.get_share(MIN_USED_PERCENT), self.get_share(max_percent));
         state.count_memory_bytes().saturating_sub(limit_bytes)
+    }
+
+    fn can_hold_owned_rows(&self, state: &CacheState) -> bool {
+        let segments = state.owned.keys().filter_map(|id| state.entries.get(id)?.get_loaded());
+        let sizes = segments.map(|segment| segment.count_resident_bytes() + segment.row_bytes);
+        sizes.sum::<usize>() <= self.get_share(MAX_USED_PERCENT)
     }
 
     fn get_share(&self, percent: usize) -> usize {
@@ -199,7 +211,11 @@ impl SegmentCache {
         let _guard = self.residency_lock.lock().await;
         let chosen = {
             let state = self.state.lock();
-            let free_bytes = (self.get_share(MAX_REFILLED_PERCENT))
+            let max_percent = match self.can_hold_owned_rows(&state) {
+                true => MAX_REFILLED_PERCENT,
+                false => MAX_PARTIALLY_REFILLED_PERCENT,
+            };
+            let free_bytes = (self.get_share(max_percent))
                 .saturating_sub(state.count_memory_bytes() + state.loading_bytes);
             let find_move = |entry: &Entry| {
                 let segment = entry.get_loaded().filter(|segment| segment.reads_files())?;

@@ -1,5 +1,6 @@
 //! `pinrank node`: runs one node in the foreground.
 
+mod memory;
 mod options;
 mod recovery;
 
@@ -73,9 +74,7 @@ impl NodeCommand {
         set_slow_request_threshold(Duration::from_millis(self.options.slow_request_ms));
         let mut stop_signal = pin!(listen_for_stop_signal()?);
         let config = self.into_config()?;
-        if config.roles.search {
-            crate::allocator::set_memory_budget(config.search.memory_budget_bytes as u64);
-        }
+        memory::configure_memory(&config);
         let node = tokio::select! {
             node = start_node(&config) => node?,
             () = &mut stop_signal => return Ok(()),

@@ -91,6 +91,47 @@ async fn rows_in_files_give_the_same_results_also_when_the_files_are_damaged() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn first_filter_on_a_small_column_without_codes_reads_no_row_file() {
+    let (directory, mut cluster) = (TempDir::new().unwrap(), TestCluster::start().await);
+    let mut node = add_node(&mut cluster, directory.path(), 6 << 20).await;
+    // The captions are too many for filter codes.
+    let table = TestTable::create_random(&cluster, &[3 * ROW_COUNT]).await;
+    for is_restarted in [false, true] {
+        if is_restarted {
+            node.membership.leave().await.unwrap();
+            drop(node);
+            node = add_node(&mut cluster, directory.path(), 6 << 20).await;
+        }
+        wait_until(|| node.search.get_status().file_segment_count == 1).await;
+        wait_until(|| node.search.get_status().optimizing_segment_count == 0).await;
+        let path = list_files(directory.path(), "rows").remove(0);
+        let contents = fs::read(&path).unwrap();
+        // A failed read would delete or replace the file.
+        fs::write(&path, []).unwrap();
+        let selector = RowSelector::Predicate("caption LIKE '%12345'".into());
+        let segments = table.snapshot.list_segments();
+        let matches = cluster.search.find_rows(&table.snapshot, &segments, &selector).await;
+        assert_eq!(matches.unwrap(), [[12345].into()]);
+        assert_eq!(fs::metadata(&path).unwrap().len(), 0);
+        fs::write(&path, contents).unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rows_that_do_not_all_fit_leave_memory_free_for_loads() {
+    const BUDGET_BYTES: usize = 16 << 20;
+    let (directory, mut cluster) = (TempDir::new().unwrap(), TestCluster::start().await);
+    let node = add_node(&mut cluster, directory.path(), BUDGET_BYTES).await;
+    let _table = TestTable::create_random(&cluster, &[ROW_COUNT; 6]).await;
+    wait_until(|| {
+        let status = node.search.get_status();
+        (status.loaded_segment_count, status.optimizing_segment_count) == (6, 0)
+            && status.memory_bytes <= status.budget_bytes / 100 * 60
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn restarted_node_reuses_intact_files_and_rebuilds_damaged_ones() {
     let directory = TempDir::new().unwrap();
     let (mut cluster, node, mut table) = start_small_node(directory.path()).await;
