@@ -41,6 +41,9 @@ pub struct DatasetOptions {
     /// A float32 .npy file of earlier queries, to which the scan structures are fitted.
     #[arg(long)]
     past_queries: Option<PathBuf>,
+    /// A float32 .npy file with the topic of each row [default: the nearest of some rows]
+    #[arg(long)]
+    topics: Option<PathBuf>,
 }
 
 /// Rows, whose IDs are their indexes, and queries.
@@ -49,6 +52,7 @@ pub struct Dataset {
     pub dimension: usize,
     pub vectors: ScalarBuffer<f32>,
     pub queries: Vec<f32>,
+    pub topics: Option<Vec<f32>>,
     pub segments: Vec<(Range<usize>, Arc<SegmentIndex>)>,
 }
 
@@ -95,7 +99,9 @@ impl Dataset {
         };
         let starts = (0..row_count).into_par_iter().step_by(segment_rows);
         let segments = starts.map(build_segment).collect();
-        Ok(Self { metric, dimension, vectors, queries, segments })
+        let topics =
+            options.topics.as_ref().map(|path| read_vectors(path, row_count)).transpose()?;
+        Ok(Self { metric, dimension, vectors, queries, topics, segments })
     }
 
     pub fn row_count(&self) -> usize {

@@ -5,9 +5,10 @@
 mod dataset;
 mod new_filters;
 mod roofline;
+mod traffic;
 mod workload;
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -33,7 +34,7 @@ struct Options {
     seconds: f64,
     /// QUERIESxK, optionally followed by :filter=RATE, :deleted=RATE, :mixed (filters of 100%,
     /// 5%, 50%, 1%, 85% and 15% in turn), :editors (40 filters, of which 32 match over half the
-    /// rows), :distant (similar queries, and a filter without their best 10%), :foreign (queries
+    /// rows), :traffic (the new and recurring filters and deletions of pinrank-bench), :distant (similar queries, and a filter without their best 10%), :foreign (queries
     /// from another distribution), or :independent=RATE, :near=RATE, :excluded=RATE or :far=RATE (a
     /// new filter for each query: a range, and a list of topics with that relation to the query).
     #[arg(default_values = ["500x1000", "500x50", "16x50", "1x50"])]
@@ -48,7 +49,7 @@ fn main() -> Result<()> {
     roofline::print_limits(thread_count, &dataset);
     let scanner = Scanner::new(thread_count);
     println!("{:<25}ms/call G pairs/s/core    (worst-best)   refined  rescored  retries", "");
-    let attributes = OnceLock::new();
+    let attributes = Default::default();
     for workload in &options.workloads {
         let duration = Duration::from_secs_f64(options.seconds);
         let queries = workload.create_queries(&dataset, &attributes);
@@ -84,12 +85,12 @@ fn measure_workload(
         std::array::from_fn(|index| read_counter(counter_names[index]) - initial_counts[index]);
     let total_queries = (seconds.len() * workload.query_count) as f64;
     let pairs = (dataset.row_count() * workload.query_count) as f64 / 1e9 / thread_count as f64;
-    let median = seconds[seconds.len() / 2];
+    let mean = seconds.iter().sum::<f64>() / seconds.len() as f64;
     println!(
         "{:<22} {:>9.2} {:>14.3} ({:>6.3}-{:>6.3}) {:>9.0} {:>9.0} {retries:>8}",
         workload.name,
-        median * 1e3,
-        pairs / median,
+        mean * 1e3,
+        pairs / mean,
         pairs / seconds[seconds.len() - 1],
         pairs / seconds[0],
         refined / total_queries,

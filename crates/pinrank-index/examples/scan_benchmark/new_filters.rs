@@ -12,8 +12,8 @@ use rayon::prelude::*;
 
 use crate::dataset::Dataset;
 
-const AGENCY_COUNT: usize = 256;
-const DAY_COUNT: usize = 7300;
+pub const AGENCY_COUNT: usize = 256;
+pub const DAY_COUNT: usize = 7300;
 const CLEARED_RATE: f64 = 0.95;
 
 /// Which agencies a filter lists.
@@ -45,10 +45,10 @@ impl FromStr for Correlation {
 
 /// The status, day and agency of each row, and their codes for each segment.
 pub struct Attributes {
-    rows: Vec<[u16; 3]>,
+    pub rows: Vec<[u16; 3]>,
     /// A row's agency is that of the most similar of these vectors.
     centers: Vec<Vec<f32>>,
-    agency_row_counts: Vec<usize>,
+    pub agency_row_counts: Vec<usize>,
     codes: Vec<Vec<Arc<ColumnCodes>>>,
 }
 
@@ -60,23 +60,26 @@ impl Attributes {
             Vec::from_iter((0..AGENCY_COUNT).map(|_| vectors.choose(&mut rng).unwrap().to_vec()));
         let agencies: Vec<_> =
             vectors.par_iter().map(|row| rank_centers(&centers, row)[0]).collect();
-        let mut agency_row_counts = vec![0; AGENCY_COUNT];
         let create_row = |&agency: &usize| {
-            agency_row_counts[agency] += 1;
             [
                 rng.random_bool(CLEARED_RATE).into(),
                 rng.random_range(0..DAY_COUNT as u16),
                 agency as u16,
             ]
         };
-        let rows = Vec::from_iter(agencies.iter().map(create_row));
+        Self { centers, ..Self::from_rows(dataset, agencies.iter().map(create_row).collect()) }
+    }
+
+    pub fn from_rows(dataset: &Dataset, rows: Vec<[u16; 3]>) -> Self {
+        let mut agency_row_counts = vec![0; AGENCY_COUNT];
+        rows.iter().for_each(|row| agency_row_counts[usize::from(row[2])] += 1);
         let codes = dataset.segments.iter().map(|(range, index)| {
             let rows: &[[u16; 3]] = &rows[range.clone()];
             let build =
                 |column: usize| ColumnCodes::build(index, |row| Some(rows[row][column].into()));
             (0..3).filter_map(build).map(Arc::new).collect()
         });
-        Self { codes: codes.collect(), rows, centers, agency_row_counts }
+        Self { codes: codes.collect(), rows, centers: Vec::new(), agency_row_counts }
     }
 
     /// Returns a condition that about the fraction `rate` of the rows satisfies.
@@ -126,7 +129,7 @@ impl Attributes {
     pub fn add_filter(&self, query: &ScanQuery, condition: &Arc<KeyCondition>) -> ScanQuery {
         let targets = query.targets.iter().zip(&self.codes).map(|(target, codes)| ScanTarget {
             code_filter: Some(Arc::new(CodeFilter::new(condition.clone(), codes.clone()))),
-            ..ScanTarget::new(target.index.clone())
+            ..target.clone()
         });
         ScanQuery { targets: targets.collect(), ..query.clone() }
     }

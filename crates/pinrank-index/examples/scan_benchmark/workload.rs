@@ -13,8 +13,10 @@ use rayon::prelude::*;
 
 use crate::dataset::{Dataset, compute_norm};
 use crate::new_filters::{Attributes, Correlation};
+use crate::traffic;
 
 const EDITOR_FILTER_COUNT: usize = 40;
+const LIVE_RATE: f64 = 0.9999;
 
 #[derive(Clone)]
 pub struct Workload {
@@ -30,6 +32,7 @@ enum Variant {
     Masked(f64),
     Mixed,
     Editors,
+    Traffic,
     Distant,
     Foreign,
     /// A new filter for each query of each call, with this fraction of the rows.
@@ -47,6 +50,7 @@ impl FromStr for Workload {
             ("deleted", rate) => Variant::Masked(1.0 - rate.parse::<f64>()?),
             ("mixed", "") => Variant::Mixed,
             ("editors", "") => Variant::Editors,
+            ("traffic", "") => Variant::Traffic,
             ("distant", "") => Variant::Distant,
             ("foreign", "") => Variant::Foreign,
             (correlation, rate) if !rate.is_empty() => {
@@ -66,8 +70,8 @@ impl FromStr for Workload {
 /// The queries of one or more calls.
 pub struct Queries<'a> {
     queries: Vec<ScanQuery>,
-    /// For new filters, the condition of each query.
-    conditions: Option<(&'a Attributes, Vec<Arc<KeyCondition>>)>,
+    /// The condition of each query that has a new filter in every call.
+    conditions: Option<(&'a Attributes, Vec<Option<Arc<KeyCondition>>>)>,
     /// What the first query must return.
     pub expected_ids: Vec<i64>,
 }
@@ -79,11 +83,12 @@ impl Queries<'_> {
 
     /// Iterates without end over calls of `query_count` queries.
     pub fn iter_calls(&self, query_count: usize) -> impl Iterator<Item = Vec<ScanQuery>> {
-        let create_query = |index: usize| match &self.conditions {
-            Some((attributes, conditions)) => {
-                attributes.add_filter(&self.queries[index], &conditions[index])
-            }
-            None => self.queries[index].clone(),
+        let create_query = |index: usize| {
+            let (query, conditions) = (&self.queries[index], self.conditions.as_ref());
+            let filtered = conditions.and_then(|(attributes, conditions)| {
+                Some(attributes.add_filter(query, conditions[index].as_ref()?))
+            });
+            filtered.unwrap_or_else(|| query.clone())
         };
         let starts = (0..=self.queries.len() - query_count).step_by(query_count).cycle();
         starts.map(move |start| (start..start + query_count).map(create_query).collect())
@@ -94,7 +99,7 @@ impl Workload {
     pub fn create_queries<'a>(
         &self,
         dataset: &Dataset,
-        attributes: &'a OnceLock<Attributes>,
+        attributes: &'a [OnceLock<Attributes>; 2],
     ) -> Queries<'a> {
         let mut rng = SmallRng::seed_from_u64(4);
         let mut vectors: Vec<_> =
@@ -118,33 +123,42 @@ impl Workload {
                 (0..EDITOR_FILTER_COUNT).map(get_editor_filter_rate).map(select_randomly).collect()
             }
             Variant::Foreign | Variant::New(..) => [1.0].map(select_randomly).into(),
+            Variant::Traffic => [LIVE_RATE].map(select_randomly).into(),
             Variant::Distant => vec![select_distant_rows(dataset, &center)],
         };
         let total_count = vectors.len().max(self.query_count);
-        let (mut conditions, mut first_selection) = (None, selections[0].clone());
-        if let Variant::New(correlation, rate) = self.variant {
-            let attributes = attributes.get_or_init(|| Attributes::generate(dataset));
-            let create = |query: &Vec<f32>| {
-                attributes.create_condition(&mut rng, query, (correlation, rate))
-            };
-            let created =
-                Vec::from_iter(vectors.iter().cycle().take(total_count).map(create).map(Arc::new));
-            first_selection = attributes.select_rows(&created[0]);
-            conditions = Some((attributes, created));
-        }
-        let mut expected_ids = rank_all_rows(dataset, &vectors[0]);
-        expected_ids.retain(|&id| first_selection.value(id as usize));
-        expected_ids.truncate(self.k);
-
         let targets: Vec<_> = selections.iter().map(|rows| create_targets(dataset, rows)).collect();
         let inputs = vectors.into_iter().zip(targets.into_iter().cycle()).cycle().take(total_count);
-        let queries = inputs.map(|(vector, targets)| ScanQuery {
+        let mut queries = Vec::from_iter(inputs.map(|(vector, targets)| ScanQuery {
             vector,
             k: self.k,
             min_score: None,
             targets,
-        });
-        Queries { queries: queries.collect(), conditions, expected_ids }
+        }));
+        let conditions: Option<(_, Vec<_>)> = match self.variant {
+            Variant::New(correlation, rate) => {
+                let attributes = attributes[0].get_or_init(|| Attributes::generate(dataset));
+                let create = |query: &ScanQuery| {
+                    attributes.create_condition(&mut rng, &query.vector, (correlation, rate))
+                };
+                Some((attributes, queries.iter().map(create).map(Arc::new).map(Some).collect()))
+            }
+            Variant::Traffic => {
+                let attributes =
+                    attributes[1].get_or_init(|| traffic::generate_attributes(dataset));
+                Some((attributes, traffic::add_conditions(attributes, &mut queries)))
+            }
+            _ => None,
+        };
+        let mut first_selection = selections[0].clone();
+        if let Some((attributes, conditions)) = &conditions {
+            let condition = conditions[0].as_ref().expect("the first query has a new filter");
+            first_selection &= &attributes.select_rows(condition);
+        }
+        let mut expected_ids = rank_all_rows(dataset, &queries[0].vector);
+        expected_ids.retain(|&id| first_selection.value(id as usize));
+        expected_ids.truncate(queries[0].k);
+        Queries { queries, conditions, expected_ids }
     }
 }
 
