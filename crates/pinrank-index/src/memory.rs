@@ -40,6 +40,19 @@ pub fn prefetch_element<T>(elements: &[T], index: usize) {
     let _ = address;
 }
 
+/// Starts loading all of `words` into the L2 cache only.
+#[inline(always)]
+pub fn prefetch_for_later(words: &[u64]) {
+    #[cfg(target_arch = "x86_64")]
+    for line in words.chunks(LINE_BYTES / size_of::<u64>()) {
+        use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
+        // SAFETY: Every x86-64 CPU has SSE, and a prefetch has no visible effect.
+        unsafe { _mm_prefetch::<_MM_HINT_T1>(line.as_ptr().cast()) };
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = words;
+}
+
 /// Like `Vec::retain`, but without a branch to mispredict.
 #[inline(always)]
 pub fn retain_branchless<T: Copy>(elements: &mut Vec<T>, is_kept: impl Fn(T) -> bool) {

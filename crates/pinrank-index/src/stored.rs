@@ -15,7 +15,7 @@ use crate::memory::allocate_zeroed;
 use crate::{SegmentIndex, VectorSource};
 
 /// Increase this whenever the layout or the meaning of a stored field changes.
-const FORMAT_VERSION: usize = 2;
+const FORMAT_VERSION: usize = 3;
 
 /// Receives the bytes in order.
 pub type Sink<'a> = dyn FnMut(&[u8]) -> io::Result<()> + 'a;

@@ -11,7 +11,10 @@ mod rows;
 mod runs;
 mod terms;
 
-pub use clusters::{BlockBounds, BoundBuffers, BoundWork, ClusterCodes, ClusterQueries};
+pub use clusters::{
+    BlockBounds, BoundBuffers, BoundWork, ClusterCodes, ClusterQueries, ClusterRanking,
+    SelectedCounts,
+};
 pub use frame::{Frame, LinearQuery, convert_vector, sample_rows};
 pub use nibbles::NibbleCodes;
 pub use order::RowOrder;

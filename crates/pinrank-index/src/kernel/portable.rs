@@ -4,9 +4,9 @@ use std::array;
 
 use super::{
     CodeMatrix, ExactQuery, FINE_QUERY_BITS, FloatLanes, GROUP_DIMENSIONS, InstructionSet, Kernel,
-    LINE_LANES, MAX_STAGE_COUNT, MAX_TILE_CLUSTERS, PAIR_LANES, PRODUCT_ROWS, ResidualQueries,
-    ResidualQuery, ResidualTile, SCORE_LANES, StagedMembers, Step, StepPrefetcher, TILE_ROWS, Tile,
-    TileQuery, TileTerms, WIDE_STEPS, locate_row, write_tile_row,
+    LINE_LANES, MAX_TILE_CLUSTERS, PAIR_LANES, PRODUCT_ROWS, ResidualQueries, ResidualQuery,
+    ResidualTile, SCORE_LANES, StagedMembers, Step, StepPrefetcher, TILE_ROWS, Tile, TileQuery,
+    TileTerms, WIDE_STEPS, locate_row, write_tile_row,
 };
 use crate::mask::iter_set_bits;
 use crate::memory::{LINE_BYTES, Line, prefetch_elements};
@@ -130,7 +130,7 @@ pub fn scan_residuals(
     words: &mut [u64],
     mut prefetcher: StepPrefetcher,
 ) {
-    prefetcher.prefetch_steps(members.count_steps(queries.step_counts));
+    prefetcher.prefetch_steps(members.step_count);
     for (index, (word, &member)) in
         words.iter_mut().zip(&members.members[..members.count]).enumerate()
     {
@@ -152,7 +152,11 @@ pub fn scan_residuals(
 }
 
 #[inline(always)]
-pub fn list_staged_members(stages: &[[u8; LINE_LANES]], output: &mut StagedMembers) {
+pub fn list_staged_members(
+    stages: &[[u8; LINE_LANES]],
+    step_counts: &[usize],
+    output: &mut StagedMembers,
+) {
     const LOW_BITS: u64 = 0x0101_0101_0101_0101;
     /// For each byte, the indexes of its set bits, one in each byte.
     static BIT_INDEXES: [u64; 256] = {
@@ -163,11 +167,17 @@ pub fn list_staged_members(stages: &[[u8; LINE_LANES]], output: &mut StagedMembe
         }
         table
     };
-    let mut count = 0;
-    for stage_index in (0..MAX_STAGE_COUNT as u8).rev() {
-        let mut starts = 0;
+    output.clear_members();
+    output
+        .stage_bits
+        .as_chunks_mut()
+        .0
+        .iter_mut()
+        .zip(stages)
+        .for_each(|(bits, line)| *bits = *line);
+    for (stage_index, &step_count) in step_counts.iter().enumerate().rev() {
+        let (mut count, mut starts) = (output.count, 0);
         for line in stages {
-            output.stage_indexes[count..count + LINE_LANES].fill(stage_index);
             for &octet in line.as_chunks().0 {
                 let bits = u64::from_le_bytes(octet) >> stage_index & LOW_BITS;
                 let byte = bits.wrapping_mul(0x0102_0408_1020_4080) >> 56;
@@ -177,8 +187,8 @@ pub fn list_staged_members(stages: &[[u8; LINE_LANES]], output: &mut StagedMembe
                     (count + byte.count_ones() as usize, starts.wrapping_add(8 * LOW_BITS));
             }
         }
+        output.count_members(count - output.count, step_count);
     }
-    output.count = count;
 }
 
 /// Returns `value * fraction / 2^15`, rounded.

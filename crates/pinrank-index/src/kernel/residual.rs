@@ -82,11 +82,15 @@ pub struct ResidualQuery<'a> {
 /// The queries for which a tile is bounded, by decreasing stage. Each group of [`QUERY_GROUP`] is
 /// bounded at the stage of its first.
 #[derive(Zeroable)]
+#[repr(C, align(64))]
 pub struct StagedMembers {
-    pub count: usize,
     /// Listing may write a whole line past the last member.
     pub members: [u8; MAX_STAGED_MEMBERS + LINE_BYTES],
-    pub stage_indexes: [u8; MAX_STAGED_MEMBERS + LINE_BYTES],
+    /// For each query, listed or not, the bit of its stage index.
+    pub stage_bits: [u8; MAX_STAGED_MEMBERS],
+    pub count: usize,
+    /// The sum of the steps of all groups.
+    pub step_count: usize,
 }
 
 impl Default for StagedMembers {
@@ -96,17 +100,23 @@ impl Default for StagedMembers {
 }
 
 impl StagedMembers {
-    /// Returns the sum of the steps of all groups, given those of each stage.
+    pub fn clear_members(&mut self) {
+        (self.count, self.step_count) = (0, 0);
+    }
+
+    /// Counts `member_count` more members, whose stage has `step_count` steps.
     #[inline(always)]
-    pub fn count_steps(&self, step_counts: &[usize]) -> usize {
-        let groups = self.stage_indexes[..self.count].chunks(QUERY_GROUP);
-        groups.map(|group| step_counts[usize::from(group[0])]).sum()
+    pub fn count_members(&mut self, member_count: usize, step_count: usize) {
+        let previous_groups = self.count.div_ceil(QUERY_GROUP);
+        self.count += member_count;
+        self.step_count += (self.count.div_ceil(QUERY_GROUP) - previous_groups) * step_count;
     }
 
     /// Returns the stage at which the member at `index` is bounded.
     #[inline(always)]
     pub fn get_stage_index(&self, index: usize) -> usize {
-        self.stage_indexes[index / QUERY_GROUP * QUERY_GROUP].into()
+        let member = self.members[index / QUERY_GROUP * QUERY_GROUP];
+        self.stage_bits[usize::from(member)].trailing_zeros() as usize
     }
 }
 

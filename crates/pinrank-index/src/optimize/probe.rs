@@ -5,7 +5,7 @@ use std::{panic, thread};
 
 use crate::codes::{
     BlockBounds, BoundBuffers, BoundWork, ClusterCodes, ClusterQueries, Frame, LinearQuery,
-    Prefilter, RunCodes,
+    Prefilter, RunCodes, SelectedCounts,
 };
 use crate::kernel::{TILE_ROWS, TileBuffer, convert_to_tiles};
 use crate::scan::clusters::INITIAL_DEVIATIONS;
@@ -71,7 +71,10 @@ pub fn visit_bounds(
     visit: impl FnOnce(BlockBounds),
 ) -> BoundWork {
     let queries = ClusterQueries::new(kernel, clusters, std::slice::from_ref(query));
-    let buffers = &mut BoundBuffers::default();
+    let (buffers, mut counts) = (&mut BoundBuffers::default(), SelectedCounts::default());
+    counts.reset_counts(1, tile_count);
+    counts.count_rows(&vec![u64::MAX; tile_count]);
+    counts.assign_query(0);
     visit(kernel.vectorize(
         #[inline(always)]
         |kernel| {
@@ -79,7 +82,7 @@ pub fn visit_bounds(
                 kernel,
                 (clusters, 0..tile_count),
                 (&queries, &[threshold]),
-                &[INITIAL_DEVIATIONS],
+                (&counts, INITIAL_DEVIATIONS),
                 buffers,
             )
         },

@@ -1,13 +1,18 @@
 //! Runs the tile kernel over one block of rows, with loads overlapping arithmetic.
 
+use std::slice::Chunks;
+
 use super::pairs::CHUNK_PAIRS;
 use super::refine::Refiner;
 use super::source::Block;
 use super::survivors::Survivors;
 use crate::Kernel;
+use crate::memory::prefetch_for_later;
 
 /// The number of tiles by which prefetching runs ahead.
-pub const PREFETCH_DISTANCE: usize = 2;
+pub const PREFETCH_DISTANCE: usize = 3;
+/// Rows that are prefetched together overlap their page table walks.
+const MIN_PREFETCHED_ROWS: usize = 16;
 /// Collecting survivors costs mispredicted branches, so a small batch does it only once for a
 /// strip of tiles. A strip has up to this many tile-query pairs, but at least one tile.
 const STRIP_WORDS: usize = 512;
@@ -88,11 +93,20 @@ impl<'a> BlockScanner<'a> {
             .for_each(|index| filter.prefetch_tile(index));
         let (is_prefiltered, mut work) = (!filter.reads_row_codes(), RemainingWork::default());
         self.survivors.clear_slots();
+        let masks_per_tile = block.upcoming_words.len().div_ceil(tiles.len().max(1)).max(1);
+        let mut upcoming_masks = block.upcoming_words.chunks(masks_per_tile);
         for strip in tiles.chunks((STRIP_WORDS / block.members.len()).clamp(1, MAX_STRIP_TILES)) {
             (self.checkpoint)();
             self.kernel.vectorize(
                 #[inline(always)]
-                |_| self.filter_strip(block, &mut filter, strip, &mut upcoming_tiles),
+                |_| {
+                    self.filter_strip(
+                        block,
+                        &mut filter,
+                        strip,
+                        (&mut upcoming_tiles, &mut upcoming_masks),
+                    )
+                },
             );
             // Only earlier strips' pairs are refined now: their rows have been prefetched.
             work.pair_count += self.refine_pairs(block, CHUNK_PAIRS);
@@ -121,11 +135,16 @@ impl<'a> BlockScanner<'a> {
         block: &Block,
         filter: &mut impl TileFilter,
         strip: &[usize],
-        upcoming_tiles: &mut impl Iterator<Item = usize>,
+        (upcoming_tiles, upcoming_masks): (&mut impl Iterator<Item = usize>, &mut Chunks<&[u64]>),
     ) {
         let slots_per_step = self.surviving_slots.len().div_ceil(strip.len() * filter.step_count());
-        let mut steps = self.surviving_slots.chunks(slots_per_step.max(1));
+        let mut steps = self.surviving_slots.chunks(slots_per_step.max(MIN_PREFETCHED_ROWS));
         for &tile_index in strip {
+            upcoming_masks
+                .next()
+                .unwrap_or_default()
+                .iter()
+                .for_each(|words| prefetch_for_later(words));
             let prefetch_rows = || block.codes.prefetch_rows(steps.next().unwrap_or_default());
             filter.filter_tile(
                 tile_index,

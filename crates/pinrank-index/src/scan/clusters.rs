@@ -3,19 +3,18 @@
 use super::MAX_BLOCK_TILES;
 use super::block::TileFilter;
 use super::cost::{TileCost, estimate_pair_cycles};
-use super::encode::EncodedMember;
 use super::source::Block;
 use super::survivors::Survivors;
 use crate::Kernel;
-use crate::codes::{BlockBounds, BoundBuffers, BoundWork, ClusterCodes, ClusterQueries};
+use crate::codes::{
+    BlockBounds, BoundBuffers, BoundWork, ClusterCodes, ClusterQueries, SelectedCounts,
+};
 use crate::kernel::TILE_ROWS;
 use crate::memory::prefetch_elements;
 
 /// The standard deviations that a stage allows for at the start of a scan, and their limits.
 pub const INITIAL_DEVIATIONS: f32 = 2.3;
 const DEVIATION_RANGE: [f32; 2] = [0.5, 4.0];
-/// Only selected rows cost anything if they survive, so a sparse mask needs up to this many fewer.
-const MAX_SPARSE_REDUCTION: f32 = 1.2;
 /// A deviation more adds about a third to the cost of the stages, and divides their survivors by ten.
 /// The sum is lowest where the survivors' estimated cost is this fraction of the stages'.
 const SURVIVOR_COST_FRACTION: f64 = 0.05;
@@ -25,12 +24,14 @@ const MAX_ADJUSTMENT: f32 = 0.2;
 /// What a thread keeps from one block to the next.
 pub struct ClusterState {
     buffers: BoundBuffers,
+    counts: SelectedCounts,
     deviations: f32,
 }
 
 impl Default for ClusterState {
     fn default() -> Self {
-        Self { buffers: BoundBuffers::default(), deviations: INITIAL_DEVIATIONS }
+        let (buffers, counts) = Default::default();
+        Self { buffers, counts, deviations: INITIAL_DEVIATIONS }
     }
 }
 
@@ -78,32 +79,24 @@ impl<'a> ClusterFilter<'a> {
             #[inline(always)]
             |kernel| {
                 let tiles = block.locate_tile(0)..block.locate_tile(block.tile_count());
-                let get_words = |member: &EncodedMember| {
-                    &block.selections[member.group_index * block.tile_count()..]
-                        [..block.tile_count()]
-                };
-                let mut deviations = Vec::with_capacity(block.members.len());
-                for words in block.members.iter().map(get_words) {
-                    let sample =
-                        [0, 1, 2, 3].map(|quarter| words[words.len() * quarter / 4].count_ones());
-                    let density = sample.iter().sum::<u32>() as f32 / (4 * TILE_ROWS) as f32;
-                    deviations.push(
-                        (state.deviations - MAX_SPARSE_REDUCTION * (1.0 - density.sqrt())).max(0.0),
-                    );
+                let ClusterState { buffers, counts, deviations } = state;
+                counts.reset_counts(block.members.len(), tiles.len());
+                let mut counted_group = None;
+                for (index, member) in block.members.iter().enumerate() {
+                    if counted_group.replace(member.group_index) != Some(member.group_index) {
+                        counts.count_rows(
+                            &block.selections[member.group_index * tiles.len()..][..tiles.len()],
+                        );
+                    }
+                    counts.assign_query(index);
                 }
                 let mut bounds = BlockBounds::new(
                     kernel,
                     (clusters, tiles),
                     (queries, thresholds),
-                    &deviations,
-                    &mut state.buffers,
+                    (counts, *deviations),
+                    buffers,
                 );
-                for (member, words) in block.members.iter().map(get_words).enumerate() {
-                    // A fold vectorizes better than a search.
-                    if words.iter().fold(false, |has_empty, &word| has_empty | (word == 0)) {
-                        bounds.skip_tiles(member, words);
-                    }
-                }
                 Self { block, tiles: bounds.list_tiles(), bounds, kept_words: Vec::new() }
             },
         )

@@ -14,6 +14,8 @@ use crate::{Hit, Kernel, ScanQuery};
 /// Rescoring is split among threads in parts of this many rows.
 const RESCORE_PART_ROWS: usize = 4096;
 const MAX_RESERVED_CANDIDATES: usize = 1 << 20;
+/// For more hits, a sample gives as good a threshold as a seed, for less.
+pub const MAX_SEEDED_K: usize = 256;
 const PIVOT_SAMPLE_SIZE: usize = 64;
 /// A thread hands over its candidates in batches of at most this size.
 const MAX_BUFFERED_CANDIDATES: usize = 64;
@@ -55,6 +57,8 @@ struct State {
     candidates: Vec<Candidate>,
     /// The candidates' lower estimates that may exceed the threshold.
     lower_estimates: Vec<f64>,
+    /// The same for the rows of the seed, which the scan will find again.
+    seed_estimates: Vec<f64>,
     hits: Vec<Hit>,
 }
 
@@ -132,6 +136,22 @@ impl<'a> Collector<'a> {
             retain_candidates(&mut retained, self.get_threshold()..);
             let hits = self.rescore(&retained);
             self.merge_hits(&mut self.state.lock().hits, hits);
+        }
+    }
+
+    /// Returns whether the rows of the best clusters may give a better threshold than it has.
+    pub fn needs_seed(&self) -> bool {
+        self.mode == Mode::Speculative && self.k <= MAX_SEEDED_K
+    }
+
+    /// Adds the scores that some matching rows almost certainly reach. No call may repeat a row.
+    pub fn add_seed_estimates(&self, mut estimates: Vec<f64>) {
+        let threshold = self.get_threshold();
+        retain_branchless(&mut estimates, |estimate| estimate > threshold);
+        if !estimates.is_empty() {
+            let seed_estimates = &mut self.state.lock().seed_estimates;
+            seed_estimates.extend(estimates);
+            self.apply_estimates(seed_estimates);
         }
     }
 

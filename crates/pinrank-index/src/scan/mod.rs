@@ -14,6 +14,7 @@ mod rescore;
 mod runs;
 mod sample;
 mod schedule;
+mod seed;
 mod selection;
 mod source;
 mod survivors;
@@ -27,6 +28,7 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 use self::collector::{Collector, Mode};
 use self::plan::{Coverage, plan_passes};
 use self::sample::Sample;
+use self::seed::Seeder;
 use self::worker::Worker;
 use crate::filter::evaluate_filters;
 use crate::{Hit, Kernel, ScanQuery};
@@ -159,8 +161,9 @@ impl Scanner {
         let passes = plan_passes(collectors, coverage);
         let pair_count: usize = passes.iter().map(|pass| pass.estimate_pair_count()).sum();
         let thread_count = pair_count.div_ceil(MIN_PAIRS_PER_THREAD).min(max_thread_count);
-        let next_pass = AtomicUsize::new(0);
+        let (seeder, next_pass) = (Seeder::new(&passes, collectors), AtomicUsize::new(0));
         let run_worker = || {
+            seeder.run_tasks(self.kernel, collectors, &self.checkpoint);
             Worker::new(self.kernel, collectors, &self.checkpoint).scan_passes(&passes, &next_pass)
         };
         rayon::scope(|scope| {

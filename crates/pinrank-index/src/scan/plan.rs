@@ -49,7 +49,7 @@ pub struct Member {
 pub struct MaskGroup<'a> {
     target: &'a ScanTarget,
     codes: &'a RowCodes,
-    density: f64,
+    pub density: f64,
     pub members: Vec<Member>,
     selection: OnceLock<Selection>,
 }
@@ -79,6 +79,7 @@ pub struct Pass<'a> {
     next_slot: AtomicUsize,
     /// Alive only while a thread works on the pass, so memory does not grow with the segment count.
     encoded_queries: Mutex<Weak<EncodedQueries<'a>>>,
+    retained_queries: OnceLock<Arc<EncodedQueries<'a>>>,
 }
 
 impl<'a> Pass<'a> {
@@ -97,9 +98,19 @@ impl<'a> Pass<'a> {
             Access::Gather(Coverage::Full) => (None, density),
             Access::Gather(Coverage::Sample(sample)) => (None, density / sample.stride as f64),
         };
-        let (next_slot, encoded_queries) = Default::default();
+        let (next_slot, encoded_queries, retained_queries) = Default::default();
         let bypass = split_groups(&groups, None);
-        Self { access, codes, prefilter, groups, bypass, density, next_slot, encoded_queries }
+        Self {
+            access,
+            codes,
+            prefilter,
+            groups,
+            bypass,
+            density,
+            next_slot,
+            encoded_queries,
+            retained_queries,
+        }
     }
 
     pub fn count_members(&self) -> usize {
@@ -118,6 +129,11 @@ impl<'a> Pass<'a> {
         let start =
             self.next_slot.fetch_update(Ordering::Relaxed, Ordering::Relaxed, advance).ok()?;
         Some(start..row_count.min(start + length))
+    }
+
+    /// Returns the encoded queries, and keeps them as long as the pass exists.
+    pub fn retain_queries(&self, kernel: Kernel, collectors: &[Collector]) -> &EncodedQueries<'a> {
+        self.retained_queries.get_or_init(|| self.encode_queries(kernel, collectors))
     }
 
     /// Returns the encoded queries, which the threads that are in the pass at one time share.

@@ -21,6 +21,8 @@ pub struct Block<'a> {
     pub rows: BlockRows<'a>,
     /// For each mask group, each tile's matching rows.
     pub selections: &'a [u64],
+    /// The words of the masks that the next block is likely to read.
+    pub upcoming_words: &'a [&'a [u64]],
     /// The index in the pass of the first of `members`.
     pub first_member: usize,
     pub members: &'a [EncodedMember],

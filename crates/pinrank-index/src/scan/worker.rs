@@ -10,10 +10,11 @@ use super::collector::Collector;
 use super::cost::{TileCost, estimate_relative_cost};
 use super::encode::{EncodedMember, EncodedQueries, PrefilterQueries};
 use super::flat::FlatFilter;
-use super::plan::{Access, Coverage, MaskGroup, Pass, count_members};
+use super::plan::{Access, Coverage, Pass, count_members};
 use super::refine::Refiner;
 use super::runs::RunFilter;
 use super::schedule::BlockSchedule;
+use super::selection::BlockSelections;
 use super::source::{Block, BlockRows};
 use crate::Kernel;
 use crate::codes::{Prefilter, QueryCode, RowCodes};
@@ -44,7 +45,7 @@ impl<'a> Worker<'a> {
     }
 
     fn scan_pass(&mut self, pass: &Pass) {
-        let mut queries = None;
+        let (mut queries, mut selections) = (None, BlockSelections::default());
         loop {
             let uses_prefilter = pass.prefilter.is_some() && self.schedule.is_prefilter_due();
             let tile_count = self.schedule.choose_tile_count(uses_prefilter);
@@ -57,9 +58,14 @@ impl<'a> Worker<'a> {
                     self.gather_range(pass, 0, &queries.members, range, coverage)
                 }
                 (_, Some(prefilter)) => {
-                    relative_cost = Some(self.prefilter_range(pass, prefilter, queries, range))
+                    relative_cost = Some(self.prefilter_range(
+                        (pass, &mut selections),
+                        prefilter,
+                        queries,
+                        range,
+                    ))
                 }
-                (_, None) => self.scan_range(pass, &queries.members, range),
+                (_, None) => self.scan_range((pass, &mut selections), &queries.members, range),
             }
             self.schedule.record_block(tile_count, relative_cost);
             // A sample has few blocks, and each raises the thresholds a lot.
@@ -75,22 +81,21 @@ impl<'a> Worker<'a> {
     }
 
     /// Scans `range` with a prefilter, and returns its cost over that of [`Self::scan_range`].
-    fn prefilter_range(
+    fn prefilter_range<'b>(
         &mut self,
-        pass: &Pass,
+        (pass, selections): (&'b Pass, &mut BlockSelections<'b>),
         prefilter: &Prefilter,
         queries: &EncodedQueries,
         range: Range<usize>,
     ) -> f64 {
         let (tiles, members) = (convert_to_tiles(&range), &queries.members);
-        let (rows, selections) =
-            (BlockRows::Tiles(tiles.clone()), list_selections(self.kernel, &pass.groups, &tiles));
+        selections.list_words(self.kernel, &pass.groups, tiles.clone());
         let work = self.scan_block(
             pass.codes,
-            rows,
+            BlockRows::Tiles(tiles.clone()),
             (0, members),
             queries.prefilter.as_ref(),
-            &selections,
+            (selections.words(), &selections.upcoming_words),
         );
         let dimension = pass.codes.frame.dimension();
         let pairs_per_row = work.pair_count as f64 / range.len() as f64;
@@ -107,13 +112,19 @@ impl<'a> Worker<'a> {
     }
 
     /// Scans `range` from its row codes.
-    fn scan_range(&mut self, pass: &Pass, members: &[EncodedMember], range: Range<usize>) {
+    fn scan_range<'b>(
+        &mut self,
+        (pass, selections): (&'b Pass, &mut BlockSelections<'b>),
+        members: &[EncodedMember],
+        range: Range<usize>,
+    ) {
         let (tiles, groups) =
             (convert_to_tiles(&range), &pass.groups[..pass.bypass.sequential_count]);
         if !groups.is_empty() {
-            let (members, selections) =
-                (&members[..count_members(groups)], list_selections(self.kernel, groups, &tiles));
-            self.scan_block(pass.codes, BlockRows::Tiles(tiles), (0, members), None, &selections);
+            selections.list_words(self.kernel, groups, tiles.clone());
+            let members = &members[..count_members(groups)];
+            let selections = (selections.words(), &*selections.upcoming_words);
+            self.scan_block(pass.codes, BlockRows::Tiles(tiles), (0, members), None, selections);
         }
         for group_index in groups.len()..pass.groups.len() {
             self.gather_range(pass, group_index, members, range.clone(), Coverage::Full);
@@ -140,8 +151,11 @@ impl<'a> Worker<'a> {
                 .filter(|&slot| selection.contains(slot));
             matches.extend(sampled.map(|slot| slot as u32));
         } else {
-            let mut words = Vec::new();
-            selection.append_words(convert_to_tiles(&range), &mut words);
+            let mut words = vec![0; convert_to_tiles(&range).len()];
+            self.kernel.vectorize(
+                #[inline(always)]
+                |_| selection.write_words(convert_to_tiles(&range), &mut words),
+            );
             self.kernel.expand_words(
                 &words,
                 |index| ((range.start + index * TILE_ROWS) as u32, words[index]),
@@ -156,7 +170,7 @@ impl<'a> Worker<'a> {
         // The range was sized for one block on average, but matches may be concentrated.
         let blocks = matches.as_chunks().0.chunks(MAX_BLOCK_TILES).map(BlockRows::Gathered);
         for (rows, selections) in blocks.zip(selections.chunks(MAX_BLOCK_TILES)) {
-            self.scan_block(pass.codes, rows, (first_member, members), None, selections);
+            self.scan_block(pass.codes, rows, (first_member, members), None, (selections, &[]));
         }
     }
 
@@ -167,7 +181,7 @@ impl<'a> Worker<'a> {
         rows: BlockRows,
         (first_member, members): (usize, &[EncodedMember]),
         prefilter_queries: Option<&PrefilterQueries>,
-        selections: &[u64],
+        (selections, upcoming_words): (&[u64], &[&[u64]]),
     ) -> RemainingWork {
         let Self { kernel, collectors, block_scanner, cluster_state, .. } = self;
         let get_threshold =
@@ -181,6 +195,7 @@ impl<'a> Worker<'a> {
             codes,
             rows,
             selections,
+            upcoming_words,
             first_member,
             members,
             queries: &row_queries,
@@ -210,25 +225,6 @@ impl<'a> Worker<'a> {
             }
         }
     }
-}
-
-/// Returns, for each of `groups`, the matching rows of each of `tiles`.
-fn list_selections(kernel: Kernel, groups: &[MaskGroup], tiles: &Range<usize>) -> Vec<u64> {
-    // Each mask is on another page. Touching all of them first overlaps their page table walks.
-    for group in groups {
-        group.get_selection().prefetch_words(tiles.start..tiles.start + 1);
-    }
-    groups.iter().for_each(|group| group.get_selection().prefetch_words(tiles.clone()));
-    let mut selections = Vec::with_capacity(groups.len() * tiles.len());
-    kernel.vectorize(
-        #[inline(always)]
-        |_| {
-            for group in groups {
-                group.get_selection().append_words(tiles.clone(), &mut selections);
-            }
-        },
-    );
-    selections
 }
 
 fn apply_thresholds<'a>(

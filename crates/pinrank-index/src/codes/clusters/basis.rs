@@ -13,7 +13,7 @@ pub const DIMENSIONS: std::ops::RangeInclusive<usize> = 16..=1024;
 const MAX_PART_DIMENSIONS: usize = 128;
 /// The weight of the queries' moments, relative to the rows'. The bound of the omitted axes is the
 /// product of a row's norm and a query's norm in them, so both should be small.
-const QUERY_WEIGHT: f64 = 0.25;
+const QUERY_WEIGHT: f64 = 1.0;
 
 /// Orthonormal axes, by decreasing mean square of the residuals' and the queries' components. Zero
 /// vectors pad them to whole lines.

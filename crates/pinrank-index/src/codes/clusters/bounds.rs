@@ -7,11 +7,11 @@ use bytemuck::cast_slice;
 
 use super::lanes::{Lanes, compute_lanes, round_value, select_max, select_min};
 use super::queries::QueryLanes;
-use super::{ClusterCodes, ClusterQueries};
+use super::{ClusterCodes, ClusterQueries, SelectedCounts};
 use crate::kernel::{
     Kernel, LINE_LANES, MAX_STAGE_COUNT, MAX_STAGED_MEMBERS, MAX_TILE_CLUSTERS, PRODUCT_ROWS,
     QUERY_GROUP, ResidualQueries, SPARE_INDEXES, STEP_AXES, StagedMembers, StepPrefetcher,
-    WIDE_STEPS,
+    TILE_ROWS, WIDE_STEPS,
 };
 use crate::memory::{Line, prefetch_elements};
 
@@ -19,6 +19,9 @@ use crate::memory::{Line, prefetch_elements};
 /// the sum of their squared ranges. Two straight lines with these constants approximate that.
 const SPREAD_OVERLAP: f32 = 0.5;
 const MIN_RADIUS_SHARE: f32 = 0.3;
+/// Only selected rows cost anything if they survive, so half as many need this many fewer deviations.
+const DEVIATIONS_PER_HALVING: f32 = 0.2;
+const FULL_TILE_BITS: i32 = (TILE_ROWS as f32).to_bits() as i32;
 /// More survivors of a tile than this cost more from their row codes than from the last stage.
 const MAX_EARLY_SURVIVORS: u32 = 2;
 
@@ -61,13 +64,14 @@ pub struct BlockBounds<'a> {
 
 impl<'a> BlockBounds<'a> {
     /// Bounds each of `tiles` as a whole, and chooses its stage for each query that needs its rows.
-    /// A stage must discard the rows whose products are up to the query's `deviations` above zero.
+    /// A stage must discard the rows whose products are up to `deviations` above zero, or less if
+    /// `counts` has few of them.
     #[inline(always)]
     pub fn new(
         kernel: Kernel,
         (clusters, tiles): (&'a ClusterCodes, Range<usize>),
         (queries, thresholds): (&'a ClusterQueries, &[f64]),
-        deviations: &[f32],
+        (counts, deviations): (&SelectedCounts, f32),
         buffers: &'a mut BoundBuffers,
     ) -> Self {
         let summaries = &clusters.summaries[tiles.clone()];
@@ -90,11 +94,7 @@ impl<'a> BlockBounds<'a> {
             Self { kernel, clusters, queries, tiles, first_cluster, cluster_stride, buffers };
         for (line, thresholds) in thresholds.chunks(LINE_LANES).enumerate() {
             bounds.compute_min_keys(kernel, line, thresholds, cluster_count);
-            bounds.choose_stages(
-                kernel,
-                line,
-                &deviations[line * LINE_LANES..][..thresholds.len()],
-            );
+            bounds.choose_stages(kernel, line, counts, deviations);
         }
         bounds
     }
@@ -113,8 +113,7 @@ impl<'a> BlockBounds<'a> {
         for (lane, &threshold) in thresholds.iter().enumerate() {
             keys[lane] = queries.convert_threshold(line * LINE_LANES + lane, threshold);
         }
-        let group_count = queries.columns.len() / queries.lanes.len();
-        let columns = &queries.columns[line * group_count..][..group_count];
+        let columns = queries.get_columns(line);
         let QueryLanes {
             centroid_weights: [dot_weights, bias_weights, norm_weights],
             zero_dots,
@@ -169,30 +168,30 @@ impl<'a> BlockBounds<'a> {
     }
 
     /// Sets, for each tile and each query of a line, the bit of the shortest stage that is likely to
-    /// discard all of the tile's rows, or zero if its bound as a whole discards them.
+    /// discard all of the tile's rows, or zero if it selects none or their common bound discards them.
     #[inline(always)]
-    fn choose_stages(&mut self, kernel: Kernel, line: usize, query_deviations: &[f32]) {
+    fn choose_stages(
+        &mut self,
+        kernel: Kernel,
+        line: usize,
+        counts: &SelectedCounts,
+        deviations: f32,
+    ) {
         let Self { clusters, queries, first_cluster, .. } = *self;
-        let QueryLanes { bias_weights, norm_weights, error_weights, mut spreads, .. } =
+        let QueryLanes { bias_weights, norm_weights, error_weights, spreads, .. } =
             queries.lanes[line];
-        let (mut last_bits, mut deviations) = ([0_u32; LINE_LANES], Lanes::default());
-        for (lane, &deviation) in query_deviations.iter().enumerate() {
-            (last_bits[lane], deviations[lane]) = (1 << (clusters.stage_count() - 1), deviation);
-        }
-        for spreads in &mut spreads {
-            *spreads = compute_lanes(
-                #[inline(always)]
-                |lane| spreads[lane] * deviations[lane],
-            );
-        }
-        let overlaps =
-            compute_lanes(|lane| -SPREAD_OVERLAP * spreads[clusters.stage_count() / 2][lane]);
+        let last_bit = 1_u32 << (clusters.stage_count() - 1);
+        let deviation_slope = DEVIATIONS_PER_HALVING / (1 << (f32::MANTISSA_DIGITS - 1)) as f32;
+        let overlaps = compute_lanes(|lane| {
+            -SPREAD_OVERLAP * deviations * spreads[clusters.stage_count() / 2][lane]
+        });
         let negated_halves =
             compute_lanes(|lane| -(bias_weights[0][lane] + bias_weights[1][lane]) / 2.0);
         let half_magnitudes = negated_halves.map(f32::abs);
         let BoundBuffers { stages, min_keys, .. } = &mut *self.buffers;
         let outputs = stages.chunks_exact_mut(queries.lanes.len());
-        for (summary, outputs) in clusters.summaries[self.tiles.clone()].iter().zip(outputs) {
+        let summaries = clusters.summaries[self.tiles.clone()].iter();
+        for (tile_index, (summary, outputs)) in summaries.zip(outputs).enumerate() {
             let pieces =
                 &clusters.pieces[summary.first_piece as usize..][..summary.cluster_count as usize];
             let mut excess = [if summary.unbounded_rows == 0 { -1.0 } else { 0.0 }; LINE_LANES];
@@ -220,12 +219,22 @@ impl<'a> BlockBounds<'a> {
                     slack[lane] = select_min(rest, slack[lane]);
                 }
             }
-            let mut bits = last_bits;
+            let counts = counts.get_counts(line, tile_index);
+            let scales: Lanes = compute_lanes(
+                #[inline(always)]
+                |lane| {
+                    // The bits of a float are nearly linear in its logarithm.
+                    let bits = (counts[lane] as f32).to_bits() as i32 - FULL_TILE_BITS;
+                    kernel.multiply_add(bits as f32, deviation_slope, deviations)
+                        * summary.typical_scale
+                },
+            );
+            let mut bits = [last_bit; LINE_LANES];
             for stage in (0..MAX_STAGE_COUNT - 1).rev() {
                 bits = compute_lanes(
                     #[inline(always)]
                     |lane| {
-                        let spread = spreads[stage][lane] * summary.typical_scale;
+                        let spread = spreads[stage][lane] * scales[lane];
                         let key = kernel.multiply_add(
                             error_weights[stage][lane],
                             summary.typical_errors[stage],
@@ -237,7 +246,13 @@ impl<'a> BlockBounds<'a> {
             }
             outputs[line] = compute_lanes(
                 #[inline(always)]
-                |lane| if excess[lane] < 0.0 { 0 } else { bits[lane].min(last_bits[lane]) as u8 },
+                |lane| {
+                    if (excess[lane] < 0.0) | (counts[lane] == 0) {
+                        0
+                    } else {
+                        bits[lane].min(last_bit) as u8
+                    }
+                },
             );
         }
     }
@@ -245,15 +260,6 @@ impl<'a> BlockBounds<'a> {
     #[inline(always)]
     fn get_stages(&self, tile_index: usize) -> &[[u8; LINE_LANES]] {
         &self.buffers.stages[tile_index * self.queries.lanes.len()..][..self.queries.lanes.len()]
-    }
-
-    /// Makes a member skip each tile whose word of `selections` is zero.
-    #[inline(always)]
-    pub fn skip_tiles(&mut self, member: usize, selections: &[u64]) {
-        let bits = self.buffers.stages.as_flattened_mut()[member..].iter_mut();
-        for (bit, &word) in bits.step_by(self.queries.lanes.len() * LINE_LANES).zip(selections) {
-            *bit &= u8::from(word == 0).wrapping_sub(1);
-        }
     }
 
     /// Returns the tiles that any member needs. It must precede the methods below.
@@ -313,34 +319,41 @@ impl<'a> BlockBounds<'a> {
                 ),
                 (&min_keys[first_member * cluster_stride..], cluster_stride as u32),
             );
-            kernel.list_staged_members(stages, members);
+            kernel.list_staged_members(stages, queries.step_counts, members);
             while members.count > 0 {
                 let words = &mut words[..members.count];
-                let step_count = members.count_steps(queries.step_counts);
+                let step_count = members.step_count;
                 let prefetcher = StepPrefetcher::new(std::mem::take(&mut upcoming), step_count);
                 kernel.scan_residuals(&tile, &queries, members, words, prefetcher);
-                work.axis_count +=
-                    step_count * STEP_AXES * members.count / members.count.div_ceil(QUERY_GROUP);
-                members.count = 0;
+                work.axis_count += step_count * STEP_AXES * members.count.min(QUERY_GROUP);
                 if summary.unbounded_rows != 0 {
                     words.iter_mut().for_each(|word| *word |= summary.unbounded_rows);
                 }
                 let kept_count = kernel.list_nonzero_words(words, kept_indexes);
-                for &index in &kept_indexes[..kept_count] {
-                    let (member, index) = (members.members[index as usize], index as usize);
+                let mut repeated_count = 0;
+                for index in 0..kept_count {
+                    let index = kept_indexes[index] as usize;
+                    let member = members.members[index];
                     let word = words[index] & get_selection(first_member + usize::from(member));
                     let early_count =
                         word.count_ones() * u32::from(members.get_stage_index(index) < last_stage);
                     work.mispredicted_count += early_count.min(MAX_EARLY_SURVIVORS) as usize;
                     if early_count > MAX_EARLY_SURVIVORS {
-                        members.members[members.count] = member;
-                        members.count += 1;
+                        kept_indexes[repeated_count] = member.into();
+                        repeated_count += 1;
                     } else {
                         output.push((first_member as u32 + u32::from(member), word));
                     }
                 }
-                if members.count > 0 {
-                    members.stage_indexes[..members.count].fill(last_stage as u8);
+                members.clear_members();
+                if repeated_count > 0 {
+                    for (output, &member) in
+                        members.members.iter_mut().zip(&kept_indexes[..repeated_count])
+                    {
+                        (*output, members.stage_bits[member as usize]) =
+                            (member as u8, 1 << last_stage);
+                    }
+                    members.count_members(repeated_count, queries.step_counts[last_stage]);
                     prefetch_elements(clusters.get_stage_lines(segment_tile, last_stage));
                 }
             }

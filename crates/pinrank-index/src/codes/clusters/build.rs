@@ -42,7 +42,9 @@ impl ClusterCodes {
         let norm_weight = estimate_norm_weight(&quantizer, queries);
         let cluster_order = order_clusters((&clustering, &centroids), &quantizer, queries);
         let slots = order_rows((codes, &clustering), &cluster_order, &quantizer, norm_weight);
+        let find_start = |rank| slots.partition_point(|row| (row.0 as usize) < rank) as u32;
         let mut clusters = Self {
+            cluster_starts: (0..=cluster_order.len()).map(find_start).collect(),
             lines: allocate_zeroed(slots.len().div_ceil(TILE_ROWS) * count_tile_lines(&quantizer)),
             typical_axis_count: dimension,
             quantizer,

@@ -20,7 +20,7 @@ use crate::memory::Line;
 const MIN_CLUSTER_ROWS: usize = (TILE_ROWS - 2) / (MAX_TILE_CLUSTERS - 1) + 1;
 /// A centroid costs a query as much as several rows do.
 const MIN_MEAN_CLUSTER_ROWS: usize = 32;
-const MAX_CLUSTER_COUNT: usize = 1536;
+pub const MAX_CLUSTER_COUNT: usize = 1536;
 const SAMPLE_ROWS: usize = 32_768;
 const PROBE_ROWS: usize = 2048;
 const MIN_CLUSTER_SAMPLE_ROWS: usize = 3;

@@ -4,18 +4,22 @@ mod basis;
 mod bounds;
 mod build;
 mod centroids;
+mod counts;
 mod kmeans;
 mod lanes;
 mod order;
 mod quantizer;
 mod queries;
+mod ranking;
 
 use bytemuck::{Pod, Zeroable, cast_slice};
 
 pub use self::bounds::{BlockBounds, BoundBuffers, BoundWork};
 use self::centroids::Centroids;
+pub use self::counts::SelectedCounts;
 use self::quantizer::Quantizer;
 pub use self::queries::ClusterQueries;
+pub use self::ranking::ClusterRanking;
 use crate::kernel::{
     GROUP_LINES, MAX_STAGE_COUNT, ResidualTile, STEP_AXES, TermLanes, WIDE_GROUPS, WIDE_STEPS,
 };
@@ -35,6 +39,8 @@ pub struct ClusterCodes {
     max_code_norms: [f64; 2],
     /// The mean number of axes that a typical query multiplies for a row.
     pub typical_axis_count: usize,
+    /// The first slot of each cluster, and then the row count.
+    cluster_starts: Vec<u32>,
     summaries: Vec<TileSummary>,
     pieces: Vec<Piece>,
     /// The fields of each [`ResidualTile`] in order, so that each stage reads adjacent lines.
@@ -72,6 +78,7 @@ implement_stored!(ClusterCodes {
     norm_weight,
     max_code_norms,
     typical_axis_count,
+    cluster_starts,
     summaries,
     pieces,
     lines
@@ -96,6 +103,7 @@ impl ClusterCodes {
 
     pub fn memory_bytes(&self) -> usize {
         size_of_val(&*self.lines)
+            + size_of_val(&*self.cluster_starts)
             + size_of_val(&*self.summaries)
             + size_of_val(&*self.pieces)
             + self.centroids.memory_bytes()

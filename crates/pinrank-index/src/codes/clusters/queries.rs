@@ -87,6 +87,12 @@ impl ClusterQueries {
         encoded
     }
 
+    #[inline(always)]
+    pub(super) fn get_columns(&self, line: usize) -> &[Line] {
+        let group_count = self.columns.len() / self.lanes.len();
+        &self.columns[line * group_count..][..group_count]
+    }
+
     /// Returns the key below which a row with a centroid's key of 0 scores below `threshold`.
     #[inline(always)]
     pub(super) fn convert_threshold(&self, index: usize, threshold: f64) -> f32 {

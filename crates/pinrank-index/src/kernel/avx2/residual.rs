@@ -29,8 +29,12 @@ pub fn scan_residuals(
 
 #[target_feature(enable = "popcnt")]
 #[inline]
-pub fn list_staged_members(stages: &[[u8; LINE_LANES]], output: &mut StagedMembers) {
-    portable::list_staged_members(stages, output);
+pub fn list_staged_members(
+    stages: &[[u8; LINE_LANES]],
+    step_counts: &[usize],
+    output: &mut StagedMembers,
+) {
+    portable::list_staged_members(stages, step_counts, output);
 }
 
 /// Sums modulo 2^16, which needs half the multiplications of 32-bit sums. A whole sum fits 16 bits.

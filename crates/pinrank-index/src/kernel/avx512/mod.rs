@@ -4,7 +4,6 @@ mod residual;
 mod scan;
 
 use std::arch::x86_64::*;
-use std::array;
 
 use bytemuck::{cast, cast_slice_mut};
 
@@ -15,9 +14,19 @@ use super::{
     CodeMatrix, ExactQuery, FINE_QUERY_BITS, GROUP_LINES, InstructionSet, Kernel, PAIR_LANES,
     SCORE_LANES, TILE_ROWS, avx2,
 };
-use crate::memory::Line;
+use crate::memory::{LINE_BYTES, Line};
 
 const LANES: usize = 16;
+/// Each byte is its own index. `array::from_fn` would compute it on every call.
+const BYTE_INDEXES: __m512i = {
+    let (mut bytes, mut index) = ([0; LINE_BYTES], 0);
+    while index < LINE_BYTES {
+        bytes[index] = index as u8;
+        index += 1;
+    }
+    // SAFETY: Both types are 64 plain bytes.
+    unsafe { std::mem::transmute::<[u8; LINE_BYTES], __m512i>(bytes) }
+};
 
 pub fn is_supported() -> bool {
     avx2::is_supported()
@@ -121,7 +130,6 @@ fn compress_bit_indexes(
     mut prepare_word: impl FnMut(usize) -> (u32, u64),
     output: &mut Vec<u32>,
 ) {
-    let bit_indexes: __m512i = cast(array::from_fn::<u8, TILE_ROWS, _>(|index| index as u8));
     output.reserve(words.len() * TILE_ROWS);
     let spare = output.spare_capacity_mut();
     let mut length = 0;
@@ -133,7 +141,7 @@ fn compress_bit_indexes(
             let (first_bit, word) =
                 prepare_word(chunk_index * u64::BITS as usize + word_index as usize);
             let end = length + word.count_ones() as usize;
-            let mut indexes = _mm512_maskz_compress_epi8(word, bit_indexes);
+            let mut indexes = _mm512_maskz_compress_epi8(word, BYTE_INDEXES);
             loop {
                 let offsets = _mm512_cvtepu8_epi32(_mm512_castsi512_si128(indexes));
                 let values = _mm512_add_epi32(_mm512_set1_epi32(first_bit as i32), offsets);
@@ -156,18 +164,14 @@ fn compress_bit_indexes(
 #[target_feature(enable = "avx512f,popcnt")]
 #[inline]
 pub fn list_nonzero_words(words: &[u64], output: &mut [u32]) -> usize {
-    let lane_indexes: __m512i = cast(array::from_fn::<u32, LANES, _>(|lane| lane as u32));
-    let ((chunks, rest), mut count) = (words.as_chunks::<LANES>(), 0);
-    let mut append_indexes = |chunk_index: usize, words: &[u64]| {
-        let selected = find_nonzero_words(words) as u16;
-        let indexes =
-            _mm512_add_epi32(lane_indexes, _mm512_set1_epi32((chunk_index * LANES) as i32));
-        let indexes: [u32; LANES] = cast(_mm512_mask_compress_epi32(indexes, selected, indexes));
-        output[count..count + LANES].copy_from_slice(&indexes);
+    let (mut indexes, mut count) = (_mm512_cvtepu8_epi32(_mm512_castsi512_si128(BYTE_INDEXES)), 0);
+    for chunk in words.chunks(LANES) {
+        let selected = test_words(chunk);
+        let kept: [u32; LANES] = cast(_mm512_mask_compress_epi32(indexes, selected, indexes));
+        output[count..count + LANES].copy_from_slice(&kept);
         count += selected.count_ones() as usize;
-    };
-    chunks.iter().enumerate().for_each(|(index, chunk)| append_indexes(index, chunk));
-    append_indexes(chunks.len(), rest);
+        indexes = _mm512_add_epi32(indexes, _mm512_set1_epi32(LANES as i32));
+    }
     count
 }
 
@@ -175,11 +179,22 @@ pub fn list_nonzero_words(words: &[u64], output: &mut [u32]) -> usize {
 #[target_feature(enable = "avx512f")]
 #[inline]
 fn find_nonzero_words(words: &[u64]) -> u64 {
-    let (registers, rest) = words.as_chunks::<8>();
-    let rest_bits = rest.iter().rfold(0, |bits, &word| bits << 1 | u64::from(word != 0));
-    registers.iter().rfold(rest_bits, |bits, &words| {
-        bits << 8 | u64::from(_mm512_test_epi64_mask(cast(words), cast(words)))
-    })
+    words.chunks(LANES).rfold(0, |bits, chunk| bits << LANES | u64::from(test_words(chunk)))
+}
+
+/// Returns one bit for each nonzero one of up to [`LANES`] `words`, without a branch.
+#[target_feature(enable = "avx512f")]
+#[inline]
+fn test_words(words: &[u64]) -> u16 {
+    let [low_mask, high_mask] = (((1_u32 << words.len().min(LANES)) - 1) as u16).to_le_bytes();
+    // SAFETY: The masks select only elements of `words`.
+    let (low, high) = unsafe {
+        (
+            _mm512_maskz_loadu_epi64(low_mask, words.as_ptr().cast()),
+            _mm512_maskz_loadu_epi64(high_mask, words.as_ptr().wrapping_add(LANES / 2).cast()),
+        )
+    };
+    u16::from_le_bytes([_mm512_test_epi64_mask(low, low), _mm512_test_epi64_mask(high, high)])
 }
 
 #[inline(always)]

@@ -2,13 +2,14 @@
 
 use std::arch::x86_64::*;
 
-use bytemuck::{bytes_of, cast, cast_mut, cast_ref, cast_slice};
+use bytemuck::{bytes_of, cast, cast_mut, cast_ref, cast_slice, cast_slice_mut};
 
+use super::BYTE_INDEXES;
 use crate::kernel::residual::bound_member_groups;
 use crate::kernel::{
-    FloatLanes, GROUP_LINES, LINE_LANES, MAX_STAGE_COUNT, MAX_TILE_CLUSTERS, PRODUCT_ROWS,
-    QUERY_GROUP, ResidualQueries, ResidualQuery, ResidualTile, StagedMembers, StepPrefetcher,
-    WIDE_STEPS, portable,
+    FloatLanes, GROUP_LINES, LINE_LANES, MAX_TILE_CLUSTERS, PRODUCT_ROWS, QUERY_GROUP,
+    ResidualQueries, ResidualQuery, ResidualTile, StagedMembers, StepPrefetcher, WIDE_STEPS,
+    portable,
 };
 use crate::memory::{LINE_BYTES, Line};
 
@@ -94,35 +95,53 @@ fn bound_residuals<const COUNT: usize, const PREFETCHES: usize>(
 
 #[target_feature(enable = "popcnt")]
 #[inline]
-pub fn list_staged_members(stages: &[[u8; LINE_LANES]], output: &mut StagedMembers) {
+pub fn list_staged_members(
+    stages: &[[u8; LINE_LANES]],
+    step_counts: &[usize],
+    output: &mut StagedMembers,
+) {
     match is_x86_feature_detected!("avx512vbmi2") {
         // SAFETY: The one additional CPU feature was just detected.
-        true => unsafe { compress_members(stages.as_flattened(), output) },
-        false => portable::list_staged_members(stages, output),
+        true => unsafe { compress_members(stages.as_flattened(), step_counts, output) },
+        false => portable::list_staged_members(stages, step_counts, output),
     }
 }
 
 #[target_feature(enable = "avx512bw,avx512vbmi2,popcnt")]
-fn compress_members(stages: &[u8], output: &mut StagedMembers) {
-    let (lanes, mut count) = (cast(std::array::from_fn::<u8, LINE_BYTES, _>(|lane| lane as u8)), 0);
-    let mut append_members = |stage_index: u8, start: usize, bits: __m512i| {
-        let selected = _mm512_test_epi8_mask(bits, _mm512_set1_epi8(1 << stage_index));
-        let members = _mm512_add_epi8(lanes, _mm512_set1_epi8(start as i8));
-        let members = _mm512_mask_compress_epi8(members, selected, members);
-        output.members[count..count + LINE_BYTES].copy_from_slice(bytes_of(&members));
-        output.stage_indexes[count..count + LINE_BYTES].fill(stage_index);
-        count += selected.count_ones() as usize;
-    };
-    let (lines, rest) = stages.as_chunks::<LINE_BYTES>();
-    // SAFETY: The mask selects the bytes of `rest`.
-    let last_bits = unsafe { _mm512_maskz_loadu_epi8((1 << rest.len()) - 1, rest.as_ptr().cast()) };
-    for stage_index in (0..MAX_STAGE_COUNT as u8).rev() {
-        for (index, &line) in lines.iter().enumerate() {
-            append_members(stage_index, index * LINE_BYTES, cast(line));
-        }
-        append_members(stage_index, lines.len() * LINE_BYTES, last_bits);
+fn compress_members(stages: &[u8], step_counts: &[usize], output: &mut StagedMembers) {
+    output.clear_members();
+    let line_count = stages.len().div_ceil(LINE_BYTES);
+    let lines: &mut [__m512i] = cast_slice_mut(&mut output.stage_bits);
+    for (line, bits) in lines.iter_mut().zip(stages.chunks(LINE_BYTES)) {
+        // SAFETY: The mask selects the bytes of `bits`.
+        *line = unsafe {
+            _mm512_maskz_loadu_epi8(u64::MAX >> (LINE_BYTES - bits.len()), bits.as_ptr().cast())
+        };
     }
-    output.count = count;
+    let stages = step_counts.iter().enumerate().rev();
+    if line_count == 1 {
+        // One aligned store costs far less than an unaligned one for each stage.
+        let (bits, mut members) = (lines[0], BYTE_INDEXES);
+        for (stage_index, &step_count) in stages {
+            let selected = _mm512_test_epi8_mask(bits, _mm512_set1_epi8(1 << stage_index));
+            let free_lanes = u64::MAX.unbounded_shl(output.count as u32);
+            let added = _mm512_mask_compress_epi8(BYTE_INDEXES, selected, BYTE_INDEXES);
+            members = _mm512_mask_expand_epi8(members, free_lanes, added);
+            output.count_members(selected.count_ones() as usize, step_count);
+        }
+        return output.members[..LINE_BYTES].copy_from_slice(bytes_of(&members));
+    }
+    for (stage_index, &step_count) in stages {
+        let (mut count, mut indexes) = (output.count, BYTE_INDEXES);
+        for &bits in &cast_slice::<_, __m512i>(&output.stage_bits)[..line_count] {
+            let selected = _mm512_test_epi8_mask(bits, _mm512_set1_epi8(1 << stage_index));
+            let added = _mm512_mask_compress_epi8(indexes, selected, indexes);
+            output.members[count..count + LINE_BYTES].copy_from_slice(bytes_of(&added));
+            count += selected.count_ones() as usize;
+            indexes = _mm512_add_epi8(indexes, _mm512_set1_epi8(LINE_BYTES as i8));
+        }
+        output.count_members(count - output.count, step_count);
+    }
 }
 
 #[target_feature(enable = "avx512vnni")]

@@ -1,0 +1,175 @@
+//! Gives each query a high threshold at the start of a scan, from the rows of its best clusters.
+//! See journal/scan-seeds.md.
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::{iter, slice};
+
+use bytemuck::Zeroable;
+
+use super::collector::{Collector, MAX_SEEDED_K};
+use super::encode::{EncodedMember, PrefilterQueries};
+use super::pairs::{CHUNK_PAIRS, PairChunk};
+use super::plan::Pass;
+use super::source::{Block, BlockRows};
+use crate::Kernel;
+use crate::codes::{ClusterCodes, ClusterRanking, Prefilter, RowCodes};
+use crate::kernel::{LINE_LANES, TILE_ROWS};
+use crate::mask::iter_set_bits;
+
+/// A seeded pass keeps its encoded queries until the scan ends, so only the largest are seeded.
+const MAX_SEEDED_PASSES: usize = 16;
+/// A query's seed has this many rows, and [`SEED_ROWS_PER_HIT`] more for each of its `k`.
+const MIN_SEED_ROWS: usize = 384;
+const SEED_ROWS_PER_HIT: usize = 16;
+/// A large cluster may give a seed up to this many times the rows that its segment is due.
+const MAX_OVERSHOOT: usize = 2;
+const PREFETCH_ROWS: usize = TILE_ROWS;
+
+/// The seeding of one scan, which any number of threads share. No thread waits for another's task:
+/// a late seed only raises a threshold later.
+pub struct Seeder<'a, 'b> {
+    /// Passes, each with the index of a line of its members.
+    tasks: Vec<(&'a Pass<'b>, usize)>,
+    next_task: AtomicUsize,
+    /// For each query, the fraction of its matches in the seeded passes that form its seed.
+    fractions: Vec<f64>,
+}
+
+impl<'a, 'b> Seeder<'a, 'b> {
+    /// Plans the seeding of `passes`, which are sorted by decreasing size.
+    pub fn new(passes: &'a [Pass<'b>], collectors: &[Collector]) -> Self {
+        let has_clusters = |pass: &&Pass| matches!(pass.prefilter, Some(Prefilter::Clusters(_)));
+        let (mut tasks, mut match_counts) = (Vec::new(), vec![0.0; collectors.len()]);
+        for pass in passes.iter().filter(has_clusters).take(MAX_SEEDED_PASSES) {
+            for group in &pass.groups {
+                for member in &group.members {
+                    match_counts[member.query_index] +=
+                        group.density * pass.codes.row_count() as f64;
+                }
+            }
+            tasks.extend((0..pass.count_members().div_ceil(LINE_LANES)).map(|line| (pass, line)));
+        }
+        if !collectors.iter().any(Collector::needs_seed) {
+            tasks.clear();
+        }
+        // The first task of a pass encodes its queries, for which the others would wait.
+        tasks.sort_by_key(|&(_, line)| line);
+        let compute_fraction = |(collector, match_count): (&Collector, f64)| {
+            let row_count =
+                (MIN_SEED_ROWS + SEED_ROWS_PER_HIT * collector.query.k.min(MAX_SEEDED_K)) as f64;
+            if collector.needs_seed() { row_count / match_count } else { 0.0 }
+        };
+        let fractions = iter::zip(collectors, match_counts).map(compute_fraction).collect();
+        Self { tasks, next_task: AtomicUsize::new(0), fractions }
+    }
+
+    /// Runs tasks until none is left.
+    pub fn run_tasks(&self, kernel: Kernel, collectors: &[Collector], checkpoint: &dyn Fn()) {
+        let mut chunk = PairChunk::zeroed();
+        while let Some(&(pass, line)) =
+            self.tasks.get(self.next_task.fetch_add(1, Ordering::Relaxed))
+        {
+            checkpoint();
+            let encoded = pass.retain_queries(kernel, collectors);
+            let Some(PrefilterQueries::Clusters(clusters, queries)) = &encoded.prefilter else {
+                unreachable!("only passes over clusters are seeded")
+            };
+            let members = &encoded.members[line * LINE_LANES..];
+            let members = &members[..members.len().min(LINE_LANES)];
+            let (slots, ends) = kernel.vectorize(
+                #[inline(always)]
+                |kernel| {
+                    let rankings = clusters.rank_clusters(kernel, queries, line);
+                    self.list_slots((pass, clusters), members, rankings)
+                },
+            );
+            let mut start = 0;
+            pass.codes.prefetch_rows(&slots[..slots.len().min(PREFETCH_ROWS)]);
+            for (member, end) in iter::zip(members, ends) {
+                let (collector, rows) =
+                    (&collectors[member.member.query_index], (&slots[start..], end - start));
+                add_seed_rows(kernel, (collector, member), pass.codes, rows, &mut chunk);
+                start = end;
+            }
+        }
+    }
+
+    /// Returns the slots of the seeds of `members`, and where those of each member end.
+    #[inline(always)]
+    fn list_slots(
+        &self,
+        (pass, clusters): (&Pass, &ClusterCodes),
+        members: &[EncodedMember],
+        rankings: [ClusterRanking; LINE_LANES],
+    ) -> (Vec<u32>, Vec<usize>) {
+        // The selected and the other slots that a seed covers, if the masks are independent of it.
+        let count_slots = |member: &EncodedMember| {
+            (self.fractions[member.member.query_index] * pass.codes.row_count() as f64).ceil()
+                as usize
+        };
+        for (member, ranking) in iter::zip(members, &rankings) {
+            let (selection, mut slot_count) = (pass.groups[member.group_index].get_selection(), 0);
+            for cluster in ranking.clone() {
+                let slots = clusters.get_best_slots(cluster, MAX_OVERSHOOT * count_slots(member));
+                selection.prefetch_word(slots.start / TILE_ROWS);
+                slot_count += slots.len();
+                if slot_count >= count_slots(member) {
+                    break;
+                }
+            }
+        }
+        let (mut slots, mut ends) = (Vec::new(), Vec::new());
+        for (member, mut ranking) in iter::zip(members, rankings) {
+            let (group, start) = (&pass.groups[member.group_index], slots.len());
+            let row_count = (count_slots(member) as f64 * group.density).ceil() as usize;
+            while slots.len() < start + row_count
+                && let Some(cluster) = ranking.next()
+            {
+                let range = clusters.get_best_slots(cluster, MAX_OVERSHOOT * count_slots(member));
+                group.get_selection().append_slots(
+                    range,
+                    start + MAX_OVERSHOOT * row_count,
+                    &mut slots,
+                );
+            }
+            ends.push(slots.len());
+        }
+        (slots, ends)
+    }
+}
+
+/// Passes the estimated scores of the first `row_count` of `slots` to the `collector` of `member`.
+/// It prefetches [`PREFETCH_ROWS`] slots ahead.
+fn add_seed_rows(
+    kernel: Kernel,
+    (collector, member): (&Collector, &EncodedMember),
+    codes: &RowCodes,
+    (slots, row_count): (&[u32], usize),
+    chunk: &mut PairChunk,
+) {
+    let queries = [member.fine_code.with_threshold(collector.get_threshold())];
+    let pairs: [u32; CHUNK_PAIRS] = std::array::from_fn(|index| index as u32);
+    let (mut estimates, mut tile) = (Vec::with_capacity(row_count), [0; TILE_ROWS]);
+    for start in (0..row_count).step_by(TILE_ROWS) {
+        let end = row_count.min(start + TILE_ROWS);
+        let [upcoming_start, upcoming_end] =
+            [start, end].map(|index| slots.len().min(index + PREFETCH_ROWS));
+        codes.prefetch_rows(&slots[upcoming_start..upcoming_end]);
+        tile[..end - start].copy_from_slice(&slots[start..end]);
+        let block = Block {
+            codes,
+            rows: BlockRows::Gathered(slice::from_ref(&tile)),
+            selections: &[],
+            upcoming_words: &[],
+            first_member: 0,
+            members: slice::from_ref(member),
+            queries: &[],
+            fine_queries: &queries,
+        };
+        let kept_pairs = chunk.bound_pairs::<2>(kernel, &block, &pairs[..end - start]);
+        estimates.extend(iter_set_bits(kept_pairs).map(|index| {
+            member.fine_code.estimate_lower_bound(chunk.keys[index], chunk.errors[index])
+        }));
+    }
+    collector.add_seed_estimates(estimates);
+}
