@@ -19,7 +19,10 @@ use crate::snapshot::OpenTables;
 use crate::{PatchFiles, Snapshot};
 
 /// How long a node keeps the watch and the range lease of a table that it does not use.
-pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// Loads and compactions reach hundreds of workers in turn. The catalog sends every commit to each
+/// one that still watches, which delays the next commit and every pin.
+const WORKER_IDLE_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// The delay before a background task repeats a failed step.
 pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -36,6 +39,7 @@ pub(crate) struct TablesInner {
     storage: Storage,
     clock: ClusterClock,
     shutdown: CancellationToken,
+    pub idle_timeout: Duration,
     pub patch_files: PatchFiles,
     pub bar_files: BarFileCache,
     pub reader: SharedReader,
@@ -55,6 +59,20 @@ impl Drop for TablesInner {
 impl Tables {
     /// Creates the entry point, without I/O.
     pub fn new(catalog: Catalog, storage: Storage, clock: ClusterClock) -> Self {
+        Self::with_idle_timeout(catalog, storage, clock, IDLE_TIMEOUT)
+    }
+
+    /// Like [`Self::new`], for a node with only the fetch role, which uses a table for one job at a time.
+    pub fn for_worker(catalog: Catalog, storage: Storage, clock: ClusterClock) -> Self {
+        Self::with_idle_timeout(catalog, storage, clock, WORKER_IDLE_TIMEOUT)
+    }
+
+    fn with_idle_timeout(
+        catalog: Catalog,
+        storage: Storage,
+        clock: ClusterClock,
+        idle_timeout: Duration,
+    ) -> Self {
         let inner = TablesInner {
             reader: SharedReader::new(catalog.clone()),
             patch_files: PatchFiles::new(storage.clone()),
@@ -63,6 +81,7 @@ impl Tables {
             storage,
             clock,
             shutdown: CancellationToken::new(),
+            idle_timeout,
             open_tables: OpenTables::default(),
             range_leases: RangeLeases::default(),
             lease_cache: LeaseCache::new(),

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pinrank_catalog::{
-    Catalog, ClusterClock, Membership, NodeIdentity, NodeInfo, open_data_directory,
+    Catalog, ClusterClock, Membership, NodeIdentity, NodeInfo, Roles, open_data_directory,
 };
 use pinrank_core::{ClusterId, Error, Result};
 use pinrank_rpc::{Authenticator, Router, RpcServer, ServerTls, bind_listener};
@@ -212,7 +212,12 @@ async fn join_cluster(
         rpc_client.clone(),
     )
     .await?;
-    let tables = Tables::new(catalog.clone(), storage, clock);
+    let tables = match membership.local_node().roles {
+        Roles { coordinator: false, search: false, .. } => {
+            Tables::for_worker(catalog.clone(), storage, clock)
+        }
+        _ => Tables::new(catalog.clone(), storage, clock),
+    };
     tables.register_caches().await?;
     let authenticator = Authenticator::new(config.secret.clone());
     Ok(NodeContext { cluster_id, authenticator, membership, rpc_client, tables })

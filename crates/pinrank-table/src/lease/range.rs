@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep};
 use super::make_retryable;
 use crate::Tables;
 use crate::log::{TableLog, TableState};
-use crate::tables::{IDLE_TIMEOUT, RETRY_DELAY};
+use crate::tables::RETRY_DELAY;
 
 /// The TTL of the catalog lease that suspends a range lease's timer, so that renewals write nothing.
 const SUSPENSION_TTL: Duration = Duration::from_secs(6);
@@ -39,6 +39,7 @@ struct RangeLease {
     log: TableLog,
     key: String,
     timer: ExpiryTimer,
+    idle_timeout: Duration,
     state: Mutex<RangeState>,
     /// Notified when the lease may be able to advance.
     pin_released: Notify,
@@ -186,7 +187,8 @@ impl RangeLease {
             renewed_at,
             is_closed: false,
         });
-        Ok(Self { log, key, timer, state, pin_released: Notify::new() })
+        let idle_timeout = tables.inner.idle_timeout;
+        Ok(Self { log, key, timer, idle_timeout, state, pin_released: Notify::new() })
     }
 
     fn try_register(self: &Arc<Self>, version: u64) -> Option<Registration> {
@@ -259,7 +261,7 @@ impl RangeLease {
                     table = entry.decode()?;
                 }
                 () = self.pin_released.notified() => {}
-                () = sleep(IDLE_TIMEOUT / 2) => {}
+                () = sleep(self.idle_timeout / 2) => {}
             }
         }
         Err(self.log.create_dropped_error())
@@ -276,7 +278,7 @@ impl RangeLease {
     fn advance_locally(&self, floor: u64) -> Option<u64> {
         let mut state = self.state.lock();
         let oldest_pin = state.pin_counts.keys().next().copied();
-        state.is_closed |= oldest_pin.is_none() && state.last_used.elapsed() >= IDLE_TIMEOUT;
+        state.is_closed |= oldest_pin.is_none() && state.last_used.elapsed() >= self.idle_timeout;
         state.floor = floor;
         state.first_version = oldest_pin.map_or(floor, |version| version.min(floor));
         (!state.is_closed).then_some(state.first_version)

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 use super::{Snapshot, SnapshotCache};
 use crate::keys::format_head_key;
 use crate::log::{LogRecord, TableLog, TableState};
-use crate::tables::{IDLE_TIMEOUT, RETRY_DELAY};
+use crate::tables::RETRY_DELAY;
 use crate::{PatchFiles, Tables};
 
 /// A watch that is this far behind the node's reads is reopened, on the endpoint that answered them.
@@ -57,15 +57,20 @@ impl OpenTables {
         should_close
     }
 
-    async fn run_follower(self, cache: Arc<SnapshotCache>, patch_files: PatchFiles) {
+    async fn run_follower(
+        self,
+        cache: Arc<SnapshotCache>,
+        patch_files: PatchFiles,
+        idle_timeout: Duration,
+    ) {
         let table_id = cache.log.table_id();
         let is_idle = |table: &OpenTable| {
-            table.last_used.elapsed() >= IDLE_TIMEOUT && cache.head.receiver_count() == 0
+            table.last_used.elapsed() >= idle_timeout && cache.head.receiver_count() == 0
         };
         let close_when_idle = async {
             while !self.close_if(table_id, is_idle) {
-                sleep(IDLE_TIMEOUT / 2).await;
-                cache.evict_idle_versions(IDLE_TIMEOUT / 2);
+                sleep(idle_timeout / 2).await;
+                cache.evict_idle_versions(idle_timeout / 2);
             }
         };
         let close_when_dropped = async {
@@ -129,8 +134,12 @@ impl Tables {
             }
         };
         let cache = Arc::new(SnapshotCache::new(log, head));
-        let patch_files = self.patch_files().clone();
-        self.spawn_task(self.inner.open_tables.clone().run_follower(cache.clone(), patch_files));
+        let (patch_files, idle_timeout) = (self.patch_files().clone(), self.inner.idle_timeout);
+        self.spawn_task(self.inner.open_tables.clone().run_follower(
+            cache.clone(),
+            patch_files,
+            idle_timeout,
+        ));
         Ok(cache)
     }
 }

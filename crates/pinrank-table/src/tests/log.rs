@@ -9,7 +9,7 @@ use pinrank_core::{CommitId, ErrorCode, FileId, Result, SnapshotId};
 
 use super::fixture::*;
 use crate::patch::ValueKey;
-use crate::{LogEntry, SnapshotSelector};
+use crate::{LogEntry, SnapshotSelector, Tables};
 
 #[tokio::test(start_paused = true)]
 async fn table_creation_checks_the_name_and_the_retention() -> Result<()> {
@@ -180,5 +180,20 @@ async fn follower_caches_only_the_value_key_of_the_head() -> Result<()> {
         sleep_seconds(5).await;
         assert_eq!(follower.patch_files().list_files(), [key.file.id]);
     }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn worker_leaves_a_table_soon_after_its_job() -> Result<()> {
+    let cluster = Cluster::start(HEAD_ONLY).await?;
+    let (catalog, injector) = cluster.node.catalog().with_faults(0, FaultConfig::default());
+    let worker =
+        Tables::for_worker(catalog, cluster.node.storage().clone(), cluster.node.clock().clone());
+    let table_id = worker.pin(TABLE, SnapshotSelector::Latest).await?.snapshot().id.table_id;
+    sleep_seconds(10).await;
+    assert!(!worker.is_open(table_id));
+    let call_count = injector.count_calls();
+    sleep_seconds(10).await;
+    assert_eq!(injector.count_calls(), call_count);
     Ok(())
 }
