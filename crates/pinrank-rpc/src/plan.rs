@@ -13,7 +13,9 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use async_trait::async_trait;
 use pinrank_core::api::ReadRequest;
-use pinrank_core::{BlobHandle, CursorId, Error, GroupId, LeaseId, Result, SnapshotId, TableId};
+use pinrank_core::{
+    BlobHandle, CursorId, Error, ErrorCode, GroupId, LeaseId, Result, SnapshotId, TableId,
+};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::{Request, Role, Secret, Signature};
@@ -23,6 +25,18 @@ pub const KEEP_INTERVAL: Duration = Duration::from_secs(1);
 /// The limits of a read that shares a connection with interactive searches.
 const MAX_SMALL_READ_QUERY_COUNT: usize = 16;
 const MAX_SMALL_READ_ROW_COUNT: usize = 2048;
+/// Starts the message of a refusal that depends on the load alone, and not on the request.
+const CAPACITY_MESSAGE: &str = "the search nodes are at capacity";
+
+/// Returns the error of a search that arrives while `running_count` others fill the limit.
+pub fn create_capacity_error(running_count: usize) -> Error {
+    Error::overloaded(format!("{CAPACITY_MESSAGE}, and {running_count} searches are waiting"))
+}
+
+/// Returns whether `error` is from [`create_capacity_error`].
+pub fn is_capacity_error(error: &Error) -> bool {
+    error.code == ErrorCode::Overloaded && error.message.starts_with(CAPACITY_MESSAGE)
+}
 
 /// The addresses of the fetch workers of each placement group, healthy ones first.
 pub type Locations = HashMap<GroupId, Vec<String>>;

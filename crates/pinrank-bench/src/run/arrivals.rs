@@ -22,20 +22,22 @@ pub fn choose_rate(
 ) -> f64 {
     let active_event =
         events.iter().find(|(start, _)| (*start..start + WINDOW_SECONDS).contains(&offset));
+    let previous =
+        series.sum_seconds((start_second + offset).saturating_sub(1)..start_second + offset);
     let rate = match active_event {
         Some((_, Event::Burst(factor))) => base_rate * factor,
         Some((_, Event::Capacity)) => {
-            let previous = series.sum_seconds(start_second + offset - 1..start_second + offset);
             let sent_count = previous.lateness.count_successes() as f64;
             let is_saturated = previous.query_count < SATURATED_SHARE * sent_count;
             previous.query_count * if is_saturated { SATURATED_FACTOR } else { RAMP_FACTOR }
         }
         Some(&(own_start, Event::Overload)) => {
+            // The report takes the answers of the overload itself as capacity if they are more.
             let capacity = (events.iter())
                 .filter(|(start, event)| *start < own_start && event.is_load())
                 .map(|(start, _)| start_second + start)
                 .map(|start| series.find_peak_rate(start..start + WINDOW_SECONDS))
-                .fold(0.0, f64::max);
+                .fold(previous.query_count, f64::max);
             capacity * OVERLOAD_FACTOR * OVERLOAD_MARGIN
         }
         _ => base_rate,
@@ -48,6 +50,17 @@ mod tests {
     use std::time::Duration;
 
     use super::*;
+
+    #[test]
+    fn overload_follows_a_capacity_that_has_risen() {
+        let (events, mut series) =
+            ([(0, Event::Capacity), (20, Event::Overload)], Series::default());
+        for second in 1000..1021 {
+            let answer_count = if second < 1020 { 300.0 } else { 400.0 };
+            series.record_delivery(Duration::from_secs(second), 0, answer_count);
+        }
+        assert!(choose_rate(100.0, &events, &series, 1000, 21) > OVERLOAD_FACTOR * 400.0);
+    }
 
     #[test]
     fn overload_is_three_times_the_capacity_that_the_ramp_finds() {

@@ -4,11 +4,13 @@ use std::io;
 use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
+use futures::TryFutureExt;
 use hyper_util::rt::TokioIo;
 use pinrank_core::{Error, Result};
 use pinrank_rpc::RpcClient;
 use pinrank_rpc::policy::{HedgeBudget, PeerState};
-use tokio::time::Instant;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until};
 use tonic::transport::{Channel, Endpoint, Uri};
 
 /// New calls avoid a coordinator for this long after it failed one. It may answer pings, but be
@@ -32,6 +34,8 @@ pub(super) struct Coordinator {
     /// Has its own connections, so that a ping never queues behind a large request.
     ping_client: RpcClient,
     avoided_until: parking_lot::Mutex<Instant>,
+    /// When it last answered an interactive search.
+    answer_time: watch::Sender<Instant>,
     endpoint: Endpoint,
     channel: parking_lot::Mutex<Option<Channel>>,
 }
@@ -47,6 +51,7 @@ impl Coordinator {
             address,
             rpc_client,
             avoided_until: Instant::now().into(),
+            answer_time: watch::Sender::new(Instant::now()),
             endpoint,
             channel: None.into(),
         })
@@ -55,6 +60,11 @@ impl Coordinator {
     /// Returns the connections to the node at `address`, with the same token and TLS settings.
     pub fn create_peer(&self, address: String) -> Result<Self> {
         Self::new(address, self.rpc_client.clone(), self.ping_client.clone())
+    }
+
+    pub fn keep_connected(&self) {
+        self.rpc_client.keep_connected(&self.address);
+        self.ping_client.keep_connected(&self.address);
     }
 
     pub fn get_health(&self) -> Health {
@@ -75,6 +85,10 @@ impl Coordinator {
     pub fn record_failure(&self) {
         *self.avoided_until.lock() = Instant::now() + AVOIDANCE_DURATION;
         self.rpc_client.mark_suspect(&self.address);
+    }
+
+    pub fn record_answer(&self) {
+        self.answer_time.send_replace(Instant::now());
     }
 
     pub fn get_channel(&self) -> Channel {
@@ -111,6 +125,20 @@ impl Coordinator {
     pub async fn wait_until_late(&self) {
         self.ping_client.wait_for_peer_state(&self.address, PeerState::Degraded).await;
         self.rpc_client.mark_suspect(&self.address);
+    }
+
+    /// Like [`Self::wait_until_late`], but pings only while no search has been answered for
+    /// `ping_delay`. An answer shows as much as a ping, so a long queue causes no pings.
+    pub async fn wait_until_answers_are_late(&self, ping_delay: Duration) {
+        let (mut answer_times, mut silence_start) = (self.answer_time.subscribe(), Instant::now());
+        loop {
+            sleep_until(silence_start + ping_delay).await;
+            tokio::select! {
+                biased;
+                Ok(time) = answer_times.wait_for(|&time| time > silence_start).map_ok(|time| *time) => silence_start = time,
+                () = self.wait_until_late() => return,
+            }
+        }
     }
 
     pub async fn acquire_hedge(&self, budget: &HedgeBudget) {

@@ -1,22 +1,24 @@
 //! Spreads calls over the coordinators, and repeats a failed or late call on another one.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use pinrank_core::{Error, ErrorCode, Result};
+use pinrank_rpc::plan::is_capacity_error;
 use pinrank_rpc::policy::HedgeBudget;
 use pinrank_rpc::{Recovery, hedge};
 use tokio::time::{Instant, sleep};
 
 use super::balancer::Balancer;
 use super::coordinator::{Coordinator, Health};
+use super::throttle::{PendingCall, SearchThrottle};
 use crate::backoff::wait_before_retry;
 
-/// After every coordinator has refused a call, one refusal ends a read for this long. Otherwise
-/// each excess search would cost a message to every coordinator. See journal/search-overload.md.
-const CLUSTER_OVERLOAD_PERIOD: Duration = Duration::from_millis(100);
+/// An interactive search ends after this many `OVERLOADED` replies. One may come from a slow
+/// coordinator, but more attempts would multiply an overload. See journal/search-overload.md.
+const MAX_SEARCH_REFUSAL_COUNT: usize = 2;
 /// Covers the calls that a busy client has pending on a coordinator when it pauses.
 const MAX_HEDGE_BURST: u32 = 256;
 /// A search is late no sooner than this after the mean latency.
@@ -86,8 +88,7 @@ pub(super) struct CoordinatorSet {
     balancer: Mutex<Balancer>,
     retry_timeout: Duration,
     hedge_budget: HedgeBudget,
-    /// When all healthy coordinators last refused one call.
-    cluster_overload_time: Mutex<Option<Instant>>,
+    throttle: SearchThrottle,
 }
 
 impl CoordinatorSet {
@@ -98,7 +99,7 @@ impl CoordinatorSet {
             coordinators,
             retry_timeout,
             hedge_budget,
-            cluster_overload_time: Mutex::default(),
+            throttle: SearchThrottle::default(),
         }
     }
 
@@ -150,6 +151,8 @@ impl CoordinatorSet {
         attempt: impl Fn(Arc<Coordinator>) -> F,
     ) -> Result<T> {
         let (mut first_failure_time, mut is_outcome_unknown, mut round_index) = (None, false, 0);
+        let is_search = matches!(kind, CallKind::InteractiveSearch);
+        let _pending = is_search.then(|| self.throttle.start_search(Instant::now())).transpose()?;
         let preferred = preferred.and_then(|preferred| self.find_index(preferred));
         self.hedge_budget.record_request();
         let error = loop {
@@ -158,7 +161,7 @@ impl CoordinatorSet {
                 let targets = &mut *targets.lock();
                 self.choose_index(preferred, targets).inspect(|&index| targets.push(index))
             });
-            let (mut overload_error, mut is_final) = (None, false);
+            let (mut overload_error, mut refusal_count, mut is_final) = (None, 0, false);
             let classify_failure = |index: usize, error: Error, _| {
                 tracing::debug!(%error, address = self.coordinators[index].address, "a call failed");
                 is_outcome_unknown |= error.code == ErrorCode::CommitUnknown;
@@ -168,7 +171,7 @@ impl CoordinatorSet {
                     || !error.is_retryable()
                     || !kind.can_repeat(is_outcome_unknown);
                 if error.code == ErrorCode::Overloaded {
-                    overload_error = Some(error.clone());
+                    (overload_error, refusal_count) = (Some(error.clone()), refusal_count + 1);
                 }
                 // Any other attempt of a write may still commit, unless the refusal is final.
                 if is_final {
@@ -176,10 +179,10 @@ impl CoordinatorSet {
                         kind.is_read() && !error.is_retryable() || kind.is_final_refusal(&error);
                     return (if is_refused { Recovery::Abort } else { Recovery::Drain }, error);
                 }
+                let is_last_attempt = is_search && refusal_count >= MAX_SEARCH_REFUSAL_COUNT
+                    || !self.has_candidate(&targets.lock(), Health::Healthy);
                 match &overload_error {
-                    Some(error)
-                        if !is_outcome_unknown && self.check_overload(kind, &targets.lock()) =>
-                    {
+                    Some(error) if is_last_attempt && !is_outcome_unknown => {
                         (Recovery::Drain, error.clone())
                     }
                     _ => (Recovery::TryNext, error),
@@ -197,23 +200,11 @@ impl CoordinatorSet {
             wait_before_retry(round_index).await;
             round_index += 1;
         };
+        if is_search && is_capacity_error(&error) {
+            self.throttle.record_refusal(Instant::now());
+        }
         is_outcome_unknown &= !kind.is_final_refusal(&error);
         Err(if is_outcome_unknown { describe_unknown_outcome(error) } else { error })
-    }
-
-    /// Returns whether an overloaded call should end after the attempts on `targets`.
-    fn check_overload(&self, kind: CallKind<'_>, targets: &[usize]) -> bool {
-        let overload_time = &mut *self.cluster_overload_time.lock();
-        if kind.is_read()
-            && overload_time.is_some_and(|time| time.elapsed() < CLUSTER_OVERLOAD_PERIOD)
-        {
-            return true;
-        }
-        let have_all_refused = !self.has_candidate(targets, Health::Healthy);
-        if have_all_refused {
-            *overload_time = Some(Instant::now());
-        }
-        have_all_refused
     }
 
     /// Returns when a call to `owner` should be repeated on another coordinator.
@@ -244,7 +235,7 @@ impl CoordinatorSet {
     async fn wait_until_search_is_late(&self, index: usize) {
         let (latency, start_time) = (self.balancer.lock().latency, Instant::now());
         // Most searches end first, and cost no ping.
-        sleep(latency.get_mean().unwrap_or_default().min(MAX_PING_DELAY)).await;
+        let ping_delay = latency.get_mean().unwrap_or_default().min(MAX_PING_DELAY);
         let slowness = async {
             let Some(bound) = latency.get_upper_bound(MIN_LATENESS_MARGIN) else {
                 return std::future::pending().await;
@@ -256,7 +247,7 @@ impl CoordinatorSet {
             }
         };
         tokio::select! {
-            () = self.coordinators[index].wait_until_late() => {}
+            () = self.coordinators[index].wait_until_answers_are_late(ping_delay) => {}
             () = slowness => {}
         }
     }
@@ -269,13 +260,14 @@ impl CoordinatorSet {
         attempt: &impl Fn(Arc<Coordinator>) -> F,
     ) -> Result<T> {
         let (coordinator, start_time) = (&self.coordinators[index], Instant::now());
-        let _pending = PendingAttempt::new(&coordinator.pending_count);
+        let _pending = PendingCall::new(&coordinator.pending_count);
         let outcome = tokio::select! {
             biased;
             outcome = attempt(coordinator.clone()) => outcome,
             error = self.wait_for_loss(coordinator, kind) => Err(kind.convert_lost_reply(error)),
         };
         if outcome.is_ok() && matches!(kind, CallKind::InteractiveSearch) {
+            coordinator.record_answer();
             self.balancer.lock().record_answer(index, start_time.elapsed(), Instant::now());
         }
         outcome.inspect_err(|error| {
@@ -304,22 +296,6 @@ impl CoordinatorSet {
     }
 }
 
-/// Counts an attempt until it ends or is cancelled.
-struct PendingAttempt<'a>(&'a AtomicUsize);
-
-impl<'a> PendingAttempt<'a> {
-    fn new(pending_count: &'a AtomicUsize) -> Self {
-        pending_count.fetch_add(1, Ordering::Relaxed);
-        Self(pending_count)
-    }
-}
-
-impl Drop for PendingAttempt<'_> {
-    fn drop(&mut self) {
-        self.0.fetch_sub(1, Ordering::Relaxed);
-    }
-}
-
 /// A failed repeat says nothing about an earlier attempt: even an invalid request may have been
 /// valid for the schema that the earlier attempt saw.
 fn describe_unknown_outcome(last_error: Error) -> Error {
@@ -333,6 +309,8 @@ fn describe_unknown_outcome(last_error: Error) -> Error {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::atomic::AtomicUsize;
+
     use futures::{StreamExt, TryStreamExt, stream};
     use pinrank_rpc::testing::{bind_loopback, create_client, start_server};
     use pinrank_rpc::{Router, RpcClient};
@@ -395,7 +373,7 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn only_reads_skip_other_coordinators_after_all_have_refused() {
+    async fn only_searches_skip_other_coordinators_after_two_refusals() {
         let client = RpcClient::new(String::new(), None);
         let coordinators = (1..=3).map(|port| {
             Arc::new(
@@ -404,10 +382,8 @@ mod tests {
             )
         });
         let coordinators = CoordinatorSet::new(coordinators.collect(), Duration::from_secs(30));
+        assert_eq!(count_refused_attempts(&coordinators, CallKind::InteractiveSearch).await, 2);
         assert_eq!(count_refused_attempts(&coordinators, CallKind::Idempotent).await, 3);
-        assert_eq!(count_refused_attempts(&coordinators, CallKind::Idempotent).await, 1);
         assert_eq!(count_refused_attempts(&coordinators, CallKind::Write).await, 3);
-        tokio::time::sleep(CLUSTER_OVERLOAD_PERIOD).await;
-        assert_eq!(count_refused_attempts(&coordinators, CallKind::Idempotent).await, 3);
     }
 }

@@ -7,6 +7,7 @@ mod failover;
 mod flight;
 mod load_target;
 mod remote_plan;
+mod throttle;
 mod write;
 
 use std::sync::Arc;
@@ -90,6 +91,7 @@ impl Client {
         };
         let coordinators =
             addresses.into_iter().map(create_coordinator).collect::<Result<Vec<_>>>()?;
+        coordinators.iter().for_each(|coordinator| coordinator.keep_connected());
         ping_any(&coordinators).await?;
         Ok(Self {
             coordinators: Arc::new(CoordinatorSet::new(coordinators, options.retry_timeout)),

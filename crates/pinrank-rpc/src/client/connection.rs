@@ -33,6 +33,7 @@ struct Calls {
     pending: HashMap<u64, UnboundedSender<Result<Frame>>>,
     /// Why the connection closed. No call is added to `pending` once it is set.
     failure: Option<Error>,
+    is_kept_open: bool,
 }
 
 impl Calls {
@@ -62,6 +63,11 @@ impl Connection {
 
     pub fn is_closed(&self) -> bool {
         self.calls.lock().failure.is_some()
+    }
+
+    /// Exempts the connection from the idle timeout.
+    pub fn keep_open(&self) {
+        self.calls.lock().is_kept_open = true;
     }
 
     pub fn close(&self) {
@@ -158,7 +164,7 @@ async fn close_when_idle(calls: &Mutex<Calls>) {
         let last_call_id = calls.lock().last_call_id;
         tokio::time::sleep(IDLE_TIMEOUT).await;
         let mut calls = calls.lock();
-        if calls.last_call_id == last_call_id && calls.pending.is_empty() {
+        if calls.last_call_id == last_call_id && calls.pending.is_empty() && !calls.is_kept_open {
             return calls.fail_all(create_closed_error());
         }
     }

@@ -65,7 +65,7 @@ impl RpcClient {
         loop {
             sleep((start_time.elapsed() / 4).clamp(MIN_PING_INTERVAL, MAX_PING_INTERVAL)).await;
             let peer = self.get_peer(address);
-            self.start_shared_probe(address, &peer);
+            self.start_shared_probe(address, &peer, MIN_PING_INTERVAL);
             let mut silence = Duration::ZERO;
             loop {
                 let step = SILENCE_STEP.max(silence / 8);
@@ -90,7 +90,7 @@ impl RpcClient {
             if let Some(error) = peer.health.lock().get_failure_since(start_time) {
                 return error;
             }
-            self.start_shared_probe(address, &peer);
+            self.start_shared_probe(address, &peer, MAX_PING_INTERVAL);
         }
     }
 
@@ -109,9 +109,9 @@ impl RpcClient {
         }
     }
 
-    /// Concurrent callers do not multiply the pings.
-    fn start_shared_probe(&self, address: &str, peer: &Arc<Peer>) {
-        if !peer.health.lock().was_pinged_since(Instant::now() - MIN_PING_INTERVAL) {
+    /// Pings at most once in `interval`, so that concurrent callers do not multiply the pings.
+    fn start_shared_probe(&self, address: &str, peer: &Arc<Peer>, interval: Duration) {
+        if !peer.health.lock().was_pinged_since(Instant::now() - interval) {
             self.start_probe(address, peer);
         }
     }

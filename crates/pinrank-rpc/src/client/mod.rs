@@ -60,6 +60,15 @@ impl RpcClient {
         self.get_peer(address).local_router.get_or_init(|| Arc::downgrade(router));
     }
 
+    /// Opens the connection for small calls to `address` in the background, and exempts it from the
+    /// idle timeout. So the first call after a quiet period waits for no handshake.
+    pub fn keep_connected(&self, address: &str) {
+        let peer = self.get_peer(address);
+        if peer.local_router.get().is_none() {
+            self.get_connection(&peer, address, false).keep_open();
+        }
+    }
+
     /// Calls the node at `address` (`host:port`). A timeout or a broken connection gives
     /// `UNAVAILABLE` and marks the peer as suspect. Dropping the future cancels the handler.
     pub async fn call<R: Request>(

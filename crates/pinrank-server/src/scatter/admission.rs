@@ -1,110 +1,149 @@
-//! Refuses interactive searches while search nodes have a standing queue.
-//! See journal/search-overload.md.
+//! Refuses interactive searches while they meet a standing queue. See journal/search-overload.md.
 //!
 //! A search needs every shard, so nodes that refused parts independently would waste each other's
-//! scans. Instead they report their backlog, and the coordinator refuses whole searches.
+//! scans. Instead the coordinator refuses whole searches.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use pinrank_core::{Error, Result};
+use pinrank_core::Result;
+use pinrank_rpc::plan::create_capacity_error;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
+use super::{SearchCluster, is_interactive_size};
+
 /// Enough concurrent searches to share scan passes efficiently.
-const MIN_LIMIT: usize = 32;
-/// A queue is standing if every search that ends in such a window has met it. So neither a burst
+const MIN_LIMIT: usize = 64;
+/// The readmitted searches that run at once. The first commit after a catalog election outdates
+/// every search that has waited for it. Together they would be a standing queue, although no more
+/// searches arrive than usual.
+const MAX_READMITTED_COUNT: usize = MIN_LIMIT / 2;
+/// A queue is standing if every ranking that ends in such a window has met it. So neither a burst
 /// nor a slow node that other replicas can relieve causes refusals.
 const WINDOW: Duration = Duration::from_millis(200);
+const MAX_GROWTH_FACTOR: f64 = 1.5;
 
 /// Counts as a running search until it is dropped.
 #[derive(Debug)]
 pub struct SearchPermit {
-    _permits: Arc<()>,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl SearchCluster {
+    /// Admits a search for `k` rows for each of `query_count` vectors, before any work is done for
+    /// it, or fails with `OVERLOADED`. A batch needs no permit, because it has its own queues.
+    pub fn admit_search(&self, query_count: usize, k: usize) -> Result<Option<SearchPermit>> {
+        let limit = &self.state.interactive_limit;
+        is_interactive_size(query_count, k).then(|| limit.try_acquire_permit()).transpose()
+    }
+
+    /// Waits for a permit to repeat a search that has returned its own while it waited for the
+    /// catalog. It is not refused, and causes no refusal.
+    pub async fn readmit_search(&self) -> SearchPermit {
+        let permit = self.state.interactive_limit.readmissions.clone().acquire_owned().await;
+        SearchPermit { _permit: permit.expect("the semaphore is never closed") }
+    }
 }
 
 /// An adaptive limit on the number of running searches. It does no I/O and reads no clock.
 pub(super) struct ConcurrencyLimit {
-    /// Also bounds the coordinator's own work when no ranking completes to report a backlog.
+    /// Also bounds the coordinator's own work when no ranking completes.
     max_limit: usize,
-    target_backlog: Duration,
-    /// Each permit holds one reference.
-    permits: Arc<()>,
+    target_delay: Duration,
+    permits: Arc<Semaphore>,
+    readmissions: Arc<Semaphore>,
     state: Mutex<LimitState>,
 }
 
 struct LimitState {
     limit: usize,
-    /// The start of the current window, and the least backlog in it.
-    window: Option<(Instant, Duration)>,
+    window: Option<Window>,
+}
+
+/// The rankings that have ended since `start_time`.
+struct Window {
+    start_time: Instant,
+    min_delay: Duration,
+    total_latency: Duration,
 }
 
 impl ConcurrencyLimit {
-    pub fn new(max_limit: usize, target_backlog: Duration) -> Self {
-        let state = Mutex::new(LimitState { limit: max_limit, window: None });
-        Self { max_limit, target_backlog, permits: Arc::default(), state }
-    }
-
-    pub fn try_acquire_permit(&self) -> Result<SearchPermit> {
-        let limit = self.state.lock().limit;
-        let running_count = self.count_permits();
-        if running_count >= limit {
-            return Err(Error::overloaded(format!(
-                "the search nodes are at capacity, and {running_count} searches are waiting"
-            )));
+    pub fn new(max_limit: usize, target_delay: Duration) -> Self {
+        let max_limit = max_limit.min(Semaphore::MAX_PERMITS);
+        Self {
+            max_limit,
+            target_delay,
+            permits: Arc::new(Semaphore::new(max_limit)),
+            readmissions: Arc::new(Semaphore::new(MAX_READMITTED_COUNT)),
+            state: Mutex::new(LimitState { limit: max_limit, window: None }),
         }
-        Ok(SearchPermit { _permits: self.permits.clone() })
     }
 
-    /// Records the largest backlog among the nodes that answered a ranking.
-    pub fn record_ranking(&self, backlog: Duration, now: Instant) {
-        let LimitState { limit, window } = &mut *self.state.lock();
-        let (start_time, min_backlog) = window.get_or_insert((now, backlog));
-        *min_backlog = backlog.min(*min_backlog);
+    fn try_acquire_permit(&self) -> Result<SearchPermit> {
+        let state = self.state.lock();
+        let running_count = self.max_limit - self.permits.available_permits();
+        match self.permits.clone().try_acquire_owned() {
+            Ok(permit) if running_count < state.limit => Ok(SearchPermit { _permit: permit }),
+            _ => Err(create_capacity_error(running_count)),
+        }
+    }
+
+    /// Records a ranking, with the largest `backlog` among its nodes. The latency shows a queue
+    /// anywhere on its path, and the backlog one that it has bypassed, such as that of filters.
+    pub fn record_ranking(&self, latency: Duration, backlog: Duration, now: Instant) {
+        let (LimitState { limit, window }, delay) = (&mut *self.state.lock(), latency.max(backlog));
+        if delay <= self.target_delay && *limit == self.max_limit {
+            return *window = None;
+        }
+        let Window { start_time, min_delay, total_latency } = window.get_or_insert(Window {
+            start_time: now,
+            min_delay: delay,
+            total_latency: Duration::ZERO,
+        });
+        (*min_delay, *total_latency) = (delay.min(*min_delay), *total_latency + latency);
         if now - *start_time < WINDOW {
             return;
         }
-        // The backlog is about proportional to the running searches.
-        let next_limit = match self.target_backlog.div_duration_f64(*min_backlog) {
-            ratio if ratio < 1.0 => (*limit).min((self.count_permits() as f64 * ratio) as usize),
-            ratio => (*limit as f64 * ratio.sqrt().min(1.5)).ceil() as usize,
+        // The delay is about proportional to the concurrency that these rankings met, which Little's
+        // law gives. The present concurrency may already be lower, and would be cut twice.
+        let concurrency = total_latency.div_duration_f64(now - *start_time);
+        let next_limit = match self.target_delay.div_duration_f64(*min_delay) {
+            ratio if ratio < 1.0 => (*limit).min((concurrency * ratio) as usize),
+            ratio => (*limit as f64 * ratio.sqrt().min(MAX_GROWTH_FACTOR)).ceil() as usize,
         };
         (*limit, *window) = (next_limit.max(MIN_LIMIT).min(self.max_limit), None);
-    }
-
-    fn count_permits(&self) -> usize {
-        Arc::strong_count(&self.permits) - 1
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use pinrank_core::ErrorCode;
+    use pinrank_rpc::plan::is_capacity_error;
 
     use super::*;
 
-    fn acquire_permits(limit: &ConcurrencyLimit) -> Vec<SearchPermit> {
-        (0..1000).map_while(|_| limit.try_acquire_permit().ok()).collect()
+    fn count_permits(limit: &ConcurrencyLimit) -> usize {
+        let permits = Vec::from_iter(std::iter::from_fn(|| limit.try_acquire_permit().ok()));
+        assert!(is_capacity_error(&limit.try_acquire_permit().unwrap_err()));
+        permits.len()
     }
 
     #[test]
     fn limit_falls_only_with_a_standing_queue_and_recovers_without() {
         let (limit, now) = (ConcurrencyLimit::new(384, Duration::from_millis(100)), Instant::now());
-        let record_window = |backlogs: [u64; 3]| {
-            for (backlog, time) in backlogs.into_iter().zip([now, now, now + WINDOW]) {
-                limit.record_ranking(Duration::from_millis(backlog), time);
+        // 200 rankings end in the window, so a target of 100 ms is a concurrency of 100.
+        let measure_next_limit = |get_latency_and_backlog: fn(u32) -> [u64; 2]| {
+            for index in 0..200 {
+                let [latency, backlog] = get_latency_and_backlog(index).map(Duration::from_millis);
+                limit.record_ranking(latency, backlog, now + WINDOW * (index / 199));
             }
+            count_permits(&limit)
         };
-        let measure_next_limit = |backlogs| {
-            let permits = acquire_permits(&limit);
-            assert_eq!(limit.try_acquire_permit().unwrap_err().code, ErrorCode::Overloaded);
-            record_window(backlogs);
-            drop(permits);
-            acquire_permits(&limit).len()
-        };
-        assert_eq!(measure_next_limit([900, 50, 900]), 384);
-        assert_eq!(measure_next_limit([900, 400, 900]), 96);
-        assert_eq!(measure_next_limit([900, 900, 900]), 32);
-        assert_eq!(measure_next_limit([0, 0, 0]), 48);
+        assert_eq!(measure_next_limit(|index| [if index == 199 { 50 } else { 900 }, 0]), 384);
+        assert_eq!(measure_next_limit(|_| [800, 0]), 100);
+        assert_eq!(measure_next_limit(|_| [400, 0]), 100);
+        assert_eq!(measure_next_limit(|_| [50, 900]), MIN_LIMIT);
+        assert_eq!(measure_next_limit(|_| [10, 0]), 96);
     }
 }

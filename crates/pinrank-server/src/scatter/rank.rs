@@ -17,7 +17,7 @@ use tokio::time::Instant;
 use super::coverage::{Reply, ScatterRequest};
 use super::lane::Lane;
 use super::merge::{MergedHits, NodeHits, Shortfall};
-use super::{SearchCluster, SearchPermit, metrics};
+use super::{SearchCluster, metrics};
 use crate::search::Priority;
 use crate::search::placement::Shard;
 use crate::search::protocol::{EncodedRows, RankQuery, RankRows, SegmentSelection};
@@ -90,13 +90,6 @@ impl Ranking {
 }
 
 impl SearchCluster {
-    /// Admits a search for `k` rows for each of `query_count` vectors, before any work is done for
-    /// it, or fails with `OVERLOADED`. A batch needs no permit, because it has its own queues.
-    pub fn admit_search(&self, query_count: usize, k: usize) -> Result<Option<SearchPermit>> {
-        let limit = &self.state.interactive_limit;
-        is_interactive_size(query_count, k).then(|| limit.try_acquire_permit()).transpose()
-    }
-
     /// Returns whether any call of [`Self::rank`] is running.
     pub fn is_ranking(&self) -> bool {
         Arc::strong_count(&self.state.rankings) > 1
@@ -287,11 +280,15 @@ impl SearchCluster {
         let is_small = is_interactive && queries.len() * request.k <= MAX_SHARED_HIT_COUNT;
         let lane = if is_small { Lane::Search } else { Lane::BulkScan };
         let scatter_request = ScatterRequest { snapshot: &request.snapshot, shards, lane };
+        let start_time = Instant::now();
         let replies = self.state.ranks.cover_shards(scatter_request, create_part).await?;
-        if let Some(backlog) =
-            replies.iter().map(|reply| reply.backlog).max().filter(|_| is_interactive)
+        // A second round asks only a few nodes, so it would hide a queue on the others.
+        if let Some(backlog) = replies.iter().map(|reply| reply.backlog).max()
+            && is_interactive
+            && shards.len() == self.state.shard_maps.get_shards(&request.snapshot).shards.len()
         {
-            self.state.interactive_limit.record_ranking(backlog, Instant::now());
+            let now = Instant::now();
+            self.state.interactive_limit.record_ranking(now - start_time, backlog, now);
         }
         let create_hits = |Reply { shard_indexes, output, .. }| {
             let (query_indexes, (quota, attached_count)) =

@@ -35,8 +35,8 @@ pub struct SearchConfig {
     /// Where scan structures and the rows that exceed the memory budget are kept. A node sets it
     /// from its data directory. Without it, all rows must fit in memory.
     pub local_directory: Option<LocalDirectory>,
-    /// The estimated scan time of waiting interactive queries above which coordinators refuse new
-    /// ones. The node itself refuses them at eight times this.
+    /// The standing delay of interactive rankings above which coordinators refuse new ones. The
+    /// node itself refuses them at twelve times this much estimated scan time.
     pub interactive_queue_budget: Duration,
     /// The estimated scan time of waiting batch queries above which the node refuses new ones.
     pub batch_queue_budget: Duration,
@@ -57,7 +57,7 @@ impl Default for SearchConfig {
             thread_count: count_cores() - (count_cores() / 4).min(MAX_RESERVED_CORE_COUNT),
             memory_budget_bytes: (memory_bytes / 10 * 6) as usize,
             local_directory: None,
-            interactive_queue_budget: Duration::from_millis(150),
+            interactive_queue_budget: Duration::from_millis(100),
             batch_queue_budget: Duration::from_secs(30),
             optimizes_indexes: true,
             prefers_first_group: false,
@@ -98,7 +98,7 @@ impl SearchConfig {
     /// Returns the estimated waiting work above which the node refuses a part.
     pub(super) fn get_max_backlog(&self, priority: Priority) -> Duration {
         match priority {
-            Priority::Interactive => self.interactive_queue_budget * 8,
+            Priority::Interactive => self.interactive_queue_budget * 12,
             Priority::Batch => self.batch_queue_budget,
         }
     }

@@ -67,7 +67,7 @@ pub struct NodeOptions {
     /// `cluster up` without --search-threads]
     #[arg(long)]
     prefer_first_search_group: bool,
-    /// The standing queue on search nodes above which searches are refused [default: 150]
+    /// The standing delay of rankings above which searches are refused [default: 100]
     #[arg(long, value_name = "MILLISECONDS", value_parser = clap::value_parser!(u64).range(1..=60_000))]
     search_queue_ms: Option<u64>,
     /// The share of the search work that hedges may repeat [default: 5]

@@ -2,9 +2,11 @@
 //!
 //! A pin costs a round trip to the catalog. A small search does not wait for it, but starts on the
 //! newest version that the node has seen. That work is kept only if the pin returns the same snapshot,
-//! so results are the same either way. A search gives up its permit when that work ends, so those
-//! that wait for a catalog election cause no refusals.
+//! so results are the same either way. A search holds its permit for as long as it has work, also if
+//! it starts again. If its work ends before its pin, it returns the permit, so the searches that wait
+//! for a catalog election cause no refusals.
 
+use std::future::ready;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
@@ -15,7 +17,6 @@ use pinrank_core::api::ReadRequest;
 use pinrank_core::{Result, TableId};
 use pinrank_rpc::Caller;
 use pinrank_table::{Pin, Snapshot};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::barred_rows::BarredRows;
 use super::cursor::Cursor;
@@ -23,9 +24,6 @@ use crate::coordinator::Coordinator;
 use crate::scatter::SearchPermit;
 
 const MAX_TABLE_ID_HINT_COUNT: u64 = 10_000;
-/// The searches that run again at once. The first commit after a catalog election outdates every
-/// search that has waited for it, and all of them together would make new ones be refused.
-const MAX_REPEAT_COUNT: usize = 32;
 
 /// A cursor with its first block.
 type Opening = MaybeDone<BoxFuture<'static, Result<(Cursor, RecordBatch)>>>;
@@ -33,15 +31,11 @@ type Opening = MaybeDone<BoxFuture<'static, Result<(Cursor, RecordBatch)>>>;
 pub(in crate::coordinator) struct Speculations {
     /// The ID that each table name had when it was last searched.
     table_ids: Cache<String, TableId>,
-    repeat_permits: Arc<Semaphore>,
 }
 
 impl Default for Speculations {
     fn default() -> Self {
-        Self {
-            table_ids: Cache::new(MAX_TABLE_ID_HINT_COUNT),
-            repeat_permits: Arc::new(Semaphore::new(MAX_REPEAT_COUNT)),
-        }
+        Self { table_ids: Cache::new(MAX_TABLE_ID_HINT_COUNT) }
     }
 }
 
@@ -53,14 +47,8 @@ impl Coordinator {
         request: ReadRequest,
         mut permit: Option<SearchPermit>,
     ) -> Result<(Pin, Opening)> {
-        let open_cursor = |snapshot,
-                           barred_rows,
-                           request,
-                           reservation,
-                           permits: (_, Option<OwnedSemaphorePermit>)| {
-            let opening =
-                Cursor::open(self.search.clone(), snapshot, barred_rows, request, reservation);
-            maybe_done(opening.inspect(|_| drop(permits)).boxed())
+        let open_cursor = |snapshot, barred_rows, request, reservation| {
+            Cursor::open(self.search.clone(), snapshot, barred_rows, request, reservation).boxed()
         };
         let may_speculate = permit.is_some()
             && (&request.version, &request.tag, &request.lease) == (&None, &None, &None);
@@ -70,42 +58,33 @@ impl Coordinator {
         if let Some(head) = head.flatten() {
             request.validate()?;
             let (head_id, byte_count) = (head.id, Cursor::estimate_bytes(&request));
-            let mut opening = open_cursor(
-                head,
-                BarredRows::default(),
-                request.clone(),
-                self.reserve_memory(byte_count)?,
-                (permit.take(), None),
-            );
+            let reservation = self.reserve_memory(byte_count)?;
+            let mut opening =
+                open_cursor(head, BarredRows::default(), request.clone(), reservation);
             tokio::select! {
                 () = &mut admission => {}
-                () = &mut opening => {}
+                outcome = &mut opening => (opening, permit) = (ready(outcome).boxed(), None),
             }
             speculation = Some((head_id, opening));
         }
         admission.as_mut().await;
         let (pin, reservation) = admission.as_mut().take_output().expect("it has completed")?;
         drop(admission);
-        let is_repeat = speculation.is_some();
-        if let Some((_, opening)) = speculation.filter(|(id, _)| *id == pin.snapshot().id) {
-            return Ok((pin, opening));
-        }
-        if may_speculate {
-            self.speculations.table_ids.insert(request.table.clone(), pin.snapshot().id.table_id);
-        }
-        let barred_rows = BarredRows::load(caller, &pin).await?;
-        let repeat_permit = match is_repeat {
-            true => self.speculations.repeat_permits.clone().acquire_owned().await.ok(),
-            false => None,
+        let opening = match speculation.filter(|(id, _)| *id == pin.snapshot().id) {
+            Some((_, opening)) => opening,
+            None => {
+                let barred_rows = BarredRows::load(caller, &pin).await?;
+                if may_speculate {
+                    let table_id = pin.snapshot().id.table_id;
+                    self.speculations.table_ids.insert(request.table.clone(), table_id);
+                    if permit.is_none() {
+                        permit = Some(self.search.readmit_search().await);
+                    }
+                }
+                open_cursor(pin.snapshot().clone(), barred_rows, request, reservation)
+            }
         };
-        let opening = open_cursor(
-            pin.snapshot().clone(),
-            barred_rows,
-            request,
-            reservation,
-            (permit, repeat_permit),
-        );
-        Ok((pin, opening))
+        Ok((pin, maybe_done(opening.inspect(|_| drop(permit)).boxed())))
     }
 
     /// Returns the newest version of a recently searched table that is known without waiting.
