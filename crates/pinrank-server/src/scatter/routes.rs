@@ -90,6 +90,7 @@ impl RouteCache {
         let get_node = |member: &NodeInfo| {
             let known = previous.find_index(member.id).map(|index| &previous.nodes[index]);
             known.filter(|node| node.address == member.address).cloned().unwrap_or_else(|| {
+                self.rpc_client.keep_connected(&member.address);
                 Arc::new(RemoteNode {
                     id: member.id,
                     address: member.address.clone(),

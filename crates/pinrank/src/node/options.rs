@@ -73,8 +73,8 @@ pub struct NodeOptions {
     /// The share of the search work that hedges may repeat [default: 5]
     #[arg(long, value_name = "PERCENT", value_parser = clap::value_parser!(u8).range(0..=100))]
     search_hedge_percent: Option<u8>,
-    /// The time between a coordinator's messages to search nodes, on average. A longer one saves
-    /// CPU time and adds latency [default: 350]
+    /// The least mean time between a coordinator's messages to search nodes. A longer one saves CPU
+    /// time under load and adds latency [default: 200]
     #[arg(long, value_name = "MICROSECONDS", value_parser = clap::value_parser!(u64).range(0..=10_000))]
     search_message_interval_us: Option<u64>,
     /// The interactive searches that a coordinator runs at once [default: 384]
