@@ -63,8 +63,8 @@ struct ClusterState {
     lookahead_lock: Arc<tokio::sync::Mutex<()>>,
     /// Each running ranking holds one reference.
     rankings: Arc<()>,
-    /// By table and the logarithm of K.
-    quota_policies: Cache<(TableId, u32), Arc<Mutex<QuotaPolicy>>>,
+    /// By table, the logarithm of K, and priority.
+    quota_policies: Cache<(TableId, u32, Priority), Arc<Mutex<QuotaPolicy>>>,
 }
 
 impl SearchCluster {

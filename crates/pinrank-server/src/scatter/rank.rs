@@ -17,6 +17,7 @@ use tokio::time::Instant;
 use super::coverage::{Reply, ScatterRequest};
 use super::lane::Lane;
 use super::merge::{MergedHits, NodeHits, Shortfall};
+use super::quota::QuotaPolicy;
 use super::{SearchCluster, metrics};
 use crate::search::Priority;
 use crate::search::placement::Shard;
@@ -135,8 +136,9 @@ impl SearchCluster {
         let request = &Arc::new(request);
         let (snapshot, query_count, k) = (&request.snapshot, request.vectors.len(), request.k);
         let shards = &self.state.shard_maps.get_shards(snapshot).shards;
-        let shared_policy =
-            self.state.quota_policies.get_with((snapshot.id.table_id, k.ilog2()), Arc::default);
+        let policy_key = (snapshot.id.table_id, k.ilog2(), request.priority);
+        let create_policy = || Arc::new(QuotaPolicy::new(k, request.priority).into());
+        let shared_policy = self.state.quota_policies.get_with(policy_key, create_policy);
         let policy = *shared_policy.lock();
         let attaches_columns = self.can_attach_columns(request);
         let plan_part = |row_count: u64| {

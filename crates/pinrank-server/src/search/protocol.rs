@@ -28,7 +28,7 @@ use super::hit_lists::HitLists;
 const MAX_SERIALIZED_BYTES: usize = 64 << 10;
 
 /// How a search node schedules a query.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Priority {
     /// Latency matters: the query joins the next scan pass.
     Interactive,

@@ -5,7 +5,7 @@ use pinrank_table::{LogEntry, RowAddress, RowSource};
 
 use super::cluster::TestCluster;
 use super::table::{TestTable, list_live_rows};
-use crate::scatter::RankRequest;
+use crate::scatter::{Priority, RankRequest};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn rankings_equal_brute_force() {
@@ -44,6 +44,8 @@ async fn concurrent_requests_see_only_their_own_versions() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn bursts_and_ties_beyond_the_quota_are_complete() {
+    // Interactive searches start without a quota.
+    let priority = Priority::Batch;
     let mut cluster = TestCluster::start().await;
     let _nodes = cluster.add_nodes(8, Some(0)).await;
     let mut table = TestTable::create(&cluster, Metric::L2).await;
@@ -57,14 +59,14 @@ async fn bursts_and_ties_beyond_the_quota_are_complete() {
         table.append_segment(burst).await;
     }
     for (k, percent) in [(20, 100), (50, 100), (100, 50), (200, 100), (500, 100), (700, 90)] {
-        let mut request = table.create_request(3, k, percent);
+        let mut request = RankRequest { priority, ..table.create_request(3, k, percent) };
         request.vectors[1].clone_from(&query);
         table.verify_request(request).await;
     }
 
     for (k, min_score) in [(100, 0.0), (400, 0.0), (900, -1e-4), (900, -12.0), (20, 1.0)] {
         let mut request =
-            RankRequest { min_score: Some(min_score), ..table.create_request(3, k, 100) };
+            RankRequest { min_score: Some(min_score), priority, ..table.create_request(3, k, 100) };
         request.vectors[1].clone_from(&query);
         table.verify_request(request).await;
     }
@@ -74,8 +76,11 @@ async fn bursts_and_ties_beyond_the_quota_are_complete() {
     table.verify_request(request).await;
 
     // All matches are on one node, so the first round returns fewer than K rows.
-    let request =
-        RankRequest { filter: Some("id < 250".into()), ..table.create_request(1, 260, 100) };
+    let request = RankRequest {
+        filter: Some("id < 250".into()),
+        priority,
+        ..table.create_request(1, 260, 100)
+    };
     assert_eq!(cluster.search.rank(request).await.unwrap().ids.len(), 250);
 }
 
