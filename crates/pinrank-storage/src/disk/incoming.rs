@@ -1,15 +1,19 @@
 //! A file that is being written. It becomes visible only when it is verified and durable.
 
+use std::io::{self, IoSlice};
 use std::sync::Arc;
 
 use crc_fast::Digest;
 use pinrank_core::{Error, FileRef, Result};
 use tempfile::NamedTempFile;
 
+use super::direct::DirectWriter;
 use super::inventory::PARTIAL_SUFFIX;
 use super::{
-    Disk, Space, WritePurpose, create_digest, create_directory, sync_directory, write_chunks,
+    CHUNK_BYTES, Disk, Space, WritePurpose, create_digest, create_directory, sync_directory,
+    write_chunks,
 };
+use crate::contents::split_chunks;
 
 /// Space that is promised to one file until it is complete or abandoned.
 struct Reservation {
@@ -41,6 +45,7 @@ impl Drop for Reservation {
 pub(crate) struct IncomingFile {
     file: FileRef,
     partial_file: NamedTempFile,
+    direct_writer: Option<DirectWriter>,
     written_bytes: u64,
     digest: Digest,
     reservation: Reservation,
@@ -55,17 +60,36 @@ impl IncomingFile {
         }
         let partial_file = NamedTempFile::with_suffix_in(PARTIAL_SUFFIX, &disk.directory)
             .map_err(|error| disk.convert_error(error))?;
-        Ok(Self { file, partial_file, written_bytes: 0, digest: create_digest(), reservation })
+        // A cache fill is about to be read.
+        let is_direct = file.length >= CHUNK_BYTES as u64
+            && !matches!(purpose, WritePurpose::Cache)
+            && disk.inventory.lock().stored_bytes > disk.max_cached_bytes;
+        let direct_writer = is_direct.then(|| DirectWriter::open(partial_file.path())).flatten();
+        let digest = create_digest();
+        Ok(Self { file, partial_file, direct_writer, written_bytes: 0, digest, reservation })
     }
 
     pub fn append_buffers(&mut self, buffers: &[impl AsRef<[u8]>]) -> Result<()> {
-        write_chunks(self.partial_file.as_file(), self.written_bytes, buffers)
-            .map_err(|error| self.reservation.disk.convert_error(error))?;
-        for buffer in buffers.iter().map(AsRef::as_ref) {
-            self.digest.update(buffer);
-            self.written_bytes += buffer.len() as u64;
+        for chunk in split_chunks(buffers) {
+            self.write_chunk(&chunk).map_err(|error| self.reservation.disk.convert_error(error))?;
+            for slice in &chunk {
+                self.digest.update(slice);
+                self.written_bytes += slice.len() as u64;
+            }
         }
         Ok(())
+    }
+
+    /// After a failed direct write, such as that of an unaligned last chunk, the chunk and the rest
+    /// of the file go through the page cache. That write reports an error of the disk.
+    fn write_chunk(&mut self, chunk: &[IoSlice]) -> io::Result<()> {
+        let offset = self.written_bytes;
+        self.direct_writer.take_if(|writer| writer.write_chunk(offset, chunk).is_err());
+        if self.direct_writer.is_some() {
+            return Ok(());
+        }
+        let slices = Vec::from_iter(chunk.iter().map(|slice| &**slice));
+        write_chunks(self.partial_file.as_file(), offset, &slices)
     }
 
     /// Verifies the file, makes it durable and adds it to the disk, replacing a damaged copy.

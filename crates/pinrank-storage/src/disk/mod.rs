@@ -1,5 +1,6 @@
 //! A worker's local files: its replicas, or its cache of an S3 store.
 
+mod direct;
 mod incoming;
 mod inventory;
 mod io;
@@ -50,6 +51,8 @@ pub(crate) struct Disk {
     directory: PathBuf,
     capacity_bytes: u64,
     reserved_bytes: u64,
+    /// While the disk holds more, large replicas are written past the page cache.
+    max_cached_bytes: u64,
     inventory: Mutex<Inventory>,
     /// Keep a file's directory entry, inventory entry and cached descriptor consistent.
     file_locks: [Mutex<()>; FILE_LOCK_COUNT],
@@ -74,6 +77,7 @@ impl Disk {
             directory,
             capacity_bytes,
             reserved_bytes,
+            max_cached_bytes: direct::compute_max_cached_bytes(),
             file_locks: std::array::from_fn(|_| Mutex::new(())),
             open_files: OpenFiles::new(),
             recent_tombstones: Cache::builder()

@@ -71,3 +71,24 @@ fn tombstone_cancels_a_write_in_progress() {
     assert_eq!(incoming_file.publish_file().unwrap_err().code, ErrorCode::Conflict);
     assert_eq!(std::fs::read_dir(&disk.directory).unwrap().count(), 0);
 }
+
+#[test]
+fn disk_above_the_cache_limit_stores_files_of_any_length_and_layout() {
+    let directory = TempDir::new().unwrap();
+    let disk = Disk::open(directory.path(), u64::MAX, 0).unwrap();
+    let disk = Arc::new(Disk { max_cached_bytes: 0, ..disk });
+    write_zeros(&disk, 1, INSERT).unwrap();
+    for length in [CHUNK_BYTES, 2 * CHUNK_BYTES + 4096, 3 * CHUNK_BYTES + 7] {
+        for append_bytes in [CHUNK_BYTES, CHUNK_BYTES + 1, length] {
+            let mut bytes = vec![0; length];
+            rand::fill(&mut bytes[..]);
+            let file = describe_file(&bytes);
+            let mut incoming_file = IncomingFile::create(&disk, file, INSERT).unwrap();
+            for part in bytes.chunks(append_bytes) {
+                incoming_file.append_buffers(&Vec::from_iter(part.chunks(70_001))).unwrap();
+            }
+            incoming_file.publish_file().unwrap();
+            assert!(std::fs::read(disk.get_path(&file)).unwrap() == bytes);
+        }
+    }
+}

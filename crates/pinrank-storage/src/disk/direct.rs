@@ -1,0 +1,61 @@
+//! Writes whole chunks past the page cache.
+//!
+//! A disk that holds much more than the machine's memory evicts most new files before they are read,
+//! and caching them costs as much CPU time as receiving them. See journal/bulk-ingest.md.
+
+use std::fs::File;
+use std::io::{self, IoSlice};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use super::CHUNK_BYTES;
+
+/// The alignment of a direct write's address, offset and length that common disks accept.
+const ALIGNMENT: usize = 4096;
+/// Files go through the cache until the disk holds this fraction of the machine's memory.
+const CACHED_MEMORY_DIVISOR: u64 = 4;
+
+/// Returns the stored bytes up to which a disk writes through the page cache.
+pub(super) fn compute_max_cached_bytes() -> u64 {
+    // SAFETY: the calls have no preconditions.
+    let sizes =
+        [libc::_SC_PHYS_PAGES, libc::_SC_PAGESIZE].map(|name| unsafe { libc::sysconf(name) });
+    match sizes.map(u64::try_from) {
+        [Ok(page_count), Ok(page_bytes)] => page_count * page_bytes / CACHED_MEMORY_DIVISOR,
+        _ => u64::MAX,
+    }
+}
+
+pub(super) struct DirectWriter {
+    file: File,
+    buffer: Vec<u8>,
+}
+
+impl DirectWriter {
+    /// Returns `None` if the system or the file system has no direct I/O.
+    pub fn open(path: &Path) -> Option<Self> {
+        let file = open_direct_file(path)?;
+        Some(Self { file, buffer: Vec::with_capacity(ALIGNMENT + CHUNK_BYTES) })
+    }
+
+    /// Writes at most [`CHUNK_BYTES`]. An unaligned `offset` or length may fail. The file still needs
+    /// an fsync.
+    pub fn write_chunk(&mut self, offset: u64, chunk: &[IoSlice]) -> io::Result<()> {
+        let padding = self.buffer.as_ptr().addr().wrapping_neg() % ALIGNMENT;
+        self.buffer.resize(padding, 0);
+        chunk.iter().for_each(|slice| self.buffer.extend_from_slice(slice));
+        self.file.write_all_at(&self.buffer[padding..], offset)
+    }
+}
+
+#[cfg(target_os = "linux")]
+fn open_direct_file(path: &Path) -> Option<File> {
+    use std::os::unix::fs::OpenOptionsExt;
+
+    File::options().write(true).custom_flags(libc::O_DIRECT).open(path).ok()
+}
+
+#[cfg(not(target_os = "linux"))]
+fn open_direct_file(_: &Path) -> Option<File> {
+    None
+}
