@@ -10,6 +10,7 @@ use clap::Parser;
 use futures::{StreamExt, TryStreamExt, stream};
 use pinrank_client::api::{Acknowledgment, CreateTable, WriteCommand, WriteRows};
 use pinrank_client::{Client, ErrorCode};
+use tokio::sync::Semaphore;
 
 use crate::clock::parse_seconds;
 use crate::dataset::{Dataset, DatasetOptions, Row, VECTOR_COLUMN};
@@ -17,6 +18,9 @@ use crate::options::Shard;
 use crate::retry::retry_request;
 
 const DEFAULT_COMMIT_ROWS: u64 = 40_000;
+/// The commits that send their rows at once. One leaves a third of a small worker idle. More take
+/// memory and end together, so that nothing is sent while they wait for the search nodes.
+const STREAMS_PER_CORE: usize = 2;
 
 /// Which rows to load, and in how many commits.
 #[derive(Clone, Debug, Parser)]
@@ -27,7 +31,7 @@ pub struct LoadOptions {
     /// The number of commits into which the shard is divided [default: one for each 40,000 rows]
     #[arg(long, value_name = "N")]
     pub(crate) commits: Option<NonZeroU64>,
-    /// The number of commits in flight
+    /// The number of commits in flight, of which at most two for each core are sending their rows
     #[arg(long, value_name = "N", default_value = "4")]
     pub(crate) concurrency: NonZeroUsize,
     /// How long after its first failure a commit is still retried
@@ -79,9 +83,13 @@ pub async fn load_table(
         let offsets = Shard { index, count }.select_range(row_count);
         start + offsets.start..start + offsets.end
     });
-    write_ranges(options, ranges.clone(), |positions| load_rows(client, dataset, positions))
-        .await
-        .context("the load failed")?;
+    let stream_count = STREAMS_PER_CORE * std::thread::available_parallelism()?.get();
+    let generators = &Arc::new(Semaphore::new(stream_count));
+    write_ranges(options, ranges.clone(), |positions| {
+        load_rows(client, dataset, generators, positions)
+    })
+    .await
+    .context("the load failed")?;
     let (duration, mut feed_duration) = (start_time.elapsed(), None);
     if dataset.feed_share > 0.0 {
         write_ranges(options, ranges, |positions| merge_feed_rows(client, dataset, positions))
@@ -115,6 +123,7 @@ async fn write_ranges<F: Future<Output = pinrank_client::Result<()>>>(
 async fn load_rows(
     client: &Client,
     dataset: &Arc<Dataset>,
+    generators: &Arc<Semaphore>,
     positions: Range<u64>,
 ) -> pinrank_client::Result<()> {
     let (request_id, source) = (format!("bench-load-{positions:?}"), dataset.clone());
@@ -123,7 +132,8 @@ async fn load_rows(
         row.state.is_before_feed = source.is_in_feed(row.index);
         row
     });
-    upsert_rows(client, dataset, rows, request_id).await.map(drop)
+    let permit = generators.clone().acquire_owned().await;
+    upsert_rows(client, dataset, rows, request_id, permit).await.map(drop)
 }
 
 async fn merge_feed_rows(
@@ -151,9 +161,10 @@ pub(crate) async fn upsert_rows(
     dataset: &Arc<Dataset>,
     rows: impl Iterator<Item = Row> + Send + 'static,
     request_id: String,
+    generation_guard: impl Send + 'static,
 ) -> pinrank_client::Result<Acknowledgment> {
     let command = WriteCommand::Upsert(describe_write(dataset, request_id));
-    client.write_rows(command, dataset.stream_rows(rows)).await
+    client.write_rows(command, dataset.stream_rows(rows, generation_guard)).await
 }
 
 async fn create_table(client: &Client, dataset: &Dataset) -> pinrank_client::Result<()> {

@@ -1,6 +1,7 @@
 //! Converts between generated rows and Arrow.
 
 use std::sync::Arc;
+use std::task::Poll;
 
 use anyhow::{Context, Result};
 use arrow::array::{
@@ -10,6 +11,7 @@ use arrow::array::{
 use arrow::buffer::OffsetBuffer;
 use arrow::datatypes::{DataType, Field};
 use futures::{StreamExt, stream};
+use parking_lot::Mutex;
 use pinrank_client::{Error, WriteData};
 
 use super::{Attributes, Dataset, Row, RowState};
@@ -33,18 +35,24 @@ const NARROW_ROW_BYTES: usize = 128;
 const PREFETCH_BATCH_COUNT: usize = 2;
 
 impl Dataset {
-    /// Returns a write that generates `rows` as they are sent.
+    /// Returns a write that generates `rows` as they are sent, and drops `guard` after the last one.
     pub fn stream_rows(
         self: &Arc<Self>,
         rows: impl Iterator<Item = Row> + Send + 'static,
+        guard: impl Send + 'static,
     ) -> WriteData {
         let row_bytes = NARROW_ROW_BYTES + 4 * self.dimension + self.count_blob_bytes();
         let dataset = self.clone();
         let (schema, rows) = (self.build_batch(&[]).schema(), Vec::from_iter(rows));
         let batch_row_count = BATCH_BYTES.div_ceil(row_bytes);
         let is_large = rows.len() > batch_row_count * PREFETCH_BATCH_COUNT;
+        let guard = Arc::new(Mutex::new(Some(guard)));
         let create_batches = move || {
-            let dataset = dataset.clone();
+            let (dataset, guard) = (dataset.clone(), guard.clone());
+            let drop_guard = stream::poll_fn(move |_| {
+                guard.lock().take();
+                Poll::Ready(None)
+            });
             stream::iter(rows.clone())
                 .chunks(batch_row_count)
                 .map(move |rows| {
@@ -53,6 +61,7 @@ impl Dataset {
                 })
                 .buffered(PREFETCH_BATCH_COUNT)
                 .map(|batch| batch.map_err(Error::internal))
+                .chain(drop_guard)
         };
         // A repeatable stream always goes to a worker, which only a large write gains from.
         match is_large {

@@ -102,7 +102,7 @@ impl HistoryOptions {
             if rows.len() > usize::from(self.deletes_per_upsert) || index + 1 == commit_indexes.end
             {
                 let rows = std::mem::take(&mut rows).into_iter();
-                table.upsert(dataset.stream_rows(rows)).await?;
+                table.upsert(dataset.stream_rows(rows, ())).await?;
             } else {
                 table.delete(RowSelector::Ids(vec![dataset.get_id(row_index)])).await?;
             }

@@ -38,7 +38,10 @@ impl Machine<'_> {
         let urls =
             hosts.map(|host| format!("grpc://{}", host.get_address(Port::Node))).collect_vec();
         let stream = self.options.stream.create_stream_options();
-        let options = ClientOptions { stream, ..ClientOptions::new(self.create_token().await?) };
+        let host = self.hosts.get_local_host();
+        let local_worker = host.has_any_role(&[Role::Fetch]).then(|| host.get_address(Port::Node));
+        let options = ClientOptions::new(self.create_token().await?);
+        let options = ClientOptions { stream, local_worker, ..options };
         let connect = || async { Ok(Client::connect(&urls, options.clone()).await?) };
         self.retry_until_timeout(connect)
             .await

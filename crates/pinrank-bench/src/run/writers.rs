@@ -119,7 +119,7 @@ impl LoadDriver {
         let (client, table) = (&self.client, self.workload.dataset.options.table.clone());
         match write {
             Write::Upsert(rows) => {
-                upsert_rows(client, &self.workload.dataset, rows.into_iter(), request_id).await
+                upsert_rows(client, &self.workload.dataset, rows.into_iter(), request_id, ()).await
             }
             Write::TakeDown(ids) => {
                 let (reason, request_id) = (request_id.clone(), Some(request_id));

@@ -38,6 +38,9 @@ pub struct ClientOptions {
     pub retry_timeout: Duration,
     /// The limits of each result stream.
     pub stream: StreamOptions,
+    /// The `HOST:PORT` of a fetch worker on the client's machine. While it answers, it receives the
+    /// large writes instead of a random worker, so their rows cross the network once less.
+    pub local_worker: Option<String>,
 }
 
 impl ClientOptions {
@@ -48,6 +51,7 @@ impl ClientOptions {
             tls: None,
             retry_timeout: Duration::from_secs(30),
             stream: StreamOptions::default(),
+            local_worker: None,
         }
     }
 }

@@ -255,6 +255,24 @@ async fn invalid_input_sends_no_commit_marker() {
 }
 
 #[tokio::test]
+async fn large_write_goes_to_the_local_worker_while_it_answers() {
+    let (cluster, mock, _) = start_cluster().await;
+    let (mut options, worker) = (cluster.create_options(), &cluster.workers[0]);
+    options.local_worker = Some(worker.address.clone());
+    let table = Table::new(cluster.connect_with(options).await.unwrap(), "photos");
+    table.upsert(create_batch("id", 1)).await.unwrap();
+    assert_eq!(cluster.get_worker_reply_bytes(), 0);
+
+    let coordinators = cluster.coordinators.iter();
+    coordinators.clone().for_each(|proxy| proxy.set_condition(Condition::Paused));
+    table.upsert(create_batch("id", 2_000_000)).await.unwrap();
+    coordinators.for_each(|proxy| proxy.set_condition(Condition::Healthy));
+    worker.set_condition(Condition::Paused);
+    table.upsert(create_batch("id", 2_000_000)).await.unwrap();
+    assert_eq!(mock.take_calls().len(), 3);
+}
+
+#[tokio::test]
 async fn writes_succeed_while_one_coordinator_is_healthy() {
     let (cluster, _, table) = start_cluster().await;
     cluster.coordinators[0].set_condition(Condition::Killed);
