@@ -20,6 +20,9 @@ pub struct StreamStatistics {
     pub retried_blob_count: u64,
     /// How often the read was reopened, to resume it or to locate blobs again.
     pub reopen_count: u64,
+    /// The most memory that the plan, running fetches, finished batches and kept blobs took at once,
+    /// until the latest batch was complete. It is 0 for a result that needed no lease.
+    pub peak_buffer_bytes: u64,
     /// The latest error that caused a retry.
     pub last_error: Option<Error>,
 }
@@ -52,6 +55,10 @@ impl Recorder {
     pub fn record_reopen(&self) {
         self.0.lock().reopen_count += 1;
         metrics::REOPENED_READS.inc();
+    }
+
+    pub fn record_peak_buffer_bytes(&self, byte_count: usize) {
+        self.0.lock().peak_buffer_bytes = byte_count as u64;
     }
 
     pub fn record_error(&self, error: Error) {

@@ -8,7 +8,6 @@ use itertools::{Itertools, izip};
 use serde::{Deserialize, Serialize};
 
 use crate::dataset::get_column;
-use crate::options::Shard;
 use crate::random::RandomKey;
 use crate::workload::Search;
 
@@ -52,9 +51,8 @@ impl OrderChecker {
         })
     }
 
-    /// Expects only the queries of `partition`.
-    pub fn select_partition(&mut self, partition: Shard) {
-        let Range { start, end } = partition.select_range(self.digests.len() as u64);
+    /// Expects only the queries with these indexes.
+    pub fn select_queries(&mut self, Range { start, end }: Range<u64>) {
         self.remaining_rows = start * self.rows_per_query..end * self.rows_per_query;
     }
 

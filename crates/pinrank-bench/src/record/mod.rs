@@ -134,6 +134,8 @@ pub struct JobRecord {
     pub hedged_blob_count: u64,
     pub retried_blob_count: u64,
     pub reopen_count: u64,
+    /// The most that any of its streams held.
+    pub peak_buffer_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

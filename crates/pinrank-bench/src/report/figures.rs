@@ -14,7 +14,7 @@ use crate::record::{
 use crate::timeline::format_name;
 use crate::workload::{Writer, get_takedown_kind};
 
-pub(super) const MEBIBYTE: f64 = (1 << 20) as f64;
+const MEBIBYTE: f64 = (1 << 20) as f64;
 
 impl Report {
     pub(super) fn add_figures(&mut self, measurement: &Measurement, traffic: &Traffic) {
@@ -156,6 +156,8 @@ impl Report {
         self.add_figure("batch first row p95", first_rows.get_quantile_ms(0.95), "ms");
         self.add_figure("batch longest gap", longest_gap.as_secs_f64() * 1e3, "ms");
         self.add_figure("slowest job / median job", 100.0 * rates[0] / rates[rates.len() / 2], "%");
+        let peak_bytes = jobs.iter().map(|job| job.peak_buffer_bytes).max().unwrap_or_default();
+        self.add_figure("stream peak buffers", peak_bytes as f64 / MEBIBYTE, "MiB");
         self.add_figure("blobs hedged", sum_counts(|job| job.hedged_blob_count), "");
         self.add_figure("blobs retried", sum_counts(|job| job.retried_blob_count), "");
         self.add_figure("streams reopened", sum_counts(|job| job.reopen_count), "");

@@ -7,7 +7,6 @@ use std::fmt;
 use itertools::Itertools;
 
 use super::Report;
-use super::figures::MEBIBYTE;
 use super::windows::{Traffic, Window};
 use crate::record::RequestKind::{Batch, Editor, Takedown};
 use crate::record::{Histogram, Measurement};
@@ -147,7 +146,10 @@ impl Report {
                 "memory",
                 &[("MiB of largest node", get_figure("server peak memory"), AtMost(3072.0))],
             ),
-            judge_stream_buffers(measurement),
+            Target::new(
+                "stream buffers",
+                &[("MiB of largest stream", get_figure("stream peak buffers"), AtMost(256.0))],
+            ),
         ];
         let steady_bytes =
             sum_steady(Batch).iter().map(|total| total.byte_count as f64).sum::<f64>()
@@ -171,18 +173,6 @@ fn judge_search_cores(measurement: &Measurement) -> Target {
     Target::new(
         "search cores",
         &[("counting 0.4 without AVX-512 VNNI", core_count.unwrap_or(f64::NAN), limit)],
-    )
-}
-
-/// A client's whole memory is only an upper bound on its buffers, so this row is never missed.
-fn judge_stream_buffers(measurement: &Measurement) -> Target {
-    let mebibytes = (measurement.runs.iter().filter(|run| !run.jobs.is_empty()))
-        .map(|run| run.client_usage.peak_resident_bytes as f64 / MEBIBYTE / run.jobs.len() as f64)
-        .fold(f64::NAN, f64::max);
-    Target::new("stream buffers", &[]).add_precondition(
-        "MiB of a whole client for each job",
-        mebibytes,
-        AtMost(256.0),
     )
 }
 

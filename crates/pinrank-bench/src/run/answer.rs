@@ -47,7 +47,9 @@ impl AnswerChecker {
         let (actual, expected) = (stream.snapshot().table_id, driver.initial_snapshot.table_id);
         ensure!(actual == expected, "the table ID is {actual}; expected {expected}");
         let mut order = OrderChecker::new(&search, stream.row_counts())?;
-        order.select_partition(request.partition);
+        if let Some(partition) = &request.partition {
+            order.select_queries(partition.queries.clone());
+        }
         Ok(Self {
             order,
             distinct_rows: (request.kind == RequestKind::Batch).then(DistinctCounter::default),

@@ -1,14 +1,17 @@
 //! Closed-loop batch jobs, each on one machine or divided among several.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use pinrank_client::api::ReadRequest;
 use pinrank_client::{Error, LeaseId, Snapshot, Table};
 use serde::{Deserialize, Serialize};
+use tokio_util::sync::CancellationToken;
 
 use super::LoadDriver;
-use super::readers::{Outcome, Request};
+use super::query_split::QuerySplit;
+use super::readers::{Outcome, QueryPartition, Request};
 use crate::barrier::Barrier;
 use crate::clock::{Timestamp, get_time};
 use crate::random::RandomKey;
@@ -24,6 +27,13 @@ struct BatchStart {
     lease: LeaseId,
     progress: Progress,
     scheduled_time: Timestamp,
+}
+
+struct BatchPlan {
+    search: Search,
+    /// Reads the whole batch under its lease.
+    request: ReadRequest,
+    rows_per_query: u64,
 }
 
 impl LoadDriver {
@@ -62,7 +72,7 @@ impl LoadDriver {
         self.execute_search(search, stream, request, self.wait_for_stop()).await
     }
 
-    /// Reads this machine's partition of a batch. Only the job's first machine returns an outcome,
+    /// Reads this machine's partitions of a batch. Only the job's first machine returns an outcome,
     /// which is that of the whole batch.
     async fn share_batch(
         self: &Arc<Self>,
@@ -87,20 +97,17 @@ impl LoadDriver {
                 .clone()
                 .expect("the first machine sends the start")
                 .map_err(Outcome::Failed)?;
-            (request.scheduled_time, request.partition) =
-                (start.scheduled_time, barrier.participant);
+            request.scheduled_time = start.scheduled_time;
             // Only the machine that pinned the snapshot knows, by its own clock, how new it must be.
             request.pin_time = Some(if is_first { start.scheduled_time } else { Timestamp::ZERO });
 
             let search = self.choose_batch_search(key, start.progress);
-            let stream =
-                self.open_partition(barrier, start.lease, snapshot.clone(), search.clone());
-            let error =
-                match self.execute_search(search, stream, request, self.wait_for_stop()).await {
-                    Outcome::Complete(_) => None,
-                    Outcome::Failed(error) => Some(error),
-                    Outcome::Interrupted => return Err(Outcome::Interrupted),
-                };
+            let plan = self.plan_batch(start.lease, snapshot.clone(), search);
+            let error = match self.read_partitions(barrier, key, plan, request).await {
+                Outcome::Complete(_) => None,
+                Outcome::Failed(error) => Some(error),
+                Outcome::Interrupted => return Err(Outcome::Interrupted),
+            };
             let errors = self.exchange_values(barrier, format!("end-{}", key.0), error).await?;
             Ok(errors
                 .into_iter()
@@ -118,21 +125,72 @@ impl LoadDriver {
         is_first.then_some(outcome)
     }
 
-    async fn open_partition(
+    async fn plan_batch(
         &self,
-        barrier: &Barrier,
         lease: LeaseId,
         snapshot: Option<Snapshot>,
         search: Search,
-    ) -> pinrank_client::Result<pinrank_client::ResultStream> {
+    ) -> pinrank_client::Result<BatchPlan> {
         let snapshot = match snapshot {
             Some(snapshot) => snapshot,
             None => self.client.open_snapshot(lease).await?,
         };
         let request = search.create_request(self.get_table_name());
-        let query = snapshot.create_query(ReadRequest { lease: Some(lease), ..request });
-        let partitions = snapshot.plan_search(query, barrier.participant.count as usize).await?;
-        partitions[barrier.participant.index as usize].read(&self.client, 0).await
+        let request = ReadRequest { lease: Some(lease), ..request };
+        let whole = snapshot.plan_search(snapshot.create_query(request.clone()), 1).await?;
+        let rows_per_query = whole[0].row_range().end / search.vectors.len() as u64;
+        Ok(BatchPlan { search, request, rows_per_query })
+    }
+
+    /// Reads this machine's equal partition, and then its part of the remaining queries, which
+    /// depends on the machines' speeds. A machine that fails still reports to the others.
+    async fn read_partitions(
+        self: &Arc<Self>,
+        barrier: &Barrier,
+        key: RandomKey,
+        plan: impl Future<Output = pinrank_client::Result<BatchPlan>>,
+        request: &mut Request<'_>,
+    ) -> Outcome {
+        let Some(plan) = self.stop.run_until_cancelled(plan).await else {
+            return Outcome::Interrupted;
+        };
+        let is_paced = self.options.batch_row_interval.is_some();
+        let split =
+            QuerySplit::new(self.options.batch_queries.into(), barrier.participant, is_paced);
+        let rows_per_query = plan.as_ref().map_or(0, |plan| plan.rows_per_query);
+        let (mut row_counts, start_time) = (request.row_count.subscribe(), get_time());
+        let has_ended = CancellationToken::new();
+        let exchange_durations = async {
+            let probe_row_count = split.count_probe_queries() * rows_per_query;
+            let probe = row_counts.wait_for(|&row_count| row_count >= probe_row_count);
+            drop(has_ended.run_until_cancelled(probe).await);
+            let duration = get_time().saturating_sub(start_time);
+            self.exchange_values(barrier, format!("speed-{}", key.0), duration).await
+        };
+        let mut read_queries = async |queries: Range<u64>| {
+            let BatchPlan { search, request: whole, rows_per_query } = match &plan {
+                Ok(plan) => plan,
+                Err(error) => return Outcome::Failed(error.clone()),
+            };
+            if queries.is_empty() {
+                return Outcome::Complete(get_time());
+            }
+            let rows = queries.start * rows_per_query..queries.end * rows_per_query;
+            let stream = self.client.read_rows(whole.select_rows(rows, *rows_per_query));
+            let machine_count = barrier.participant.count;
+            request.partition = Some(QueryPartition { queries, machine_count });
+            self.execute_search(search.clone(), stream, request, self.wait_for_stop()).await
+        };
+        let read_first_partition = async {
+            let _guard = has_ended.drop_guard_ref();
+            read_queries(split.select_first_queries()).await
+        };
+        match tokio::join!(read_first_partition, exchange_durations) {
+            (Outcome::Complete(_), Ok(durations)) => {
+                read_queries(split.select_second_queries(&durations)).await
+            }
+            (Outcome::Complete(_), Err(outcome)) | (outcome, _) => outcome,
+        }
     }
 
     /// A failed barrier means that the whole run was aborted, so it ends this machine's part too.

@@ -6,6 +6,7 @@ mod batches;
 mod monitor;
 mod options;
 mod probe;
+mod query_split;
 mod readers;
 mod traffic;
 mod writers;

@@ -1,5 +1,6 @@
 //! Open-loop editors, and the reading of any answer.
 
+use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,13 +9,13 @@ use anyhow::Result;
 use arrow::array::RecordBatch;
 use futures::TryStreamExt;
 use pinrank_client::{Error, ResultStream};
+use tokio::sync::watch;
 use tokio_util::task::TaskTracker;
 
 use super::LoadDriver;
 use super::answer::AnswerChecker;
 use super::arrivals::choose_rate;
 use crate::clock::{Timestamp, get_time, sleep_until};
-use crate::options::Shard;
 use crate::random::RandomKey;
 use crate::record::{JobRecord, RequestKind};
 use crate::workload::Search;
@@ -26,14 +27,23 @@ pub struct Request<'a> {
     pub scheduled_time: Timestamp,
     /// When the snapshot was pinned, if that was before the search was sent.
     pub pin_time: Option<Timestamp>,
-    /// The part of the queries that this process reads.
-    pub partition: Shard,
+    /// `None` if this process reads all queries.
+    pub partition: Option<QueryPartition>,
+    /// The rows received so far, of all partitions.
+    pub row_count: watch::Sender<u64>,
     job: &'a mut JobRecord,
+}
+
+/// Consecutive queries of a batch that several machines share.
+pub struct QueryPartition {
+    pub queries: Range<u64>,
+    pub machine_count: u64,
 }
 
 impl<'a> Request<'a> {
     pub fn new(kind: RequestKind, scheduled_time: Timestamp, job: &'a mut JobRecord) -> Self {
-        Self { kind, scheduled_time, pin_time: None, partition: Shard::WHOLE, job }
+        let row_count = watch::Sender::new(0);
+        Self { kind, scheduled_time, pin_time: None, partition: None, row_count, job }
     }
 }
 
@@ -156,11 +166,12 @@ impl LoadDriver {
                 Ok(batch) => batch,
                 Err(outcome) => break outcome,
             };
-            if row_count == 0 {
+            if *request.row_count.borrow() == 0 {
                 job.first_row_latencies.add_latency(time.saturating_sub(request.scheduled_time));
             }
             let byte_count = measure_batch(&batch)?;
             row_count += batch.num_rows() as u64;
+            request.row_count.send_modify(|count| *count += batch.num_rows() as u64);
             job.byte_count += byte_count as u64;
             let query_count = batch.num_rows() as f64 / stream.row_counts()[0].max(1) as f64;
             self.lock_series(request.kind).record_delivery(time, byte_count as u64, query_count);
@@ -171,13 +182,16 @@ impl LoadDriver {
             if request.kind == RequestKind::Batch
                 && let Some(interval) = self.options.batch_row_interval
             {
-                let job_row_count = row_count * request.partition.count;
+                let machine_count = request.partition.as_ref().map_or(1, |part| part.machine_count);
+                let job_row_count = *request.row_count.borrow() * machine_count;
                 let resume_time = request.scheduled_time + interval.mul_f64(job_row_count as f64);
                 self.stop.run_until_cancelled(sleep_until(resume_time)).await;
             }
         };
         job.batch_count += match outcome {
-            Outcome::Complete(_) => 1.0 / request.partition.count as f64,
+            Outcome::Complete(_) => request.partition.as_ref().map_or(1.0, |partition| {
+                partition.queries.clone().count() as f64 / stream.row_counts().len() as f64
+            }),
             Outcome::Failed(_) => 0.0,
             Outcome::Interrupted => {
                 row_count as f64 / stream.row_counts().iter().sum::<u64>().max(1) as f64
@@ -187,6 +201,7 @@ impl LoadDriver {
         job.hedged_blob_count += statistics.hedged_blob_count;
         job.retried_blob_count += statistics.retried_blob_count;
         job.reopen_count += statistics.reopen_count;
+        job.peak_buffer_bytes = job.peak_buffer_bytes.max(statistics.peak_buffer_bytes);
         Ok(outcome)
     }
 

@@ -18,6 +18,8 @@ pub(super) struct PendingBatch {
     pub end_position: u64,
     /// What the batch takes from the window's capacity, until the consumer has it.
     pub charged_bytes: usize,
+    /// The memory of its rows, and of tracking its blobs.
+    pub narrow_bytes: usize,
 }
 
 impl PendingBatch {
@@ -25,6 +27,8 @@ impl PendingBatch {
     pub fn new(rows: RecordBatch, row_bytes: usize, blobs: Arc<BlobBuffer>, position: u64) -> Self {
         let charged_bytes = row_bytes + blobs.get_memory_bytes();
         Self {
+            narrow_bytes: row_bytes
+                + blobs.get_handles().len() * BlobBuffer::OVERHEAD_BYTES_PER_BLOB,
             rows,
             blobs,
             sources: Arc::default(),

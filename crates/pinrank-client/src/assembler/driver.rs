@@ -240,6 +240,7 @@ impl Driver {
     fn emit_batches(&mut self) -> Result<()> {
         while let Some(batch) = self.window.pop_complete_batch()? {
             self.emitted_row += batch.rows.num_rows() as u64;
+            self.session.recorder.record_peak_buffer_bytes(self.window.get_peak_bytes());
             let _ = self.output.send(Ok(Some(batch)));
         }
         Ok(())

@@ -91,6 +91,10 @@ impl Lookahead {
         Some((batch.rows, batch.row_bytes))
     }
 
+    pub fn get_plan_bytes(&self) -> usize {
+        self.appended_size.plan_bytes - self.taken_size.plan_bytes
+    }
+
     /// Returns the part of the stream's budget that is set aside for the plan.
     pub fn get_reserved_bytes(&self) -> usize {
         let max_bytes = self.buffer_bytes / MAX_MEMORY_DIVISOR;
@@ -132,7 +136,7 @@ impl Lookahead {
                 appended.result_bytes - taken.result_bytes,
                 covered_bytes.min(taken.result_bytes),
             ),
-            compute_ratio(appended.plan_bytes - taken.plan_bytes, max_plan_bytes),
+            compute_ratio(self.get_plan_bytes(), max_plan_bytes),
         )
     }
 }

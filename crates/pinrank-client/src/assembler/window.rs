@@ -49,14 +49,23 @@ pub(super) struct Window {
     admitted_batches: VecDeque<PendingBatch>,
     /// How many of the first admitted batches have started their copies.
     copying_batch_count: usize,
-    /// The end position and the charge of each admitted batch that the consumer has not taken.
-    charges: VecDeque<(u64, usize)>,
+    /// Those of the admitted batches that the consumer has not taken, and their sums.
+    charges: VecDeque<BatchCharge>,
     charged_bytes: usize,
+    narrow_bytes: usize,
+    /// Counts `narrow_bytes` and the lookahead in the pool, so that idle buffers leave them room.
+    plan_charge: Charge,
     consumed_position: u64,
     emitted_position: u64,
     admitted_position: u64,
     /// The end of the last deferred batch.
     deferred_position: u64,
+}
+
+struct BatchCharge {
+    end_position: u64,
+    charged_bytes: usize,
+    narrow_bytes: usize,
 }
 
 /// A batch on its way to the consumer.
@@ -77,6 +86,7 @@ impl Window {
         let max_batch_bytes = options.max_batch_bytes.min(options.buffer_bytes / MIN_BATCH_COUNT);
         Self {
             schema,
+            plan_charge: budget.create_charge(),
             budget,
             buffer_bytes: options.buffer_bytes,
             copy_reserve_bytes: (COPIED_BATCH_COUNT * max_batch_bytes as f64) as usize,
@@ -91,6 +101,7 @@ impl Window {
             copying_batch_count: 0,
             charges: VecDeque::new(),
             charged_bytes: 0,
+            narrow_bytes: 0,
             consumed_position: 0,
             emitted_position: 0,
             admitted_position: 0,
@@ -100,6 +111,11 @@ impl Window {
 
     pub fn append_rows(&mut self, rows: RecordBatch, is_last_block: bool) {
         self.lookahead.append_rows(rows, is_last_block);
+    }
+
+    /// Returns the most memory that the plan and the allocated buffers have taken together.
+    pub fn get_peak_bytes(&self) -> usize {
+        self.budget.get_peak_bytes()
     }
 
     pub fn needs_rows(&self) -> bool {
@@ -136,11 +152,16 @@ impl Window {
             row_count += batch.rows.num_rows();
             scheduler.queue_blobs(&batch.blobs, &batch.sources, self.admitted_position);
             self.admitted_position = batch.end_position;
-            self.charged_bytes += batch.charged_bytes;
-            self.charges.push_back((batch.end_position, batch.charged_bytes));
+            let PendingBatch { end_position, charged_bytes, narrow_bytes, .. } = batch;
+            self.charged_bytes += charged_bytes;
+            self.narrow_bytes += narrow_bytes;
+            self.charges.push_back(BatchCharge { end_position, charged_bytes, narrow_bytes });
             self.admitted_batches.push_back(batch);
             self.next_batch = self.prepare_batch();
         }
+        let next_bytes = self.next_batch.as_ref().map_or(0, |batch| batch.narrow_bytes);
+        let plan_bytes = self.narrow_bytes + next_bytes + self.lookahead.get_plan_bytes();
+        self.plan_charge.set_byte_count(plan_bytes);
         while self.get_next_copied_batch().is_some()
             && self.admitted_batches[self.copying_batch_count].try_start_copies()
         {
@@ -237,8 +258,9 @@ impl Window {
 
     pub fn set_consumed_position(&mut self, position: u64) {
         self.consumed_position = position;
-        while let Some((_, byte_count)) = self.charges.pop_front_if(|(end, _)| *end <= position) {
-            self.charged_bytes -= byte_count;
+        while let Some(charge) = self.charges.pop_front_if(|first| first.end_position <= position) {
+            self.charged_bytes -= charge.charged_bytes;
+            self.narrow_bytes -= charge.narrow_bytes;
         }
     }
 

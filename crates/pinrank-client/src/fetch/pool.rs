@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::{Bytes, BytesMut};
 use parking_lot::Mutex;
@@ -19,7 +20,7 @@ struct PoolState {
     /// top of a stack is the most likely to be in a CPU cache.
     idle_buffers: BTreeMap<usize, VecDeque<(u64, BytesMut)>>,
     return_count: u64,
-    /// The capacity of the idle and the charged buffers.
+    /// The capacity of the idle buffers, and all charges.
     total_bytes: usize,
     budget_bytes: u128,
 }
@@ -50,7 +51,7 @@ impl PoolState {
 impl BufferPool {
     pub fn add_budget(&self, byte_count: usize) -> Arc<Budget> {
         self.update_state(|state| state.budget_bytes += byte_count as u128);
-        Arc::new(Budget { pool: self.clone(), byte_count })
+        Arc::new(Budget { pool: self.clone(), byte_count, usage: Arc::default() })
     }
 
     /// Applies `change`, then frees the buffers above the limit outside the lock.
@@ -72,18 +73,36 @@ pub(super) fn compute_capacity(length: usize) -> usize {
 pub(crate) struct Budget {
     pool: BufferPool,
     byte_count: usize,
+    usage: Arc<Usage>,
+}
+
+/// The sum of one stream's charges. It changes only under the pool's lock.
+#[derive(Default)]
+struct Usage {
+    charged_bytes: AtomicUsize,
+    peak_bytes: AtomicUsize,
 }
 
 impl Budget {
+    /// Returns the largest sum that the stream's charges have had.
+    pub fn get_peak_bytes(&self) -> usize {
+        self.usage.peak_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Returns a charge of 0 bytes, for memory that the pool does not allocate.
+    pub fn create_charge(&self) -> Charge {
+        Charge { pool: self.pool.clone(), usage: self.usage.clone(), byte_count: 0 }
+    }
+
     /// Returns an empty buffer for at least `length` bytes.
     pub(super) fn allocate_buffer(&self, length: usize) -> (BytesMut, Charge) {
-        let capacity = compute_capacity(length);
+        let (capacity, mut charge) = (compute_capacity(length), self.create_charge());
         let recycled_buffer = self.pool.update_state(|state| {
-            state.total_bytes += capacity;
+            charge.update_totals(state, capacity);
             state.pop_idle_buffer(capacity, false)
         });
         let buffer = recycled_buffer.unwrap_or_else(|| BytesMut::with_capacity(capacity));
-        (buffer, Charge { pool: self.pool.clone(), capacity })
+        (buffer, charge)
     }
 }
 
@@ -93,13 +112,29 @@ impl Drop for Budget {
     }
 }
 
-/// Counts a buffer against the pool's limit. It is dropped when the consumer takes the buffer.
+/// Counts memory against the pool's limit. That of a buffer is dropped when the consumer takes it.
 pub(crate) struct Charge {
     pool: BufferPool,
-    capacity: usize,
+    usage: Arc<Usage>,
+    byte_count: usize,
 }
 
 impl Charge {
+    pub fn set_byte_count(&mut self, byte_count: usize) {
+        if byte_count != self.byte_count {
+            self.pool.clone().update_state(|state| self.update_totals(state, byte_count));
+        }
+    }
+
+    fn update_totals(&mut self, state: &mut PoolState, byte_count: usize) {
+        let old_bytes = std::mem::replace(&mut self.byte_count, byte_count);
+        state.total_bytes = state.total_bytes + byte_count - old_bytes;
+        let Usage { charged_bytes, peak_bytes } = &*self.usage;
+        let sum = charged_bytes.load(Ordering::Relaxed) + byte_count - old_bytes;
+        charged_bytes.store(sum, Ordering::Relaxed);
+        peak_bytes.fetch_max(sum, Ordering::Relaxed);
+    }
+
     /// Makes `buffer` immutable. It returns to the pool when its last reference is dropped.
     pub(super) fn freeze_buffer(&self, buffer: BytesMut) -> Bytes {
         Bytes::from_owner(RecyclableBuffer { pool: self.pool.clone(), buffer })
@@ -108,7 +143,7 @@ impl Charge {
 
 impl Drop for Charge {
     fn drop(&mut self) {
-        self.pool.update_state(|state| state.total_bytes -= self.capacity);
+        self.set_byte_count(0);
     }
 }
 
@@ -155,5 +190,10 @@ mod tests {
 
         let _allocation = budget.allocate_buffer(2500);
         assert_eq!(pool.0.lock().total_bytes, 2560 + 1024);
+        let mut charge = budget.create_charge();
+        charge.set_byte_count(1000);
+        assert_eq!(pool.0.lock().total_bytes, 2560 + 1000);
+        drop(charge);
+        assert_eq!(budget.get_peak_bytes(), 2560 + 1000);
     }
 }

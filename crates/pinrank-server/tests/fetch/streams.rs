@@ -187,6 +187,8 @@ async fn stalled_consumer_of_repeated_blobs_stays_within_the_budget() {
     tokio::time::sleep(Duration::from_millis(300)).await;
     assert!(cluster.get_worker_reply_bytes() <= buffer_bytes);
     cluster.verify_stream(&mut stream, 0..1000).await.unwrap();
+    let peak_bytes = stream.get_statistics().peak_buffer_bytes as usize;
+    assert!((buffer_bytes / 4..=buffer_bytes).contains(&peak_bytes), "{peak_bytes}");
 }
 
 #[tokio::test]
