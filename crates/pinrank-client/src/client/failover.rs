@@ -24,7 +24,7 @@ const MAX_HEDGE_BURST: u32 = 256;
 /// A search is late no sooner than this after the mean latency.
 const MIN_LATENESS_MARGIN: Duration = Duration::from_millis(10);
 /// A search starts to ping its coordinator after the mean latency, or at most this.
-const MAX_PING_DELAY: Duration = Duration::from_millis(60);
+const MAX_PING_DELAY: Duration = Duration::from_millis(200);
 
 /// Whether a call may be sent again.
 #[derive(Clone, Copy)]

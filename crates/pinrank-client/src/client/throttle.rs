@@ -1,8 +1,8 @@
 //! Refuses excess searches in the client while the coordinators are at capacity, so that they cost
 //! no message. It does no I/O and reads no clock. See journal/search-overload.md.
 //!
-//! A refusal limits the client to the searches that it then has pending, so each answer lets one
-//! more start. The limit grows with the square of the time since that refusal: slowly enough that
+//! A refusal limits the client to a little less than the searches that it then has pending. The
+//! limit grows with the square of the time since that refusal: slowly enough that
 //! few searches are sent in vain, and soon so far that it has no effect.
 
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -14,11 +14,13 @@ use tokio::time::Instant;
 
 /// The limit has doubled this long after the last refusal.
 const DOUBLING_TIME: Duration = Duration::from_millis(400);
+/// A refusal sets the limit below the pending searches by one in this many.
+const DECREASE_DIVISOR: usize = 8;
 
 #[derive(Default)]
 pub(super) struct SearchThrottle {
     pending_count: AtomicUsize,
-    /// The time of the last refusal, and the other searches that were pending, but at least 1.
+    /// The time of the last refusal, and the limit that it set.
     last_refusal: Mutex<Option<(Instant, usize)>>,
 }
 
@@ -41,7 +43,8 @@ impl SearchThrottle {
     /// Records that the coordinators had no capacity for a search that is still counted.
     pub fn record_refusal(&self, now: Instant) {
         let other_count = self.pending_count.load(Ordering::Relaxed) - 1;
-        *self.last_refusal.lock() = Some((now, other_count.max(1)));
+        let limit = other_count - other_count / DECREASE_DIVISOR;
+        *self.last_refusal.lock() = Some((now, limit.max(1)));
     }
 }
 
@@ -79,7 +82,7 @@ mod tests {
     use crate::client::failover::{CallKind, CoordinatorSet};
 
     const COORDINATOR_COUNT: usize = 16;
-    const CLIENT_COUNT: usize = 4;
+    const CLIENT_COUNT: usize = 10;
     const PERMIT_COUNT: usize = 32;
     const ONE_WAY_DELAY: Duration = Duration::from_millis(5);
     const MEAN_LATENCY_MS: u64 = 160;

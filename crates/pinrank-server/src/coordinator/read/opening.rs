@@ -92,3 +92,68 @@ impl Coordinator {
         self.context.tables.find_cached_head(self.speculations.table_ids.get(table_name)?)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::future::pending;
+
+    use futures::future::try_join_all;
+    use pinrank_catalog::FaultConfig;
+    use pinrank_core::api::Retention;
+    use pinrank_core::{ClusterId, TokenId};
+    use pinrank_rpc::testing::{create_client, get_secret};
+    use pinrank_rpc::{Authenticator, Role, Router};
+    use pinrank_table::Tables;
+    use tokio::time::timeout;
+
+    use super::*;
+    use crate::context::NodeContext;
+    use crate::scatter::tests::cluster::{
+        TEST_TIMEOUT, TestCluster, add_mock_route, create_config,
+    };
+    use crate::scatter::tests::table::TestTable;
+    use crate::search::protocol::RankRows;
+
+    /// A queue for repeats outside admission would grow without bound under overload.
+    #[tokio::test]
+    async fn outdated_searches_start_again_at_once_with_their_own_permits() {
+        let (mut cluster, mut router) = (TestCluster::start().await, Router::new());
+        add_mock_route::<RankRows, _>(&mut router, |_| pending());
+        cluster.add_mock_node(0, router).await;
+        let mut table = TestTable::create_random(&cluster, &[10]).await;
+        let (catalog, faults) = cluster.tables.catalog().with_faults(1, FaultConfig::default());
+        let (storage, clock) = (cluster.tables.storage().clone(), cluster.tables.clock().clone());
+        let context = Arc::new(NodeContext {
+            cluster_id: ClusterId::generate(),
+            authenticator: Authenticator::new(get_secret()),
+            membership: cluster.membership.clone(),
+            rpc_client: create_client(),
+            tables: Tables::new(catalog, storage, clock),
+        });
+        let (mut config, search_count) = (create_config(), 100);
+        config.routing.max_concurrent_searches = search_count;
+        let retention = Retention { versions: 1, seconds: 0 };
+        let coordinator = Coordinator::new(context, retention, TEST_TIMEOUT, &config);
+        let caller =
+            Caller { role: Role::Read, token_id: TokenId::generate(), limits: Default::default() };
+        let (vectors, k) = (Some(table.generate_vectors(1)), Some(1));
+        let request = ReadRequest { table: "photos".into(), vectors, k, ..ReadRequest::default() };
+        let start_search = async || {
+            let permit = coordinator.search.admit_search(1, 1)?;
+            coordinator.start_opening(&caller, request.clone(), permit).await
+        };
+        drop(start_search().await.unwrap());
+        // Lets the follower of the table open its watch.
+        drop(start_search().await.unwrap());
+        faults.stall_open_watches();
+        table.append_random_segments(&[10]).await;
+        assert_ne!(coordinator.find_watched_head("photos").unwrap().id, table.snapshot.id);
+
+        let searches = try_join_all((0..search_count).map(|_| start_search()));
+        let openings = timeout(TEST_TIMEOUT, searches).await.unwrap().unwrap();
+        assert!(openings.iter().all(|(pin, _)| pin.snapshot().id == table.snapshot.id));
+        assert!(coordinator.search.admit_search(1, 1).is_err());
+        drop(openings);
+        assert!(coordinator.search.admit_search(1, 1).is_ok());
+    }
+}
