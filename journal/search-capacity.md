@@ -55,5 +55,38 @@ Two runs of 668eb5e, with 34 and 64 search nodes; docs/benchmarks.md has their t
 | With 34 nodes, one batch waited 27 s for a row | Probably batch passes, which get as little as a ninth of a saturated node, in the first minute |
 | The p99 is highest in the window after a paused or killed search node returns: 357 and 407 ms with 34 nodes | Probably it is asked while it is still loading or catching up: refusals by nodes rise to 0.2 and 1.3 a search |
 
-The next steps, in order of their expected gain: keep a returning node out of routing until it reports that it is ready, spread the first slices
-of batches that start together, use more and smaller groups, and give each scan a threshold in advance (scan-clusters.md).
+## Half of the search tier
+
+A rehearsal with fewer rows has fewer parts for each search, which hides the tail. Two groups of 16 nodes with 50M rows, 10 coordinators
+and half the traffic load each machine as four groups would, for 40 to 50 core-hours a run. Batch slices were cut as for 64 KiB blobs.
+
+### Batches rank only a second ahead
+
+Slices grew to 128 queries, which a job with blobs consumes in 30 s. So 120 streams that start together asked for 20,000 queries, and for 12 s
+every pass alternated with a batch pass: the editors' p50 rose from 43 to 58 ms, and their p99 from 85 to 120. A slice now has at most 256 MiB of blobs,
+which is 4 queries. The work in the windows in which batches start fell from 1.6-1.9 times what was asked for to 1.1.
+
+Two rules were rejected untried. Growing a slice only while its consumer waits fails at the start, when every consumer waits. A length that follows the
+consumer's rate never grows if one ranking takes longer than the horizon.
+
+### Variants
+
+They took turns every 5 s in the first run. Cells are the mean p50 and the median p99 of their seconds, in ms. Compaction ended at 90 s.
+
+| Variant | 10-30 s | 30-60 s | 60-90 s | 90-120 s |
+| --- | --- | --- | --- | --- |
+| Unchanged | 67 / 123 | 59 / 110 | 50 / 106 | 43 / 78 |
+| No shedding | 58 / 123 | 57 / 107 | 51 / 100 | 44 / 73 |
+| **Messages 70 instead of 350 µs apart** | 55 / 102 | 45 / 87 | 43 / 82 | 36 / 63 |
+| A batch time slice of 1 instead of 3 ms | 65 / 105 | 55 / 108 | 43 / 76 | 42 / 73 |
+| A node is late after 1.4 instead of 2 mean latencies | 59 / 107 | 56 / 104 | 63 / 153 | 43 / 79 |
+| All four | 64 / 116 | 65 / 116 | 57 / 110 | 46 / 90 |
+
+Each message batch had waited in proportion to the previous one, about 10 ms, although a coordinator's mean rate was near the limit
+only under overload. The limit is now a token bucket, at 200 µs a message.
+
+**Wrong guess:** that takes were too rare and too short to move a p99. After compaction, 160 of the 477 logged searches above 85 ms had a take, and 85 a
+[second round](search-quota.md). The slowed nodes gave the last reply of about a third.
+
+The first second had a p50 of 850 ms, all of it inside scan passes. **Wrong guess:** page faults of the scan's own buffers. The first filter on keywords
+read every row file on 70 threads, which starved the scan.

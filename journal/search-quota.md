@@ -31,3 +31,12 @@ third as many rows.
 
 **Wrong guess.** The slack was first limited to K, since a larger quota is meaningless. That cut short
 the step after each miss, and the last row's rate was 2.75%. The limit is now 2K.
+
+## Interactive searches
+
+Rows in date order put all matches of a narrow date range on one node, so on realistic traffic the slack settles near K. It got there through
+9 to 20 misses for each size of K on each coordinator: 1.4% of the searches of the first 10 s had a second round, and 0.5% afterwards, which is half of
+what a p99 allows. Interactive searches now start at K, and aim at 0.1%.
+
+**Not built:** a slack for each set of filtered columns. A quota of 17 instead of 50 makes a pass 1.15 to 1.3 times faster, nearly all of it from
+filters without a date. But a coordinator then sees about 15 searches a second for each slack, and could lower it safely only after the first minute, which is the hardest.
