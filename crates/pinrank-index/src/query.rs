@@ -39,7 +39,9 @@ impl ScanTarget {
     pub(crate) fn contains(&self, position: usize) -> bool {
         let slot = self.index.get_row_order().map_or(position, |order| order.slots[position] as _);
         self.iter_masks().all(|mask| is_bit_set(mask.words(), position))
-            && self.get_code_matches().is_none_or(|matches| is_bit_set(&matches.words, slot))
+            && self
+                .get_code_matches()
+                .is_none_or(|matches| matches.row_count > 0 && is_bit_set(&matches.words, slot))
     }
 
     /// Returns each of the target's row sets with one bit for each slot.

@@ -134,6 +134,11 @@ impl Chunk {
         &self.planes[byte_index * tile_count..][..tile_count]
     }
 
+    /// Returns the planes that decide nearly all tests.
+    pub fn get_leading_planes(&self) -> &[Line] {
+        &self.planes[..self.planes.len().min(2 * self.valid_rows.len())]
+    }
+
     #[inline]
     fn write_key(&mut self, layout: &CodeLayout, row: usize, key: Option<i128>) {
         let (tile, lane) = (row / TILE_ROWS, row % TILE_ROWS);

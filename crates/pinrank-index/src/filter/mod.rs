@@ -1,6 +1,7 @@
 //! Filters that a scan evaluates itself, on codes in its own row order. See journal/filter-codes.md.
 
 mod column_codes;
+mod group;
 mod layout;
 mod program;
 #[cfg(test)]
@@ -13,12 +14,12 @@ use parking_lot::Mutex;
 use pinrank_core::KeyCondition;
 use rayon::prelude::*;
 
-use self::column_codes::CHUNK_TILES;
 pub use self::column_codes::ColumnCodes;
+use self::group::evaluate_programs;
 use self::program::Program;
 use crate::codes::RowOrder;
 use crate::kernel::TILE_ROWS;
-use crate::mask::{create_full_word, iter_set_bits};
+use crate::mask::iter_set_bits;
 use crate::{Kernel, ScanQuery, SegmentIndex};
 
 /// One thread evaluates at most this many filters of a segment together.
@@ -40,7 +41,7 @@ struct Source {
 }
 
 pub(crate) struct Matches {
-    /// One bit for each slot. Bits past the last row are zero.
+    /// One bit for each slot. Bits past the last row are zero. It may be empty if no row matches.
     pub words: Arc<[u64]>,
     pub row_count: usize,
 }
@@ -112,38 +113,17 @@ pub(crate) fn evaluate_filters(
     }
 }
 
-/// Evaluates `filters` of one segment chunk by chunk, so that they share the loads from memory. Two
+/// Evaluates `filters` of one segment. Two
 /// scans may evaluate a filter at the same time, because neither may wait for the other.
 fn evaluate_group(kernel: Kernel, filters: &[&CodeFilter]) {
     let (filters, sources): (Vec<&CodeFilter>, Vec<_>) =
         filters.iter().filter_map(|&filter| Some((filter, filter.source.lock().clone()?))).unzip();
     let Some(row_count) = sources.first().map(|source| source.columns[0].row_count) else { return };
-    let tile_count = row_count.div_ceil(TILE_ROWS);
-    let programs =
-        Vec::from_iter(sources.iter().map(|item| Program::new(&item.condition, &item.columns)));
-    let mut outputs = Vec::from_iter(programs.iter().map(|_| Arc::new_uninit_slice(tile_count)));
-    let mut match_counts = vec![0; programs.len()];
-    for (chunk_index, start) in (0..tile_count).step_by(CHUNK_TILES).enumerate() {
-        let tiles = start..tile_count.min(start + CHUNK_TILES);
-        for ((program, output), count) in iter::zip(&programs, &mut outputs).zip(&mut match_counts)
-        {
-            let words = &mut [u64::MAX; CHUNK_TILES][..tiles.len()];
-            words[tiles.len() - 1] = create_full_word(row_count, tiles.end - 1);
-            program.retain_rows(kernel, chunk_index, words);
-            *count += kernel.vectorize(
-                #[inline(always)]
-                |_| words.iter().map(|word| word.count_ones() as usize).sum::<usize>(),
-            );
-            let output = Arc::get_mut(output).expect("the output is not shared yet");
-            iter::zip(&mut output[tiles.clone()], words).for_each(|(output, word)| {
-                output.write(*word);
-            });
-        }
-    }
-    for ((filter, output), row_count) in filters.into_iter().zip(outputs).zip(match_counts) {
-        // SAFETY: The chunks cover all tiles, and the loop above wrote each of their words.
-        let words = unsafe { output.assume_init() };
-        filter.matches.get_or_init(|| Matches { words, row_count });
+    let programs = sources.iter().map(|item| Program::new(&item.condition, &item.columns));
+    for (filter, matches) in
+        iter::zip(filters, evaluate_programs(kernel, programs.collect(), row_count))
+    {
+        filter.matches.get_or_init(|| matches);
         *filter.source.lock() = None;
     }
 }

@@ -2,6 +2,7 @@
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::{mem, ptr};
 
 use bytemuck::cast_slice_mut;
 use pinrank_core::{KeyCondition, KeyPage};
@@ -12,6 +13,11 @@ use crate::kernel::PairSet;
 
 /// A set of two-byte codes takes one pass for each page up to this many, and a gather beyond.
 const MAX_SHUFFLED_PAGES: usize = 12;
+/// Finding the shared tests takes time quadratic in the operands.
+const MAX_COMPARED_OPERANDS: usize = 128;
+
+/// One word for each tile of a chunk.
+pub type ChunkWords = [u64; CHUNK_TILES];
 
 /// Selects rows of a segment.
 pub enum Program<'a> {
@@ -20,8 +26,11 @@ pub enum Program<'a> {
     Not(Box<Self>),
     /// The rows that are not null and pass the test.
     Test(&'a ColumnCodes, CodeTest<'a>),
+    /// The rows of the test at this index of [`Self::extract_shared_tests`].
+    Shared(usize),
 }
 
+#[derive(PartialEq)]
 pub enum CodeTest<'a> {
     Any,
     Range {
@@ -92,22 +101,80 @@ impl<'a> Program<'a> {
         }
     }
 
-    /// Clears the unselected rows in `words`, which has one word for each tile of a chunk.
-    pub fn retain_rows(&self, kernel: Kernel, chunk_index: usize, words: &mut [u64]) {
+    pub fn is_false(&self) -> bool {
+        matches!(self, Self::Constant(false))
+    }
+
+    /// Appends the columns that this program tests, unless `columns` has them.
+    pub fn list_columns(&self, columns: &mut Vec<&'a ColumnCodes>) {
         match self {
+            Self::And(operands) => {
+                operands.iter().for_each(|operand| operand.list_columns(columns))
+            }
+            Self::Not(operand) => operand.list_columns(columns),
+            Self::Test(codes, _) if !columns.iter().any(|other| ptr::eq(*other, *codes)) => {
+                columns.push(codes)
+            }
+            _ => {}
+        }
+    }
+
+    /// Removes and returns the tests that are operands of several conjunctions in `programs`.
+    pub fn extract_shared_tests(programs: &mut [Self]) -> Vec<Self> {
+        let mut operands = Vec::new();
+        for program in programs {
+            if let Self::And(program_operands) = program {
+                operands.extend(program_operands);
+            }
+        }
+        operands.truncate(MAX_COMPARED_OPERANDS);
+        let mut tests = Vec::new();
+        while let Some(operand) = operands.pop() {
+            let mut is_shared = false;
+            for other in
+                operands.extract_if(.., |other: &mut &mut Self| other.is_same_test(operand))
+            {
+                (*other, is_shared) = (Self::Shared(tests.len()), true);
+            }
+            if is_shared {
+                tests.push(mem::replace(operand, Self::Shared(tests.len())));
+            }
+        }
+        tests
+    }
+
+    fn is_same_test(&self, other: &Self) -> bool {
+        matches!((self, other), (Self::Test(codes, test), Self::Test(other_codes, other_test))
+            if ptr::eq(*codes, *other_codes) && test == other_test)
+    }
+
+    /// Clears the unselected rows in `words`, which has one word for each tile of a chunk. `chunk` is
+    /// its index, and the rows of each shared test in it.
+    pub fn retain_rows(&self, kernel: Kernel, chunk: (usize, &[ChunkWords]), words: &mut [u64]) {
+        let (chunk_index, shared_words) = chunk;
+        match self {
+            Self::Shared(index) => kernel.vectorize(
+                #[inline(always)]
+                |_| {
+                    words
+                        .iter_mut()
+                        .zip(&shared_words[*index])
+                        .for_each(|(word, rows)| *word &= rows)
+                },
+            ),
             Self::Constant(true) => {}
             Self::Constant(false) => words.fill(0),
             Self::And(operands) => {
                 for operand in operands {
                     if words.iter().any(|&word| word != 0) {
-                        operand.retain_rows(kernel, chunk_index, words);
+                        operand.retain_rows(kernel, chunk, words);
                     }
                 }
             }
             Self::Not(operand) => {
                 let excluded = &mut [0; CHUNK_TILES][..words.len()];
                 excluded.copy_from_slice(words);
-                operand.retain_rows(kernel, chunk_index, excluded);
+                operand.retain_rows(kernel, chunk, excluded);
                 words.iter_mut().zip(excluded).for_each(|(word, excluded)| *word &= !*excluded);
             }
             Self::Test(codes, test) => kernel.vectorize(

@@ -284,7 +284,9 @@ impl Table {
             let matches = filter.get_matches(order);
             let slots =
                 (0..expected.len()).map(|row| order.map_or(row, |order| order.slots[row] as _));
-            let is_equal = slots.map(|slot| is_bit_set(&matches.words, slot)).eq(&expected);
+            let is_equal = slots
+                .map(|slot| matches.row_count > 0 && is_bit_set(&matches.words, slot))
+                .eq(&expected);
             assert!(is_equal, "{kernel}: {text}\n{:?}", self.schema.arrow_schema());
             assert_eq!(matches.row_count, expected.count_set_bits(), "{kernel}: {text}");
             let mut positions = filter.list_positions(&version.index);
