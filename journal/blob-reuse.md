@@ -79,3 +79,34 @@ Reuse made the local main job slower and its client larger. Alternating runs on 
   blobs and batches and is not yet purged.
 - Requesting only the first batch at first cut the time from the first plan block to the first batch from 6 to 16 ms to 2 to 6.
   **The first row is not recovered:** it takes either about 20 ms or about 47, and the extra delay lies outside that interval. Its cause is unknown.
+
+## What the excess memory is
+
+The pool now counts the plan too, and records the peak of each stream's charges. One client on 4 cores read batches of 200 queries over 40,000 rows,
+from workers that it did not recognize as local. Each row is one run of 6 s:
+
+| | Peak of the buffers, MiB | Resident, MiB | GB/s |
+| --- | --- | --- | --- |
+| Without reuse | 128 | 293 | 3.8 |
+| With reuse | 216 | 452 | 5.0 |
+| `MIMALLOC_PURGE_DELAY=0` | 210 | 373 | 4.7 |
+| `MIMALLOC_ALLOW_THP=0` | 216 | 445 | 5.6 |
+| Both | 218 | 334 | 4.3 |
+
+Consumers with 3 cores and 250 workers peaked at 253 MiB of buffers and 448 MiB resident; without reuse, with 100 workers, at 314 MiB resident.
+So the buffers keep their budget. The benchmark holds 32 MiB of batches for its checks, and about 120 MiB are pages that the pool has
+freed and the allocator keeps for its next request. Discarding those pages in the pool was not built: it would cost what the last row costs, and a first
+touch is several times slower on the small machines. The benchmark now judges the measured peak.
+
+## Unrelated queries
+
+In the benchmark's batches 87% of the rows are distinct, but the repeats lie far apart. A model with its query distribution, at the granularity
+of queries, gives the percentage of bytes that reuse saves:
+
+| Queries of lookahead | 48 MiB kept | 80 | 112 | 160 |
+| --- | --- | --- | --- | --- |
+| 14, which the plan's memory allows for rows of 1 KB | **2.2** | 2.9 | 3.1 | 3.2 |
+| 24 | 2.6 | 3.8 | 4.2 | 4.6 |
+| All | 3.0 | 4.2 | 5.1 | 6.2 |
+
+The present rules are the bold cell. Two more points would halve the window, and with it the requests and the slack for a stalled worker, so the rules stayed.

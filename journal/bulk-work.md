@@ -64,4 +64,4 @@ earlier commit timed out. On one machine there is no detour to save, and one str
 Four streams lost about 17%, probably because random choices put several on one node, whose peak memory rose from about
 315 MiB to between 487 and 699. Those streams can be read only once, so they now go through the coordinators again. On 46
 machines, 10.5 million rows with 16-byte blobs loaded in 39 to 43 s through 16 one-core workers, and in 28 s through 12
-coordinator cores. A load with large blobs, which is what this change is for, has not been timed on separate machines.
+coordinator cores. [bulk-ingest.md](bulk-ingest.md#many-small-workers) has a load with large blobs on separate machines.

@@ -144,4 +144,5 @@ a congested link; that is the next thing to try.
 - **The steady tail.** In 39 of 130 seconds the p99 exceeded 100 ms, often at 200 to 500 ms, which resembles
   TCP's retransmission timeout. Retransmissions were not counted.
 - **The network's limit.** Raw TCP gave 15.5 and 16.8 GB/s on two different sets of machines, and the rate
-  was flat from second to second, which suggests shared links.
+  was flat from second to second, which suggests shared links. [consumer-rate.md](consumer-rate.md) later found a limit in each
+  consumer that could explain it.
