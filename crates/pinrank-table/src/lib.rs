@@ -32,6 +32,7 @@ use log::compare_head;
 pub use log::{LogEntry, PatchEdit, PayloadFormat, PreparedAppend};
 pub use patch::{
     Patch, PatchFiles, PatchList, PatchValues, SegmentValues, ValueIndex, apply_patches,
+    get_patch_column,
 };
 pub use segment::{
     IdIndex, PackUsage, SHARD_COUNT, Segment, SegmentRef, ShardId, gather_columns, read_pack_list,

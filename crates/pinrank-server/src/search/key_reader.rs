@@ -3,10 +3,11 @@
 use std::slice;
 use std::sync::Arc;
 
-use arrow::array::{RecordBatch, new_null_array};
+use arrow::array::{ArrayRef, RecordBatch, UInt32Array, new_null_array};
+use arrow::compute::take;
 use arrow::datatypes::Schema;
-use pinrank_core::{ColumnKeys, KeyLease, Result, TableSchema};
-use pinrank_table::{PatchList, apply_patches};
+use pinrank_core::{ColumnKeys, FileId, KeyLease, Result, TableSchema};
+use pinrank_table::{PatchList, apply_patches, get_patch_column};
 use roaring::RoaringBitmap;
 
 use super::filter_columns::FilterColumn;
@@ -43,8 +44,18 @@ impl KeyBatches {
 /// Rows that are read in the same way.
 pub(super) struct RowGroup {
     pub positions: RoaringBitmap,
-    /// Whether patches have the values of all of them, so that the segment's rows are not read.
-    is_patched: bool,
+    source: ValueSource,
+}
+
+/// Where the values of some rows are.
+#[derive(Clone, Copy)]
+enum ValueSource {
+    /// In the segment's rows, or in any patch.
+    Any,
+    /// In patches without a file.
+    InlinePatches,
+    /// In one patch file, so that no row needs a search of the patches.
+    PatchFile(FileId),
 }
 
 /// Its methods block, and need the values of `patches`. A column without keys yields `None`.
@@ -57,30 +68,36 @@ pub(super) struct KeyReader<'a> {
 impl KeyReader<'_> {
     /// Reads `columns` together, because a row file holds all of a row in one record.
     pub fn read_all_keys(&self, columns: &[&FilterColumn]) -> Result<Vec<Option<KeyBatches>>> {
-        self.read_columns(columns, 0..self.segment.row_count() as u32, false)
+        self.read_columns(columns, 0..self.segment.row_count() as u32, ValueSource::Any)
     }
 
     pub fn read_keys(&self, column: &FilterColumn, rows: &RowGroup) -> Result<Option<KeyBatches>> {
-        Ok(self.read_columns(&[column], rows.positions.iter(), rows.is_patched)?.remove(0))
+        Ok(self.read_columns(&[column], rows.positions.iter(), rows.source)?.remove(0))
     }
 
     /// Divides `positions` into groups for reading `column`, none of which is empty.
     pub fn group_rows(&self, column: &FilterColumn, positions: &RoaringBitmap) -> Vec<RowGroup> {
-        if positions.is_empty() {
-            return Vec::new();
+        let (mut unpatched, mut inline) = (positions.clone(), RoaringBitmap::new());
+        let (column_index, mut groups) = (column.column.column_index(), Vec::new());
+        for patch in self.patches.iter().rev().filter(|patch| patch.columns.contains(&column_index))
+        {
+            let positions = &unpatched & &patch.positions;
+            unpatched -= &positions;
+            match patch.values.get_file() {
+                Some(file) => groups.push((positions, ValueSource::PatchFile(file.id))),
+                None => inline |= positions,
+            }
         }
-        let columns = [column.column.column_index()];
-        let patched = self.patches.list_differing_rows(&PatchList::default(), &columns);
-        let groups = [(positions & &patched, true), (positions - &patched, false)];
+        groups.extend([(inline, ValueSource::InlinePatches), (unpatched, ValueSource::Any)]);
         let groups = groups.into_iter().filter(|(positions, _)| !positions.is_empty());
-        groups.map(|(positions, is_patched)| RowGroup { positions, is_patched }).collect()
+        groups.map(|(positions, source)| RowGroup { positions, source }).collect()
     }
 
     fn read_columns(
         &self,
         columns: &[&FilterColumn],
         mut positions: impl Iterator<Item = u32>,
-        is_patched: bool,
+        source: ValueSource,
     ) -> Result<Vec<Option<KeyBatches>>> {
         let batch_bits = self.count_batch_rows().ilog2();
         let create_batches = |_| Some(KeyBatches { batches: Vec::new(), batch_bits, lease: None });
@@ -97,16 +114,34 @@ impl KeyReader<'_> {
             let indexes = Vec::from_iter(pending.iter().map(|item| item.0.column.column_index()));
             let (segments, patch_lists) =
                 (slice::from_ref(self.segment), slice::from_ref(self.patches));
-            let batch = match is_patched {
-                true => self.read_patched_values(&rows, indexes[0])?,
-                false => gather_rows(segments, patch_lists, self.schema, &rows, &indexes)?,
+            let arrays = match source {
+                ValueSource::Any => {
+                    gather_rows(segments, patch_lists, self.schema, &rows, &indexes)?.into_parts().1
+                }
+                ValueSource::InlinePatches => {
+                    self.read_patched_values(&rows, indexes[0])?.into_parts().1
+                }
+                ValueSource::PatchFile(id) => vec![self.read_file_values(id, &rows, indexes[0])?],
             };
-            for ((column, result), array) in pending.into_iter().zip(batch.columns()) {
+            for ((column, result), array) in pending.into_iter().zip(&arrays) {
                 let keys = column.column.read_keys(array, &column.dictionary)?;
                 *result =
                     result.take().zip(keys).and_then(|(batches, keys)| batches.add_batch(keys));
             }
         }
+    }
+
+    fn read_file_values(
+        &self,
+        file_id: FileId,
+        rows: &[(usize, usize)],
+        column: usize,
+    ) -> Result<ArrayRef> {
+        let positions = Vec::from_iter(rows.iter().map(|&(_, position)| position as u32));
+        let (batch, rows) = self.segment.patches.locate_rows(file_id, &positions)?;
+        let field = self.schema.stored_schema().field(column);
+        let values = get_patch_column(&batch, field)?;
+        Ok(take(values, &UInt32Array::from(rows), None)?)
     }
 
     fn read_patched_values(&self, rows: &[(usize, usize)], column: usize) -> Result<RecordBatch> {

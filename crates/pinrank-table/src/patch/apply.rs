@@ -113,14 +113,17 @@ fn replace_values(
     for &Replacement { output_index, read_index, position_index } in replacements {
         let ((batch, rows), array_index) = (&values[read_index], &mut array_indexes[read_index]);
         if *array_index == 0 {
-            let (name, data_type) = (field.name(), field.data_type());
-            let array = batch.column_by_name(name).filter(|array| array.data_type() == data_type);
             *array_index = arrays.len();
-            arrays.push(&**array.ok_or_else(|| {
-                Error::data_corrupted(format!("a patch has no values for column '{name}'"))
-            })?);
+            arrays.push(&**get_patch_column(batch, field)?);
         }
         sources[output_index] = (*array_index, rows[position_index] as usize);
     }
     Ok(interleave(&arrays, &sources)?)
+}
+
+/// Returns the column `field` of a patch's `values`.
+pub fn get_patch_column<'a>(values: &'a RecordBatch, field: &Field) -> Result<&'a ArrayRef> {
+    let name = field.name();
+    (values.column_by_name(name).filter(|array| array.data_type() == field.data_type()))
+        .ok_or_else(|| Error::data_corrupted(format!("a patch has no values for column '{name}'")))
 }

@@ -17,7 +17,7 @@ use std::sync::{Arc, OnceLock};
 use pinrank_core::{FileRef, Result, TableSchema};
 use roaring::RoaringBitmap;
 
-pub use self::apply::apply_patches;
+pub use self::apply::{apply_patches, get_patch_column};
 pub(crate) use self::encryption::ValueKey;
 pub(crate) use self::patched_segment::PatchedSegment;
 pub use self::segment_values::{SegmentValues, ValueIndex};

@@ -6,7 +6,6 @@ use arrow::array::{AsArray, RecordBatch, UInt32Array};
 use arrow::compute::take_record_batch;
 use arrow::datatypes::Int64Type;
 use pinrank_core::{Error, Result, TableSchema};
-use roaring::RoaringBitmap;
 
 use crate::IdIndex;
 
@@ -27,8 +26,9 @@ pub enum ValueIndex {
     Constant,
     /// The batch replaces whole columns.
     AllRows,
-    /// The batch has one row for each of these positions.
-    SomeRows(Arc<RoaringBitmap>),
+    /// The batch has one row for each of these ascending positions. A rank in a bitmap would take
+    /// several hundred nanoseconds.
+    SomeRows(Arc<[u32]>),
 }
 
 impl SegmentValues {
@@ -47,11 +47,11 @@ impl SegmentValues {
         let ids = (ids.as_primitive_opt::<Int64Type>())
             .filter(|ids| ids.values().is_sorted())
             .ok_or_else(|| Error::data_corrupted("a patch's IDs are not ascending integers"))?;
-        let (positions, rows): (RoaringBitmap, Vec<_>) =
+        let (positions, rows): (Vec<_>, Vec<_>) =
             id_index.join_ids(ids.values()).into_iter().unzip();
         let index = match rows.len() == id_index.ids().len() {
             true => ValueIndex::AllRows,
-            false => ValueIndex::SomeRows(Arc::new(positions)),
+            false => ValueIndex::SomeRows(positions.into()),
         };
         Ok(Self { batch: take_record_batch(&batch, &UInt32Array::from(rows))?, index })
     }
@@ -72,12 +72,22 @@ impl SegmentValues {
 impl ValueIndex {
     /// Returns the row of each of `positions`.
     pub fn find_rows(&self, positions: &[u32]) -> Result<Vec<u32>> {
+        let mut next_row = 0;
         let find_row = |&position: &u32| match self {
             Self::Constant => Ok(0),
             Self::AllRows => Ok(position),
-            Self::SomeRows(all) if all.contains(position) => Ok(all.rank(position) as u32 - 1),
-            Self::SomeRows(_) => {
-                Err(Error::data_corrupted(format!("a patch has no values for position {position}")))
+            Self::SomeRows(all) => {
+                // A read of all values needs no search.
+                let row = match all.get(next_row) == Some(&position) {
+                    true => next_row,
+                    false => all.binary_search(&position).map_err(|_| {
+                        Error::data_corrupted(format!(
+                            "a patch has no values for position {position}"
+                        ))
+                    })?,
+                };
+                next_row = row + 1;
+                Ok(row as u32)
             }
         };
         positions.iter().map(find_row).collect()
@@ -85,6 +95,18 @@ impl ValueIndex {
 
     /// Returns the approximate allocated size.
     pub fn memory_bytes(&self) -> usize {
-        if let Self::SomeRows(positions) = self { positions.serialized_size() } else { 0 }
+        if let Self::SomeRows(positions) = self { size_of_val(&**positions) } else { 0 }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn positions_are_found_in_any_order() {
+        let index = ValueIndex::SomeRows([2, 3, 7, 9].into());
+        assert_eq!(index.find_rows(&[2, 3, 9, 9, 2, 7, 9]), Ok(vec![0, 1, 3, 3, 0, 2, 3]));
+        assert!(index.find_rows(&[3, 4]).is_err());
     }
 }
