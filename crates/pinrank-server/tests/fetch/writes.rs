@@ -220,7 +220,7 @@ async fn refusals_after_a_lost_reply_leave_the_outcome_unknown() {
 }
 
 #[tokio::test]
-async fn no_refusal_of_a_repeat_hides_an_unknown_outcome() {
+async fn only_a_final_refusal_of_a_repeat_settles_an_unknown_outcome() {
     let (_cluster, mock, table) = start_cluster().await;
     for &code in ErrorCode::ALL {
         let refusal = Error { code, message: "the table changed".into() };
@@ -233,6 +233,11 @@ async fn no_refusal_of_a_repeat_hides_an_unknown_outcome() {
         let delete_error = table.delete(RowSelector::Ids(vec![1])).await.unwrap_err();
         mock.0.lock().failures = failures();
         for error in [delete_error, table.upsert(create_batch("id", 1)).await.unwrap_err()] {
+            // The cluster returns these two only after it has fenced every attempt.
+            if matches!(code, ErrorCode::Conflict | ErrorCode::SnapshotExpired) {
+                assert_eq!(error, refusal);
+                continue;
+            }
             assert_eq!(error.code, ErrorCode::CommitUnknown);
             assert!(error.message.contains(&refusal.to_string()), "{error}");
         }

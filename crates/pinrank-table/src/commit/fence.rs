@@ -30,6 +30,15 @@ pub(super) fn is_final_refusal(request: &WriteRequest, error: &Error) -> bool {
     }
 }
 
+/// Converts an `error` for which no fence is stored. Clients take `CONFLICT` and `SNAPSHOT_EXPIRED`
+/// as final, but a search node or a worker can also answer one attempt with them.
+pub(super) fn convert_unfenced_error(error: Error) -> Error {
+    match error.code {
+        ErrorCode::Conflict | ErrorCode::SnapshotExpired => Error::unavailable(error.message),
+        _ => error,
+    }
+}
+
 /// The stored value of a fence.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Refusal {

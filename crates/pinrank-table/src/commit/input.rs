@@ -8,7 +8,7 @@ use pinrank_core::api::{Acknowledgment, WriteRows};
 use pinrank_core::blocking::run_blocking;
 use pinrank_core::{ErrorCode, Result, TableSchema};
 
-use super::fence::Fence;
+use super::fence::{Fence, convert_unfenced_error};
 use super::replaced_schemas::read_covering_schema;
 use super::request::{Input, WriteRequest};
 use super::request_log::{RequestId, RequestKey, mark_outcome_unknown};
@@ -88,14 +88,15 @@ impl TableWriter {
         // The acknowledgment may be that of a concurrent repeat with another upload. So this upload
         // is not marked as committed, and dropping it lets the catalog decide.
         let upload = tables.storage().begin_upload().await?;
-        let pin = self.pin_written_table(&write).await?;
+        let pin = self.pin_written_table(&write).await.map_err(convert_unfenced_error)?;
         let (table_id, schema) = (pin.snapshot().id.table_id, pin.snapshot().schema.clone());
         if let Some(record) =
             RequestKey::new(table_id, &request_id).read_record(tables.catalog()).await?
         {
             drop(pin);
-            let schema =
-                read_covering_schema(tables, &write.table, table_id, record.get_version()).await?;
+            let schema = read_covering_schema(tables, &write.table, table_id, record.get_version())
+                .await
+                .map_err(convert_unfenced_error)?;
             let reader = InputReader::new(schema.clone(), None, open_batches(schema));
             let rows = reader.hash_remaining_rows().await?;
             return record.acknowledge_repeat(complete_fingerprint(rows, operation, base_version));
@@ -118,7 +119,7 @@ impl TableWriter {
                     return Err(mark_outcome_unknown(error));
                 }
             }
-            return Err(error);
+            return Err(convert_unfenced_error(error));
         }
         let InputSummary { columns, barred_ids, fingerprint } = reader.finish().await?;
         let ticket = upload.create_ticket();
