@@ -101,7 +101,7 @@ impl Coordinator {
         self.channel.lock().take();
     }
 
-    fn create_channel(&self) -> Channel {
+    pub fn create_channel(&self) -> Channel {
         let (rpc_client, address) = (self.rpc_client.clone(), self.address.clone());
         self.endpoint.connect_with_connector_lazy(tower::service_fn(move |_: Uri| {
             let (rpc_client, address) = (rpc_client.clone(), address.clone());

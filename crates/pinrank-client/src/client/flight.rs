@@ -84,7 +84,11 @@ impl Client {
         attempt: impl Fn(Channel) -> F,
     ) -> Result<T> {
         let attempt = |coordinator: Arc<Coordinator>| {
-            let call = attempt(coordinator.get_channel());
+            // A large write gets its own connection, so that no takedown queues behind its rows.
+            let call = attempt(match kind {
+                CallKind::StreamedWrite(_) => coordinator.create_channel(),
+                _ => coordinator.get_channel(),
+            });
             async move { call.await.map_err(|status| convert_failure(status, &coordinator, kind)) }
         };
         if let Some(worker) = worker {
