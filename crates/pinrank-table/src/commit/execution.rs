@@ -12,7 +12,7 @@ use pinrank_rpc::trace::{measure_phase, record_note};
 use tokio::time::sleep;
 
 use super::change::Change;
-use super::fence::{Fence, needs_fence};
+use super::fence::{Fence, convert_unfenced_error, needs_fence};
 use super::queue::Outcome;
 use super::request::WriteRequest;
 use super::request_log::{RequestState, mark_outcome_unknown};
@@ -46,9 +46,11 @@ impl TableWriter {
             }
         }
         // No transaction can take a taken request ID.
-        result.map_err(|error| match may_commit_late && error.code != ErrorCode::AlreadyExists {
-            true => mark_outcome_unknown(error),
-            false => error,
+        result.map_err(convert_unfenced_error).map_err(|error| {
+            match may_commit_late && error.code != ErrorCode::AlreadyExists {
+                true => mark_outcome_unknown(error),
+                false => error,
+            }
         })
     }
 
@@ -133,6 +135,13 @@ impl TableWriter {
             (first_snapshot.clone(), HashSet::new(), 0);
         loop {
             self.preload_change(&change, &snapshot, &mut preloaded_files).await?;
+            // The copies inherit the patches of a feed that ran during their long preload.
+            if let Mutation::Compact { .. } = *request.mutation {
+                snapshot = tables.get_newest_seen(request.table_id).await?;
+                if change.rebase(&snapshot) {
+                    self.preload_change(&change, &snapshot, &mut preloaded_files).await?;
+                }
+            }
             change.confirm_replicas(MAX_CONFIRMATION_AGE).await?;
             let class = change.get_class(stale_count);
             let permit =

@@ -12,7 +12,7 @@ use tokio::time::timeout;
 
 use super::change::Change;
 use super::{Mutation, TableWriter, metrics};
-use crate::{LogEntry, PatchEdit, SegmentRef, ShardId, Snapshot};
+use crate::{LogEntry, SegmentRef, ShardId, Snapshot};
 
 const MIN_PATCH_TIMEOUT: Duration = Duration::from_millis(20);
 const MAX_PATCH_TIMEOUT: Duration = Duration::from_secs(20);
@@ -78,10 +78,21 @@ impl TableWriter {
         if !change.may_add_files() {
             return Ok(());
         }
-        let LogEntry { schema, mut added_segments, patch_edits, .. } =
-            change.create_proposal(snapshot, 0).entry;
-        self.preload_patches(&change.request.mutation, snapshot, &patch_edits, preloaded_files)
-            .await;
+        let (mutation, entry) =
+            (&*change.request.mutation, change.create_proposal(snapshot, 0).entry);
+        // A node keeps the values of a patch file only for the segments that it has loaded.
+        self.preload_added_segments(mutation, snapshot, &entry, preloaded_files).await?;
+        self.preload_patches(mutation, snapshot, &entry, preloaded_files).await
+    }
+
+    async fn preload_added_segments(
+        &self,
+        mutation: &Mutation,
+        snapshot: &Snapshot,
+        entry: &LogEntry,
+        preloaded_files: &mut HashSet<FileId>,
+    ) -> Result<()> {
+        let mut added_segments = entry.added_segments.clone();
         // A restore removes and adds a segment to reset its deleted rows.
         added_segments.retain(|segment| {
             snapshot.find_segment(segment.file.id).is_none()
@@ -91,12 +102,12 @@ impl TableWriter {
             return Ok(());
         }
         let (preloader, table_id) = (&self.context.preloader, snapshot.id.table_id);
-        let schema = schema.as_ref().unwrap_or(&snapshot.schema);
-        if let Mutation::Upsert(_) = *change.request.mutation {
+        let schema = entry.schema.as_ref().unwrap_or(&snapshot.schema);
+        if let Mutation::Upsert(_) = mutation {
             let retained = snapshot.list_segments();
             preloader.check_capacity(table_id, schema, &retained, &added_segments).await?;
         }
-        let readiness = match *change.request.mutation {
+        let readiness = match mutation {
             Mutation::Compact { .. } => Readiness::AllReplicas,
             _ => Readiness::OneReplica,
         };
@@ -110,12 +121,12 @@ impl TableWriter {
     async fn preload_patches(
         &self,
         mutation: &Mutation,
-        snapshot: &Arc<Snapshot>,
-        edits: &[PatchEdit],
+        snapshot: &Snapshot,
+        entry: &LogEntry,
         preloaded_files: &mut HashSet<FileId>,
-    ) {
+    ) -> Result<()> {
         let mut files = Vec::new();
-        for edit in edits {
+        for edit in &entry.patch_edits {
             let added = edit.added.iter().filter_map(|patch| patch.values.get_file());
             let added = added.filter(|file| !preloaded_files.contains(&file.id));
             files.extend(added.map(|file| (edit.segment_id, file)));
@@ -123,9 +134,9 @@ impl TableWriter {
         let distinct_files = files.iter().filter(|(_, file)| preloaded_files.insert(file.id));
         let byte_count: u64 = distinct_files.map(|(_, file)| file.length).sum();
         if byte_count == 0 {
-            return;
+            return Ok(());
         }
-        let (preloader, snapshot) = (self.context.preloader.clone(), snapshot.clone());
+        let (preloader, snapshot) = (self.context.preloader.clone(), snapshot.apply(entry)?);
         let preload = async move { preloader.preload_patch_files(&snapshot, &files).await };
         let limit = match mutation {
             Mutation::Compact { .. } | Mutation::CompactPatches { .. } => MAX_PATCH_TIMEOUT,
@@ -136,5 +147,6 @@ impl TableWriter {
         if measure_phase("preload", preload).await.is_err() {
             metrics::PRELOAD_TIMEOUTS.inc();
         }
+        Ok(())
     }
 }

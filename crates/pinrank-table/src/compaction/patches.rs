@@ -24,8 +24,8 @@ const MAX_SHARED_FILE_BYTES: u64 = 4 << 20;
 const KEPT_SIZE_RATIO: u64 = 2;
 const MIN_KEPT_BYTES: u64 = 64 << 10;
 const MAX_JOB_SEGMENT_COUNT: usize = 16;
-/// The positions of one job leave half of an inline log entry to later patches and other writes.
-const MAX_JOB_BYTES: usize = MAX_INLINE_BYTES / 2;
+/// The positions of one job leave most of an inline log entry to later patches and other writes.
+const MAX_JOB_BYTES: usize = MAX_INLINE_BYTES / 4;
 
 /// Decides which patches of one snapshot's segments are compacted.
 struct PatchPolicy {

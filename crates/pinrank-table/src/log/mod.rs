@@ -24,7 +24,7 @@ pub(crate) use self::state::TableState;
 use crate::keys::TableKeys;
 use crate::{Snapshot, VersionSummary};
 
-/// The number of log records in one catalog read: at most 8 MiB.
+/// The number of log records in one catalog read: at most 16 MiB.
 const PAGE_RECORD_COUNT: u64 = 256;
 /// A read of at most this many current records usually has a query waiting for it.
 const MAX_URGENT_RECORD_COUNT: u64 = 16;

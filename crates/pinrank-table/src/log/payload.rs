@@ -11,9 +11,10 @@ use serde::{Deserialize, Serialize};
 
 use super::PayloadFormat;
 
-/// The size limit of a value that is stored in the catalog itself. It holds a bitmap of a whole
-/// segment. With a larger log entry, the next commit and every node wait for a worker.
-pub(crate) const MAX_INLINE_BYTES: usize = 32 << 10;
+/// The size limit of a value that is stored in the catalog itself. It holds the patches that a
+/// compaction inherits from a feed. With a larger log entry, the next commit and every node wait for
+/// a worker.
+pub(crate) const MAX_INLINE_BYTES: usize = 64 << 10;
 
 /// An encoded `T`.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -16,7 +16,7 @@ use crate::segment::encode_pack_list;
 use crate::{LogEntry, PackUsage, SegmentRef, Snapshot, Tables, read_pack_list};
 
 pub const TABLE: &str = "photos";
-pub const SEGMENT_ROW_COUNT: u32 = 250_000;
+pub const SEGMENT_ROW_COUNT: u32 = 600_000;
 pub const HEAD_ONLY: Retention = Retention { versions: 1, seconds: 0 };
 
 /// A catalog and a storage with one empty table.

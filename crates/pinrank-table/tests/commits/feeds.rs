@@ -152,3 +152,16 @@ async fn base_version_detects_a_change_during_the_write() {
     node.commit(base_on(2, Write::Restore(1))).await;
     assert_eq!(cluster.read_head_rows().await[&1].label, 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_compaction_preloads_the_patch_files_that_it_inherits() {
+    let (cluster, node) = Cluster::start_with_table(&create_rows(0..100, 0)).await;
+    node.commit(Write::Upsert(create_rows(100..200, 0))).await;
+    let compaction = node.pause_before_commit(node.writer.compact(TABLE, false)).await;
+    let feed = Write::MergeLabels((0..50).map(|id| (id, id)).collect());
+    cluster.add_node(0).await.commit(feed).await;
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    compaction.await.unwrap();
+    assert_eq!(cluster.get_head().await.segments[0].patches.len(), 1);
+    assert_eq!(node.source.preloaded_patch_count.load(std::sync::atomic::Ordering::Relaxed), 1);
+}

@@ -85,6 +85,7 @@ impl Cluster {
             bulk_delay_ms: AtomicU64::new(0),
             searched_segment_count: AtomicU64::new(0),
             taken_row_count: AtomicU64::new(0),
+            preloaded_patch_count: AtomicU64::new(0),
             preload_started: Notify::new(),
             read_started: Notify::new(),
         });
@@ -403,6 +404,7 @@ pub struct InstrumentedSource {
     pub bulk_delay_ms: AtomicU64,
     pub searched_segment_count: AtomicU64,
     pub taken_row_count: AtomicU64,
+    pub preloaded_patch_count: AtomicU64,
     preload_started: Notify,
     read_started: Notify,
 }
@@ -478,6 +480,11 @@ impl Preloader for InstrumentedSource {
         // `pause_before_commit` can stop a write only where it is pending.
         tokio::task::yield_now().await;
         self.delay_bulk_call().await;
+    }
+
+    async fn preload_patch_files(&self, snapshot: &Snapshot, files: &[(FileId, FileRef)]) {
+        let found = files.iter().filter(|(id, _)| snapshot.find_segment(*id).is_some());
+        self.preloaded_patch_count.fetch_add(found.count() as u64, Ordering::Relaxed);
     }
 }
 

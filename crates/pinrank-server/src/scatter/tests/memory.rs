@@ -212,3 +212,23 @@ async fn patch_values_count_against_the_budget_and_every_version_stays_exact() {
     cache.remove_files(&file_ids).unwrap();
     assert!(cache.list_files().iter().all(|id| !file_ids.contains(id)));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn first_predicate_on_a_coded_column_reads_no_row_file() {
+    let directory = TempDir::new().unwrap();
+    let (cluster, _node, mut table) = start_small_node(directory.path()).await;
+    table.delete_rows(|id| id % 13 == 0).await;
+    // A read of an empty file would have the node load the segment again, and replace that file.
+    let paths = list_files(directory.path(), "rows");
+    paths.iter().for_each(|path| fs::write(path, []).unwrap());
+    let (snapshot, segments) = (&table.snapshot, table.snapshot.list_segments());
+    let matches =
+        cluster.search.find_written_rows(snapshot, &segments, "bucket = 7").await.unwrap();
+    for (segment, positions) in segments.iter().zip(matches) {
+        itertools::assert_equal(
+            positions.iter().map(|position| segment.min_id + i64::from(position)),
+            (segment.min_id..=segment.max_id).filter(|id| id % 100 == 7 && id % 13 != 0),
+        );
+    }
+    assert!(paths.iter().all(|path| fs::read(path).is_ok_and(|bytes| bytes.is_empty())));
+}
