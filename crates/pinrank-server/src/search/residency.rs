@@ -32,6 +32,8 @@ const MAX_PARTIALLY_REFILLED_PERCENT: usize = 55;
 const MIN_MOVED_BYTES: usize = 16 << 10;
 /// A replaced segment that has not been used for this long is dropped instead of written to a file.
 const MIN_EVICTED_IDLE_TIME: Duration = Duration::from_secs(5);
+/// The same below [`MAX_USED_PERCENT`]. A slow batch returns to each replica within this time.
+const MIN_SURPLUS_IDLE_TIME: Duration = Duration::from_secs(15);
 /// The same for replaced patch values, which load faster.
 const MIN_DROPPED_IDLE_TIME: Duration = Duration::from_secs(1);
 /// Narrower patch values are probably filtered on, so they leave memory last.
@@ -74,11 +76,18 @@ impl SegmentCache {
     }
 
     fn count_excess_bytes(&self, state: &CacheState) -> usize {
-        let max_percent =
-            if self.can_hold_owned_rows(state) { MAX_USED_PERCENT } else { MAX_PARTIAL_PERCENT };
         let limit_bytes = (self.budget_bytes.saturating_sub(state.loading_bytes))
-            .clamp(self.get_share(MIN_USED_PERCENT), self.get_share(max_percent));
+            .clamp(self.get_share(MIN_USED_PERCENT), self.get_share(MAX_USED_PERCENT));
         state.count_memory_bytes().saturating_sub(limit_bytes)
+    }
+
+    /// Returns the memory above [`MAX_PARTIAL_PERCENT`], if that applies. It can exceed all rows, so
+    /// nothing that searches would miss is removed for it.
+    fn count_surplus_bytes(&self, state: &CacheState) -> usize {
+        match self.can_hold_owned_rows(state) {
+            true => 0,
+            false => state.count_memory_bytes().saturating_sub(self.get_share(MAX_PARTIAL_PERCENT)),
+        }
     }
 
     fn can_hold_owned_rows(&self, state: &CacheState) -> bool {
@@ -165,11 +174,14 @@ impl SegmentCache {
     fn choose_move(&self, excluded: &HashSet<(FileId, Option<FileId>)>) -> Option<Move> {
         let mut state = self.state.lock();
         let excess_bytes = self.count_excess_bytes(&state);
-        let evicted = state.evict_obsolete_entries(excess_bytes, MIN_EVICTED_IDLE_TIME);
+        let mut evicted = state.evict_obsolete_entries(excess_bytes, MIN_EVICTED_IDLE_TIME);
+        let surplus_bytes = self.count_surplus_bytes(&state);
+        evicted.extend(state.evict_obsolete_entries(surplus_bytes, MIN_SURPLUS_IDLE_TIME));
         if !evicted.is_empty() {
             tokio::task::spawn_blocking(move || drop(evicted));
         }
-        if self.count_excess_bytes(&state) == 0 {
+        let has_excess = self.count_excess_bytes(&state) > 0;
+        if !has_excess && self.count_surplus_bytes(&state) == 0 {
             return None;
         }
         let mut candidates = Vec::new();
@@ -193,11 +205,10 @@ impl SegmentCache {
             {
                 // Wide values follow their rows, whose reads wait for a disk anyway.
                 let is_wide = byte_count >= row_count * MIN_WIDE_VALUE_BYTES;
-                add_candidate(
-                    if is_wide && !is_in_memory { 2 } else { 0 },
-                    byte_count,
-                    Some(file_id),
-                );
+                let class = if is_wide && !is_in_memory { 2 } else { 0 };
+                if class > 0 || has_excess {
+                    add_candidate(class, byte_count, Some(file_id));
+                }
             }
         }
         let (_, segment, patch_file) =
