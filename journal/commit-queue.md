@@ -62,7 +62,8 @@ Two results from 0.1.0 still determine the design:
 
 ## Remaining waits
 
-A log entry above 16 KiB is uploaded before its transaction, and takedowns wait for that upload. A predicate
+A log entry above 64 KiB is uploaded before its transaction, and takedowns wait for that upload; [takedown-waits.md](takedown-waits.md)
+has the waits that were removed later. A predicate
 write that has left the queue eight times holds back updates by ID for one round trip; otherwise a steady
 stream of them could starve it.
 

@@ -348,7 +348,7 @@ off the coordinator whose counter of moves rose. That hit the controller 21 time
 | Finding | Evidence | Outcome |
 | --- | --- | --- |
 | A coordinator that was cut off from all search nodes, but not from its clients, held reads for a substitute | Reads waited 6.9 s of a 7 s fault; the limit is 30 s. Nodes that own none of a request's shards were never pinged, so they counted as reachable | Fixed: a waiting request pings every node. The new test fails without that. A coordinator that is itself a search node still waits |
-| Upserts wait up to 8.3 s when a coordinator fails | 2.2 to 8.3 s, against 2.0 to 3.3 s on e4fb4e4 under a different load | Open; the cause was not traced |
+| Upserts wait up to 8.3 s when a coordinator fails | 2.2 to 8.3 s, against 2.0 to 3.3 s on e4fb4e4 under a different load | Fixed later: [refusals waited for the failed node](takedown-waits.md#writes-while-a-coordinator-is-paused) |
 | An emptied search node's shards have one replica for 60 to 120 s, although its address has a new owner | One more fault in that time stalled reads for 4 to 6 s. We inferred this cause from the order of the faults | Documented |
 | A compaction waits up to an hour for an owner that answers pings but never finishes a load | Reading only | Open. Client writes need one replica |
 
