@@ -85,6 +85,10 @@ Nothing moves in 200 steady seconds, after four nodes slow down for 10 s, or aft
 two minutes and 3 in the next 200 s, and the slowest node goes to 1.15 and then 1.09 times the mean. With four equal nodes and 12 shards under
 `cluster up`, the old controller gave them 8, 7, 4 and 5 shards and kept moving; the new one gave each 6 and moved none. These changes were not timed one by one.
 
+Every stored assignment reaches most nodes. In a NumPy model, the weights of a group of 22 change by the 5% that stores them every 28 s if samples
+deviate by 10%, and every 8 s with 20%. A step of 1.5 times each node's error made that 46 and 38 s, but left the test's slowest node at 1.19
+instead of 1.15 after two minutes, so it was dropped.
+
 **Not solved.** On 32 machines, the mean pass of nodes that were not slowed and had little steal took from 4.9 to 11.3 ms after two minutes. The same
 nodes were slow throughout (correlation 0.87). With full passes on 64 nodes, the spread was much smaller, so the cause is probably memory bandwidth,
 which nodes on one host share. No probe can see that before the traffic starts. Weights from real passes, such as rows times the root of the
