@@ -38,6 +38,15 @@ The changes were not timed one by one.
 
 In the second row one node has all rows of its group. A request with a single part is hedged only when a ping is late.
 
+These runs had the machine's threads to themselves. The newer build also prepares more filter columns at load, and schedules scans differently.
+
+| Load | Before: p99; maximum | After |
+| --- | --- | --- |
+| 1.2 million rows during compaction, with 100 searches a second and an ingest every 2 s; two alternating runs | 337; 501 ms and 235; 368 ms | 20; 22 ms and 29; 30 ms |
+| 400,000 rows, with 2.5 times the searches that the cluster answers; one run | 1,264; 1,497 ms | 56; 84 ms |
+
+No log entry needed a file in the newer build.
+
 ## Writes while a coordinator is paused
 
 An audit saw upserts wait 6 to 8 s. The recorder reproduced 4.2 s, and the log of that write showed a `CONFLICT`. Three waits of 2 s could follow each other:
