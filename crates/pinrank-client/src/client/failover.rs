@@ -25,6 +25,9 @@ const MAX_HEDGE_BURST: u32 = 256;
 const MIN_LATENESS_MARGIN: Duration = Duration::from_millis(10);
 /// A search starts to ping its coordinator after the mean latency, or at most this.
 const MAX_PING_DELAY: Duration = Duration::from_millis(200);
+/// After a fault of all coordinators, such as a catalog election, pings show their recovery at
+/// different times within this period. Earlier hedges would all go to the first, and fill it.
+const COMMON_RECOVERY_PERIOD: Duration = Duration::from_millis(400);
 
 /// Whether a call may be sent again.
 #[derive(Clone, Copy)]
@@ -224,7 +227,13 @@ impl CoordinatorSet {
             CallKind::InteractiveSearch => self.wait_until_search_is_late(index).await,
             _ => coordinator.wait_until_late().await,
         }
+        let mut were_all_late = false;
         while !self.has_candidate(&targets.lock(), Health::RecentlyFailed) {
+            coordinator.wait_until_late().await;
+            were_all_late = true;
+        }
+        if were_all_late && matches!(kind, CallKind::InteractiveSearch) {
+            sleep(COMMON_RECOVERY_PERIOD).await;
             coordinator.wait_until_late().await;
         }
         coordinator.acquire_hedge(&self.hedge_budget).await;
@@ -370,6 +379,37 @@ mod tests {
             let error = set.call_any(kind, coordinators.first(), write).await.unwrap_err();
             assert_eq!(error.code, ErrorCode::Conflict);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn searches_do_not_herd_onto_the_first_coordinator_that_recovers() {
+        let (client, start_time, mut routers) = (create_client(), Instant::now(), Vec::new());
+        let get_time = move |milliseconds| start_time + Duration::from_millis(milliseconds);
+        let coordinators =
+            [1000, 1200, 1200].into_iter().enumerate().map(|(index, recovery_ms)| {
+                let mut router = Router::new();
+                router.set_health_check(move || async move {
+                    let is_recovered = Instant::now() >= get_time(recovery_ms);
+                    is_recovered.then_some(()).ok_or(Error::unavailable("the catalog is silent"))
+                });
+                routers.push(Arc::new(router));
+                client.set_local_router(&index.to_string(), &routers[index]);
+                client.mark_suspect(&index.to_string());
+                Arc::new(
+                    Coordinator::new(index.to_string(), client.clone(), client.clone()).unwrap(),
+                )
+            });
+        let coordinators = CoordinatorSet::new(coordinators.collect(), Duration::from_secs(30));
+        let attempt_count = AtomicUsize::new(0);
+        let search = async |_| {
+            attempt_count.fetch_add(1, Ordering::Relaxed);
+            tokio::time::sleep_until(get_time(2000)).await;
+            Ok(())
+        };
+        let searches =
+            (0..30).map(|_| coordinators.call_any(CallKind::InteractiveSearch, None, search));
+        futures::future::try_join_all(searches).await.unwrap();
+        assert_eq!(attempt_count.into_inner(), 30);
     }
 
     #[tokio::test(start_paused = true)]

@@ -23,6 +23,9 @@ const MAX_READMITTED_COUNT: usize = MIN_LIMIT / 2;
 /// A queue is standing if every ranking that ends in such a window has met it. So neither a burst
 /// nor a slow node that other replicas can relieve causes refusals.
 const WINDOW: Duration = Duration::from_millis(200);
+/// Until a search is refused, the limit falls only for a queue of this many times the target. One
+/// that a stall has left behind drains by itself, while an overload soon fills the whole limit.
+const TOLERATED_DELAY_FACTOR: u32 = 8;
 const MAX_GROWTH_FACTOR: f64 = 1.5;
 
 /// Counts as a running search until it is dropped.
@@ -59,6 +62,8 @@ pub(super) struct ConcurrencyLimit {
 
 struct LimitState {
     limit: usize,
+    /// Whether a search was refused since the last ranking that met neither a queue nor a lower limit.
+    has_refused: bool,
     window: Option<Window>,
 }
 
@@ -77,25 +82,30 @@ impl ConcurrencyLimit {
             target_delay,
             permits: Arc::new(Semaphore::new(max_limit)),
             readmissions: Arc::new(Semaphore::new(MAX_READMITTED_COUNT)),
-            state: Mutex::new(LimitState { limit: max_limit, window: None }),
+            state: Mutex::new(LimitState { limit: max_limit, has_refused: false, window: None }),
         }
     }
 
     fn try_acquire_permit(&self) -> Result<SearchPermit> {
-        let state = self.state.lock();
+        let mut state = self.state.lock();
         let running_count = self.max_limit - self.permits.available_permits();
         match self.permits.clone().try_acquire_owned() {
             Ok(permit) if running_count < state.limit => Ok(SearchPermit { _permit: permit }),
-            _ => Err(create_capacity_error(running_count)),
+            _ => {
+                state.has_refused = true;
+                Err(create_capacity_error(running_count))
+            }
         }
     }
 
     /// Records a ranking, with the largest `backlog` among its nodes. The latency shows a queue
     /// anywhere on its path, and the backlog one that it has bypassed, such as that of filters.
     pub fn record_ranking(&self, latency: Duration, backlog: Duration, now: Instant) {
-        let (LimitState { limit, window }, delay) = (&mut *self.state.lock(), latency.max(backlog));
-        if delay <= self.target_delay && *limit == self.max_limit {
-            return *window = None;
+        let LimitState { limit, has_refused, window } = &mut *self.state.lock();
+        let delay = latency.max(backlog);
+        let tolerated_factor = if *has_refused { 1 } else { TOLERATED_DELAY_FACTOR };
+        if delay <= self.target_delay * tolerated_factor && *limit == self.max_limit {
+            return (*has_refused, *window) = (false, None);
         }
         let Window { start_time, min_delay, total_latency } = window.get_or_insert(Window {
             start_time: now,
@@ -140,6 +150,8 @@ mod tests {
             }
             count_permits(&limit)
         };
+        // Each measurement ends with a refusal, so only the first queue is tolerated.
+        assert_eq!(measure_next_limit(|_| [800, 0]), 384);
         assert_eq!(measure_next_limit(|index| [if index == 199 { 50 } else { 900 }, 0]), 384);
         assert_eq!(measure_next_limit(|_| [800, 0]), 100);
         assert_eq!(measure_next_limit(|_| [400, 0]), 100);

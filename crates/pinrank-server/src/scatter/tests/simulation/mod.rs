@@ -128,6 +128,19 @@ async fn bursts_are_queued_without_refusals() {
     .await;
 }
 
+/// Cold caches and the end of a catalog election both leave such a queue.
+#[tokio::test(start_paused = true)]
+async fn queue_after_a_slowdown_of_all_nodes_drains_without_refusals() {
+    let history = simulate_fault("slowdown of all nodes", |elapsed_ms, machines| {
+        let is_slow = (FAULT_START_MS..FAULT_START_MS + 400).contains(&elapsed_ms);
+        for node in &machines.nodes {
+            node.machine.set_speed(if is_slow { 0.3 } else { 1.0 });
+        }
+    })
+    .await;
+    assert_eq!(history.summarize(0..7).refused_count, 0);
+}
+
 #[tokio::test(start_paused = true)]
 async fn overload_is_answered_at_capacity() {
     let history = simulate_fault("overload", |elapsed_ms, machines| {
