@@ -40,3 +40,5 @@ Longest wait in each trial, in seconds. No request failed. The two changes were 
 
 A paused leader takes one of the client's turns, whereas a dead one refuses at once. 25 stalls of the leader for 200 ms and 25 for 400 ms caused no
 election. No trial had a split vote.
+
+In one run on virtual machines, the outage then lasted 0.56 s and the slowest takedown took 0.68 s.

@@ -47,6 +47,10 @@ These runs had the machine's threads to themselves. The newer build also prepare
 
 No log entry needed a file in the newer build.
 
+On virtual machines with 32 search nodes, one run had all changes but those for inherited patches and large writes. Without a fault, the p99 was 103 ms and
+the maximum 160 ms; the run before the changes had 219 and 1,057 ms. The p50 of predicates fell from 55 to 35 ms, and the p99 under overload was 59 ms. The slowest
+takedown began just after a compaction's log entry had needed a file. Blobs had 16 bytes, so the workers were not saturated.
+
 ## Writes while a coordinator is paused
 
 An audit saw upserts wait 6 to 8 s. The recorder reproduced 4.2 s, and the log of that write showed a `CONFLICT`. Three waits of 2 s could follow each other:
