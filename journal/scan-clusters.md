@@ -84,7 +84,7 @@ Timings varied by 15% even in turn, so most steps were judged by counts: mean ax
 
 ## What is left
 
-A threshold at twice the final rank, given in advance, gains another 1.2 to 1.4. Scanning each query's best clusters in all segments
+[Seeds](scan-seeds.md) followed. A threshold at twice the final rank, given in advance, gains another 1.2 to 1.4. Scanning each query's best clusters in all segments
 first might get half of that, but needs every segment's encoded queries at once. Reading 24 of a tile's 80 lines takes twice as long as
 reading 24 adjacent ones, so an array for each stage would help single queries. Encoding and planning still cost about 3 µs for each query and segment.
 
@@ -92,6 +92,7 @@ reading 24 adjacent ones, so an array for each stage would help single queries. 
 
 docs/benchmarks.md has the figures with clusters. The SIFT batch with AVX-512 is at 5.9 times FAISS, where 0.1.0 had 9.1 on the same processor
 family. The two were not run in turn. Fitting structures to queries had cost up to 25% there, and the rest is not explained.
+[scan-seeds.md](scan-seeds.md) later ran the scanners in turn.
 
 The table gives FAISS's median milliseconds over those of one node. Random and SIFT have 4M rows of 128
 dimensions. The AMD EPYC (family 25, without AVX-512) ran nothing else, and had three runs. The Intel guest (family

@@ -173,3 +173,58 @@ fn add_seed_rows(
     }
     collector.add_seed_estimates(estimates);
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use arrow::buffer::BooleanBuffer;
+    use pinrank_core::{Metric, compute_score};
+    use rand::prelude::*;
+
+    use super::*;
+    use crate::scan::collector::Mode;
+    use crate::scan::plan::{Coverage, plan_passes};
+    use crate::{ScanQuery, ScanTarget, SegmentIndex};
+
+    #[test]
+    fn a_seed_gives_a_threshold_just_below_the_kth_matching_score() {
+        let (rng, dimension, cluster_count, k) = (&mut StdRng::seed_from_u64(1), 64, 100, 10);
+        let mut add_noise = |vector: &[f32], amplitude: f32| {
+            Vec::from_iter(
+                vector.iter().map(|value| value + rng.random_range(-amplitude..amplitude)),
+            )
+        };
+        let centers =
+            Vec::from_iter((0..cluster_count).map(|_| add_noise(&vec![0.0; dimension], 1.0)));
+        let rows =
+            Vec::from_iter(centers.iter().cycle().take(20_000).map(|row| add_noise(row, 0.3)));
+        for metric in [Metric::Cosine, Metric::Dot, Metric::L2] {
+            let ids = (0..rows.len() as i64).collect();
+            let index = SegmentIndex::build(metric, dimension, rows.concat().into(), ids);
+            let index = Arc::new(index.optimize().unwrap());
+            // The filter removes the best cluster of every second query.
+            let selection = BooleanBuffer::collect_bool(rows.len(), |row| row % 2 == 0);
+            let filter = Some(Arc::new(index.create_mask(&selection)));
+            let targets: Arc<[_]> = Arc::new([ScanTarget { filter, ..ScanTarget::new(index) }]);
+            let queries = Vec::from_iter(centers[..20].iter().map(|center| ScanQuery {
+                vector: add_noise(center, 0.3),
+                k,
+                min_score: None,
+                targets: targets.clone(),
+            }));
+            for kernel in Kernel::list_supported() {
+                let create_collector = |query| Collector::new(kernel, query, k, Mode::Speculative);
+                let collectors = Vec::from_iter(queries.iter().map(create_collector));
+                let passes = plan_passes(&collectors, Coverage::Full);
+                Seeder::new(&passes, &collectors).run_tasks(kernel, &collectors, &|| ());
+                for collector in &collectors {
+                    let scores = (selection.set_indices())
+                        .map(|row| compute_score(metric, &collector.query.vector, &rows[row]));
+                    let rank = scores.filter(|&score| score >= collector.get_threshold()).count();
+                    assert!((k..10 * k).contains(&rank), "{kernel} {metric}: rank {rank}");
+                }
+            }
+        }
+    }
+}
