@@ -31,7 +31,8 @@ pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(LISTEN_BACKLOG)
 }
 
-pub(crate) async fn connect_socket(address: &str) -> io::Result<TcpStream> {
+/// Connects to `address` (`host:port`), with keepalives and without Nagle's algorithm.
+pub async fn connect_socket(address: &str) -> io::Result<TcpStream> {
     let mut outcome = Err(io::Error::other("the host name has no address"));
     for address in tokio::net::lookup_host(address).await? {
         outcome = async { create_socket(address)?.connect(address).await }.await;

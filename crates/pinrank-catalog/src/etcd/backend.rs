@@ -1,15 +1,19 @@
 //! The gRPC connection to one etcd member or embedded server.
 
 use std::collections::BTreeSet;
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::{StreamExt, stream};
+use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use pinrank_core::{Error, Result};
+use pinrank_rpc::connect_socket;
 use prost::Message;
+use tokio::time::timeout;
 use tonic::client::Grpc;
 use tonic::codegen::http::uri::PathAndQuery;
 use tonic::metadata::AsciiMetadataValue;
@@ -17,6 +21,7 @@ use tonic::transport::{Channel, ClientTlsConfig, Endpoint};
 use tonic::{Code, Status, Streaming};
 use tonic_prost::ProstCodec;
 
+use super::socket::CoalescingSocket;
 use super::status::AUTHENTICATION_DISABLED;
 use super::{CatalogConfig, Credential, check_etcd_version, wire};
 use crate::backend::{Backend, CallError, CallResult, Request, Response};
@@ -265,12 +270,18 @@ fn create_channel(
         Some(tls) => Endpoint::from_shared(format!("https://{address}"))?.tls_config(tls)?,
         None => Endpoint::from_shared(format!("http://{address}"))?,
     };
+    let address: Arc<str> = address.into();
+    let connect = move |_| {
+        let address = address.clone();
+        async move {
+            let socket = timeout(CONNECT_TIMEOUT, connect_socket(&address)).await??;
+            io::Result::Ok(TokioIo::new(CoalescingSocket::new(socket)))
+        }
+    };
     Ok(endpoint
-        .connect_timeout(CONNECT_TIMEOUT)
-        .tcp_keepalive(Some(3 * KEEPALIVE_INTERVAL))
         .http2_keep_alive_interval(KEEPALIVE_INTERVAL)
         .keep_alive_timeout(KEEPALIVE_TIMEOUT)
-        .connect_lazy())
+        .connect_with_connector_lazy(tower::service_fn(connect)))
 }
 
 fn create_request<T>(message: T, token: Option<Token>) -> tonic::Request<T> {

@@ -3,6 +3,7 @@
 mod backend;
 mod config;
 mod convert;
+mod socket;
 pub(crate) mod status;
 mod version;
 pub(crate) mod wire;
