@@ -158,9 +158,10 @@ machines. The limit now falls only if every search for 200 ms has met a backlog,
 was interactive, which put 480 expensive queries ahead of editors when 60 batches started. It now waits in the batch queue,
 ahead of longer slices. Beside saturated editors the first row then took 2 s, so that slice now has 2 queries and its own pass.
 
-A search that starts before its pin is ranked twice if a commit intervenes, which is 7% of the work. Under a backlog it now waits up to
-60 ms for the pin. It used to wait without limit once half the permits were taken; during an etcd election those searches kept their
-permits, and 1,262 were refused.
+A search that starts before its pin is ranked twice if a commit intervenes, which is 7% of the work. Once half the permits were taken, it
+used to wait for the pin instead; during an etcd election those searches kept their permits, and 1,262 were refused. A wait of at most
+60 ms replaced that, and was removed too. Now every search starts at once, and returns its permit if it ends before its pin.
+search-overload.md has the present limit.
 
 ## Size
 
