@@ -14,35 +14,32 @@ use tokio::time::Instant;
 /// proportion to its slowness, and always the same shards, which its passes then need not read.
 const SHEDDING_FACTORS: (f64, f64) = (1.1, 1.7);
 /// Added to every delay. Smaller differences do not pay for another part.
-const DELAY_TOLERANCE: Duration = Duration::from_millis(10);
+const DELAY_TOLERANCE: Duration = Duration::from_millis(15);
 /// A node whose parts take less than this sheds nothing: it is not what a search waits for.
 const MIN_SHEDDING_DELAY: Duration = Duration::from_millis(20);
-/// An older report says nothing, so a node that has been avoided gets another chance.
+/// An older report says nothing, so a node that has been avoided gets another chance. Delays are
+/// averaged over about as long: shedding that follows each swing of a queue amplifies it.
 const MAX_SAMPLE_AGE: Duration = Duration::from_secs(1);
-/// Shedding that follows each swing of a queue amplifies it. So the last report has only this
-/// weight, against the mean over about [`MAX_SAMPLE_AGE`].
-const LAST_SAMPLE_WEIGHT: f64 = 1.0 / 3.0;
 
 /// The delays that one node has reported.
 #[derive(Default)]
 pub(super) struct DelayEstimate {
     sample_time: Option<Instant>,
-    /// Logarithms of seconds, with the tolerance.
-    last: f64,
+    /// Of the logarithms of seconds, with the tolerance.
     mean: f64,
 }
 
 impl DelayEstimate {
     pub fn record_delay(&mut self, delay: Duration, now: Instant) {
         let elapsed = self.sample_time.replace(now).map_or(MAX_SAMPLE_AGE, |time| now - time);
-        self.last = (delay + DELAY_TOLERANCE).as_secs_f64().ln();
-        self.mean += (self.last - self.mean) * elapsed.div_duration_f64(MAX_SAMPLE_AGE).min(1.0);
+        let sample = (delay + DELAY_TOLERANCE).as_secs_f64().ln();
+        self.mean += (sample - self.mean) * elapsed.div_duration_f64(MAX_SAMPLE_AGE).min(1.0);
     }
 
     /// Returns a cost for [`should_shed`].
     pub fn get_cost(&self, now: Instant) -> Option<f64> {
         self.sample_time.filter(|&time| now - time <= MAX_SAMPLE_AGE)?;
-        Some((self.mean + LAST_SAMPLE_WEIGHT * (self.last - self.mean)).exp())
+        Some(self.mean.exp())
     }
 }
 
@@ -75,7 +72,7 @@ mod tests {
         for (delays_ms, age, expected_count) in [
             ((19, 1), 0, 0),
             ((22, 20), 0, 0),
-            ((32, 20), 0, 512),
+            ((34, 20), 0, 512),
             ((50, 20), 0, 1024),
             ((50, 20), 2, 0),
         ] {

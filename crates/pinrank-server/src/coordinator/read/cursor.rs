@@ -47,7 +47,7 @@ pub(super) struct Cursor {
 }
 
 enum RowOrder {
-    Ranked(RankedRows),
+    Ranked(Box<RankedRows>),
     Selected(SelectedRows),
 }
 
@@ -109,7 +109,7 @@ impl Cursor {
         let (row_counts, order) = if request.query_count().is_some() {
             let rows =
                 RankedRows::open(search.clone(), snapshot.clone(), request, &columns[1..]).await?;
-            (rows.row_counts().to_vec(), RowOrder::Ranked(rows))
+            (rows.row_counts().to_vec(), RowOrder::Ranked(Box::new(rows)))
         } else {
             let rows = SelectedRows::open(&search, &snapshot, request).await?;
             (vec![rows.row_count()], RowOrder::Selected(rows))
