@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use parking_lot::Mutex;
 use pinrank_core::{Error, LeaseId, Result};
@@ -14,12 +15,16 @@ use super::plan::create_plan_block;
 use crate::context::NodeContext;
 
 /// The requested block and those after it.
-const CONCURRENT_BLOCK_COUNT: usize = 4;
+const MAX_CONCURRENT_BLOCK_COUNT: usize = 4;
+/// A result with blobs reads one more block ahead after each this many. Its client first fills its
+/// window, and the takes of streams that start together delay interactive replies.
+const BLOCKS_PER_READ_AHEAD_STEP: usize = 6;
 
 pub(super) struct BlockReader {
     context: Arc<NodeContext>,
     cursor: Arc<Cursor>,
     pub lease: LeaseId,
+    request_count: AtomicUsize,
     /// Consecutive blocks that no caller has requested yet.
     pending_blocks: Mutex<VecDeque<PendingBlock>>,
 }
@@ -31,7 +36,8 @@ struct PendingBlock {
 
 impl BlockReader {
     pub fn new(context: Arc<NodeContext>, cursor: Cursor, lease: LeaseId) -> Self {
-        Self { context, cursor: Arc::new(cursor), lease, pending_blocks: Mutex::default() }
+        let (request_count, pending_blocks) = Default::default();
+        Self { context, cursor: Arc::new(cursor), lease, request_count, pending_blocks }
     }
 
     /// Returns a block of at least one row, from row `offset` of the whole result.
@@ -49,7 +55,10 @@ impl BlockReader {
                 self.start_block(offset)?
             }
         };
-        while blocks.len() + 1 < CONCURRENT_BLOCK_COUNT
+        let request_count = self.request_count.fetch_add(1, Ordering::Relaxed);
+        while blocks.len() + 1 < MAX_CONCURRENT_BLOCK_COUNT
+            && (self.cursor.blob_columns().is_empty()
+                || blocks.len() < request_count / BLOCKS_PER_READ_AHEAD_STEP)
             && let next_offset = blocks.back().unwrap_or(&block).rows.end
             && next_offset < self.cursor.header().range.end
             // The error is repeated when its block is requested.
