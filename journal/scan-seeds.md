@@ -82,3 +82,7 @@ Scan threads are 96% of the server's CPU time in that request. We attribute the 
 
 The profile has no other item above 4%. The quota matters more: a node finds 17 hits 1.15 to 1.35 times as fast as 50 (not timed in turn).
 A small pass could only gain from fewer bytes, of which the error norms of unused stages are about a tenth.
+
+On the cluster, with 3.1M rows and 6 scan threads a node, passes of 6 to 10 queries took 6.6 to 7.3 ms before the seeds, and passes of 7 to 12 took 7.4 to 7.8 ms
+with them. So no gain showed at that size. Those times are about 23 GB/s for a node at every pass size, which suggests that the
+hosts' memory bandwidth limits them. We did not verify that.

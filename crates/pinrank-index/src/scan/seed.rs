@@ -57,7 +57,7 @@ impl<'a, 'b> Seeder<'a, 'b> {
         let compute_fraction = |(collector, match_count): (&Collector, f64)| {
             let row_count =
                 (MIN_SEED_ROWS + SEED_ROWS_PER_HIT * collector.query.k.min(MAX_SEEDED_K)) as f64;
-            if collector.needs_seed() { row_count / match_count } else { 0.0 }
+            if collector.needs_seed() { f64::min(row_count / match_count, 1.0) } else { 0.0 }
         };
         let fractions = iter::zip(collectors, match_counts).map(compute_fraction).collect();
         Self { tasks, next_task: AtomicUsize::new(0), fractions }
