@@ -39,3 +39,26 @@ for the slowest of 16 nodes, so refits that are spread over time would delay mor
 
 Switching the background threads to the idle scheduling class in every other second lowered a part's time by about a tenth, but
 they also did a third less work. On a saturated machine they would hardly run, and compaction waits for them, so they keep their niceness.
+
+## Compaction outputs that inherit a feed
+
+A job that runs while a feed patches its inputs publishes its output with those patches. Every part on that node then waited while
+111,000 values were converted to filter codes: 52 to 75 ms, or about 540 ns each. Each value needed a search of the patches, and a rank in a bitmap.
+The values are now read one patch file at a time, and their positions are a sorted array. The editors' p99 in such a second was 125 and 158 ms before, and
+31 and 143 after. In the last run the load generator shared its cores with a profiler, and the node logged no long wait for codes.
+
+## Downloads
+
+In two runs on real machines, a node was hedged 6 and 9 times in a window of 10 s without a compaction output to load, and 19 to 37 times with one or two.
+Its parts took only a tenth longer, so the delay came before they were timed. Two causes are plausible, and both were removed without telling them apart:
+
+- A runtime thread copied the file into memory that had never been touched. A blocking thread now touches it first.
+- 8 MiB of the file were in flight, ahead of the searches' messages. A background load now asks for 2 MiB at a time.
+
+The local setup reads a directory, so it shows neither. This change is unverified until it has run on separate machines.
+
+## What remains
+
+With all of the above, the first second had a p50 / p99 of 17 / 33 ms against 10 / 15 three seconds later (4 scan threads on 6 hyperthreads, one run).
+After a restart from local files it had 6 to 9 / 17 to 80, against 5 to 7 / 11 to 14 (six runs). So no warm-up pass was built: it would find nothing cold here.
+Until segments are merged and refitted, a query costs up to 1.45 times as much.

@@ -153,3 +153,6 @@ Purges remain during compaction, because mimalloc does not prefer resident memor
 
 **A budget must hold the replaced segments too.** With 750MiB for 1.55M rows, batches that still read the version before a compaction
 evicted the new segments, and searches evicted the old ones. The node loaded 9 segments a second, and searches stalled for up to 3 s.
+
+With 3.1M rows and 2000MiB, one local node then peaked at 2,508 MiB, purged twice in 50 s of compaction, and had under 100 page faults a second before the first
+purge, against 5,000 to 19,000. On real machines the largest of 32 nodes peaked at 2,717 MiB: one load can pass the limit before a purge ends.

@@ -182,3 +182,20 @@ queries over 1.56M rows takes 4.8, 15 and 25 core-ms. So a pass of its own costs
 
 A batch request of under 16 queries now joins the interactive queue, as long as the batch work in that queue fits in one time slice of 3 ms.
 Other requests queue as before, so batches that start together or an overloaded node add no more than that to a pass.
+
+With 31 such requests a second, evenly spaced, the editors' p50 was 6.2, 5.8 and 6.5 ms, against 6.3, 6.6 and 6.7 with separate passes (1.55M rows,
+4 scan threads, in turn). With 15 jobs in phase, most requests exceed the time slice, and there was no difference.
+
+## The time of a part outside the pass
+
+With 690 parts a second, 22 attached rows each and all rows in files, the runtime's threads took 0.43 ms a part, or a ninth of the node's CPU.
+
+| Step | Share |
+| --- | --- |
+| Gathering and encoding attached rows, of which reading their records is about half | 47% |
+| Sleeping, waking and sending | About 20% |
+| Finding each segment's filter codes, with 50 to 75 segments | About 10% |
+| Parsing new filters | 8% |
+
+No step is worth more than 2% of the node, so none was rewritten. Two runtime threads instead of six (`TOKIO_WORKER_THREADS=2`) lowered that CPU by 9 to 21%
+and the p50 by 4 to 10% in three pairs of runs. It is not the default: on real machines messages take 1.2 cores at a third of capacity, so two threads would probably limit an overloaded node.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use futures::{StreamExt, TryStreamExt, stream};
-use pinrank_core::blocking::run_computation;
+use pinrank_core::blocking::{run_blocking, run_computation};
 use pinrank_core::{
     BlobHandle, Error, ErrorCode, FileId, FileRef, GroupId, Result, compute_checksum,
 };
@@ -25,6 +25,7 @@ const HEDGE_DELAY: Duration = Duration::from_millis(25);
 const MIN_BYTES_PER_SECOND: f64 = 20e6;
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(10);
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
+const PAGE_BYTES: usize = 4096;
 const CONCURRENT_CHUNK_COUNT: usize = 4;
 const CONCURRENT_EXTENT_COUNT: usize = 16;
 
@@ -40,11 +41,18 @@ struct Extent {
     length: usize,
     /// The length and checksum of each part.
     parts: Vec<(usize, u32)>,
+    /// The number of chunks that are requested from a worker at once.
+    concurrency: usize,
 }
 
 impl Extent {
     fn new(file_id: FileId, group: GroupId, offset: u64, length: usize, checksum: u32) -> Self {
-        Self { file_id, group, offset, length, parts: vec![(length, checksum)] }
+        let parts = vec![(length, checksum)];
+        Self { file_id, group, offset, length, parts, concurrency: CONCURRENT_CHUNK_COUNT }
+    }
+
+    fn from_file(file: &FileRef) -> Self {
+        Self::new(file.id, file.group, 0, file.length as usize, file.checksum)
     }
 
     /// Splits `bytes`, which came from `source`, into the verified parts.
@@ -67,7 +75,11 @@ impl Extent {
 }
 
 pub(crate) async fn read_file(context: &Context, file: &FileRef) -> Result<Bytes> {
-    let extent = Extent::new(file.id, file.group, 0, file.length as usize, file.checksum);
+    Ok(read_extent(context, Arc::new(Extent::from_file(file))).await?.remove(0))
+}
+
+pub(crate) async fn read_file_in_background(context: &Context, file: &FileRef) -> Result<Bytes> {
+    let extent = Extent { concurrency: 1, ..Extent::from_file(file) };
     Ok(read_extent(context, Arc::new(extent)).await?.remove(0))
 }
 
@@ -202,8 +214,8 @@ async fn read_from_worker(
         read_at(0).await?
     } else {
         let starts = (0..extent.length).step_by(MAX_READ_BYTES);
-        let mut chunks = stream::iter(starts).map(read_at).buffered(CONCURRENT_CHUNK_COUNT);
-        let mut bytes = BytesMut::with_capacity(extent.length);
+        let mut chunks = stream::iter(starts).map(read_at).buffered(extent.concurrency);
+        let mut bytes = allocate_resident_buffer(extent.length).await?;
         while let Some(chunk) = chunks.try_next().await? {
             bytes.extend_from_slice(&chunk);
         }
@@ -215,6 +227,19 @@ async fn read_from_worker(
         let _ = context.rpc_client.call(address, &VerifyFile(extent.file_id), REPORT_TIMEOUT).await;
     }
     outcome
+}
+
+/// Returns an empty buffer whose pages are already mapped. Faulting them in can take most of a second
+/// on a virtual machine, and a runtime thread that waits for that delays other requests.
+async fn allocate_resident_buffer(capacity: usize) -> Result<BytesMut> {
+    run_blocking(move || {
+        let mut bytes = BytesMut::with_capacity(capacity);
+        for page in bytes.spare_capacity_mut().chunks_mut(PAGE_BYTES) {
+            page[0].write(1);
+        }
+        Ok(bytes)
+    })
+    .await
 }
 
 /// Reads unverified bytes from one worker.

@@ -154,6 +154,12 @@ impl Storage {
         Box::pin(read::read_file(&self.context, file)).await
     }
 
+    /// Like [`Self::read_file`], but slower: it keeps so few bytes in flight that other messages to
+    /// this node hardly queue behind them.
+    pub async fn read_file_in_background(&self, file: &FileRef) -> Result<Bytes> {
+        Box::pin(read::read_file_in_background(&self.context, file)).await
+    }
+
     /// Reads and verifies blobs, and returns them in the order of `handles`. Consecutive handles
     /// that are adjacent in a pack share one read.
     pub async fn read_blobs(&self, handles: &[BlobHandle]) -> Result<Vec<Bytes>> {

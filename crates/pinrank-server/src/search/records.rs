@@ -12,6 +12,7 @@ use pinrank_core::blocking::run_blocking;
 use pinrank_core::{Error, Result, compute_checksum};
 
 use super::local_files::{FileKind, SegmentFiles};
+use super::metrics;
 
 /// What a record adds to its contents.
 pub(super) const CHECKSUM_BYTES: usize = size_of::<u32>();
@@ -92,6 +93,7 @@ impl RecordReader {
                 }
                 // From the first miss on, the disk serves all remaining reads in parallel.
                 if !std::mem::replace(&mut has_prefetched, true) {
+                    metrics::UNCACHED_READS.inc();
                     runs.clone().for_each(|run| prefetch_bytes(&self.file, locate_run(run)));
                 }
                 let read = self.file.read_exact_at(&mut buffer, range.start);

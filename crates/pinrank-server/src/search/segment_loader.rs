@@ -107,7 +107,10 @@ impl SegmentLoader {
             Some(loaded) => loaded,
             None => {
                 let segment = source.segment;
-                let bytes = self.storage.read_file(&segment.file).await?;
+                let bytes = match promotion.is_cancelled() {
+                    true => self.storage.read_file(&segment.file).await?,
+                    false => self.storage.read_file_in_background(&segment.file).await?,
+                };
                 run_load_step(promotion, move || {
                     let (id_index, columns) = Segment::decode(bytes, &segment)?.into_parts();
                     create_segment(id_index, SegmentRows::Memory(columns.into()))

@@ -32,6 +32,7 @@ async fn check_conformance(storage: &Storage, table: &FileTable, missing_code: E
 
     for (file, bytes) in files.iter().zip(&contents) {
         assert!(storage.read_file(file).await.unwrap() == bytes);
+        assert!(storage.read_file_in_background(file).await.unwrap() == bytes);
     }
     check_blob_reads(storage, files[0]).await;
     let local_file = storage.open_local(files[0].id, files[0].group).await.unwrap();
