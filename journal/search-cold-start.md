@@ -59,6 +59,17 @@ The local setup reads a directory, so it shows neither. This change is unverifie
 
 ## What remains
 
-With all of the above, the first second had a p50 / p99 of 17 / 33 ms against 10 / 15 three seconds later (4 scan threads on 6 hyperthreads, one run).
-After a restart from local files it had 6 to 9 / 17 to 80, against 5 to 7 / 11 to 14 (six runs). So no warm-up pass was built: it would find nothing cold here.
+Three runs of each build in turn, with 4 scan threads on 6 hyperthreads, 1000MiB, 31 batch requests and 5 takedowns a second. The later build
+also has other changes of the scan and of takedowns.
+
+| | d6cd6b0 | With all of the above |
+| --- | --- | --- |
+| First second, p50 / p99 ms | 262 and 432 with refusals; 279 / 599 | 15 / 43, 13 / 29, 11 / 28 |
+| First 10 s, p99 ms | 565, 800, 511 | 24, 23, 29 |
+| Peak resident MiB | 1,814, 1,807, 1,748 | 1,310, 1,285, 1,349 |
+
+On real machines, a build with only the first two sections still had a p50 of 472 ms in its first second. Eight nodes refused parts for up to half a
+second, probably because the log entry of a compaction was a file on a busy worker. Such entries now stay in the catalog.
+
+After a restart from local files, the first second had 6 to 9 / 17 to 80, against 5 to 7 / 11 to 14 (six runs). So no warm-up pass was built: it would find nothing cold here.
 Until segments are merged and refitted, a query costs up to 1.45 times as much.
