@@ -69,7 +69,8 @@ also has other changes of the scan and of takedowns.
 | Peak resident MiB | 1,814, 1,807, 1,748 | 1,310, 1,285, 1,349 |
 
 On real machines, a build with only the first two sections still had a p50 of 472 ms in its first second. Eight nodes refused parts for up to half a
-second, probably because the log entry of a compaction was a file on a busy worker. Such entries now stay in the catalog.
+second, probably because the log entry of a compaction was a file on a busy worker. Such entries now stay in the catalog. In the next run, with
+more search nodes and other changes too, the first second had 52 / 126 ms and the first 10 s had 38 / 86.
 
 After a restart from local files, the first second had 6 to 9 / 17 to 80, against 5 to 7 / 11 to 14 (six runs). So no warm-up pass was built: it would find nothing cold here.
 Until segments are merged and refitted, a query costs up to 1.45 times as much.
