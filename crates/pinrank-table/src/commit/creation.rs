@@ -10,6 +10,7 @@ use pinrank_core::{Error, ErrorCode, Result, TableSchema};
 
 use super::Readiness;
 use super::execution::MAX_CONFIRMATION_AGE;
+use super::fence::convert_unfenced_error;
 use super::placement::SegmentPlacement;
 use super::request_log::{RequestId, RequestKey, RequestRecord, mark_outcome_unknown};
 use super::{TableWriter, metrics};
@@ -21,6 +22,18 @@ use crate::patch::ValueKey;
 impl TableWriter {
     /// Creates table `name`, with the rows of `batches` as version 1.
     pub async fn create_table(
+        &self,
+        name: &str,
+        schema: Arc<TableSchema>,
+        retention: Retention,
+        batches: impl Stream<Item = Result<RecordBatch>> + Send,
+        request_id: Option<String>,
+    ) -> Result<Acknowledgment> {
+        let creation = self.commit_creation(name, schema, retention, batches, request_id);
+        creation.await.map_err(convert_unfenced_error)
+    }
+
+    async fn commit_creation(
         &self,
         name: &str,
         schema: Arc<TableSchema>,

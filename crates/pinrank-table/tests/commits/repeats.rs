@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use pinrank_core::ErrorCode;
-use pinrank_core::api::{Delete, WriteRows};
+use futures::stream;
+use pinrank_core::api::{Delete, Retention, WriteRows};
+use pinrank_core::{Error, ErrorCode};
 use serde_json::json;
 use tokio::time::timeout;
 
@@ -115,4 +116,18 @@ async fn a_write_with_a_table_id_does_not_reach_a_table_that_took_the_name() {
         assert_eq!(node.writer.delete(dry_run).await.unwrap_err().code, expected);
     }
     assert_eq!(cluster.get_head().await.id.version, 1);
+}
+
+/// A worker answers `CONFLICT` for a file of an expired upload, and clients take that code as final.
+#[tokio::test(start_paused = true)]
+async fn a_conflict_during_the_upload_of_one_attempt_is_not_a_final_refusal() {
+    let (cluster, node) = Cluster::start_with_table(&create_rows(0..3, 0)).await;
+    let create_input = || stream::iter([Err(Error::conflict("a file was deleted"))]);
+    let (schema, retention) =
+        (cluster.get_head().await.schema.clone(), Retention { versions: 1, seconds: 0 });
+    let outcomes = [
+        node.writer.upsert(create_command(None), create_input()).await,
+        node.writer.create_table("other", schema, retention, create_input(), None).await,
+    ];
+    assert_eq!(outcomes.map(|outcome| outcome.unwrap_err().code), [ErrorCode::Unavailable; 2]);
 }
