@@ -142,6 +142,44 @@ def test_every_version_equals_the_oracle(tmp_path, search_memory):
         check_filters(random, table, empty_version, empty_rows, filters)
 
 
+@pytest.mark.parametrize("search_memory", ["1GB", "20MB"])
+def test_predicates_of_writes_select_the_rows_of_the_oracle(tmp_path, search_memory):
+    random, names = np.random.default_rng(3), ["day", "agency", "fee"]
+    with Cluster(tmp_path / "cluster", f"--search-memory={search_memory}", node_count=1) as cluster:
+        rows, added = generate_rows(random, 0), generate_rows(random, ROW_COUNT)
+        table = create_table(cluster.connect_client(), "photos", rows)
+        table.upsert(added)
+        rows = pa.concat_tables([rows, added]).select(["id", "caption", *names])
+        wait_until(lambda: search_memory == "1GB" or count_files(cluster, "rows") > 0)
+        snapshots = [(table.pin(), rows)]
+        constants = [("day", None), ("agency", "agency305"), ("day", 1 << 40), ("fee", -0.0)]
+        for step in range(24):
+            name = names[step % len(names)]
+            is_changed = random.random(len(rows)) < random.choice([0.001, 0.5])
+            values = generate_column(random, name, len(rows))
+            _, rows = merge_values(table, rows, name, is_changed, values)
+            where, expression = generate_filters(random, rows)[int(random.integers(6))]
+            is_match = pc.is_in(rows["id"], rows.filter(expression)["id"].combine_chunks())
+            if step % 5 == 4:
+                # The bound leaves rows for the later steps.
+                max_id = int(random.integers(ROW_COUNT))
+                is_match = pc.and_(is_match, pc.less(rows["id"], max_id))
+                commit = table.delete(where=f"({where}) AND id < {max_id}")
+                rows = rows.filter(pc.invert(is_match))
+            else:
+                name, value = constants[step % 5]
+                commit = table.update({name: value}, where=where)
+                updated = pc.if_else(is_match, pa.scalar(value, rows[name].type), rows[name])
+                rows = replace_column(rows, name, updated.combine_chunks())
+            assert commit.row_count == pc.sum(is_match).as_py(), where
+            actual = table.scan(columns=rows.column_names).to_arrow().select(rows.column_names)
+            assert actual.sort_by("id").columns == rows.columns, where
+            snapshots.append((table.pin(), rows))
+            if step % 7 == 6:
+                snapshot, rows = snapshots[int(random.integers(step))]
+                table.restore_version(snapshot.version)
+
+
 def test_new_filters_read_each_value_once(tmp_path):
     random = np.random.default_rng(2)
     with Cluster(tmp_path / "cluster", node_count=1) as cluster:

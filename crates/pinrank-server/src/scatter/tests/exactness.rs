@@ -1,3 +1,5 @@
+use std::sync::Arc;
+
 use futures::future::join_all;
 use pinrank_core::api::RowSelector;
 use pinrank_core::{ErrorCode, FileId, Metric};
@@ -5,6 +7,7 @@ use pinrank_table::{LogEntry, RowAddress, RowSource};
 
 use super::cluster::TestCluster;
 use super::table::{TestTable, list_live_rows};
+use crate::scatter::quota::QuotaPolicy;
 use crate::scatter::{Priority, RankRequest};
 
 #[tokio::test(flavor = "multi_thread")]
@@ -44,8 +47,11 @@ async fn concurrent_requests_see_only_their_own_versions() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn bursts_and_ties_beyond_the_quota_are_complete() {
-    // Interactive searches start without a quota.
-    let priority = Priority::Batch;
+    verify_bursts_and_ties(Priority::Interactive).await;
+    verify_bursts_and_ties(Priority::Batch).await;
+}
+
+async fn verify_bursts_and_ties(priority: Priority) {
     let mut cluster = TestCluster::start().await;
     let _nodes = cluster.add_nodes(8, Some(0)).await;
     let mut table = TestTable::create(&cluster, Metric::L2).await;
@@ -57,6 +63,12 @@ async fn bursts_and_ties_beyond_the_quota_are_complete() {
         };
         let burst = table.generate_vectors(150).iter().map(add_noise).collect();
         table.append_segment(burst).await;
+    }
+    // Interactive searches start without a quota, and learn one as small as a batch's first.
+    for k_exponent in 0..10 {
+        let policy = Arc::new(QuotaPolicy::new(1 << k_exponent, Priority::Batch).into());
+        let policy_key = (table.snapshot.id.table_id, k_exponent, priority);
+        cluster.search.state.quota_policies.insert(policy_key, policy);
     }
     for (k, percent) in [(20, 100), (50, 100), (100, 50), (200, 100), (500, 100), (700, 90)] {
         let mut request = RankRequest { priority, ..table.create_request(3, k, percent) };
