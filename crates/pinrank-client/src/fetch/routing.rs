@@ -24,6 +24,9 @@ const MAX_TRANSFER_BYTES: usize = 1 << 20;
 /// More queued jobs for each worker double that limit, which saves CPU time. Queues are this long
 /// only with few workers. Many small workers need the concurrency of smaller requests to fill a link.
 const LONG_QUEUE_JOB_COUNT: usize = 128;
+/// A worker is silent until it has downloaded all objects of a request, 16 at a time. With more, a
+/// slow bucket would make it seem dead.
+const MAX_TRANSFER_REFERENCE_COUNT: usize = 128;
 /// Lets one worker send on several cores, but not occupy all of a stream's transfers.
 const MAX_TRANSFERS_PER_WORKER: usize = 8;
 /// Bounds the CPU time of one request on a worker that is the worse replica of most of its blobs.
@@ -211,7 +214,9 @@ impl Routes {
         let max_bytes = MAX_TRANSFER_BYTES * if has_long_queues { 2 } else { 1 };
         let mut offers = std::mem::take(&mut self.workers[worker_index].offers);
         let (mut jobs, mut skipped_offers, mut byte_count) = (Vec::new(), Vec::new(), 0);
+        let mut reference_count = 0;
         while jobs.len() < MAX_FETCH_BLOB_COUNT
+            && reference_count < MAX_TRANSFER_REFERENCE_COUNT
             && skipped_offers.len() < MAX_SKIPPED_JOB_COUNT
             && let Some(position) = offers.pop_front()
         {
@@ -225,6 +230,7 @@ impl Routes {
                 skipped_offers.push(position);
                 break;
             }
+            reference_count += usize::from(job.slot.signed_handle().handle.is_reference());
             jobs.extend(self.jobs.remove(&position));
         }
         skipped_offers.into_iter().rev().for_each(|position| offers.push_front(position));
@@ -261,9 +267,10 @@ mod tests {
     use super::*;
     use crate::fetch::{BlobBuffer, BufferPool};
 
-    /// Returns two workers with the same 1,000 blobs of one byte, and a job for each blob.
-    fn create_routes() -> (Routes, Arc<BlobBuffer>, impl Iterator<Item = Job>) {
-        let handle = BlobHandle { length: 1, ..BlobHandle::EMPTY };
+    const HANDLE: BlobHandle = BlobHandle { length: 1, ..BlobHandle::EMPTY };
+
+    /// Returns two workers with the same 1,000 blobs of `handle`, and a job for each blob.
+    fn create_routes(handle: BlobHandle) -> (Routes, Arc<BlobBuffer>, impl Iterator<Item = Job>) {
         let signed = SignedHandle::sign(&get_secret(), LeaseId([0; 16]), handle);
         let buffer = BlobBuffer::new(vec![signed; 1000], BufferPool::default().add_budget(1024));
         let mut routes = Routes::new();
@@ -277,7 +284,7 @@ mod tests {
 
     /// Returns how many jobs the first worker takes if its transfers last `duration_ms`.
     fn count_taken_jobs(duration_ms: u64, other_transfer_count: usize) -> usize {
-        let (mut routes, _, jobs) = create_routes();
+        let (mut routes, _, jobs) = create_routes(HANDLE);
         jobs.take(200).for_each(|job| routes.queue_job(job));
         routes.workers[0].record_transfer(1 << 20, Duration::from_millis(duration_ms));
         routes.workers[1].record_transfer(1 << 20, Duration::from_millis(100));
@@ -294,8 +301,18 @@ mod tests {
     }
 
     #[test]
+    fn request_has_fewer_references_than_stored_blobs() {
+        let job_counts = [HANDLE, HANDLE.into_reference(1)].map(|handle| {
+            let (mut routes, _, jobs) = create_routes(handle);
+            jobs.for_each(|job| routes.queue_job(job));
+            routes.take_jobs(0, Instant::now()).len()
+        });
+        assert_eq!(job_counts, [1000, MAX_TRANSFER_REFERENCE_COUNT]);
+    }
+
+    #[test]
     fn obsolete_hedge_to_a_paused_worker_does_not_block_later_jobs() {
-        let (mut routes, buffer, mut jobs) = create_routes();
+        let (mut routes, buffer, mut jobs) = create_routes(HANDLE);
         routes.queue_job(Job { excluded_workers: vec![0], ..jobs.next().unwrap() });
         routes.queue_job(jobs.next().unwrap());
         routes.workers[1].transfer_count = MAX_TRANSFERS_PER_WORKER;
