@@ -59,7 +59,7 @@ After an election, the searches of up to 3 s have all ended before their pins, a
 | They take ordinary permits | They fill the limit, and new searches are refused although the rate is normal. That was the 896 refusals of search-capacity.md |
 | They run at batch priority | Each part is then a message of its own: about 17,000 for each coordinator |
 | Answer from the outdated version if the commit came after the search | Nothing but clocks can tell that |
-| Only searches that have returned their permit wait for one of 32 (chosen) | Under overload a ranking outlasts its pin, so none enters this queue. If the catalog is also slower than the rankings, only the memory budget bounds it |
+| Only searches that have returned their permit wait for one of 32 (chosen) | Under overload a ranking outlasts its pin, so none enters this queue. If the catalog is slower than the rankings, only the memory budget bounded it. So after 2 s in it, a search takes an ordinary permit or is refused |
 
 ### The coordinator's limit
 

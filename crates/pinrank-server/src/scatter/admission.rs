@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use pinrank_core::Result;
 use pinrank_rpc::plan::create_capacity_error;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use super::{SearchCluster, is_interactive_size};
 
@@ -20,6 +20,9 @@ const MIN_LIMIT: usize = 64;
 /// every search that has waited for it. Together they would be a standing queue, although no more
 /// searches arrive than usual.
 const MAX_READMITTED_COUNT: usize = MIN_LIMIT / 2;
+/// The queue after an election has drained by then. While pins take longer than rankings, more
+/// searches can be outdated than [`MAX_READMITTED_COUNT`] serve, and only this bounds their queue.
+const READMISSION_TIMEOUT: Duration = Duration::from_secs(2);
 /// A queue is standing if every ranking that ends in such a window has met it. So neither a burst
 /// nor a slow node that other replicas can relieve causes refusals.
 const WINDOW: Duration = Duration::from_millis(200);
@@ -43,14 +46,13 @@ impl SearchCluster {
     }
 
     /// Waits for a permit to repeat a search that has returned its own while it waited for the
-    /// catalog. It is not refused, and causes no refusal.
-    pub async fn readmit_search(&self) -> SearchPermit {
-        let permit = self.state.interactive_limit.readmissions.clone().acquire_owned().await;
-        SearchPermit { _permit: permit.expect("the semaphore is never closed") }
+    /// catalog. After [`READMISSION_TIMEOUT`], it is admitted or refused like a new search.
+    pub(crate) async fn readmit_search(&self) -> Result<SearchPermit> {
+        self.state.interactive_limit.acquire_repeat_permit().await
     }
 }
 
-/// An adaptive limit on the number of running searches. It does no I/O and reads no clock.
+/// An adaptive limit on the number of running searches.
 pub(super) struct ConcurrencyLimit {
     /// Also bounds the coordinator's own work when no ranking completes.
     max_limit: usize,
@@ -98,6 +100,13 @@ impl ConcurrencyLimit {
         }
     }
 
+    async fn acquire_repeat_permit(&self) -> Result<SearchPermit> {
+        match timeout(READMISSION_TIMEOUT, self.readmissions.clone().acquire_owned()).await {
+            Ok(Ok(permit)) => Ok(SearchPermit { _permit: permit }),
+            _ => self.try_acquire_permit(),
+        }
+    }
+
     /// Records a ranking, with the largest `backlog` among its nodes. The latency shows a queue
     /// anywhere on its path, and the backlog one that it has bypassed, such as that of filters.
     pub fn record_ranking(&self, latency: Duration, backlog: Duration, now: Instant) {
@@ -137,6 +146,15 @@ mod tests {
         let permits = Vec::from_iter(std::iter::from_fn(|| limit.try_acquire_permit().ok()));
         assert!(is_capacity_error(&limit.try_acquire_permit().unwrap_err()));
         permits.len()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn repeats_beyond_their_own_permits_are_admitted_or_refused_like_new_searches() {
+        let limit = ConcurrencyLimit::new(100, Duration::from_millis(100));
+        let repeats = futures::future::join_all((0..200).map(|_| limit.acquire_repeat_permit()));
+        let outcomes = timeout(2 * READMISSION_TIMEOUT, repeats).await.unwrap();
+        let refusals = outcomes.iter().filter(|item| item.as_ref().is_err_and(is_capacity_error));
+        assert_eq!(refusals.count(), 100 - MAX_READMITTED_COUNT);
     }
 
     #[test]

@@ -78,7 +78,7 @@ impl Coordinator {
                     let table_id = pin.snapshot().id.table_id;
                     self.speculations.table_ids.insert(request.table.clone(), table_id);
                     if permit.is_none() {
-                        permit = Some(self.search.readmit_search().await);
+                        permit = Some(self.search.readmit_search().await?);
                     }
                 }
                 open_cursor(pin.snapshot().clone(), barred_rows, request, reservation)
