@@ -38,7 +38,7 @@ pub use self::rank::{RankRequest, Ranking};
 use self::routes::RouteCache;
 pub use crate::search::Priority;
 use crate::search::SearchConfig;
-use crate::search::placement::{AssignmentWatch, ShardMapCache};
+use crate::search::placement::ShardMapCache;
 use crate::search::protocol::{FindIds, FindRows, RankRows, TakeRows};
 
 const MAX_QUOTA_POLICY_COUNT: u64 = 10_000;
@@ -76,8 +76,7 @@ impl SearchCluster {
         rpc_client: RpcClient,
         config: &SearchConfig,
     ) -> Self {
-        let routes =
-            Arc::new(RouteCache::new(AssignmentWatch::new(catalog), membership, rpc_client));
+        let routes = Arc::new(RouteCache::new(catalog, membership, rpc_client));
         let state = ClusterState {
             shard_maps: ShardMapCache::default(),
             ranks: Scatterer::start(routes.clone(), Lane::Search, config),

@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use parking_lot::Mutex;
-use pinrank_catalog::{Membership, NodeInfo};
+use pinrank_catalog::{Catalog, Membership, NodeInfo};
 use pinrank_core::{Error, NodeId, Result};
 use pinrank_rpc::RpcClient;
 use pinrank_table::ShardId;
@@ -12,6 +13,10 @@ use pinrank_table::ShardId;
 use super::lane::LaneLatencies;
 use super::remote_node::RemoteNode;
 use crate::search::placement::{Assignment, AssignmentWatch};
+
+/// Compaction jobs reach hundreds of workers in turn, and the catalog sends every move of a shard to
+/// each one that still watches.
+const WORKER_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Routes {
@@ -56,11 +61,9 @@ pub(super) struct RouteCache {
 }
 
 impl RouteCache {
-    pub fn new(
-        assignment: Arc<AssignmentWatch>,
-        membership: Membership,
-        rpc_client: RpcClient,
-    ) -> Self {
+    pub fn new(catalog: Catalog, membership: Membership, rpc_client: RpcClient) -> Self {
+        let is_worker = !membership.local_node().roles.coordinator;
+        let assignment = AssignmentWatch::new(catalog, is_worker.then_some(WORKER_IDLE_TIMEOUT));
         let (latencies, current, empty_assignment) = Default::default();
         Self { assignment, membership, rpc_client, latencies, current, empty_assignment }
     }
@@ -90,7 +93,9 @@ impl RouteCache {
         let get_node = |member: &NodeInfo| {
             let known = previous.find_index(member.id).map(|index| &previous.nodes[index]);
             known.filter(|node| node.address == member.address).cloned().unwrap_or_else(|| {
-                self.rpc_client.keep_connected(&member.address);
+                if self.membership.local_node().roles.coordinator {
+                    self.rpc_client.keep_connected(&member.address);
+                }
                 Arc::new(RemoteNode {
                     id: member.id,
                     address: member.address.clone(),

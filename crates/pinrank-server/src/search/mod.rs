@@ -104,7 +104,7 @@ impl SearchNode {
         let thread_count = config.thread_count;
         let tracker = Arc::new(OwnershipTracker {
             local_id: membership.local_node().id,
-            assignment: AssignmentWatch::new(tables.catalog().clone()),
+            assignment: AssignmentWatch::new(tables.catalog().clone(), None),
             heads: tables.subscribe_heads().await?,
             segments: segments.clone(),
             speed: Arc::new(run_blocking(move || Ok(SpeedMeter::new(thread_count))).await?),

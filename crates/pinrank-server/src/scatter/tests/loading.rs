@@ -3,11 +3,12 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::FutureExt;
-use pinrank_core::ErrorCode;
+use pinrank_catalog::{Membership, NodeInfo, Roles};
+use pinrank_core::{ErrorCode, NodeId};
 use pinrank_rpc::Router;
 use pinrank_rpc::testing::{bind_loopback, create_client};
 use pinrank_table::{LogEntry, Preloader, Readiness};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::cluster::{
@@ -273,4 +274,26 @@ async fn memory_budget_evicts_unused_segments_and_refuses_the_excess() {
     table.append_random_segments(&[3000; 8]).await;
     let error = cluster.search.rank(table.create_request(1, 10, 100)).await.unwrap_err();
     assert_eq!(error.code, ErrorCode::Overloaded);
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_worker_stops_watching_the_assignment_between_uses() {
+    let mut cluster = TestCluster::start().await;
+    cluster.add_mock_node(0, Router::new()).await;
+    let roles = Roles { fetch: true, ..Roles::default() };
+    let node = NodeInfo { id: NodeId([1; 16]), roles, ..cluster.membership.local_node().clone() };
+    let catalog = cluster.tables.catalog().clone();
+    let membership = Membership::join(catalog.clone(), node).await.unwrap();
+    let worker = SearchCluster::new(catalog, membership, create_client(), &create_config());
+    let has_assignment =
+        |search: &SearchCluster| search.state.routes.assignment.get_assignment().is_some();
+    for _ in 0..2 {
+        wait_until(|| has_assignment(&worker)).await;
+        for _ in 0..30 {
+            sleep(Duration::from_secs(1)).await;
+            assert!(has_assignment(&worker));
+        }
+        sleep(Duration::from_secs(30)).await;
+        assert!(!has_assignment(&worker) && has_assignment(&cluster.search));
+    }
 }
