@@ -19,7 +19,7 @@ was created before its trace became current. Both are fixed. Most causes below w
 | A compaction that overlapped a feed inherited its patches. Their bitmaps made the log entry a file, which the queue uploaded and every node read, and their values were not preloaded | Entries stay in the catalog up to 64 KiB instead of 16, and the patches are preloaded |
 | A compaction of patches put 16 segments' bitmaps in one entry, and committed after a preload timeout that is meant for takedowns | Its commits are divided by size, and wait up to 20 s for the preload |
 | A coordinator's first write read the table's ID and connected to the table's coordinator | The maintenance loop does both |
-| Each compaction job made another worker watch the table for over a minute. With 400 workers, etcd would send every commit to most of them. Not measured | A worker leaves a table after 4 s |
+| Each compaction job made another worker watch the table for over a minute. With 400 workers, etcd would send every commit to most of them. Not measured | A worker leaves a table after 4 s, and stops watching the assignment of shards after 10 to 20 s |
 | A large write through a coordinator shared the client's connection with its takedowns. Not measured | It has its own |
 
 **Wrong guess:** that an inline limit of 32 KiB would do, since a segment's bitmap has 16 KiB. The new log line showed two larger entries in the
@@ -64,6 +64,5 @@ The second wait predates [fences](write-conditions.md). A fenced refusal stops e
 `CONFLICT` and `SNAPSHOT_EXPIRED` that a search node or a worker gave to one attempt become `UNAVAILABLE`. Upserts and merges below 8 MiB are hedged. In 6 pauses and 3
 cut-offs from etcd, the longest write then took 0.32 s, of which 0.25 s is the probe.
 
-## Left as it is
-
-A worker that has run a compaction job watches the assignment of shards until it restarts, so etcd sends each move to all of them.
+The probe of a forwarded write of over 1,024 rows could take 10 s, because a loader's saturated link delays the reply. The sender now tells the two
+cases apart by its own catalog reads, and fails over after 2 s if none of them was late. This was tested on a simulated clock only.

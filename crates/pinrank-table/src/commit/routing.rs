@@ -28,8 +28,10 @@ const MAX_COORDINATOR_COUNT: usize = 2;
 /// A write that takes longer starts to probe its coordinator.
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(100);
 const MIN_PROBE_TIMEOUT: Duration = Duration::from_millis(150);
-/// Also the timeout for large input: a loader's own link is saturated, so a late reply says little.
+/// The minimum for large input, which only counts while the sender's own link is responsive.
+const MIN_LARGE_INPUT_PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_PROBE_TIMEOUT: Duration = Duration::from_secs(10);
+const LINK_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// Networks forget the route of an idle connection, and finding it again can take seconds.
 const MAX_IDLE_TIME: Duration = Duration::from_secs(10);
 
@@ -175,29 +177,50 @@ impl TableWriter {
 
     /// The longer a write has run, the more work a failover loses, so the longer a probe may take.
     async fn wait_for_failed_probe(&self, address: Option<&str>, mutation: &Mutation) {
-        let min_timeout = if has_many_ids(mutation) && mutation.get_ticket().is_some() {
-            MAX_PROBE_TIMEOUT
-        } else {
-            MIN_PROBE_TIMEOUT
-        };
-        let (context, start_time) = (&self.context, Instant::now());
+        let has_large_input = has_many_ids(mutation) && mutation.get_ticket().is_some();
+        let start_time = Instant::now();
         loop {
             sleep((start_time.elapsed() / 4).max(MIN_PROBE_INTERVAL)).await;
-            let limit = start_time.elapsed().clamp(min_timeout, MAX_PROBE_TIMEOUT);
-            let has_succeeded = match address {
-                Some(address) => {
-                    context.rpc_client.call(address, &ProbeWriter {}, limit).await.is_ok()
-                }
-                None => matches!(
-                    timeout(limit, context.tables.catalog().get_revision()).await,
-                    Ok(Ok(_))
-                ),
+            let limit = start_time.elapsed().clamp(MIN_PROBE_TIMEOUT, MAX_PROBE_TIMEOUT);
+            let has_succeeded = match has_large_input {
+                false => self.probe_writer(address, limit).await,
+                // A loader's own link may be saturated, and then a late reply says little.
+                true => tokio::select! {
+                    biased;
+                    has_succeeded = self.probe_writer(address, MAX_PROBE_TIMEOUT) => has_succeeded,
+                    () = self.wait_on_responsive_link(limit.max(MIN_LARGE_INPUT_PROBE_TIMEOUT)) => {
+                        address.inspect(|address| self.context.rpc_client.mark_suspect(address));
+                        false
+                    }
+                },
             };
             if !has_succeeded {
                 return record_note(format_args!(
                     "a probe failed after {:.0?}",
                     start_time.elapsed()
                 ));
+            }
+        }
+    }
+
+    /// Returns whether the node at `address`, or this one, reads the catalog within `limit`.
+    async fn probe_writer(&self, address: Option<&str>, limit: Duration) -> bool {
+        let context = &self.context;
+        match address {
+            Some(address) => context.rpc_client.call(address, &ProbeWriter {}, limit).await.is_ok(),
+            None => {
+                matches!(timeout(limit, context.tables.catalog().get_revision()).await, Ok(Ok(_)))
+            }
+        }
+    }
+
+    /// Returns once none of this node's own catalog reads has been late for `duration`.
+    async fn wait_on_responsive_link(&self, duration: Duration) {
+        let mut start_time = Instant::now();
+        while start_time.elapsed() < duration {
+            sleep(LINK_CHECK_INTERVAL).await;
+            if !self.probe_writer(None, MIN_PROBE_TIMEOUT).await {
+                start_time = Instant::now();
             }
         }
     }

@@ -1,9 +1,11 @@
 //! Writes that arrive at a node other than the table's coordinator, over loopback sockets.
 
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use pinrank_rpc::Router;
 use pinrank_rpc::testing::{bind_loopback, start_server_on};
+use tokio::time::{sleep, timeout};
 
 use crate::harness::{COORDINATOR_ROLE, Cluster, Node, TABLE, create_rows, select_ids};
 use crate::model::{Rows, Selector, Write};
@@ -44,4 +46,29 @@ async fn takedowns_commit_while_the_coordinator_is_unresponsive() {
         let node = cluster.add_node(0).await;
         assert_eq!(node.commit(Write::Delete(selector)).await.row_count, expected_row_count);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_upsert_leaves_a_silent_coordinator_only_while_its_own_link_is_responsive() {
+    let (cluster, _) = Cluster::start_with_table(&create_rows(0..3, 0)).await;
+    let (coordinator, router) = cluster.add_coordinator(0).await;
+    let node = cluster.add_node(0).await;
+    node.route_to(&router);
+    let write = Write::Upsert(create_rows(0..2000, 0));
+
+    // Under a saturated link, the probe and the sender's own catalog reads are late together.
+    let delay_both_nodes = async {
+        coordinator.faults.set_partitioned(true);
+        sleep(Duration::from_millis(50)).await;
+        node.faults.set_partitioned(true);
+        sleep(Duration::from_secs(3)).await;
+        [&node, &coordinator].map(|node| node.faults.set_partitioned(false))
+    };
+    tokio::join!(node.commit(write.clone()), delay_both_nodes);
+    assert_eq!(node.source.call_count.load(Ordering::Relaxed), 0);
+
+    coordinator.faults.set_partitioned(true);
+    let acknowledgment = timeout(Duration::from_secs(3), node.commit(write)).await.unwrap();
+    assert_eq!(acknowledgment.row_count, 2000);
+    assert_ne!(node.source.call_count.load(Ordering::Relaxed), 0);
 }
