@@ -102,7 +102,9 @@ impl<'a> Machine<'a> {
             ..MachineOutput::default()
         };
         let mut results = Results::new(&self.options.output_dir);
-        for stage in self.options.list_stages() {
+        let seconds = self.options.limit_steady_seconds(get_time());
+        let limits = self.barrier.exchange_values("duration", &seconds).await?;
+        for stage in self.options.list_stages(limits.into_iter().fold(seconds, u64::min)) {
             let mut outputs =
                 self.run_stage(&stage, &servers, client.clone(), machine.clone()).await?;
             outputs.extend(self.measure_raw_tcp(&stage).await?);

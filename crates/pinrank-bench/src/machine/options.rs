@@ -8,7 +8,7 @@ use clap::{Args, value_parser};
 
 use super::hosts::{Hosts, Port};
 use crate::barrier::Barrier;
-use crate::clock::parse_seconds;
+use crate::clock::{Timestamp, parse_seconds};
 use crate::options::{BinaryOption, Shard, StreamLimits, parse_fraction};
 use crate::random::RandomKey;
 use crate::timeline::{EVENT_INTERVAL_SECONDS, Event, Fault, Role, WINDOW_SECONDS};
@@ -50,6 +50,10 @@ pub struct MachineOptions {
     /// How long to wait for a route to every machine, and then for the cluster to start
     #[arg(long, value_name = "SECONDS", default_value = "180", value_parser = parse_seconds)]
     pub(super) start_timeout: Duration,
+    /// Shorten --duration after a slow load, so that the events end by this time, in seconds since
+    /// the Unix epoch. The earliest value of any machine applies
+    #[arg(long, value_name = "TIME", value_parser = parse_seconds)]
+    deadline: Option<Timestamp>,
     /// The events after --duration, 20 s each: pause, kill, cut-off or slow, then `:`, then search,
     /// fetch, coordinator or etcd; burst:FACTOR, which multiplies --editor-rate; capacity,
     /// which raises it until the cluster is saturated; or overload, which sends 3 times that capacity
@@ -133,8 +137,15 @@ impl MachineOptions {
         Ok(())
     }
 
-    pub(super) fn list_stages(&self) -> Vec<Stage> {
-        let mut seconds = self.run.duration.unwrap_or_default().as_secs();
+    /// Returns the seconds before the first event, of which `--deadline` leaves at least one window.
+    pub(super) fn limit_steady_seconds(&self, start_time: Timestamp) -> u64 {
+        let event_seconds = self.events.len() as u64 * EVENT_INTERVAL_SECONDS;
+        let remaining_time = self.deadline.unwrap_or(Timestamp::MAX).saturating_sub(start_time);
+        let window_count = remaining_time.as_secs().saturating_sub(event_seconds) / WINDOW_SECONDS;
+        self.run.duration.unwrap_or_default().as_secs().min(window_count.max(1) * WINDOW_SECONDS)
+    }
+
+    pub(super) fn list_stages(&self, mut seconds: u64) -> Vec<Stage> {
         if !self.events.is_empty() {
             // Events are aligned with the report's windows.
             seconds = seconds.next_multiple_of(WINDOW_SECONDS);
@@ -192,5 +203,25 @@ impl MachineOptions {
             });
         }
         options
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::{Command, FromArgMatches};
+
+    use super::*;
+
+    #[test]
+    fn deadline_shortens_only_the_time_before_the_events() -> Result<()> {
+        let arguments = "machine --hosts=h --host=a --credentials=c --output-dir=o \
+            --duration=300 --events=pause:search,kill:etcd --deadline=1000";
+        let command = MachineOptions::augment_args(Command::new("machine"));
+        let matches = command.try_get_matches_from(arguments.split_whitespace())?;
+        let options = MachineOptions::from_arg_matches(&matches)?;
+        for (start_second, expected) in [(0, 300), (660, 300), (661, 290), (2000, 10)] {
+            assert_eq!(options.limit_steady_seconds(Duration::from_secs(start_second)), expected);
+        }
+        Ok(())
     }
 }
