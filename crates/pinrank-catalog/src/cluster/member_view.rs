@@ -86,6 +86,18 @@ impl MemberView {
         Ok(self.nodes.borrow().clone())
     }
 
+    pub(super) async fn resolve_liveness(&self, node_id: NodeId) -> Result<bool> {
+        self.reload_nodes().await?;
+        loop {
+            let expiry_time = self.members.lock().nodes.get(&node_id).map(|node| node.expiry_time);
+            match expiry_time {
+                Some(Some(_)) => sleep(MIN_UPDATE_INTERVAL).await,
+                _ => return Ok(expiry_time.is_some()),
+            }
+            self.publish_nodes();
+        }
+    }
+
     pub(super) async fn follow_catalog(self: Arc<Self>, listing: MirrorState<MemberRecord>) {
         self.first_use.wait().await;
         let mirror = Mirror::resume(self.catalog.clone(), MEMBER_PREFIX, listing);

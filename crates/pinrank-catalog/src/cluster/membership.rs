@@ -126,6 +126,12 @@ impl Membership {
         self.view.reload_nodes().await
     }
 
+    /// Refreshes the view, waits for the end of any grace period of `node_id`, and returns whether
+    /// that node is live. Each view times its own grace periods, so another may already omit it.
+    pub async fn resolve_liveness(&self, node_id: NodeId) -> Result<bool> {
+        self.view.resolve_liveness(node_id).await
+    }
+
     /// Runs `create_task()` whenever this node is among the `node_count` live nodes with the highest
     /// duty priority and then the lowest ID. Returns when a task completes.
     pub async fn run_duty<F: Future>(

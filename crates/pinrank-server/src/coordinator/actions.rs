@@ -76,7 +76,7 @@ impl Coordinator {
             DeleteTag(action) => tables.delete_tag(&action.table, &action.tag).await.map(|()| Empty {}),
 
             GetClusterStatus(_) => status::get_cluster_status(context).await,
-            DrainNode(action) => tables.storage().drain_node(action.node_id).await.map(|()| Empty {}),
+            DrainNode(action) => status::drain_node(context, action.node_id).await.map(|()| Empty {}),
             CancelDrain(action) => tables.storage().cancel_drain(action.node_id).await.map(|()| Empty {}),
             RemoveNode(action) => status::remove_node(context, action.node_id).await.map(|()| Empty {}),
             CreateToken(action, caller) => self.create_token(action, caller).await,

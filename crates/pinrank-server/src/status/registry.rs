@@ -15,12 +15,18 @@ pub(crate) async fn register_node(catalog: &Catalog, node: &NodeInfo) -> Result<
     catalog.transact_idempotent(Transaction::new([], [put])).await.map(drop)
 }
 
+/// Drains a node. That also discards the disk of one that is down, so the view must be current.
+pub(crate) async fn drain_node(context: &NodeContext, node_id: NodeId) -> Result<()> {
+    context.membership.resolve_liveness(node_id).await?;
+    context.tables.storage().drain_node(node_id).await
+}
+
 /// Forgets a node that is down. It registers again if it restarts.
 pub(crate) async fn remove_node(context: &NodeContext, node_id: NodeId) -> Result<()> {
     let (catalog, key) = (context.tables.catalog(), format!("{NODE_PREFIX}{node_id}"));
     let entry = catalog.get(&key).await?;
     let entry = entry.ok_or_else(|| Error::not_found(format!("node {node_id} is not listed")))?;
-    if context.membership.refresh().await?.iter().any(|node| node.id == node_id) {
+    if context.membership.resolve_liveness(node_id).await? {
         return Err(Error::conflict(format!("node {node_id} is running; stop it first")));
     }
     let compare = Compare::mod_revision(&key, entry.mod_revision);

@@ -1,5 +1,6 @@
 //! Starts and cancels drains. The controller then moves the groups.
 
+use pinrank_catalog::NodeInfo;
 use pinrank_core::{Error, ErrorCode, NodeId, Result};
 
 use super::PlacementMap;
@@ -14,10 +15,12 @@ pub(crate) async fn set_draining(
     node_id: NodeId,
     is_draining: bool,
 ) -> Result<()> {
-    let is_discarded = is_draining && context.get_address(node_id).is_none();
+    // All steps use one view, so that they agree on whether the node is offline.
+    let nodes = context.get_nodes();
+    let is_discarded = is_draining && nodes.iter().all(|node| node.id != node_id);
     let had_uploads = is_discarded && upload::close_uploads(&context.catalog, node_id).await?;
     let had_cache = is_discarded && caches::forget_disk_cache(&context.catalog, node_id).await?;
-    match set_worker_state(context, node_id, is_draining).await {
+    match set_worker_state(context, &nodes, node_id, is_draining).await {
         Err(error) if error.code == ErrorCode::NotFound && (had_uploads || had_cache) => {}
         outcome => outcome?,
     }
@@ -26,8 +29,12 @@ pub(crate) async fn set_draining(
     Ok(())
 }
 
-async fn set_worker_state(context: &Context, node_id: NodeId, is_draining: bool) -> Result<()> {
-    let nodes = context.get_nodes();
+async fn set_worker_state(
+    context: &Context,
+    nodes: &[NodeInfo],
+    node_id: NodeId,
+    is_draining: bool,
+) -> Result<()> {
     let workers = || nodes.iter().filter(|node| node.roles.fetch);
     let online_worker = workers().find(|node| node.id == node_id);
     let state = match (is_draining, online_worker) {
