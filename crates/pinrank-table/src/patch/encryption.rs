@@ -12,8 +12,10 @@ use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, NONCE_LEN, Nonce, Unbou
 use bytes::Bytes;
 use moka::future::Cache;
 use moka::policy::EvictionPolicy;
-use pinrank_core::{Error, FileId, FileRef, Result};
+use pinrank_core::{Error, FileRef, Result};
 use pinrank_storage::{Storage, Upload};
+
+use super::file_cache::DecodedFileCache;
 
 /// A magic number, then format version 1 as a little-endian `u32`. The key follows.
 const HEADER: &[u8] = b"PRVK\x01\0\0\0";
@@ -67,23 +69,19 @@ fn create_nonce() -> Nonce {
 
 /// The keys that this node has read. They do not expire, so that no takedown waits for a second read.
 #[derive(Clone)]
-pub(super) struct ValueKeyCache(pub Cache<FileId, ValueKey>);
+pub(super) struct ValueKeyCache(pub DecodedFileCache<ValueKey>);
 
 impl ValueKeyCache {
     pub fn new() -> Self {
         let builder = Cache::builder().eviction_policy(EvictionPolicy::lru());
-        Self(builder.max_capacity(MAX_CACHED_KEY_COUNT).build())
+        Self(DecodedFileCache::new(builder.max_capacity(MAX_CACHED_KEY_COUNT).build()))
     }
 
     /// A read continues if its caller is cancelled.
     pub async fn read_key(&self, storage: &Storage, file: FileRef) -> Result<ValueKey> {
-        if let Some(key) = self.0.get(&file.id).await {
-            return Ok(key);
-        }
-        let (keys, storage) = (self.0.clone(), storage.clone());
+        let storage = storage.clone();
         let read = async move { ValueKey::decode(file, &storage.read_file(&file).await?) };
-        let cached = tokio::spawn(async move { keys.try_get_with(file.id, read).await });
-        let result = cached.await.map_err(Error::internal)?.map_err(Arc::unwrap_or_clone);
+        let result = self.0.get_or_read(file.id, read).await;
         result.map_err(|error| error.with_context(format_args!("key file {}", file.id)))
     }
 }

@@ -8,6 +8,7 @@
 
 mod apply;
 mod encryption;
+mod file_cache;
 mod patched_segment;
 mod segment_values;
 mod values;

@@ -4,7 +4,6 @@
 //! it has a row for each ID. Without, its one row applies to every ID. So values do not depend on
 //! where their rows are, and a write stores them once, whatever moves before it commits.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::{ArrayRef, AsArray, RecordBatch, UInt32Array};
@@ -19,6 +18,7 @@ use pinrank_storage::{Storage, Upload};
 use serde::{Deserialize, Serialize};
 
 use super::encryption::{ValueKey, ValueKeyCache};
+use super::file_cache::DecodedFileCache;
 use crate::segment::{count_array_bytes, run_cpu_task};
 
 /// A magic number, then format version 1 as a little-endian `u32`. An Arrow IPC stream follows.
@@ -97,7 +97,7 @@ impl PatchValues {
 #[derive(Clone)]
 pub struct PatchFiles {
     storage: Storage,
-    batches: Cache<FileId, (RecordBatch, u32)>,
+    batches: DecodedFileCache<(RecordBatch, u32)>,
     keys: ValueKeyCache,
 }
 
@@ -109,7 +109,7 @@ impl PatchFiles {
             .weigher(|_, &(_, weight)| weight)
             .time_to_idle(FILE_IDLE_TIMEOUT)
             .build();
-        Self { storage, batches, keys: ValueKeyCache::new() }
+        Self { storage, batches: DecodedFileCache::new(batches), keys: ValueKeyCache::new() }
     }
 
     pub(crate) async fn read_key(&self, file: FileRef) -> Result<ValueKey> {
@@ -129,11 +129,10 @@ impl PatchFiles {
 
     /// A read continues if its caller is cancelled.
     pub(super) async fn read_cached_file(&self, file: FileRef) -> Result<RecordBatch> {
-        let (files, batches) = (self.clone(), self.batches.clone());
+        let files = self.clone();
         let weight = file.length.min(FILE_CACHE_BYTES.into()) as u32;
-        let read = async move { Ok::<_, Error>((files.read_file(file).await?, weight)) };
-        let cached = tokio::spawn(async move { batches.try_get_with(file.id, read).await });
-        Ok(cached.await.map_err(Error::internal)?.map_err(Arc::unwrap_or_clone)?.0)
+        let read = async move { Ok((files.read_file(file).await?, weight)) };
+        Ok(self.batches.get_or_read(file.id, read).await?.0)
     }
 
     /// Returns the decoded values of `file`, without caching them.
@@ -147,21 +146,16 @@ impl PatchFiles {
 
     /// Frees the files that have been idle. The cache does so only when it is used.
     pub async fn evict_idle_files(&self) {
-        self.batches.run_pending_tasks().await;
+        self.batches.evict_files(&[]).await;
     }
 
     pub(crate) fn list_files(&self) -> Vec<FileId> {
-        let key_ids = self.keys.0.iter().map(|(file_id, _)| *file_id);
-        self.batches.iter().map(|(file_id, _)| *file_id).chain(key_ids).collect()
+        [self.batches.list_files(), self.keys.0.list_files()].concat()
     }
 
     pub(crate) async fn evict_files(&self, file_ids: &[FileId]) {
-        for file_id in file_ids {
-            self.batches.invalidate(file_id).await;
-            self.keys.0.invalidate(file_id).await;
-        }
-        self.keys.0.run_pending_tasks().await;
-        self.batches.run_pending_tasks().await;
+        self.keys.0.evict_files(file_ids).await;
+        self.batches.evict_files(file_ids).await;
     }
 }
 
@@ -215,6 +209,8 @@ pub(crate) fn select_values(
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use arrow::array::StringArray;
     use pinrank_catalog::Catalog;
 

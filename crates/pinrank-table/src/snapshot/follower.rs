@@ -157,7 +157,7 @@ async fn follow_value_key(cache: &SnapshotCache, patch_files: &PatchFiles) {
         while get_key_file() == Some(file) {
             sleep(KEY_CHECK_INTERVAL).await;
         }
-        // No pin protected the read, so it may have ended after an erasure emptied the cache.
+        // No pin protected the read, so a worker that had missed the deletion may have served it.
         patch_files.evict_files(&[file.id]).await;
     }
 }
