@@ -21,6 +21,11 @@ from support.s3 import S3
 pytestmark = pytest.mark.skipif(shutil.which("minio") is None, reason="minio is not on PATH")
 
 
+def set_versioning(s3, status):
+    configuration = f"<VersioningConfiguration><Status>{status}</Status></VersioningConfiguration>"
+    s3.call("PUT", "/versioned", configuration.encode(), "versioning=")
+
+
 @pytest.fixture(scope="module")
 def s3(tmp_path_factory):
     with S3(tmp_path_factory.mktemp("s3")) as s3, pytest.MonkeyPatch.context() as patch:
@@ -28,10 +33,7 @@ def s3(tmp_path_factory):
             patch.setenv(name, value)
         for bucket in ["archive", "versioned", "encrypted", "store"]:
             s3.call("PUT", f"/{bucket}")
-        configuration = (
-            b"<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"
-        )
-        s3.call("PUT", "/versioned", configuration, "versioning=")
+        set_versioning(s3, "Enabled")
         configuration = (
             b"<ServerSideEncryptionConfiguration><Rule><ApplyServerSideEncryptionByDefault>"
             b"<SSEAlgorithm>aws:kms</SSEAlgorithm><KMSMasterKeyID>test-key</KMSMasterKeyID>"
@@ -197,6 +199,26 @@ def test_versioned_bucket_gives_the_committed_version(archive):
     archive.put_object("versioned", "0")
     archive.delete_object(uris[1])
     assert read_images(table) == list(images)
+
+
+def test_object_is_read_after_a_restore_has_changed_its_version_id(archive):
+    uri, image = archive.put_object("versioned", "0")
+    table, path = archive.create_table([uri]), uri.removeprefix("s3:/")
+    (record,) = read_images(table, references=True)
+    archive.s3.call("DELETE", path, query=f"versionId={json.loads(record)['version']}")
+    archive.s3.call("PUT", path, image)
+    assert read_images(table) == [image]
+
+
+def test_record_without_a_version_id_reads_the_null_version(archive):
+    set_versioning(archive.s3, "Suspended")
+    try:
+        uri, image = archive.put_object("versioned", "0")
+        table = archive.create_table([uri])
+    finally:
+        set_versioning(archive.s3, "Enabled")
+    archive.put_object("versioned", "0")
+    assert read_images(table) == [image]
 
 
 def test_value_outside_the_prefixes_is_refused(archive, tmp_path):

@@ -190,7 +190,8 @@ fn check_size(size: u64) -> Result<()> {
     Ok(())
 }
 
-/// The reply's own ETag is compared, so a server need not support conditional requests.
+/// Finds the expected bytes under their recorded version ID, or else as the latest version, since a
+/// restore assigns new IDs, or as the version from before the bucket was versioned.
 async fn request_object(
     bucket: &AmazonS3,
     prefix: &str,
@@ -199,9 +200,33 @@ async fn request_object(
     is_head: bool,
 ) -> Result<(ObjectVersion, GetResult)> {
     let key = ObjectPath::parse(format!("{prefix}/{path}")).map_err(Error::invalid_argument)?;
-    let version = expected.and_then(|expected| expected.version.clone());
+    let recorded_id = expected.and_then(|expected| expected.version.as_deref());
+    let outcome = request_version(bucket, &key, recorded_id, expected, is_head).await;
+    let error = match outcome {
+        Err(error) if expected.is_some() && !error.is_retryable() => error,
+        outcome => return outcome,
+    };
+    for version_id in [None, Some("null")] {
+        if version_id != recorded_id
+            && let Ok(reply) = request_version(bucket, &key, version_id, expected, is_head).await
+        {
+            return Ok(reply);
+        }
+    }
+    Err(error)
+}
+
+/// The reply's own ETag is compared, so a server need not support conditional requests.
+async fn request_version(
+    bucket: &AmazonS3,
+    key: &ObjectPath,
+    version_id: Option<&str>,
+    expected: Option<&ObjectVersion>,
+    is_head: bool,
+) -> Result<(ObjectVersion, GetResult)> {
+    let version = version_id.map(str::to_owned);
     let options = GetOptions { version, head: is_head, ..GetOptions::default() };
-    let object = bucket.get_opts(&key, options).await.map_err(convert_object_error)?;
+    let object = bucket.get_opts(key, options).await.map_err(convert_object_error)?;
     let etag = object.meta.e_tag.clone();
     let etag = etag.ok_or_else(|| Error::invalid_argument("the server reports no ETag"))?;
     let version =
