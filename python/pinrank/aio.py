@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import asyncio
 import functools
+import time
 from collections.abc import Callable, Coroutine, Mapping
 from typing import TYPE_CHECKING, Any, Concatenate, Generic, ParamSpec, TypeAlias, TypeVar
 
@@ -19,9 +20,10 @@ from ._pandas import convert_to_pandas
 from .client import Client
 from .client import connect as connect_blocking
 from .reader import Reader
+from .records import ErasureStatus
 from .result import _ITERATION, Result, _BatchIterator
 from .snapshot import Partition, Snapshot
-from .table import Table
+from .table import _ERASURE_POLL_SECONDS, Table
 
 if TYPE_CHECKING:
     from typing_extensions import Unpack
@@ -202,10 +204,9 @@ class AsyncTable(_AsyncReader[Table]):
     take_down = _wrap_method(Table.take_down)
     lift_takedown = _wrap_method(Table.lift_takedown)
     list_takedowns = _wrap_method(Table.list_takedowns)
-    erase = _wrap_method(Table.erase)
     describe_erasure = _wrap_method(Table.describe_erasure)
     list_erasures = _wrap_method(Table.list_erasures)
-    wait_for_erasure = _wrap_method(Table.wait_for_erasure)
+    _poll_erasure = _wrap_method(Table._poll_erasure)
     add_columns = _wrap_method(Table.add_columns)
     restore_version = _wrap_method(Table.restore_version)
     describe = _wrap_method(Table.describe)
@@ -217,6 +218,28 @@ class AsyncTable(_AsyncReader[Table]):
     set_retention = _wrap_method(Table.set_retention)
     compact = _wrap_method(Table.compact)
     collect_garbage = _wrap_method(Table.collect_garbage)
+
+    async def erase(
+        self,
+        ids: RowIds,
+        *,
+        reason: str = "erased",
+        wait: bool = False,
+        request_id: str | None = None,
+    ) -> ErasureStatus:
+        """Like `Table.erase`. Cancelling it ends the wait, but not the erasure."""
+        erase = self.blocking.erase
+        status = await asyncio.to_thread(erase, ids, reason=reason, request_id=request_id)
+        return await self.wait_for_erasure(status["erasure_id"]) if wait else status
+
+    async def wait_for_erasure(
+        self, erasure_id: str, *, timeout_seconds: float | None = None
+    ) -> ErasureStatus:
+        """Like `Table.wait_for_erasure`, but holds no thread between polls."""
+        start_time = time.monotonic()
+        while not (status := await self._poll_erasure(erasure_id, start_time, timeout_seconds)):
+            await asyncio.sleep(_ERASURE_POLL_SECONDS)
+        return status
 
 
 class AsyncClient(_Wrapper[Client]):

@@ -223,21 +223,28 @@ class Table(Reader):
         erasure continues.
         """
         start_time = time.monotonic()
-        while True:
-            try:
-                status = self.describe_erasure(erasure_id)
-                if status["state"] == "finished":
-                    return status
-                progress = "; ".join([f"is {status['state']}", *status["blockers"]])
-            except PinrankError as error:
-                if not error.is_retryable:
-                    raise
-                progress = f"has an unknown state: {error}"
-            if timeout_seconds is not None and time.monotonic() - start_time >= timeout_seconds:
-                raise DeadlineExceededError(
-                    f"after timeout_seconds={timeout_seconds}, erasure {erasure_id} {progress}"
-                )
+        while not (status := self._poll_erasure(erasure_id, start_time, timeout_seconds)):
             time.sleep(_ERASURE_POLL_SECONDS)
+        return status
+
+    def _poll_erasure(
+        self, erasure_id: str, start_time: float, timeout_seconds: float | None
+    ) -> ErasureStatus | None:
+        """Return the status of a finished erasure, or `None` if the wait must continue."""
+        try:
+            status = self.describe_erasure(erasure_id)
+            if status["state"] == "finished":
+                return status
+            progress = "; ".join([f"is {status['state']}", *status["blockers"]])
+        except PinrankError as error:
+            if not error.is_retryable:
+                raise
+            progress = f"has an unknown state: {error}"
+        if timeout_seconds is not None and time.monotonic() - start_time >= timeout_seconds:
+            raise DeadlineExceededError(
+                f"after timeout_seconds={timeout_seconds}, erasure {erasure_id} {progress}"
+            )
+        return None
 
     def add_columns(
         self,

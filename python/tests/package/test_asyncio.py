@@ -2,6 +2,7 @@
 
 import asyncio
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow as pa
 import pytest
@@ -38,6 +39,25 @@ def test_writes_snapshots_partitions_and_errors(cluster, table_name):
         assert sum([batch.num_rows async for batch in result]) == 99
         with pytest.raises(pinrank.InvalidArgumentError, match="consumed"):
             aiter(result)
+
+    asyncio.run(run())
+
+
+def test_cancelled_erasure_wait_releases_its_thread(cluster, table_name):
+    async def run():
+        asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(1))
+        client = await aio.connect(cluster.urls, cluster.token)
+        table = await client.create_table(table_name, PHOTOS, vector_column="embedding")
+        await table.create_tag("release")
+        try:
+            erasure_id = (await table.erase([1]))["erasure_id"]
+            for wait in [table.wait_for_erasure(erasure_id), table.erase([2], wait=True)]:
+                with pytest.raises(asyncio.TimeoutError):
+                    await asyncio.wait_for(wait, 0.2)
+            await asyncio.wait_for(table.take_down([3]), 30)
+        finally:
+            table.blocking.delete_tag("release")
+        assert (await table.erase([4], wait=True))["state"] == "finished"
 
     asyncio.run(run())
 
