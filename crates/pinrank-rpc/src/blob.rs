@@ -35,7 +35,8 @@ pub struct FetchBlobs {
     pub handles: Vec<SignedHandle>,
 }
 
-/// A refusal of the whole request, or for each handle whether its blob follows.
+/// A refusal of the whole request, or for each handle whether its blob follows. A reply without
+/// statuses to a request with handles is a heartbeat, and another reply follows it.
 pub type FetchReply = Result<Vec<Result<()>>>;
 
 /// Tells a worker that a blob failed its checksum, so that it verifies its copy of the pack.

@@ -1,4 +1,4 @@
-"""A MinIO server on loopback, behind a proxy that records, throttles and damages requests."""
+"""A MinIO server on loopback, behind a proxy that records requests and injects faults."""
 
 import base64
 import hashlib
@@ -39,6 +39,7 @@ class ProxyHandler(BaseHTTPRequestHandler):
         else:
             response, body = send_request(s3.port, self.command, self.path, self.headers, body)
             status, headers = response.status, response.getheaders()
+            time.sleep(s3.get_delay_seconds(body))
             if self.command == "GET" and response.status == 200:
                 body = s3.damage_reply(self.path, body)
             if self.command != "HEAD":
@@ -65,6 +66,7 @@ class S3:
         self.throttled_request, self.throttle_end_time = None, 0
         # For each path, the byte offsets at which its next replies have a flipped bit.
         self.damaged_offsets = {}
+        self.get_delay_seconds = lambda reply_body: 0
 
     def __enter__(self):
         with socket.create_server(("127.0.0.1", 0)) as listener:

@@ -24,8 +24,7 @@ const MAX_TRANSFER_BYTES: usize = 1 << 20;
 /// More queued jobs for each worker double that limit, which saves CPU time. Queues are this long
 /// only with few workers. Many small workers need the concurrency of smaller requests to fill a link.
 const LONG_QUEUE_JOB_COUNT: usize = 128;
-/// A worker is silent until it has downloaded all objects of a request, 16 at a time. With more, a
-/// slow bucket would make it seem dead.
+/// A worker downloads a request's objects 16 at a time, so several requests finish sooner than one.
 const MAX_TRANSFER_REFERENCE_COUNT: usize = 128;
 /// Lets one worker send on several cores, but not occupy all of a stream's transfers.
 const MAX_TRANSFERS_PER_WORKER: usize = 8;

@@ -59,9 +59,14 @@ impl Transfer {
         connection.write_all(&request).await?;
         connection.flush().await?;
 
-        let (reply_id, statuses) = match read_frame::<FetchReply>(connection).await? {
-            (reply_id, Ok(statuses)) => (reply_id, statuses),
-            (_, Err(refusal)) => return Ok(Err(refusal)),
+        let (reply_id, statuses) = loop {
+            match read_frame::<FetchReply>(connection).await? {
+                (_, Ok(heartbeat)) if heartbeat.is_empty() => {
+                    self.has_progressed.store(true, Ordering::Relaxed)
+                }
+                (reply_id, Ok(statuses)) => break (reply_id, statuses),
+                (_, Err(refusal)) => return Ok(Err(refusal)),
+            }
         };
         if reply_id != request_id || statuses.len() != self.slots.len() {
             return Err(io::Error::other("the reply belongs to another request"));

@@ -15,6 +15,7 @@ mod tests;
 
 use std::collections::HashMap;
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,8 +30,9 @@ use pinrank_rpc::blob::{
 use pinrank_rpc::plan::{LeaseGrant, SignedHandle};
 use pinrank_rpc::{Role, Router, Secret, Stream};
 use pinrank_storage::{LocalFile, Storage};
+use tokio::io::AsyncWriteExt;
 use tokio::sync::{Semaphore, SemaphorePermit};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use self::reply::{Part, Reply, UnreadableBlob};
 use self::send::Sender;
@@ -41,6 +43,12 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 const STORE_BUFFER_BYTES: usize = 4 * MAX_BLOB_BYTES;
 /// The concurrent reads from the object store for one request.
 const STORE_READ_CONCURRENCY: usize = 16;
+/// After this long, a request starts no more reads from a bucket, and the assembler requests the
+/// remaining blobs again. So a stream makes progress however many slow reads a request needs.
+const STORE_READ_PERIOD: Duration = Duration::from_secs(4);
+/// Shorter than the silence after which an assembler aborts a transfer, and longer than the one
+/// after which it also asks another replica.
+const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Adds the blob service and the handler of checksum mismatch reports.
 pub fn add_routes(router: &mut Router, storage: Storage, secret: Secret, clock: ClusterClock) {
@@ -70,15 +78,16 @@ impl FetchService {
     async fn serve_connection(&self, mut stream: Stream) -> io::Result<std::convert::Infallible> {
         loop {
             let (request_id, request) = timeout(IDLE_TIMEOUT, read_frame(&mut stream)).await??;
-            let (reply, parts, _buffer_permit): (FetchReply, _, _) =
-                match self.open_blobs(&request).await {
-                    Ok((parts, permit)) => {
-                        let statuses =
-                            parts.iter().map(|part| part.as_ref().map(drop).map_err(Error::clone));
-                        (Ok(statuses.collect()), parts, Some(permit))
-                    }
-                    Err(refusal) => (Err(refusal), Vec::new(), None),
-                };
+            let outcome =
+                send_heartbeats_during(&mut stream, request_id, self.open_blobs(&request)).await?;
+            let (reply, parts, _buffer_permit): (FetchReply, _, _) = match outcome {
+                Ok((parts, permit)) => {
+                    let statuses =
+                        parts.iter().map(|part| part.as_ref().map(drop).map_err(Error::clone));
+                    (Ok(statuses.collect()), parts, Some(permit))
+                }
+                Err(refusal) => (Err(refusal), Vec::new(), None),
+            };
             let header = Part::Memory(encode_frame(request_id, &reply).await?);
             let byte_count: usize = parts.iter().flatten().map(Part::length).sum();
             let parts = std::iter::once(header).chain(parts.into_iter().flatten());
@@ -108,7 +117,15 @@ impl FetchService {
         };
         let store_bytes = handles.iter().filter(is_in_store).map(|handle| handle.length).sum();
         let permit = self.store_buffer.acquire_many(store_bytes).await.map_err(Error::internal)?;
-        let parts = stream::iter(handles).map(|handle| self.open_blob(&packs, handle));
+        let (packs, start_time) = (&packs, Instant::now());
+        let parts = stream::iter(handles).map(|handle| async move {
+            if is_in_store(&&handle) && start_time.elapsed() > STORE_READ_PERIOD {
+                return Err(Error::unavailable(format!(
+                    "the bucket took over {STORE_READ_PERIOD:?} for the request's earlier blobs"
+                )));
+            }
+            self.open_blob(packs, handle).await
+        });
         Ok((parts.buffered(STORE_READ_CONCURRENCY).collect().await, permit))
     }
 
@@ -158,6 +175,22 @@ impl FetchService {
     fn report_corruption(&self, handle: BlobHandle) {
         metrics::DAMAGED_BLOBS.inc();
         self.storage.report_corruption(handle.pack, handle.group);
+    }
+}
+
+/// Runs `operation`, and tells the assembler meanwhile that this worker is alive.
+async fn send_heartbeats_during<T>(
+    stream: &mut Stream,
+    request_id: u64,
+    operation: impl Future<Output = T>,
+) -> io::Result<T> {
+    let mut operation = pin!(operation);
+    loop {
+        if let Ok(output) = timeout(HEARTBEAT_INTERVAL, &mut operation).await {
+            return Ok(output);
+        }
+        stream.write_all(&encode_frame(request_id, &FetchReply::Ok(Vec::new())).await?).await?;
+        stream.flush().await?;
     }
 }
 
