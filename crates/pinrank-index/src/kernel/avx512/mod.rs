@@ -67,18 +67,40 @@ pub fn multiply_pairs<'a, const PLANES: usize>(
         let mut sums = [_mm512_setzero_si512(); 4];
         for (index, sum) in sums.iter_mut().enumerate() {
             let (row, planes) = get_pair(4 * quad_index + index);
-            for query in planes {
-                *sum = _mm512_slli_epi32::<FINE_QUERY_BITS>(*sum);
-                for (&row, &query) in row.iter().zip(query) {
-                    *sum = _mm512_dpbusd_epi32(*sum, cast(row), cast(query));
-                }
-            }
+            *sum = multiply_row(row, planes);
         }
         // Each quarter of the result holds one partial sum of each of the four pairs.
         *quad =
             add_interleaved(add_interleaved(sums[0], sums[2]), add_interleaved(sums[1], sums[3]));
     }
     cast(add_quarters(add_quarters(quads[0], quads[1]), add_quarters(quads[2], quads[3])))
+}
+
+/// Returns partial sums of the inner product of `row` and the query that `planes` encode.
+#[target_feature(enable = "avx512vnni")]
+#[inline]
+fn multiply_row<const PLANES: usize>(row: &[Line], planes: [&[Line]; PLANES]) -> __m512i {
+    // One sum would limit a long row to one multiplication for each latency of the instruction.
+    const SUM_COUNT: usize = 4;
+    let (mut total, (chunks, rest)) = (_mm512_setzero_si512(), row.as_chunks::<SUM_COUNT>());
+    for query in planes {
+        total = _mm512_slli_epi32::<FINE_QUERY_BITS>(total);
+        let (query_chunks, query_rest) = query[..row.len()].as_chunks::<SUM_COUNT>();
+        let mut sums = [_mm512_setzero_si512(); SUM_COUNT];
+        for (row, query) in chunks.iter().zip(query_chunks) {
+            for index in 0..SUM_COUNT {
+                sums[index] =
+                    _mm512_dpbusd_epi32(sums[index], cast(row[index]), cast(query[index]));
+            }
+        }
+        for (&row, &query) in rest.iter().zip(query_rest) {
+            total = _mm512_dpbusd_epi32(total, cast(row), cast(query));
+        }
+        for sum in sums {
+            total = _mm512_add_epi32(total, sum);
+        }
+    }
+    total
 }
 
 #[target_feature(enable = "avx512f")]
