@@ -40,17 +40,17 @@ pub fn prefetch_element<T>(elements: &[T], index: usize) {
     let _ = address;
 }
 
-/// Starts loading all of `words` into the L2 cache only.
+/// Starts loading all of `elements` into the L2 cache only.
 #[inline(always)]
-pub fn prefetch_for_later(words: &[u64]) {
+pub fn prefetch_for_later<T>(elements: &[T]) {
     #[cfg(target_arch = "x86_64")]
-    for line in words.chunks(LINE_BYTES / size_of::<u64>()) {
+    for line in elements.chunks(LINE_BYTES / size_of::<T>()) {
         use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
         // SAFETY: Every x86-64 CPU has SSE, and a prefetch has no visible effect.
         unsafe { _mm_prefetch::<_MM_HINT_T1>(line.as_ptr().cast()) };
     }
     #[cfg(not(target_arch = "x86_64"))]
-    let _ = words;
+    let _ = elements;
 }
 
 /// Like `Vec::retain`, but without a branch to mispredict.

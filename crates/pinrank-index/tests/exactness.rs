@@ -215,7 +215,7 @@ fn the_largest_dimensions_are_exact() {
 #[test]
 fn batches_that_fill_matrix_registers_are_exact() {
     for_each_case(&Distribution::ALL, |rng, case| {
-        for dimension in [60, 64, 131, 1_030] {
+        for dimension in [60, 64, 70, 128, 131, 1_030] {
             let table = Table::generate(rng, case, dimension, &[200]);
             let selection = table.select_rows(rng, 0.9, 0.0);
             let query_count = rng.random_range(48..150);

@@ -198,10 +198,14 @@ fn encode_rows(frame: &Frame, vectors: &[f32], lines: &mut [Line], terms: &mut [
 fn get_format(precision: Precision, dimension: usize) -> CodeFormat {
     // An error norm is under 29 * sqrt(dimension) * scale, so it fits a byte in this unit.
     let error_unit = (dimension as f64).sqrt() / 8.0;
-    let (zero_point, relative_error) = match precision {
-        Precision::Full => (ZERO_POINT, INT8_RELATIVE_ERROR),
-        // A truncated code stands for the middle of its 16 values.
-        Precision::Half => (ZERO_POINT - 8, 16.0 * INT8_RELATIVE_ERROR),
+    let relative_error = match precision {
+        Precision::Full => INT8_RELATIVE_ERROR,
+        Precision::Half => 16.0 * INT8_RELATIVE_ERROR,
     };
-    CodeFormat { zero_point, relative_error, is_fine: false, error_unit }
+    CodeFormat {
+        zero_point: precision.get_zero_point(),
+        relative_error,
+        is_fine: false,
+        error_unit,
+    }
 }

@@ -2,6 +2,7 @@
 
 use bytemuck::{Pod, Zeroable};
 
+use super::quantize::ZERO_POINT;
 use crate::kernel::{TILE_ROWS, TileTerms};
 use crate::memory::LINE_BYTES;
 
@@ -17,6 +18,14 @@ pub enum Precision {
 
 impl Precision {
     pub const ALL: [Self; 2] = [Self::Full, Self::Half];
+
+    /// Returns the stored byte that means zero. A truncated code stands for the middle of its 16 values.
+    pub fn get_zero_point(self) -> u8 {
+        match self {
+            Self::Full => ZERO_POINT,
+            Self::Half => ZERO_POINT - 8,
+        }
+    }
 }
 
 /// From the high bits down: the bias (32 bits), the high half of the scale (16 bits), and the

@@ -79,7 +79,7 @@ fn prefetch_share(
     for chunk in columns.iter().filter_map(|codes| codes.chunks.get(chunk_index)) {
         let lines = chunk.get_leading_planes();
         let [start, end] = [share, share + 1].map(|share| lines.len() * share / share_count);
-        prefetch_for_later(bytemuck::cast_slice(&lines[start..end]));
+        prefetch_for_later(&lines[start..end]);
     }
 }
 

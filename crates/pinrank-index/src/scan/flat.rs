@@ -6,7 +6,7 @@ use super::block::TileFilter;
 use super::source::{Block, BlockRows};
 use super::survivors::Survivors;
 use crate::Kernel;
-use crate::codes::NibbleCodes;
+use crate::codes::{NibbleCodes, Precision};
 use crate::kernel::{GROUP_DIMENSIONS, QueryMatrices, TILE_ROWS, TileBuffer, TileQuery};
 use crate::memory::{Line, prefetch_elements};
 
@@ -33,7 +33,8 @@ impl<'a> FlatFilter<'a> {
     ) -> Self {
         let group_count = block.codes.frame.dimension().div_ceil(GROUP_DIMENSIONS);
         let codes = queries.iter().map(|query| bytemuck::cast_slice(query.codes));
-        let matrices = QueryMatrices::new(kernel, group_count, codes);
+        let precision = if nibbles.is_some() { Precision::Half } else { Precision::Full };
+        let matrices = QueryMatrices::new(kernel, (group_count, precision.get_zero_point()), codes);
         Self {
             kernel,
             block,
@@ -111,12 +112,7 @@ impl TileFilter for FlatFilter<'_> {
             start_step();
             let (queries, words) =
                 (&self.queries[part.queries.clone()], &mut words[part.queries.clone()]);
-            self.matrices.scan_tile(
-                tile,
-                (part.queries.start, queries),
-                words,
-                upcoming.unwrap_or_default(),
-            );
+            self.matrices.scan_tile(tile, queries, words, upcoming.unwrap_or_default());
         }
     }
 }

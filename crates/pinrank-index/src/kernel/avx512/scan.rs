@@ -9,7 +9,7 @@ use crate::kernel::{GROUP_LINES, QUERY_GROUP, QueryTerms, Tile, TileQuery, TileT
 use crate::memory::{Line, prefetch_element};
 
 /// One 32-bit lane for each row of a tile.
-pub type TileLanes = [__m512i; GROUP_LINES];
+type TileLanes = [__m512i; GROUP_LINES];
 
 /// Up to this many groups of queries share the prefetching of a tile.
 const MAX_PREFETCHING_GROUPS: usize = 8;
@@ -123,7 +123,7 @@ fn scan_lines<const LINES: usize>(
 /// Sets `word` to the rows whose key, from their inner products `dots`, reaches the query's minimum.
 #[target_feature(enable = "avx512f")]
 #[inline]
-pub fn compare_keys(rows: &TileTerms, query: &QueryTerms, dots: TileLanes, word: &mut u64) {
+fn compare_keys(rows: &TileTerms, query: &QueryTerms, dots: TileLanes, word: &mut u64) {
     let [scales, biases, errors]: &[[__m512; GROUP_LINES]; 3] = cast_ref(rows);
     let QueryTerms { bias_weight, error_weight, min_key, .. } = *query;
     for (line, mask) in cast_mut::<_, [u16; GROUP_LINES]>(word).iter_mut().enumerate() {
