@@ -1,6 +1,6 @@
 # Full scale
 
-Current figures are in docs/benchmarks.md. Every figure here is one run, of 16 to 280 s.
+Current figures are in docs/benchmarks.md. Every figure here is one run, of 16 to 560 s.
 
 ## The rehearsal
 
@@ -98,6 +98,18 @@ search-stalls.md, search-columns.md, search-scheduling.md and search-memory.md, 
 | Searches refused when the etcd leader was killed | 4,310 | 0 |
 | Takedown p99, ms | 213 | 649 to 696 |
 
+It used `--profile baseline`, 264 search cores, 370 workers, two
+stored copies of each blob, and one machine for each job. It lasted 170 s with faults, and 60 s without.
+
+| | With faults | Without |
+| --- | --- | --- |
+| Batches an hour | 1,715 | 1,840, which is 16.9 GB/s and 100% of raw TCP |
+| Editors' p50; p99 | 32 ms; 124 ms in the second minute, after 14,934 refusals in the first 11 s | 28 ms; 792 ms |
+| Takedown p50; p99 | 102 ms; 696 ms | 128 ms; 649 ms |
+| Server core-seconds a batch, editors' share included | 367 | 327 |
+
+No answer was wrong: 85 million rows were checked, 56 million blobs byte for byte, and 520 queries by brute force.
+
 **Mistakes in the procedure.** The command that scheduled the warm-up and the run took 90 s to reach 509
 machines, and 55 s had been allowed. So the warm-up, the raw TCP test, the restart of all workers without
 the coordinator role, and the run itself began together. Five batch clients also had no route to many
@@ -139,10 +151,58 @@ That link did not reproduce delays of seconds, so packet loss probably did the r
 run at full scale.** The reply budget also stops counting a take after 10 ms, so it does not slow down on
 a congested link; that is the next thing to try.
 
-## What is not understood
+## What those runs left open
 
 - **The steady tail.** In 39 of 130 seconds the p99 exceeded 100 ms, often at 200 to 500 ms, which resembles
   TCP's retransmission timeout. Retransmissions were not counted.
 - **The network's limit.** Raw TCP gave 15.5 and 16.8 GB/s on two different sets of machines, and the rate
-  was flat from second to second, which suggests shared links. [consumer-rate.md](consumer-rate.md) later found a limit in each
-  consumer that could explain it.
+  was flat from second to second. **Wrong guess:** shared links. The limit is [in each consumer](consumer-rate.md), and 120 of them received 37.9 GB/s.
+
+## The third full run
+
+One build, 9a1e125, on 500 machines. docs/benchmarks.md has its table, and that of the rehearsal on 160 machines (16a24cc). An earlier rehearsal on 56 machines, with
+1.5M rows and 4 jobs, had an editors' p99 of 42 ms, 105% of raw TCP and no failed request in any fault.
+
+### Fitting it
+
+The plan had 612 machines, but at most 500 were available. Two copies of the blobs need about 340 disks.
+
+| Option | Judgment, without a trial |
+| --- | --- |
+| 300 workers and 60 search nodes | Disks 96% full, and 64 search nodes had already missed the latency |
+| Workers on the search machines | 100 MB/s of blobs in the tunnel that every search waits for, and no disk left for row files |
+| **Workers on 90 of the consumers' machines, with a fourth core** | Risks only the throughput, and raw TCP is measured on the same layout. A consumer reads 0.3% of its bytes from itself |
+
+We expected 280 to 310 MB/s for a consumer with a machine of its own, and a miss with shared ones. They received 305, and raw TCP 316.
+
+The machine time allowed one attempt of about 19 minutes. Results are collected only at the end, so a slow load would have lost everything; hence
+`--deadline`. It cut the 300 s without faults to 260. The time then ran out before the stage with one machine for each job had reported, and the nodes' logs,
+which were to be copied at the exit, were lost. So the analysis below has counters for each 10 s, but no slow-request traces.
+
+### Why the editors missed
+
+**The 96 search machines had no AVX-512.** Their number came from a rehearsal on machines that had it, and we had not planned for other processors. They count
+as 307 cores instead of 768. A rehearsal with 2M rows cannot show such a shortage: its searches have 2.6 parts.
+
+| Observation | Reading |
+| --- | --- |
+| Capacity was 6,178 searches a second, so the load was 43% of it | The miss is in the tail, not the throughput |
+| The p50 fell from 84 to 41 ms between 10 and 470 s, with about 350 segments throughout | **Wrong guess:** compaction or refitting. The search machines' mean steal fell from 8.3% to 2.0%, and its correlation with the p50 of 49 windows is 0.94, and 0.88 with the p99. Both also fall with time, so this does not prove the cause |
+| In sampled windows before 220 s, 5 to 9 search machines lost over 25% to their host, beside the tenth that the benchmark slows | A group of 24 then has about four slow nodes. With 1 or 2 such machines, the p99 was still 86 to 114 ms |
+| A search had 42 to 62 parts instead of 24. At 120 s, a node served 1,365 parts a second | Shedding splits a slow node's shards among the other groups. At the 1.3 ms a part measured earlier, that is about 1.8 of the 5.1 cores that a node used, so shedding feeds the delay that causes it |
+| Coordinators retransmitted 930 segments a second at 120 s, and search nodes 18 | 0.7% of the coordinators' 134,000 messages a second. We do not know whether those were losses or spurious probes |
+| The first two seconds had a p50 of 675 and 858 ms, 654 searches were refused in seconds 1 and 2, and the p50 passed below 100 ms only at 9 s | 120 streams start together on cold nodes. They are a tenth of all streams, so they also decide the first row's p95 |
+
+### The other misses
+
+Under overload, the first second admitted 11,071 searches, whose p50 was 976 ms, and the next four admitted only 2,413 to 4,832. From the sixth, it was 5,260 to 6,144.
+Each of 22 coordinators starts with 384 permits, which together are 1.4 s of capacity; the limit then falls too far. With 5 coordinators this did not show.
+
+An ingest commit of 66 MB took 4.9 s at the median, against 1.6 s on 160 machines. It has no limit in the target, and was not investigated.
+
+### What to try next
+
+1. Check the processors before the load, and choose the number of search nodes from them.
+2. Give the replicas of one node's shards to few nodes, so that shedding adds few parts.
+3. Start a coordinator's limit from its own recent concurrency, so that the sum does not grow with the number of coordinators.
+4. Copy the logs during the run.

@@ -42,7 +42,50 @@ each segment. Sharing resolved segments among concurrent parts addresses it, and
 
 ## 50 million rows
 
-Two runs of 668eb5e, with 34 and 64 search nodes; docs/benchmarks.md has their tables. For the first time no request failed in any fault.
+Two runs of 668eb5e, with 34 and 64 search nodes; each had 8 Zen 5 cores, in two groups. Blobs had 16 bytes, and 60 jobs were paced.
+For the first time no request failed in any fault. Times are milliseconds, and bold figures miss their limit.
+
+| | 34 search nodes, 10 coordinators | 64 search nodes, 14 coordinators |
+| --- | --- | --- |
+| Search cores; those that the nodes used | **272**; 195 | **512**; 327 |
+| Segments after 10 s; about 320 remain after compaction | 687 | 324 |
+| The first 10 s, in which all batches start | **10% refused** | p99 **372** |
+| Editors' p50; p99 in the windows from 10 to 30 s | 116-121; **205-296** | 48-49; **108-142** |
+| The same from 30 to 60 s | 104-120; **199-235** | 43-46; 85-93 |
+| Takedown p99; maximum in the first 60 s | **343**; **938** | **265**; 305 |
+| Batch first row p95 | **2,720** | **1,410** |
+| Longest gap in a batch | 26,574 | 1,613 |
+| Parts; takes for each search at 50 s | 34; 0.020 | 38; 0.025 |
+| Work done / work asked for | 1.07 | 1.09 |
+| Largest search node, MiB | **3,164** | 2,607 |
+
+No search, write or batch failed during any fault, and the paced batches lost at most 7%. Each cell has the editors' p99 and then the takedowns'.
+All batches start again every 60 s, which coincides with the faults of search nodes and of etcd.
+
+| Fault | 34 search nodes | 64 search nodes |
+| --- | --- | --- |
+| Search node paused | **357**; 168 | 117; 96 |
+| Worker paused | 156; 112 | 92; 92 |
+| Coordinator paused | 203; 368 | 82; 94 |
+| Search node at half speed | 144; 74 | 107; 79 |
+| Worker at half speed | 203; 131 | 83; 163 |
+| Coordinator at half speed | 126; 101 | 91; 83 |
+| Search node cut off | 171; 120 | 117; 160 |
+| Worker cut off | 140; 109 | 85; 299 |
+| Coordinator cut off | 102; 104 | 80; 99 |
+| Search node killed | **407**; 268 | 147; 132 |
+| Worker killed | 201; 224 | 109; 131 |
+| Coordinator killed | 98; 95 | 97; 85 |
+| etcd leader killed: outage; editors' p99 | 1,260; 1,100 | 2,740; 4,429 |
+
+| Searches at 3.1 times capacity | 34 search nodes | 64 search nodes |
+| --- | --- | --- |
+| Capacity a second; share of it answered | 5,510; 99% | 7,796; **88%** |
+| Refusal p99; takedown p99 | 96; **284** | **10,631**; **364** |
+| Editors' p99 from 2 s afterwards | 96 | **8,126** |
+
+In the larger burst, 27,637 searches timed out after 10 s. The four client machines sent over a second late, so that run does not
+show whether they or the cluster queued them.
 
 | Observation | Reading |
 | --- | --- |
@@ -90,3 +133,28 @@ only under overload. The limit is now a token bucket, at 200 µs a message.
 
 The first second had a p50 of 850 ms, all of it inside scan passes. **Wrong guess:** page faults of the scan's own buffers. The first filter on keywords
 read every row file on 70 threads, which starved the scan.
+
+### Shedding by the mean delay
+
+The second run, on 81 machines, compared ways to shed in five successive periods. Cells are as above.
+
+| Variant | 1 | 2 | 3 | 4 | 5 |
+| --- | --- | --- | --- | --- | --- |
+| Unchanged | 52 / 100 | 49 / 104 | 50 / 95 | 59 / 131 | 46 / 109 |
+| No shedding | 79 / 147 | 61 / 115 | 59 / 107 | 63 / 165 | 54 / 108 |
+| **Only by a node's mean delay, with factors 0.15 higher** | 51 / 92 | 49 / 84 | 43 / 75 | 45 / 86 | 45 / 90 |
+| Earlier hedges | 50 / 97 | 52 / 104 | 48 / 93 | 46 / 102 | |
+
+So shedding stays, although the first run had not defended it. The committed factors, 1.1 to 1.7, are lower than those measured here:
+1.25 to 1.85 gave the simulation a p99 of 174 ms and 1.15 to 1.75 gave 151, against its limit of 150. They give 137.
+
+### The first second
+
+With 12.5M rows on 2 x 6 nodes, the first second's p50 and p99 were 63 and 142 ms with batches, and 28 and 58 without. Throttling the batches' takes and
+turning off their hedges gave 47 and 109. Each stream had planned its whole buffer at once, so a stream with blobs now starts with a short plan that grows as it is consumed.
+
+### Groups of 24
+
+With all of this, 2 x 24 nodes and 12 coordinators had a p99 of 86, 75, 133, 69, 71 and 66 ms in the first six windows, a p50 of 31 to 38, a first row
+p95 of 892 ms and a takedown p99 of 74. The 133 came from one stall of about 130 ms on many nodes at once, whose cause we did not find.
+That chose the 96 nodes of [the full run](full-scale.md#the-third-full-run).
