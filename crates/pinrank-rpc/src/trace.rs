@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -93,11 +94,12 @@ pub fn continue_request<F: Future>(work: F) -> impl Future<Output = F::Output> {
     CURRENT_TRACE.scope(read_trace(Arc::clone), work.in_current_span())
 }
 
-/// Adds the duration of `work` to `phase` of the current request, also if it is cancelled.
-/// Phases may overlap.
-pub async fn measure_phase<T>(phase: &'static str, work: impl Future<Output = T>) -> T {
-    let _timer = PhaseTimer { phase, start_time: Instant::now() };
-    work.await
+/// Adds the time until `work` ends or is cancelled to `phase` of the current request. Phases may
+/// overlap.
+pub fn measure_phase<F: Future>(phase: &'static str, work: F) -> impl Future<Output = F::Output> {
+    let timer = PhaseTimer { phase, start_time: Instant::now() };
+    // An `async fn` would store `work` twice, and so double the size of every enclosing future.
+    work.inspect(move |_| drop(timer))
 }
 
 /// Adds `duration` to `phase` of the current request.

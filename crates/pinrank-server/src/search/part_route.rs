@@ -44,7 +44,8 @@ pub(crate) fn add_part_route<S, O, F>(
             (server.clone(), parts.len(), Instant::now());
         let run_part = |(index, part): (usize, Part<O>)| {
             let trace = RequestTrace::new(part.request_id.unwrap_or_else(RequestId::generate));
-            let result = trace.run_request(O::METHOD, serve_part(server.clone(), part));
+            // Each wrapper would otherwise copy this large future.
+            let result = trace.run_request(O::METHOD, Box::pin(serve_part(server.clone(), part)));
             async move { (index, result.await) }
         };
         let mut running = FuturesUnordered::from_iter(parts.into_iter().enumerate().map(run_part));
