@@ -8,7 +8,7 @@ use arrow::buffer::ScalarBuffer;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use pinrank_core::blocking::{run_bulk_computation, run_computation};
+use pinrank_core::blocking::{run_blocking, run_bulk_computation};
 use pinrank_core::{Error, Predicate, Result};
 use pinrank_table::{RowAddress, RowSource, Snapshot};
 use tokio::sync::OwnedMutexGuard;
@@ -37,8 +37,6 @@ const MAX_CHUNK_QUERY_COUNT: usize = 512;
 const MAX_CHUNK_HIT_COUNT: usize = 1 << 20;
 /// A request is spread over groups only in chunks that make a scan compute-bound.
 const MIN_CHUNK_QUERY_COUNT: usize = 48;
-/// Longer filters are parsed on a blocking thread.
-const MAX_INLINE_FILTER_BYTES: usize = 4096;
 
 /// The input of [`SearchCluster::rank`].
 #[derive(Clone, Debug)]
@@ -324,7 +322,8 @@ async fn validate_request(request: &RankRequest) -> Result<()> {
     }
     let schema = request.snapshot.schema.clone();
     request.vectors.iter().try_for_each(|vector| schema.validate_query(vector))?;
-    let Some(filter) = request.filter.clone() else { return Ok(()) };
-    let is_expensive = filter.len() > MAX_INLINE_FILTER_BYTES;
-    run_computation(is_expensive, move || Predicate::parse(&filter, &schema).map(drop)).await
+    match request.filter.clone().filter(|_| request.snapshot.summary.row_count == 0) {
+        Some(filter) => run_blocking(move || Predicate::parse(&filter, &schema).map(drop)).await,
+        None => Ok(()),
+    }
 }
