@@ -28,11 +28,6 @@ impl Acceptor {
         Self { listener, tls, handshakes: JoinSet::new() }
     }
 
-    /// Returns the address of the listener.
-    pub fn get_local_address(&self) -> io::Result<SocketAddr> {
-        self.listener.local_addr()
-    }
-
     /// Returns the next established connection and its peer. The future may be cancelled.
     pub async fn accept_connection(&mut self) -> (Stream, SocketAddr) {
         loop {

@@ -315,7 +315,7 @@ pub(crate) fn is_interactive_size(query_count: usize, k: usize) -> bool {
         && query_count.saturating_mul(k) <= MAX_INTERACTIVE_HIT_COUNT
 }
 
-/// Refuses bad input even if the snapshot has no segment on which a search node would notice it.
+/// Refuses bad input. Search nodes parse the filter, unless the snapshot has no rows.
 async fn validate_request(request: &RankRequest) -> Result<()> {
     if request.k == 0 {
         return Err(Error::invalid_argument("k is 0, but must be at least 1"));

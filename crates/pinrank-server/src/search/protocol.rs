@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
+use arrow::ipc::MetadataVersion;
 use arrow::ipc::reader::read_record_batch;
 use arrow::ipc::writer::{DictionaryTracker, IpcDataGenerator, IpcWriteOptions};
-use arrow::ipc::{MetadataVersion, root_as_message};
 use bytes::Bytes;
 use pinrank_core::api::RowSelector;
 use pinrank_core::{Error, FileId, FileRef, Result, SnapshotId, TableId, TableSchema};
@@ -23,6 +23,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Urgency;
 use super::hit_lists::HitLists;
+use super::row_gather::{gather_rows, parse_header};
 
 /// Serialization copies bytes on a runtime thread at each end, so more than this many bypass it.
 const MAX_SERIALIZED_BYTES: usize = 64 << 10;
@@ -225,10 +226,11 @@ pub(crate) struct EncodedRows {
 
 impl EncodedRows {
     const ALIGNMENT_BYTES: usize = 8;
+    const VERSION: MetadataVersion = MetadataVersion::V5;
 
     /// Encodes rows in stored form, which has no dictionaries.
     pub fn encode(rows: &RecordBatch) -> Result<Self> {
-        let options = IpcWriteOptions::try_new(Self::ALIGNMENT_BYTES, false, MetadataVersion::V5)?;
+        let options = IpcWriteOptions::try_new(Self::ALIGNMENT_BYTES, false, Self::VERSION)?;
         let (tracker, context) = (&mut DictionaryTracker::new(false), &mut Default::default());
         let (_, encoded) = IpcDataGenerator::default().encode(rows, tracker, &options, context)?;
         Ok(Self { header: encoded.ipc_message.into(), body: encoded.arrow_data.into() })
@@ -245,15 +247,13 @@ impl EncodedRows {
         rows: &[(usize, usize)],
     ) -> Result<RecordBatch> {
         let sources = sources.into_iter().map(|source| (&source.header[..], &source.body[..]));
-        super::row_gather::gather_rows(schema, sources, rows)
+        gather_rows(schema, sources, rows)
     }
 
     pub fn decode(&self, schema: SchemaRef) -> Result<RecordBatch> {
-        let message = root_as_message(&self.header).map_err(Error::internal)?;
-        let header = (message.header_as_record_batch())
-            .ok_or_else(|| Error::internal("the IPC message is not a record batch"))?;
+        let header = parse_header(&self.header)?;
         let (body, dictionaries) = (self.body.clone().into(), Default::default());
-        Ok(read_record_batch(&body, header, schema, &dictionaries, None, &message.version())?)
+        Ok(read_record_batch(&body, header, schema, &dictionaries, None, &Self::VERSION)?)
     }
 }
 

@@ -22,10 +22,7 @@ pub(super) fn gather_rows<'a>(
     sources: impl IntoIterator<Item = (&'a [u8], &'a [u8])>,
     rows: &[(usize, usize)],
 ) -> Result<RecordBatch> {
-    let parse_source = |(header, body)| {
-        let batch = ipc::root_as_message(header).map_err(Error::internal)?.header_as_record_batch();
-        Ok((batch.ok_or_else(|| Error::internal("the IPC message is not a record batch"))?, body))
-    };
+    let parse_source = |(header, body)| Ok((parse_header(header)?, body));
     let sources = sources.into_iter().map(parse_source).collect::<Result<_>>()?;
     let mut reader = SourceReader { sources, node_index: 0, buffer_index: 0 };
     let create_run = |&(source, row): &(usize, usize)| match reader.sources[source].0.length() {
@@ -37,6 +34,11 @@ pub(super) fn gather_rows<'a>(
         .map(|field| Ok(make_array(reader.gather_array(field.data_type(), &runs)?)))
         .collect::<Result<_>>()?;
     Ok(RecordBatch::try_new(schema, columns)?)
+}
+
+pub(super) fn parse_header(header: &[u8]) -> Result<ipc::RecordBatch<'_>> {
+    let batch = ipc::root_as_message(header).map_err(Error::internal)?.header_as_record_batch();
+    batch.ok_or_else(|| Error::internal("the IPC message is not a record batch"))
 }
 
 /// Walks the field nodes and buffers of all sources in step, in the depth-first order of IPC.
