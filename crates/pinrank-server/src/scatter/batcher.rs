@@ -10,8 +10,6 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use pinrank_core::Error;
 use tokio::sync::{mpsc, oneshot};
@@ -121,8 +119,9 @@ async fn send_batches<O: Operation>(
         let now = Instant::now();
         next_batch_time = next_batch_time.clamp(now - BURST_DURATION, now)
             + message_interval * messages.len() as u32;
-        let batch = messages.into_values().map(|parts| send_message(lane, parts));
-        calls.spawn(FuturesUnordered::from_iter(batch).collect::<()>());
+        for parts in messages.into_values() {
+            calls.spawn(send_message(lane, parts));
+        }
     }
 }
 
