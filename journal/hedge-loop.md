@@ -34,3 +34,15 @@ By reading, neither can use it:
 | Lease expiry | Three observers at once. A single leader would restart every TTL at each election ([lease-expiry.md](lease-expiry.md)) |
 | The storage controller | An address that every node computes from its member list, without a catalog read |
 | All of them, and the status evaluation | A preference for coordinators without other roles. A campaign is won by any candidate |
+
+## The size of the search path
+
+The aim was fewer than the 5,109 lines of release 0.1.0. **It was not reached.** That count's list of files was not recorded; this one comes close to it.
+
+| Lines before the tests | e4fb4e4 | With assigned shards |
+| --- | --- | --- |
+| `scatter/` | 2,372 | 2,499 |
+| `coordinator/read/` | 1,487 | 1,572 |
+| `search/placement/` and `search/ownership.rs` | 430 | 1,063 |
+| `client/`, `policy/` and `hedge.rs` of `pinrank-rpc` | 793 | 844 |
+| Total | 5,082 | 5,978 |

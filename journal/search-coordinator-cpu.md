@@ -49,3 +49,37 @@ Packets are the sockets' own counters, in both directions. Ranges are of three o
 **Not built.** A catalog read costs four to five packets, so pacing the pins would save about two a search. But a later pin more often names a newer version than the
 speculative search used, which repeats it. A second runtime for batches would also inherit shared tasks that start lazily, such as connections and pings. Instead,
 their computations take at most half of the cores, and their reads open on the bulk connection. Neither was timed.
+
+## Future sizes and tasks
+
+**The coordinator's CPU was again not halved.** One coordinator on two cores, and 24 search nodes on five others, of a shared Xeon guest. 4.8M rows of 16 dimensions
+in 48 segments; `pinrank-bench run --editor-k 50` with realistic filters and narrow columns. A search had 16 parts. Times are those of the runtime's threads.
+
+In a profile at 300 searches a second, the kernel had 24% of the coordinator's time. Including their callees, the connections to nodes had 20%, decoding MessagePack 6%, the catalog's
+HTTP/2 6%, parsing the filter twice 5%, and gathering rows 4%. **Wrong guesses:** encoding the same request for each part is 2%, and assigning shards 1%.
+Outside the scan, a search node spent 21% on attached rows, 15% on parsing filters, and 15% in the kernel. The largest caller of `memmove` moved a part's future:
+an `async fn` that awaits its argument stores it twice, and such wrappers were nested.
+
+Three alternating runs of 4 s at 440 searches a second, in µs:
+
+| | Coordinator, for a search | Search node, for a part |
+| --- | --- | --- |
+| Before | 1,309, 1,345, 1,342 | 199, 200, 206 |
+| Smaller futures | 1,067, 1,340, 1,240 | 175, 197, 191 |
+| That, and one task for a message batch | 1,129, 1,299, 1,203 | |
+| Smaller futures, and one parse of the filter (chosen) | 1,149, 1,302, 1,319 | |
+| All three | 1,109, 1,412, 1,246 | |
+
+The host's drift exceeds these differences: unchanged search nodes took 161 to 197 µs. So four coordinators then ran at once on the same two cores, each at
+150 searches a second, three times for 6 s:
+
+| | µs for a search | Gain by itself |
+| --- | --- | --- |
+| Before | 1,762, 1,827, 1,834 | |
+| Smaller futures | 1,600, 1,663, 1,680 | 8 to 9% |
+| That, and one task for a message batch | 1,577, 1,643, 1,673 | 0.4 to 1.4%. Reverted, because one thread then decodes all replies of a batch |
+| Smaller futures, and one parse of the filter (chosen) | 1,583, 1,634, 1,643 | 1 to 2% |
+
+All four got the same queries 0.1 s apart, and the old build always got them first. So it alone met uncached filters on the nodes, which may overstate the first gain.
+
+**Not tried.** A compact encoding of parts and rows, or sending the parsed filter, needs a new protocol version.
