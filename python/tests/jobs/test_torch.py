@@ -1,5 +1,6 @@
 """`PartitionDataset` under a real `DataLoader`."""
 
+import datetime
 import time
 
 import pyarrow as pa
@@ -8,7 +9,8 @@ import pytest
 import pinrank
 from support.data import QUERIES
 
-DataLoader = pytest.importorskip("torch.utils.data").DataLoader
+torch = pytest.importorskip("torch")
+DataLoader = torch.utils.data.DataLoader
 
 from pinrank.torch import PartitionDataset  # noqa: E402
 
@@ -34,6 +36,30 @@ def test_items_arrive_in_rank_order_from_one_snapshot(table, worker_count, conte
         assert len(loader) == 7
         for _ in range(2):
             assert pa.concat_tables(loader).equals(expected)
+
+
+def train_on_rank(rank, snapshot, partitions, directory):
+    torch.distributed.init_process_group(
+        "gloo", f"file://{directory}/store", datetime.timedelta(minutes=1), world_size=2, rank=rank
+    )
+    model, ids = torch.nn.parallel.DistributedDataParallel(torch.nn.Linear(1, 1)), []
+    with model.join():
+        for rows in DataLoader(PartitionDataset(snapshot, partitions[rank::2]), batch_size=None):
+            model(torch.ones(rows.num_rows, 1)).sum().backward()
+            ids += rows["id"].to_pylist()
+    torch.save(ids, directory / f"{rank}.pt")
+    torch.distributed.barrier()
+    torch.distributed.destroy_process_group()
+
+
+def test_distributed_training_finishes_with_unequal_partition_counts(table, tmp_path, monkeypatch):
+    monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
+    with table.pin() as snapshot:
+        partitions = snapshot.plan_scan(partitions=3)
+        assert len(partitions) == 3
+        torch.multiprocessing.spawn(train_on_rank, (snapshot, partitions, tmp_path), nprocs=2)
+        expected = snapshot.scan().to_arrow()["id"].to_pylist()
+    assert sorted(torch.load(tmp_path / "0.pt") + torch.load(tmp_path / "1.pt")) == sorted(expected)
 
 
 def test_a_released_snapshot_is_an_error(table):
