@@ -181,7 +181,7 @@ which were to be copied at the exit, were lost. So the analysis below has counte
 
 ### Why the editors missed
 
-**The 96 search machines had no AVX-512.** Their number came from a rehearsal on machines that had it, and we had not planned for other processors. They count
+**The 96 search machines had no AVX-512.** We had chosen their number on the assumption that they would. They count
 as 307 cores instead of 768. A rehearsal with 2M rows cannot show such a shortage: its searches have 2.6 parts.
 
 | Observation | Reading |
@@ -191,7 +191,7 @@ as 307 cores instead of 768. A rehearsal with 2M rows cannot show such a shortag
 | In sampled windows before 220 s, 5 to 9 search machines lost over 25% to their host, beside the tenth that the benchmark slows | A group of 24 then has about four slow nodes. With 1 or 2 such machines, the p99 was still 86 to 114 ms |
 | A search had 42 to 62 parts instead of 24. At 120 s, a node served 1,365 parts a second | Shedding splits a slow node's shards among the other groups. At the 1.3 ms a part measured earlier, that is about 1.8 of the 5.1 cores that a node used, so shedding feeds the delay that causes it |
 | Coordinators retransmitted 930 segments a second at 120 s, and search nodes 18 | 0.7% of the coordinators' 134,000 messages a second. We do not know whether those were losses or spurious probes |
-| The first two seconds had a p50 of 675 and 858 ms, 654 searches were refused in seconds 1 and 2, and the p50 passed below 100 ms only at 9 s | 120 streams start together on cold nodes. They are a tenth of all streams, so they also decide the first row's p95 |
+| The first two seconds had a p50 of 675 and 858 ms, 654 searches were refused in seconds 1 and 2, and the p50 passed below 100 ms only at 9 s | 120 streams start together on cold nodes. They are a tenth of all streams, so they probably also decide the first row's p95 |
 
 ### The other misses
 
