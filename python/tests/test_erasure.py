@@ -87,7 +87,7 @@ def test_blockers_are_named_and_a_restart_loses_nothing(replicated_cluster, tmp_
         table.wait_for_erasure(erasure["erasure_id"], timeout_seconds=0)
     arguments = ["photos", erasure["erasure_id"], "--wait", "--timeout-seconds=1"]
     importer = Importer(cluster, client, "photos", tmp_path)
-    assert "tag 'audit'" in importer.run_command(
+    assert " Blocker: tag 'audit'" in importer.run_command(
         "erasure", "describe", *arguments, expected_status=1
     )
 

@@ -109,6 +109,6 @@ impl WaitOptions {
 
 fn describe_progress(status: &ErasureStatus) -> String {
     let state = format!("{:?}", status.state).to_lowercase();
-    let blockers = status.blockers.iter().map(|blocker| format!("\n  blocker: {blocker}"));
+    let blockers = status.blockers.iter().map(|blocker| format!(" Blocker: {blocker}."));
     format!("Erasure {} is {state}.{}", status.erasure_id, String::from_iter(blockers))
 }
