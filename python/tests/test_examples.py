@@ -1,6 +1,7 @@
 """Runs the programs in examples/ and benchmarks/ as a user would."""
 
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -9,6 +10,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from PIL import Image
 
 from support.cluster import REPOSITORY_ROOT, wait_until
 from support.data import create_table, generate_vectors
@@ -29,6 +31,40 @@ def test_quick_start():
     output = subprocess.check_output(create_command("examples/quick_start.py"), text=True)
     assert "version 1, rank 0: photo 42, score 1.000, 1024 bytes" in output
     assert (output.count("version 2"), output.count("photo 42,")) == (3, 1)
+
+
+def test_photo_archive(client, tmp_path):
+    fractal = Image.effect_mandelbrot((320, 240), (-2, -1.2, 1, 1.2), 50)
+    fractal.save(tmp_path / "original.png")
+    fractal.resize((280, 210)).save(tmp_path / "resized.jpg", quality=95)
+    fractal.crop((30, 30, 290, 210)).save(tmp_path / "cropped.jpg")
+    Image.linear_gradient("L").convert("RGBA").save(tmp_path / "gradient.png")
+    (tmp_path / "catalog.csv").write_text(
+        "id,path,caption,rights_status\n"
+        "1,original.png,Original,cleared\n"
+        "2,gradient.png,Gradient,cleared\n"
+        "3,cropped.jpg,Cropped,editorial\n"
+        "4,resized.jpg,Resized,cleared\n"
+    )
+    (tmp_path / "feed.csv").write_text("id,rights_status\n3,cleared\n4,revoked\n9,cleared\n")
+    arguments = [".", "catalog.csv", "feed.csv", "--query-id=1", "--takedown-id=3"]
+    command = create_command("examples/photo_archive.py", *arguments)
+    output = subprocess.check_output(command, cwd=tmp_path, text=True)
+    # The model's scores depend on the CPU and on library versions.
+    assert re.sub(r", score \S+:", ":", output).splitlines() == [
+        "load: 4 photos, 3 cleared",
+        "  photo 1: Original",
+        "  photo 4: Resized",
+        "  photo 2: Gradient",
+        "feed: 2 updated, absent IDs [9]",
+        "  photo 1: Original",
+        "  photo 3: Cropped",
+        "  photo 2: Gradient",
+        "takedown: 1 deleted",
+        "stale upsert: barred IDs [3]",
+        "erasure: finished",
+    ]
+    assert "photo_archive" not in client.list_tables()
 
 
 def test_killed_batch_job_resumes_on_its_snapshot(client, table_name, large_photos, tmp_path):
