@@ -90,3 +90,20 @@ binaries. Five alternating runs, none with a wrong answer:
 
 Every batch is faster than every baseline batch. The median takedown is slower in every run; we did not isolate the
 cause. The baseline's warm-up run again had a takedown of 2.0 s.
+
+## Commit `ec63ccf` against 0.1.0
+
+The same command, on a fresh EPYC guest, after one warm-up run each. Four alternating runs, none with a wrong answer or a failed batch or takedown:
+
+| | 0.1.0 | `ec63ccf` | Change of the median |
+| --- | --- | --- | --- |
+| Batch, s | 3.97, 4.80, 4.38, 4.75 | 5.24, 5.19, 4.94, 5.09 | **+13%** |
+| First row, ms | 33, 36, 35, 46 | 55, 42, 69, 67 | **+71%** |
+| Server core-seconds | 13.5, 15.8, 14.0, 15.7 | 20.5, 20.2, 18.3, 20.9 | **+37%** |
+| Client peak memory, MiB | 365, 400, 390, 389 | 378, 344, 376, 355 | -6% |
+| Takedown p50, ms | 26, 25, 28, 29 | 13, 15, 11, 13 | -52% |
+| Slowest takedown, ms | 65, 132, 61, 158 | 74, 281, 39, 82 | -21% |
+
+A profile of 9a1e125 on another machine has one background thread busy from the load to the end of the batch, three quarters of it in the
+index's vector kernels. That is probably the building of [clusters](scan-clusters.md). One core of eight for 5 s would explain both the time and the
+core-seconds. We did not confirm it by a run after the optimization has ended.
