@@ -84,3 +84,6 @@ Each hazard was only reasoned about, and removed before it was observed.
 | Tokio's `parking_lot` feature keeps idle workers in a global table that points into their thread-local storage, which the child reuses | The workspace does not enable that feature |
 
 Of 200 children forked while another thread was streaming blobs, none failed or hung in a search.
+
+**Unexplained:** in one run of the whole suite, a forked pool that read partitions had not returned after 300 s. 2,252 such pools in fresh processes did not
+reproduce it. Untested guesses: the global table of `parking_lot` was locked at the fork, or the child finalized another library's object from an earlier test.
