@@ -368,3 +368,22 @@ value was in an unlinked value file before its erasure, so that case is untested
 **Wrong guesses.** An erasure that never finished looked like a hang again: `down_nodes` does not list an emptied search node
 whose address is reused, so the eraser had to take its ID from the blockers. We also first attributed the runs on 37db5d8 to a
 later commit, because the binary was copied before its build had ended.
+
+## Seventh audit
+
+Since d6cd6b0, hedged upserts, resent etcd writes, larger inline log entries, `O_DIRECT` replicas, write predicates on filter codes,
+the recovery of search nodes and the eviction of value keys were added. A model that wrote none of it read most of those changes, but
+not the scan's, and ran 700e96c once on 15 machines. docs/fault-tests.md has the results. No violation was found.
+
+A throwaway NumPy model with 30,000 IDs checked 2,803 writes and 4,201 reads. They included 138 upserts above 8 MiB, 635 writes by
+predicate and 567 conditional writes. It took each of 174 `CONFLICT`s as final, and checked that a row had changed. It detected a planted
+lost delete. Each worker stored over a quarter of its memory, which selects `O_DIRECT`; the system calls were not traced.
+No server's directory held a value of the four finished erasures. The fifth named the offline worker that still had its value.
+
+| Left open | Evidence |
+| --- | --- |
+| Service nearly stops while all etcd members are slow | Writes waited up to 11.1 s in a fault of 9 s. Round trips were far above the 50 ms that the election timeout assumes. The cause was not traced |
+| Erasing one row takes about a minute under faults | 48 to 78 s. The cause was not traced |
+
+Not run: later commits, the `amx` kernel, tables large enough for the cluster prefilter, an emptied search node, slow or corrupted
+disks, and object stores.
