@@ -182,17 +182,10 @@ impl TableWriter {
         loop {
             sleep((start_time.elapsed() / 4).max(MIN_PROBE_INTERVAL)).await;
             let limit = start_time.elapsed().clamp(MIN_PROBE_TIMEOUT, MAX_PROBE_TIMEOUT);
-            let has_succeeded = match has_large_input {
-                false => self.probe_writer(address, limit).await,
-                // A loader's own link may be saturated, and then a late reply says little.
-                true => tokio::select! {
-                    biased;
-                    has_succeeded = self.probe_writer(address, MAX_PROBE_TIMEOUT) => has_succeeded,
-                    () = self.wait_on_responsive_link(limit.max(MIN_LARGE_INPUT_PROBE_TIMEOUT)) => {
-                        address.inspect(|address| self.context.rpc_client.mark_suspect(address));
-                        false
-                    }
-                },
+            let has_succeeded = if has_large_input {
+                self.probe_writer_of_large_input(address, limit).await
+            } else {
+                self.probe_writer(address, limit).await
             };
             if !has_succeeded {
                 return record_note(format_args!(
@@ -210,6 +203,21 @@ impl TableWriter {
             Some(address) => context.rpc_client.call(address, &ProbeWriter {}, limit).await.is_ok(),
             None => {
                 matches!(timeout(limit, context.tables.catalog().get_revision()).await, Ok(Ok(_)))
+            }
+        }
+    }
+
+    /// A loader's own link may be saturated, and then a late reply says little. So `limit` applies
+    /// only while that link is responsive, and [`MAX_PROBE_TIMEOUT`] otherwise.
+    async fn probe_writer_of_large_input(&self, address: Option<&str>, limit: Duration) -> bool {
+        tokio::select! {
+            biased;
+            has_succeeded = self.probe_writer(address, MAX_PROBE_TIMEOUT) => has_succeeded,
+            () = self.wait_on_responsive_link(limit.max(MIN_LARGE_INPUT_PROBE_TIMEOUT)) => {
+                if let Some(address) = address {
+                    self.context.rpc_client.mark_suspect(address);
+                }
+                false
             }
         }
     }
