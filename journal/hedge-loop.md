@@ -37,7 +37,7 @@ By reading, neither can use it:
 
 ## The size of the search path
 
-The aim was fewer than the 5,109 lines of release 0.1.0. **It was not reached.** That count's list of files was not recorded; this one comes close to it.
+The aim was fewer than the 5,109 lines of e4fb4e4. **It was not reached.** That count's list of files was not recorded; this one comes close to it.
 
 | Lines before the tests | e4fb4e4 | With assigned shards |
 | --- | --- | --- |
