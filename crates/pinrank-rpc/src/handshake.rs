@@ -19,7 +19,7 @@ use crate::tls::NATIVE_PROTOCOL;
 /// The first byte of a native connection. An HTTP/2 connection starts with `P`.
 const PREFACE: u8 = 0xf1;
 /// The versions that this build speaks. A connection uses the highest that both sides speak.
-const PROTOCOL_VERSIONS: RangeInclusive<u32> = 2..=2;
+const PROTOCOL_VERSIONS: RangeInclusive<u32> = 3..=3;
 /// The size limit of a frame before authentication.
 const MAX_HANDSHAKE_BYTES: usize = 4096;
 
@@ -179,7 +179,7 @@ mod tests {
             let (mut socket, _) = listener.accept().await.unwrap();
             socket.read_u8().await.unwrap();
             let hello = Frame::read(&mut socket, MAX_HANDSHAKE_BYTES).await.unwrap();
-            assert_eq!(postcard::from_bytes(&hello.message), Ok((2_u32, "", None::<&str>)));
+            assert_eq!(postcard::from_bytes(&hello.message), Ok((3_u32, "", None::<&str>)));
             let message = b"\x01\0\x02no"[..].into();
             Frame { message, ..Frame::default() }.write(&mut socket).await.unwrap();
         };
