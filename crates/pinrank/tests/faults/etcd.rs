@@ -1,6 +1,7 @@
 //! Faults of etcd's members and of whole hosts.
 
 mod disks;
+mod membership;
 
 use std::fs;
 use std::os::unix::fs::FileExt;

@@ -2,18 +2,19 @@
 //!
 //! No etcd call reports the last entry of a log, and a member that has started may already vote.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, BufReader, ErrorKind, Read};
 use std::path::{Path, PathBuf};
 
+use itertools::Itertools;
 use pinrank_core::extend_checksum;
 use prost::Message;
 use serde::Deserialize;
 use serde_json::Value;
 
 use super::decision::{LogPosition, LogSummary, Member};
-use super::describe_damage;
+use super::{describe_damage, parse_member_id};
 
 const METADATA_RECORD: i64 = 1;
 const ENTRY_RECORD: i64 = 2;
@@ -119,6 +120,13 @@ impl MemberJson {
     }
 }
 
+/// The state against which etcd validates a [`MembershipChange`].
+#[derive(Default)]
+struct Membership {
+    members: Vec<Member>,
+    removed_ids: BTreeSet<u64>,
+}
+
 #[derive(Default)]
 struct LogReader {
     checksum: Option<u32>,
@@ -217,12 +225,12 @@ impl LogReader {
         let snapshots =
             self.snapshots.into_iter().filter(|snapshot| snapshot.index <= commit_index);
         let snapshot = snapshots.max().unwrap_or_default();
-        let mut members = read_snapshot_members(member_directory, snapshot)?;
-        let mut pending_members = members.clone();
+        let mut membership = read_snapshot_members(member_directory, snapshot)?;
+        let mut members = membership.members.clone();
         for (&index, change) in self.changes_by_index.range(snapshot.index + 1..) {
-            apply_change(&mut pending_members, change);
+            apply_change(&mut membership, change);
             if index <= commit_index {
-                members.clone_from(&pending_members);
+                members.clone_from(&membership.members);
             }
         }
         let position = self.last_entry.max(snapshot);
@@ -233,7 +241,7 @@ impl LogReader {
             position,
             snapshot_index: snapshot.index,
             members,
-            pending_members,
+            pending_members: membership.members,
         })
     }
 }
@@ -247,14 +255,20 @@ fn is_torn(frame: &[u8], frame_length: usize, offset: usize) -> bool {
             || sectors.any(|sector| sector.iter().all(|byte| *byte == 0)))
 }
 
-/// Like etcd, ignores a change that is invalid when it is applied.
-fn apply_change(members: &mut Vec<Member>, change: &MembershipChange) {
+/// Ignores a change that etcd's `ValidateConfigurationChange` refuses when it is applied.
+fn apply_change(Membership { members, removed_ids }: &mut Membership, change: &MembershipChange) {
+    // etcd derives an ID from the peer URL and the current second, so it can draw a removed one.
+    if removed_ids.contains(&change.member_id) {
+        return;
+    }
     let json: MemberJson = serde_json::from_slice(&change.member_json).unwrap_or_default();
     let member = json.to_member(change.member_id);
-    let is_url_taken = members.iter().any(|other| other.peer_url == member.peer_url);
+    let others = members.iter().filter(|other| other.id != member.id);
+    let mut other_urls = others.flat_map(|other| other.peer_url.split(','));
+    let is_url_taken = other_urls.any(|url| member.peer_url.split(',').contains(&url));
     let has_learner = members.iter().any(|other| other.is_learner);
     match (change.kind, members.iter().position(|other| other.id == member.id)) {
-        (REMOVE_MEMBER, Some(index)) => drop(members.remove(index)),
+        (REMOVE_MEMBER, Some(index)) => drop(removed_ids.insert(members.remove(index).id)),
         (UPDATE_MEMBER, Some(index)) if !is_url_taken => members[index].peer_url = member.peer_url,
         (ADD_VOTER, Some(index)) if json.is_promote => members[index].is_learner = false,
         (ADD_VOTER, None) if !json.is_promote && !is_url_taken => members.push(member),
@@ -263,13 +277,10 @@ fn apply_change(members: &mut Vec<Member>, change: &MembershipChange) {
     }
 }
 
-fn read_snapshot_members(
-    member_directory: &Path,
-    position: LogPosition,
-) -> io::Result<Vec<Member>> {
+fn read_snapshot_members(member_directory: &Path, position: LogPosition) -> io::Result<Membership> {
     let LogPosition { term, index } = position;
     if index == 0 {
-        return Ok(Vec::new());
+        return Ok(Membership::default());
     }
     let path = member_directory.join(format!("snap/{term:016x}-{index:016x}.snap"));
     let members = match fs::read(&path) {
@@ -279,18 +290,24 @@ fn read_snapshot_members(
     members.ok_or_else(|| describe_damage(format!("{} is missing or damaged", path.display())))
 }
 
-fn decode_snapshot_members(bytes: &[u8]) -> Option<Vec<Member>> {
+fn decode_snapshot_members(bytes: &[u8]) -> Option<Membership> {
     let file = SnapshotFile::decode(bytes).ok();
     let file = file.filter(|file| extend_checksum(0, &file.data) == file.checksum)?;
     let store_json = Snapshot::decode(file.data.as_slice()).ok()?.store_json;
     let store: Value = serde_json::from_slice(&store_json).ok()?;
-    let nodes = store.pointer("/Root/Children/0/Children/members/Children")?.as_object()?;
+    let get_nodes =
+        |name: &str| store["Root"]["Children"]["0"]["Children"][name]["Children"].as_object();
+    let parse_id = |id: &String| parse_member_id(id.as_bytes());
     let decode_member = |(id, node): (&String, &Value)| {
         let json = node.pointer("/Children/raftAttributes/Value")?.as_str()?;
-        let id = u64::from_str_radix(id, 16).ok()?;
-        Some(serde_json::from_str::<MemberJson>(json).ok()?.to_member(id))
+        Some(serde_json::from_str::<MemberJson>(json).ok()?.to_member(parse_id(id)?))
     };
-    nodes.iter().map(decode_member).collect()
+    // This directory exists only after the first removal.
+    let removed_nodes = get_nodes("removed_members").into_iter().flatten();
+    Some(Membership {
+        members: get_nodes("members")?.iter().map(decode_member).collect::<Option<_>>()?,
+        removed_ids: removed_nodes.map(|(id, _)| parse_id(id)).collect::<Option<_>>()?,
+    })
 }
 
 #[cfg(test)]
@@ -308,6 +325,26 @@ mod tests {
             bytes.extend((record.len() as u64).to_le_bytes().into_iter().chain(record));
         }
         bytes
+    }
+
+    #[test]
+    fn an_id_that_was_removed_before_the_snapshot_is_not_added_again() {
+        let store = serde_json::json!({"Root": {"Children": {"0": {"Children": {
+            "members": {"Children": {}},
+            "removed_members": {"Children": {"1f": {}}},
+        }}}}});
+        let data = Snapshot { store_json: store.to_string().into() }.encode_to_vec();
+        let file = SnapshotFile { checksum: extend_checksum(0, &data), data };
+        let mut membership = decode_snapshot_members(&file.encode_to_vec()).unwrap();
+        for member_id in [0x1f, 0x20] {
+            let member_json = br#"{"peerURLs": ["a"], "isLearner": true}"#.to_vec();
+            let change = MembershipChange { kind: ADD_LEARNER, member_id, member_json };
+            apply_change(&mut membership, &change);
+        }
+        assert_eq!(
+            membership.members,
+            [Member { id: 0x20, peer_url: "a".into(), is_learner: true }]
+        );
     }
 
     #[test]
