@@ -11,7 +11,7 @@ use anyhow::{Context, Result, bail};
 use futures::future::{join_all, select_all};
 use pinrank_catalog::{Credential, EmbeddedServer};
 use pinrank_core::TokenId;
-use pinrank_rpc::{ClientTls, Role, RpcClient, Secret};
+use pinrank_rpc::{Authenticator, ClientTls, Role, RpcClient, Secret};
 use pinrank_storage::StoreLocation;
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempPath;
@@ -55,9 +55,6 @@ impl LocalCluster {
         let _ = std::fs::remove_file(&manifest_path);
         let secret_path = directory.join("secret");
         let secret = Secret::from_text(&load_credential(&secret_path, Secret::generate_text)?)?;
-        let token = load_credential(&directory.join("admin-token"), || {
-            secret.create_token(Role::Admin, TokenId::generate())
-        })?;
         let store = match options.store.clone() {
             None => StoreLocation::Directory(directory.join("store")),
             Some(StoreLocation::Directory(path)) => StoreLocation::Directory(absolute(path)?),
@@ -117,6 +114,7 @@ impl LocalCluster {
             outcome = pinrank_server::wait_until_ready(&client, &addresses) => outcome?,
             outcome = fail_on_exit(&mut processes) => outcome?,
         }
+        let token = load_admin_token(&directory.join("admin-token"), secret)?;
         let manifest = Manifest { token, tls_ca, nodes };
         write_private_file(&manifest_path, &serde_json::to_string_pretty(&manifest)?)?;
         let registration = register_cluster(&directory)
@@ -189,6 +187,16 @@ impl NodeProcess {
             let _ = self.child.kill().await;
         }
     }
+}
+
+/// Reads the token at `path`, after replacing one that is missing or that `secret` did not sign.
+fn load_admin_token(path: &Path, secret: Secret) -> Result<String> {
+    let new_token = secret.create_token(Role::Admin, TokenId::generate());
+    let stored_token = load_credential(path, || new_token.clone())?;
+    if Authenticator::new(secret).authorize(&stored_token, Role::Admin).is_ok() {
+        return Ok(stored_token);
+    }
+    write_private_file(path, &new_token).map(|()| new_token)
 }
 
 fn lock_directory(directory: &Path) -> Result<File> {

@@ -1,11 +1,13 @@
 //! Distinguishes a copy of a cluster's directory from a directory that was moved.
 //!
 //! A copy that starts before its original has written again has a valid catalog, so it would take
-//! over a store that they share. The directory therefore records where it last ran.
+//! over a store that they share. The directory therefore records where it last ran with each
+//! store, one line for each, so that a start with another store erases nothing.
 
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use itertools::Itertools;
 use pinrank_storage::StoreLocation;
 use serde::{Deserialize, Serialize};
 
@@ -33,13 +35,14 @@ pub(super) fn claim_location(directory: &Path, store: &StoreLocation) -> Result<
         _ => store.to_string(),
     };
     let directory = directory.canonicalize()?;
-    if let Some(previous) = read_location(&directory) {
-        if (&previous.directory, &previous.store) == (&directory, &store) {
+    let mut locations = read_locations(&directory);
+    if let Some(previous) = locations.iter().find(|location| location.store == store) {
+        if previous.directory == directory {
             return Ok(());
         }
-        let is_shared = previous.store == store && store != StoreLocation::None.to_string();
+        let is_shared = store != StoreLocation::None.to_string();
         let is_copy = previous.directory.canonicalize().is_ok_and(|path| path != directory)
-            && read_location(&previous.directory).as_ref() == Some(&previous);
+            && read_locations(&previous.directory).contains(previous);
         ensure!(
             !(is_copy && is_shared),
             "--data-dir {} is a copy of {}, and would delete its files from --store {store}; \
@@ -48,10 +51,14 @@ pub(super) fn claim_location(directory: &Path, store: &StoreLocation) -> Result<
             previous.directory.display()
         );
     }
-    let location = Location { id: pinrank_core::NodeId::generate().to_string(), directory, store };
-    write_private_file(&location.directory.join(LOCATION_NAME), &serde_json::to_string(&location)?)
+    let path = directory.join(LOCATION_NAME);
+    locations.retain(|location| location.store != store);
+    locations.push(Location { id: pinrank_core::NodeId::generate().to_string(), directory, store });
+    let lines: Vec<_> = locations.iter().map(serde_json::to_string).try_collect()?;
+    write_private_file(&path, &lines.join("\n"))
 }
 
-fn read_location(directory: &Path) -> Option<Location> {
-    serde_json::from_slice(&std::fs::read(directory.join(LOCATION_NAME)).ok()?).ok()
+fn read_locations(directory: &Path) -> Vec<Location> {
+    let bytes = std::fs::read(directory.join(LOCATION_NAME)).unwrap_or_default();
+    serde_json::Deserializer::from_slice(&bytes).into_iter().map_while(Result::ok).collect()
 }

@@ -107,6 +107,43 @@ async fn a_cluster_directory_on_a_shared_store_can_be_moved_but_not_copied() -> 
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_start_with_another_store_does_not_disable_the_check_for_a_copy() -> Result<()> {
+    let root = tempfile::tempdir()?;
+    let [original, store] = ["original", "store"].map(|name| root.path().join(name));
+    let format_option = |store: &Path| format!("--store={}", store.display());
+    let store_option = &format_option(&store);
+    start_with_options(&original, &[store_option]).await?.stop().await?;
+    back_up_directory(&original)?;
+    back_up_directory(&store)?;
+    let copy = original.with_extension("backup");
+    for directory in [&copy, &original] {
+        read_cluster_refusal(directory, &format_option(&root.path().join("mistyped"))).await?;
+        let message = read_cluster_refusal(&copy, store_option).await?;
+        assert!(message.contains("would delete its files"), "{message}");
+    }
+
+    let copied_store_option = format_option(&store.with_extension("backup"));
+    start_with_options(&copy, &[&copied_store_option]).await?.stop().await?;
+    let message = read_cluster_refusal(&copy, store_option).await?;
+    assert!(message.contains("would delete its files"), "{message}");
+    start_with_options(&original, &[store_option]).await?.stop().await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_local_cluster_has_a_valid_token_after_its_secret_is_replaced() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    start_cluster(directory.path(), 1).await?.stop().await?;
+    fs::write(directory.path().join("secret"), "x".repeat(32))?;
+    let message = read_cluster_refusal(directory.path(), "--store=none").await?;
+    let replacement = message.split_whitespace().last().context("the message is empty")?;
+    let cluster = start_cluster_with_options(directory.path(), 1, &[replacement]).await?;
+    cluster.connect().await?.call_action(&pinrank_client::api::GetClusterStatus {}).await?;
+    let stored_token = fs::read_to_string(directory.path().join("admin-token"))?;
+    assert_eq!(stored_token.trim(), cluster.manifest().token);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_copied_node_and_a_wrong_secret_are_refused_and_fail_no_request() -> Result<()> {
     let directory = tempfile::tempdir()?;
     let mut cluster = start_cluster(directory.path(), 3).await?;
