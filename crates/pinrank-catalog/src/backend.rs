@@ -18,6 +18,11 @@ pub(crate) trait Backend: Send + Sync {
     /// Opens a watch. The stream ends on any failure, and may stall.
     async fn watch(&self, range: &KeyRange, from_revision: Revision) -> CallResult<WatchStream>;
 
+    /// Returns the number of connections so far. Each may have reached another server.
+    fn get_connection_count(&self) -> u64 {
+        0
+    }
+
     /// Lists the alarms that this endpoint knows. Only etcd has any.
     async fn list_alarms(&self) -> CallResult<Vec<String>> {
         Ok(Vec::new())

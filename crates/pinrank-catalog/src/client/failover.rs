@@ -1,8 +1,8 @@
 //! Timeouts, hedging and retries across the catalog's endpoints.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -14,7 +14,7 @@ use rand::rngs::StdRng;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::checksum::{add_checksums, verify_response};
-use super::metrics;
+use super::{Catalog, Shared, metrics};
 use crate::backend::{Backend, CallError, CallResult, Request, Response};
 
 /// Longer than an etcd election and than a few fsyncs on a slow disk.
@@ -72,11 +72,18 @@ pub(super) struct Endpoint {
     /// Counts linearizable calls, by which watches detect a stale endpoint. Renewals do not count:
     /// a former leader whose disk has stalled still acknowledges them.
     pub(super) success_count: AtomicUsize,
+    /// The backend's connection count when the guard last held on this endpoint.
+    pub(super) verified_connection_count: AtomicU64,
 }
 
 impl Endpoint {
     pub(super) fn new(address: &str, backend: Arc<dyn Backend>) -> Self {
-        Self { address: address.to_owned(), backend, success_count: AtomicUsize::new(0) }
+        Self {
+            address: address.to_owned(),
+            backend,
+            success_count: AtomicUsize::new(0),
+            verified_connection_count: AtomicU64::new(0),
+        }
     }
 
     pub(super) async fn call(&self, request: &Request, limit: Duration) -> CallResult<Response> {
@@ -94,6 +101,8 @@ impl Endpoint {
 }
 
 pub(super) struct EndpointPool {
+    /// The handle that owns this pool, and whose guard verifies its connections.
+    owner: Weak<Shared>,
     pub(super) endpoints: Vec<Endpoint>,
     /// The endpoint that calls try first. It starts at random, which spreads the clients.
     preferred_index: AtomicUsize,
@@ -105,9 +114,10 @@ pub(super) struct EndpointPool {
 }
 
 impl EndpointPool {
-    pub(super) fn new(endpoints: Vec<Endpoint>, mut random: StdRng) -> Self {
+    pub(super) fn new(owner: Weak<Shared>, endpoints: Vec<Endpoint>, mut random: StdRng) -> Self {
         let preferred_index = AtomicUsize::new(random.random_range(0..endpoints.len()));
         Self {
+            owner,
             endpoints,
             preferred_index,
             read_latency: Mutex::new(LatencyEstimate::with_mean(Duration::ZERO)),
@@ -127,6 +137,7 @@ impl EndpointPool {
 
     /// Sends `request` until an endpoint answers.
     pub(super) async fn call(&self, request: &Request, policy: Policy) -> Result<Response> {
+        let catalog = &Catalog { shared: self.owner.upgrade().expect("the caller has a handle") };
         let deadline = Instant::now() + RETRY_PERIOD;
         let (endpoint_count, first_index) = (self.endpoints.len(), self.get_preferred_index());
         // The endpoints that may get an attempt, and the delay of the next attempt.
@@ -146,7 +157,9 @@ impl EndpointPool {
             if start_time > Instant::now() {
                 sleep_until(start_time).await;
             }
-            let response = self.endpoints[index].call(request, policy.attempt_timeout).await?;
+            let endpoint = &self.endpoints[index];
+            let response =
+                catalog.call_with_guard(endpoint, request, policy.attempt_timeout).await?;
             if request.is_read() {
                 self.read_latency.lock().record_sample(start_time.elapsed());
             }

@@ -1,16 +1,26 @@
-//! Verifies the catalog's history after a period without replies.
+//! Verifies the catalog's history whenever the catalog may have been replaced.
 //!
-//! The revision check of each reply misses a rollback once other writes, such as the expiry of
-//! leases, have raised the revision again. A node that was paused or partitioned meanwhile
-//! therefore evaluates its guard before it writes or returns a reply. A node that watches the
-//! catalog gets a reply within each member TTL, so its requests never wait for the guard.
+//! The revision check of each reply misses a rollback once the restore itself, or other writes such
+//! as the expiry of leases, have raised the revision again. A node therefore evaluates its guard
+//! before it writes or returns a reply:
+//!
+//! - on each new connection, at that endpoint, because the others may still have the current catalog;
+//! - after a member TTL without replies, or a large step of the revision, because a gRPC proxy
+//!   keeps its connections open.
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use pinrank_core::{Error, Result};
 use tokio::time::Instant;
 
-use super::{Catalog, Policy, create_probe_query};
-use crate::backend::Request;
-use crate::{Compare, Operation, Transaction};
+use super::failover::Endpoint;
+use super::{Catalog, PROBE_KEY, Policy, check_revision, create_probe_query};
+use crate::backend::{CallError, CallResult, Request, Response};
+use crate::{Compare, Operation, Revision, Transaction};
+
+/// The largest step between the revisions of two replies that does not cause an evaluation.
+const MAX_UNVERIFIED_REVISION_STEP: Revision = 1000;
 
 pub(super) struct Guard {
     /// These hold in every catalog that this process may use.
@@ -24,19 +34,75 @@ impl Catalog {
         *self.shared.guard.lock() = Some(Guard { compares, last_reply_time: Instant::now() });
     }
 
-    /// Evaluates the guard if the last reply is older than the member TTL, and records a reply.
-    pub(super) async fn check_guard_after_reply(&self) -> Result<()> {
-        self.check_guard().await?;
+    /// Sends `request` to `endpoint`, and returns a reply only from a connection on which the
+    /// guard has held.
+    pub(super) async fn call_with_guard(
+        &self,
+        endpoint: &Endpoint,
+        request: &Request,
+        limit: Duration,
+    ) -> CallResult<Response> {
+        if matches!(request, Request::Transact(_)) && !request.is_read() {
+            self.verify_connection(endpoint, limit).await.map_err(|error| match error {
+                CallError::Damaged(error) => CallError::Rejected(error),
+                error => CallError::NotApplied(Error::from(error).message),
+            })?;
+        }
+        let response = endpoint.call(request, limit).await?;
+        // The call itself may have opened the connection.
+        if response.get_revision().is_some() {
+            self.verify_connection(endpoint, limit).await?;
+        }
+        Ok(response)
+    }
+
+    /// Evaluates the guard at `endpoint` if that has a new connection. A mismatch is `Damaged`,
+    /// and any other failure is `Unknown`.
+    pub(super) async fn verify_connection(
+        &self,
+        endpoint: &Endpoint,
+        limit: Duration,
+    ) -> CallResult<()> {
+        let connection_count = endpoint.backend.get_connection_count();
+        if connection_count <= endpoint.verified_connection_count.load(Ordering::Acquire) {
+            return Ok(());
+        }
+        let compares = self.shared.guard.lock().as_ref().map(|guard| guard.compares.clone());
+        let Some(compares) = compares else { return Ok(()) };
+        // The deletion sends the read through etcd's log, where no election blocks it.
+        let read = Transaction::new(compares, []).with_failure([Operation::delete(PROBE_KEY)]);
+        let (request, minimum_revision) = (Request::Transact(read), self.get_highest_revision());
+        let response = Box::pin(endpoint.call(&request, limit)).await;
+        let result = response
+            .map_err(|error| CallError::Unknown(Error::from(error).message))?
+            .into_transaction();
+        if let Err(error) = check_revision(result.revision, minimum_revision) {
+            self.report_mismatch(error.clone());
+            return Err(CallError::Damaged(error));
+        }
+        if !result.succeeded {
+            return Err(CallError::Damaged(self.report_failed_guard()));
+        }
+        endpoint.verified_connection_count.fetch_max(connection_count, Ordering::AcqRel);
+        Ok(())
+    }
+
+    /// Evaluates the guard if a reply at `revision` needs that, and records the reply.
+    pub(super) async fn check_guard_after_reply(&self, revision: Revision) -> Result<()> {
+        let revision_step = revision - self.get_highest_revision();
+        self.check_guard(revision_step > MAX_UNVERIFIED_REVISION_STEP).await?;
         if let Some(guard) = &mut *self.shared.guard.lock() {
             guard.last_reply_time = Instant::now();
         }
         Ok(())
     }
 
-    /// Evaluates the guard if the last reply is older than the member TTL.
-    pub(super) async fn check_guard(&self) -> Result<()> {
+    /// Evaluates the guard if `is_required`, or if the last reply is older than the member TTL.
+    pub(super) async fn check_guard(&self, is_required: bool) -> Result<()> {
         let compares = match &*self.shared.guard.lock() {
-            Some(guard) if guard.last_reply_time.elapsed() >= self.get_member_ttl() => {
+            Some(guard)
+                if is_required || guard.last_reply_time.elapsed() >= self.get_member_ttl() =>
+            {
                 guard.compares.clone()
             }
             _ => return Ok(()),

@@ -101,16 +101,15 @@ impl Catalog {
     }
 
     fn new(endpoints: Vec<Endpoint>, member_ttl: Duration, seed: u64) -> Self {
-        let pool = EndpointPool::new(endpoints, StdRng::seed_from_u64(seed));
-        let shared = Shared {
-            pool,
+        let shared = Arc::new_cyclic(|owner| Shared {
+            pool: EndpointPool::new(owner.clone(), endpoints, StdRng::seed_from_u64(seed)),
             member_ttl,
             highest_revision: AtomicI64::new(0),
             mismatch: SetOnce::new(),
             guard: Mutex::default(),
             data_written: Notify::new(),
-        };
-        Self { shared: Arc::new(shared) }
+        });
+        Self { shared }
     }
 
     /// Reads `key`.
@@ -226,7 +225,7 @@ impl Catalog {
             return Err(error.clone());
         }
         if matches!(request, Request::Transact(_)) && !request.is_read() {
-            self.check_guard().await?;
+            self.check_guard(false).await?;
         }
         // Linearizability orders this call only after those that completed before it started.
         let minimum_revision = self.get_highest_revision();
@@ -241,7 +240,7 @@ impl Catalog {
                 self.report_mismatch(error.clone());
                 return Err(classify_failure(request, error, true));
             }
-            let guard_outcome = self.check_guard_after_reply().await;
+            let guard_outcome = self.check_guard_after_reply(revision).await;
             guard_outcome.map_err(|error| classify_failure(request, error, true))?;
             self.observe_revision(revision);
         }

@@ -115,6 +115,7 @@ impl Watcher {
         let start_revision = self.next_revision.max(2) - 1;
         let opening = pool.endpoints[index].backend.watch(&self.range, start_revision);
         let updates = timeout(ATTEMPT_TIMEOUT, opening).await.ok()?.ok()?;
+        self.catalog.verify_connection(&pool.endpoints[index], ATTEMPT_TIMEOUT).await.ok()?;
         let failure = self.catalog.clone().wait_until_endpoint_unsuitable(index);
         self.updates.insert(updates.take_until(failure).boxed()).next().await
     }

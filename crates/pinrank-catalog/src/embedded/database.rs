@@ -6,13 +6,17 @@ use std::path::Path;
 use std::time::Duration;
 
 use pinrank_core::{Error, Result};
+use rusqlite::config::DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE;
+use rusqlite::types::FromSql;
 use rusqlite::{Connection, ErrorCode, Row, params};
 
+use super::state_checksum::StateChecksum;
 use crate::local::{Change, DurableState, PendingCommit};
-use crate::{CatalogLeaseId, Event, KeyValue};
+use crate::{CatalogLeaseId, Event, KeyValue, decode_stored_value};
 
-const FORMAT_VERSION: i64 = 1;
+const FORMAT_VERSION: i64 = 2;
 
+/// Format version 1. A new file is migrated like an existing one.
 const SCHEMA: &str = "
     CREATE TABLE counters (revision INTEGER NOT NULL, last_lease_id INTEGER NOT NULL) STRICT;
     CREATE TABLE leases (id INTEGER PRIMARY KEY, ttl_seconds INTEGER NOT NULL) STRICT;
@@ -23,7 +27,12 @@ const SCHEMA: &str = "
         mod_revision INTEGER NOT NULL,
         lease INTEGER
     ) STRICT;
-    INSERT INTO counters VALUES (1, 0);";
+    INSERT INTO counters VALUES (1, 0);
+    PRAGMA user_version = 1;";
+
+const MIGRATION_TO_VERSION_2: &str = "
+    ALTER TABLE counters ADD COLUMN checksum INTEGER;
+    PRAGMA user_version = 2;";
 
 /// In exclusive locking mode the connection keeps its file lock until it is closed.
 /// `synchronous = FULL` makes each commit fsync the write-ahead log. `secure_delete` overwrites
@@ -37,21 +46,25 @@ const SETTINGS: &str = "
 
 pub(super) struct Database {
     connection: Connection,
+    checksum: StateChecksum,
 }
 
 impl Database {
-    /// Opens or creates the file, locks it and reads its state.
+    /// Opens or creates the file, locks it, and reads and verifies its state. A file that is refused
+    /// stays unchanged.
     pub(super) fn open(path: &Path) -> Result<(Self, DurableState)> {
         create_private_file(path).map_err(Error::invalid_argument)?;
         let connection = Connection::open(path).map_err(convert_error)?;
-        let mut database = Self { connection };
-        let version = database.initialize_schema().map_err(convert_error)?;
-        if version != FORMAT_VERSION {
-            return Err(Error::invalid_argument(format!(
-                "it has format version {version}; this build reads version {FORMAT_VERSION}"
-            )));
-        }
-        let state = database.read_state().map_err(convert_error)?;
+        let mut database = Self { connection, checksum: StateChecksum::default() };
+        let state = database.load_state().map_err(|error| match error.code {
+            pinrank_core::ErrorCode::DataCorrupted => Error::data_corrupted(format!(
+                "{}; if you have replaced the file with a backup, delete '{}-wal', and otherwise \
+                 restore a backup",
+                error.message,
+                path.display()
+            )),
+            _ => error,
+        })?;
         Ok((database, state))
     }
 
@@ -63,8 +76,10 @@ impl Database {
         let transaction = self.connection.transaction()?;
         for change in commits.iter().flat_map(|commit| &commit.changes) {
             write_change(&transaction, change)?;
+            self.checksum.apply_change(change);
         }
-        transaction.execute("UPDATE counters SET revision = ?", [last_commit.revision])?;
+        let counters = [last_commit.revision, self.checksum.compute_value(last_commit.revision)];
+        transaction.execute("UPDATE counters SET revision = ?, checksum = ?", counters)?;
         transaction.commit()?;
         let mut changes = commits.iter().flat_map(|commit| &commit.changes);
         if changes.any(|change| matches!(change, Change::Compact)) {
@@ -74,19 +89,61 @@ impl Database {
         Ok(())
     }
 
-    /// Creates the tables in an empty file, and returns the file's format version.
-    fn initialize_schema(&mut self) -> rusqlite::Result<i64> {
-        self.connection.busy_timeout(Duration::ZERO)?;
-        self.connection.execute_batch(SETTINGS)?;
-        let transaction =
-            self.connection.transaction_with_behavior(rusqlite::TransactionBehavior::Exclusive)?;
-        if !transaction.prepare("SELECT 1 FROM sqlite_schema")?.exists([])? {
-            transaction.execute_batch(SCHEMA)?;
-            transaction.pragma_update(None, "user_version", FORMAT_VERSION)?;
+    /// Creates or migrates the tables, in a transaction that commits only if the state is intact.
+    fn load_state(&mut self) -> Result<DurableState> {
+        // Closing the connection would otherwise copy a foreign write-ahead log into the file.
+        self.set_checkpoint_on_close(false)?;
+        let version = self.initialize_schema().map_err(convert_error)?;
+        if !(1..=FORMAT_VERSION).contains(&version) {
+            return Err(Error::invalid_argument(format!(
+                "it has format version {version}; this build reads versions 1 to {FORMAT_VERSION}"
+            )));
         }
-        let version = transaction.pragma_query_value(None, "user_version", |row| row.get(0))?;
-        transaction.commit()?;
+        // A damaged index would make later writes miss their rows.
+        let outcome: String = self.read_value("PRAGMA integrity_check(1)")?;
+        if outcome != "ok" {
+            return Err(Error::data_corrupted(outcome.replace('\n', " ")));
+        }
+        let state = self.read_state().map_err(convert_error)?;
+        self.checksum = StateChecksum::new(&state);
+        let checksum = self.checksum.compute_value(state.revision);
+        if version == 1 {
+            verify_entries(&state.entries)?;
+            // The write-ahead log of a migrated file supplies a checksum, which must not be replaced.
+            let update = "UPDATE counters SET checksum = ? WHERE checksum IS NULL";
+            self.connection.execute(update, [checksum]).map_err(convert_error)?;
+        }
+        if self.read_value::<Option<i64>>("SELECT checksum FROM counters")? != Some(checksum) {
+            return Err(Error::data_corrupted("its content does not match its checksum"));
+        }
+        self.connection.execute_batch("COMMIT").map_err(convert_error)?;
+        self.set_checkpoint_on_close(true)?;
+        Ok(state)
+    }
+
+    fn set_checkpoint_on_close(&self, is_enabled: bool) -> Result<()> {
+        let outcome = self.connection.set_db_config(SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, !is_enabled);
+        outcome.map(drop).map_err(convert_error)
+    }
+
+    /// Begins a transaction, creates or migrates the tables, and returns the previous format version.
+    fn initialize_schema(&self) -> rusqlite::Result<i64> {
+        let connection = &self.connection;
+        connection.busy_timeout(Duration::ZERO)?;
+        connection.execute_batch(SETTINGS)?;
+        connection.execute_batch("BEGIN EXCLUSIVE")?;
+        if !connection.prepare("SELECT 1 FROM sqlite_schema")?.exists([])? {
+            connection.execute_batch(SCHEMA)?;
+        }
+        let version = connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
+        if version == 1 {
+            connection.execute_batch(MIGRATION_TO_VERSION_2)?;
+        }
         Ok(version)
+    }
+
+    fn read_value<T: FromSql>(&self, sql: &str) -> Result<T> {
+        self.connection.query_row(sql, [], |row| row.get(0)).map_err(convert_error)
     }
 
     fn read_state(&self) -> rusqlite::Result<DurableState> {
@@ -114,6 +171,16 @@ impl Database {
         decode_row: impl FnMut(&Row<'_>) -> rusqlite::Result<T>,
     ) -> rusqlite::Result<Vec<T>> {
         self.connection.prepare(sql)?.query_map([], decode_row)?.collect()
+    }
+}
+
+/// The values' own checksums are all that a file of format version 1 has.
+fn verify_entries(entries: &[KeyValue]) -> Result<()> {
+    match entries.iter().find(|entry| decode_stored_value(&entry.key, &entry.value).is_none()) {
+        Some(KeyValue { key, .. }) => {
+            Err(Error::data_corrupted(format!("key {key:?} does not match its checksum")))
+        }
+        None => Ok(()),
     }
 }
 
@@ -153,7 +220,10 @@ fn create_private_file(path: &Path) -> std::io::Result<()> {
 fn convert_error(error: rusqlite::Error) -> Error {
     match error.sqlite_error_code() {
         Some(ErrorCode::DatabaseBusy) => Error::conflict("it is in use by another process"),
-        Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase) => Error::data_corrupted(error),
+        // An error without a code is a missing row, or a value of another type.
+        Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase) | None => {
+            Error::data_corrupted(error)
+        }
         _ => Error::unavailable(error),
     }
 }

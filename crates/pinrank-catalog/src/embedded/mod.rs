@@ -2,6 +2,7 @@
 
 mod database;
 mod service;
+mod state_checksum;
 
 use std::net::SocketAddr;
 use std::path::Path;

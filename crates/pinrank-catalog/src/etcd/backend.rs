@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -48,6 +48,7 @@ pub(crate) struct EtcdBackend {
     authentication_lock: Arc<tokio::sync::Mutex<()>>,
     /// Whether the endpoint's latest status showed a supported release.
     is_supported: Arc<AtomicBool>,
+    connection_count: Arc<AtomicU64>,
 }
 
 impl EtcdBackend {
@@ -59,7 +60,9 @@ impl EtcdBackend {
         let tls = config.tls.as_ref().map(|tls| tls.load_files()).transpose()?;
         let token = Arc::default();
         let create_backend = |address: &String| {
-            let channel = create_channel(address, tls.clone()).map_err(|error| {
+            let connection_count = Arc::default();
+            let channel = create_channel(address, tls.clone(), Arc::clone(&connection_count));
+            let channel = channel.map_err(|error| {
                 let cause = std::error::Error::source(&error).unwrap_or(&error);
                 Error::invalid_argument(format!("catalog endpoint '{address}': {cause}"))
             })?;
@@ -69,6 +72,7 @@ impl EtcdBackend {
                 token: Arc::clone(&token),
                 authentication_lock: Arc::default(),
                 is_supported: Arc::default(),
+                connection_count,
             })
         };
         config.endpoints.iter().map(create_backend).collect()
@@ -237,6 +241,10 @@ impl Backend for EtcdBackend {
         Ok(updates.boxed())
     }
 
+    fn get_connection_count(&self) -> u64 {
+        self.connection_count.load(Ordering::Acquire)
+    }
+
     async fn list_alarms(&self) -> CallResult<Vec<String>> {
         let errors = self.check_status().await?;
         let alarms = errors.iter().filter_map(|error| error.split_once("alarm:"));
@@ -265,6 +273,7 @@ async fn receive_update(responses: &mut Streaming<wire::WatchResponse>) -> Optio
 fn create_channel(
     address: &str,
     tls: Option<ClientTlsConfig>,
+    connection_count: Arc<AtomicU64>,
 ) -> Result<Channel, tonic::transport::Error> {
     let endpoint = match tls {
         Some(tls) => Endpoint::from_shared(format!("https://{address}"))?.tls_config(tls)?,
@@ -272,9 +281,10 @@ fn create_channel(
     };
     let address: Arc<str> = address.into();
     let connect = move |_| {
-        let address = address.clone();
+        let (address, connection_count) = (address.clone(), connection_count.clone());
         async move {
             let socket = timeout(CONNECT_TIMEOUT, connect_socket(&address)).await??;
+            connection_count.fetch_add(1, Ordering::AcqRel);
             io::Result::Ok(TokioIo::new(CoalescingSocket::new(socket)))
         }
     };

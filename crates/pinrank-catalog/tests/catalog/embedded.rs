@@ -67,8 +67,8 @@ async fn refuses_corrupted_files_and_other_format_versions() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("catalog.db");
     start_embedded(&path, 0).await.unwrap().stop().await;
-    rusqlite::Connection::open(&path).unwrap().pragma_update(None, "user_version", 2).unwrap();
-    assert_error(start_embedded(&path, 0).await, ErrorCode::InvalidArgument, "format version 2");
+    rusqlite::Connection::open(&path).unwrap().pragma_update(None, "user_version", 3).unwrap();
+    assert_error(start_embedded(&path, 0).await, ErrorCode::InvalidArgument, "format version 3");
     fs::write(&path, [1; 4096]).unwrap();
     assert_error(start_embedded(&path, 0).await, ErrorCode::DataCorrupted, "catalog.db");
 }
@@ -101,6 +101,48 @@ async fn restored_backup_is_refused_while_running_and_at_start() {
         ErrorCode::DataCorrupted,
         "rolled back",
     );
+}
+
+#[tokio::test]
+async fn backup_with_a_raised_revision_answers_no_call_of_a_running_node() {
+    for is_write in [false, true] {
+        let directory = tempfile::tempdir().unwrap();
+        let [path, backup_path, node_path] =
+            ["catalog.db", "backup.db", "node"].map(|name| directory.path().join(name));
+        let server = start_embedded(&path, 0).await.unwrap();
+        let port = server.local_address().port();
+        // The node never goes without a reply for this long.
+        let member_ttl = Duration::from_secs(3600);
+        let config = CatalogConfig { member_ttl, ..server.get_client_config() };
+        let catalog = Catalog::connect(config).await.unwrap();
+        let identity = open_directory(&node_path, &catalog).await.unwrap();
+        server.stop().await;
+        fs::copy(&path, &backup_path).unwrap();
+        let backup_server = start_embedded(&backup_path, 0).await.unwrap();
+        let backup = Catalog::connect(backup_server.get_client_config()).await.unwrap();
+        for _ in 0..50 {
+            backup.put("unrelated", "").await.unwrap();
+        }
+        backup_server.stop().await;
+
+        let server = retry_until_ok(async || start_embedded(&path, port).await).await;
+        retry_until_ok(async || catalog.put("key", "after the backup").await).await;
+        identity.write_checkpoint().await.unwrap();
+        // No background checkpoint detects the backup before the call does.
+        drop(identity);
+        server.stop().await;
+
+        let _server = retry_until_ok(async || start_embedded(&backup_path, port).await).await;
+        // The stopped server may still answer on its last connection.
+        retry_until_ok(async || {
+            let outcome = match is_write {
+                true => catalog.put("key", "").await.map(|_| panic!("the backup took a write")),
+                false => catalog.get("key").await.map(|entry| entry.expect("the backup was read")),
+            };
+            outcome.err().filter(|error| error.message.contains("no longer confirms")).ok_or(())
+        })
+        .await;
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,6 +1,7 @@
 //! Tests of the catalog through its public API.
 
 mod conformance;
+mod damaged_file;
 mod embedded;
 mod etcd;
 mod measurements;

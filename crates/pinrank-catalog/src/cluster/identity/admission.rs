@@ -14,6 +14,8 @@ use super::verifier::{
 use crate::cluster::member_view::{MEMBER_PREFIX, MemberRecord};
 use crate::{Compare, KeyRange, Operation, RangeQuery, Transaction, encode_value};
 
+/// Followed by the fingerprint of each secret that has been replaced.
+const RETIRED_SECRET_PREFIX: &str = "cluster/retired-secrets/";
 /// The number of members that a node without evidence asks at the same time.
 const PEER_SAMPLE_SIZE: usize = 8;
 /// The delays between the attempts to reach a member. In a new cluster, the first node needs a
@@ -54,22 +56,40 @@ impl Admission<'_> {
     pub async fn check_state(&self) -> Result<()> {
         let Self { verifier, options, .. } = self;
         loop {
-            let mut view = verifier.read_view(self.node_id).await?;
-            let stored_state = view.state.clone();
-            if options.replacement_fingerprint.as_ref() == Some(&verifier.secret_fingerprint) {
-                view.state.secret_fingerprint.clone_from(&verifier.secret_fingerprint);
+            let view = verifier.read_view(self.node_id).await?;
+            if view.state.secret_fingerprint != verifier.secret_fingerprint {
+                self.replace_secret(view).await?;
+                continue;
             }
-            verifier.check_secret(&view.state)?;
             match &view.state.rollback {
                 Some(rollback) if options.accepted_rollback_id == Some(rollback.id) => {
                     self.accept_rollback(rollback.id, view).await?;
                 }
-                _ if view.state != stored_state || view.state_revision == 0 => {
-                    verifier.write_state(&view, []).await?;
-                }
+                _ if view.state_revision == 0 => verifier.write_state(&view, []).await?,
                 _ => return check_no_rollback(&view.state),
             }
         }
+    }
+
+    /// Makes this node's secret the cluster's if the operator asks for that, and fails otherwise.
+    /// A replaced secret never returns, because its tokens would be valid again.
+    async fn replace_secret(&self, mut view: CatalogView) -> Result<()> {
+        let fingerprint = &self.verifier.secret_fingerprint;
+        let format_key = |fingerprint: &str| format!("{RETIRED_SECRET_PREFIX}{fingerprint}");
+        if self.verifier.catalog.get(&format_key(fingerprint)).await?.is_some() {
+            return Err(Error::invalid_argument(format!(
+                "--secret-file has fingerprint {fingerprint}, of a secret that was replaced and \
+                 cannot be used again; the cluster's secret has {}",
+                view.state.secret_fingerprint
+            )));
+        }
+        if self.options.replacement_fingerprint.as_ref() != Some(fingerprint) {
+            return self.verifier.check_secret(&view.state);
+        }
+        let retirement =
+            Operation::put(format_key(&view.state.secret_fingerprint), encode_value(&()));
+        view.state.secret_fingerprint.clone_from(fingerprint);
+        self.verifier.write_state(&view, [retirement]).await
     }
 
     /// Verifies the catalog against `local_evidence` and the store. Without either, a running node

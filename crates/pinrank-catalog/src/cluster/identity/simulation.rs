@@ -331,6 +331,51 @@ async fn another_secret_is_refused_unless_it_replaces_the_first() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_replaced_secret_does_not_return_with_its_former_option() {
+    let mut cluster = Cluster::new(true);
+    let mut restart_with_secret = async |index, fingerprint: &str| {
+        cluster.options.secret_fingerprint = fingerprint.into();
+        cluster.options.replacement_fingerprint = Some(fingerprint.into());
+        cluster.kill_node(index).await;
+        cluster.start_node(index).await
+    };
+    for fingerprint in ["first", "second", "third", "third"] {
+        restart_with_secret(0, fingerprint).await.unwrap();
+    }
+    for fingerprint in ["first", "second"] {
+        let error = restart_with_secret(1, fingerprint).await.unwrap_err();
+        assert!(error.message.contains("was replaced"), "{error}");
+    }
+    sleep(OUTAGE).await;
+    assert_eq!(cluster.read_value(0).await, Some(0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_has_seen_a_backup_returns_to_the_current_catalog() {
+    for has_later_checkpoint in [true, false] {
+        let cluster = Cluster::new(false);
+        cluster.start_node(0).await.unwrap();
+        cluster.write_value(0, 1).await;
+        sleep(Duration::from_secs(2)).await;
+        let backup = cluster.create_backup().await;
+        let catalog = cluster.map_node(0, |node| node.catalog.clone()).unwrap();
+        let key = if has_later_checkpoint { "later" } else { "cluster/later" };
+        catalog.put(key, "").await.unwrap();
+        sleep(Duration::from_secs(2)).await;
+        let current_server = cluster.server.lock().clone();
+        cluster.restore_backup(&backup, 0).await;
+        assert_eq!(cluster.read_value(0).await, None);
+        let rollback_id = parse_rollback_id(&cluster.wait_for_exit(0).await);
+        cluster.kill_node(0).await;
+        assert_eq!(parse_rollback_id(&cluster.start_node(0).await.unwrap_err()), rollback_id);
+
+        *cluster.server.lock() = current_server;
+        cluster.start_node(0).await.unwrap();
+        assert_eq!(cluster.read_value(0).await, Some(1));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_directory_of_release_0_1_0_keeps_its_identity_and_its_revision() {
     let cluster = Cluster::new(false);
     let catalog = cluster.connect().0;

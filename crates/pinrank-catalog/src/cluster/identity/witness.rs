@@ -171,13 +171,18 @@ impl Witness {
         let verifier = Verifier { catalog, secret_fingerprint, ..self.verifier };
         let view = match verifier.verify_evidence(&evidence, "its running process").await {
             Ok(view) => view,
-            Err(error) if error.code == ErrorCode::InvalidArgument => {
-                // The revisions of another cluster's catalog prove nothing about this cluster's.
-                self.evidence.lock().has_seen_rollback = false;
-                self.persist_evidence().await;
+            Err(error) if error.is_retryable() => return mismatch,
+            Err(error) => {
+                // The flag would disprove the current catalog too. It is not needed for another
+                // cluster's catalog, nor for one that has recorded its rollback.
+                let view = verifier.read_view(evidence.node_id).await;
+                let is_recorded = view.is_ok_and(|view| view.state.rollback.is_some());
+                if is_recorded || error.code == ErrorCode::InvalidArgument {
+                    self.evidence.lock().has_seen_rollback = false;
+                    self.persist_evidence().await;
+                }
                 return error;
             }
-            Err(error) => return if error.is_retryable() { mismatch } else { error },
         };
         verifier.check_secret(&view.state).err().unwrap_or_else(|| {
             Error::conflict(if view.is_void(&evidence) {
