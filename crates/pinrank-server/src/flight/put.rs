@@ -15,8 +15,8 @@ use tonic::Streaming;
 use super::decode::BatchDecoder;
 use crate::coordinator::Coordinator;
 
-/// A client may wait for the acknowledgment without closing its side of the stream.
-const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+/// Ends the call of a client that waits for the acknowledgment without closing its side of the stream.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub(super) async fn commit_stream(
     coordinator: &Coordinator,
@@ -45,7 +45,13 @@ fn read_until_marker(
 ) -> impl Stream<Item = Result<FlightData>> {
     stream::try_unfold((messages, false), |(mut messages, has_marker)| async move {
         if has_marker {
-            return match timeout(CLOSE_TIMEOUT, messages.try_next()).await.unwrap_or(Ok(None))? {
+            let next_message = timeout(CLOSE_TIMEOUT, messages.try_next()).await.map_err(|_| {
+                Error::deadline_exceeded(format!(
+                    "the stream was still open {CLOSE_TIMEOUT:?} after its commit marker, so nothing \
+                     was committed; close it (done_writing) before reading the acknowledgment"
+                ))
+            })?;
+            return match next_message? {
                 Some(_) => Err(Error::invalid_argument("a message follows the commit marker")),
                 None => Ok(None),
             };
