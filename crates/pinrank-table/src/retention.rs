@@ -1,6 +1,7 @@
 //! The retention rule, which decides the versions that are readable without a lease or a tag.
 
 use futures::TryStreamExt;
+use pinrank_catalog::ClusterClock;
 use pinrank_core::api::{RestoreInfo, Retention, VersionInfo};
 use pinrank_core::{Error, Result, TableId};
 
@@ -94,8 +95,15 @@ impl Tables {
         let Some(successor) = self.catalog().get(&log.keys.log_key(version + 1)).await? else {
             return Ok(false);
         };
-        let superseded_at_ms = successor.decode::<LogRecord>()?.summary.cluster_time_ms;
-        Ok(self.clock().now_ms().saturating_sub(superseded_at_ms) / 1000 < seconds)
+        let summary = successor.decode::<LogRecord>()?.summary;
+        let mut retention_ms = seconds.saturating_mul(1000);
+        // The committer's cluster time may have lagged, so wait for that unless the wall clock agrees.
+        let wall_age_ms =
+            chrono::Utc::now().timestamp_millis().saturating_sub(summary.unix_time_ms);
+        if (wall_age_ms.max(0) as u64) < retention_ms {
+            retention_ms = retention_ms.saturating_add(ClusterClock::MAX_SKEW.as_millis() as u64);
+        }
+        Ok(!self.clock().has_reached(summary.cluster_time_ms.saturating_add(retention_ms)).await?)
     }
 
     /// Finds the oldest version that the rule retains, by binary search.

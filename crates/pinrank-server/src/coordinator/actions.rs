@@ -60,7 +60,7 @@ impl Coordinator {
             CollectGarbage(action) => tables.collect_garbage(&action.table).await,
 
             PinSnapshot(action, caller) => self.pin_snapshot(action, caller).await,
-            RenewLease(action) => tables.renew_lease(action.lease).await.map(|()| Empty {}),
+            RenewLease(action, caller) => tables.renew_lease_within(action.lease, self.get_max_lease_age(caller)).await.map(|()| Empty {}),
             ReleaseLease(action, caller) => self.release_lease(action, caller).await,
             DescribeLease(action) => tables.check_lease(action.lease).await,
             ListLeases(action, caller) => self.list_leases(action, caller).await,

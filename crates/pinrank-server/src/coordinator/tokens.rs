@@ -2,6 +2,7 @@
 //! The catalog holds their IDs, never the tokens themselves.
 
 use std::collections::HashMap;
+use std::time::Duration;
 
 use pinrank_catalog::{MAX_TRANSACTION_OPERATIONS, Operation, Transaction, encode_value};
 use pinrank_core::api::{CreateToken, CreatedToken, Role, TokenInfo, TokenList, parse_json};
@@ -116,9 +117,14 @@ impl Coordinator {
 
     /// A lease ends with its token, and below role admin at the maximum age.
     pub(super) fn create_applicant(&self, caller: &Caller, is_server_held: bool) -> LeaseApplicant {
-        let role_limit = (caller.role < Role::Admin).then_some(self.max_lease_age);
+        let (role_limit, token_expiry) =
+            (self.get_max_lease_age(caller), caller.limits.expires_at());
         let max_age = role_limit.into_iter().chain(caller.limits.get_remaining_time()).min();
-        LeaseApplicant { token_id: caller.token_id, is_server_held, max_age }
+        LeaseApplicant { token_id: caller.token_id, is_server_held, max_age, token_expiry }
+    }
+
+    pub(super) fn get_max_lease_age(&self, caller: &Caller) -> Option<Duration> {
+        (caller.role < Role::Admin).then_some(self.max_lease_age)
     }
 
     async fn run_operations(&self, operations: Vec<Operation>) -> Result<()> {

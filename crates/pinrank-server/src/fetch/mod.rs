@@ -49,6 +49,8 @@ const STORE_READ_PERIOD: Duration = Duration::from_secs(4);
 /// Shorter than the silence after which an assembler aborts a transfer, and longer than the one
 /// after which it also asks another replica.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(10);
+/// How long the refusal of a grant waits for the catalog's time.
+const CLOCK_READ_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Adds the blob service and the handler of checksum mismatch reports.
 pub fn add_routes(router: &mut Router, storage: Storage, secret: Secret, clock: ClusterClock) {
@@ -63,7 +65,10 @@ pub fn add_routes(router: &mut Router, storage: Storage, secret: Secret, clock: 
             service.handle_connection_error(error);
         }
     });
-    router.add(move |report| std::future::ready(service.handle_mismatch(report)));
+    router.add(move |report| {
+        let service = service.clone();
+        async move { service.handle_mismatch(report).await }
+    });
 }
 
 struct FetchService {
@@ -97,8 +102,15 @@ impl FetchService {
         }
     }
 
-    fn authorize_handles(&self, grant: &LeaseGrant, handles: &[SignedHandle]) -> Result<()> {
-        grant.verify(&self.secret, self.clock.now_ms())?;
+    async fn authorize_handles(&self, grant: &LeaseGrant, handles: &[SignedHandle]) -> Result<()> {
+        if let Err(error) = grant.verify(&self.secret, self.clock.now_ms()) {
+            // The estimate may include an outage of the catalog, which the grant's issuer has not counted.
+            let Ok(Ok(now_ms)) = timeout(CLOCK_READ_TIMEOUT, self.clock.read_time_ms()).await
+            else {
+                return Err(error);
+            };
+            grant.verify(&self.secret, now_ms)?;
+        }
         handles.iter().try_for_each(|handle| handle.verify(&self.secret, grant))
     }
 
@@ -109,7 +121,7 @@ impl FetchService {
     ) -> Result<(Vec<Result<Part>>, SemaphorePermit<'_>)> {
         let handles: Vec<_> = request.handles.iter().map(|signed| signed.handle).collect();
         check_request_size(&handles)?;
-        self.authorize_handles(&request.grant, &request.handles)?;
+        self.authorize_handles(&request.grant, &request.handles).await?;
         let packs = self.open_packs(&handles).await;
         let is_in_store = |handle: &&BlobHandle| {
             handle.is_reference()
@@ -158,8 +170,11 @@ impl FetchService {
         }
     }
 
-    fn handle_mismatch(&self, ReportMismatch { grant, handle }: ReportMismatch) -> Result<()> {
-        self.authorize_handles(&grant, &[handle])?;
+    async fn handle_mismatch(
+        &self,
+        ReportMismatch { grant, handle }: ReportMismatch,
+    ) -> Result<()> {
+        self.authorize_handles(&grant, &[handle]).await?;
         self.report_corruption(handle.handle);
         Ok(())
     }

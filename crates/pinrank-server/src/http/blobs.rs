@@ -1,6 +1,7 @@
 //! Blobs over HTTP: by signed URL from one snapshot, or by row ID from the latest version.
 
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use arrow::array::AsArray;
 use axum::Extension;
@@ -34,18 +35,14 @@ struct BlobReference {
     token_id: TokenId,
     handle: BlobHandle,
     expiry_ms: u64,
+    /// By the wall clock, because the cluster clock of `expiry_ms` stops during an outage.
+    token_expiry: Option<SystemTime>,
 }
 
 impl BlobReference {
     fn compute_signature(&self, context: &NodeContext) -> Signature {
-        let parts: [&[u8]; _] = [
-            &self.masked_lease.0,
-            &self.nonce,
-            &self.token_id.0,
-            &self.handle.to_bytes(),
-            &self.expiry_ms.to_le_bytes(),
-        ];
-        context.authenticator.secret().sign("blob URL", &parts)
+        let bytes = postcard::to_stdvec(self).expect("a reference consists of integers");
+        context.authenticator.secret().sign("blob URL", &[&bytes])
     }
 }
 
@@ -63,20 +60,22 @@ pub(super) struct BlobLinker {
     nonce: [u8; 8],
     token_id: TokenId,
     expiry_ms: u64,
+    token_expiry: Option<SystemTime>,
 }
 
 impl BlobLinker {
     pub fn new(context: Arc<NodeContext>, caller: &Caller, lease: LeaseId) -> Self {
-        let ttl = caller.limits.get_remaining_time().map_or(PAGE_TTL, |time| time.min(PAGE_TTL));
-        let expiry_ms = context.tables.clock().now_ms() + ttl.as_millis() as u64;
+        let token_expiry = caller.limits.expires_at();
+        let expiry_ms = context.tables.clock().now_ms() + PAGE_TTL.as_millis() as u64;
         let nonce = rand::random();
         let masked_lease = toggle_mask(&context, lease, nonce);
-        Self { context, masked_lease, nonce, token_id: caller.token_id, expiry_ms }
+        Self { context, masked_lease, nonce, token_id: caller.token_id, expiry_ms, token_expiry }
     }
 
     pub fn create_url(&self, handle: BlobHandle) -> String {
-        let Self { masked_lease, nonce, token_id, expiry_ms, .. } = *self;
-        let reference = BlobReference { masked_lease, nonce, token_id, handle, expiry_ms };
+        let Self { masked_lease, nonce, token_id, expiry_ms, token_expiry, .. } = *self;
+        let reference =
+            BlobReference { masked_lease, nonce, token_id, handle, expiry_ms, token_expiry };
         let bytes = postcard::to_stdvec(&(&reference, reference.compute_signature(&self.context)));
         let text = BASE64_URL_SAFE_NO_PAD.encode(bytes.expect("a reference consists of integers"));
         format!("{}/v1/blobs/{text}", self.context.membership.local_node().http_url)
@@ -94,7 +93,9 @@ pub(super) async fn get_signed_blob(
         }
         _ => return Err(Error::permission_denied("the blob URL has an invalid signature").into()),
     };
-    if context.tables.clock().now_ms() > reference.expiry_ms {
+    if reference.token_expiry.is_some_and(|expiry| expiry <= SystemTime::now())
+        || context.tables.clock().has_reached(reference.expiry_ms).await?
+    {
         return Err(Error::lease_lost("the blob URL has expired").into());
     }
     let BlobReference { masked_lease, nonce, token_id, .. } = reference;

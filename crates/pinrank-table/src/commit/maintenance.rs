@@ -45,8 +45,8 @@ impl TableWriter {
             self.repeat_cluster_task("collecting dropped tables", COLLECTION_INTERVAL, || {
                 tables.collect_dropped_tables()
             }),
-            self.repeat_cluster_task("expiring request IDs", REQUEST_EXPIRY_INTERVAL, || {
-                delete_expired_records(tables.catalog(), tables.clock().now_ms())
+            self.repeat_cluster_task("expiring request IDs", REQUEST_EXPIRY_INTERVAL, || async {
+                delete_expired_records(tables.catalog(), tables.clock().read_time_ms().await?).await
             }),
         );
     }

@@ -35,8 +35,8 @@ const MAX_CACHED_LEASE_COUNT: u64 = 4096;
 pub(crate) struct LeaseCache {
     /// Records never change. They do not show that a lease is live.
     records: Cache<LeaseId, LeaseRecord>,
-    /// The deadline in each lease's hold, which never changes either.
-    deadlines_ms: Cache<LeaseId, Option<u64>>,
+    /// Holds never change either.
+    holds: Cache<LeaseId, Hold>,
     /// When this node sent its last successful grant or renewal.
     renewal_times: Cache<LeaseId, Instant>,
     /// The lease that [`Tables::share_lease`] hands out for each snapshot and TTL.
@@ -47,7 +47,7 @@ impl LeaseCache {
     pub fn new() -> Self {
         Self {
             records: create_cache(),
-            deadlines_ms: create_cache(),
+            holds: create_cache(),
             renewal_times: create_cache(),
             shared_leases: moka::future::Cache::builder().time_to_live(SHARING_PERIOD).build(),
         }
@@ -100,9 +100,10 @@ impl Tables {
             )));
         }
         let (id, snapshot) = (LeaseId::generate(), pin.snapshot().id);
-        let terms = LeaseTerms { id, ttl_seconds, granted_at_ms: self.clock().now_ms() };
+        let terms =
+            LeaseTerms { id, ttl_seconds, granted_at_ms: self.clock().read_time_ms().await? };
         let holder = match applicant {
-            Some(applicant) => Holder::TokenLease(terms, self.create_owner(applicant, pin).await?),
+            Some(applicant) => self.create_holder(terms, applicant, pin).await?,
             None => Holder::Lease(terms),
         };
         let hold = Hold { snapshot, holder };
@@ -112,7 +113,7 @@ impl Tables {
             Operation::put(format_lease_key(id), encode_value(&record)),
             Operation::put(&record.hold_key, encode_value(&hold)),
         ];
-        let timer = self.create_lease_timer(id, &record, hold.get_deadline_ms());
+        let timer = self.create_lease_timer(id, &record, hold.get_deadline_ms()).await?;
         // This node may not have seen a revocation yet, whose leases have already been released.
         let revocation_key = hold.get_token_id().map(|id| format!("{REVOKED_TOKEN_PREFIX}{id}"));
         loop {
@@ -123,7 +124,7 @@ impl Tables {
             if timer.create_keys(transaction).await.map_err(make_retryable)? {
                 self.inner.lease_cache.records.insert(id, record.clone());
                 self.inner.lease_cache.renewal_times.insert(id, send_time);
-                self.inner.lease_cache.deadlines_ms.insert(id, hold.get_deadline_ms());
+                self.inner.lease_cache.holds.insert(id, hold);
                 return Ok(record.into_description(id));
             }
             if let Some(key) = &revocation_key
@@ -155,10 +156,25 @@ impl Tables {
 
     /// Restarts the lease's TTL, or fails with `LEASE_LOST`.
     pub async fn renew_lease(&self, lease_id: LeaseId) -> Result<()> {
+        self.renew_lease_within(lease_id, None).await
+    }
+
+    /// Like [`Self::renew_lease`], for a caller whose leases have `max_age`. That limit refuses a
+    /// lease of release 0.1.0, which stores none, but does not end it, because an admin may own it.
+    pub async fn renew_lease_within(
+        &self,
+        lease_id: LeaseId,
+        max_age: Option<Duration>,
+    ) -> Result<()> {
         let record = self.get_lease_record(lease_id).await?;
-        let deadline_ms = self.get_lease_deadline(lease_id, &record).await?;
-        if deadline_ms.is_some_and(|deadline_ms| deadline_ms <= self.clock().now_ms()) {
-            self.release_lease(lease_id).await?;
+        let hold = self.get_lease_hold(lease_id, &record).await?;
+        self.check_deadline(lease_id, &hold).await?;
+        if let (Holder::OwnedLease(terms, _), Some(age)) = (&hold.holder, max_age)
+            && self
+                .clock()
+                .has_reached(terms.granted_at_ms.saturating_add(age.as_millis() as u64))
+                .await?
+        {
             return Err(create_lost_error(lease_id));
         }
         let renewal_times = &self.inner.lease_cache.renewal_times;
@@ -166,7 +182,7 @@ impl Tables {
             return self.check_hold(lease_id, &record.hold_key).await;
         }
         let send_time = Instant::now();
-        let timer = self.create_lease_timer(lease_id, &record, deadline_ms);
+        let timer = self.create_lease_timer(lease_id, &record, hold.get_deadline_ms()).await?;
         if !timer.restart_ttl().await.map_err(make_retryable)? {
             return Err(create_lost_error(lease_id));
         }
@@ -180,7 +196,8 @@ impl Tables {
             Err(error) if error.code == ErrorCode::LeaseLost => return Ok(()),
             result => result?,
         };
-        self.create_lease_timer(lease_id, &record, None).delete_keys().await.map_err(make_retryable)
+        let timer = self.create_lease_timer(lease_id, &record, None).await?;
+        timer.delete_keys().await.map_err(make_retryable)
     }
 
     /// Returns the name of the lease's table. The lease may have ended if it is `Some`, and has if not.
@@ -212,16 +229,19 @@ impl Tables {
     }
 
     /// The timer never runs past `deadline_ms`, so the lease ends then without another call.
-    fn create_lease_timer(
+    async fn create_lease_timer(
         &self,
         id: LeaseId,
         record: &LeaseRecord,
         deadline_ms: Option<u64>,
-    ) -> ExpiryTimer {
-        let remaining_ms = deadline_ms.unwrap_or(u64::MAX).saturating_sub(self.clock().now_ms());
+    ) -> Result<ExpiryTimer> {
+        let remaining_ms = match deadline_ms {
+            Some(deadline_ms) => deadline_ms.saturating_sub(self.clock().read_time_ms().await?),
+            None => u64::MAX,
+        };
         let ttl =
             Duration::from_millis(remaining_ms.min(record.ttl_seconds * 1000)) + RENEWAL_MARGIN;
-        self.create_timer(id, ttl, vec![format_lease_key(id), record.hold_key.clone()])
+        Ok(self.create_timer(id, ttl, vec![format_lease_key(id), record.hold_key.clone()]))
     }
 
     /// Returns `None` if `hold` belongs to a tag.
@@ -238,14 +258,30 @@ impl Tables {
         })
     }
 
-    async fn get_lease_deadline(&self, id: LeaseId, record: &LeaseRecord) -> Result<Option<u64>> {
-        let deadlines_ms = &self.inner.lease_cache.deadlines_ms;
-        if let Some(deadline_ms) = deadlines_ms.get(&id) {
-            return Ok(deadline_ms);
+    async fn get_lease_hold(&self, id: LeaseId, record: &LeaseRecord) -> Result<Hold> {
+        let holds = &self.inner.lease_cache.holds;
+        if let Some(hold) = holds.get(&id) {
+            return Ok(hold);
         }
         let hold: Hold = self.read_lease_key(id, record.hold_key.clone()).await?;
-        deadlines_ms.insert(id, hold.get_deadline_ms());
-        Ok(hold.get_deadline_ms())
+        holds.insert(id, hold.clone());
+        Ok(hold)
+    }
+
+    /// A timer can be late after a restart. The release makes every node refuse the lease from now on.
+    async fn check_deadline(&self, id: LeaseId, hold: &Hold) -> Result<()> {
+        let deadline_ms = hold.get_deadline_ms().unwrap_or(u64::MAX);
+        if hold.is_token_expired() || self.clock().has_reached(deadline_ms).await? {
+            Box::pin(self.release_lease(id)).await?;
+            return Err(create_lost_error(id));
+        }
+        Ok(())
+    }
+
+    async fn read_live_hold(&self, lease_id: LeaseId, hold_key: &str) -> Result<Hold> {
+        let hold = self.read_lease_key(lease_id, hold_key.to_owned()).await?;
+        self.check_deadline(lease_id, &hold).await?;
+        Ok(hold)
     }
 
     pub(super) async fn read_lease_with_hold(
@@ -253,12 +289,12 @@ impl Tables {
         lease_id: LeaseId,
     ) -> Result<(LeaseRecord, Hold)> {
         let record = self.get_lease_record(lease_id).await?;
-        let hold = self.read_lease_key(lease_id, record.hold_key.clone()).await?;
+        let hold = self.read_live_hold(lease_id, &record.hold_key).await?;
         Ok((record, hold))
     }
 
     pub(super) async fn check_hold(&self, lease_id: LeaseId, hold_key: &str) -> Result<()> {
-        self.read_lease_key::<Hold>(lease_id, hold_key.to_owned()).await.map(drop)
+        self.read_live_hold(lease_id, hold_key).await.map(drop)
     }
 
     async fn get_lease_record(&self, lease_id: LeaseId) -> Result<LeaseRecord> {

@@ -1,6 +1,7 @@
 //! The index of leases and tags by version, and the condition that a version is protected.
 
 use std::fmt;
+use std::time::SystemTime;
 
 use pinrank_catalog::{Compare, KeyRange, Operation, RangeQuery, Transaction};
 use pinrank_core::{Error, LeaseId, Result, SnapshotId, TableId, TokenId};
@@ -27,6 +28,8 @@ pub(crate) enum Holder {
     /// An explicit lease of release 0.1.0, with the token that requested it.
     OwnedLease(LeaseTerms, TokenId),
     TokenLease(LeaseTerms, LeaseOwner),
+    /// With the expiry of its token, which follows the wall clock.
+    ExpiringTokenLease(LeaseTerms, LeaseOwner, SystemTime),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -40,9 +43,10 @@ impl Hold {
     /// Returns `None` for a tag.
     pub fn get_terms(&self) -> Option<LeaseTerms> {
         match self.holder {
-            Holder::Lease(terms) | Holder::OwnedLease(terms, _) | Holder::TokenLease(terms, _) => {
-                Some(terms)
-            }
+            Holder::Lease(terms)
+            | Holder::OwnedLease(terms, _)
+            | Holder::TokenLease(terms, _)
+            | Holder::ExpiringTokenLease(terms, ..) => Some(terms),
             Holder::Tag(_) => None,
         }
     }
@@ -50,7 +54,10 @@ impl Hold {
     pub fn format_key(&self) -> String {
         let prefix = TableKeys(self.snapshot.table_id).version_hold_prefix(self.snapshot.version);
         match &self.holder {
-            Holder::Lease(terms) | Holder::OwnedLease(terms, _) | Holder::TokenLease(terms, _) => {
+            Holder::Lease(terms)
+            | Holder::OwnedLease(terms, _)
+            | Holder::TokenLease(terms, _)
+            | Holder::ExpiringTokenLease(terms, ..) => {
                 format!("{prefix}lease/{}", terms.id)
             }
             Holder::Tag(tag) => format!("{prefix}tag/{tag}"),
@@ -62,7 +69,10 @@ impl fmt::Display for Hold {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let version = self.snapshot.version;
         match &self.holder {
-            Holder::Lease(terms) | Holder::OwnedLease(terms, _) | Holder::TokenLease(terms, _) => {
+            Holder::Lease(terms)
+            | Holder::OwnedLease(terms, _)
+            | Holder::TokenLease(terms, _)
+            | Holder::ExpiringTokenLease(terms, ..) => {
                 write!(formatter, "lease {} holds version {version}", terms.id)
             }
             Holder::Tag(tag) => write!(formatter, "tag '{tag}' holds version {version}"),

@@ -1,14 +1,14 @@
 //! The token behind a lease, and the limits that follow from it. See journal/scoped-tokens.md.
 
 use std::collections::HashSet;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use pinrank_core::{Error, Result, TokenId};
 use serde::{Deserialize, Serialize};
 
 use super::Pin;
 use super::exact::LeaseRecord;
-use super::hold::{Hold, Holder};
+use super::hold::{Hold, Holder, LeaseTerms};
 use crate::Tables;
 use crate::keys::{LEASE_PREFIX, TableKeys};
 
@@ -24,6 +24,8 @@ pub struct LeaseApplicant {
     pub is_server_held: bool,
     /// The age after which no renewal succeeds.
     pub max_age: Option<Duration>,
+    /// When the token expires, which ends the lease even if the cluster clock has stood still.
+    pub token_expiry: Option<SystemTime>,
 }
 
 /// The stored form of a [`LeaseApplicant`].
@@ -56,28 +58,34 @@ impl Tables {
         Ok(())
     }
 
-    pub(super) async fn create_owner(
+    pub(super) async fn create_holder(
         &self,
+        terms: LeaseTerms,
         applicant: LeaseApplicant,
         pin: &Pin,
-    ) -> Result<LeaseOwner> {
-        let LeaseApplicant { token_id, is_server_held, max_age } = applicant;
-        let now_ms = self.clock().now_ms();
+    ) -> Result<Holder> {
+        let LeaseApplicant { token_id, is_server_held, max_age, token_expiry } = applicant;
+        let now_ms = terms.granted_at_ms;
         let mut deadline_ms = max_age.map(|age| now_ms.saturating_add(age.as_millis() as u64));
         if let Some(deadline_ms) = &mut deadline_ms
-            && let Some(inherited_ms) = self.find_inherited_deadline(pin).await?
+            && let Some(inherited_ms) = self.find_inherited_deadline(pin, now_ms).await?
         {
             *deadline_ms = inherited_ms.min(*deadline_ms);
         }
-        Ok(LeaseOwner { token_id, is_server_held, deadline_ms, start_version: pin.start_version })
+        let owner =
+            LeaseOwner { token_id, is_server_held, deadline_ms, start_version: pin.start_version };
+        Ok(match token_expiry {
+            Some(expiry) => Holder::ExpiringTokenLease(terms, owner, expiry),
+            None => Holder::TokenLease(terms, owner),
+        })
     }
 
     /// Returns the deadline of the lease that selected `pin`, whose exemption from takedowns the new
     /// lease inherits. Without one, returns the last deadline of the leases on the version, if nothing
     /// else keeps it readable. Otherwise a chain of leases, each taken under the last, would never end.
-    async fn find_inherited_deadline(&self, pin: &Pin) -> Result<Option<u64>> {
+    async fn find_inherited_deadline(&self, pin: &Pin, now_ms: u64) -> Result<Option<u64>> {
         if let Some(deadline_ms) = pin.get_lease_deadline_ms() {
-            if deadline_ms <= self.clock().now_ms() {
+            if deadline_ms <= now_ms {
                 return Err(Error::lease_lost("the lease has reached its maximum age"));
             }
             return Ok(Some(deadline_ms));
@@ -88,8 +96,12 @@ impl Tables {
         let id = pin.snapshot().id;
         let holds =
             self.list_holds(&TableKeys(id.table_id).version_hold_prefix(id.version)).await?;
-        let deadlines_ms = holds.iter().map(|hold| hold.get_deadline_ms().unwrap_or(u64::MAX));
-        let deadline_ms = deadlines_ms.max().filter(|&time_ms| time_ms > self.clock().now_ms());
+        // Any reader can cause a shared lease, which has no deadline.
+        let deadlines_ms = holds
+            .iter()
+            .filter(|hold| !matches!(hold.holder, Holder::Lease(_)))
+            .map(|hold| hold.get_deadline_ms().unwrap_or(u64::MAX));
+        let deadline_ms = deadlines_ms.max().filter(|&time_ms| time_ms > now_ms);
         let message = || format!("the leases on version {} have ended", id.version);
         deadline_ms.map(Some).ok_or_else(|| Error::snapshot_expired(message()))
     }
@@ -104,26 +116,33 @@ impl Hold {
     pub fn get_token_id(&self) -> Option<TokenId> {
         match self.holder {
             Holder::OwnedLease(_, token_id) => Some(token_id),
-            Holder::TokenLease(_, owner) => Some(owner.token_id),
-            Holder::Lease(_) | Holder::Tag(_) => None,
+            _ => self.get_lease_owner().map(|owner| owner.token_id),
         }
     }
 
     /// Returns the token that may list and release the lease: none if the server holds it.
     pub fn get_owner(&self) -> Option<TokenId> {
-        let is_server_held =
-            matches!(self.holder, Holder::TokenLease(_, owner) if owner.is_server_held);
+        let is_server_held = self.get_lease_owner().is_some_and(|owner| owner.is_server_held);
         self.get_token_id().filter(|_| !is_server_held)
     }
 
     /// Returns the head at the grant, or 0 for a lease of a release without takedowns.
     pub(super) fn get_start_version(&self) -> u64 {
-        let Holder::TokenLease(_, owner) = self.holder else { return 0 };
-        owner.start_version
+        self.get_lease_owner().map_or(0, |owner| owner.start_version)
     }
 
     pub fn get_deadline_ms(&self) -> Option<u64> {
-        let Holder::TokenLease(_, owner) = self.holder else { return None };
-        owner.deadline_ms
+        self.get_lease_owner()?.deadline_ms
+    }
+
+    pub(super) fn is_token_expired(&self) -> bool {
+        matches!(self.holder, Holder::ExpiringTokenLease(.., expiry) if expiry <= SystemTime::now())
+    }
+
+    fn get_lease_owner(&self) -> Option<LeaseOwner> {
+        match self.holder {
+            Holder::TokenLease(_, owner) | Holder::ExpiringTokenLease(_, owner, _) => Some(owner),
+            Holder::Lease(_) | Holder::OwnedLease(..) | Holder::Tag(_) => None,
+        }
     }
 }

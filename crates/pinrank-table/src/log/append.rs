@@ -100,7 +100,7 @@ impl Tables {
         entry: LogEntry,
     ) -> Result<PreparedAppend> {
         let Snapshot { id, ref mut summary, .. } = snapshot;
-        summary.cluster_time_ms = summary.cluster_time_ms.max(self.clock().now_ms());
+        summary.cluster_time_ms = summary.cluster_time_ms.max(self.clock().read_time_ms().await?);
         summary.unix_time_ms = chrono::Utc::now().timestamp_millis();
         let (payload, upload) = Payload::write(self.storage(), entry).await?;
         let record = LogRecord { id, summary: summary.clone(), payload };

@@ -54,7 +54,7 @@ pub struct VersionSummary {
     pub segment_count: u64,
     /// The cluster clock at the commit. It never decreases from one version to the next.
     pub cluster_time_ms: u64,
-    /// The committer's wall clock, for display only.
+    /// The committer's wall clock. It can only delay an expiry, by the cluster clock's skew.
     pub unix_time_ms: i64,
     /// The last version that removed a segment, a patch or a value key, or 0. Only older versions can
     /// hold garbage.

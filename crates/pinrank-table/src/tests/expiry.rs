@@ -10,7 +10,7 @@ use super::fixture::*;
 use crate::SnapshotSelector::{Latest, Lease, Version};
 use crate::{LeaseApplicant, MIN_LEASE_TTL, REVOKED_TOKEN_PREFIX, Tables};
 
-async fn lease_head(node: &Tables, ttl: Duration) -> Result<LeaseId> {
+pub(super) async fn lease_head(node: &Tables, ttl: Duration) -> Result<LeaseId> {
     Ok(node.grant_lease(&node.pin(TABLE, Latest).await?, ttl).await?.lease)
 }
 
@@ -120,9 +120,12 @@ async fn delayed_grant_or_renewal_does_not_revive_a_released_lease() -> Result<(
     Ok(())
 }
 
-fn create_applicant(token_id: TokenId, max_age_seconds: Option<u64>) -> Option<LeaseApplicant> {
+pub(super) fn create_applicant(
+    token_id: TokenId,
+    max_age_seconds: Option<u64>,
+) -> Option<LeaseApplicant> {
     let max_age = max_age_seconds.map(Duration::from_secs);
-    Some(LeaseApplicant { token_id, is_server_held: false, max_age })
+    Some(LeaseApplicant { token_id, is_server_held: false, max_age, token_expiry: None })
 }
 
 #[tokio::test(start_paused = true)]
@@ -156,7 +159,8 @@ async fn a_revoked_token_loses_its_leases_and_gets_no_new_one() -> Result<()> {
     let (pin, ttl) = (node.pin(TABLE, Latest).await?, Duration::from_secs(60));
     let [revoked, other_token] = [1, 2].map(|byte| TokenId([byte; 8]));
     for (token_id, is_server_held) in [(revoked, false), (revoked, true), (other_token, true)] {
-        let applicant = LeaseApplicant { token_id, is_server_held, max_age: None };
+        let applicant =
+            LeaseApplicant { token_id, is_server_held, max_age: None, token_expiry: None };
         node.grant_lease_to(Some(applicant), &pin, ttl).await?;
     }
     node.catalog().put(&format!("{REVOKED_TOKEN_PREFIX}{revoked}"), "").await?;

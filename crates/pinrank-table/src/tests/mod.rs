@@ -5,5 +5,6 @@ mod fixture;
 mod gc;
 mod leases;
 mod log;
+mod outages;
 mod scale;
 mod simulation;

@@ -8,6 +8,7 @@ use pinrank_core::{LeaseId, Result};
 use tokio::time::{Instant, sleep};
 
 use super::{SUSPENSION_SUFFIX, TIMER_PREFIX, TimerValue};
+use crate::cluster::clock::{CLOCK_KEY, MAX_PUBLISH_GAP};
 use crate::{Catalog, ClusterClock, Compare, Mirror, Revision, Transaction};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
@@ -15,31 +16,41 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_CHECK_GAP: Duration = Duration::from_millis(800);
 /// The least time that holders get after an outage, to repeat their failed restarts.
 const RECOVERY_PERIOD: Duration = Duration::from_secs(3);
-/// Added to a remaining time that is computed from another node's cluster clock.
+/// Added to a remaining time that is computed from the cluster clock, which also runs during short
+/// outages and while no coordinator can renew a lease.
 const CLOCK_TOLERANCE: Duration = Duration::from_secs(60);
 const MAX_EXPIRIES_PER_CHECK: usize = 1024;
 const CONCURRENT_EXPIRY_COUNT: usize = 64;
 
 /// Deletes the keys of each [`ExpiryTimer`](super::ExpiryTimer) within half a second of its expiry.
-/// Time in which the catalog is unavailable does not count. Never returns.
+/// Time in which the catalog is unavailable or refuses writes does not count. Never returns.
 ///
 /// A few nodes should run it. Each watches the timers, and reads four times a second while one runs.
 pub async fn run_timer_expiry(catalog: Catalog, clock: ClusterClock) {
-    let timers = loop {
-        match Mirror::start(catalog.clone(), TIMER_PREFIX).await {
-            Ok(timers) => break timers,
+    let (timers, start_time_ms) = loop {
+        match tokio::try_join!(Mirror::start(catalog.clone(), TIMER_PREFIX), clock.read_time_ms()) {
+            Ok(start) => break start,
             Err(error) => tracing::warn!(%error, "cannot list the lease timers"),
         }
         sleep(RECOVERY_PERIOD).await;
     };
     let first_revision = timers.get_state().revision;
-    let mut expiry = Expiry { catalog, clock, timers, first_revision, deadlines: HashMap::new() };
+    let mut expiry = Expiry {
+        catalog,
+        timers,
+        first_revision,
+        start_time_ms,
+        deadlines: HashMap::new(),
+        clock_write: None,
+    };
     let mut previous_check_time = Instant::now();
     loop {
         let result = expiry.check_timers(previous_check_time).await;
         let gap = std::mem::replace(&mut previous_check_time, Instant::now()).elapsed();
         if result.is_err() || gap > MAX_CHECK_GAP {
             expiry.extend_deadlines(gap);
+        } else {
+            expiry.detect_refused_writes(gap);
         }
         sleep(CHECK_INTERVAL).await;
     }
@@ -47,19 +58,36 @@ pub async fn run_timer_expiry(catalog: Catalog, clock: ClusterClock) {
 
 struct Expiry {
     catalog: Catalog,
-    clock: ClusterClock,
     timers: Mirror<TimerValue>,
     /// This node did not observe the writes up to this revision when they happened.
     first_revision: Revision,
+    /// The cluster time at `first_revision`.
+    start_time_ms: u64,
+    /// Absent while no timer runs.
+    clock_write: Option<ClockWrite>,
     /// The deadline of each running timer, by its ID and the revision of its last restart.
     deadlines: HashMap<(LeaseId, Revision), Instant>,
+}
+
+/// The last write of the cluster clock, which shows that the catalog accepts renewals.
+struct ClockWrite {
+    revision: Revision,
+    observed_at: Instant,
+    /// The time since `observed_at` that has counted toward the TTLs.
+    counted_time: Duration,
 }
 
 impl Expiry {
     async fn check_timers(&mut self, previous_check_time: Instant) -> Result<()> {
         let transactions = self.update_deadlines();
-        if !self.deadlines.is_empty() {
-            self.catalog.get_revision().await?;
+        if self.deadlines.is_empty() {
+            self.clock_write = None;
+        } else {
+            let revision = self.catalog.get(CLOCK_KEY).await?.map_or(0, |entry| entry.mod_revision);
+            if self.clock_write.as_ref().is_none_or(|write| write.revision != revision) {
+                let (observed_at, counted_time) = (Instant::now(), Duration::ZERO);
+                self.clock_write = Some(ClockWrite { revision, observed_at, counted_time });
+            }
         }
         if previous_check_time.elapsed() > MAX_CHECK_GAP {
             return Ok(());
@@ -105,8 +133,18 @@ impl Expiry {
         if restart_revision > self.first_revision {
             return ttl;
         }
-        let age = Duration::from_millis(self.clock.now_ms().saturating_sub(restarted_at_ms));
+        let age = Duration::from_millis(self.start_time_ms.saturating_sub(restarted_at_ms));
         ttl.min(ttl.saturating_sub(age) + CLOCK_TOLERANCE)
+    }
+
+    /// Counts `duration` toward the TTLs, unless the catalog has answered only reads for too long.
+    fn detect_refused_writes(&mut self, duration: Duration) {
+        let Some(write) = &mut self.clock_write else { return };
+        write.counted_time += duration;
+        if write.observed_at.elapsed() > MAX_PUBLISH_GAP {
+            let outage = std::mem::take(&mut write.counted_time);
+            self.extend_deadlines(outage);
+        }
     }
 
     fn extend_deadlines(&mut self, outage: Duration) {
