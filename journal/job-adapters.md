@@ -24,9 +24,7 @@ A generator ends at its first exception, so a `DataLoader` ended normally after 
 | Retry the partition at the next call | Rejected by reading. The exception has used the worker's turn, so its later items arrive one rotation late |
 | Keep raising | Chosen. It is the guard that a result's Arrow reader uses ([python-binding.md](python-binding.md)) |
 
-A dataset cannot reach the engines' own iterators. With 4 partitions, 2 workers and one worker killed, `DataLoader`
-gave item 0, a `RuntimeError`, item 2 and a normal end. Ray's `iter_batches` gave the task's error and a normal
-end. Only a wrapper around each iterator would change that, so the docs say to discard it.
+The engines' own iterators need guards too ([bug-iterators-end-after-an-exception.md](bug-iterators-end-after-an-exception.md)).
 
 The guess that every consumer inherits the dataset's `preserve_order` was wrong: Ray Train copies the dataset and
 replaces its `execution_options`, and a delayed first partition arrived last.
@@ -53,7 +51,7 @@ Ray 2.61 asks the cloud metadata address at start even with usage statistics off
 | --- | --- |
 | `asyncio.to_thread` for everything | A thread for each waiting read, no cancellation, and a cancelled `next` silently loses the batch that its thread then reads |
 | A Rust future that wakes the loop by `call_soon_threadsafe` | The waker takes the GIL on a runtime thread, so Python code that holds the GIL could stall lease renewals |
-| A socket pair that the loop watches | Chosen for reads. The task only peeks at the next batch, and the blocking `next` then takes it without waiting, so a cancellation loses nothing and the rules for consuming a result exist once |
+| One socket pair that the loop watches | Chosen for reads. The task only peeks at the next batch, and the blocking `next` then takes it without waiting, so a cancellation loses nothing and the rules for consuming a result exist once |
 
 Writes and administration stay in threads: a write reads its Python source anyway. The first two options
 were rejected by reasoning, and none was timed.

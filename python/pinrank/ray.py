@@ -1,14 +1,14 @@
 """The partitions of a result as a Ray dataset. Needs `pip install "pinrank[ray]"`."""
 
-import copy
 from collections.abc import Sequence
 from functools import partial
 from typing import Any
 
 import pyarrow as pa
-from ray.data import DataContext, Dataset, Datasource, ReadTask, read_datasource
+from ray.data import Dataset, Datasource, ReadTask, read_datasource
 from ray.data.block import BlockMetadata
 
+from ._ray_dataset import assign_subclass
 from .client import Client
 from .snapshot import Partition, Snapshot
 
@@ -24,19 +24,8 @@ def read_partitions(snapshot: Snapshot, partitions: Sequence[Partition], **optio
     options.setdefault("override_num_blocks", len(partitions))
     dataset: Dataset = read_datasource(_PartitionSource(snapshot, partitions), **options)
     # By default Ray emits blocks as they finish. Derived datasets inherit this context.
-    dataset.context.__class__ = _OrderedContext
-    dataset.context.execution_options.preserve_order = True
-    return dataset
-
-
-class _OrderedContext(DataContext):
-    """Keeps `preserve_order` when `execution_options` is replaced, as Ray Train does."""
-
-    def __setattr__(self, name: str, value: Any) -> None:
-        if name == "execution_options" and self.execution_options.preserve_order:
-            value = copy.copy(value)
-            value.preserve_order = True
-        super().__setattr__(name, value)
+    assign_subclass(dataset.context).execution_options.preserve_order = True
+    return assign_subclass(dataset)
 
 
 class _PartitionSource(Datasource):

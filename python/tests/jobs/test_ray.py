@@ -2,13 +2,16 @@
 
 import gc
 import importlib.util
+import json
 import os
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow as pa
 import pytest
 
+import pinrank
 from support.cluster import wait_until
 from support.data import QUERIES
 from support.oracle import assert_rows_equal
@@ -77,6 +80,88 @@ def test_ray_train_shards_keep_the_order(read_partitions, table, has_own_options
         (shards,) = config.configure({"train": dataset}, 1, None, None)
         assert collect_rows(shards["train"]).equals(snapshot.scan().to_arrow())
     assert not DataContext.get_current().execution_options.preserve_order
+
+
+def check_shards(shards, expected_ids):
+    assert [sorted(ids) for ids in shards] == shards
+    assert sorted(row_id for ids in shards for row_id in ids) == list(expected_ids)
+    assert max(map(len, shards)) - min(map(len, shards)) <= 1
+
+
+def read_shard(shard):
+    return [row["id"] for row in shard.iter_rows()]
+
+
+@pytest.mark.parametrize(
+    ("derive_dataset", "expected_ids"),
+    [
+        (lambda dataset: dataset, range(100)),
+        (
+            lambda dataset: dataset.filter(lambda row: row["id"] < 12 or row["id"] % 9 == 0),
+            [*range(12), *range(18, 100, 9)],
+        ),
+        (lambda dataset: dataset.limit(2), range(2)),
+        (lambda dataset: dataset.train_test_split(0.2)[0], range(80)),
+    ],
+    ids=["whole", "filter", "limit", "train_test_split"],
+)
+def test_default_shards_have_every_row_in_order(
+    read_partitions, table, derive_dataset, expected_ids
+):
+    from ray.train import DataConfig
+
+    with table.pin() as snapshot, ThreadPoolExecutor(3) as executor:
+        dataset = derive_dataset(read_partitions(snapshot, snapshot.plan_scan(partitions=11)))
+        workers = DataConfig().configure({"train": dataset}, 3, None, None)
+        for _ in range(2):
+            shards = executor.map(read_shard, [worker["train"] for worker in workers])
+            check_shards(list(shards), expected_ids)
+
+
+def test_trainer_gets_every_row_in_order(read_partitions, table, tmp_path):
+    from ray import train
+    from ray.train.v2.api.data_parallel_trainer import DataParallelTrainer
+
+    def record_shard():
+        ids = [row["id"] for row in train.get_dataset_shard("train").iter_rows()]
+        (tmp_path / f"{train.get_context().get_world_rank()}.json").write_text(json.dumps(ids))
+
+    with table.pin() as snapshot:
+        partitions = snapshot.plan_scan(where="id < 99", partitions=7)
+        DataParallelTrainer(
+            record_shard,
+            scaling_config=train.ScalingConfig(num_workers=2),
+            run_config=train.RunConfig(storage_path=str(tmp_path / "runs")),
+            datasets={"train": read_partitions(snapshot, partitions).select_columns(["id"])},
+        ).fit()
+    check_shards([json.loads(path.read_text()) for path in tmp_path.glob("*.json")], range(99))
+
+
+@pytest.mark.parametrize(
+    "create_iterable",
+    [
+        lambda dataset: dataset.iter_batches(batch_size=10),
+        lambda dataset: dataset.iterator().iter_rows(),
+        lambda dataset: dataset.streaming_split(1)[0].iter_batches(),
+    ],
+    ids=["batches", "rows", "shard"],
+)
+def test_iterator_keeps_raising_after_an_exception(read_partitions, table, create_iterable):
+    def reject_second_partition(rows):
+        if rows["id"][0] == 25:
+            raise ValueError("cannot decode")
+        return rows
+
+    with table.pin() as snapshot:
+        dataset = read_partitions(snapshot, snapshot.plan_scan(partitions=4))
+        iterator = iter(
+            create_iterable(dataset.map_batches(reject_second_partition, batch_size=None))
+        )
+        with pytest.raises(Exception, match="cannot decode"):
+            list(iterator)
+        for _ in range(2):
+            with pytest.raises(pinrank.InvalidArgumentError, match="cannot continue"):
+                list(iterator)
 
 
 def test_a_task_that_dies_between_blocks_yields_no_duplicate(
