@@ -8,13 +8,13 @@ import datetime
 import itertools
 import sys
 import uuid
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping, Sequence, ValuesView
 from typing import Any
 
 import numpy as np
 import pyarrow as pa
 
-_LIST_CLASSES = (list, tuple, np.ndarray)
+_LIST_CLASSES = (list, tuple, set, ValuesView, np.ndarray)
 
 
 def get_missing_classes() -> set[type]:
@@ -76,6 +76,23 @@ def _convert_lists(values: Sequence[Any], classes: set[type]) -> pa.Array:
     return pa.ListArray.from_arrays(offsets, items, mask=_create_null_mask(values))
 
 
+def _check_python_range(values: Sequence[Any], pandas: Any) -> None:
+    """pyarrow reads the `datetime` base of a pandas scalar, which is wrong beyond its range."""
+    for row, value in enumerate(values):
+        if isinstance(value, pandas.Timestamp):
+            is_in_range = datetime.MINYEAR <= value.year <= datetime.MAXYEAR
+        else:
+            is_in_range = (
+                not isinstance(value, pandas.Timedelta)
+                or abs(value.days) <= datetime.timedelta.max.days
+            )
+        if not is_in_range:
+            raise ValueError(
+                f"value {row}, {value.asm8}, is beyond the range of Python's datetime module; "
+                "pass the column as a pandas, NumPy or Arrow array"
+            )
+
+
 def _convert_scalars(values: Sequence[Any], classes: set[type]) -> pa.Array:
     if classes in ({np.datetime64}, {np.timedelta64}):
         (value_class,) = classes
@@ -87,6 +104,8 @@ def _convert_scalars(values: Sequence[Any], classes: set[type]) -> pa.Array:
         return pa.array([value and value.bytes for value in values], pa.binary(16))
     if classes == {datetime.time} and any(value and value.tzinfo for value in values):
         raise ValueError("a time of day must not have a time zone")
+    if (pandas := sys.modules.get("pandas")) and classes & {pandas.Timestamp, pandas.Timedelta}:
+        _check_python_range(values, pandas)
     try:
         array = pa.array(values)
     except OverflowError:

@@ -3,7 +3,7 @@
 import inspect
 import itertools
 import sys
-from collections.abc import Collection, Iterable, Iterator, Mapping, Set
+from collections.abc import Collection, Iterable, Iterator, Mapping, Set, ValuesView
 from typing import Any, TypeAlias
 
 import numpy as np
@@ -38,12 +38,21 @@ def open_reader(data: ArrowData, *, fill_omitted: bool) -> pa.RecordBatchReader:
         return data.scanner(**options).to_reader()
     if not fill_omitted and (datasets := sys.modules.get("pyarrow.dataset")):
         if isinstance(data, datasets.Dataset):
-            batches = scan_fragments(data.scanner(), has_projection=False)
+            batches = scan_fragments(data.scanner(), may_have_filter=False)
             return pa.RecordBatchReader.from_batches(data.schema, batches)
         # Lance's scanner is a subclass without fragments.
         if type(data) is datasets.Scanner:
-            batches = scan_fragments(data, has_projection=True)
+            batches = scan_fragments(data, may_have_filter=True)
             return pa.RecordBatchReader.from_batches(data.projected_schema, batches)
+    if (polars := sys.modules.get("polars")) and isinstance(
+        data, polars.DataFrame | polars.LazyFrame
+    ):
+        for name, dtype in data.collect_schema().items():
+            # Polars exports the addresses of the objects.
+            if dtype == polars.Object:
+                raise InvalidArgumentError(
+                    f"column {name!r} has the Polars type Object; convert it to the values' type"
+                )
     if hasattr(data, "__arrow_c_stream__"):
         return pa.RecordBatchReader.from_stream(data)
     # These belong to Lance and pyarrow scanners, their datasets, and a Polars LazyFrame.
@@ -51,7 +60,7 @@ def open_reader(data: ArrowData, *, fill_omitted: bool) -> pa.RecordBatchReader:
         if hasattr(data, method_name):
             return open_reader(getattr(data, method_name)(), fill_omitted=fill_omitted)
     if isinstance(data, Iterable) and not isinstance(data, str | bytes):
-        return open_iterable(iter(data), fill_omitted)
+        return open_iterable(data, fill_omitted)
     raise InvalidArgumentError(f"data of type {type(data).__name__} is not Arrow data")
 
 
@@ -63,13 +72,39 @@ def is_in_memory(data: ArrowData) -> bool:
     return isinstance(data, (pa.Table, pa.RecordBatch, Mapping, *frames))
 
 
-def open_iterable(items: Iterator[Any], fill_omitted: bool) -> pa.RecordBatchReader:
+def copy_value(value: Any) -> Any:
+    """Copy the mutable parts of a value, which an iterator may reuse for its next item."""
+    match value:
+        case str() | int() | float() | bytes() | None:
+            return value
+        case np.ndarray():
+            return np.frompyfunc(copy_value, 1, 1)(value) if value.dtype == object else value.copy()
+        case bytearray() | memoryview():
+            return bytes(value)
+        case Mapping():
+            return {key: copy_value(item) for key, item in value.items()}
+        case list() | ValuesView():
+            return list(map(copy_value, value))
+        case tuple():
+            return tuple(map(copy_value, value))
+        case set():
+            return set(value)
+        case pa.Array():
+            return pa.concat_arrays([value])
+        case pa.Scalar():
+            return pa.concat_arrays([pa.repeat(value, 1)])[0]
+    return value
+
+
+def open_iterable(data: Iterable[Any], fill_omitted: bool) -> pa.RecordBatchReader:
+    items = iter(data)
     first_items = list(itertools.islice(items, 1))
     if not first_items:
         raise InvalidArgumentError("data is an empty iterable, so it has no schema")
     # Unlike a mapping of columns, a row has a single value as its ID.
     if isinstance(first_items[0], Mapping) and any(map(np.isscalar, first_items[0].values())):
-        rows = [*first_items, *items]
+        items = itertools.chain(first_items, items)
+        rows = list(items if isinstance(data, list | tuple) else map(copy_value, items))
         if not all(isinstance(row, Mapping) for row in rows):
             raise InvalidArgumentError("data mixes rows with items that are not mappings")
         if not fill_omitted:
@@ -101,22 +136,32 @@ def check_same_columns(
         )
 
 
-def scan_fragments(scanner: Any, has_projection: bool) -> Iterator[pa.RecordBatch]:
+def scan_fragments(scanner: Any, may_have_filter: bool) -> Iterator[pa.RecordBatch]:
     """Yield the batches of a pyarrow scanner, or raise if its files have different columns.
 
     pyarrow fills a column that a file lacks with nulls, and drops one that the first file lacks.
-    With `has_projection`, the caller has chosen the columns, and files may differ in the others.
+    If the scanner selects some columns by name, files may differ in the others.
     """
     from pyarrow.dataset import get_partition_keys
 
-    required_names = set(scanner.projected_schema.names) & set(scanner.dataset_schema.names)
+    dataset_names, projected_names = scanner.dataset_schema.names, scanner.projected_schema.names
+    # A scanner does not expose the inputs of a renamed or computed column.
+    is_selection = set(projected_names) <= set(dataset_names)
+    required_names = set(projected_names if is_selection else dataset_names)
     first_names = None
     for batch, fragment in scanner.scan_batches():
         partition_keys = get_partition_keys(fragment.partition_expression)
         names = {*fragment.physical_schema.names, *partition_keys}
-        first_names = first_names or names
+        # A filter on a partition key may have skipped the first file.
+        may_follow_first = may_have_filter and partition_keys
+        first_names = first_names or (
+            {*dataset_names, *partition_keys} if may_follow_first else names
+        )
         omitted_names = required_names - names
-        if difference := omitted_names or (not has_projection and names - first_names):
+        if not omitted_names and (unselected_names := set(dataset_names) - names):
+            omitted_names = unselected_names if has_filled_column(batch, fragment) else set()
+        added_names = names - first_names if projected_names == dataset_names else set()
+        if difference := omitted_names or added_names:
             path = getattr(fragment, "path", "a fragment")
             raise InvalidArgumentError(
                 f"{path} of data {'lacks' if omitted_names else 'adds'} column "
@@ -124,6 +169,20 @@ def scan_fragments(scanner: Any, has_projection: bool) -> Iterator[pa.RecordBatc
                 "columns in its own call"
             )
         yield batch
+
+
+def has_filled_column(batch: pa.RecordBatch, fragment: Any) -> bool:
+    """Return whether a column of `batch` is all null, but cannot be the file's column of its name.
+
+    A scanner that renames one column to the name of another looks like a selection.
+    """
+    from pyarrow.dataset import field
+
+    return any(
+        batch[name].null_count == len(batch)
+        and fragment.count_rows(filter=field(name).is_null()) < len(batch)
+        for name in set(batch.schema.names) & set(fragment.physical_schema.names)
+    )
 
 
 def convert_frame(frame: Any) -> pa.Table:
@@ -155,16 +214,31 @@ def convert_sequence(column: Any) -> Any:
         return column
     if isinstance(column, np.ndarray):
         if column.ndim == 2:
-            items = convert_sequence(column.reshape(-1))
+            # A `numpy.matrix` keeps two dimensions in every shape.
+            matrix = np.asarray(column) if isinstance(column, np.matrix) else column
+            items = convert_ndarray(matrix.reshape(-1))
             return pa.FixedSizeListArray.from_arrays(items, column.shape[1])
         return convert_ndarray(column)
     if (pandas := sys.modules.get("pandas")) and isinstance(column, pandas.Series | pandas.Index):
+        if (
+            isinstance(column.dtype, pandas.CategoricalDtype)
+            and column.dtype.categories.dtype == object
+        ):
+            codes, categories = column.array.codes, convert_sequence(column.dtype.categories)
+            return pa.DictionaryArray.from_arrays(codes, categories, mask=codes < 0)
         if column.dtype != object:
             return pa.array(column)
         pairs = zip(column, column.isna(), strict=True)
         return convert_objects([None if is_missing else value for value, is_missing in pairs])
     if hasattr(column, "__arrow_c_stream__"):
+        if (
+            (polars := sys.modules.get("polars"))
+            and isinstance(column, polars.Series)
+            and column.dtype == polars.Object
+        ):
+            return convert_objects(column.to_list())
         return pa.chunked_array(column)
     if hasattr(column, "__arrow_c_array__") or hasattr(column, "__arrow_array__"):
         return pa.array(column)
-    return convert_objects(list(column))
+    is_list = isinstance(column, list | tuple)
+    return convert_objects(list(column if is_list else map(copy_value, column)))

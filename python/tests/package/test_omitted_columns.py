@@ -117,3 +117,39 @@ def test_partition_keys_are_columns_of_each_file(table, write_rows, tmp_path):
 def test_new_table_has_nulls_for_omitted_keys(client, table_name):
     table = client.create_table(table_name, [PARTIAL_ROW, COMPLETE_ROW], vector_column="embedding")
     assert read_rows(table) == [COMPLETE_ROW, PARTIAL_ROW | {"rights": None}]
+
+
+@pytest.mark.parametrize("other_columns", [{}, {"rights": "outdated"}])
+def test_file_without_the_input_of_a_renamed_column_is_refused(
+    table, write_rows, tmp_path, other_columns
+):
+    row = PARTIAL_ROW | other_columns
+    write_files(tmp_path, [row | {"id": 1, "status": "editorial"}, row])
+    columns = {
+        "id": ds.field("id"),
+        "embedding": ds.field("embedding"),
+        "rights": ds.field("status"),
+    }
+    with pytest.raises(pinrank.InvalidArgumentError, match=r"1\.parquet .* lacks column 'status'"):
+        write_rows(ds.dataset(tmp_path).scanner(columns=columns))
+    assert read_rows(table) == STORED_ROWS
+
+    write_files(tmp_path, [row | {"id": 1, "status": "editorial"}, row | {"status": None}])
+    write_rows(ds.dataset(tmp_path).scanner(columns=columns))
+    assert [row["rights"] for row in read_rows(table)] == ["editorial", None]
+
+
+@pytest.mark.parametrize("condition", [None, ds.field("day") == 1], ids=["all", "last_partition"])
+def test_scanner_does_not_drop_an_added_column(write_rows, tmp_path, condition):
+    for day, row in enumerate([PARTIAL_ROW, COMPLETE_ROW]):
+        pq.write_to_dataset(
+            pa.Table.from_pylist([row | {"day": day}]), tmp_path, partition_cols=["day"]
+        )
+    with pytest.raises(pinrank.InvalidArgumentError, match="adds column 'rights'"):
+        write_rows(ds.dataset(tmp_path, partitioning="hive").scanner(filter=condition))
+
+
+def test_selected_column_may_be_null_in_a_file_without_another_column(table, write_rows, tmp_path):
+    write_files(tmp_path, [COMPLETE_ROW, PARTIAL_ROW | {"caption": None}])
+    write_rows(ds.dataset(tmp_path).scanner(columns=list(PARTIAL_ROW)))
+    assert read_rows(table) == [COMPLETE_ROW, STORED_ROWS[1] | {"caption": None}]
