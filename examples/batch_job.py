@@ -10,8 +10,12 @@ The files are in rank order when sorted by name.
 """
 
 import argparse
+import fcntl
+import hashlib
+import multiprocessing
 import os
 import pickle
+import threading
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import contextmanager
 from functools import partial
@@ -29,7 +33,7 @@ CHECKPOINT_BYTES = 32 << 20
 
 @contextmanager
 def write_atomically(path):
-    temporary_path = path.with_name(f".{path.name}.{os.getpid()}")
+    temporary_path = path.with_name(f".{path.name}.tmp")
     with temporary_path.open("wb") as file:
         yield file
         file.flush()
@@ -37,10 +41,37 @@ def write_atomically(path):
     temporary_path.replace(path)
 
 
+def lock_directory(path):
+    """Wait until no other run writes to `path`, and return its locked descriptor.
+
+    The forked workers inherit the lock, so it lasts until the last process of this run has ended.
+    """
+    descriptor = os.open(path, os.O_RDONLY)
+    fcntl.flock(descriptor, fcntl.LOCK_EX)
+    return descriptor
+
+
+def exit_with_parent():
+    """End this worker when the main process ends. It would otherwise wait for tasks forever."""
+
+    def wait_for_parent():
+        multiprocessing.parent_process().join()
+        os._exit(1)
+
+    threading.Thread(target=wait_for_parent, daemon=True).start()
+
+
 def open_plan(client, arguments, plan_path):
     """Return the snapshot and the partitions of an interrupted job, or else of a new one."""
+    queries_digest = hashlib.sha256(arguments.queries.read_bytes()).digest()
+    search = (arguments.table, queries_digest, arguments.k, arguments.where)
     if plan_path.exists():
-        lease, partitions = pickle.loads(plan_path.read_bytes())
+        planned_search, lease, partitions = pickle.loads(plan_path.read_bytes())
+        if search != planned_search:
+            raise SystemExit(
+                f"{plan_path.parent} holds an interrupted job with another table, queries, "
+                "--k or --where"
+            )
         return client.open_snapshot(lease), partitions
     if any(plan_path.parent.glob("*.parquet")):
         raise SystemExit(f"{plan_path.parent} already holds the output of a finished job")
@@ -53,7 +84,7 @@ def open_plan(client, arguments, plan_path):
         partitions=arguments.processes,
     )
     with write_atomically(plan_path) as file:
-        pickle.dump((snapshot.lease, partitions), file)
+        pickle.dump((search, snapshot.lease, partitions), file)
     return snapshot, partitions
 
 
@@ -105,13 +136,18 @@ def parse_arguments():
 def main():
     arguments = parse_arguments()
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
+    directory_descriptor = lock_directory(arguments.output_directory)
     plan_path = arguments.output_directory / "_plan.pickle"
     client = pinrank.connect()
     # A `with` block would release the lease on an exception, and the next run needs it.
     snapshot, partitions = open_plan(client, arguments, plan_path)
-    with ProcessPoolExecutor(arguments.processes) as executor:
+    # Files without a plan count as a finished job, so the plan is durable first and removed last.
+    os.fsync(directory_descriptor)
+    context = multiprocessing.get_context("fork")
+    with ProcessPoolExecutor(arguments.processes, context, exit_with_parent) as executor:
         task = partial(write_partition, client, arguments.output_directory)
         written_row_count = sum(executor.map(task, partitions))
+    os.fsync(directory_descriptor)
     plan_path.unlink()
     snapshot.release()
     row_count = sum(partition.row_count for partition in partitions)

@@ -5,14 +5,16 @@ import re
 import signal
 import subprocess
 import sys
+from contextlib import ExitStack, suppress
 
 import numpy as np
+import psutil
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from PIL import Image
 
-from support.cluster import REPOSITORY_ROOT, wait_until
+from support.cluster import REPOSITORY_ROOT, pause_processes, wait_until
 from support.data import create_table, generate_vectors
 from support.oracle import assert_rows_equal, search_rows
 
@@ -95,6 +97,53 @@ def test_killed_batch_job_resumes_on_its_snapshot(client, table_name, large_phot
     rows = pa.concat_tables(map(pq.read_table, sorted(output_directory.glob("*.parquet"))))
     assert_rows_equal(rows, search_rows(large_photos, queries, 1000))
     assert table.list_leases() == []
+
+
+def has_ended(process):
+    try:
+        return process.status() == psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return True
+
+
+def kill_group(process):
+    with suppress(ProcessLookupError):
+        os.killpg(process.pid, signal.SIGKILL)
+
+
+def test_batch_job_resumes_after_only_its_main_process_was_killed(
+    large_table, large_photos, tmp_path
+):
+    queries, output_directory = generate_vectors(8), tmp_path / "out"
+    np.save(tmp_path / "q.npy", queries)
+    command = create_command(
+        "examples/batch_job.py",
+        large_table.name,
+        tmp_path / "q.npy",
+        output_directory,
+        "--processes=2",
+    )
+    with ExitStack() as stack:
+        first_run = subprocess.Popen(command, start_new_session=True)
+        stack.callback(kill_group, first_run)
+        wait_until(lambda: any(output_directory.glob("*.parquet")))
+        workers = psutil.Process(first_run.pid).children()
+        with pause_processes([worker.pid for worker in workers]):
+            first_run.terminate()
+            first_run.wait()
+            paths = set(output_directory.iterdir())
+            second_run = subprocess.Popen(
+                [*command, "--k=999"], stderr=subprocess.PIPE, start_new_session=True
+            )
+            stack.callback(kill_group, second_run)
+            with pytest.raises(subprocess.TimeoutExpired):
+                second_run.wait(3)
+            assert set(output_directory.iterdir()) == paths
+        assert b"an interrupted job with another" in second_run.communicate()[1]
+        wait_until(lambda: all(map(has_ended, workers)))
+    subprocess.run(command, check=True)
+    rows = pa.concat_tables(map(pq.read_table, sorted(output_directory.glob("*.parquet"))))
+    assert_rows_equal(rows, search_rows(large_photos, queries, 1000))
 
 
 @pytest.mark.parametrize("metric", ["dot", "cosine", "l2"])
