@@ -85,5 +85,4 @@ Each hazard was only reasoned about, and removed before it was observed.
 
 Of 200 children forked while another thread was streaming blobs, none failed or hung in a search.
 
-**Unexplained:** in one run of the whole suite, a forked pool that read partitions had not returned after 300 s. 2,252 such pools in fresh processes did not
-reproduce it. Untested guesses: the global table of `parking_lot` was locked at the fork, or the child finalized another library's object from an earlier test.
+Locks that another thread holds at the fork are the subject of [bug-forked-child-hangs.md](bug-forked-child-hangs.md).

@@ -1,23 +1,26 @@
 """The client for asyncio. Each class has the methods of its blocking counterpart, as coroutines.
 
-Reads use no thread, and cancelling one stops it. Every other call runs in the event loop's default
-executor and continues if it is cancelled, so a cancelled write may still commit.
+`search`, `get`, `scan` and the wait for a batch use no thread, and cancelling one stops it. Every
+other call runs in the event loop's default executor and continues if it is cancelled. A cancelled
+write may still commit, but only if all its rows had been read. `AsyncResult` has no `to_reader`.
 """
 
 from __future__ import annotations
 
 import asyncio
 import functools
+import os
 import time
 from collections.abc import Callable, Coroutine, Mapping
 from typing import TYPE_CHECKING, Any, Concatenate, Generic, ParamSpec, TypeAlias, TypeVar
+from weakref import WeakValueDictionary
 
 import pyarrow as pa
 
 from . import _native
 from ._encoding import RowIds, Vectors, encode_request
 from ._pandas import convert_to_pandas
-from .client import Client
+from .client import _WRITE_CANCELLATION, Client
 from .client import connect as connect_blocking
 from .reader import Reader
 from .records import ErasureStatus
@@ -68,15 +71,51 @@ def _wrap_method(
     return _wrap_factory(method, lambda value: value)
 
 
-async def _wait_for_call(call: _native.PendingCall) -> _native.ResultStream | None:
+def _wrap_write(
+    method: Callable[_Parameters, _Coroutine[_Value]],
+) -> Callable[_Parameters, _Coroutine[_Value]]:
+    """Stop reading a write's rows once it is cancelled, because the caller may then change them."""
+
+    @functools.wraps(method)
+    async def call(*arguments: _Parameters.args, **options: _Parameters.kwargs) -> _Value:
+        cancellation = _native.CancellationFlag()
+        context_token = _WRITE_CANCELLATION.set(cancellation)
+        try:
+            return await method(*arguments, **options)
+        finally:
+            cancellation.set()
+            _WRITE_CANCELLATION.reset(context_token)
+
+    return call
+
+
+class _CompletionEvents(dict[int, asyncio.Event]):
+    """The event of each native call that one event loop awaits, by call ID."""
+
+    def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
+        # While this object exists, no other loop gets the same `id`.
+        self._loop = loop
+        self.queue = _native.CompletionQueue()
+        loop.add_reader(self.queue.fileno(), self.queue.dispatch_completions, self)
+
+
+# By process ID and `id` of the loop, whose reader owns the value until the loop is closed.
+_LOOP_EVENTS: WeakValueDictionary[tuple[int, int], _CompletionEvents] = WeakValueDictionary()
+
+
+async def _wait_for_call(
+    start_call: Callable[[_native.CompletionQueue], _native.PendingCall],
+) -> _native.ResultStream | None:
     loop, completion = asyncio.get_running_loop(), asyncio.Event()
-    descriptor = call.fileno()
+    if (events := _LOOP_EVENTS.get(key := (os.getpid(), id(loop)))) is None:
+        events = _LOOP_EVENTS[key] = _CompletionEvents(loop)
+    call = start_call(events.queue)
     try:
-        loop.add_reader(descriptor, completion.set)
+        events[call.call_id] = completion
         await completion.wait()
         return call.take_stream()
     finally:
-        loop.remove_reader(descriptor)
+        events.pop(call.call_id, None)
         call.cancel()
 
 
@@ -118,13 +157,12 @@ class AsyncResult(_Wrapper[Result]):
 
     async def close(self) -> None:
         """Stop the read, and free its buffers and the lease that the server holds for it."""
-        async with self._lock:
-            self.blocking.close()
+        self.blocking.close()
 
     async def _wait_for_batch(self) -> None:
         """Return once the next batch can be read without blocking, until the caller suspends."""
         async with self._lock:
-            await _wait_for_call(self.blocking._stream.start_batch_wait())
+            await _wait_for_call(self.blocking._stream.start_batch_wait)
 
     async def __aenter__(self) -> AsyncResult:
         return self
@@ -162,7 +200,8 @@ class _AsyncReader(_Wrapper[_BlockingReader]):
         self, fields: Mapping[str, object], vectors: Vectors | None = None
     ) -> AsyncResult:
         request = encode_request({**fields, **self.blocking._selector}, vectors)
-        stream = await _wait_for_call(self.blocking._client._get_connection().start_read(request))
+        connection = self.blocking._get_connection()
+        stream = await _wait_for_call(functools.partial(connection.start_read, request))
         assert stream is not None
         return AsyncResult(Result(stream))
 
@@ -197,10 +236,10 @@ class AsyncTable(_AsyncReader[Table]):
         self.name = blocking.name
 
     pin = _wrap_factory(Table.pin, AsyncSnapshot)
-    upsert = _wrap_method(Table.upsert)
+    upsert = _wrap_write(_wrap_method(Table.upsert))
     update = _wrap_method(Table.update)
     delete = _wrap_method(Table.delete)
-    merge = _wrap_method(Table.merge)
+    merge = _wrap_write(_wrap_method(Table.merge))
     take_down = _wrap_method(Table.take_down)
     lift_takedown = _wrap_method(Table.lift_takedown)
     list_takedowns = _wrap_method(Table.list_takedowns)
@@ -245,7 +284,7 @@ class AsyncTable(_AsyncReader[Table]):
 class AsyncClient(_Wrapper[Client]):
     """A `Client`, which `connect` returns."""
 
-    create_table = _wrap_factory(Client.create_table, AsyncTable)
+    create_table = _wrap_write(_wrap_factory(Client.create_table, AsyncTable))
     open_table = _wrap_factory(Client.open_table, AsyncTable)
     open_snapshot = _wrap_factory(Client.open_snapshot, AsyncSnapshot)
     list_tables = _wrap_method(Client.list_tables)

@@ -3,6 +3,7 @@
 import json
 import os
 from collections.abc import Callable, Sequence
+from contextvars import ContextVar
 from functools import partial
 from typing import Any, cast
 
@@ -14,6 +15,9 @@ from .records import Commit, CreatedToken, Metric, Role, TokenInfo
 from .snapshot import Snapshot
 from .table import Table
 
+# The flag of the asyncio call that the current thread executes.
+_WRITE_CANCELLATION: ContextVar[_native.CancellationFlag] = ContextVar("write_cancellation")
+
 
 class Client:
     """A connection to a cluster, which `connect` returns.
@@ -22,7 +26,7 @@ class Client:
     connections at the first call. Its pickled form includes the token.
     """
 
-    def __init__(self, open_connection: Callable[[], _native.Client]) -> None:
+    def __init__(self, open_connection: Callable[..., _native.Client]) -> None:
         self._open_connection = open_connection
         self._connection: _native.Client | None = None
 
@@ -82,7 +86,11 @@ class Client:
         return dict(self._call_action("get_cluster_status"))
 
     def drain_node(self, node_id: str) -> None:
-        """Start moving a fetch worker's files to the other workers."""
+        """Start moving a running fetch worker's files to the other workers.
+
+        For an offline node of any role, this declares its disk destroyed: erasures stop waiting
+        for it.
+        """
         self._call_action("drain_node", node_id=node_id)
 
     def cancel_drain(self, node_id: str) -> None:
@@ -120,7 +128,7 @@ class Client:
 
     def _get_connection(self) -> _native.Client:
         if self._connection is None or self._connection.is_inherited():
-            self._connection = self._open_connection()
+            self._connection = self._open_connection(is_lazy=True)
         return self._connection
 
     def _call_action(self, action: str, **body: object) -> Any:
@@ -130,7 +138,7 @@ class Client:
         # A new table has no values that a null could erase.
         reader = open_reader(data, fill_omitted=command["mode"] == "create")
         acknowledgment = self._get_connection().write_rows(
-            encode_json(command), reader, is_in_memory(data)
+            encode_json(command), reader, is_in_memory(data), _WRITE_CANCELLATION.get(None)
         )
         return Commit(**json.loads(acknowledgment))
 
@@ -155,7 +163,7 @@ def connect(
         tls_ca: A PEM file of the authorities to trust. The default is `PINRANK_TLS_CA`, or else the
             authorities of the operating system.
         retry_timeout: The seconds for which a call is retried after its first failure (default 30).
-        buffer_bytes: The memory limit of each open result (default 256 MiB).
+        buffer_bytes: The limit on the buffers of each open result (default 256 MiB).
     """
     if urls is None:
         urls = _read_default("urls", "PINRANK_URL")
@@ -165,7 +173,7 @@ def connect(
         urls = [url.strip() for url in urls.split(",")]
     tls_ca = tls_ca or os.environ.get("PINRANK_TLS_CA") or None
     client = Client(partial(_native.Client, list(urls), token, tls_ca, retry_timeout, buffer_bytes))
-    client._get_connection()
+    client._connection = client._open_connection(is_lazy=False)
     return client
 
 

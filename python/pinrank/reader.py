@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING
 
 import pyarrow as pa
 
+from . import _native
 from ._encoding import RowIds, Vectors, encode_request
 from .result import Result
 
@@ -79,9 +80,12 @@ class Reader:
     def get_schema(self) -> pa.Schema:
         """Return the Arrow schema of all columns, with the ID column first."""
         request = encode_request({"scan": True, "columns": ["*"], **self._selector})
-        schema = pa.record_batch(self._client._get_connection().describe_result(request)).schema
+        schema = pa.record_batch(self._get_connection().describe_result(request)).schema
         return schema.remove_metadata()
 
     def _read_rows(self, fields: Mapping[str, object], vectors: Vectors | None = None) -> Result:
         request = encode_request({**fields, **self._selector}, vectors)
-        return Result(self._client._get_connection().read_rows(request))
+        return Result(self._get_connection().read_rows(request))
+
+    def _get_connection(self) -> _native.Client:
+        return self._client._get_connection()

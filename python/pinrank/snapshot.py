@@ -3,13 +3,15 @@
 from __future__ import annotations
 
 import json
+import os
 from collections.abc import Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING
 
 from . import _native
 from ._encoding import RowIds, Vectors, encode_request
-from .errors import InvalidArgumentError
+from .errors import InvalidArgumentError, PinrankError
 from .reader import Reader
 from .records import TableVersion
 from .result import Result
@@ -23,13 +25,19 @@ class Snapshot(Reader):
 
     A background thread renews the lease. Leaving a `with` block releases it. If the object or its
     process ends without that, `Client.open_snapshot` can attach to `lease` for `ttl_seconds`.
-    Unpickling a snapshot does that, so its pickled form includes the client's token.
+    Unpickling a snapshot does that, so its pickled form includes the client's token. A copy that
+    a forked child inherits does that at its first use.
     """
 
     def __init__(self, client: Client, handle: _native.Snapshot) -> None:
-        description = json.loads(handle.get_description())
+        self._set_description(client, handle.get_description())
+        self._handle: _native.Snapshot | None = handle
+
+    def _set_description(self, client: Client, encoded_description: str) -> None:
+        description = json.loads(encoded_description)
         super().__init__(client, {key: description[key] for key in ("table", "table_id", "lease")})
-        self._handle = handle
+        self._encoded_description = encoded_description
+        self._process_id = os.getpid()
         self.table_name: str = description["table"]
         self.table_id: str = description["table_id"]
         self.version: int = TableVersion(description["version"], self.table_id)
@@ -69,11 +77,28 @@ class Snapshot(Reader):
         if partitions < 1:
             raise InvalidArgumentError(f"partitions is {partitions}; it must be at least 1")
         request = encode_request({**fields, **self._selector}, vectors)
-        return [Partition(*parts) for parts in self._handle.plan_search(request, partitions)]
+        return [
+            Partition(*parts) for parts in self._attach_lease().plan_search(request, partitions)
+        ]
+
+    def _attach_lease(self) -> _native.Snapshot:
+        """Return the handle that renews the lease in this process. It waits for no request."""
+        if self._handle is None or self._handle.is_inherited():
+            self._handle = self._client._get_connection().attach_snapshot(self._encoded_description)
+        return self._handle
+
+    def _get_connection(self) -> _native.Client:
+        self._attach_lease()
+        return super()._get_connection()
 
     def release(self) -> None:
         """End the lease, unless it has ended. Its open reads then raise `LeaseLostError`."""
-        self._handle.release_lease()
+        # A forked child that exits through the parent's `with` block must not end the lease.
+        if self._process_id != os.getpid():
+            raise RuntimeError(
+                "the snapshot was created before a fork, and only the parent process can release it"
+            )
+        self._attach_lease().release_lease()
 
     def __enter__(self) -> Snapshot:
         return self
@@ -81,8 +106,15 @@ class Snapshot(Reader):
     def __exit__(self, *exception_info: object) -> None:
         self.release()
 
-    def __reduce__(self) -> tuple[object, ...]:
-        return self._client.open_snapshot, (self.lease,)
+    def __getstate__(self) -> tuple[Client, str]:
+        return self._client, self._encoded_description
+
+    def __setstate__(self, state: tuple[Client, str]) -> None:
+        self._set_description(*state)
+        self._handle = None
+        # A process pool loses a task whose unpickling raises. The first use raises the error again.
+        with suppress(PinrankError):
+            self._attach_lease()
 
     def __repr__(self) -> str:
         return f"Snapshot(table={self.table_name!r}, version={self.version}, lease={self.lease!r})"

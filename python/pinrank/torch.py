@@ -4,12 +4,12 @@ from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 import pyarrow as pa
-from torch.utils.data import IterableDataset, get_worker_info
+from torch.utils.data import DataLoader, IterableDataset, get_worker_info
 
 from ._iteration import guard_iteration
 from .snapshot import Partition, Snapshot
 
-__all__ = ["PartitionDataset"]
+__all__ = ["PartitionDataset", "PartitionLoader"]
 
 
 class PartitionDataset(IterableDataset[Any]):
@@ -20,7 +20,8 @@ class PartitionDataset(IterableDataset[Any]):
     An item is never partial, so a job that has consumed `n` items resumes with `partitions[n:]`.
     After an exception from a read or from `transform`, the iteration keeps raising and never ends.
 
-    The dataset and each copy of it keep the lease of `snapshot` alive, until that is released.
+    The dataset and each copy of it keep the lease of `snapshot` alive, until that is released. A
+    copy that a forked child inherits does so from its first iteration on.
     """
 
     def __init__(
@@ -37,6 +38,7 @@ class PartitionDataset(IterableDataset[Any]):
         return len(self._partitions)
 
     def __iter__(self) -> Iterator[Any]:
+        self._snapshot._attach_lease()
         # A retry of the failed partition would shift this worker's items in the rotation.
         return guard_iteration(self._generate_items())
 
@@ -46,3 +48,13 @@ class PartitionDataset(IterableDataset[Any]):
         for partition in self._partitions[start::step]:
             rows = partition.read(self._snapshot._client).to_arrow()
             yield self._transform(rows) if self._transform else rows
+
+
+class PartitionLoader(DataLoader[Any]):
+    """A `DataLoader` whose iterator keeps raising after any exception, and never ends then.
+
+    That of `DataLoader` skips the items of a dead worker or a failed `collate_fn`, and ends.
+    """
+
+    def __iter__(self) -> Iterator[Any]:  # type: ignore[override]
+        return guard_iteration(super().__iter__())

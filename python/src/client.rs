@@ -10,9 +10,10 @@ use pyo3::prelude::*;
 use serde_json::Value;
 
 use crate::capsule::ExportedBatch;
+use crate::copy::CancellationFlag;
 use crate::error::reject_argument;
 use crate::json::{EncodedRequest, decode_json, encode_json};
-use crate::pending::PendingCall;
+use crate::pending::{CompletionQueue, PendingCall};
 use crate::result::ResultStream;
 use crate::runtime::{ProcessLocal, block_on};
 use crate::snapshot::Snapshot;
@@ -24,6 +25,7 @@ pub struct Client(ProcessLocal<pinrank_client::Client>);
 
 #[pymethods]
 impl Client {
+    /// With `is_lazy`, waits for no coordinator, so the first call is retried like any other.
     #[new]
     fn connect(
         py: Python<'_>,
@@ -32,6 +34,7 @@ impl Client {
         tls_ca: Option<PathBuf>,
         retry_timeout: Option<f64>,
         buffer_bytes: Option<usize>,
+        is_lazy: bool,
     ) -> PyResult<Self> {
         let mut options = ClientOptions::new(token);
         if let Some(seconds) = retry_timeout {
@@ -41,13 +44,16 @@ impl Client {
         options.stream.buffer_bytes = buffer_bytes.unwrap_or(options.stream.buffer_bytes);
         let client = block_on(py, async {
             options.tls = tls_ca.map(|path| ClientTls::load(Some(&path))).transpose()?;
-            pinrank_client::Client::connect(&urls, options).await
+            match is_lazy {
+                true => pinrank_client::Client::connect_lazily(&urls, options),
+                false => pinrank_client::Client::connect(&urls, options).await,
+            }
         })?;
         ProcessLocal::new(py, client).map(Self)
     }
 
-    fn is_inherited(&self, py: Python<'_>) -> bool {
-        self.0.is_inherited(py)
+    fn is_inherited(&self) -> bool {
+        self.0.is_inherited()
     }
 
     fn call_action(&self, py: Python<'_>, name: &str, body: &str) -> PyResult<String> {
@@ -65,9 +71,14 @@ impl Client {
         ResultStream::new(py, block_on(py, self.0.get(py)?.read_rows(request.decode(py)?))?)
     }
 
-    fn start_read(&self, py: Python<'_>, request: EncodedRequest) -> PyResult<PendingCall> {
+    fn start_read(
+        &self,
+        py: Python<'_>,
+        request: EncodedRequest,
+        queue: &Bound<'_, CompletionQueue>,
+    ) -> PyResult<PendingCall> {
         let (client, request) = (self.0.get(py)?.clone(), request.decode(py)?);
-        PendingCall::spawn(py, async move { client.read_rows(request).await.map(Some) })
+        PendingCall::spawn(queue, async move { client.read_rows(request).await.map(Some) })
     }
 
     fn read_partition(
@@ -85,12 +96,13 @@ impl Client {
         command: &str,
         reader: &Bound<'_, PyAny>,
         is_in_memory: bool,
+        cancellation: Option<CancellationFlag>,
     ) -> PyResult<String> {
-        let py = reader.py();
+        let (py, cancellation) = (reader.py(), cancellation.unwrap_or_default());
         let command = decode_json(py, "write", command)?;
         Ok(encode_json(&match is_in_memory {
-            true => write_batches(self.0.get(py)?, command, reader)?,
-            false => write_rows(self.0.get(py)?.clone(), command, reader)?,
+            true => write_batches(self.0.get(py)?, command, reader, cancellation)?,
+            false => write_rows(self.0.get(py)?.clone(), command, reader, cancellation)?,
         }))
     }
 
@@ -103,5 +115,11 @@ impl Client {
     fn open_snapshot(&self, py: Python<'_>, lease: &str) -> PyResult<Snapshot> {
         let lease = decode_json(py, "lease", &encode_json(&lease))?;
         Snapshot::new(py, block_on(py, self.0.get(py)?.open_snapshot(lease))?)
+    }
+
+    /// Renews the lease of the snapshot with `description`, without waiting for the cluster.
+    fn attach_snapshot(&self, py: Python<'_>, description: &str) -> PyResult<Snapshot> {
+        let (client, description) = (self.0.get(py)?, decode_json(py, "snapshot", description)?);
+        Snapshot::new(py, block_on(py, async { Ok(client.attach_snapshot(description)) })?)
     }
 }

@@ -5,7 +5,9 @@
 
 mod capsule;
 mod client;
+mod copy;
 mod error;
+mod fork;
 mod json;
 mod pending;
 mod result;
@@ -20,7 +22,9 @@ mod _native {
     #[pymodule_export]
     use crate::client::Client;
     #[pymodule_export]
-    use crate::pending::PendingCall;
+    use crate::copy::CancellationFlag;
+    #[pymodule_export]
+    use crate::pending::{CompletionQueue, PendingCall};
     #[pymodule_export]
     use crate::result::ResultStream;
     #[pymodule_export]

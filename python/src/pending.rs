@@ -3,12 +3,16 @@
 //! The runtime's threads never take the GIL to report a completion, so Python code that holds it
 //! cannot delay lease renewals or other reads.
 
-use std::io::Write;
+use std::collections::VecDeque;
+use std::io::{Read, Write};
 use std::os::fd::{AsRawFd, RawFd};
 use std::os::unix::net::UnixStream;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use pinrank_client::{Error, Result};
 use pyo3::prelude::*;
+use pyo3::types::PyDict;
 use tokio::sync::Mutex;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -17,38 +21,83 @@ use crate::runtime::{ProcessLocal, block_on, get_runtime};
 
 type Outcome = Result<Option<pinrank_client::ResultStream>>;
 
-/// A background task. Its descriptor becomes readable when it ends.
+/// The IDs of the calls that have ended. Its descriptor is readable while it is not empty, so all
+/// calls of an event loop share one socket pair.
+#[pyclass(frozen, module = "pinrank._native")]
+pub struct CompletionQueue {
+    receiver: UnixStream,
+    state: ProcessLocal<Arc<Mutex<QueueState>>>,
+}
+
+struct QueueState {
+    sender: UnixStream,
+    call_ids: VecDeque<u64>,
+}
+
+#[pymethods]
+impl CompletionQueue {
+    #[new]
+    fn new(py: Python<'_>) -> PyResult<Self> {
+        let (sender, receiver) = UnixStream::pair()?;
+        let state = Arc::new(Mutex::new(QueueState { sender, call_ids: VecDeque::new() }));
+        Ok(Self { receiver, state: ProcessLocal::new(py, state)? })
+    }
+
+    fn fileno(&self) -> RawFd {
+        self.receiver.as_raw_fd()
+    }
+
+    /// Sets the event of each ID in `events`. An ID stays in the queue if that raises, as on Ctrl-C.
+    fn dispatch_completions(&self, events: &Bound<'_, PyDict>) -> PyResult<()> {
+        let state = self.state.get(events.py())?;
+        let call_ids = state.blocking_lock().call_ids.clone();
+        for call_id in call_ids {
+            if let Some(event) = events.get_item(call_id)? {
+                event.call_method0("set")?;
+            }
+            let mut state = state.blocking_lock();
+            if state.call_ids.pop_front().is_some() && state.call_ids.is_empty() {
+                (&self.receiver).read_exact(&mut [0])?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// A background task, which adds its ID to a [`CompletionQueue`] when it ends.
 #[pyclass(frozen, module = "pinrank._native")]
 pub struct PendingCall {
-    receiver: UnixStream,
+    #[pyo3(get)]
+    call_id: u64,
     task: ProcessLocal<Mutex<Option<AbortOnDropHandle<Outcome>>>>,
 }
 
 impl PendingCall {
     /// Starts `future`, which returns the stream that it has opened, if any.
     pub fn spawn(
-        py: Python<'_>,
+        queue: &Bound<'_, CompletionQueue>,
         future: impl Future<Output = Outcome> + Send + 'static,
     ) -> PyResult<Self> {
-        let (mut sender, receiver) = UnixStream::pair()?;
+        static NEXT_CALL_ID: AtomicU64 = AtomicU64::new(0);
+        let (py, call_id) = (queue.py(), NEXT_CALL_ID.fetch_add(1, Ordering::Relaxed));
+        let state = queue.get().state.get(py)?.clone();
         let task = get_runtime(py)?.spawn(async move {
             let outcome = future.await;
-            // Closing would not signal while a forked child shares `sender`. A write fails only
-            // if nobody waits.
-            sender.write_all(&[0]).ok();
+            let mut state = state.lock().await;
+            if state.call_ids.is_empty() {
+                // A write fails only if nobody waits.
+                state.sender.write_all(&[0]).ok();
+            }
+            state.call_ids.push_back(call_id);
             outcome
         });
         let task = ProcessLocal::new(py, Mutex::new(Some(AbortOnDropHandle::new(task))))?;
-        Ok(Self { receiver, task })
+        Ok(Self { call_id, task })
     }
 }
 
 #[pymethods]
 impl PendingCall {
-    fn fileno(&self) -> RawFd {
-        self.receiver.as_raw_fd()
-    }
-
     /// Waits for the task, and returns its stream or raises its error.
     fn take_stream(&self, py: Python<'_>) -> PyResult<Option<ResultStream>> {
         let task = self.task.get(py)?;

@@ -11,10 +11,11 @@ use pinrank_client::{Error, Result};
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use tokio::sync::Mutex;
+use tokio_util::sync::CancellationToken;
 
 use crate::capsule::ExportedBatch;
-use crate::pending::PendingCall;
-use crate::runtime::{ProcessLocal, block_on};
+use crate::pending::{CompletionQueue, PendingCall};
+use crate::runtime::{ProcessLocal, get_runtime, run_until_signal_check};
 
 /// Wraps [`pinrank_client::ResultStream`] as an iterator of `pyarrow.RecordBatch` objects.
 #[pyclass(frozen, module = "pinrank._native")]
@@ -27,6 +28,8 @@ struct Cursor {
     state: Mutex<State>,
     /// The index of the first batch that has not been delivered.
     next_index: AtomicU64,
+    /// Ends every wait for a batch, without the lock that such a wait holds.
+    close_token: CancellationToken,
 }
 
 type IndexedBatch = (u64, RecordBatch);
@@ -42,7 +45,11 @@ impl ResultStream {
     pub fn new(py: Python<'_>, stream: pinrank_client::ResultStream) -> PyResult<Self> {
         let schema = stream.schema();
         let state = State::Open { stream: Box::pin(stream), last_batch: None };
-        let cursor = Cursor { state: state.into(), next_index: 0.into() };
+        let cursor = Cursor {
+            state: state.into(),
+            next_index: 0.into(),
+            close_token: CancellationToken::new(),
+        };
         Ok(Self { schema, cursor: ProcessLocal::new(py, Arc::new(cursor))? })
     }
 }
@@ -62,7 +69,12 @@ impl ResultStream {
         static IMPORT_BATCH: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
         let import_batch = IMPORT_BATCH.import(py, "pyarrow", "record_batch")?;
         let cursor = self.cursor.get(py)?;
-        while let Some((index, batch)) = block_on(py, cursor.peek_batch())? {
+        loop {
+            // A signal handler may use this stream, so its lock is released between the waits.
+            let Some(next_batch) = run_until_signal_check(py, cursor.peek_batch())? else {
+                continue;
+            };
+            let Some((index, batch)) = next_batch else { return Ok(None) };
             let batch = import_batch.call1((ExportedBatch(batch),))?;
             // A signal that arrived during the wait would otherwise raise after `next` returns.
             py.check_signals()?;
@@ -70,27 +82,40 @@ impl ResultStream {
                 return Ok(Some(batch));
             }
         }
-        Ok(None)
     }
 
     /// Completes once `__next__` would not wait. It consumes nothing, so it can be cancelled.
-    fn start_batch_wait(&self, py: Python<'_>) -> PyResult<PendingCall> {
-        let cursor = self.cursor.get(py)?.clone();
-        PendingCall::spawn(py, async move { cursor.peek_batch().await.map(|_| None) })
+    fn start_batch_wait(&self, queue: &Bound<'_, CompletionQueue>) -> PyResult<PendingCall> {
+        let cursor = self.cursor.get(queue.py())?.clone();
+        PendingCall::spawn(queue, async move { cursor.peek_batch().await.map(|_| None) })
     }
 
+    /// Never waits, so any thread, task or signal handler may call it.
     fn close(&self, py: Python<'_>) -> PyResult<()> {
-        let state = &self.cursor.get(py)?.state;
-        block_on(py, async {
-            *state.lock().await = State::Failed(Error::invalid_argument("the result is closed"));
-            Ok(())
-        })
+        let (cursor, runtime) = (self.cursor.get(py)?.clone(), get_runtime(py)?);
+        let (_context, closed_state) = (runtime.enter(), State::Failed(create_closed_error()));
+        cursor.close_token.cancel();
+        if let Ok(mut state) = cursor.state.try_lock() {
+            *state = closed_state;
+            return Ok(());
+        }
+        runtime.spawn(async move { *cursor.state.lock().await = closed_state });
+        Ok(())
     }
+}
+
+fn create_closed_error() -> Error {
+    Error::invalid_argument("the result is closed")
 }
 
 impl Cursor {
     /// Returns the batch at `next_index`, or `None` at the end. It is cancellation safe.
     async fn peek_batch(&self) -> Result<Option<IndexedBatch>> {
+        let outcome = self.close_token.run_until_cancelled(self.wait_for_batch()).await;
+        outcome.unwrap_or_else(|| Err(create_closed_error()))
+    }
+
+    async fn wait_for_batch(&self) -> Result<Option<IndexedBatch>> {
         let mut state = self.state.lock().await;
         let (stream, last_batch) = match &mut *state {
             State::Open { stream, last_batch } => (stream, last_batch),

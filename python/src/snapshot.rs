@@ -17,6 +17,10 @@ impl Snapshot {
 
 #[pymethods]
 impl Snapshot {
+    fn is_inherited(&self) -> bool {
+        self.0.is_inherited()
+    }
+
     fn get_description(&self, py: Python<'_>) -> PyResult<String> {
         Ok(encode_json(self.0.get(py)?.description()))
     }

@@ -1,6 +1,8 @@
 """`PartitionDataset` under a real `DataLoader`."""
 
 import datetime
+import multiprocessing
+import os
 import time
 
 import pyarrow as pa
@@ -12,7 +14,7 @@ from support.data import QUERIES
 torch = pytest.importorskip("torch")
 DataLoader = torch.utils.data.DataLoader
 
-from pinrank.torch import PartitionDataset  # noqa: E402
+from pinrank.torch import PartitionDataset, PartitionLoader  # noqa: E402
 
 
 def delay_first_query(rows):
@@ -88,3 +90,62 @@ def test_a_loader_keeps_raising_after_a_transform_error(
         for _ in range(2 * len(partitions)):
             with pytest.raises(pinrank.InvalidArgumentError, match="cannot continue"):
                 list(iterator)
+
+
+def exit_at_second_partition(rows):
+    if rows["id"][0].as_py() == 25:
+        # For another status, PyTorch would also raise from its SIGCHLD handler, at any time.
+        os._exit(0)
+    return rows.num_rows
+
+
+def raise_at_second_partition(rows):
+    if rows["id"][0].as_py() == 25:
+        raise RuntimeError("cannot collate")
+    return rows.num_rows
+
+
+SKIPS_LOST_ITEMS = pytest.mark.xfail(
+    strict=True,
+    raises=StopIteration,
+    reason="PyTorch's own iterator skips the lost items, and runs no code of the dataset",
+)
+
+
+@pytest.mark.parametrize(
+    "loader_class", [PartitionLoader, pytest.param(DataLoader, marks=SKIPS_LOST_ITEMS)]
+)
+@pytest.mark.parametrize(
+    ("worker_count", "collate_rows"),
+    [(2, exit_at_second_partition), (0, raise_at_second_partition)],
+)
+def test_a_loader_keeps_raising_after_its_own_error(
+    table, loader_class, worker_count, collate_rows
+):
+    with table.pin() as snapshot:
+        dataset = PartitionDataset(snapshot, snapshot.plan_scan(partitions=4))
+        iterator = iter(
+            loader_class(dataset, None, num_workers=worker_count, collate_fn=collate_rows)
+        )
+        with pytest.raises(RuntimeError, match=r"exited unexpectedly|cannot collate"):
+            list(iterator)
+        with pytest.raises(pinrank.InvalidArgumentError, match="cannot continue"):
+            [next(iterator) for _ in range(4)]
+
+
+def test_a_forked_dataset_keeps_the_lease(table):
+    def read_slowly():
+        items = iter(datasets[0])
+        has_started.set()
+        # The TTL, and the longest delay of an expiry.
+        time.sleep(3 + 4)
+        assert sum(map(len, items)) == 100
+
+    context, snapshot = multiprocessing.get_context("fork"), table.pin(ttl_seconds=3)
+    datasets = [PartitionDataset(snapshot, snapshot.plan_scan(partitions=2))]
+    has_started, child = context.Event(), context.Process(target=read_slowly)
+    child.start()
+    has_started.wait()
+    del snapshot, datasets[0]
+    child.join()
+    assert child.exitcode == 0

@@ -71,6 +71,21 @@ impl Client {
     /// Connects to the coordinators at `urls`, which are all `grpc://HOST:PORT` or all
     /// `grpc+tls://HOST:PORT`. Succeeds once one of them accepts the token.
     pub async fn connect(urls: &[impl AsRef<str>], options: ClientOptions) -> Result<Self> {
+        let (client, coordinators) = Self::create_connections(urls, options)?;
+        ping_any(&coordinators).await?;
+        Ok(client)
+    }
+
+    /// Like [`Client::connect`], but does not wait for a coordinator, so an outage delays only the
+    /// first call. It needs the context of a Tokio runtime.
+    pub fn connect_lazily(urls: &[impl AsRef<str>], options: ClientOptions) -> Result<Self> {
+        Ok(Self::create_connections(urls, options)?.0)
+    }
+
+    fn create_connections(
+        urls: &[impl AsRef<str>],
+        options: ClientOptions,
+    ) -> Result<(Self, Vec<Arc<Coordinator>>)> {
         let settings =
             Arc::new((urls.iter().map(|url| url.as_ref().to_owned()).collect(), options.clone()));
         let (addresses, tls_flags): (Vec<_>, Vec<_>) =
@@ -96,14 +111,17 @@ impl Client {
         let coordinators =
             addresses.into_iter().map(create_coordinator).collect::<Result<Vec<_>>>()?;
         coordinators.iter().for_each(|coordinator| coordinator.keep_connected());
-        ping_any(&coordinators).await?;
-        Ok(Self {
-            coordinators: Arc::new(CoordinatorSet::new(coordinators, options.retry_timeout)),
+        let client = Self {
+            coordinators: Arc::new(CoordinatorSet::new(
+                coordinators.clone(),
+                options.retry_timeout,
+            )),
             fetcher: BlobFetcher::new(rpc_client),
             authorization,
             stream_options: options.stream,
             settings,
-        })
+        };
+        Ok((client, coordinators))
     }
 
     /// Connects to the same coordinators, with the same options and another token.

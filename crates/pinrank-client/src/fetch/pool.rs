@@ -137,7 +137,8 @@ impl Charge {
 
     /// Makes `buffer` immutable. It returns to the pool when its last reference is dropped.
     pub(super) fn freeze_buffer(&self, buffer: BytesMut) -> Bytes {
-        Bytes::from_owner(RecyclableBuffer { pool: self.pool.clone(), buffer })
+        let process_id = std::process::id();
+        Bytes::from_owner(RecyclableBuffer { pool: self.pool.clone(), buffer, process_id })
     }
 }
 
@@ -150,6 +151,8 @@ impl Drop for Charge {
 struct RecyclableBuffer {
     pool: BufferPool,
     buffer: BytesMut,
+    /// The process that owns `pool`.
+    process_id: u32,
 }
 
 impl AsRef<[u8]> for RecyclableBuffer {
@@ -160,6 +163,10 @@ impl AsRef<[u8]> for RecyclableBuffer {
 
 impl Drop for RecyclableBuffer {
     fn drop(&mut self) {
+        // In a forked child, the pool's lock may be held by a thread that does not exist.
+        if self.process_id != std::process::id() {
+            return;
+        }
         let mut buffer = std::mem::take(&mut self.buffer);
         buffer.clear();
         self.pool.update_state(|state| {
@@ -174,6 +181,13 @@ impl Drop for RecyclableBuffer {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn buffer_of_another_process_does_not_return_to_the_pool() {
+        let (pool, buffer) = (BufferPool::default(), BytesMut::with_capacity(1024));
+        drop(RecyclableBuffer { pool: pool.clone(), buffer, process_id: std::process::id() + 1 });
+        assert_eq!(pool.0.lock().return_count, 0);
+    }
 
     #[test]
     fn idle_buffers_are_freed_to_stay_within_the_budget() {

@@ -21,6 +21,12 @@ impl Client {
         self.call_action(&RenewLease { lease }).await?;
         Ok(Snapshot::new(self.clone(), self.call_action(&DescribeLease { lease }).await?))
     }
+
+    /// Like [`Client::open_snapshot`], for the [`Snapshot::description`] of another process. The
+    /// first renewal starts at once in the background, and a read reports a lease that has ended.
+    pub fn attach_snapshot(&self, description: PinnedSnapshot) -> Snapshot {
+        Snapshot::with_renewal_delay(self.clone(), description, Duration::ZERO)
+    }
 }
 
 /// One version of a table, which a lease protects from garbage collection. It dereferences to a
@@ -37,9 +43,22 @@ pub struct Snapshot {
 
 impl Snapshot {
     pub(super) fn new(client: Client, description: PinnedSnapshot) -> Self {
+        let first_delay = Duration::from_secs(description.ttl_seconds) / RENEWALS_PER_TTL;
+        Self::with_renewal_delay(client, description, first_delay)
+    }
+
+    fn with_renewal_delay(
+        client: Client,
+        description: PinnedSnapshot,
+        first_delay: Duration,
+    ) -> Self {
         let PinnedSnapshot { lease, table_id, ttl_seconds, .. } = description;
-        let renewals =
-            renew_lease_periodically(client.clone(), lease, Duration::from_secs(ttl_seconds));
+        let renewals = renew_lease_periodically(
+            client.clone(),
+            lease,
+            Duration::from_secs(ttl_seconds),
+            first_delay,
+        );
         let request = ReadRequest {
             table: description.table.clone(),
             table_id: Some(table_id),
@@ -84,10 +103,15 @@ impl std::ops::Deref for Snapshot {
 }
 
 /// Renewals overlap, so that one sent to a silent coordinator does not delay the next.
-async fn renew_lease_periodically(client: Client, lease: LeaseId, ttl: Duration) {
-    let ticks = stream::unfold((), |()| async move {
-        sleep(ttl / RENEWALS_PER_TTL).await;
-        Some((Ok(()), ()))
+async fn renew_lease_periodically(
+    client: Client,
+    lease: LeaseId,
+    ttl: Duration,
+    first_delay: Duration,
+) {
+    let ticks = stream::unfold(first_delay, |delay| async move {
+        sleep(delay).await;
+        Some((Ok(()), ttl / RENEWALS_PER_TTL))
     });
     let renewals = ticks.try_for_each_concurrent(RENEWALS_PER_TTL as usize, |()| async {
         match client.call_action(&RenewLease { lease }).await {
