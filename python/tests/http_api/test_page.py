@@ -49,7 +49,7 @@ def rights_table(client, table_name):
         generate_vectors(4),
         rights_holder=["Northlight"] * 4,
         caption=["Editor's pick, 1969", "50% off", "500 off", MARKUP],
-        rights_status=["cleared", "revoked", "not cleared", "cleared"],
+        rights_status=["cleared", "revoked", "pending", "cleared"],
         image=pa.array([IMAGE] * 4, pa.large_binary()),
     )
     return create_table(client, table_name, rows)
@@ -154,7 +154,7 @@ def test_a_photo_opens_with_its_image_and_latest_columns_as_text(page, link, rig
 def test_rights_come_from_the_status_column_and_look_different(page, link, rights_table):
     page.goto(link)
     rights = page.locator("#results .rights")
-    expect(rights).to_have_text(["cleared", "revoked", "not cleared", "cleared"])
+    expect(rights).to_have_text(["cleared", "revoked", "pending", "cleared"])
     colors = rights.evaluate_all("items => items.map((item) => getComputedStyle(item).color)")
     assert len(set(colors)) == 3
 
@@ -217,3 +217,171 @@ def test_nothing_overflows_a_narrow_screen(page, link, rights_table):
     expect(page.locator("dialog dd")).to_have_count(6)
     assert page.evaluate("document.documentElement.scrollWidth") == 390
     assert page.get_by_role("dialog").evaluate("item => item.scrollWidth === item.clientWidth")
+
+
+def create_two_photos(client, table_name, blob_columns=(), **columns):
+    rows = create_rows([1, 2], generate_vectors(2), **columns)
+    client.create_table(table_name, rows, vector_column="embedding", blob_columns=blob_columns)
+
+
+@pytest.mark.parametrize(
+    ("other_column", "rights_column"),
+    [
+        ("copyright_status", "rights_status"),
+        ("previous_rights_status", "rights_status"),
+        ("model_license_status", "RightsStatus"),
+        ("copyright_status", "rights"),
+    ],
+)
+def test_exact_rights_column_wins(page, link, client, table_name, other_column, rights_column):
+    columns = {other_column: ["licensed"] * 2, rights_column: ["revoked", "cleared"]}
+    create_two_photos(client, table_name, **columns)
+    page.goto(link)
+    expect(page.locator(".rights")).to_have_text(["revoked", "cleared"])
+    expect(page.locator(".rights.cleared")).to_have_text(["cleared"])
+
+
+@pytest.mark.parametrize(
+    "columns",
+    [
+        {"rights_status": ["cleared"] * 2, "license_status": ["revoked", None]},
+        {"license_status": ["licensed"] * 2, "rights": ["revoked"] * 2},
+        {"previous_rights_status": ["licensed"] * 2},
+    ],
+)
+def test_ambiguous_rights_never_look_usable(page, link, client, table_name, columns):
+    create_two_photos(client, table_name, **columns)
+    page.goto(link)
+    expect_ids(page, [1, 2])
+    assert page.locator(".rights.cleared").count() == 0
+    for name, values in columns.items():
+        expect(page.locator(".rights").first).to_contain_text(f"{name}: {values[0]}")
+
+
+def test_rights_mark_agrees_with_the_value(page, link, client, table_name):
+    denied = ["not cleared", "rejected", "unlicensed", "taken_down", "Revoked (not renewed)"]
+    unknown = ["unrestricted", "not revoked", "cleared pending review"]
+    values = [*denied, *unknown, None, "", "Licensed"]
+    rows = create_rows(range(len(values)), generate_vectors(len(values)), rights_status=values)
+    create_table(client, table_name, rows)
+    page.goto(link)
+    expect(page.locator(".rights.denied")).to_have_text(denied)
+    expect(page.locator(".rights.unknown")).to_have_text(unknown + ["rights unknown"] * 2)
+    expect(page.locator(".rights.cleared")).to_have_text(["Licensed"])
+
+
+def test_caption_and_image_come_from_their_own_columns(page, link, client, table_name):
+    columns = {"caption_writer": ["Ada"] * 2, "caption": ["red fox", "grey fox"]}
+    blobs = {"model_release": [b"scan"] * 2, "image": [IMAGE] * 2}
+    create_two_photos(client, table_name, list(blobs), **columns, **blobs)
+    page.goto(f"{link}&text=fox")
+    expect(page.locator(".caption")).to_have_text(columns["caption"])
+    expect(page.locator("#results img").first).to_have_js_property("naturalWidth", 2)
+
+
+def test_unrelated_text_column_is_no_caption(page, link, client, table_name):
+    create_two_photos(client, table_name, email=["a@example.com"] * 2, job_title=["editor"] * 2)
+    page.goto(link)
+    expect(page.locator(".caption")).to_have_text(["", ""])
+    submit_search(page, "fox")
+    expect(page.locator("#error")).to_contain_text("no caption column")
+
+
+def test_typographic_and_unclosed_quotes_find_the_caption(page, link, client, table_name):
+    create_two_photos(client, table_name, caption=["a red fox", "Editor's fox, red"])
+    page.goto(link)
+    for text, expected in [("“red fox”", [1]), ("editor\u2019s", [2]), ('"red fox', [1])]:
+        submit_search(page, text)
+        expect_ids(page, expected)
+
+
+def test_picked_photo_is_marked_in_its_ranking(page, link, client, table_name):
+    create_table(client, table_name, create_rows([1, 2], generate_vectors(1).repeat(2, axis=0)))
+    page.goto(f"{link}&like=2")
+    expect_ids(page, [1, 2])
+    expect(page.locator("#results li:has(.picked) .row-id")).to_have_text(["ID 2"])
+
+
+def test_link_to_a_missing_table_leaves_a_way_to_the_others(cluster, client, page, table):
+    token = client.create_token("read", tables=[table.name])["token"]
+    page.goto(f"/#token={token}&table=dropped")
+    expect(page.locator("#error")).to_contain_text("Choose one from the menu")
+    expect(page.get_by_label("Table")).not_to_have_value(table.name)
+    page.get_by_label("Table").select_option(table.name)
+    expect_ids(page, range(48))
+
+    page.goto("/#photo=1")
+    expect(page.locator("#photo-title")).to_contain_text("Photo 1 in the latest version")
+
+
+def test_expired_result_advises_a_new_search(page, link, table):
+    page.goto(link)
+    expect_ids(page, range(48))
+    error = {"code": "LEASE_LOST", "message": "LEASE_LOST: lease 01 expired"}
+    page.route(SEARCH_URL, lambda route: route.fulfill(status=410, json=error), times=1)
+    page.get_by_text("Show more").click()
+    expect(page.locator("#error")).to_have_text(re.compile("^This result has expired. Search"))
+    expect(page.get_by_text("Show more")).to_be_hidden()
+
+
+def test_blob_is_opened_from_the_latest_version(page, link, rights_table):
+    page.goto(f"{link}&photo=1")
+    with page.expect_popup() as popup:
+        page.get_by_text("Open", exact=True).click()
+    expect(popup.value).to_have_url(re.compile("/v1/blobs/"))
+    rights_table.delete(ids=[1])
+    page.get_by_text("Open", exact=True).click()
+    expect(page.get_by_role("dialog")).to_contain_text("has no photo 1")
+
+
+def test_silent_node_is_not_shown_as_healthy(page, link, table):
+    page.clock.install()
+    page.goto(link)
+    expect(page.locator("#state")).to_contain_text("The cluster is")
+    page.route("**/actions/*", lambda route: None)
+    page.clock.run_for(60_000)
+    expect(page.locator("#state .unhealthy")).to_contain_text("did not answer")
+
+
+def test_status_shows_each_failure_only_while_it_lasts(client, page, table):
+    token = client.create_token("read", tables=[table.name])
+    page.clock.install()
+    page.goto(f"/#token={token['token']}&table={table.name}")
+    expect(page.locator("#state .unknown")).to_contain_text("cannot read")
+
+    page.route("**/actions/*", lambda route: route.fulfill(status=502, body="<h1>Gateway</h1>"))
+    page.clock.run_for(10_000)
+    expect(page.locator("#state .unhealthy")).to_contain_text("HTTP status 502")
+    page.unroute("**/actions/*")
+    page.route("**/list_leases", lambda route: route.abort())
+    page.clock.run_for(10_000)
+    expect(page.locator("#leases .unhealthy")).to_contain_text("cannot be reached")
+    page.unroute("**/list_leases")
+    page.clock.run_for(10_000)
+    expect(page.locator("aside .unhealthy")).to_have_count(0)
+
+    client.revoke_token(token["token_id"])
+    page.clock.run_for(10_000)
+    expect(page.get_by_label("Access token")).to_be_visible()
+    expect_ids(page, [])
+
+
+def test_unusual_captions_and_images_keep_the_grid_readable(page, link, client, table_name):
+    columns = {"caption": ["long " * 1000, "שועל אדום."], "image": [IMAGE, b"II*\0"]}
+    create_two_photos(client, table_name, ["image"], **columns, rights=["revoked"] * 2)
+    page.goto(link)
+    expect(page.locator(".rights").last).to_be_in_viewport()
+    expect(page.locator(".caption").last).to_have_css("direction", "rtl")
+    expect(page.locator("#results li").last).to_contain_text("No preview")
+
+
+def test_photo_is_not_opened_by_back_or_by_a_second_click(page, link, table):
+    page.goto(link)
+    page.locator("#results .open").first.click()
+    page.get_by_text("Close").click()
+    expect(page).not_to_have_url(re.compile("photo="))
+    page.go_back()
+    assert "photo=" not in page.evaluate("location.hash")
+    # The second click of a double click on "Show more" lands on a new card.
+    page.locator("#results .open").last.dispatch_event("click", {"detail": 2})
+    assert "photo=" not in page.evaluate("location.hash")

@@ -5,6 +5,9 @@ const TIMEOUT_SECONDS = 15;
 /** An error whose remedy is to sign in again. */
 export class AuthenticationError extends Error {}
 
+/** The error of a page whose snapshot is no longer leased. */
+export class ExpiryError extends Error {}
+
 /** Posts `body` and returns the reply. If `signal` aborts, it throws even if a reply has arrived. */
 async function postJson(path, body, signal) {
   // `fetch` throws on a header with other characters, and no token has any.
@@ -21,11 +24,18 @@ async function postJson(path, body, signal) {
       body: JSON.stringify(body),
       signal: AbortSignal.any([signal, timeout.signal]),
     });
+    if (!response.headers.get("content-type")?.startsWith("application/json")) {
+      throw new Error(`The node or a proxy answered with HTTP status ${response.status} and no JSON.`);
+    }
     const result = await response.json();
     signal.throwIfAborted();
     if (response.status === 401) throw new AuthenticationError(result.message);
+    if (response.status === 410) throw new ExpiryError("This result has expired. Search again.");
     if (!response.ok) throw new Error(result.message);
     return result;
+  } catch (error) {
+    // `fetch` reports every network failure as a `TypeError`.
+    throw error instanceof TypeError ? new Error("The node cannot be reached.") : error;
   } finally {
     clearTimeout(timer);
   }

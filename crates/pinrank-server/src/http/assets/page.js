@@ -1,11 +1,12 @@
 // Signs in, and keeps the document equal to the view in the URL.
 
-import { AuthenticationError, callAction, readRows } from "./api.js";
-import { createCard, createColumnList, createImages } from "./rows.js";
+import { AuthenticationError, ExpiryError, callAction, readRows } from "./api.js";
+import { createCard, createColumnList, createImages, openBlob } from "./rows.js";
 import { clearStatus, showStatus } from "./status.js";
 import { createLink, createRequest, getSearchedId, getView } from "./view.js";
 
 const STATUS_INTERVAL_MS = 10_000;
+const NO_TABLES_MESSAGE = "The cluster has no tables.";
 
 const getElement = (id) => document.getElementById(id);
 const searchFields = getElement("search").elements;
@@ -15,6 +16,8 @@ const dialog = getElement("photo");
 const controllers = {};
 /** The link of the view in the grid, without its open photo. */
 let gridLink = null;
+/** The signal of the status request that has not ended yet. */
+let pendingStatusSignal = null;
 
 /** Aborts the requests for `part`, so that a late reply changes nothing, and returns a new signal. */
 function replaceSignal(part) {
@@ -74,8 +77,13 @@ async function appendPage(request, description, subject, signal) {
   getElement("next-page").hidden = !page.next_page_token;
   getElement("next-page").onclick = () =>
     updatePart("grid", getElement("error"), async (nextSignal) => {
-      const nextCards = await appendPage({ page_token: page.next_page_token }, description, subject, nextSignal);
-      nextCards[0]?.querySelector("a").focus();
+      try {
+        const nextCards = await appendPage({ page_token: page.next_page_token }, description, subject, nextSignal);
+        nextCards[0]?.querySelector("a").focus();
+      } catch (error) {
+        if (error instanceof ExpiryError) getElement("next-page").hidden = true;
+        throw error;
+      }
     });
   return cards;
 }
@@ -90,10 +98,14 @@ async function showGrid(view, signal) {
     const { tables } = await callAction("list_tables", {}, signal);
     const table = view.table || tables[0];
     searchFields.table.replaceChildren(...tables.map((name) => new Option(name, name, false, name === table)));
-    if (!table) throw new Error("The cluster has no tables.");
+    if (!table) throw new Error(NO_TABLES_MESSAGE);
     history.replaceState(null, "", createLink({ table }));
     gridLink = createLink({ photo: "" });
     refreshStatus();
+    if (!tables.includes(table)) {
+      searchFields.table.prepend(new Option(table, table, false, true));
+      throw new Error(`This token has no table named "${table}". Choose one from the menu.`);
+    }
     const description = await callAction("describe_table", { table }, signal);
     const subject = isRanked ? `best matches for photo ${view.like}` : "photos";
     await appendPage(createRequest(view, description), description, subject, signal);
@@ -103,22 +115,46 @@ async function showGrid(view, signal) {
   }
 }
 
+async function readLatestRow(table, photo, columns, signal) {
+  const { rows, version } = await readRows(table, { ids: [photo], columns }, signal);
+  if (rows.length === 0) throw new Error(`The latest version, ${version}, has no photo ${photo}.`);
+  return { row: rows[0], version };
+}
+
+/** Reads the blob's URL again, because the one in the open photo lasts only 5 minutes. */
+function openLatestBlob(table, photo, column) {
+  updatePart("photo", dialog.querySelector(".error"), async (signal) => {
+    const { row, version } = await readLatestRow(table, photo, [column], signal);
+    if (!row[column]) throw new Error(`In the latest version, ${version}, "${column}" of photo ${photo} is null.`);
+    openBlob(row[column]);
+  });
+}
+
 /** Shows the photo in the latest version, because its rights may have changed since the grid's. */
 async function showPhoto({ table, photo }, signal) {
   getElement("photo-title").textContent = `Photo ${photo}`;
   dialog.showModal();
-  const [description, { rows, version }] = await Promise.all([
+  table ||= (await callAction("list_tables", {}, signal)).tables[0];
+  if (!table) throw new Error(NO_TABLES_MESSAGE);
+  const [description, { row, version }] = await Promise.all([
     callAction("describe_table", { table }, signal),
-    readRows(table, { ids: [photo], columns: ["*"] }, signal),
+    readLatestRow(table, photo, ["*"], signal),
   ]);
-  if (rows.length === 0) throw new Error(`The latest version, ${version}, has no photo ${photo}.`);
   getElement("photo-title").textContent = `Photo ${photo} in the latest version, ${version}`;
-  dialog.querySelector("figure").append(...createImages(rows[0], description));
-  dialog.querySelector("dl").append(...createColumnList(rows[0], description));
+  dialog.querySelector("figure").append(...createImages(row, description));
+  dialog.querySelector("dl").append(...createColumnList(row, description, (name) => openLatestBlob(table, photo, name)));
 }
 
-function refreshStatus() {
-  if (sessionStorage.token && !document.hidden) showStatus(getView().table, replaceSignal("status"));
+async function refreshStatus() {
+  if (!sessionStorage.token || document.hidden) return;
+  const signal = (pendingStatusSignal = replaceSignal("status"));
+  try {
+    await showStatus(getView().table, signal);
+  } catch (error) {
+    if (!signal.aborted) signOut(error.message);
+  } finally {
+    if (pendingStatusSignal === signal) pendingStatusSignal = null;
+  }
 }
 
 function showView() {
@@ -164,8 +200,14 @@ getElement("search").onsubmit = (event) => {
 searchFields.table.onchange = () => openView({ table: searchFields.table.value, text: "", where: "", like: "" });
 getElement("sign-out").onclick = () => signOut();
 dialog.onclose = () => {
-  if (sessionStorage.token && !dialog.open && getView().photo) location.hash = createLink({ photo: "" });
+  if (sessionStorage.token && !dialog.open && getView().photo) location.replace(createLink({ photo: "" }));
+};
+// The second click of a double click on "Show more" lands on a new card.
+getElement("results").onclick = (event) => {
+  if (event.detail > 1) event.preventDefault();
 };
 addEventListener("hashchange", showView);
-setInterval(refreshStatus, STATUS_INTERVAL_MS);
+document.addEventListener("visibilitychange", refreshStatus);
+// A poll that aborted the previous one would keep it from ever reaching its timeout.
+setInterval(() => pendingStatusSignal || refreshStatus(), STATUS_INTERVAL_MS);
 showView();

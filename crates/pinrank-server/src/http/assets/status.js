@@ -1,9 +1,10 @@
 // The panel with the cluster's state, nodes and replicas, and the table's leases.
 
-import { callAction } from "./api.js";
+import { AuthenticationError, callAction } from "./api.js";
 import { createElement } from "./rows.js";
 
 const MAX_PROBLEM_COUNT = 5;
+const NO_ACCESS_MESSAGE = "This token cannot read the cluster's state";
 
 function showList(id, entries) {
   const items = entries.map(([text, isHealthy = true]) =>
@@ -34,27 +35,37 @@ function showCluster({ state, problems, nodes, down_nodes: downNodes, storage })
   showList("replicas", describeStorage(storage));
 }
 
+async function describeLeases(table, signal) {
+  try {
+    const { leases } = await callAction("list_leases", { table }, signal);
+    return leases.map((lease) => [`Version ${lease.version}, ${lease.age_seconds} s old`]);
+  } catch (error) {
+    return [[`The leases are unknown. ${error.message}`, false]];
+  }
+}
+
 export function clearStatus() {
   for (const list of document.querySelectorAll("aside ul")) list.replaceChildren();
 }
 
 export async function showStatus(table, signal) {
   try {
-    const [cluster, leaseList] = await Promise.all([
+    const [cluster, leases] = await Promise.all([
       // A token that is limited to some tables may not read the cluster's status.
       callAction("get_cluster_status", {}, signal).catch((error) => {
         if (!error.message.startsWith("PERMISSION_DENIED")) throw error;
       }),
-      // The grid reports an unknown table, and the cluster's status is valid without one.
-      table && callAction("list_leases", { table }, signal).catch(() => null),
+      table ? describeLeases(table, signal) : [],
     ]);
+    signal.throwIfAborted();
+    clearStatus();
     if (cluster) showCluster(cluster);
-    else showList("state", [["This token cannot read the cluster's state"]]);
-    showList("leases", (leaseList?.leases ?? []).map((lease) => [`Version ${lease.version}, ${lease.age_seconds} s old`]));
+    else document.getElementById("state").append(createElement("li", { className: "unknown" }, NO_ACCESS_MESSAGE));
+    showList("leases", leases);
   } catch (error) {
-    if (signal.aborted) return;
+    if (signal.aborted || error instanceof AuthenticationError) throw error;
     // Figures from before the failure would look current.
     clearStatus();
-    showList("nodes", [[error.message, false]]);
+    showList("state", [[`The cluster's state is unknown. ${error.message}`, false]]);
   }
 }

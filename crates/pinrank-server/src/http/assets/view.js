@@ -5,6 +5,11 @@ const PAGE_ROW_COUNT = 48;
 const RANKED_ROW_COUNT = 10 * PAGE_ROW_COUNT;
 /** `like` is the row that ranks the others, and `photo` the row that is open. */
 const VIEW_FIELDS = ["table", "text", "where", "like", "photo"];
+/** Patterns of column names, best first. */
+const RIGHTS_PATTERNS = [/^(rights?|licen[cs](e|ing))(status|state)$/, /^(rights|licen[cs]e)(type)?$/];
+const POSSIBLE_RIGHTS_PATTERN = /(rights?|licen[cs](e|ing))(status|state)$/;
+const CAPTION_PATTERNS = [/^caption$/, /caption(s|text|en)?$/, /^(image|photo)?(title|description|headline)$/];
+const IMAGE_PATTERNS = [/^(image|photo|picture)$/, /^(image|photo|picture)(bytes|data|file)$/, /(image|photo|picture|thumbnail|preview|jpe?g)$/];
 
 /** Returns the current view. An absent field is the empty string. */
 export function getView() {
@@ -23,22 +28,46 @@ export function getSearchedId({ text }) {
   return /^-?\d+$/.test(text) ? text : null;
 }
 
-/** Chooses the columns that a card shows. Each may be undefined. */
+/** Returns the `names` that match `pattern`, apart from case and separators. */
+function filterNames(names, pattern) {
+  return names.filter((name) => pattern.test(name.toLowerCase().replace(/[\s_.-]/g, "")));
+}
+
+/** Returns the `names` that match the first of `patterns` that matches any. */
+function findBestNames(names, patterns) {
+  return patterns.map((pattern) => filterNames(names, pattern)).find((matches) => matches.length > 0) ?? [];
+}
+
+/**
+ * Chooses the columns that a card shows; `caption` and `image` may be undefined. Only `rights` can
+ * mark a photo as usable, and only if `hasExactRights`. `secondaryRights` can only deny that.
+ */
 export function chooseColumns({ columns, blob_columns: blobColumns }) {
-  const names = columns.filter(({ type }) => /^(Large)?Utf8$/.test(type)).map(({ name }) => name);
-  const findName = (pattern) => names.find((name) => pattern.test(name));
-  const rights =
-    findName(/(rights?|licen[cs](e|ing)).?(status|state)$/i) ?? findName(/^(rights|licen[cs]e)(.?type)?$/i);
-  const caption = findName(/caption/i) ?? findName(/title|description/i) ?? names.find((name) => name !== rights);
-  return { caption, rights, image: blobColumns[0] };
+  const names = columns.map(({ name }) => name).filter((name) => !blobColumns.includes(name));
+  const textNames = columns.filter(({ type }) => /^(Large)?Utf8$/.test(type)).map(({ name }) => name);
+  const exactRights = findBestNames(names, RIGHTS_PATTERNS);
+  const rights = exactRights.length > 0 ? exactRights : filterNames(names, POSSIBLE_RIGHTS_PATTERN);
+  return {
+    caption: findBestNames(textNames, CAPTION_PATTERNS)[0],
+    image: findBestNames(blobColumns, IMAGE_PATTERNS)[0] ?? blobColumns[0],
+    rights,
+    secondaryRights: filterNames(names, RIGHTS_PATTERNS[1]).filter((name) => !rights.includes(name)),
+    hasExactRights: exactRights.length === 1,
+  };
 }
 
 /** Returns one SQL condition for each word or quoted phrase of `text`, which is matched literally. */
 function createCaptionConditions(text, column) {
-  return (text.match(/"[^"]+"|\S+/g) ?? []).map((term) => {
-    if (!column) throw new Error("This table has no text column to search. Enter a photo ID.");
-    const pattern = term.replace(/^"(.+)"$/, "$1").replace(/[!%_]/g, "!$&").replaceAll("'", "''");
-    return `"${column.replaceAll('"', '""')}" ILIKE '%${pattern}%' ESCAPE '!'`;
+  const terms = text.replace(/[“”„«»]/g, '"').match(/"[^"]*"?|[^\s"]+"?/g) ?? [];
+  return terms.map((term) => {
+    if (!column) throw new Error("This table has no caption column. Enter a photo ID or a SQL filter.");
+    const pattern = term.replaceAll('"', "").trim().replace(/[!%_]/g, "!$&");
+    // Keyboards and captions have both forms of the apostrophe.
+    const spellings = new Set([pattern, pattern.replaceAll("’", "'"), pattern.replaceAll("'", "’")]);
+    const conditions = [...spellings].map(
+      (spelling) => `"${column.replaceAll('"', '""')}" ILIKE '%${spelling.replaceAll("'", "''")}%' ESCAPE '!'`,
+    );
+    return `(${conditions.join(" OR ")})`;
   });
 }
 
@@ -52,7 +81,7 @@ export function createRequest(view, description) {
   return {
     ...selection,
     where: conditions.join(" AND ") || undefined,
-    columns: Object.values(columns).filter(Boolean),
+    columns: [columns.caption, columns.image, ...columns.rights, ...columns.secondaryRights].filter(Boolean),
     limit: PAGE_ROW_COUNT,
   };
 }

@@ -1,0 +1,16 @@
+# The page showed a revoked photo as licensed
+
+**Found by** an independent model that used the page in Chromium.
+
+**Symptom.** With `copyright_status` before `rights_status`, revoked rows had a green "licensed".
+
+**Cause.** The pattern for the rights column had no start anchor, and the first match beat an exact name.
+
+**Fix.** Only a whole name counts, apart from case and separators. A card is green only if exactly one column has such
+a name and no `rights` or `license` column denies it. Several candidates, or a merely similar name, are shown with
+their names and a warning.
+
+**Test.** `test_exact_rights_column_wins` and `test_ambiguous_rights_never_look_usable`.
+
+**Cost.** A table whose only rights column has a name such as `usage_rights_status` gets no green mark. The page
+cannot tell it from `previous_rights_status`.
