@@ -5,10 +5,10 @@
 
 use std::collections::BTreeSet;
 
-use sqlparser::dialect::GenericDialect;
+use sqlparser::dialect::{Dialect, GenericDialect};
 use sqlparser::keywords::Keyword;
 use sqlparser::parser::Parser;
-use sqlparser::tokenizer::{Token, TokenWithSpan, Word};
+use sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer, Whitespace, Word};
 
 use super::binder::{
     Operand, bind_array_has, bind_comparison, bind_in_list, bind_is_null, bind_like,
@@ -36,13 +36,50 @@ pub(super) fn parse_predicate(
             text.len()
         )));
     }
-    let tokens =
-        Parser::new(&GenericDialect).try_with_sql(text).map_err(Error::invalid_argument)?;
+    let tokens = Tokenizer::new(&PredicateDialect, text).tokenize_with_location();
+    let tokens = tokens.map_err(Error::invalid_argument)?;
+    tokens.iter().try_for_each(check_unambiguous)?;
+    let tokens = Parser::new(&PredicateDialect).with_tokens_with_locations(tokens);
     let mut parser =
         PredicateParser { tokens, schema, depth: 0, condition_count: 0, columns: BTreeSet::new() };
     let operand = parser.parse_disjunction()?;
     parser.expect_token(&Token::EOF, "AND, OR or the end of the predicate")?;
     Ok((operand.into_condition()?, parser.columns))
+}
+
+/// Has the names of [`GenericDialect`], which would also expand a `/*! */` comment into tokens.
+#[derive(Debug)]
+struct PredicateDialect;
+
+impl Dialect for PredicateDialect {
+    fn is_identifier_start(&self, character: char) -> bool {
+        GenericDialect.is_identifier_start(character)
+    }
+
+    fn is_identifier_part(&self, character: char) -> bool {
+        GenericDialect.is_identifier_part(character)
+    }
+
+    fn supports_nested_comments(&self) -> bool {
+        true
+    }
+}
+
+/// Refuses a token whose meaning differs between SQL dialects.
+fn check_unambiguous(token: &TokenWithSpan) -> Result<()> {
+    let expected = match &token.token {
+        Token::Whitespace(Whitespace::MultiLineComment(comment)) if comment.starts_with('!') => {
+            "a comment that does not start with '!'"
+        }
+        Token::Whitespace(Whitespace::SingleLineComment { comment, .. })
+            if comment.trim_end().contains('\r') =>
+        {
+            "a line feed after the carriage return in a comment"
+        }
+        Token::Number(_, true) => "a number without a suffix",
+        _ => return Ok(()),
+    };
+    Err(create_syntax_error(expected, token))
 }
 
 struct PredicateParser<'a> {
@@ -204,6 +241,13 @@ impl PredicateParser<'_> {
             (Keyword::NULL, _) => Operand::Literal(Literal::Null),
             (Keyword::TRUE, _) => Operand::Literal(Literal::Boolean(true)),
             (Keyword::FALSE, _) => Operand::Literal(Literal::Boolean(false)),
+            // SQL drops the time of day of a `DATE`.
+            (Keyword::DATE, Token::SingleQuotedString(text))
+                if (text.trim().split_once([' ', 'T', 't']))
+                    .is_some_and(|(_, time)| time.contains(|digit| matches!(digit, '1'..='9'))) =>
+            {
+                return Err(self.create_error("a date without a time of day"));
+            }
             (
                 Keyword::DATE | Keyword::TIME | Keyword::TIMESTAMP | Keyword::TIMESTAMPTZ,
                 Token::SingleQuotedString(text),

@@ -88,6 +88,7 @@ fn predicates_select_the_expected_rows() {
         ("time >= '2024-05-01T00:00:00.0000000001Z'", &[]),
         ("time > '1969-12-31T23:59:60Z' AND time < '+300000-01-01'", &[0]),
         ("image IS NULL", &[2]),
+        ("id = 0 /* a /* b */ OR id = 1 */ -- c\r\n OR id = 2 OR caption = '/*!'", &[0, 2]),
     ];
     for (text, expected) in cases {
         assert_eq!(find_matches(&create_photos(), text).as_deref(), Ok(*expected), "{text}");
@@ -99,6 +100,10 @@ fn invalid_predicates_are_refused() {
     for (text, expected_text) in [
         ("", "expected a column or a literal"),
         ("id = 1; id = 2", "but found ; at Line: 1, Column: 7"),
+        ("id = 0 /*! OR id = 1 */", "a comment that does not start with '!'"),
+        ("id >= 0 -- a\rAND id = 1", "carriage return in a comment"),
+        ("id = 1L", "without a suffix"),
+        ("time < DATE '2024-05-01 12:00:00'", "without a time of day"),
         ("id + 1 = 2", "but found +"),
         ("caption = 'open", "Unterminated"),
         ("title = 1", "column 'title' does not exist"),
