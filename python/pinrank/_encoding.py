@@ -66,7 +66,8 @@ def _convert_column_value(value: Any) -> Any:
         case np.timedelta64():
             return _convert_column_value(pa.scalar(value))
         case int():
-            return value if -(2**63) <= value < 2**64 else {"$number": str(value)}
+            # The server may take a larger untagged integer for the shortest digits of a float.
+            return value if abs(value) < 2**53 else {"$number": str(int(value))}
         case float():
             return value if math.isfinite(value) else {"$number": str(value)}
         case str() | uuid.UUID():

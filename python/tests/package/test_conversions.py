@@ -81,7 +81,6 @@ def test_other_objects_are_never_read_as_ids(table, ids):
 @pytest.mark.parametrize(
     ("data_type", "value", "expected"),
     [
-        (pa.string(), b"harbor", "harbor"),
         (pa.string(), pd.NaT, None),
         (pa.string(), pd.NA, None),
         (pa.string(), np.datetime64("NaT"), None),
@@ -110,6 +109,7 @@ def test_update_stores_the_value(create_column, data_type, value, expected):
         (pa.string(), math.nan),
         (pa.string(), b"\xff"),
         (pa.string(), NOON),
+        (pa.string(), b"harbor"),
         (pa.string(), decimal.Decimal(1)),
         (pa.list_(pa.string()), [math.inf]),
         (pa.map_(pa.string(), pa.string()), b"a"),

@@ -8,12 +8,12 @@ use arrow::array::{
 };
 use arrow::buffer::OffsetBuffer;
 use arrow::compute::{cast, concat};
-use arrow::datatypes::{DataType, Field, FieldRef, Fields};
+use arrow::datatypes::{DataType, Field, FieldRef, Fields, TimeUnit};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::Deserialize;
 use serde_json::{Map, Value};
 
-use super::tag::{Tag, split_tagged_value};
+use super::tag::{Tag, is_float_digits, split_tagged_value};
 use crate::scalar::{
     KeyDomain, Literal, get_decimal_scale, locate_literal, parse_decimal, parse_uuid,
     round_to_float,
@@ -23,6 +23,8 @@ use crate::{Error, Result};
 
 /// From this magnitude on, a `float64` may be a rounded integer.
 const MIN_INEXACT_INTEGER: f64 = (1_u64 << f64::MANTISSA_DIGITS) as f64;
+/// From this magnitude on, spreadsheets drop digits. Below it, R writes an exact 100000 as 1e+05.
+const MIN_ABBREVIATED_INTEGER: f64 = 1e11;
 
 /// Converts a JSON `value` to a one-row array of `data_type`, or fails if that would change it.
 pub fn convert_value(value: &Value, data_type: &DataType) -> Result<ArrayRef> {
@@ -31,6 +33,7 @@ pub fn convert_value(value: &Value, data_type: &DataType) -> Result<ArrayRef> {
             if fields.iter().any(|field| value.get(field.name()).is_some()))
     });
     let array: Option<ArrayRef> = match (value, data_type) {
+        _ if tagged_value.is_some_and(|(tag, _)| is_wrong_kind(tag, data_type)) => None,
         _ if let Some((tag, text)) = tagged_value => convert_tagged_value(tag, text, data_type)?,
         (Value::Null, _) => Some(new_null_array(data_type, 1)),
         (&Value::Bool(value), _) => Some(Arc::new(BooleanArray::from(vec![value]))),
@@ -38,6 +41,9 @@ pub fn convert_value(value: &Value, data_type: &DataType) -> Result<ArrayRef> {
             convert_tagged_value(Tag::Binary, text, data_type)?
         }
         (Value::String(text), _) => convert_tagged_value(Tag::String, text, data_type)?,
+        (Value::Number(number), _) if !number.is_f64() => {
+            convert_tagged_value(Tag::FloatDigits, &number.to_string(), data_type)?
+        }
         (Value::Number(number), _) => {
             convert_number(&number.to_string(), number.is_f64(), data_type)?
         }
@@ -54,7 +60,7 @@ pub fn convert_value(value: &Value, data_type: &DataType) -> Result<ArrayRef> {
     };
     let create_error = || {
         let description = match tagged_value {
-            Some((Tag::Number, text)) => text.to_owned(),
+            Some((Tag::Number | Tag::FloatDigits, text)) => text.to_owned(),
             Some((Tag::String, text)) => Value::from(text).to_string(),
             _ => value.to_string(),
         };
@@ -64,6 +70,15 @@ pub fn convert_value(value: &Value, data_type: &DataType) -> Result<ArrayRef> {
         Value::Array(_) => Error::invalid_argument(error.reason),
         _ => create_error(),
     })
+}
+
+/// Returns whether `tag` excludes a conversion that an untagged value or an array would get.
+fn is_wrong_kind(tag: Tag, data_type: &DataType) -> bool {
+    match tag {
+        Tag::String => data_type.is_numeric() || matches!(data_type, DataType::Duration(_)),
+        Tag::Binary => data_type.is_string(),
+        _ => false,
+    }
 }
 
 /// Returns an array that the caller still has to cast, or `None` if the value does not fit.
@@ -76,13 +91,28 @@ fn convert_tagged_value(tag: Tag, text: &str, data_type: &DataType) -> Result<Op
         (Tag::String, DataType::FixedSizeBinary(16)) => {
             parse_uuid(text).map(|bytes| create_binary(&bytes))
         }
+        (Tag::String, _) if is_rounded_text(text, data_type) => {
+            return Err(Error::invalid_argument(format!(
+                "{text:.64} may be a rounded integer, so it is not stored as {data_type}: write all its \
+                 digits, without a point or an exponent"
+            )));
+        }
         (Tag::String, _) => convert_literal(&Literal::Text(text.into()), data_type),
         (Tag::Binary, _) => {
             Some(create_binary(&BASE64_STANDARD.decode(text).map_err(|error| {
                 Error::invalid_argument(format!("a binary value must be base64: {error}"))
             })?))
         }
-        (Tag::Number, _) => convert_number(text, text.contains(['e', 'E']), data_type)?,
+        (Tag::FloatDigits, _) if data_type.is_floating() && is_float_digits(text) => {
+            text.parse::<f64>().ok().map(|value| Arc::new(Float64Array::from(vec![value])) as _)
+        }
+        (Tag::Number | Tag::FloatDigits, _) => {
+            convert_number(text, text.contains(['e', 'E']), data_type)?
+        }
+        // The caller's cast refuses a time of day, which only the text of a stored value may have.
+        (Tag::Temporal, DataType::Date64) => {
+            convert_tagged_value(tag, text, &DataType::Timestamp(TimeUnit::Millisecond, None))?
+        }
         (Tag::Temporal, _) => convert_literal(&Literal::Temporal(text.into()), data_type),
         (Tag::Nanoseconds, _) => match (KeyDomain::from_type(data_type), text.parse::<i128>()) {
             (Some(KeyDomain::Duration { unit_nanoseconds }), Ok(nanoseconds))
@@ -93,6 +123,23 @@ fn convert_tagged_value(tag: Tag, text: &str, data_type: &DataType) -> Result<Op
             _ => None,
         },
     })
+}
+
+/// Returns whether `text` is a float that may have lost digits which `data_type` would store. pandas
+/// saves integers as floats if one is missing, and a spreadsheet saves a long one as 1.23457E+15.
+fn is_rounded_text(text: &str, data_type: &DataType) -> bool {
+    let is_integer = data_type.is_integer() || matches!(data_type, DataType::Duration(_));
+    let Ok(magnitude) = text.parse().map(f64::abs) else { return false };
+    match text.split_once(['e', 'E']) {
+        None => is_integer && text.contains('.') && magnitude >= MIN_INEXACT_INTEGER,
+        Some((mantissa, exponent)) => {
+            let fraction_length = mantissa.split_once('.').unwrap_or_default().1.len();
+            let hides_digits =
+                exponent.parse().is_ok_and(|exponent: usize| exponent > fraction_length);
+            let limit = if hides_digits { MIN_ABBREVIATED_INTEGER } else { MIN_INEXACT_INTEGER };
+            (is_integer || get_decimal_scale(data_type).is_some()) && magnitude >= limit
+        }
+    }
 }
 
 /// `is_float` says whether the sender presumably held the number as a `float64`.
@@ -114,7 +161,10 @@ fn convert_literal(literal: &Literal, data_type: &DataType) -> Option<ArrayRef> 
             let value = round_to_float(text, data_type)?;
             let has_overflowed =
                 value.is_infinite() && text.bytes().any(|byte| byte.is_ascii_digit());
-            let is_rounded_integer = text.parse::<i128>().is_ok_and(|exact| exact != value as i128);
+            let digits = text.trim_start_matches(['-', '+']).trim_start_matches('0');
+            let is_rounded_integer = value != 0.0
+                && digits.bytes().all(|byte| byte.is_ascii_digit())
+                && format!("{:.0}", value.abs()) != digits;
             if has_overflowed || is_rounded_integer {
                 return None;
             }

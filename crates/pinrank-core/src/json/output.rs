@@ -28,6 +28,8 @@ use crate::{Error, Result};
 
 /// The largest integer that no other integer shares a `float64` with.
 const MAX_SAFE_INTEGER: u128 = (1 << f64::MANTISSA_DIGITS) - 1;
+/// `serde_json` refuses or misreads an object that starts with this key.
+const RESERVED_KEY: &str = "$serde_json::private::RawValue";
 
 /// Writes the rows of a result as JSON objects, framed as `F` says.
 pub struct JsonRowWriter<F: JsonFormat>(Writer<Vec<u8>, F>);
@@ -188,7 +190,9 @@ fn create_map_encoder<'a>(
         let is_object = string_keys.as_ref().is_some_and(|keys| {
             let mut distinct_keys = HashSet::new();
             let mut keys = entries.clone().map(|entry| keys.as_string::<i64>().value(entry));
-            keys.all(|key| Tag::from_key(key).is_none() && distinct_keys.insert(key))
+            keys.all(|key| {
+                Tag::from_key(key).is_none() && key != RESERVED_KEY && distinct_keys.insert(key)
+            })
         });
         output.push(if is_object { b'{' } else { b'[' });
         for entry in entries.clone() {

@@ -19,6 +19,8 @@ pub(super) enum Tag {
     String,
     Binary,
     Number,
+    /// An untagged integer that is also the shortest digits of a `float64`, padded with zeros.
+    FloatDigits,
     Temporal,
     Nanoseconds,
 }
@@ -29,6 +31,7 @@ impl Tag {
             "$string" => Self::String,
             "$binary" => Self::Binary,
             "$number" => Self::Number,
+            "$float_digits" => Self::FloatDigits,
             "$temporal" => Self::Temporal,
             "$nanoseconds" => Self::Nanoseconds,
             _ => return None,
@@ -40,6 +43,12 @@ impl Tag {
 pub(super) fn split_tagged_value(members: &Map<String, Value>) -> Option<(Tag, &str)> {
     let (key, value) = members.iter().next().filter(|_| members.len() == 1)?;
     Tag::from_key(key).zip(value.as_str())
+}
+
+/// Returns whether the integer `text` is how JavaScript and Go print the nearest `float64`.
+pub(super) fn is_float_digits(text: &str) -> bool {
+    !text.contains('.')
+        && text.parse::<f64>().is_ok_and(|value| value.abs() < 1e21 && value.to_string() == text)
 }
 
 /// Parses `text`, which `subject` names. A number that a [`Value`] may round is tagged instead.
@@ -71,7 +80,8 @@ fn tag_rounded_numbers(value: &mut Value, text: &str, depth: usize) -> serde_jso
             let is_short_and_normal =
                 text.len() <= f64::DIGITS as usize && number.as_f64().is_some_and(f64::is_normal);
             if !is_zero && !is_short_and_normal && number.to_string() != text {
-                *value = json!({"$number": text});
+                let tag = if is_float_digits(text) { "$float_digits" } else { "$number" };
+                *value = json!({tag: text});
             }
         }
         _ => {}

@@ -9,6 +9,7 @@ use chrono::{DateTime, Datelike, Offset, SecondsFormat, Timelike, Utc};
 
 use super::{DAY_NANOSECONDS, KeyPosition, SECOND_NANOSECONDS};
 
+const HOUR_NANOSECONDS: i128 = 3600 * SECOND_NANOSECONDS;
 const CYCLE_YEARS: i128 = 400;
 const CYCLE_NANOSECONDS: i128 = 146_097 * DAY_NANOSECONDS;
 
@@ -30,8 +31,18 @@ pub(super) fn locate_instant(text: &str) -> Option<KeyPosition> {
     Some(add_fraction(start, time.nanosecond().into(), text))
 }
 
-/// Locates a time of day among the nanoseconds since midnight.
+/// Locates a time among the nanoseconds since midnight. A column can hold times outside the day.
 pub(super) fn locate_time_of_day(text: &str) -> Option<KeyPosition> {
+    locate_time_within_day(text).or_else(|| {
+        let (hours, rest) = text.trim_start_matches('-').split_once(':')?;
+        let magnitude = i128::from(hours.parse::<u64>().ok()?) * HOUR_NANOSECONDS
+            + locate_time_within_day(&format!("00:{rest}"))?.floor;
+        let nanoseconds = if text.starts_with('-') { -magnitude } else { magnitude };
+        (format_time_of_day(nanoseconds) == text).then(|| KeyPosition::from_key(nanoseconds))
+    })
+}
+
+fn locate_time_within_day(text: &str) -> Option<KeyPosition> {
     let nanoseconds = i128::from(string_to_time_nanoseconds(text).ok()?);
     let is_leap_second = text.split(':').nth(2).is_some_and(|seconds| seconds.starts_with("60"));
     let start =
@@ -76,7 +87,6 @@ pub(crate) fn format_instant(nanoseconds: i128, has_time: bool, zone: Option<Tz>
 
 /// Formats the time `nanoseconds` after midnight. A time outside the day keeps its sign and hours.
 pub(crate) fn format_time_of_day(nanoseconds: i128) -> String {
-    const HOUR_NANOSECONDS: i128 = 3600 * SECOND_NANOSECONDS;
     let sign = if nanoseconds < 0 { "-" } else { "" };
     let time = DateTime::from_timestamp_nanos((nanoseconds.abs() % HOUR_NANOSECONDS) as i64).time();
     format!("{sign}{:02}{}", nanoseconds.abs() / HOUR_NANOSECONDS, &time.to_string()[2..])

@@ -45,10 +45,14 @@ pub(super) fn cast_scalars(array: &ArrayRef, target: &DataType) -> Result<ArrayR
         return Ok(converted);
     }
     let restored = convert_scalars(&converted, source)?;
-    if &restored != array {
+    let changed_row = if &restored != array {
         let row = (0..array.len()).find(|&row| *restored.slice(row, 1) != *array.slice(row, 1));
-        let reason = format!("cannot be stored as {target} without loss");
-        return Err(create_error(row.unwrap_or(0), &reason));
+        row.or(Some(0))
+    } else {
+        find_rounded_integer(array, &converted)?
+    };
+    if let Some(row) = changed_row {
+        return Err(create_error(row, &format!("cannot be stored as {target} without loss")));
     }
     if source.is_floating()
         && !target.is_floating()
@@ -76,6 +80,25 @@ fn find_excess_digits(array: &ArrayRef) -> Result<Option<usize>, ArrowError> {
         .as_primitive::<Decimal256Type>()
         .iter()
         .position(|value| value.is_some_and(is_excessive)))
+}
+
+/// Returns the first of `decimals` that is an integer and differs from its value in `floats`. The
+/// opposite cast cannot show that, because it takes a float for its shortest text.
+fn find_rounded_integer(
+    decimals: &ArrayRef,
+    floats: &ArrayRef,
+) -> Result<Option<usize>, ArrowError> {
+    let scale = get_decimal_scale(decimals.data_type());
+    let Some(scale) = scale.filter(|_| floats.data_type().is_floating()) else { return Ok(None) };
+    let decimals = cast(decimals, &DataType::Decimal256(Decimal256Type::MAX_PRECISION, scale))?;
+    let floats = cast(floats, &DataType::Float64)?;
+    let mut pairs =
+        decimals.as_primitive::<Decimal256Type>().iter().zip(floats.as_primitive::<Float64Type>());
+    Ok(pairs.position(|(decimal, float)| {
+        float.is_some_and(|float| {
+            float.fract() == 0.0 && parse_decimal(&format!("{float:.0}"), scale) != decimal
+        })
+    }))
 }
 
 /// Returns the first float that several integers round to. pandas, for one, converts an integer

@@ -4,9 +4,8 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, RecordBatch, StringArray};
 use arrow::json::writer::JsonArray;
-use pinrank_core::{Error, JsonRowWriter, Result};
+use pinrank_core::{JsonRowWriter, Result};
 use pinrank_rpc::plan::SignedHandle;
-use serde_json::value::RawValue;
 
 use super::blobs::BlobLinker;
 
@@ -15,7 +14,7 @@ pub(super) fn encode_rows(
     batches: &[RecordBatch],
     blob_columns: &[usize],
     linker: Option<&BlobLinker>,
-) -> Result<Box<RawValue>> {
+) -> Result<String> {
     let mut writer = JsonRowWriter::<JsonArray>::default();
     for batch in batches {
         let mut columns = batch.columns().to_vec();
@@ -27,7 +26,7 @@ pub(super) fn encode_rows(
         let names = batch.schema_ref().fields().iter().map(|field| field.name());
         writer.write_batch(&RecordBatch::try_from_iter(names.zip(columns))?)?;
     }
-    RawValue::from_string(writer.into_text()?).map_err(Error::internal)
+    writer.into_text()
 }
 
 fn create_urls(handles: &ArrayRef, linker: &BlobLinker) -> ArrayRef {

@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
+use axum::Extension;
 use axum::body::Bytes;
 use axum::extract::{Path, State};
-use axum::{Extension, Json};
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use pinrank_core::api::{ReadRequest, parse_json};
 use pinrank_core::blocking::run_computation;
@@ -12,7 +14,6 @@ use pinrank_core::{Error, Result, TableId};
 use pinrank_rpc::Caller;
 use pinrank_rpc::plan::{CloseRead, KeepRead, NextBlock, OpenRead, PlanBlock, ReadHeader};
 use serde::Serialize;
-use serde_json::value::RawValue;
 
 use super::Api;
 use super::blobs::BlobLinker;
@@ -34,9 +35,19 @@ pub(super) struct Page {
     table_id: TableId,
     version: u64,
     row_counts: Vec<u64>,
-    rows: Box<RawValue>,
+    /// A JSON array. A `RawValue` could not hold rows with the key that `serde_json` reserves.
+    #[serde(skip)]
+    rows: String,
     #[serde(skip_serializing_if = "Option::is_none")]
     next_page_token: Option<String>,
+}
+
+impl IntoResponse for Page {
+    fn into_response(self) -> Response {
+        let object = serde_json::json!(self).to_string();
+        let body = [&object[..object.len() - 1], r#","rows":"#, &self.rows, "}"].concat();
+        ([(CONTENT_TYPE, "application/json")], body).into_response()
+    }
 }
 
 pub(super) async fn search_table(
@@ -44,7 +55,7 @@ pub(super) async fn search_table(
     Extension(caller): Extension<Caller>,
     Path(table): Path<String>,
     body: Bytes,
-) -> HttpResult<Json<Page>> {
+) -> HttpResult<Page> {
     let mut open = apply_page_token(parse_read_request(body).await?)?;
     if !open.request.table.is_empty() && open.request.table != table {
         let message = format!(
@@ -58,7 +69,7 @@ pub(super) async fn search_table(
     match tokio::time::timeout(Duration::from_millis(timeout_ms), read_page(&api, &caller, open))
         .await
     {
-        Ok(page) => Ok(Json(page?)),
+        Ok(page) => Ok(page?),
         Err(_) => {
             Err(Error::deadline_exceeded(format!("the read exceeded timeout_ms = {timeout_ms}"))
                 .into())
@@ -114,7 +125,7 @@ async fn read_rows(
     caller: &Caller,
     header: &ReadHeader,
     mut block: PlanBlock,
-) -> Result<Box<RawValue>> {
+) -> Result<String> {
     let row_count = header.range.end - header.range.start;
     let (mut offset, mut page_bytes) = (header.range.start, 0);
     let (mut batches, mut reservations) = (Vec::new(), Vec::new());
