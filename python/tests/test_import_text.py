@@ -164,3 +164,84 @@ def test_json_output_is_imported_unchanged(importer):
     )
     table.delete([1, 2])
     assert importer.import_rows().equals(expected)
+
+
+@pytest.mark.parametrize("extension", ["jsonl", "csv"])
+@pytest.mark.parametrize("data_type", ["Int64", "Duration(ns)", "Decimal128(38, 0)"])
+def test_float_text_that_may_be_a_rounded_integer_is_refused(importer, extension, data_type):
+    arguments = [".", f"--column=value={data_type}"]
+    refused = ["1.2345678901234568e+18", "9.007199254740992e15", "1.23457E+15"]
+    accepted = ["1e+05", "1.23456789012e11", "9007199254740991.0", "1234567890123456789"]
+    (accepted if "Decimal" in data_type else refused).append("9007199254740992.0")
+    for value in refused:
+        write_values(importer, extension, [value])
+        importer.assert_refused("line ", *arguments)
+    write_values(importer, extension, accepted)
+    actual = importer.import_rows(*arguments)["value"].cast(pa.int64())
+    assert actual.to_pylist() == list(map(Decimal, accepted))
+
+
+@pytest.mark.parametrize("extension", ["jsonl", "csv"])
+@pytest.mark.parametrize(
+    ("data_type", "text"),
+    [
+        (pa.struct({"copies": pa.int64()}), '{"copies": "5.000"}'),
+        (pa.list_(pa.struct({"copies": pa.int32()})), '[null, {"copies": "5.000"}]'),
+        (pa.map_(pa.string(), pa.int64()), '{"copies": "5.000"}'),
+        (pa.map_(pa.int64(), pa.string()), '[["5.000", "copies"]]'),
+    ],
+    ids=str,
+)
+def test_nested_point_that_may_separate_thousands_is_refused(importer, extension, data_type, text):
+    rows, name = create_rows([0], value=pa.nulls(1, data_type)), importer.table_name
+    importer.client.create_table(name, rows, vector_column="embedding")
+    cell = '"' + text.replace('"', '""') + '"'
+    write_values(importer, extension, [cell if extension == "csv" else text])
+    assert "thousands separator" in importer.run_command("merge", name, ".", expected_status=1)
+    assert "5" in str(importer.import_rows(".", "--decimal-point")["value"].to_pylist())
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "ID,RIGHTS\n1,revoked\n",
+        "sep=;\nid;rights\n1;revoked\n",
+        "\ufeffSEP=^\r\nId^rights\r\n1^revoked",
+    ],
+)
+def test_feed_as_a_spreadsheet_saves_it_is_merged(importer, text):
+    rows = create_rows([1, 2], rights=["cleared"] * 2)
+    table = importer.client.create_table(importer.table_name, rows, vector_column="embedding")
+    importer.write_text("feed.csv", text)
+    importer.run_command("merge", table.name, ".")
+    assert table.get([1, 2]).to_arrow()["rights"].to_pylist() == ["revoked", "cleared"]
+
+
+@pytest.mark.parametrize(
+    ("name", "text", "expected_message"),
+    [
+        ("feed.csv", "id,CODE\n1,x\n", "'CODE'"),
+        ("feed.csv", "id,rights,RIGHTS\n1,x,y\n", "'RIGHTS'"),
+        ("feed.csv", "accession,rights\n1,x\n", "ID column 'id'"),
+        ("feed.csv", "id,day\n1,01/02/2024\n", "no column 'day'"),
+        ("feed.jsonl", '{"accession": 1, "rights": "x"}', "ID column 'id'"),
+    ],
+)
+def test_merge_refuses_unmatched_columns_without_advising_an_option(
+    importer, name, text, expected_message
+):
+    rows = create_rows([1], rights=["cleared"], code=["a"], Code=["b"])
+    importer.client.create_table(importer.table_name, rows, vector_column="embedding")
+    importer.write_text(name, text)
+    message = importer.run_command("merge", importer.table_name, ".", expected_status=1)
+    assert expected_message in message
+    assert " --" not in message
+
+
+def test_empty_cells_of_a_wide_column_are_decoded_in_small_batches(importer):
+    rows = create_rows([0], next=pa.nulls(1, pa.list_(pa.float32(), 4096)))
+    importer.client.create_table(importer.table_name, rows, vector_column="embedding")
+    # One batch of all rows would take 1.6 GB, and its last line would fail before its first row.
+    lines = ["id,embedding,next", *(f"{index},[1]," for index in range(100_000)), "-1,x,"]
+    importer.write_text("rows.csv", "\n".join(lines))
+    assert "row 0" in importer.run_command("import", importer.table_name, ".", expected_status=1)

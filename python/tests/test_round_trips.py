@@ -13,6 +13,7 @@ import pyarrow as pa
 import pytest
 import requests
 
+import pinrank
 from support.cluster import BINARY_PATH
 from support.data import create_rows, create_table
 
@@ -271,3 +272,93 @@ def test_returned_value_is_a_literal_that_selects_its_rows(source, read_json_row
             literal = json.dumps(row[name])
         rows = source.get(IDS, where=f"{name} = {literal}", columns=[]).to_arrow()
         assert rows["id"].to_pylist() == [i for i in IDS if values[i] == value], literal
+
+
+def test_export_round_trips(source, client, table_name, run_command, tmp_path):
+    run_command("export", source.name, tmp_path / "backup")
+    run_command("import", table_name, tmp_path / "backup", "--progress-file", tmp_path / "progress")
+    assert_stored(client.open_table(table_name))
+
+
+def convert_like_javascript(value):
+    """`JSON.stringify` prints a float below 1e21 as its shortest digits, padded with zeros."""
+    is_integer = isinstance(value, float) and value.is_integer() and abs(value) < 1e21
+    return int(decimal.Decimal(repr(value))) if is_integer else value
+
+
+RESERVED_KEY = "$serde_json::private::RawValue"
+
+
+@pytest.mark.parametrize(
+    "values",
+    [
+        pa.array([1700000000123456789.0, -1.2345678901234567e19, 9.876543210987654e20]),
+        pa.array([1e17, 1e20], pa.float32()),
+        pa.array([1_714_566_600_001, -1], pa.date64()),
+        pa.array([86_400, -1, 2**31 - 1], pa.time32("s")),
+        pa.array([86_400 * 10**9 + 1, -(2**63)], pa.time64("ns")),
+        pa.array([[(RESERVED_KEY, "1")]], pa.map_(pa.string(), pa.string())),
+    ],
+    ids=lambda values: str(values.type),
+)
+def test_rare_values_round_trip_through_javascript(client, table_name, post_json, values):
+    ids = list(range(len(values)))
+    table = create_table(client, table_name, create_rows(ids, [[1, 1]] * len(ids), value=values))
+    rows = post_json(f"/v1/tables/{table_name}/search", ids=ids)["rows"]
+    table.update({"value": None}, ids=ids)
+    for row in rows:
+        update = {"ids": [row["id"]], "values": {"value": convert_like_javascript(row["value"])}}
+        post_json("/v1/actions/update", table=table_name, **update)
+    assert table.get(ids).to_arrow()["value"].combine_chunks().equals(values)
+
+
+def test_struct_field_with_a_reserved_name_is_returned(client, table_name, post_json):
+    value = {RESERVED_KEY: json.dumps({RESERVED_KEY: 1})}
+    create_table(client, table_name, create_rows([0], [[1, 1]], value=[value]))
+    assert post_json(f"/v1/tables/{table_name}/search", ids=[0])["rows"][0]["value"] == value
+
+
+@pytest.mark.parametrize(
+    ("data_type", "integer"),
+    [
+        (pa.float32(), 123456790),
+        (pa.float32(), 30000000000),
+        (pa.float64(), 1234567890123456800),
+        (pa.float64(), 10**40),
+    ],
+)
+def test_integer_is_not_rounded_into_a_float_column(client, table_name, data_type, integer):
+    table = create_table(
+        client, table_name, create_rows([0], [[1, 1]], value=pa.nulls(1, data_type))
+    )
+
+    def merge_decimal(value):
+        table.merge({"id": [0], "value": pa.array([decimal.Decimal(value)], pa.decimal256(50, 2))})
+
+    with pytest.raises(pinrank.InvalidArgumentError, match="without loss"):
+        merge_decimal(integer)
+    with pytest.raises(pinrank.InvalidArgumentError, match="is not a value"):
+        table.update({"value": integer}, ids=[0])
+    for text in ["0.1", "-16777216", "0"]:
+        merge_decimal(text)
+        assert table.count_rows(where=f"value = {text}") == 1
+
+
+@pytest.mark.parametrize(
+    ("data_type", "value"),
+    [
+        (pa.int64(), "007"),
+        (pa.float64(), "NaN"),
+        (pa.decimal128(10, 2), "5"),
+        (pa.duration("s"), "5"),
+        (pa.list_(pa.int8()), ["5"]),
+        (pa.string(), b"a"),
+    ],
+    ids=str,
+)
+def test_tagged_value_of_another_kind_is_refused(client, table_name, data_type, value):
+    table = create_table(
+        client, table_name, create_rows([0], [[1, 1]], value=pa.nulls(1, data_type))
+    )
+    with pytest.raises(pinrank.InvalidArgumentError, match="is not a value"):
+        table.update({"value": value}, ids=[0])

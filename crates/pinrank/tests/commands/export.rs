@@ -137,6 +137,24 @@ async fn export_of_format_1_is_imported() {
 }
 
 #[tokio::test]
+async fn exports_of_formats_2_and_3_are_imported_with_their_takedowns() {
+    let shell = Shell::start().await;
+    shell.write_file("second.parquet", include_bytes!("../fixtures/export-2.parquet"));
+    shell.write_file("third.parquet", include_bytes!("../fixtures/export-3.parquet"));
+    for (table, expires_at) in
+        [("second", "9999-12-31T23:59:59"), ("third", "+292277026596-12-04T15:30:07")]
+    {
+        shell.run_command(&format!("import {table} {table}.parquet"));
+        let expected = json!({
+            "id": "1", "embedding": [1.0, 2.0], "image": "AP8=", "day": "2024-01-02T03:04:05",
+            "expires_at": expires_at,
+        });
+        assert_eq!(shell.read_result(&format!("scan {table} --columns *")), expected);
+        assert_eq!(list_takedowns(&shell, table), [("lawsuit".to_owned(), vec![2, 1 << 60])]);
+    }
+}
+
+#[tokio::test]
 async fn read_token_exports_only_if_it_omits_takedowns() {
     let mut shell = Shell::start().await;
     shell.import_photos(0..4);

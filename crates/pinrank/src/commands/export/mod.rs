@@ -14,11 +14,15 @@ use clap::{Args, value_parser};
 use pinrank_client::{Client, PinOptions, Snapshot, StreamOptions, Table};
 use pinrank_core::ErrorCode;
 use pinrank_core::api::{DescribeTable, TakedownInfo};
+use rustix::fs::{CWD, RenameFlags, renameat_with};
+use rustix::io::Errno;
 use serde_json::{Value, json};
 
 pub use self::checksum::read_verified_footer;
-use self::metadata::encode_takedowns;
-pub use self::metadata::{ExportMetadata, TableDefinition, decode_table_fields, decode_takedowns};
+pub use self::metadata::{
+    ExportMetadata, TableDefinition, decode_table_fields, find_entry, is_original_export,
+    is_written_by_export, read_takedowns,
+};
 use self::parts::PartWriter;
 use super::connection::CommonOptions;
 use super::output::print_result;
@@ -88,11 +92,11 @@ impl ExportCommand {
             destination.extension().is_some_and(|extension| extension == "parquet");
         let (job_count, max_part_bytes) =
             if is_single_file { (1, usize::MAX) } else { (self.jobs, MAX_PART_BYTES) };
-        let entry = takedowns.as_deref().map(encode_takedowns).transpose()?;
+        let takedowns_json = takedowns.as_ref().map(serde_json::to_vec).transpose()?;
         let writer = PartWriter::new(
             snapshot,
             &description,
-            entry,
+            takedowns_json,
             staging_directory.path(),
             max_part_bytes,
         );
@@ -101,8 +105,7 @@ impl ExportCommand {
             paths.iter().map(|path| Ok(path.metadata()?.len())).sum::<Result<u64>>()?;
 
         File::open(&staging_directory)?.sync_all()?;
-        check_absent(&destination)?;
-        std::fs::rename(
+        rename_without_replacing(
             if is_single_file { &paths[0] } else { staging_directory.path() },
             &destination,
         )
@@ -135,4 +138,38 @@ impl ExportCommand {
 fn check_absent(destination: &Path) -> Result<()> {
     ensure!(destination.symlink_metadata().is_err(), "{} already exists", destination.display());
     Ok(())
+}
+
+fn rename_without_replacing(source: &Path, destination: &Path) -> Result<()> {
+    let outcome = match renameat_with(CWD, source, CWD, destination, RenameFlags::NOREPLACE) {
+        // NFS lacks the flag. A link replaces nothing, and a directory only an empty directory.
+        Err(Errno::INVAL | Errno::NOSYS) if source.is_dir() => std::fs::rename(source, destination),
+        Err(Errno::INVAL | Errno::NOSYS) => std::fs::hard_link(source, destination),
+        outcome => outcome.map_err(Into::into),
+    };
+    outcome.or_else(|error| check_absent(destination).and(Err(error.into())))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_of_concurrent_renames_to_a_destination_succeeds() -> Result<()> {
+        let (directory, barrier) = (tempfile::tempdir()?, std::sync::Barrier::new(4));
+        for round in 0..500 {
+            let destination = directory.path().join(round.to_string());
+            let rename_file = || {
+                let file = tempfile::NamedTempFile::new_in(&directory).unwrap();
+                barrier.wait();
+                usize::from(rename_without_replacing(file.path(), &destination).is_ok())
+            };
+            let success_count: usize = std::thread::scope(|scope| {
+                let threads = [(); 4].map(|()| scope.spawn(rename_file));
+                threads.into_iter().map(|thread| thread.join().unwrap()).sum()
+            });
+            assert_eq!(success_count, 1);
+        }
+        Ok(())
+    }
 }

@@ -1,21 +1,21 @@
 //! Writes consecutive ranges of a scan to Parquet files, in parallel.
 
+use std::collections::HashSet;
 use std::fs::File;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use arrow::array::RecordBatch;
+use arrow::array::{ArrayRef, RecordBatch};
 use arrow::compute::{CastOptions, cast_with_options};
-use arrow::datatypes::{DataType, Schema, SchemaRef, TimeUnit};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
 use futures::TryStreamExt;
 use futures::future::try_join_all;
 use indicatif::ProgressBar;
 use itertools::Itertools;
 use parquet::arrow::{ArrowSchemaConverter, ArrowWriter};
 use parquet::basic::Compression;
-use parquet::file::metadata::KeyValue;
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use pinrank_client::Snapshot;
 use pinrank_core::api::TableDescription;
@@ -23,7 +23,7 @@ use tokio::task::spawn_blocking;
 
 use super::ExportMetadata;
 use super::checksum::{CREATED_BY, HashingFile};
-use super::metadata::encode_table_schema;
+use super::metadata::{encode_table_schema, write_takedowns};
 use crate::commands::input::map_leaf_types;
 use crate::commands::output::create_progress_bar;
 
@@ -34,8 +34,8 @@ const MIN_ROWS_PER_JOB: u64 = 1000;
 pub(super) struct PartWriter<'a> {
     snapshot: &'a Snapshot,
     description: &'a TableDescription,
-    /// The footer entry, unless takedowns are omitted.
-    takedowns: Option<KeyValue>,
+    /// The takedowns as JSON, unless they are omitted.
+    takedowns: Option<Vec<u8>>,
     directory: &'a Path,
     max_part_bytes: usize,
     progress_bar: ProgressBar,
@@ -45,7 +45,7 @@ impl<'a> PartWriter<'a> {
     pub fn new(
         snapshot: &'a Snapshot,
         description: &'a TableDescription,
-        takedowns: Option<KeyValue>,
+        takedowns: Option<Vec<u8>>,
         directory: &'a Path,
         max_part_bytes: usize,
     ) -> Self {
@@ -58,11 +58,37 @@ impl<'a> PartWriter<'a> {
         let row_count = self.description.row_count;
         let job_count = (row_count / MIN_ROWS_PER_JOB).clamp(1, max_job_count);
         let boundaries = (0..=job_count).map(|index| row_count * index / job_count);
-        let jobs = boundaries.tuple_windows().map(|(start, end)| self.write_range(start..end));
+        let overflowing_columns = self.list_overflowing_columns().await?;
+        let jobs = boundaries
+            .tuple_windows()
+            .map(|(start, end)| self.write_range(start..end, &overflowing_columns));
         Ok(try_join_all(jobs).await?.concat())
     }
 
-    async fn write_range(&self, rows: Range<u64>) -> Result<Vec<PathBuf>> {
+    /// Returns the columns with a value in seconds that does not fit its type as milliseconds.
+    async fn list_overflowing_columns(&self) -> Result<HashSet<String>> {
+        let schema = self.snapshot.get(Vec::new()).columns(["*"]).await?.schema();
+        let fields = map_leaf_types(schema.fields(), &mut replace_seconds);
+        let fields =
+            Vec::from_iter(fields.iter().filter(|field| !schema.fields().iter().contains(field)));
+        let mut names = HashSet::new();
+        if !fields.is_empty() {
+            let mut stream =
+                self.snapshot.scan().columns(fields.iter().map(|field| field.name())).await?;
+            while let Some(batch) = stream.try_next().await? {
+                let fields =
+                    fields.iter().filter(|field| cast_column(&batch[field.name()], field).is_err());
+                names.extend(fields.map(|field| field.name().clone()));
+            }
+        }
+        Ok(names)
+    }
+
+    async fn write_range(
+        &self,
+        rows: Range<u64>,
+        overflowing_columns: &HashSet<String>,
+    ) -> Result<Vec<PathBuf>> {
         let mut scan = self.snapshot.scan().columns(["*"]);
         scan.request.references = !self.description.reference_columns.is_empty();
         let mut stream = scan.offset(rows.start).limit(rows.end - rows.start).await?;
@@ -75,8 +101,12 @@ impl<'a> PartWriter<'a> {
             .map(|column| result_schema.index_of(&column.name))
             .try_collect()?;
         let table_schema = Schema::new(result_schema.project(&projection)?.fields);
-        let schema =
-            Arc::new(Schema::new(map_leaf_types(table_schema.fields(), &mut get_parquet_type)));
+        let fields = map_leaf_types(table_schema.fields(), &mut replace_date64);
+        let millisecond_fields = map_leaf_types(&fields, &mut replace_seconds);
+        let fields = fields.iter().zip(&millisecond_fields).map(|(field, millisecond_field)| {
+            if overflowing_columns.contains(field.name()) { field } else { millisecond_field }
+        });
+        let schema = Arc::new(Schema::new(fields.cloned().collect_vec()));
 
         let mut paths = Vec::new();
         let mut start_part = |first_row: u64| {
@@ -112,9 +142,8 @@ impl<'a> PartWriter<'a> {
         schema: &SchemaRef,
         table_schema: &Schema,
     ) -> Result<ArrowWriter<HashingFile>> {
-        let mut entries =
+        let entries =
             vec![ExportMetadata::new(self.description).encode(), encode_table_schema(table_schema)];
-        entries.extend(self.takedowns.clone());
         let mut properties = WriterProperties::builder()
             .set_created_by(CREATED_BY.to_owned())
             .set_key_value_metadata(Some(entries))
@@ -135,29 +164,44 @@ impl<'a> PartWriter<'a> {
         let file = HashingFile::new(File::create_new(path)?);
         let mut writer = ArrowWriter::try_new(file, schema.clone(), Some(properties.build()))?;
         HashingFile::reserve_checksum(&mut writer)?;
+        if let Some(json) = &self.takedowns {
+            write_takedowns(&mut writer, json)?;
+        }
         Ok(writer)
     }
 }
 
-/// Replaces the types that Parquet lacks, which other readers would see as integers.
-fn get_parquet_type(data_type: &DataType) -> DataType {
+/// Parquet has no unit of seconds, so other readers would see integers.
+fn replace_seconds(data_type: &DataType) -> DataType {
     match data_type {
         DataType::Timestamp(TimeUnit::Second, zone) => {
             DataType::Timestamp(TimeUnit::Millisecond, zone.clone())
         }
         DataType::Time32(_) => DataType::Time32(TimeUnit::Millisecond),
-        // Parquet's dates are whole days, but a `Date64` can hold a time of day.
+        other => other.clone(),
+    }
+}
+
+/// Parquet's dates are whole days, but a `Date64` can hold a time of day.
+fn replace_date64(data_type: &DataType) -> DataType {
+    match data_type {
         DataType::Date64 => DataType::Timestamp(TimeUnit::Millisecond, None),
         other => other.clone(),
     }
 }
 
-fn cast_batch(batch: &RecordBatch, schema: SchemaRef) -> Result<RecordBatch> {
+fn cast_column(column: &ArrayRef, field: &Field) -> Result<ArrayRef> {
     let options = CastOptions { safe: false, ..CastOptions::default() };
-    let columns = batch.columns().iter().zip(schema.fields()).map(|(column, field)| {
-        cast_with_options(column, field.data_type(), &options)
-            .with_context(|| format!("column '{}'", field.name()))
-    });
+    cast_with_options(column, field.data_type(), &options)
+        .with_context(|| format!("column '{}'", field.name()))
+}
+
+fn cast_batch(batch: &RecordBatch, schema: SchemaRef) -> Result<RecordBatch> {
+    let columns = batch
+        .columns()
+        .iter()
+        .zip(schema.fields())
+        .map(|(column, field)| cast_column(column, field));
     Ok(RecordBatch::try_new(schema.clone(), columns.try_collect()?)?)
 }
 

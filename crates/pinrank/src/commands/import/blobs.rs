@@ -33,7 +33,7 @@ pub(super) struct BlobOptions {
 #[derive(Clone)]
 pub(super) struct BlobReference {
     pub blob_column: String,
-    path_column: String,
+    pub path_column: String,
 }
 
 fn parse_reference(text: &str) -> Result<BlobReference> {

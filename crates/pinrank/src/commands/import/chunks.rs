@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use arrow::array::RecordBatch;
-use arrow::datatypes::Schema;
+use arrow::array::{AsArray, RecordBatch};
+use arrow::datatypes::{Int64Type, Schema};
 use itertools::Itertools;
 use pinrank_client::measure_rows;
 use pinrank_core::TableSchema;
@@ -26,6 +26,25 @@ pub(super) struct Chunk {
     pub batches: Vec<RecordBatch>,
     /// The record of an earlier run that sent exactly these rows and got no acknowledgment.
     pub unconfirmed: Option<ChunkRecord>,
+}
+
+impl Chunk {
+    pub fn list_ids(&self, id_column: &str) -> Vec<i64> {
+        let arrays = self.batches.iter().map(|batch| batch[id_column].as_primitive::<Int64Type>());
+        arrays.flat_map(|ids| ids.values()).copied().collect()
+    }
+
+    /// Returns `rows`, which must be among the chunk's, as a chunk that has not been sent.
+    pub fn slice_rows(&self, rows: Range<u64>) -> Self {
+        let (mut batches, mut batch_start) = (Vec::new(), self.rows.start);
+        for batch in &self.batches {
+            let [start, end] = [rows.start, rows.end]
+                .map(|row| (row.saturating_sub(batch_start) as usize).min(batch.num_rows()));
+            batches.extend((start < end).then(|| batch.slice(start, end - start)));
+            batch_start += batch.num_rows() as u64;
+        }
+        Self { file: self.file.clone(), rows, batches, unconfirmed: None }
+    }
 }
 
 pub(super) struct RowConverter {

@@ -1,7 +1,9 @@
 //! Completes a file's rows with the columns that come from its directory, from .npy files and from
 //! referenced files.
 
+use std::collections::HashMap;
 use std::ops::Range;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -14,7 +16,9 @@ use tokio::runtime::Handle;
 
 use super::blobs::BlobLoader;
 use super::survey::CountedSplit;
-use crate::commands::input::{ColumnHints, Format, InputFile, parse_cell};
+use crate::commands::input::{
+    ColumnHints, Format, InputFile, PartitionColumn, RangeIndex, parse_cell,
+};
 
 type Column = (FieldRef, ArrayRef);
 
@@ -26,6 +30,7 @@ pub(super) struct RowAssembler {
     pub matrix_splits: Vec<CountedSplit>,
     /// The ID of the first of those rows, if they have no IDs either.
     pub first_id: Option<i64>,
+    pub range_indexes: HashMap<PathBuf, RangeIndex>,
 }
 
 impl RowAssembler {
@@ -65,6 +70,11 @@ impl RowAssembler {
                 _ => columns.push((field.clone(), array.clone())),
             }
         }
+        if let Some(index) = self.range_indexes.get(&source.split.file.path) {
+            let values = (0..batch.num_rows()).map(|row| index.get_value(first_row + row as u64));
+            columns
+                .push(create_column(&index.name, Arc::new(Int64Array::from_iter_values(values))));
+        }
         if !self.matrix_splits.is_empty() {
             let start = source.preceding_row_count + first_row;
             let rows = start..start + batch.num_rows() as u64;
@@ -75,7 +85,7 @@ impl RowAssembler {
             }
             columns.push(create_column(&self.hints.vector_column, self.read_vectors(rows)?));
         }
-        for (key, value) in &source.split.file.partition {
+        for PartitionColumn { key, value, .. } in &source.split.file.partition {
             let (_, field) =
                 self.hints.text_fields.find(key).context("a partition key has no type")?;
             let value = parse_cell(field, value.as_deref())
@@ -108,6 +118,7 @@ impl RowAssembler {
             blob_loader: self.blob_loader.as_ref().map(BlobLoader::create_dry_run),
             matrix_splits: self.matrix_splits.clone(),
             first_id: self.first_id,
+            range_indexes: self.range_indexes.clone(),
         }
     }
 
@@ -121,7 +132,8 @@ impl RowAssembler {
             });
         is_image_path
             || is_pandas_index(file, name)
-            || file.partition.iter().any(|(key, _)| key == name)
+            || file.range_index.as_ref().is_some_and(|index| index.name == name)
+            || file.partition.iter().any(|column| column.key == name)
             || self.blob_loader.as_ref().is_some_and(|loader| loader.is_path_column(name))
     }
 
@@ -170,7 +182,7 @@ fn split_file_struct(name: &str, files: &StructArray, first_row: u64) -> Result<
     };
     if let Some(row) = (0..files.len()).find(is_reference) {
         bail!(
-            "row {}, column '{name}': the value has a path but no bytes; embed the files, or use --blob-from with a column of paths",
+            "row {}, column '{name}': the value has a path but no bytes; embed the files, or import them from a column of paths",
             first_row + row as u64
         );
     }

@@ -17,7 +17,7 @@ use super::schema::{check_equal_columns, list_file_schemas};
 use super::survey::{CountedSplit, Survey};
 use super::target::Target;
 use crate::commands::connection::CommonOptions;
-use crate::commands::input::{TextOptions, open_splits};
+use crate::commands::input::{PartitionSource, TextOptions, open_splits};
 use crate::commands::output::print_result;
 use crate::commands::write::WriteConditions;
 
@@ -38,15 +38,20 @@ pub struct MergeCommand {
 
 impl MergeCommand {
     pub async fn run(self, options: &CommonOptions) -> Result<()> {
-        let splits = block_in_place(|| open_splits(&self.paths, 0, self.text_options))?;
+        let mut splits = block_in_place(|| open_splits(&self.paths, 0, self.text_options))?;
         ensure!(
             !splits.iter().any(|split| split.file.is_matrix()),
             "a .npy file has no IDs, so it cannot be merged"
         );
         let client = options.connect().await?;
-        let target =
-            Target::find(&client, &self.table, &Default::default(), &Default::default(), &splits)
-                .await?;
+        let target = Target::find(
+            &client,
+            &self.table,
+            &Default::default(),
+            &Default::default(),
+            &mut splits,
+        )
+        .await?;
         ensure!(
             target.has_table(),
             Error::not_found(format!("table '{}' does not exist", self.table))
@@ -62,6 +67,14 @@ impl MergeCommand {
         let schema = target.choose_schema(&[], &survey, &assembler)?;
         check_equal_columns(&block_in_place(|| list_file_schemas(&survey, &assembler))?, &schema)?;
         let table_schema = schema.arrow_schema().clone();
+        // Feeds are filed under their dates, as in feeds/year=2027/, which says nothing about their rows.
+        let sources = [PartitionSource::Argument, PartitionSource::WorkingDirectory];
+        if let Some(partition) = survey.describe_partition(&sources, table_schema.fields()) {
+            anyhow::bail!(
+                "{partition}; to keep the column's values, copy the file out of that directory, and to \
+                 set them, pass a directory above it"
+            );
+        }
         let converter = RowConverter { schema, assembler, chunk_bytes: usize::MAX };
 
         let (sender, mut receiver) = mpsc::channel(1);

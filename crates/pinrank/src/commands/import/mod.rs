@@ -20,10 +20,12 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use arrow::datatypes::Fields;
 use bytesize::ByteSize;
 use clap::{Args, value_parser};
 use parking_lot::Mutex;
 use pinrank_client::Table;
+use pinrank_core::api::{Acknowledgment, ListVersions};
 use serde_json::json;
 use tokio::task::block_in_place;
 
@@ -37,8 +39,8 @@ use self::takedowns::{read_takedowns, restore_takedowns};
 use self::target::{TableOptions, Target};
 use self::upload::Uploader;
 use super::connection::CommonOptions;
-use super::input::{TextOptions, open_splits};
-use super::output::{create_progress_bar, print_message, print_result};
+use super::input::{PartitionSource, TextOptions, open_splits};
+use super::output::{OutputClosed, create_progress_bar, print_message, print_result};
 use crate::process::create_state_directory;
 
 #[derive(Args)]
@@ -86,12 +88,17 @@ pub struct ImportCommand {
 impl ImportCommand {
     pub async fn run(self, options: &CommonOptions) -> Result<()> {
         let first_id = self.first_id.unwrap_or(0);
-        let splits = block_in_place(|| open_splits(&self.paths, first_id, self.text_options))?;
+        let mut splits = block_in_place(|| open_splits(&self.paths, first_id, self.text_options))?;
         let blob_loader = BlobLoader::open(&self.blob_options)?;
         let client = options.connect().await?;
-        let target =
-            Target::find(&client, &self.table, &self.table_options, &self.blob_options, &splits)
-                .await?;
+        let target = Target::find(
+            &client,
+            &self.table,
+            &self.table_options,
+            &self.blob_options,
+            &mut splits,
+        )
+        .await?;
         let inspection = target.create_inspection(&splits);
         let survey =
             Survey::run(splits, inspection, target.get_matrix_column(), self.jobs.into()).await?;
@@ -110,6 +117,7 @@ impl ImportCommand {
         } else {
             block_in_place(|| read_takedowns(&files))?
         };
+        let content_hashes = block_in_place(|| survey.hash_files())?;
         let (description, schema) = target.open_table(&converter.schema).await?;
         converter.schema = schema;
 
@@ -123,29 +131,37 @@ impl ImportCommand {
             &progress_path,
             description.table_id,
             survey.compute_join_fingerprint(),
+            content_hashes,
         )
         .with_context(|| format!("progress file {}", progress_path.display()))?;
+        let list_versions = ListVersions { table: self.table.clone() };
         let is_resumed = files.iter().any(|file| progress.has_chunks(file));
-        let has_default_ids = self.first_id.is_none() && survey.has_generated_ids;
-        ensure!(
-            !has_default_ids || is_resumed || description.row_count == 0,
-            "a .npy file has no IDs, and table '{}' has rows that it could replace; pass --first-id",
-            self.table
-        );
-        if let Some(omission) = survey.describe_omitted_key().filter(|_| !self.omitted_as_null) {
-            // The rows of the run that is resumed are not written again.
-            let own_row_count = if self.restart { 0 } else { progress.count_sent_rows(&files) };
+        if !self.restart {
+            progress.check_not_moved(&files)?;
+            if is_resumed {
+                progress
+                    .check_history(&files, &client.call_action(&list_versions).await?.versions)?;
+            }
+        }
+        let fields = converter.schema.arrow_schema().fields();
+        let replacement_error = self.describe_unsafe_replacement(&survey, fields);
+        if let Some(error) = &replacement_error {
+            // A resumed run looks up the IDs of each chunk instead. `--restart` asks to replace
+            // the import's rows, but not to erase the values of omitted keys.
+            let erases_values = self.describe_omitted_key(&survey).is_some();
             ensure!(
-                description.row_count <= own_row_count,
-                "{omission}, and a null would erase its value in a row that table '{}' has; put rows \
-                 with different keys in different files, or pass --omitted-as-null",
-                self.table
+                description.row_count == 0 || is_resumed && !(self.restart && erases_values),
+                "{error}"
             );
+        }
+        let sources = [PartitionSource::Argument, PartitionSource::WorkingDirectory];
+        if let Some(partition) = survey.describe_partition(&sources, fields) {
+            print_message(partition);
         }
         let table = Table::new(client.clone(), &self.table);
         let restored_bar_count = restore_takedowns(&client, &table, takedowns).await?;
         if self.restart {
-            progress.remove_files(&files)?;
+            progress.restart_files(&files)?;
         }
         let rolled_back_count = progress.remove_rolled_back(&files, &description)?;
         if rolled_back_count > 0 {
@@ -163,8 +179,10 @@ impl ImportCommand {
             progress,
             progress_bar: create_progress_bar("Importing rows", row_count),
             repeat_unconfirmed: self.repeat_unconfirmed,
+            replacement_error: replacement_error.filter(|_| is_resumed && !self.restart),
             first_error: Mutex::default(),
             barred_rows: Mutex::default(),
+            stale_row_count: Mutex::default(),
         });
         uploader.upload_splits(survey.splits, self.jobs.into()).await?;
         let latest = table.describe().await?;
@@ -173,12 +191,13 @@ impl ImportCommand {
             "table '{}' was dropped during the import",
             self.table
         );
+        let versions = uploader.client.call_action(&list_versions).await?.versions;
+        uploader.progress.check_history(&files, &versions)?;
         let rolled_back_count = uploader.progress.remove_rolled_back(&files, &latest)?;
         ensure!(
             rolled_back_count == 0,
             "a restore during the import undid {rolled_back_count} rows; repeat the command to write them again"
         );
-        uploader.progress.remove_files(&files)?;
         let (barred_count, barred_ids) = uploader.summarize_barred_rows();
         let mut summary = json!({
             "table": self.table,
@@ -190,9 +209,37 @@ impl ImportCommand {
             summary["restored_bar_count"] = restored_bar_count.into();
         }
         if barred_count > 0 {
+            let mut barred = json!(Acknowledgment { barred_ids, ..Default::default() });
             (summary["barred_count"], summary["barred_ids"]) =
-                (barred_count.into(), barred_ids.into());
+                (barred_count.into(), barred["barred_ids"].take());
         }
-        print_result(&summary, options.is_json)
+        // A command that fails is repeated, so its chunks must stay recorded.
+        match print_result(&summary, options.is_json) {
+            Err(error) if !error.is::<OutputClosed>() => Err(error),
+            _ => uploader.progress.remove_files(&files),
+        }
+    }
+
+    /// Returns why the input may only add rows, if it has values that its author did not give.
+    fn describe_unsafe_replacement(&self, survey: &Survey, fields: &Fields) -> Option<String> {
+        let default_ids = (self.first_id.is_none() && survey.has_generated_ids).then(|| format!(
+            "a .npy file has no IDs, and table '{}' has rows that it could replace; pass --first-id",
+            self.table
+        ));
+        let partition = survey.describe_partition(&[PartitionSource::WorkingDirectory], fields);
+        let partition = partition.map(|partition| format!(
+            "{partition}, but no argument names that directory; to keep the column's values, copy \
+             the file out of it, and to set them, pass an absolute path"
+        ));
+        self.describe_omitted_key(survey).or(default_ids).or(partition)
+    }
+
+    fn describe_omitted_key(&self, survey: &Survey) -> Option<String> {
+        let omission = survey.describe_omitted_key().filter(|_| !self.omitted_as_null)?;
+        Some(format!(
+            "{omission}, and a null would erase its value in a row that table '{}' has; put rows \
+             with different keys in different files, or pass --omitted-as-null",
+            self.table
+        ))
     }
 }

@@ -4,7 +4,7 @@
 //! afterwards. A later run skips committed chunks and repeats the others with the same request ID,
 //! so no row is written twice, which would undo a takedown that happened in between.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fs::{File, TryLockError};
 use std::io::{Read, Write};
 use std::ops::Range;
@@ -14,21 +14,25 @@ use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
+use itertools::Itertools;
 use parking_lot::Mutex;
-use pinrank_core::api::TableDescription;
+use pinrank_core::api::{TableDescription, VersionInfo};
 use pinrank_core::{CommitId, TableId};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use crate::commands::input::InputFile;
 
-const FORMAT_VERSION: u32 = 1;
+/// Version 1 has no [`Event::Commit`] and no `content_hash`. Both headers have the same length.
+const FORMAT_VERSION: u32 = 2;
 /// The hour for which a cluster knows a request ID, minus time for retries.
 const REQUEST_ID_LIFETIME: Duration = Duration::from_secs(55 * 60);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct ChunkRecord {
     fingerprint: String,
+    /// A file can be replaced without a change of its size or time.
+    content_hash: Option<String>,
     pub rows: Range<u64>,
     pub request_id: String,
     /// The Unix time at which the chunk was first sent.
@@ -38,6 +42,9 @@ pub(super) struct ChunkRecord {
     /// The version that committed the chunk. Release 0.1.0 did not record it.
     #[serde(skip)]
     version: Option<u64>,
+    /// The commit that created `version`, unless the import stopped before it could ask for it.
+    #[serde(skip)]
+    commit_id: Option<CommitId>,
 }
 
 impl ChunkRecord {
@@ -52,6 +59,7 @@ impl ChunkRecord {
 enum Event {
     Start { path: String, chunk: ChunkRecord },
     Finish { path: String, first_row: u64, is_committed: bool, version: Option<u64> },
+    Commit { path: String, first_row: u64, commit_id: CommitId },
     Remove { paths: Vec<String> },
 }
 
@@ -61,6 +69,7 @@ pub(super) struct ProgressFile {
     _locked_file: File,
     /// Appended to each file's fingerprint. It covers the other files on which its rows depend.
     shared_fingerprint: String,
+    content_hashes: HashMap<PathBuf, String>,
     /// By input path and first row.
     chunks: Mutex<HashMap<String, BTreeMap<u64, ChunkRecord>>>,
     /// After a failed write, the file may end with a partial line that nothing may follow.
@@ -68,7 +77,12 @@ pub(super) struct ProgressFile {
 }
 
 impl ProgressFile {
-    pub fn open(path: &Path, table_id: TableId, shared_fingerprint: String) -> Result<Self> {
+    pub fn open(
+        path: &Path,
+        table_id: TableId,
+        shared_fingerprint: String,
+        content_hashes: HashMap<PathBuf, String>,
+    ) -> Result<Self> {
         let path = std::path::absolute(path)?;
         let mut file = File::options().read(true).append(true).create(true).open(&path)?;
         match file.try_lock() {
@@ -78,14 +92,19 @@ impl ProgressFile {
                 "another import is using it; give each concurrent import its own --progress-file"
             ),
         }
-        let header =
-            format!("{}\n", json!({"format_version": FORMAT_VERSION, "table_id": table_id}));
+        let [previous_header, header] = [1, FORMAT_VERSION].map(|version| {
+            format!("{}\n", json!({"format_version": version, "table_id": table_id}))
+        });
         let mut bytes = Vec::new();
         if file.read_to_end(&mut bytes)? == 0 {
             bytes.extend(header.as_bytes());
             file.write_all(&bytes)?;
             file.sync_data()?;
             File::open(path.parent().context("it has no parent directory")?)?.sync_all()?;
+        }
+        if bytes.starts_with(previous_header.as_bytes()) {
+            bytes[..header.len()].copy_from_slice(header.as_bytes());
+            File::options().write(true).open(&path)?.write_all(header.as_bytes())?;
         }
         let body = bytes.strip_prefix(header.as_bytes()).with_context(|| {
             format!(
@@ -101,6 +120,7 @@ impl ProgressFile {
             path,
             _locked_file: file,
             shared_fingerprint,
+            content_hashes,
             chunks: Mutex::default(),
             has_failed: false.into(),
         };
@@ -123,7 +143,11 @@ impl ProgressFile {
         for file in files {
             for chunk in chunks.get(&get_key(file)).into_iter().flat_map(BTreeMap::values) {
                 ensure!(
-                    chunk.fingerprint == self.get_fingerprint(file),
+                    chunk.fingerprint == self.get_fingerprint(file)
+                        && chunk
+                            .content_hash
+                            .iter()
+                            .all(|hash| *hash == self.content_hashes[&file.path]),
                     "{}, its vectors or its first ID changed since an unfinished import; --restart writes all rows again",
                     file.path.display()
                 );
@@ -133,23 +157,18 @@ impl ProgressFile {
         Ok(row_count)
     }
 
-    /// Counts the rows of `files` that earlier runs have sent, whether or not they were acknowledged.
-    pub fn count_sent_rows(&self, files: &[Arc<InputFile>]) -> u64 {
-        let chunks = self.chunks.lock();
-        let records = files.iter().filter_map(|file| chunks.get(&get_key(file)));
-        records.flat_map(BTreeMap::values).map(|chunk| chunk.rows.end - chunk.rows.start).sum()
-    }
-
     /// Records that `rows` are about to be sent, and returns their request ID.
     pub fn start_chunk(&self, file: &InputFile, rows: Range<u64>) -> Result<String> {
         let request_id = format!("import-{}", CommitId::generate());
         let chunk = ChunkRecord {
             fingerprint: self.get_fingerprint(file),
+            content_hash: Some(self.content_hashes[&file.path].clone()),
             rows,
             request_id: request_id.clone(),
             start_seconds: get_unix_seconds(),
             is_committed: false,
             version: None,
+            commit_id: None,
         };
         self.append_event(Event::Start { path: get_key(file), chunk }).and(Ok(request_id))
     }
@@ -167,6 +186,79 @@ impl ProgressFile {
             is_committed: version.is_some(),
             version,
         })
+    }
+
+    /// Records the commit that created the version of a committed chunk.
+    pub fn record_commit(
+        &self,
+        file: &InputFile,
+        first_row: u64,
+        commit_id: CommitId,
+    ) -> Result<()> {
+        self.append_event(Event::Commit { path: get_key(file), first_row, commit_id })
+    }
+
+    /// Fails if the table's retained `versions` show that a committed chunk is not in its history.
+    /// The records stay, because they may be true for the cluster of which this one is a copy.
+    pub fn check_history(&self, files: &[Arc<InputFile>], versions: &[VersionInfo]) -> Result<()> {
+        let commit_ids =
+            BTreeMap::from_iter(versions.iter().map(|info| (info.version, info.commit_id)));
+        let chunks = self.chunks.lock();
+        for file in files {
+            for chunk in chunks.get(&get_key(file)).into_iter().flat_map(BTreeMap::values) {
+                let Some(version) = chunk.version else { continue };
+                let is_replaced = (chunk.commit_id.zip(commit_ids.get(&version)))
+                    .is_some_and(|(recorded, &actual)| recorded != actual);
+                ensure!(
+                    !is_replaced && commit_ids.range(version..).next().is_some(),
+                    "{}: rows {} to {} were committed as version {version}, but the table lacks that \
+                     commit, as after a restore of the cluster from a copy; --restart writes all rows again",
+                    file.path.display(),
+                    chunk.rows.start,
+                    chunk.rows.end - 1
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if chunks of one of `files` seem to be recorded under another path. They cannot be
+    /// skipped either, because its directories and referenced files may give a row other values.
+    pub fn check_not_moved(&self, files: &[Arc<InputFile>]) -> Result<()> {
+        if let Some((key, file)) = self.list_moved_files(files).first() {
+            bail!(
+                "{} seems to be the file that an unfinished import read as {key}; resume it at that \
+                 path, or pass --restart to write all rows again; if it is another file, pass another \
+                 --progress-file",
+                file.path.display()
+            );
+        }
+        Ok(())
+    }
+
+    /// Returns each recorded path outside `files`, with one of `files` that has no chunks and has its
+    /// size, its first ID, and its hash or, if none is recorded, its modification time.
+    fn list_moved_files<'a>(&self, files: &'a [Arc<InputFile>]) -> Vec<(String, &'a InputFile)> {
+        let create_signature = |fingerprint: &str, hash: Option<&str>| {
+            let (size, time, first_id) = fingerprint.split('/').next_tuple().unwrap_or_default();
+            let own_hash = hash.and_then(|hash| hash.split('/').next());
+            format!("{size}/{}/{first_id}", own_hash.unwrap_or(time))
+        };
+        let mut new_files = HashMap::new();
+        for file in files.iter().filter(|file| !self.has_chunks(file)) {
+            let hashes = [Some(&*self.content_hashes[&file.path]), None];
+            new_files
+                .extend(hashes.map(|hash| (create_signature(&file.fingerprint, hash), &**file)));
+        }
+        let keys: HashSet<_> = files.iter().map(|file| get_key(file)).collect();
+        let chunks = self.chunks.lock();
+        let moved_files =
+            chunks.iter().filter(|(key, _)| !keys.contains(*key)).filter_map(|(key, chunks)| {
+                let chunk = chunks.values().next()?;
+                let signature = create_signature(&chunk.fingerprint, chunk.content_hash.as_deref());
+                Some((key.clone(), *new_files.get(&signature)?))
+            });
+        moved_files.collect()
     }
 
     /// Removes the chunks of `files` that a restore of `table` has undone, and counts their rows.
@@ -194,6 +286,13 @@ impl ProgressFile {
     /// Removes the chunks of `files`, so that their next import starts from the first row.
     pub fn remove_files(&self, files: &[Arc<InputFile>]) -> Result<()> {
         self.append_event(Event::Remove { paths: files.iter().map(|file| get_key(file)).collect() })
+    }
+
+    /// Like [`Self::remove_files`], also for the chunks under the files' earlier paths.
+    pub fn restart_files(&self, files: &[Arc<InputFile>]) -> Result<()> {
+        let paths = self.list_moved_files(files).into_iter().map(|(key, _)| key).collect();
+        self.append_event(Event::Remove { paths })?;
+        self.remove_files(files)
     }
 
     fn get_fingerprint(&self, file: &InputFile) -> String {
@@ -228,6 +327,11 @@ impl ProgressFile {
                 let chunks = chunks.entry(path).or_default();
                 if let Some(chunk) = chunks.remove(&first_row).filter(|_| is_committed) {
                     chunks.insert(first_row, ChunkRecord { is_committed, version, ..chunk });
+                }
+            }
+            Event::Commit { path, first_row, commit_id } => {
+                if let Some(chunk) = chunks.entry(path).or_default().get_mut(&first_row) {
+                    chunk.commit_id = Some(commit_id);
                 }
             }
             Event::Remove { paths } => paths.iter().for_each(|path| drop(chunks.remove(path))),

@@ -1,16 +1,22 @@
 //! The first pass over the input, before anything is written.
 
+use std::collections::HashMap;
 use std::ops::Range;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use arrow::datatypes::Fields;
 use futures::{StreamExt, stream};
 use itertools::Itertools;
+use rayon::prelude::*;
 use tokio::task::{block_in_place, spawn_blocking};
 
 use super::duplicates::{Duplicate, DuplicateFinder};
-use crate::commands::input::{Format, InputFile, Inspection, Split, SplitSummary, ValueStatistics};
+use crate::commands::input::{
+    Format, InputFile, Inspection, PartitionColumn, PartitionSource, RangeIndex, Split,
+    SplitSummary, ValueStatistics, check_numeric_order, split_numbers,
+};
 use crate::commands::output::create_progress_bar;
 
 #[derive(Clone)]
@@ -39,6 +45,8 @@ pub(super) struct Survey {
     pub matrix_splits: Vec<CountedSplit>,
     /// Whether rows get consecutive IDs, because the input has none for them.
     pub has_generated_ids: bool,
+    /// The range index of each file, by path, if it has a value for each row.
+    pub range_indexes: HashMap<PathBuf, RangeIndex>,
 }
 
 impl Survey {
@@ -76,14 +84,18 @@ impl Survey {
             survey.splits.push(CountedSplit { split, rows, preceding_row_count });
             progress_bar.inc(1);
         }
+        survey.range_indexes = survey.list_range_indexes(&inspection.id_column)?;
         let has_matrices = survey.splits.iter().any(|counted| counted.split.file.is_matrix());
         let is_joined = has_matrices && row_counts[0] > 0 && !survey.has_column(matrix_column);
         survey.has_generated_ids =
             has_matrices && !(is_joined && survey.has_column(&inspection.id_column));
-        block_in_place(|| survey.check_ids(&finder, !is_joined))?;
+        block_in_place(|| survey.check_ids(&finder, &inspection.id_column, !is_joined))?;
         if is_joined {
             survey.matrix_splits =
                 survey.splits.extract_if(.., |counted| counted.split.file.is_matrix()).collect();
+        }
+        survey.check_file_order()?;
+        if is_joined {
             survey.check_join(matrix_column)?;
         }
         Ok(survey)
@@ -108,9 +120,10 @@ impl Survey {
             }
             _ => {}
         }
-        for (key, value) in &file.partition {
+        for PartitionColumn { key, value, .. } in &file.partition {
             let column = self.text_columns.add_member(key)?;
-            if let Some(value) = value.as_ref().filter(|_| !inspection.typed_columns.contains(key))
+            if let Some(value) =
+                value.as_ref().filter(|_| !inspection.typed_columns.contains_key(key))
             {
                 column.add_untyped(value);
             }
@@ -118,20 +131,49 @@ impl Survey {
         Ok(())
     }
 
+    fn list_range_indexes(&self, id_column: &str) -> Result<HashMap<PathBuf, RangeIndex>> {
+        let mut indexes = HashMap::new();
+        for CountedSplit { split, rows, .. } in self.group_splits().filter_map(<[_]>::last) {
+            let Some(index) = &split.file.range_index else { continue };
+            if index.has_length(rows.end) || rows.end == 0 {
+                indexes.insert(split.file.path.clone(), index.clone());
+            } else if index.name == id_column {
+                bail!(
+                    "{}: the pandas range index '{id_column}' does not have the file's {} rows; save the IDs as a column",
+                    split.file.path.display(),
+                    rows.end
+                );
+            }
+        }
+        Ok(indexes)
+    }
+
     fn has_column(&self, name: &str) -> bool {
         self.text_files
             .iter()
             .flat_map(|text| text.columns.list_members())
             .any(|(key, _)| key == name)
+            || self.range_indexes.values().any(|index| index.name == name)
             || self.splits.iter().any(|counted| counted.split.file.fields.find(name).is_some())
     }
 
-    fn check_ids(&self, finder: &DuplicateFinder, has_matrix_ids: bool) -> Result<()> {
+    fn check_ids(
+        &self,
+        finder: &DuplicateFinder,
+        id_column: &str,
+        has_matrix_ids: bool,
+    ) -> Result<()> {
         for (index, CountedSplit { split, rows, .. }) in (0..).zip(&self.splits) {
-            if has_matrix_ids && let Format::Npy { first_id, .. } = split.file.format {
-                let ids = rows.clone().map(|row| first_id + row as i64).collect_vec();
-                finder.add_ids(&ids, index).context("cannot write to TMPDIR")?;
-            }
+            let ids = match (split.file.format, self.range_indexes.get(&split.file.path)) {
+                (Format::Npy { first_id, .. }, _) if has_matrix_ids => {
+                    rows.clone().map(|row| first_id + row as i64).collect_vec()
+                }
+                (_, Some(range_index)) if range_index.name == id_column => {
+                    rows.clone().map(|row| range_index.get_value(row)).collect()
+                }
+                _ => continue,
+            };
+            finder.add_ids(&ids, index).context("cannot write to TMPDIR")?;
         }
         if let Some(Duplicate { id, split_indexes }) = finder.find_duplicate()? {
             let paths = split_indexes.map(|index| &self.splits[index as usize].split.file.path);
@@ -139,6 +181,26 @@ impl Survey {
             bail!("ID {id} is repeated in {paths}; no row was written");
         }
         Ok(())
+    }
+
+    /// Fails if rows get their IDs or vectors from an order of files that is not numeric.
+    fn check_file_order(&self) -> Result<()> {
+        let files =
+            self.splits.iter().chain(&self.matrix_splits).map(|counted| &counted.split.file);
+        let [matrices, others] = [true, false].map(|is_matrix| {
+            let files = files.clone().filter(|file| file.is_matrix() == is_matrix);
+            files.map(|file| file.listed_path.clone()).dedup().collect_vec()
+        });
+        // Shards with IDs may have any order, if each is joined with the matrix of its own number.
+        let numbers = [&matrices, &others]
+            .map(|paths| paths.iter().map(|path| split_numbers(path).1).collect_vec());
+        if !self.has_generated_ids && numbers[0] == numbers[1] {
+            return Ok(());
+        }
+        if !self.matrix_splits.is_empty() {
+            check_numeric_order(&others)?;
+        }
+        check_numeric_order(&matrices)
     }
 
     /// Vectors are matched to rows by index alone, so any difference in length misaligns them.
@@ -184,6 +246,23 @@ impl Survey {
         })
     }
 
+    /// Describes a directory in one of `sources` whose name sets one of the columns `fields`.
+    pub fn describe_partition(
+        &self,
+        sources: &[PartitionSource],
+        fields: &Fields,
+    ) -> Option<String> {
+        self.list_files().iter().find_map(|file| {
+            let mut columns =
+                file.partition.iter().filter(|column| sources.contains(&column.source));
+            let key = &columns.find(|column| fields.find(&column.key).is_some())?.key;
+            Some(format!(
+                "{}: the name of the enclosing directory '{key}=...' sets column '{key}'",
+                file.path.display()
+            ))
+        })
+    }
+
     pub fn count_rows(&self) -> u64 {
         self.splits.iter().map(|split| split.rows.end - split.rows.start).sum()
     }
@@ -206,6 +285,22 @@ impl Survey {
             self.splits.iter().chain(&self.matrix_splits).map(|counted| &counted.split.file);
         let text = files.map(|file| format!("{:?} {}", file.path, file.fingerprint)).join("\n");
         format!("/{}", blake3::hash(text.as_bytes()))
+    }
+
+    /// Blocks. Returns a hash of the contents on which the rows of each file depend, by path.
+    pub fn hash_files(&self) -> Result<HashMap<PathBuf, String>> {
+        let files =
+            self.splits.iter().chain(&self.matrix_splits).map(|counted| &counted.split.file);
+        let files = files.dedup_by(|first, second| Arc::ptr_eq(first, second)).collect_vec();
+        let hashes = files.par_iter().map(|file| {
+            Ok(file.hash_contents().map_err(|error| file.locate_error(error))?.to_string())
+        });
+        let mut hashes: Vec<_> = hashes.collect::<Result<_>>()?;
+        if !self.matrix_splits.is_empty() {
+            let shared_hash = blake3::hash(hashes.concat().as_bytes());
+            hashes.iter_mut().for_each(|hash| *hash = format!("{hash}/{shared_hash}"));
+        }
+        Ok(files.iter().map(|file| file.path.clone()).zip(hashes).collect())
     }
 
     /// Fails unless the input has all rows of each export that it has a file of.

@@ -1,11 +1,13 @@
 //! The table of an import: an existing one, or one that the options and the input define.
 
 use std::fmt::Display;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Field, FieldRef, Fields, Schema};
 use clap::Args;
+use itertools::Itertools;
 use pinrank_client::{Client, Table};
 use pinrank_core::api::{CreateTable, TableDescription};
 use pinrank_core::{ErrorCode, Metric, TableSchema};
@@ -16,7 +18,7 @@ use super::columns::RowAssembler;
 use super::schema::{FileSchema, find_vector_column, merge_file_schemas};
 use super::survey::{Survey, TextFile};
 use crate::commands::export::TableDefinition;
-use crate::commands::input::{ColumnHints, Format, Inspection, Split};
+use crate::commands::input::{ColumnHints, Format, InputFile, Inspection, Split};
 use crate::commands::parse_pair;
 use crate::commands::table::{DEFAULT_ID_COLUMN, DEFAULT_VECTOR_COLUMN};
 
@@ -80,6 +82,27 @@ impl TableOptions {
         check_option("--metric", &self.metric, &table.metric)
     }
 
+    /// Fails if a column of the exported `file` has records where the table takes bytes, or the reverse.
+    fn check_export(&self, file: &InputFile) -> Result<()> {
+        let Some(export) = &file.export else { return Ok(()) };
+        let TableDefinition { blob_columns, reference_columns, .. } = &export.definition;
+        for name in blob_columns.iter().filter(|name| file.fields.find(name).is_some()) {
+            let is_reference =
+                self.reference_columns.contains(name) && !self.blob_columns.contains(name);
+            match (reference_columns.contains(name), is_reference) {
+                (true, false) => bail!(
+                    "column '{name}' holds the records of references, but is not a reference column \
+                     of the table; use an export that has copies of the objects"
+                ),
+                (false, true) => bail!(
+                    "column '{name}' holds the bytes of objects, but is a reference column of the table"
+                ),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
     fn apply_defaults(&mut self, defaults: TableDefinition) {
         self.id_column.get_or_insert(defaults.id_column);
         self.vector_column.get_or_insert(defaults.vector_column);
@@ -100,12 +123,13 @@ pub(super) struct Target {
 
 impl Target {
     /// Completes `options` from the existing table, or else from the metadata of an export.
+    /// The CSV headers of `splits` get the case of an existing table's columns.
     pub async fn find(
         client: &Client,
         name: &str,
         options: &TableOptions,
         blob_options: &BlobOptions,
-        splits: &[Split],
+        splits: &mut [Split],
     ) -> Result<Self> {
         let (table, mut options) = (Table::new(client.clone(), name), options.clone());
         options
@@ -119,8 +143,12 @@ impl Target {
             for field in &options.columns {
                 let actual =
                     schema.arrow_schema().field(schema.find_column(field.name())?).data_type();
+                // These columns have a fixed type, whichever type the table was created with.
+                let has_fixed_type = *field.name() == description.vector_column
+                    || *field.name() == description.id_column
+                    || description.blob_columns.contains(field.name());
                 ensure!(
-                    actual == field.data_type(),
+                    has_fixed_type || actual == field.data_type(),
                     "--column {} is {}, but the existing table has {actual}",
                     field.name(),
                     field.data_type()
@@ -128,8 +156,15 @@ impl Target {
             }
             options.check_table(&description.into())?;
             options.apply_defaults(description.into());
+            let path_columns =
+                blob_options.references.iter().map(|reference| &*reference.path_column);
+            let names = description.columns.iter().map(|column| &*column.name).chain(path_columns);
+            match_headers(splits, &names.unique().collect_vec());
         } else if let Some(export) = splits.iter().find_map(|split| split.file.export.as_ref()) {
             options.apply_defaults(export.definition.clone());
+        }
+        for Split { file, .. } in splits {
+            options.check_export(file).map_err(|error| file.locate_error(error))?;
         }
         Ok(Self { client: client.clone(), table, options, existing })
     }
@@ -166,10 +201,9 @@ impl Target {
         Inspection {
             id_column: self.get_id_column().to_owned(),
             is_id_required: !splits.iter().any(|split| split.file.is_matrix()),
-            typed_columns: self
-                .list_declared_fields()
-                .iter()
-                .map(|field| field.name().clone())
+            id_advice: if self.has_table() { "" } else { "; see --id-column" },
+            typed_columns: (self.list_declared_fields().iter().rev())
+                .map(|field| (field.name().clone(), field.data_type().clone()))
                 .collect(),
         }
     }
@@ -186,6 +220,9 @@ impl Target {
                 return Ok(field.clone());
             }
             let data_type = values.infer_type().with_context(|| {
+                if self.has_table() {
+                    return format!("the table has no column '{name}'");
+                }
                 format!("cannot infer the type of column '{name}' (declare it with --column '{name}=TYPE'; Utf8 keeps text)")
             })?;
             Ok(Field::new(name, data_type, true))
@@ -216,6 +253,7 @@ impl Target {
             blob_loader,
             matrix_splits: survey.matrix_splits.clone(),
             first_id: survey.has_generated_ids.then_some(first_id),
+            range_indexes: survey.range_indexes.clone(),
         })
     }
 
@@ -313,6 +351,15 @@ impl Target {
             Err(error) if error.code != ErrorCode::AlreadyExists => Err(error.into()),
             _ => Ok(()),
         }
+    }
+}
+
+fn match_headers(splits: &mut [Split], names: &[&str]) {
+    let groups = splits.chunk_by_mut(|first, second| Arc::ptr_eq(&first.file, &second.file));
+    for group in groups.filter(|group| group[0].file.format == Format::Csv) {
+        let mut file = group[0].file.clone();
+        Arc::make_mut(&mut file).match_header(names);
+        group.iter_mut().for_each(|split| split.file = file.clone());
     }
 }
 

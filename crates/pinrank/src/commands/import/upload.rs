@@ -1,16 +1,17 @@
 //! Reads and commits chunks concurrently.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Error, Result, anyhow, bail};
-use futures::{Stream, StreamExt, stream};
+use anyhow::{Context, Error, Result, anyhow, bail, ensure};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use parking_lot::Mutex;
-use pinrank_client::{Client, WriteData};
+use pinrank_client::{Client, Table, WriteData};
 use pinrank_core::ErrorCode;
 use pinrank_core::api::MAX_LISTED_IDS;
-use pinrank_core::api::{TableDescription, WriteCommand, WriteRows};
+use pinrank_core::api::{ListVersions, TableDescription, WriteCommand, WriteRows};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::task::{block_in_place, spawn_blocking};
 use tokio::time::sleep;
@@ -33,10 +34,14 @@ pub(super) struct Uploader {
     pub progress: ProgressFile,
     pub progress_bar: ProgressBar,
     pub repeat_unconfirmed: bool,
+    /// If set, a chunk that would replace a row fails with this message.
+    pub replacement_error: Option<String>,
     /// Once this is set, no more chunks are read.
     pub first_error: Mutex<Option<Error>>,
     /// The number of rows that were skipped because their IDs are barred, and the first of those IDs.
     pub barred_rows: Mutex<(u64, Vec<i64>)>,
+    /// The number of exported rows that were refused because an object does not match its record.
+    pub stale_row_count: Mutex<u64>,
 }
 
 impl Uploader {
@@ -52,7 +57,7 @@ impl Uploader {
             .for_each_concurrent(None, |job| async {
                 let commit = async {
                     let ((chunk, _permit), uploader) = (job?, self.clone());
-                    tokio::spawn(async move { uploader.commit_chunk(chunk).await }).await?
+                    tokio::spawn(async move { uploader.upload_chunk(chunk).await }).await?
                 };
                 if let Err(error) = commit.await {
                     self.first_error.lock().get_or_insert(error);
@@ -65,7 +70,14 @@ impl Uploader {
         }
         let row_count = self.progress_bar.position();
         self.progress_bar.finish_and_clear();
-        let Some(error) = self.first_error.lock().take() else { return Ok(()) };
+        let error = match (self.first_error.lock().take(), *self.stale_row_count.lock()) {
+            (Some(error), _) => error,
+            (None, 0) => return Ok(()),
+            (None, count) => anyhow!(
+                "all rows are restored except the {count} listed above, whose referenced objects have \
+                 changed or vanished since the export; put the objects back before you resume"
+            ),
+        };
         print_message(format_args!(
             "This run committed {row_count} rows. Repeat the command to resume."
         ));
@@ -109,12 +121,55 @@ impl Uploader {
         })
     }
 
-    async fn commit_chunk(&self, mut chunk: Chunk) -> Result<()> {
-        let version = self.write_chunk(&chunk).await?;
+    /// One changed object must not block the restore of the other rows, so an export's chunk that
+    /// is refused for one is bisected. The refused rows stay uncommitted in the progress file.
+    async fn upload_chunk(&self, chunk: Chunk) -> Result<()> {
+        let mut chunks = vec![chunk];
+        while let Some(mut chunk) = chunks.pop() {
+            match self.commit_chunk(&mut chunk).await {
+                Err(error) if chunk.file.export.is_some() && is_stale_reference(&error) => {
+                    let Range { start, end } = chunk.rows;
+                    let middle = start.midpoint(end);
+                    if middle == start {
+                        self.report_stale_row(&chunk, &error);
+                    } else {
+                        chunks.extend(
+                            [middle..end, start..middle].map(|rows| chunk.slice_rows(rows)),
+                        );
+                    }
+                }
+                outcome => outcome?,
+            }
+            if self.first_error.lock().is_some() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn report_stale_row(&self, chunk: &Chunk, error: &Error) {
+        *self.stale_row_count.lock() += 1;
+        let id = chunk.list_ids(&self.description.id_column)[0];
+        self.progress_bar
+            .suspend(|| print_message(format_args!("ID {id} is not restored: {error:#}")));
+    }
+
+    async fn commit_chunk(&self, chunk: &mut Chunk) -> Result<()> {
+        let mut version = self.write_chunk(chunk).await?;
         // A repeat is acknowledged with the earlier run's commit, even if a restore has undone it.
         if version <= self.description.version && self.description.is_rolled_back(version) {
             chunk.unconfirmed = None;
-            self.write_chunk(&chunk).await?;
+            version = self.write_chunk(chunk).await?;
+        }
+        // The chunk is committed even if this fails, as it does if the version has expired.
+        let action = ListVersions { table: self.description.table.clone() };
+        if let Ok(list) = self.client.call_action(&action).await
+            && let Some(commit_id) =
+                list.versions.iter().find(|info| info.version == version).map(|info| info.commit_id)
+        {
+            block_in_place(|| {
+                self.progress.record_commit(&chunk.file, chunk.rows.start, commit_id)
+            })?;
         }
         self.progress_bar.inc(chunk.rows.end - chunk.rows.start);
         Ok(())
@@ -130,15 +185,18 @@ impl Uploader {
                  --repeat-unconfirmed writes them again, which undoes any later delete or update of them"
             ),
             Some(record) => record.request_id.clone(),
-            None => block_in_place(|| self.progress.start_chunk(file, rows.clone()))?,
+            None => {
+                self.check_replacement(chunk).await?;
+                block_in_place(|| self.progress.start_chunk(file, rows.clone()))?
+            }
         };
         let outcome = self.send_chunk(chunk, request_id).await;
-        // A refusal says nothing about the attempt of an earlier run.
-        if outcome
-            .as_ref()
-            .err()
-            .is_none_or(|error| is_refusal(error.code) && unconfirmed.is_none())
-        {
+        // `INVALID_ARGUMENT` is final: no attempt with this request ID has committed, and none can.
+        // Other refusals say nothing about the attempt of an earlier run.
+        if outcome.as_ref().err().is_none_or(|error| {
+            error.code == ErrorCode::InvalidArgument
+                || is_refusal(error.code) && unconfirmed.is_none()
+        }) {
             block_in_place(|| {
                 self.progress.finish_chunk(file, rows.start, outcome.as_ref().ok().copied())
             })?;
@@ -147,6 +205,18 @@ impl Uploader {
             ErrorCode::AlreadyExists => anyhow!("an earlier run committed them with other contents, such as a referenced file that has changed; --restart writes all rows again"),
             _ => error.into(),
         }).context(location)
+    }
+
+    async fn check_replacement(&self, chunk: &Chunk) -> Result<()> {
+        let Some(error) = &self.replacement_error else { return Ok(()) };
+        let table = Table::new(self.client.clone(), &self.description.table);
+        for ids in chunk.list_ids(&self.description.id_column).chunks(MAX_LISTED_IDS) {
+            let mut rows = table.get(ids.to_vec()).columns([""; 0]).await?;
+            while let Some(batch) = rows.try_next().await? {
+                ensure!(batch.num_rows() == 0, "{error}");
+            }
+        }
+        Ok(())
     }
 
     async fn send_chunk(&self, chunk: &Chunk, request_id: String) -> pinrank_core::Result<u64> {
@@ -183,4 +253,11 @@ fn is_refusal(code: ErrorCode) -> bool {
         code,
         InvalidArgument | NotFound | Conflict | Overloaded | Unauthenticated | PermissionDenied
     )
+}
+
+/// Returns whether a write was refused for the object that one of its references names.
+fn is_stale_reference(error: &Error) -> bool {
+    error.downcast_ref::<pinrank_core::Error>().is_some_and(|error| {
+        error.code == ErrorCode::InvalidArgument && error.message.contains("': object '")
+    })
 }

@@ -5,7 +5,9 @@ use anyhow::{Result, anyhow, ensure};
 use arrow::datatypes::DataType;
 use clap::{Args, ValueEnum};
 use itertools::{Itertools, chain};
+use serde_json::Value;
 
+use super::get_list_item;
 use super::json_types::parse_id;
 
 #[derive(Args, Clone, Copy, Default)]
@@ -79,11 +81,61 @@ impl Ambiguities {
             return Some((*offset, error));
         }
         let (offset, number) = self.grouped_number.as_ref().filter(|_| !options.decimal_point)?;
-        let is_ambiguous = data_type.is_integer()
-            || matches!(data_type, DataType::Duration(_))
+        let is_ambiguous = is_integral(data_type)
             || data_type.is_numeric() && allows_decimal_comma && !self.has_decimal_point;
         is_ambiguous.then(|| (*offset, create_number_error(number)))
     }
+}
+
+fn is_integral(data_type: &DataType) -> bool {
+    data_type.is_integer() || matches!(data_type, DataType::Duration(_))
+}
+
+/// Fails if the JSON `text` of a list, struct or map has a string such as "5.000" for an integer.
+pub(super) fn check_nested_numbers(text: &str, data_type: &DataType) -> Result<()> {
+    // Vectors have no strings, and are not parsed. Invalid JSON is reported when it is decoded.
+    if text.split('"').any(is_grouped_number)
+        && let Ok(value) = text.parse()
+        && let Some(number) = find_grouped_integer(&value, data_type)
+    {
+        return Err(create_number_error(&number));
+    }
+    Ok(())
+}
+
+fn find_grouped_integer(value: &Value, data_type: &DataType) -> Option<String> {
+    match (value, data_type) {
+        (Value::String(text), _) => {
+            (is_integral(data_type) && is_grouped_number(text)).then(|| text.clone())
+        }
+        (Value::Object(members), DataType::Struct(fields)) => fields
+            .iter()
+            .find_map(|field| find_grouped_integer(members.get(field.name())?, field.data_type())),
+        (Value::Object(members), DataType::Map(entries, _)) => {
+            members.iter().find_map(|(key, value)| {
+                find_grouped_integer(
+                    &[key.as_str().into(), value.clone()].into(),
+                    entries.data_type(),
+                )
+            })
+        }
+        (Value::Array(pairs), DataType::Map(entries, _)) => {
+            pairs.iter().find_map(|pair| find_grouped_integer(pair, entries.data_type()))
+        }
+        (Value::Array(pair), DataType::Struct(fields)) => pair
+            .iter()
+            .zip(fields)
+            .find_map(|(value, field)| find_grouped_integer(value, field.data_type())),
+        (Value::Array(items), _) => {
+            let item_type = get_list_item(data_type)?.data_type();
+            items.iter().find_map(|item| find_grouped_integer(item, item_type))
+        }
+        _ => None,
+    }
+}
+
+fn is_grouped_number(text: &str) -> bool {
+    split_number(text).is_some_and(|(integer, fraction)| is_grouped(integer, fraction))
 }
 
 /// Returns the digits before and after the point of a number such as -1.25.

@@ -42,13 +42,14 @@ impl RecordReader {
     fn open(file: &File, range: Option<Range<u64>>, options: TextOptions) -> Result<Self> {
         let bytes = map_file(file)?;
         let text = bytes.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&bytes);
+        let (declared_delimiter, text) = split_delimiter_line(text);
         let header =
             text.trim_ascii_start().split(|byte| b"\r\n".contains(byte)).next().unwrap_or_default();
         let unquoted = Vec::from_iter(header.split(|&byte| byte == b'"').step_by(2).flatten());
         let delimiter = DELIMITERS
             .into_iter()
-            .max_by_key(|delimiter| unquoted.iter().filter(|&&byte| byte == delimiter).count())
-            .unwrap_or(b',');
+            .max_by_key(|delimiter| unquoted.iter().filter(|&&byte| byte == delimiter).count());
+        let delimiter = declared_delimiter.or(delimiter).unwrap_or(b',');
         let is_header_padded = unquoted.contains(&&delimiter)
             && unquoted
                 .iter()
@@ -132,6 +133,18 @@ impl RecordReader {
     }
 }
 
+/// Returns the delimiter that a first line such as `sep=;` declares for Excel, and the other lines.
+fn split_delimiter_line(text: &[u8]) -> (Option<u8>, &[u8]) {
+    match text.split_at_checked(4) {
+        Some((prefix, [delimiter, b'\r' | b'\n', rest @ ..]))
+            if prefix.eq_ignore_ascii_case(b"sep=") =>
+        {
+            (Some(*delimiter), rest)
+        }
+        _ => (None, text),
+    }
+}
+
 /// Reads the header, and divides the file between records, which may contain line breaks.
 pub(super) fn read_layout(file: &File) -> Result<Layout> {
     let mut reader = RecordReader::open(file, None, TextOptions::default())?;
@@ -150,7 +163,7 @@ pub(super) fn read_layout(file: &File) -> Result<Layout> {
         }
     }
     ranges.push(range);
-    Ok(Layout { ranges, fields, export: None })
+    Ok(Layout { ranges, fields, ..Layout::default() })
 }
 
 /// Locales with a decimal comma separate cells by another character.
@@ -229,7 +242,8 @@ pub(super) fn inspect_rows(
             if padded_indexes.contains(&index) {
                 column.ambiguities.add_padded_cell(offset, cell);
             }
-            if !inspection.typed_columns.contains(field.name()) {
+            inspection.check_nested_value(field.name(), cell, options)?;
+            if !inspection.typed_columns.contains_key(field.name()) {
                 column.add_untyped(cell);
             }
         }

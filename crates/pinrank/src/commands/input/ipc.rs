@@ -27,7 +27,10 @@ pub(super) fn list_splits(file: &File) -> Result<Vec<Range<u64>>> {
                 .saturating_add(block.metaDataLength().into())
                 .saturating_add(block.bodyLength())
         });
-    check_not_concatenated(&bytes, block_ends, b"ARROW1ARROW1")?;
+    // The footer's names and metadata may look like the boundary.
+    let (body, trailer) = bytes.split_last_chunk().context(TRUNCATION_MESSAGE)?;
+    let footer_start = body.len() - read_footer_length(*trailer)?;
+    check_not_concatenated(&body[..footer_start], block_ends, b"ARROW1ARROW1")?;
     Ok(group_by_size(list_blocks().map(Block::bodyLength)))
 }
 
@@ -62,6 +65,8 @@ pub(super) fn read_stream_batches(file: &File) -> Result<Batches> {
     let (mut bytes, mut decoder, mut is_finished) = (map_file(file)?, StreamDecoder::new(), false);
     // Without the marker, a stream that was cut off between two batches would look complete.
     ensure!(bytes.ends_with(END_OF_STREAM), "{TRUNCATION_MESSAGE}: it has no end-of-stream marker");
+    // If those bytes are the end of a batch instead, the decoder finds that batch incomplete.
+    bytes = bytes.slice_with_length(0, bytes.len() - END_OF_STREAM.len());
     let mut read_batch = move || {
         if is_finished {
             return Ok(None);

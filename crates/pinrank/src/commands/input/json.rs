@@ -155,7 +155,8 @@ fn inspect_object(
         ),
         None => ensure!(
             !inspection.is_id_required,
-            "ID column '{id_column}' is missing; see --id-column"
+            "ID column '{id_column}' is missing{}",
+            inspection.id_advice
         ),
     }
     for (name, value) in members {
@@ -165,7 +166,8 @@ fn inspect_object(
         if let Some(text) = value.get().strip_prefix('"').and_then(|text| text.strip_suffix('"')) {
             column.ambiguities.add_value(offset, text);
         }
-        if !inspection.typed_columns.contains(&name) {
+        inspection.check_nested_value(&name, value.get(), options)?;
+        if !inspection.typed_columns.contains_key(&name) {
             column.add_json(value.get(), 0).with_context(|| format!("'{name}'"))?;
         }
     }

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use arrow::array::{ArrayRef, AsArray, RecordBatch, new_empty_array};
 use arrow::compute::concat;
 use arrow::datatypes::{DataType, FieldRef, Float16Type, Int64Type, SchemaRef};
@@ -25,12 +25,13 @@ pub(super) fn parse_id(text: &str) -> Result<i64> {
     if matches!(text, "" | "null") {
         bail!("the ID must not be null");
     }
-    let id = convert_value(&text.into(), &DataType::Int64)?.as_primitive::<Int64Type>().value(0);
     // A spreadsheet saves a long ID as 1.23457E+15.
-    let is_exact = !text.contains(['e', 'E']) && id.unsigned_abs() < 1 << f64::MANTISSA_DIGITS;
-    is_exact
-        .then_some(id)
-        .with_context(|| format!("{text:.64} is a float, which may be a rounded ID"))
+    let is_inexact =
+        |id: f64| text.contains(['e', 'E']) || id.abs() >= (1_u64 << f64::MANTISSA_DIGITS) as f64;
+    if text.contains(['.', 'e', 'E']) && text.parse().is_ok_and(is_inexact) {
+        bail!("{text:.64} is a float, which may be a rounded ID");
+    }
+    Ok(convert_value(&text.into(), &DataType::Int64)?.as_primitive::<Int64Type>().value(0))
 }
 
 /// Decodes one JSON object for each row.
@@ -142,7 +143,10 @@ impl ExactDecoder {
             }
             TapeElement::String(index) => Some(tape.get_string(index).into()),
             // As a JSON number, a decimal would be rounded to `f64`.
-            TapeElement::Number(index) if self.data_type.is_numeric() => {
+            TapeElement::Number(index)
+                if self.data_type.is_numeric()
+                    || matches!(self.data_type, DataType::Duration(_)) =>
+            {
                 Some(tape.get_string(index).into())
             }
             TapeElement::Number(index) => tape.get_string(index).parse().ok(),

@@ -4,11 +4,12 @@ use std::collections::HashSet;
 use std::ffi::OsStr;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
 use percent_encoding::percent_decode_str;
 use walkdir::{DirEntry, WalkDir};
 
+use super::order::sort_numbered_paths;
 use super::table_formats::check_not_table;
 use crate::commands::output::print_message;
 
@@ -19,18 +20,31 @@ const JSON_EXTENSIONS: &[&str] = &["jsonl", "ndjson", "json"];
 const NULL_PARTITION_VALUE: &str = "__HIVE_DEFAULT_PARTITION__";
 const MAX_PRINTED_PATH_COUNT: usize = 5;
 
-/// The columns that directories named `KEY=VALUE` give to the files below them.
-pub type Partition = Vec<(String, Option<String>)>;
+/// The column that a directory named `KEY=VALUE` gives to the files below it.
+#[derive(Clone)]
+pub struct PartitionColumn {
+    pub key: String,
+    pub value: Option<String>,
+    pub source: PartitionSource,
+}
+
+/// Where a partition's directory is, relative to the argument that leads to the file.
+#[derive(Clone, Copy, PartialEq)]
+pub enum PartitionSource {
+    Subdirectory,
+    Argument,
+    WorkingDirectory,
+}
 
 pub struct ListedFile {
     /// The canonical path.
     pub path: PathBuf,
-    pub partition: Partition,
+    pub listed_path: PathBuf,
+    pub partition: Vec<PartitionColumn>,
 }
 
 /// Returns distinct files, in the order of `paths` and by name and number within a directory.
 pub fn list_input_files(paths: &[PathBuf]) -> Result<Vec<ListedFile>> {
-    check_matrix_order(paths)?;
     let (mut files, mut checked_directories) = (Vec::new(), HashSet::new());
     for root in paths {
         let mut add_files = || {
@@ -38,6 +52,7 @@ pub fn list_input_files(paths: &[PathBuf]) -> Result<Vec<ListedFile>> {
                 let file = ListedFile {
                     path: path.canonicalize()?,
                     partition: parse_partition(root, &path)?,
+                    listed_path: path,
                 };
                 let directories = file.path.ancestors().skip(1);
                 directories
@@ -94,59 +109,27 @@ fn is_hidden(entry: &DirEntry) -> bool {
     entry.depth() > 0 && (name.as_encoded_bytes().starts_with(b".") || name == "_temporary")
 }
 
-/// Orders paths that differ only in their numbers by those numbers. Other paths keep their indexes,
-/// and so do names of a fixed width, which may be hexadecimal.
-fn sort_numbered_paths(mut paths: Vec<PathBuf>) -> Vec<PathBuf> {
-    let groups =
-        paths.clone().into_iter().enumerate().into_group_map_by(|(_, path)| split_numbers(path).0);
-    for group in groups.into_values() {
-        if !group.iter().map(|(_, path)| path.as_os_str().len()).all_equal() {
-            let (indexes, mut members): (Vec<_>, Vec<_>) = group.into_iter().unzip();
-            members.sort_by_cached_key(|path| split_numbers(path).1);
-            indexes.into_iter().zip(members).for_each(|(index, path)| paths[index] = path);
-        }
-    }
-    paths
-}
-
-/// Returns the text around the numbers in `path`, and the numbers.
-fn split_numbers(path: &Path) -> (Vec<String>, Vec<u128>) {
-    let text = path.to_string_lossy();
-    let parts =
-        text.split(|character: char| character.is_ascii_digit()).filter(|part| !part.is_empty());
-    let numbers = text.split(|character: char| !character.is_ascii_digit());
-    (parts.map(str::to_owned).collect(), numbers.filter_map(|digits| digits.parse().ok()).collect())
-}
-
-/// The order of .npy files decides their IDs, and a shell expands `*` to shard_10 before shard_2.
-fn check_matrix_order(paths: &[PathBuf]) -> Result<()> {
-    if !paths.iter().any(|path| has_extension(path, &["npy"])) {
-        return Ok(());
-    }
-    let sorted_paths = sort_numbered_paths(paths.to_vec());
-    if let Some((actual, expected)) =
-        paths.iter().zip(&sorted_paths).find(|(actual, expected)| actual != expected)
-    {
-        bail!(
-            "{} precedes {}, but rows of .npy files are numbered in the order of the files; \
-             pass their directory, or list them in numeric order",
-            actual.display(),
-            expected.display()
-        );
-    }
-    Ok(())
-}
-
 /// Parses the directories between `root` and the file `path`, and the partitions that enclose `root`.
-fn parse_partition(root: &Path, path: &Path) -> Result<Partition> {
-    let inner_count = path.components().count().saturating_sub(root.components().count() + 1);
-    let (path, mut partition) = (std::path::absolute(path)?, Partition::new());
+fn parse_partition(root: &Path, path: &Path) -> Result<Vec<PartitionColumn>> {
+    let count_names = |path: &Path| path.iter().filter(|name| *name != ".").count();
+    let listed_count = count_names(path).saturating_sub(1);
+    let inner_count = listed_count.saturating_sub(count_names(root));
+    let (path, mut partition) = (std::path::absolute(path)?, Vec::new());
     for (index, name) in path.iter().rev().skip(1).map(OsStr::to_str).enumerate() {
         let decode = |text| percent_decode_str(text).decode_utf8().map(String::from);
+        let source = if index < inner_count {
+            PartitionSource::Subdirectory
+        } else if index < listed_count {
+            PartitionSource::Argument
+        } else {
+            PartitionSource::WorkingDirectory
+        };
         match name.and_then(|name| name.split_once('=')).filter(|(key, _)| !key.is_empty()) {
-            Some((key, NULL_PARTITION_VALUE)) => partition.push((decode(key)?, None)),
-            Some((key, value)) => partition.push((decode(key)?, Some(decode(value)?))),
-            None if index < inner_count => {}
+            Some((key, value)) => {
+                let value = (value != NULL_PARTITION_VALUE).then(|| decode(value)).transpose()?;
+                partition.push(PartitionColumn { key: decode(key)?, value, source });
+            }
+            None if source == PartitionSource::Subdirectory => {}
             None => break,
         }
     }

@@ -8,26 +8,27 @@ mod json;
 mod json_types;
 mod listing;
 mod npy;
+mod order;
 mod parquet;
 mod parquet_pages;
+mod range_index;
 mod table_formats;
 mod text;
 mod types;
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::fs::File;
-use std::io::{BufReader, Read};
+use std::io::{BufReader, Read, Seek, SeekFrom};
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use ::parquet::file::metadata::ParquetMetaDataReader;
 use anyhow::{Context, Result, bail, ensure};
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
 use arrow::buffer::Buffer;
 use arrow::compute::cast;
-use arrow::datatypes::{DataType, Field, Fields, Int64Type};
+use arrow::datatypes::{DataType, Field, FieldRef, Fields, Int64Type};
 use bytes::Bytes;
 use itertools::Itertools;
 use memmap2::Mmap;
@@ -36,11 +37,14 @@ use rayon::prelude::*;
 
 pub use self::ambiguity::TextOptions;
 pub use self::inference::ValueStatistics;
-use self::listing::{ListedFile, Partition, list_input_files};
+use self::listing::{ListedFile, list_input_files};
+pub use self::listing::{PartitionColumn, PartitionSource};
+pub use self::order::{check_numeric_order, split_numbers};
+pub use self::range_index::RangeIndex;
 use self::table_formats::check_no_descriptors;
 pub use self::text::parse_cell;
 pub use self::types::{get_list_item, map_leaf_types, merge_fields};
-use super::export::{ExportMetadata, decode_takedowns};
+use super::export::{ExportMetadata, read_takedowns};
 
 /// The approximate size of a split. Changing it changes the format of import progress files,
 /// because a recorded chunk must lie in one split.
@@ -68,8 +72,12 @@ pub enum Format {
     },
 }
 
+#[derive(Clone)]
 pub struct InputFile {
+    /// The canonical path.
     pub path: PathBuf,
+    /// The path from the command line's argument, with the names of symlinks.
+    pub listed_path: PathBuf,
     pub format: Format,
     /// Changes when the file's rows may have changed.
     pub fingerprint: String,
@@ -77,8 +85,10 @@ pub struct InputFile {
     /// and .npy declare none.
     pub fields: Fields,
     /// The partition keys that are not among `fields`.
-    pub partition: Partition,
+    pub partition: Vec<PartitionColumn>,
     pub export: Option<ExportMetadata>,
+    /// Its name is not among `fields`.
+    pub range_index: Option<RangeIndex>,
     text_options: TextOptions,
 }
 
@@ -88,6 +98,9 @@ struct Layout {
     ranges: Vec<Range<u64>>,
     fields: Fields,
     export: Option<ExportMetadata>,
+    /// A file that another program has derived from an export can have `export` too.
+    is_original_export: bool,
+    range_index: Option<RangeIndex>,
 }
 
 #[derive(Clone)]
@@ -112,8 +125,10 @@ pub struct ColumnHints {
 pub struct Inspection {
     pub id_column: String,
     pub is_id_required: bool,
+    /// Appended to the error for a missing ID column.
+    pub id_advice: &'static str,
     /// The columns whose types need no inference.
-    pub typed_columns: HashSet<String>,
+    pub typed_columns: HashMap<String, DataType>,
 }
 
 #[derive(Default)]
@@ -132,11 +147,15 @@ pub fn open_splits(
     text_options: TextOptions,
 ) -> Result<Vec<Split>> {
     let files = list_input_files(paths)?;
-    let layouts: Vec<_> = files.par_iter().map(|file| read_layout(&file.path)).collect();
+    let layouts: Vec<_> = files.par_iter().map(read_layout).collect();
     let (mut splits, mut next_id) = (Vec::new(), first_id);
-    for (ListedFile { path, mut partition }, layout) in files.into_iter().zip(layouts) {
-        let (mut format, metadata, Layout { ranges, fields, export }) =
-            layout.with_context(|| path.display().to_string())?;
+    for (ListedFile { path, listed_path, mut partition }, layout) in files.into_iter().zip(layouts)
+    {
+        let (
+            mut format,
+            metadata,
+            Layout { ranges, fields, export, is_original_export, range_index },
+        ) = layout.with_context(|| path.display().to_string())?;
         if let Format::Npy { first_id, row_count, .. } = &mut format {
             *first_id = next_id;
             next_id = next_id
@@ -145,15 +164,18 @@ pub fn open_splits(
         }
         check_no_descriptors(&fields).with_context(|| path.display().to_string())?;
         // An export is restored as it was, whatever its directory is called.
-        partition.retain(|(key, _)| export.is_none() && fields.find(key).is_none());
+        partition.retain(|column| !is_original_export && fields.find(&column.key).is_none());
+        let range_index = range_index.filter(|index| fields.find(&index.name).is_none());
         let fingerprint = compute_fingerprint(&metadata, format);
         let file = Arc::new(InputFile {
             path,
+            listed_path,
             format,
             fingerprint,
             fields,
             partition,
             export,
+            range_index,
             text_options,
         });
         splits.extend(ranges.into_iter().map(|range| Split { file: file.clone(), range }));
@@ -161,9 +183,9 @@ pub fn open_splits(
     Ok(splits)
 }
 
-fn read_layout(path: &Path) -> Result<(Format, std::fs::Metadata, Layout)> {
-    let file = File::open(path)?;
-    let (metadata, format) = (file.metadata()?, detect_format(path)?);
+fn read_layout(listed: &ListedFile) -> Result<(Format, std::fs::Metadata, Layout)> {
+    let file = File::open(&listed.path)?;
+    let (metadata, format) = (file.metadata()?, detect_format(listed)?);
     let (ranges, batches) = match format {
         Format::Parquet => return Ok((format, metadata, parquet::read_layout(file)?)),
         Format::Csv => return Ok((format, metadata, csv::read_layout(&file)?)),
@@ -178,9 +200,16 @@ fn read_layout(path: &Path) -> Result<(Format, std::fs::Metadata, Layout)> {
         }
     };
     let batch = batches.and_then(|mut batches| batches.next()).transpose()?;
+    let range_index = batch.as_ref().and_then(|batch| {
+        RangeIndex::parse_metadata(batch.schema_ref().metadata().get(range_index::METADATA_KEY)?)
+    });
     let fields =
         batch.map(|batch| map_leaf_types(batch.schema_ref().fields(), &mut DataType::clone));
-    Ok((format, metadata, Layout { ranges, fields: fields.unwrap_or_default(), export: None }))
+    Ok((
+        format,
+        metadata,
+        Layout { ranges, fields: fields.unwrap_or_default(), range_index, ..Layout::default() },
+    ))
 }
 
 impl InputFile {
@@ -211,6 +240,22 @@ impl InputFile {
         }
     }
 
+    /// Renames each column of a CSV header to the one of `names` from which it differs only in case,
+    /// unless another column or another of `names` matches too.
+    pub fn match_header(&mut self, names: &[&str]) {
+        let header = self.fields.iter().map(|field| field.name().to_lowercase()).counts();
+        let names = names.iter().into_group_map_by(|name| name.to_lowercase());
+        let rename_field = |field: &FieldRef| {
+            let key = field.name().to_lowercase();
+            match names.get(&key).map(Vec::as_slice) {
+                Some(&[name]) if header[&key] == 1 => Field::clone(field).with_name(*name).into(),
+                _ => field.clone(),
+            }
+        };
+        self.fields = self.fields.iter().map(rename_field).collect();
+        self.partition.retain(|column| self.fields.find(&column.key).is_none());
+    }
+
     /// Fails if a value of this file's `columns` has two readings in its type among `fields`.
     pub fn check_unambiguous(&self, columns: &ValueStatistics, fields: &Fields) -> Result<()> {
         let allows_decimal_comma = match self.format {
@@ -231,8 +276,23 @@ impl InputFile {
 
     /// Returns the takedowns of an exported file, if it records them.
     pub fn read_takedowns(&self) -> Result<Option<Vec<TakedownInfo>>> {
-        let footer = ParquetMetaDataReader::new().parse_and_finish(&self.open()?)?;
-        decode_takedowns(footer.file_metadata())
+        read_takedowns(&self.open()?)
+    }
+
+    /// Blocks. Returns a hash of the file's bytes. Progress files record it.
+    pub fn hash_contents(&self) -> Result<blake3::Hash> {
+        let hash_range = |range: Range<u64>| {
+            let mut file = self.open()?;
+            file.seek(SeekFrom::Start(range.start))?;
+            Ok(blake3::Hasher::new()
+                .update_reader(file.take(range.end - range.start))?
+                .finalize()
+                .into())
+        };
+        let ranges = divide_range(self.open()?.metadata()?.len(), SPLIT_BYTES);
+        let hashes: Vec<[u8; 32]> =
+            ranges.into_par_iter().map(hash_range).collect::<Result<_>>()?;
+        Ok(blake3::hash(hashes.as_flattened()))
     }
 
     pub fn is_matrix(&self) -> bool {
@@ -330,7 +390,10 @@ impl Split {
             // Whether these rows get consecutive IDs depends on the other files.
             Format::Npy { .. } => summary.row_count = range.end - range.start,
             Format::Parquet | Format::IpcFile | Format::IpcStream => {
-                let id_index = inspection.find_id_column(&self.file.fields)?;
+                let id_index = match &self.file.range_index {
+                    Some(index) if index.name == inspection.id_column => None,
+                    _ => inspection.find_id_column(&self.file.fields)?,
+                };
                 for array in self.read_column(id_index.unwrap_or(0))? {
                     let array = array?;
                     summary.row_count += array.len() as u64;
@@ -347,13 +410,26 @@ impl Split {
 }
 
 impl Inspection {
+    /// Fails if a string within `text`, a value of the column `name`, has two readings.
+    fn check_nested_value(&self, name: &str, text: &str, options: TextOptions) -> Result<()> {
+        // A type that is inferred for nested strings is never numeric.
+        match self.typed_columns.get(name) {
+            Some(data_type) if data_type.is_nested() && !options.decimal_point => {
+                ambiguity::check_nested_numbers(text, data_type)
+                    .with_context(|| format!("column '{name}'"))
+            }
+            _ => Ok(()),
+        }
+    }
+
     fn find_id_column(&self, fields: &Fields) -> Result<Option<usize>> {
         let index = fields.find(&self.id_column).map(|(index, _)| index);
         ensure!(
             index.is_some() || !self.is_id_required,
-            "ID column '{}' is not among the columns ({:.500}); see --id-column",
+            "ID column '{}' is not among the columns ({:.500}){}",
             self.id_column,
-            fields.iter().map(|field| field.name()).join(", ")
+            fields.iter().map(|field| field.name()).join(", "),
+            self.id_advice
         );
         Ok(index)
     }
@@ -372,7 +448,11 @@ pub fn read_query_vectors(path: &Path) -> Result<Vec<Vec<f32>>> {
         .collect()
 }
 
-fn detect_format(path: &Path) -> Result<Format> {
+fn detect_format(ListedFile { path, listed_path, .. }: &ListedFile) -> Result<Format> {
+    // In the caches of DVC and Hugging Face, only the symlink has an extension.
+    let has_extension = |extensions| {
+        [path, listed_path].iter().any(|path| listing::has_extension(path, extensions))
+    };
     let mut magic = Vec::new();
     File::open(path)?.take(6).read_to_end(&mut magic)?;
     Ok(match &magic[..] {
@@ -389,10 +469,10 @@ fn detect_format(path: &Path) -> Result<Format> {
         [0x1f, 0x8b, ..] | [b'P', b'K', 3, 4, ..] => {
             bail!("the file is compressed; decompress it first")
         }
-        _ if listing::has_extension(path, listing::BINARY_EXTENSIONS) => {
+        _ if has_extension(listing::BINARY_EXTENSIONS) => {
             bail!("the file does not start with the magic number of Parquet, Arrow IPC or .npy")
         }
-        _ if listing::has_extension(path, listing::CSV_EXTENSIONS) => Format::Csv,
+        _ if has_extension(listing::CSV_EXTENSIONS) => Format::Csv,
         _ => Format::Json { is_document: json::is_document(&File::open(path)?)? },
     })
 }

@@ -6,19 +6,24 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use arrow::array::{RecordBatch, RecordBatchReader};
-use arrow::datatypes::{DataType, Fields, TimeUnit};
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, Fields, Schema, TimeUnit};
 use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, RowGroups};
 use parquet::arrow::{ProjectionMask, parquet_to_arrow_field_levels, parquet_to_arrow_schema};
 use parquet::basic::Type;
 use parquet::column::reader::ColumnReaderImpl;
 use parquet::data_type::Int96Type;
-use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader};
+use parquet::file::metadata::{FooterTail, ParquetMetaData, ParquetMetaDataReader};
 
 use super::parquet_pages::CheckedRowGroups;
+use super::range_index::{self, RangeIndex};
 use super::{
     BATCH_BYTES, Batches, Layout, check_not_concatenated, group_by_size, map_file, map_leaf_types,
 };
-use crate::commands::export::{ExportMetadata, decode_table_fields, read_verified_footer};
+use crate::commands::export::{
+    ExportMetadata, decode_table_fields, find_entry, is_original_export, is_written_by_export,
+    read_verified_footer,
+};
 
 /// Limits a batch whose rows are larger than the mean.
 const MAX_BATCH_ROWS: u64 = 1024;
@@ -26,7 +31,10 @@ const COLUMN_BATCH_ROWS: usize = 1 << 16;
 
 pub(super) fn read_layout(file: File) -> Result<Layout> {
     let metadata = Arc::new(read_verified_footer(&file)?);
-    check_footer(&file, &metadata)?;
+    // The checksum proves more, and an export's values may look like the boundary of two files.
+    if !is_written_by_export(metadata.file_metadata()) {
+        check_footer(&file, &metadata)?;
+    }
     let (footer, groups) = (metadata.file_metadata(), metadata.row_groups());
     let row_groups = CheckedRowGroups {
         file: file.into(),
@@ -37,6 +45,9 @@ pub(super) fn read_layout(file: File) -> Result<Layout> {
         ranges: group_by_size(groups.iter().map(|group| group.total_byte_size())),
         fields: decode_table_fields(footer)?.map_or_else(|| read_fields(&row_groups), Ok)?,
         export: ExportMetadata::decode(footer)?,
+        is_original_export: is_original_export(footer),
+        range_index: find_entry(footer, range_index::METADATA_KEY)
+            .and_then(RangeIndex::parse_metadata),
     })
 }
 
@@ -58,8 +69,18 @@ fn check_footer(file: &File, metadata: &ParquetMetaData) -> Result<()> {
             "the footer is corrupt: a column chunk has a negative offset or size"
         );
         data_ends.push(start.saturating_add(chunk.compressed_size()));
+        data_ends.extend(
+            chunk
+                .column_index_offset()
+                .zip(chunk.column_index_length())
+                .map(|(offset, length)| offset.saturating_add(length.into())),
+        );
     }
-    check_not_concatenated(&map_file(file)?, data_ends.into_iter(), b"PAR1PAR1")
+    // The column indexes and the footer hold values, which may look like the boundary.
+    let bytes = map_file(file)?;
+    let (body, tail) = bytes.split_last_chunk().context("the file has no footer")?;
+    let footer_start = body.len().saturating_sub(FooterTail::try_new(tail)?.metadata_length());
+    check_not_concatenated(&body[..footer_start], data_ends.into_iter(), b"PAR1PAR1")
 }
 
 fn read_fields(row_groups: &CheckedRowGroups) -> Result<Fields> {
@@ -122,6 +143,7 @@ pub(super) fn read_batches(
 ) -> Result<Batches> {
     let metadata = Arc::new(ParquetMetaDataReader::new().parse_and_finish(&file)?);
     let schema = metadata.file_metadata().schema_descr_ptr();
+    let is_export = is_written_by_export(metadata.file_metadata());
     let row_groups = CheckedRowGroups {
         file: file.into(),
         metadata,
@@ -155,6 +177,29 @@ pub(super) fn read_batches(
             batch.num_rows() > 0 || row_count == expected_count,
             "the file is corrupt: row groups that declare {expected_count} rows have {row_count}"
         );
-        Ok(batch)
+        if is_export && column_index.is_none() {
+            restore_date64(batch, &view_fields)
+        } else {
+            Ok(batch)
+        }
     })))
+}
+
+/// Reinterprets the timestamps that an export wrote for the `Date64` values of `fields`. A write's
+/// own cast would refuse those with a time of day.
+fn restore_date64(batch: RecordBatch, fields: &Fields) -> Result<RecordBatch> {
+    let integer_fields = map_leaf_types(fields, &mut |leaf| match leaf {
+        DataType::Date64 => DataType::Int64,
+        other => other.clone(),
+    });
+    let (schema, mut columns, _) = batch.into_parts();
+    let mut batch_fields = schema.fields().to_vec();
+    for (index, (field, integer_field)) in fields.iter().zip(&integer_fields).enumerate() {
+        if field != integer_field {
+            columns[index] =
+                cast(&cast(&columns[index], integer_field.data_type())?, field.data_type())?;
+            batch_fields[index] = field.clone();
+        }
+    }
+    Ok(RecordBatch::try_new(Schema::new(batch_fields).into(), columns)?)
 }

@@ -4,7 +4,7 @@ use std::io::Write;
 use std::sync::Arc;
 
 use anyhow::{Context, Error, Result, bail};
-use arrow::array::{ArrayRef, RecordBatch};
+use arrow::array::{ArrayRef, RecordBatch, new_null_array};
 use arrow::buffer::Buffer;
 use arrow::datatypes::{DataType, Field, Fields, Schema};
 use serde_json::value::RawValue;
@@ -28,6 +28,9 @@ pub(super) fn decode_rows(
     fields: Fields,
     mut read_row: impl FnMut() -> Result<Option<(usize, Vec<u8>)>> + Send + 'static,
 ) -> Batches {
+    // A null needs no text, but takes the whole width of its column.
+    let null_row_bytes =
+        new_null_array(&DataType::Struct(fields.clone()), 1).get_buffer_memory_size();
     let schema = Arc::new(Schema::new(fields));
     let empty_batch = RecordBatch::new_empty(schema.clone());
     let mut read_batch = move || {
@@ -35,7 +38,7 @@ pub(super) fn decode_rows(
         while byte_count < BATCH_BYTES as usize
             && let Some(row) = read_row()?
         {
-            byte_count += row.1.len();
+            byte_count += row.1.len().max(null_row_bytes);
             rows.push(row);
         }
         if rows.is_empty() {

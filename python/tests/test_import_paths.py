@@ -1,0 +1,115 @@
+"""The names and the order of input files never give a row another row's vector or a wrong value."""
+
+import io
+
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+import pytest
+
+from support.commands import Importer, create_rows
+
+SHARD_INDEXES = range(12)
+
+
+@pytest.fixture
+def importer(cluster, client, table_name, tmp_path):
+    return Importer(cluster, client, table_name, tmp_path)
+
+
+def expand_pattern(importer, pattern):
+    """Return the paths in the order of a shell."""
+    return sorted(map(str, importer.directory.glob(pattern)))
+
+
+def write_shards(importer, get_matrix_name, has_metadata):
+    for index in SHARD_INDEXES:
+        np.save(importer.create_path(get_matrix_name(index)), np.array([[1, index]], np.float32))
+        if has_metadata:
+            importer.write_parquet(f"metadata/rows_{index}.parquet", pa.table({"id": [index]}))
+
+
+def assert_own_vectors(rows):
+    assert rows.to_pylist() == create_rows(SHARD_INDEXES).to_pylist()
+
+
+def test_metadata_in_shell_order_is_joined_only_with_matrices_in_that_order(importer):
+    write_shards(importer, "vectors/{}/matrix.npy".format, has_metadata=True)
+    metadata, matrices = (expand_pattern(importer, f"{name}/*") for name in ["metadata", "vectors"])
+    importer.assert_refused("numeric order", "vectors", *metadata)
+    importer.assert_refused("numeric order", *matrices, "metadata")
+    assert_own_vectors(importer.import_rows(*matrices, *metadata))
+
+
+def test_directories_of_matrices_in_shell_order_are_refused(importer):
+    write_shards(importer, "shard_{}/matrix.npy".format, has_metadata=False)
+    importer.assert_refused("numeric order", *expand_pattern(importer, "*"))
+    assert_own_vectors(importer.import_rows())
+
+
+def test_numbered_names_with_a_hash_are_read_in_numeric_order(importer):
+    write_shards(importer, lambda n: f"vectors/part_{n}_{40_503 * (n + 1):x}.npy", True)
+    importer.assert_refused("numeric order", *expand_pattern(importer, "vectors/*"), "metadata")
+    assert_own_vectors(importer.import_rows())
+
+
+def test_hexadecimal_names_of_a_fixed_width_keep_their_order(importer):
+    write_shards(importer, lambda index: f"part_{index + 9:02x}.npy", has_metadata=False)
+    assert_own_vectors(importer.import_rows())
+
+
+def test_directory_that_encloses_a_feed_does_not_replace_values(importer):
+    rows, name = create_rows([1], year=[1968], rights=["cleared"]), importer.table_name
+    table = importer.client.create_table(name, rows, vector_column="embedding")
+    path = importer.write_parquet("year=2027/month=1/feed.parquet", rows.drop_columns("year"))
+    root, importer.directory = importer.directory, path.parent
+    commands = [("merge", argument) for argument in [path.name, ".", path, root / "year=2027"]]
+    for command, argument in [*commands, ("import", path.name), ("import", ".")]:
+        message = importer.run_command(command, name, argument, expected_status=1)
+        assert "sets column 'year'" in message
+    assert table.get([1]).to_arrow()["year"].to_pylist() == [1968]
+    importer.run_command("merge", name, root)
+    assert table.get([1]).to_arrow()["year"].to_pylist() == [2027]
+    assert "sets column 'year'" in importer.run_command("import", name, path)
+
+
+def test_symlink_gives_the_extension_of_a_cached_file(importer):
+    importer.write_text(".cache/f3a9", 'id,embedding\n1,"[1,1]"\n')
+    importer.create_path("rows.csv").symlink_to(".cache/f3a9")
+    assert importer.import_rows().to_pylist() == create_rows([1]).to_pylist()
+
+
+def test_truncated_stream_whose_last_batch_ends_like_the_marker_is_refused(importer):
+    rows = create_rows(range(16), value=pa.array([-1, 0] * 8, pa.int32()))
+    writer = pa.ipc.new_stream(output := io.BytesIO(), rows.schema)
+    writer.write_table(rows)
+    assert output.getvalue().endswith(b"\xff" * 4 + bytes(4))
+    importer.create_path("rows.arrows").write_bytes(output.getvalue())
+    importer.assert_refused("truncated")
+    writer.close()
+    importer.create_path("rows.arrows").write_bytes(output.getvalue())
+    assert importer.import_rows().to_pylist() == rows.to_pylist()
+
+
+@pytest.mark.parametrize("method_name", ["to_parquet", "to_feather"])
+def test_named_range_index_of_pandas_is_a_column(importer, method_name):
+    np.save(importer.create_path("vectors.npy"), np.array([[1, 7], [1, 5], [1, 3]], np.float32))
+    frame = pd.DataFrame({"rights": list("abc")}, pd.RangeIndex(7, 2, -2, name="id"))
+    path = importer.write_parquet("rows.parquet", pa.Table.from_pandas(frame).slice(1))
+    importer.assert_refused("range index 'id'")
+    getattr(frame, method_name)(path)
+    rows = importer.import_rows(".", "--chunk-size=1")
+    assert rows.to_pylist() == create_rows([3, 5, 7], rights=list("cba")).to_pylist()
+    getattr(frame, method_name)(importer.create_path("copy.parquet"))
+    message = importer.run_command(
+        "merge", importer.table_name, path, "copy.parquet", expected_status=1
+    )
+    assert "is repeated" in message
+
+
+def test_values_in_a_footer_are_no_boundary_of_concatenated_files(importer):
+    rows = create_rows([1, 2], ARROW1ARROW1=["PAR1PAR1"] * 2)
+    importer.write_parquet("1.parquet", rows.slice(0, 1), write_page_index=True)
+    with pa.ipc.new_file(importer.create_path("2.arrow"), rows.schema) as writer:
+        writer.write_table(rows.slice(1))
+    assert importer.import_rows().to_pylist() == rows.to_pylist()

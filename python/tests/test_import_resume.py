@@ -1,0 +1,148 @@
+"""A resumed import neither skips nor repeats a row after its input or its cluster has changed."""
+
+import json
+import os
+import shutil
+import subprocess
+
+import numpy as np
+import pytest
+
+from support.cluster import BINARY_PATH, Cluster
+from support.commands import Importer, create_rows
+
+IDS = list(range(6))
+ARGUMENTS = ["rows.parquet", "--blob-from=image=path", "--blob-root=images", "--chunk-size=1"]
+
+
+@pytest.fixture
+def importer(cluster, client, table_name, tmp_path):
+    return Importer(cluster, client, table_name, tmp_path)
+
+
+def interrupt_import(importer, *options):
+    """Commit all rows but the last, and return the table."""
+    importer.write_parquet("rows.parquet", create_rows(IDS, path=list(map(str, IDS))))
+    for row_id in IDS[:-1]:
+        importer.write_text(f"images/{row_id}", "image")
+    message = importer.run_command(
+        "import", importer.table_name, *ARGUMENTS, *options, expected_status=1
+    )
+    assert "committed 5 rows" in message
+    importer.write_text(f"images/{IDS[-1]}", "image")
+    return importer.client.open_table(importer.table_name)
+
+
+def rewrite_progress(tmp_path, convert_events):
+    [path] = tmp_path.glob("state/pinrank/imports/*")
+    events = convert_events(list(map(json.loads, path.read_text().splitlines())))
+    path.write_text("".join(json.dumps(event, separators=(",", ":")) + "\n" for event in events))
+
+
+def assert_restart_is_needed(importer, expected_message):
+    table = importer.client.open_table(importer.table_name)
+    row_count = table.count_rows()
+    message = importer.run_command("import", table.name, *ARGUMENTS, expected_status=1)
+    assert expected_message in message
+    assert table.count_rows() == row_count
+    assert importer.import_rows(*ARGUMENTS, "--restart")["id"].to_pylist()[-len(IDS) :] == IDS
+
+
+@pytest.mark.parametrize("copy_function", [shutil.copy2, shutil.copy])
+def test_input_at_another_path_is_not_written_again(importer, tmp_path, copy_function):
+    interrupt_import(importer).delete([1])
+    shutil.copytree(importer.directory, tmp_path / "moved", copy_function=copy_function)
+    importer.directory = tmp_path / "moved"
+    assert_restart_is_needed(importer, "an unfinished import read as")
+    assert list(tmp_path.glob("state/pinrank/imports/*")) == []
+
+
+def import_across_cluster_restore(tmp_path, change_table):
+    data_directory, copy_directory = tmp_path / "cluster", tmp_path / "copy"
+    with Cluster(data_directory, node_count=1) as cluster:
+        importer = Importer(cluster, cluster.connect_client(), "photos", tmp_path)
+        importer.run_command("table", "create", "photos", "--dimension=2", "--blob-column=image")
+
+        def copy_stopped_cluster(source, destination):
+            cluster.kill_processes()
+            shutil.rmtree(destination, ignore_errors=True)
+            shutil.copytree(source, destination, symlinks=True)
+            cluster.start_processes()
+            importer.client = cluster.connect_client()
+            importer.environment |= cluster.get_environment()
+
+        copy_stopped_cluster(data_directory, copy_directory)
+        interrupt_import(importer)
+        copy_stopped_cluster(copy_directory, data_directory)
+        change_table(importer.client.open_table("photos"))
+        assert_restart_is_needed(importer, "restore of the cluster")
+
+
+@pytest.mark.parametrize("write_count", [0, 20])
+def test_chunks_that_a_restore_of_the_cluster_lost_are_not_skipped(tmp_path, write_count):
+    def write_other_rows(table):
+        for index in range(write_count):
+            table.upsert(create_rows([-1 - index]))
+
+    import_across_cluster_restore(tmp_path, write_other_rows)
+
+
+def test_import_that_cannot_print_its_result_keeps_its_progress(importer):
+    table = interrupt_import(importer)
+    with open("/dev/full", "w") as output:
+        command = [BINARY_PATH, "import", table.name, *ARGUMENTS]
+        status = subprocess.call(
+            command, env=importer.environment, cwd=importer.directory, stdout=output
+        )
+    assert status == 1
+    table.delete([0])
+    assert importer.import_rows(*ARGUMENTS)["id"].to_pylist() == IDS[1:]
+
+
+def test_progress_file_of_format_1_is_resumed(importer, tmp_path):
+    def convert_events(events):
+        yield events[0] | {"format_version": 1}
+        for event in events[1:]:
+            event.get("chunk", {}).pop("content_hash", None)
+            if event["event"] != "commit":
+                yield event
+
+    interrupt_import(importer).delete([0])
+    rewrite_progress(tmp_path, convert_events)
+    assert importer.import_rows(*ARGUMENTS)["id"].to_pylist() == IDS[1:]
+
+
+def test_import_that_declares_the_type_of_its_vectors_is_resumed(importer):
+    option = "--column=embedding=List(Float32)"
+    interrupt_import(importer, option).delete([0])
+    assert importer.import_rows(*ARGUMENTS, option)["id"].to_pylist() == IDS[1:]
+
+
+@pytest.mark.parametrize("name", ["rows.csv", "vectors.npy"])
+def test_replaced_file_with_the_same_size_and_time_is_refused(importer, name):
+    importer.write_text("rows.csv", "id,path\n0,0\n1,1")
+    importer.write_text("images/0", "image")
+    np.save(importer.create_path("vectors.npy"), np.ones((2, 2), np.int8))
+    command = ["import", importer.table_name, "rows.csv", "vectors.npy", *ARGUMENTS[1:]]
+    assert "committed 1 rows" in importer.run_command(*command, expected_status=1)
+    importer.write_text("images/1", "image")
+    path = importer.directory / name
+    status = path.stat()
+    path.write_bytes(path.read_bytes()[:-1] + b"0")
+    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+    assert "changed since" in importer.run_command(*command, expected_status=1)
+
+
+def test_omitted_key_does_not_erase_a_value_that_was_written_before_the_resume(importer):
+    rows = create_rows([0, 1], path=["0", "1"]).to_pylist()
+    importer.write_text("rows.json", json.dumps([rows[0] | {"rights": "cleared"}, rows[1]]))
+    importer.write_text("images/0", "image")
+    command = ["import", importer.table_name, "rows.json", *ARGUMENTS[1:]]
+    assert "committed 1 rows" in importer.run_command(*command, expected_status=1)
+    importer.write_text("images/1", "image")
+    table = importer.client.open_table(importer.table_name)
+    table.delete([0])
+    table.upsert(create_rows([1], rights=["revoked"]))
+    assert "--omitted-as-null" in importer.run_command(*command, expected_status=1)
+    assert table.delete(where="rights = 'revoked'").row_count == 1
+    assert importer.import_rows(*command[2:])["id"].to_pylist() == [1]
