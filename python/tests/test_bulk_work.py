@@ -86,3 +86,12 @@ def test_a_paused_worker_fails_neither_a_load_nor_a_purge(cluster, client):
         table.compact(purge=True)
     assert get_uploaded_bytes(cluster, COORDINATOR) > BLOB_BYTES * 1.99
     assert_rows_equal(read_rows(table), ROWS[1:])
+
+
+def test_large_create_has_the_retention_of_the_coordinator(cluster, client):
+    cluster.kill_node(WORKER)
+    cluster.nodes[WORKER]["command"].append("--retain-seconds=1")
+    cluster.start_node(WORKER)
+    expected = create_table(client, "small", ROWS[:1]).describe()["retention"]
+    assert create_table(client, "large", ROWS).describe()["retention"] == expected
+    assert get_uploaded_bytes(cluster, WORKER) >= BLOB_BYTES

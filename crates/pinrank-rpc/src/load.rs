@@ -1,5 +1,6 @@
-//! The call by which a client finds a fetch worker for a large write.
+//! The calls by which a client finds the table of a write, and a fetch worker for a large one.
 
+use pinrank_core::TableId;
 use serde::{Deserialize, Serialize};
 
 use crate::{Request, Role};
@@ -13,4 +14,18 @@ impl Request for SampleWorkers {
     const ROLE: Role = Role::Write;
     /// Their addresses.
     type Response = Vec<String>;
+}
+
+/// Asks a coordinator or a fetch worker for the ID of the table that has a name. The read is
+/// linearizable.
+#[derive(Serialize, Deserialize)]
+pub struct ResolveTable {
+    /// The table's name.
+    pub table: String,
+}
+
+impl Request for ResolveTable {
+    const METHOD: &'static str = "resolve_table";
+    const ROLE: Role = Role::Read;
+    type Response = TableId;
 }

@@ -13,6 +13,7 @@ mod metrics;
 mod patch;
 mod retention;
 mod segment;
+mod selector;
 mod shared_read;
 mod snapshot;
 mod tables;
@@ -39,5 +40,6 @@ pub use segment::{
     write_segment,
 };
 use segment::{MAX_SEGMENT_BYTES, MAX_SEGMENT_ROWS, decode_handles, encode_handles};
+pub use selector::TableSelector;
 pub use snapshot::{HeadSnapshots, SegmentEntry, Snapshot, VersionSummary};
 pub use tables::Tables;

@@ -1,13 +1,13 @@
 //! The retention rule, which decides the versions that are readable without a lease or a tag.
 
 use futures::TryStreamExt;
-use pinrank_catalog::ClusterClock;
+use pinrank_catalog::{ClusterClock, KeyValue};
 use pinrank_core::api::{RestoreInfo, Retention, VersionInfo};
 use pinrank_core::{Error, Result, TableId};
 
-use crate::Tables;
 use crate::keys::{TableKeys, parse_key_suffix};
 use crate::log::{LogRecord, TableLog, TableState, VersionRecord};
+use crate::{TableSelector, Tables};
 
 pub(crate) fn validate_retention(retention: Retention) -> Result<()> {
     if retention.versions == 0 {
@@ -22,21 +22,23 @@ impl Tables {
         Ok(self.open_log(table_id).read_state().await?.0.retention)
     }
 
-    /// Changes the given fields of the retention rule of table `name`, and returns the new rule.
+    /// Changes the given fields of the retention rule of `table`, and returns the new rule.
     pub async fn set_retention(
         &self,
-        name: &str,
+        table: impl Into<TableSelector<'_>>,
         versions: Option<u64>,
         seconds: Option<u64>,
     ) -> Result<Retention> {
-        let log = self.open_log(self.read_head(name).await?.table_id);
+        let log = self.open_log(self.read_selected_head(table.into()).await?.table_id);
         loop {
             let (mut state, revision) = log.read_state().await?;
             state.retention.versions = versions.unwrap_or(state.retention.versions);
             state.retention.seconds = seconds.unwrap_or(state.retention.seconds);
             validate_retention(state.retention)?;
             let transaction = log.create_state_update(&state, revision);
-            if self.catalog().transact_idempotent(transaction).await?.succeeded {
+            let has_rule =
+                |entry: &KeyValue| Ok(entry.decode::<TableState>()?.retention == state.retention);
+            if self.commit_state_update(transaction, &log.keys.state_key(), has_rule).await? {
                 return Ok(state.retention);
             }
         }

@@ -3,20 +3,21 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use pinrank_catalog::{Catalog, ClusterClock, Operation, encode_value};
+use pinrank_catalog::{Catalog, ClusterClock, KeyValue, Operation, Transaction, encode_value};
 use pinrank_core::{Error, ErrorCode, Result, SnapshotId, TableId};
 use pinrank_storage::Storage;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 use crate::bars::BarFileCache;
+use crate::commit::mark_outcome_unknown;
 use crate::gc::{Collectors, LiveFileCache};
 use crate::keys::{HEAD_PREFIX, TableKeys, format_head_key, parse_key_suffix};
 use crate::lease::{LeaseCache, RangeLeases};
 use crate::log::{TableLog, TableState};
 use crate::shared_read::SharedReader;
 use crate::snapshot::OpenTables;
-use crate::{PatchFiles, Snapshot};
+use crate::{PatchFiles, Snapshot, TableSelector};
 
 /// How long a node keeps the watch and the range lease of a table that it does not use.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -157,15 +158,21 @@ impl Tables {
     }
 
     /// Like [`Self::drop_table`], but refuses a table that has a tag unless `drop_tags` is set.
-    pub async fn drop_table_if(&self, name: &str, drop_tags: bool) -> Result<TableId> {
-        let log = self.open_log(self.read_head(name).await?.table_id);
-        loop {
-            let (state, revision) = match log.read_state().await {
-                Err(error) if error.code == ErrorCode::NotFound => break,
-                result => result?,
-            };
+    pub async fn drop_table_if(
+        &self,
+        table: impl Into<TableSelector<'_>>,
+        drop_tags: bool,
+    ) -> Result<TableId> {
+        let table @ TableSelector { name, .. } = table.into();
+        let log = self.open_log(self.read_selected_head(table).await?.table_id);
+        let mut stored_state = self.catalog().get(&log.keys.state_key()).await?;
+        while let Some(entry) = stored_state {
+            let (state, revision) = (entry.decode::<TableState>()?, entry.mod_revision);
+            if state.is_dropped() {
+                break;
+            }
             // A new tag rewrites the state, so none can appear between this check and the drop.
-            if !drop_tags && let tags @ [first, ..] = &self.list_tags(name).await?[..] {
+            if !drop_tags && let tags @ [first, ..] = &self.read_tags(log.table_id()).await?[..] {
                 return Err(Error::conflict(format!(
                     "table '{name}' has {} tags, such as '{}'; delete them, or confirm with drop_tags",
                     tags.len(),
@@ -180,9 +187,14 @@ impl Tables {
                 Operation::delete(format_head_key(name)?),
                 Operation::delete_prefix(log.keys.protection_prefix()),
             ]);
-            if self.catalog().transact_idempotent(transaction).await?.succeeded {
+            // The comparison also fails after an earlier attempt has succeeded. The same reply must
+            // show that, because a separate read could fail with an error that denies the drop.
+            transaction.failure.push(Operation::get(log.keys.state_key()));
+            let result = self.catalog().transact_idempotent(transaction).await?;
+            if result.succeeded {
                 break;
             }
+            stored_state = result.get_entry(0).cloned();
         }
         let tables = self.clone();
         self.spawn_task(async move {
@@ -191,6 +203,30 @@ impl Tables {
             }
         });
         Ok(log.table_id())
+    }
+
+    /// Runs `transaction`, which compares and rewrites a table's state, and returns whether it was
+    /// applied. After false, the caller may prepare another one without repeating the effect.
+    ///
+    /// After a lost reply, `has_effect` must recognize the effect in the entry of `key`. Otherwise
+    /// the outcome is `COMMIT_UNKNOWN`, because a later call may have reversed the effect.
+    pub(crate) async fn commit_state_update(
+        &self,
+        transaction: Transaction,
+        key: &str,
+        has_effect: impl FnOnce(&KeyValue) -> Result<bool>,
+    ) -> Result<bool> {
+        let unknown_outcome = match self.catalog().transact(transaction.clone()).await {
+            Err(error) if error.code == ErrorCode::CommitUnknown => error,
+            result => return Ok(result?.succeeded),
+        };
+        let repeat =
+            self.catalog().transact_idempotent(transaction.with_failure([Operation::get(key)]));
+        let result = repeat.await.map_err(mark_outcome_unknown)?;
+        match result.succeeded || result.get_entry(0).map(has_effect) == Some(Ok(true)) {
+            true => Ok(true),
+            false => Err(unknown_outcome),
+        }
     }
 
     pub(crate) fn open_log(&self, table_id: TableId) -> TableLog {

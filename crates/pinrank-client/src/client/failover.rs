@@ -141,7 +141,7 @@ impl CoordinatorSet {
         Some(self.balancer.lock().choose_coordinator(&pending_counts))
     }
 
-    fn find_index(&self, coordinator: &Arc<Coordinator>) -> Option<usize> {
+    pub fn find_index(&self, coordinator: &Arc<Coordinator>) -> Option<usize> {
         self.coordinators.iter().position(|other| Arc::ptr_eq(other, coordinator))
     }
 

@@ -1,6 +1,7 @@
 //! Flight calls: actions and schemas.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use arrow::datatypes::{Schema, SchemaRef};
 use arrow_flight::flight_service_client::FlightServiceClient;
@@ -10,6 +11,7 @@ use pinrank_core::api::{
 };
 use pinrank_core::{Error, ErrorCode, Result};
 use pinrank_rpc::grpc::convert_from_status;
+use pinrank_rpc::load::ResolveTable;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tonic::transport::Channel;
@@ -20,9 +22,13 @@ use super::abandonment::{Call, await_with_cleanup};
 use super::coordinator::Coordinator;
 use super::failover::CallKind;
 
+/// Resolving a name takes one catalog read, which fails sooner by itself.
+const RESOLVE_TIMEOUT: Duration = Duration::from_secs(10);
+
 impl Client {
     /// Performs an action on any coordinator. If the action takes a `request_id` and has none, it
-    /// gets a random one, so that a retry cannot apply it twice.
+    /// gets a random one, so that a retry cannot apply it twice. An action that changes a table
+    /// reaches only the table that has the name during the call.
     pub async fn call_action<A: Action>(&self, action: &A) -> Result<A::Output> {
         let body = serde_json::to_value(action).map_err(Error::invalid_argument)?;
         self.call_action_by_name(A::NAME, body).await
@@ -43,6 +49,10 @@ impl Client {
         if matches!(kind, CallKind::Write) && body.is_object() && body["request_id"].is_null() {
             body["request_id"] = generate_request_id().into();
         }
+        let first_node = match kind {
+            CallKind::Idempotent => None,
+            _ => self.add_table_id(&mut body, None).await?,
+        };
         let action = &arrow_flight::Action::new(name, encode_json(&body)?);
         let attempt = |channel| async move {
             let (mut flight, request) =
@@ -52,7 +62,32 @@ impl Client {
                 |call| (name == PinSnapshot::NAME).then(|| self.release_abandoned_pin(call));
             await_with_cleanup(Box::pin(call), clean_up).await
         };
-        decode_result(&self.call_flight(kind, None, attempt).await?.body)
+        decode_result(&self.call_flight(kind, first_node, attempt).await?.body)
+    }
+
+    /// Sets the `table_id` of a `body` that names a table, by asking `worker` or any coordinator.
+    /// An abandoned attempt can arrive at any later time, when another table may have the name.
+    /// The ID is not cached, because a later call must reach the table that then has the name.
+    ///
+    /// Returns the node that answered. The call continues there, so that it takes one turn in the
+    /// rotation over the coordinators.
+    pub(super) async fn add_table_id(
+        &self,
+        body: &mut serde_json::Value,
+        worker: Option<&Arc<Coordinator>>,
+    ) -> Result<Option<Arc<Coordinator>>> {
+        // Only the caller knows which table a `base_version` belongs to.
+        let needs_id = body["table_id"].is_null() && body["base_version"].is_null();
+        let Some(name) = body["table"].as_str().filter(|_| needs_id) else { return Ok(None) };
+        let request = &ResolveTable { table: name.to_owned() };
+        let attempt = |node: Arc<Coordinator>| async move {
+            Ok((node.rpc_client.call(&node.address, request, RESOLVE_TIMEOUT).await?, node))
+        };
+        let with_worker = worker.map(|worker| self.coordinators.add_worker(worker.clone()));
+        let nodes = with_worker.as_ref().unwrap_or(&self.coordinators);
+        let (table_id, node) = nodes.call_any(CallKind::Idempotent, worker, attempt).await?;
+        body["table_id"] = table_id.to_string().into();
+        Ok(Some(node))
     }
 
     fn release_abandoned_pin(&self, call: Call<Result<arrow_flight::Result, Status>>) -> Call<()> {
@@ -76,11 +111,11 @@ impl Client {
         Ok(Arc::new(Schema::try_from(result)?))
     }
 
-    /// Makes a Flight call on any coordinator, after `worker` if there is one.
+    /// Makes a Flight call on any coordinator, after `first_node`, which may be a fetch worker.
     pub(super) async fn call_flight<T, F: Future<Output = Result<T, Status>>>(
         &self,
         kind: CallKind<'_>,
-        worker: Option<Arc<Coordinator>>,
+        first_node: Option<Arc<Coordinator>>,
         attempt: impl Fn(Channel) -> F,
     ) -> Result<T> {
         let attempt = |coordinator: Arc<Coordinator>| {
@@ -91,23 +126,28 @@ impl Client {
             });
             async move { call.await.map_err(|status| convert_failure(status, &coordinator, kind)) }
         };
-        if let Some(worker) = worker {
+        if let Some(worker) = &first_node
+            && self.coordinators.find_index(worker).is_none()
+        {
             return self
                 .coordinators
                 .add_worker(worker.clone())
-                .call_any(kind, Some(&worker), attempt)
+                .call_any(kind, Some(worker), attempt)
                 .await;
         }
         let preferred = match kind {
-            CallKind::AtMostOnce => Some(self.find_serving_coordinator().await?),
-            _ => None,
+            CallKind::AtMostOnce => Some(self.find_serving_coordinator(first_node.as_ref()).await?),
+            _ => first_node,
         };
         self.coordinators.call_any(kind, preferred.as_ref(), attempt).await
     }
 
     /// Returns a coordinator that has just answered a Flight call. A node refuses calls for a while
     /// before it closes its connections, so a graceful shutdown cannot lose the next call's reply.
-    async fn find_serving_coordinator(&self) -> Result<Arc<Coordinator>> {
+    async fn find_serving_coordinator(
+        &self,
+        preferred: Option<&Arc<Coordinator>>,
+    ) -> Result<Arc<Coordinator>> {
         let kind = CallKind::Idempotent;
         let attempt = |coordinator: Arc<Coordinator>| async move {
             let mut flight = create_flight_client(coordinator.get_channel());
@@ -118,7 +158,7 @@ impl Client {
             call.await.map_err(|status| convert_failure(status, &coordinator, kind))?;
             Ok(coordinator)
         };
-        self.coordinators.call_any(kind, None, attempt).await
+        self.coordinators.call_any(kind, preferred, attempt).await
     }
 
     pub(super) fn create_request<T>(&self, message: T) -> tonic::Request<T> {

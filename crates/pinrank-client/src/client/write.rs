@@ -127,10 +127,18 @@ impl Client {
         };
         request_id.get_or_insert_with(generate_request_id);
         data.buffer_prefix().await?;
-        let worker = if data.is_direct() { self.choose_load_target().await } else { None };
+        let mut first_node = if data.is_direct() { self.choose_load_target().await } else { None };
+        let mut body = serde_json::to_value(&command).map_err(Error::invalid_argument)?;
+        match command {
+            WriteCommand::Create(_) => {}
+            _ => {
+                let node = self.add_table_id(&mut body, first_node.as_ref()).await?;
+                first_node = first_node.or(node);
+            }
+        }
         let is_small = data.is_small();
         let source = &Arc::new(MessageSource {
-            descriptor: FlightDescriptor::new_cmd(encode_json(&command)?),
+            descriptor: FlightDescriptor::new_cmd(encode_json(&body)?),
             schema: data.schema,
             batches: data.batches,
             remainder: data.remainder.map(|remainder| Mutex::new(Some(remainder))),
@@ -146,7 +154,7 @@ impl Client {
         let can_replay = || source.can_replay();
         let kind =
             if is_small { CallKind::BufferedWrite } else { CallKind::StreamedWrite(&can_replay) };
-        let outcome = self.call_flight(kind, worker, attempt).await;
+        let outcome = self.call_flight(kind, first_node, attempt).await;
         match (outcome, input_error.into_inner().get()) {
             (_, Some(error)) => Err(error.clone()),
             (outcome, None) => decode_result(&outcome?.app_metadata),

@@ -6,10 +6,10 @@ mod snapshot;
 
 use arrow::datatypes::SchemaRef;
 use pinrank_core::api::{
-    Acknowledgment, CreateTable, Delete, DescribeTable, ListTakedowns, PinSnapshot, ReadRequest,
-    RowSelector, TableDescription, TakedownList, Update, WriteCommand, WriteRows,
+    Acknowledgment, Action, CreateTable, Delete, DescribeTable, ListTakedowns, PinSnapshot,
+    ReadRequest, RowSelector, TableDescription, TakedownList, Update, WriteCommand, WriteRows,
 };
-use pinrank_core::{Error, Result};
+use pinrank_core::{Error, Result, TableId};
 use serde_json::{Map, Value};
 
 pub use self::partition::Partition;
@@ -61,6 +61,14 @@ impl Table {
         Self { reader: Reader { client, request } }
     }
 
+    /// Returns a handle whose calls fail with `NOT_FOUND` unless the table has `table_id`. Use it
+    /// with a version from an earlier read, because a re-created table reuses version numbers.
+    pub fn with_table_id(&self, table_id: TableId) -> Self {
+        let mut table = self.clone();
+        table.reader.request.table_id = Some(table_id);
+        table
+    }
+
     /// Returns the table's name.
     pub fn name(&self) -> &str {
         &self.request.table
@@ -68,9 +76,7 @@ impl Table {
 
     /// Describes the latest version.
     pub async fn describe(&self) -> Result<TableDescription> {
-        self.client
-            .call_action(&DescribeTable { table: self.name().to_owned(), version: None })
-            .await
+        self.call_action(&DescribeTable { table: self.name().to_owned(), version: None }).await
     }
 
     /// Returns the Arrow schema of the latest version.
@@ -80,13 +86,15 @@ impl Table {
 
     /// Inserts rows, replacing those with equal IDs, in one commit.
     pub async fn upsert(&self, data: impl Into<WriteData>) -> Result<Acknowledgment> {
-        let write = WriteRows { table: self.name().to_owned(), ..WriteRows::default() };
+        let (table, table_id) = (self.name().to_owned(), self.request.table_id);
+        let write = WriteRows { table, table_id, ..WriteRows::default() };
         self.client.write_rows(WriteCommand::Upsert(write), data.into()).await
     }
 
     /// Sets the columns of `data` in the rows with its IDs, in one commit.
     pub async fn merge(&self, data: impl Into<WriteData>) -> Result<Acknowledgment> {
-        let write = WriteRows { table: self.name().to_owned(), ..WriteRows::default() };
+        let (table, table_id) = (self.name().to_owned(), self.request.table_id);
+        let write = WriteRows { table, table_id, ..WriteRows::default() };
         self.client.write_rows(WriteCommand::Merge(write), data.into()).await
     }
 
@@ -97,34 +105,32 @@ impl Table {
         rows: RowSelector,
     ) -> Result<Acknowledgment> {
         let ((ids, filter), table) = (rows.into_fields(), self.name().to_owned());
-        self.client
-            .call_action(&Update {
-                table,
-                ids,
-                filter,
-                values,
-                request_id: None,
-                base_version: None,
-                table_id: None,
-                dry_run: false,
-            })
-            .await
+        self.call_action(&Update {
+            table,
+            ids,
+            filter,
+            values,
+            request_id: None,
+            base_version: None,
+            table_id: None,
+            dry_run: false,
+        })
+        .await
     }
 
     /// Deletes the selected rows.
     pub async fn delete(&self, rows: RowSelector) -> Result<Acknowledgment> {
         let ((ids, filter), table) = (rows.into_fields(), self.name().to_owned());
-        self.client
-            .call_action(&Delete {
-                table,
-                ids,
-                filter,
-                request_id: None,
-                base_version: None,
-                table_id: None,
-                dry_run: false,
-            })
-            .await
+        self.call_action(&Delete {
+            table,
+            ids,
+            filter,
+            request_id: None,
+            base_version: None,
+            table_id: None,
+            dry_run: false,
+        })
+        .await
     }
 
     /// Lists all barred IDs, or those among `ids`, by reading every page. The result has each ID
@@ -133,7 +139,7 @@ impl Table {
         let mut action = ListTakedowns { table: self.name().to_owned(), ids, page_token: None };
         let mut list = TakedownList { id_count: 0, takedowns: Vec::new(), next_page_token: None };
         loop {
-            let page = self.client.call_action(&action).await?;
+            let page = self.call_action(&action).await?;
             if action.page_token.is_none() {
                 check_first_page(&page)?;
             }
@@ -164,7 +170,15 @@ impl Table {
     pub async fn pin_with(&self, options: PinOptions) -> Result<Snapshot> {
         let PinOptions { version, tag, ttl_seconds } = options;
         let action = PinSnapshot { table: self.name().to_owned(), version, tag, ttl_seconds };
-        Ok(Snapshot::new(self.client.clone(), self.client.call_action(&action).await?))
+        Ok(Snapshot::new(self.client.clone(), self.call_action(&action).await?))
+    }
+
+    async fn call_action<A: Action>(&self, action: &A) -> Result<A::Output> {
+        let mut body = serde_json::to_value(action).map_err(Error::invalid_argument)?;
+        if let Some(table_id) = self.request.table_id {
+            body["table_id"] = table_id.to_string().into();
+        }
+        self.client.call_action_by_name(A::NAME, body).await
     }
 }
 

@@ -51,7 +51,7 @@ pub enum RetrySafety {
     Expensive,
     /// A repeat with the same `request_id` returns the first acknowledgment.
     Deduplicated,
-    /// A repeat could fail or have a second effect.
+    /// A repeat could fail, have a second effect, or reverse a later call.
     AtMostOnce,
 }
 
@@ -381,13 +381,13 @@ define_actions! {
     "get_cluster_status", Read, Idempotent: GetClusterStatus {} -> Value;
 
     /// Moves a fetch worker's files to the other workers.
-    "drain_node", Admin, Idempotent: DrainNode {
+    "drain_node", Admin, AtMostOnce: DrainNode {
         /// The node.
         pub node_id: NodeId,
     } -> Empty;
 
     /// Lets a draining or drained fetch worker hold files again.
-    "cancel_drain", Admin, Idempotent: CancelDrain {
+    "cancel_drain", Admin, AtMostOnce: CancelDrain {
         /// The node.
         pub node_id: NodeId,
     } -> Empty;

@@ -29,14 +29,25 @@ pub fn parse_json_with_limit<T: DeserializeOwned>(
     bytes: &[u8],
     max_bytes: usize,
 ) -> Result<T> {
+    parse_json_with_seed(subject, bytes, max_bytes, std::marker::PhantomData)
+}
+
+pub(super) fn parse_json_with_seed<'de, S: de::DeserializeSeed<'de>>(
+    subject: &str,
+    bytes: &'de [u8],
+    max_bytes: usize,
+    seed: S,
+) -> Result<S::Value> {
     if bytes.len() > max_bytes {
         return Err(Error::invalid_argument(format!(
             "{subject} has {} bytes; the limit is {max_bytes}",
             bytes.len()
         )));
     }
+    let mut parser = serde_json::Deserializer::from_slice(bytes);
     // The parser's message can quote the input, and an error must fit in a gRPC header.
-    serde_json::from_slice(bytes)
+    seed.deserialize(&mut parser)
+        .and_then(|value| parser.end().map(|()| value))
         .map_err(|error| Error::invalid_argument(format!("{subject}: {:.500}", error.to_string())))
 }
 

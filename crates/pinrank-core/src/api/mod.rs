@@ -2,6 +2,7 @@
 
 mod acknowledgment;
 mod actions;
+mod call_fields;
 mod encoding;
 mod erasure;
 mod read;
@@ -9,6 +10,7 @@ mod results;
 
 pub use acknowledgment::*;
 pub use actions::*;
+pub use call_fields::parse_json_with_field;
 pub use encoding::{MAX_JSON_TREE_BYTES, parse_json, parse_json_with_limit};
 pub use erasure::*;
 pub use read::{MAX_K, MAX_QUERY_COUNT, MAX_REQUEST_BYTES, MAX_RESULT_ROWS, ReadRequest};

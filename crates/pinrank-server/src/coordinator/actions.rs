@@ -6,7 +6,7 @@ use arrow::datatypes::Field;
 use pinrank_core::api::*;
 use pinrank_core::{Error, ErrorCode, Result};
 use pinrank_rpc::Caller;
-use pinrank_table::{MAX_LEASE_TTL, SnapshotSelector};
+use pinrank_table::{MAX_LEASE_TTL, SnapshotSelector, TableSelector};
 
 use super::read::create_selector;
 use super::{Coordinator, metrics};
@@ -25,12 +25,25 @@ impl Coordinator {
         let (context, tables, writer) = (&*self.context, &self.context.tables, &self.writer);
         let body = if body.is_empty() { b"{}" } else { body };
 
+        // With `in $table`, the body may have a `table_id` although its type has no such field.
+        macro_rules! parse_body {
+            ($action:ident, $binding:pat) => {
+                let $binding: $action = parse_json(name, body)?;
+            };
+            ($action:ident, $binding:pat, $table:ident) => {
+                let (action, table_id): ($action, _) =
+                    parse_json_with_field(name, body, MAX_REQUEST_BYTES, "table_id")?;
+                let $table = TableSelector { name: &action.table.clone(), table_id };
+                let $binding = action;
+            };
+        }
+
         macro_rules! dispatch {
-            ($($action:ident($binding:pat $(, $caller:ident)?) => $output:expr,)*) => {
+            ($($action:ident($binding:pat $(, $caller:ident)?) $(in $table:ident)? => $output:expr,)*) => {
                 match name {
                     $($action::NAME => {
                         let caller = context.authenticator.authorize_header(authorization, $action::ROLE)?;
-                        let $binding: $action = parse_json(name, body)?;
+                        parse_body!($action, $binding $(, $table)?);
                         if name != ListTables::NAME {
                             self.check_action_scope(&caller, body).await?;
                         }
@@ -49,31 +62,31 @@ impl Coordinator {
             Update(action) => writer.update(action).await,
             Merge(action) => self.merge_json_rows(action).await,
             TakeDown(action) => writer.take_down(action).await,
-            LiftTakedown(action) => writer.lift_takedown(action).await,
-            ListTakedowns(action) => self.list_takedowns(action).await,
+            LiftTakedown(action) in table => writer.lift_takedown(action, table.table_id).await,
+            ListTakedowns(action) in table => self.list_takedowns(table, action).await,
             RestoreVersion(action) => writer.restore_version(action).await,
             AddColumns(action) => writer.add_columns(action).await,
-            Compact(action) => Ok(Compacted { version: writer.compact(&action.table, action.purge).await? }),
-            Erase(action) => writer.start_erasure(action).await,
+            Compact(action) in table => Ok(Compacted { version: writer.compact(table, action.purge).await? }),
+            Erase(action) in table => writer.start_erasure(action, table.table_id).await,
             DescribeErasure(action) => tables.describe_erasure(&action.table, &action.erasure_id).await,
             ListErasures(action) => Ok(ErasureList { erasures: tables.list_erasures(&action.table).await? }),
-            CollectGarbage(action) => tables.collect_garbage(&action.table).await,
+            CollectGarbage(_) in table => tables.collect_garbage(table).await,
 
-            PinSnapshot(action, caller) => self.pin_snapshot(action, caller).await,
             RenewLease(action, caller) => tables.renew_lease_within(action.lease, self.get_max_lease_age(caller)).await.map(|()| Empty {}),
+            PinSnapshot(action, caller) in table => self.pin_snapshot(table, action, caller).await,
             ReleaseLease(action, caller) => self.release_lease(action, caller).await,
             DescribeLease(action) => tables.check_lease(action.lease).await,
             ListLeases(action, caller) => self.list_leases(action, caller).await,
 
-            DescribeTable(action) => self.describe_table(action).await,
+            DescribeTable(action) in table => self.describe_table(table, action).await,
             ListTables(_, caller) => self.list_tables(caller).await,
             ListVersions(action) => Ok(VersionList { versions: tables.list_versions(&action.table).await? }),
-            DropTable(action) => tables.drop_table_if(&action.table, action.drop_tags).await.map(|_| Empty {}),
-            SetRetention(action) => tables.set_retention(&action.table, action.versions, action.seconds).await,
+            DropTable(action) in table => tables.drop_table_if(table, action.drop_tags).await.map(|_| Empty {}),
+            SetRetention(action) in table => tables.set_retention(table, action.versions, action.seconds).await,
 
-            CreateTag(action) => tables.create_tag(&action.table, &action.tag, action.version).await,
+            CreateTag(action) in table => tables.create_tag(table, &action.tag, action.version).await,
             ListTags(action) => Ok(TagList { tags: tables.list_tags(&action.table).await? }),
-            DeleteTag(action) => tables.delete_tag(&action.table, &action.tag).await.map(|()| Empty {}),
+            DeleteTag(action) in table => tables.delete_tag(table, &action.tag).await.map(|()| Empty {}),
 
             GetClusterStatus(_) => status::get_cluster_status(context).await,
             DrainNode(action) => status::drain_node(context, action.node_id).await.map(|()| Empty {}),
@@ -85,7 +98,12 @@ impl Coordinator {
         }
     }
 
-    async fn pin_snapshot(&self, action: PinSnapshot, caller: &Caller) -> Result<PinnedSnapshot> {
+    async fn pin_snapshot(
+        &self,
+        table: TableSelector<'_>,
+        action: PinSnapshot,
+        caller: &Caller,
+    ) -> Result<PinnedSnapshot> {
         let tables = &self.context.tables;
         let max_seconds = self.max_lease_age.as_secs();
         if let Some(seconds) = action.ttl_seconds
@@ -96,8 +114,8 @@ impl Coordinator {
                 "ttl_seconds is {seconds}, but a lease below role admin ends after {max_seconds} s"
             )));
         }
-        let pin =
-            tables.pin(&action.table, create_selector(action.version, action.tag, None)?).await?;
+        let selector = create_selector(action.version, action.tag, None)?;
+        let pin = tables.pin_selected_table(table, selector).await?;
         let ttl = Duration::from_secs(action.ttl_seconds.unwrap_or(DEFAULT_LEASE_TTL_SECONDS));
         tables.grant_lease_to(Some(self.create_applicant(caller, false)), &pin, ttl).await
     }
@@ -125,10 +143,14 @@ impl Coordinator {
         Ok(TableList { tables: names.filter(|name| caller.limits.includes_table(name)).collect() })
     }
 
-    async fn describe_table(&self, action: DescribeTable) -> Result<TableDescription> {
+    async fn describe_table(
+        &self,
+        table: TableSelector<'_>,
+        action: DescribeTable,
+    ) -> Result<TableDescription> {
         let tables = &self.context.tables;
         let selector = action.version.map_or(SnapshotSelector::Latest, SnapshotSelector::Version);
-        let pin = tables.pin(&action.table, selector).await?;
+        let pin = tables.pin_selected_table(table, selector).await?;
         let (snapshot, schema) = (pin.snapshot(), &pin.snapshot().schema);
         let get_name = |index: &usize| schema.arrow_schema().field(*index).name().clone();
         let (retention, restores) = tokio::try_join!(

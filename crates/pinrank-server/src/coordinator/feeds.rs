@@ -10,7 +10,7 @@ use pinrank_core::api::{
 };
 use pinrank_core::blocking::run_blocking;
 use pinrank_core::{Error, Result, TableSchema, convert_value};
-use pinrank_table::{Bar, SnapshotSelector};
+use pinrank_table::{Bar, SnapshotSelector, TableSelector};
 use serde_json::{Map, Value};
 
 use super::Coordinator;
@@ -19,6 +19,9 @@ impl Coordinator {
     /// Registers what a fetch worker serves of the write path.
     pub fn add_worker_routes(&self, router: &mut pinrank_rpc::Router) {
         self.writer.add_worker_routes(router);
+        if !self.has_coordinator_role() {
+            self.add_lookup_routes(router);
+        }
     }
 
     /// Merges rows that arrive as JSON.
@@ -31,9 +34,13 @@ impl Coordinator {
             .await
     }
 
-    pub(super) async fn list_takedowns(&self, action: ListTakedowns) -> Result<TakedownList> {
+    pub(super) async fn list_takedowns(
+        &self,
+        table: TableSelector<'_>,
+        action: ListTakedowns,
+    ) -> Result<TakedownList> {
         let tables = &self.context.tables;
-        let pin = tables.pin(&action.table, SnapshotSelector::Latest).await?;
+        let pin = tables.pin_selected_table(table, SnapshotSelector::Latest).await?;
         let loaded = tables.load_bars(&pin.snapshot().bars).await?;
         run_blocking(move || {
             let bars = match action.ids {

@@ -6,6 +6,7 @@ mod feeds;
 mod metrics;
 mod read;
 mod tokens;
+mod write_lookups;
 
 use std::sync::Arc;
 use std::task::Poll;
@@ -16,7 +17,7 @@ use arrow::datatypes::Schema;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use pinrank_client::BlobFetcher;
 use pinrank_core::api::{Acknowledgment, CreateTable, Retention, WriteCommand};
-use pinrank_core::{Result, TableSchema};
+use pinrank_core::{CommitId, Result, TableSchema};
 use pinrank_rpc::{Caller, Router};
 use pinrank_table::{TableWriter, WriterContext};
 
@@ -82,6 +83,7 @@ impl Coordinator {
     pub fn add_routes(self: &Arc<Self>, router: &mut Router) {
         self.writer.add_routes(router);
         self.add_read_routes(router);
+        self.add_lookup_routes(router);
     }
 
     /// Maintains the tables for which this node is elected, assigns shards if it is elected for that,
@@ -115,8 +117,8 @@ impl Coordinator {
         let batches = batches.chain(confirmation.take(1));
         match command {
             WriteCommand::Create(definition) => {
-                metrics::observe_request("create", self.create_table(definition, schema, batches))
-                    .await
+                let creation = self.create_table(definition, None, schema, batches);
+                metrics::observe_request("create", creation).await
             }
             WriteCommand::Upsert(write) => {
                 metrics::observe_request("upsert", self.writer.upsert(write, batches)).await
@@ -130,6 +132,7 @@ impl Coordinator {
     async fn create_table(
         &self,
         definition: CreateTable,
+        call_id: Option<CommitId>,
         schema: &Schema,
         batches: impl Stream<Item = Result<RecordBatch>> + Send + Unpin,
     ) -> Result<Acknowledgment> {
@@ -159,8 +162,9 @@ impl Coordinator {
             &reference_columns,
         )?;
         let batches = stream::iter(first_batch.map(Ok)).chain(batches);
+        let retention = self.fetch_default_retention().await?;
         self.writer
-            .create_table(&table, Arc::new(schema), self.default_retention, batches, request_id)
+            .create_table(&table, Arc::new(schema), retention, batches, request_id, call_id)
             .await
     }
 }

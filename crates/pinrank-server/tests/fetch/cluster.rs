@@ -23,7 +23,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use crate::coordinator::{Plan, QUERY_COUNT, create_router};
+use crate::coordinator::{Plan, QUERY_COUNT, add_table_route, create_router};
 use crate::proxy::{Link, Proxy};
 
 const CERTIFICATE_FILE: &str = "certificate.pem";
@@ -123,6 +123,7 @@ impl Cluster {
     /// Returns the address under which clients reach the new worker.
     pub fn start_worker(&mut self, storage: Storage) -> String {
         let mut router = Router::new();
+        add_table_route(&mut router);
         pinrank_server::fetch::add_routes(&mut router, storage, get_secret(), self.clock.clone());
         let server_address = self.start_server(router);
         let proxy = Proxy::start(server_address.clone(), self.config.link.clone());

@@ -13,6 +13,7 @@ use pinrank_core::{
     BlobHandle, CommitId, CursorId, Error, GroupId, LeaseId, Result, SnapshotId, TableId,
 };
 use pinrank_rpc::Router;
+use pinrank_rpc::load::ResolveTable;
 use pinrank_rpc::plan::{
     CloseRead, KeepRead, LeaseGrant, Locations, NextBlock, OpenRead, ReadHeader, ReadSession,
     SignedHandle,
@@ -145,9 +146,14 @@ impl Plan {
 pub fn create_router(plan: &Arc<Mutex<Plan>>) -> Router {
     let [open_plan, block_plan, keep_plan, close_plan] = [(); 4].map(|()| plan.clone());
     let mut router = Router::new();
+    add_table_route(&mut router);
     router.add_with_payload(move |request, _| ready(open_plan.lock().open_read(request)));
     router.add_with_payload(move |request, _| ready(block_plan.lock().take_block(request)));
     router.add(move |KeepRead(session)| ready(keep_plan.lock().create_grant(session.lease)));
     router.add(move |request| ready(close_plan.lock().close_read(request)));
     router
+}
+
+pub fn add_table_route(router: &mut Router) {
+    router.add(|_: ResolveTable| ready(Ok(TABLE_ID)));
 }

@@ -56,7 +56,7 @@ pub enum BarEdit {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ErasureMarks {
     /// The version of the last erasure's takedown, or 0.
-    last_version: u64,
+    pub last_version: u64,
     /// The `last_version` at the last lifting. An older version may have an erased row that no bar
     /// would keep out of a restore.
     pub min_restorable_version: u64,

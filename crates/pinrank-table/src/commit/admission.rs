@@ -23,21 +23,27 @@ const STALE_COUNT_TO_EXCLUDE_UPDATES: u32 = 8;
 pub(super) struct TableAdmission {
     writes: Semaphore,
     small_updates: RwLock<()>,
+    small_takedowns: RwLock<()>,
 }
 
 /// Held from before a write's last preparation until its outcome is known.
 #[derive(Default)]
 pub(super) struct Permit<'a> {
     _writes: Option<SemaphorePermit<'a>>,
-    _shared_updates: Option<RwLockReadGuard<'a, ()>>,
+    _shared_lock: Option<RwLockReadGuard<'a, ()>>,
     _exclusive_updates: Option<RwLockWriteGuard<'a, ()>>,
+    _exclusive_takedowns: Option<RwLockWriteGuard<'a, ()>>,
     /// Whether the holder should prepare again before it enters the queue.
     pub is_exclusive: bool,
 }
 
 impl Default for TableAdmission {
     fn default() -> Self {
-        Self { writes: Semaphore::new(PERMIT_COUNT as usize), small_updates: RwLock::new(()) }
+        Self {
+            writes: Semaphore::new(PERMIT_COUNT as usize),
+            small_updates: RwLock::new(()),
+            small_takedowns: RwLock::new(()),
+        }
     }
 }
 
@@ -46,15 +52,21 @@ impl TableAdmission {
         let is_exclusive = stale_count >= STALE_COUNT_TO_EXCLUDE_WRITES;
         let permit_count = match class {
             WriteClass::SmallDelete => return Permit::default(),
+            WriteClass::SmallTakedown => {
+                return Permit {
+                    _shared_lock: Some(self.small_takedowns.read().await),
+                    ..Permit::default()
+                };
+            }
             WriteClass::SmallUpdate => {
                 return Permit {
-                    _shared_updates: Some(self.small_updates.read().await),
+                    _shared_lock: Some(self.small_updates.read().await),
                     ..Permit::default()
                 };
             }
             _ if is_exclusive => PERMIT_COUNT,
             WriteClass::SmallInput => 1,
-            WriteClass::Bulk => BULK_PERMIT_COUNT,
+            WriteClass::Restore | WriteClass::Bulk => BULK_PERMIT_COUNT,
         };
         let mut permit = Permit {
             _writes: self.writes.acquire_many(permit_count).await.ok(),
@@ -63,6 +75,9 @@ impl TableAdmission {
         };
         if stale_count >= STALE_COUNT_TO_EXCLUDE_UPDATES {
             permit._exclusive_updates = Some(self.small_updates.write().await);
+            if class == WriteClass::Restore {
+                permit._exclusive_takedowns = Some(self.small_takedowns.write().await);
+            }
         }
         permit
     }

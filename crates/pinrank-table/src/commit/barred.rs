@@ -2,12 +2,17 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use pinrank_core::Result;
+use tokio::time::timeout;
 
 use super::id_lookup::intersect_ids;
 use crate::segment::run_cpu_task;
 use crate::{Bars, Tables};
+
+/// The longest wait of a takedown for a bar file that is not in memory.
+const BAR_FILE_TIMEOUT: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(super) struct BarredIds {
@@ -21,6 +26,20 @@ pub(super) struct BarredIds {
 impl BarredIds {
     pub fn new(id_lists: Vec<Arc<[i64]>>) -> Self {
         Self { id_lists, ..Self::default() }
+    }
+
+    /// Finds the barred ones of `ids`, or none if the bar file is late. A takedown must commit while
+    /// no fetch worker answers, and barring an ID again is harmless.
+    pub async fn find_known_ids(ids: &Arc<[i64]>, bars: &Arc<Bars>, tables: &Tables) -> Self {
+        let (mut barred, bars, tables) =
+            (Self::new(vec![ids.clone()]), bars.clone(), tables.clone());
+        // The task outlives the timeout, so that the next takedown finds the file in memory.
+        let task =
+            tokio::spawn(async move { barred.prepare(&bars, &tables).await.map(|()| barred) });
+        match timeout(BAR_FILE_TIMEOUT, task).await {
+            Ok(Ok(Ok(barred))) => barred,
+            _ => Self::default(),
+        }
     }
 
     /// Moves to `bars` and returns true, unless that needs their file.

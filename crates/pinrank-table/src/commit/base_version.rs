@@ -9,16 +9,28 @@
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
-use pinrank_core::{Error, FileId, Result};
+use futures::{StreamExt, TryStreamExt, stream};
+use pinrank_core::{BlobHandle, Error, FileId, Result};
+use pinrank_storage::Storage;
 use roaring::RoaringBitmap;
 
 use super::matches::RowMatches;
 use super::{RowAddress, RowSource};
 use crate::fingerprint::hash_stored_rows;
 use crate::segment::get_ids;
-use crate::{Pin, Snapshot};
+use crate::{Pin, Snapshot, decode_handles};
 
 const ROWS_PER_READ: usize = 4096;
+const CONCURRENT_COMPARISON_COUNT: usize = 4;
+
+/// What is compared of one row.
+#[derive(Clone)]
+struct RowDigest {
+    /// It includes only the length and the checksum of a blob, which other bytes can have too.
+    hash: u64,
+    /// The blobs that are not null.
+    blobs: Vec<BlobHandle>,
+}
 
 /// Live rows of one snapshot.
 pub(super) struct RowSet {
@@ -76,12 +88,12 @@ impl RowSet {
         changes.filter(|(_, positions)| !positions.is_empty())
     }
 
-    /// Returns the hash of the values of each changed row, by ID.
+    /// Returns the digest of each changed row, by ID.
     async fn hash_changed_rows(
         &self,
         other: &Self,
         row_source: &dyn RowSource,
-    ) -> Result<HashMap<i64, u64>> {
+    ) -> Result<HashMap<i64, RowDigest>> {
         let (schema, mut addresses) = (&self.snapshot.schema, Vec::new());
         for (segment_id, positions) in self.list_changed_rows(other) {
             addresses.extend(RowAddress::list_rows(segment_id, &positions));
@@ -90,9 +102,17 @@ impl RowSet {
         let mut hashes = HashMap::new();
         for addresses in addresses.chunks(ROWS_PER_READ) {
             let rows = row_source.take_rows(&self.snapshot, addresses, &columns).await?;
-            hashes.extend(
-                get_ids(schema, &rows).iter().copied().zip(hash_stored_rows(schema, &rows)),
-            );
+            let create_digest = |hash| RowDigest { hash, blobs: Vec::new() };
+            let mut digests =
+                Vec::from_iter(hash_stored_rows(schema, &rows).into_iter().map(create_digest));
+            for &column in schema.blob_columns() {
+                for (digest, handle) in digests.iter_mut().zip(decode_handles(rows.column(column)))
+                {
+                    digest.blobs.reserve_exact(usize::from(handle.is_some()));
+                    digest.blobs.extend(handle);
+                }
+            }
+            hashes.extend(get_ids(schema, &rows).iter().copied().zip(digests));
         }
         Ok(hashes)
     }
@@ -105,7 +125,7 @@ pub(super) struct BaseVersion {
     verified: RowSet,
     /// The hashes, by ID, of the base's rows that `verified` lacks because its snapshot bars them.
     /// They are compared again once their bars are lifted.
-    barred_hashes: HashMap<i64, u64>,
+    barred_hashes: HashMap<i64, RowDigest>,
 }
 
 impl BaseVersion {
@@ -133,14 +153,13 @@ impl BaseVersion {
             self.verified.hash_changed_rows(&rows, row_source),
             rows.hash_changed_rows(&self.verified, row_source),
         )?;
-        old.extend(&self.barred_hashes);
+        old.extend(self.barred_hashes.clone());
         let mut barred_hashes = HashMap::new();
         if rows.has_filter && !old.is_empty() {
             let bars = self.pin.tables().load_bars(&rows.snapshot.bars).await?;
             barred_hashes.extend(old.extract_if(|&id, _| bars.find_bar(id).is_some()));
         }
-        let changed_ids = old.keys().chain(new.keys()).filter(|id| old.get(id) != new.get(id));
-        if let Some(id) = changed_ids.min() {
+        if let Some(id) = find_changed_id(self.pin.tables().storage(), &old, &new).await? {
             return Err(self
                 .create_conflict(format_args!("the row with ID {id}"), rows.snapshot.id.version));
         }
@@ -154,4 +173,35 @@ impl BaseVersion {
             self.pin.snapshot().id.version
         ))
     }
+}
+
+/// Returns the ID of a row that differs between `old` and `new`. If all hashes are equal, it reads
+/// the blobs whose handles differ.
+async fn find_changed_id(
+    storage: &Storage,
+    old: &HashMap<i64, RowDigest>,
+    new: &HashMap<i64, RowDigest>,
+) -> Result<Option<i64>> {
+    let has_other_hash =
+        |id: &&i64| old.get(id).map(|row| row.hash) != new.get(id).map(|row| row.hash);
+    if let Some(&id) = old.keys().chain(new.keys()).filter(has_other_hash).min() {
+        return Ok(Some(id));
+    }
+    let mut handle_pairs = Vec::new();
+    for (&id, row) in old {
+        let pairs = row.blobs.iter().zip(&new[&id].blobs).filter(|(old, new)| old != new);
+        handle_pairs
+            .extend(pairs.map(|(old, new)| (id, [old.get_stored_part(), new.get_stored_part()])));
+    }
+    let compare_blobs = |(id, handles): (i64, [BlobHandle; 2])| async move {
+        storage.read_blobs(&handles).await.map(|blobs| (blobs[0] != blobs[1]).then_some(id))
+    };
+    let mut outcomes =
+        stream::iter(handle_pairs).map(compare_blobs).buffer_unordered(CONCURRENT_COMPARISON_COUNT);
+    while let Some(changed_id) = outcomes.try_next().await? {
+        if changed_id.is_some() {
+            return Ok(changed_id);
+        }
+    }
+    Ok(None)
 }

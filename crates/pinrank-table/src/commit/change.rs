@@ -17,10 +17,11 @@ use super::placement::SegmentPlacement;
 use super::proposal::Proposal;
 use super::request::{MAX_SMALL_WRITE_IDS, WriteClass, WriteRequest};
 use super::restoration::Restoration;
-use super::validation::{check_table_id, extend_schema};
+use super::validation::extend_schema;
 use super::value_key::WriteKey;
 use super::{Mutation, TableWriter};
 use crate::compaction::{BarCompaction, PatchCompaction};
+use crate::gc::UnmarkedErasures;
 use crate::{Bar, BarChange, BarEdit, LogEntry, Pin, Snapshot, SnapshotSelector};
 
 /// A write that has been prepared on a committed snapshot. After a successful [`Self::rebase`], its
@@ -41,13 +42,14 @@ pub(super) struct Change {
     key: Option<WriteKey>,
 }
 
-/// The effect of a write that selects no rows.
+/// The effect of a write apart from that on its rows.
 enum TableEdit {
     None,
     Schema(Arc<TableSchema>),
     Restore(Box<Restoration>),
     Patches(Vec<PatchCompaction>),
     Bars(BarCompaction),
+    Erasure(UnmarkedErasures),
 }
 
 impl Change {
@@ -67,6 +69,9 @@ impl Change {
             ),
             Mutation::CompactBars => {
                 TableEdit::Bars(BarCompaction::write(&context.tables, &files, snapshot).await?)
+            }
+            Mutation::TakeDown { is_erasure: true, .. } => {
+                TableEdit::Erasure(UnmarkedErasures::read(&context.tables, snapshot).await?)
             }
             _ => TableEdit::None,
         };
@@ -118,6 +123,9 @@ impl Change {
 
     async fn prepare_rows(&mut self, snapshot: &Arc<Snapshot>) -> Result<()> {
         let (writer, context) = (&self.writer, &self.writer.context);
+        if let Mutation::TakeDown { .. } = *self.request.mutation {
+            self.barred = BarredIds::default();
+        }
         self.barred.prepare(&snapshot.bars, &context.tables).await?;
         if let Some(id) = self.find_lifted_id() {
             return Err(Error::unavailable(format!(
@@ -130,6 +138,12 @@ impl Change {
         }
         for part in &mut self.parts {
             part.matches.prepare(snapshot, writer).await?;
+        }
+        // An ID with a row is not barred, so only a takedown without rows can change nothing.
+        if let Mutation::TakeDown { ids, is_erasure: false, .. } = &*self.request.mutation
+            && self.parts.iter().all(|part| part.matches.count_rows() == 0)
+        {
+            self.barred = BarredIds::find_known_ids(ids, &snapshot.bars, &context.tables).await;
         }
         if let Some(mut base) = self.base.take() {
             if matches!(self.edit, TableEdit::Schema(_))
@@ -177,7 +191,7 @@ impl Change {
         let mut proposal = Proposal::new(LogEntry::new(mutation.get_name()));
         let entry = &mut proposal.entry;
         match &self.edit {
-            TableEdit::None => {}
+            TableEdit::None | TableEdit::Erasure(_) => {}
             TableEdit::Schema(schema) => entry.schema = Some(schema.clone()),
             TableEdit::Restore(restoration) => return restoration.create_proposal(snapshot),
             TableEdit::Patches(compactions) => {
@@ -216,7 +230,12 @@ impl Change {
                     .extend(input.chunks.iter().filter_map(|chunk| chunk.values.get_file()));
             }
             Mutation::TakeDown { ids, reason, is_erasure } => {
-                change_bars(ids, Some(Bar { version, reason: reason.clone() }));
+                if barred_ids.len() < ids.len() {
+                    change_bars(ids, Some(Bar { version, reason: reason.clone() }));
+                }
+                if let TableEdit::Erasure(unmarked) = &self.edit {
+                    entry.bar_edits.extend(unmarked.create_edits(&snapshot.bars));
+                }
                 entry.bar_edits.extend(is_erasure.then_some(BarEdit::MarkErasure { version }));
             }
             Mutation::LiftTakedown { .. } => {
@@ -263,12 +282,18 @@ impl Change {
         Ok(())
     }
 
-    /// A predicate that matches a few rows is admitted like their IDs, until it has been stale so
-    /// often that it must exclude other writes.
+    /// A predicate that matches a few rows is admitted like their IDs. A small write that depends
+    /// on its rows' values is admitted as such until it has been stale so often that it must exclude
+    /// other writes.
     pub fn get_class(&self, stale_count: u32) -> WriteClass {
         let mutation = &*self.request.mutation;
+        if stale_count >= STALE_COUNT_TO_EXCLUDE_WRITES
+            && mutation.may_be_takedown()
+            && (self.base.is_some() || self.parts.iter().any(Part::depends_on_values))
+        {
+            return WriteClass::Bulk;
+        }
         let is_small = mutation.has_only_predicate()
-            && stale_count < STALE_COUNT_TO_EXCLUDE_WRITES
             && !self.may_add_files()
             && self
                 .parts
@@ -332,10 +357,8 @@ impl Change {
     }
 
     async fn pin_version(&self, version: u64) -> Result<Pin> {
-        let WriteRequest { table_name, table_id, .. } = &*self.request;
-        let pin =
-            self.writer.context.tables.pin(table_name, SnapshotSelector::Version(version)).await?;
-        check_table_id(pin.snapshot(), table_name, *table_id).and(Ok(pin))
+        let (tables, table) = (&self.writer.context.tables, self.request.get_table());
+        tables.pin_selected_table(table, SnapshotSelector::Version(version)).await
     }
 
     /// Finds the write's rows in its base version.

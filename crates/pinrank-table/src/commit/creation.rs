@@ -4,23 +4,25 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use futures::Stream;
-use pinrank_catalog::Transaction;
+use pinrank_catalog::{Compare, Transaction};
 use pinrank_core::api::{Acknowledgment, Retention};
-use pinrank_core::{Error, ErrorCode, Result, TableSchema};
+use pinrank_core::{CommitId, Error, ErrorCode, Result, TableSchema};
 
 use super::Readiness;
 use super::execution::MAX_CONFIRMATION_AGE;
-use super::fence::convert_unfenced_error;
+use super::fence::{Refusal, convert_unfenced_error};
 use super::placement::SegmentPlacement;
-use super::request_log::{RequestId, RequestKey, RequestRecord, mark_outcome_unknown};
+use super::request_log::{Annotation, RequestId, RequestKey, RequestRecord, mark_outcome_unknown};
 use super::{TableWriter, metrics};
-use crate::LogEntry;
 use crate::fingerprint::Fingerprint;
 use crate::ingest::{InputReader, stage_rows};
+use crate::keys::format_head_key;
 use crate::patch::ValueKey;
+use crate::{LogEntry, Tables};
 
 impl TableWriter {
-    /// Creates table `name`, with the rows of `batches` as version 1.
+    /// Creates table `name`, with the rows of `batches` as version 1. The attempts that share a
+    /// `call_id` create at most one table, even if it is dropped between them.
     pub async fn create_table(
         &self,
         name: &str,
@@ -28,29 +30,41 @@ impl TableWriter {
         retention: Retention,
         batches: impl Stream<Item = Result<RecordBatch>> + Send,
         request_id: Option<String>,
+        call_id: Option<CommitId>,
     ) -> Result<Acknowledgment> {
-        let creation = self.commit_creation(name, schema, retention, batches, request_id);
+        let records = CreationRecords {
+            tables: &self.context.tables,
+            name,
+            request_id: RequestId::new(request_id)?,
+            call_key: RequestKey::new_creation(name, call_id.unwrap_or_else(CommitId::generate)),
+        };
+        let creation = self.commit_creation(&records, schema, retention, batches);
         creation.await.map_err(convert_unfenced_error)
     }
 
     async fn commit_creation(
         &self,
-        name: &str,
+        records: &CreationRecords<'_>,
         schema: Arc<TableSchema>,
         retention: Retention,
         batches: impl Stream<Item = Result<RecordBatch>> + Send,
-        request_id: Option<String>,
     ) -> Result<Acknowledgment> {
-        let tables = &self.context.tables;
-        let request_id = RequestId::new(request_id)?;
+        let CreationRecords { tables, name, request_id, call_key } = records;
         let mut fingerprint = hash_definition(&schema);
         let mut input = InputReader::new(schema.clone(), None, batches);
-        if let Some(record) = self.find_creation(name, &request_id).await? {
+        if let Some(record) = records.find_creation().await? {
             fingerprint += input.hash_remaining_rows().await?;
-            return record.acknowledge_repeat(fingerprint);
+            return records.acknowledge_repeat(record, fingerprint).await;
         }
         let upload = tables.storage().begin_upload().await?;
-        let staged = stage_rows(&upload, &mut input).await?;
+        let staged = match (stage_rows(&upload, &mut input).await, input.get_complete_fingerprint())
+        {
+            (Err(error), Some(rows)) => {
+                fingerprint += rows;
+                return records.store_refusal(error, fingerprint).await;
+            }
+            (staged, _) => staged?,
+        };
         fingerprint += input.finish().await?.fingerprint;
         let _timer = metrics::COMMIT_SECONDS.with_label_values(&["create"]).start_timer();
         let mut entry = LogEntry {
@@ -65,7 +79,11 @@ impl TableWriter {
         let creation = tables.prepare_create(name, retention, entry).await?;
         let snapshot = creation.snapshot();
         let (table_id, segments) = (snapshot.id.table_id, snapshot.list_segments());
-        preloader.check_capacity(table_id, &snapshot.schema, &[], &segments).await?;
+        if let Err(error) =
+            preloader.check_capacity(table_id, &snapshot.schema, &[], &segments).await
+        {
+            return records.store_refusal(error, fingerprint).await;
+        }
         preloader
             .preload_segments(table_id, &snapshot.schema, &segments, Readiness::OneReplica)
             .await;
@@ -76,18 +94,18 @@ impl TableWriter {
             row_count: snapshot.summary.row_count,
             ..Acknowledgment::default()
         };
-        let record = RequestKey::new(snapshot.id.table_id, &request_id).put_record(
-            &acknowledgment,
-            fingerprint,
-            tables.clock().now_ms(),
-        );
+        let now_ms = tables.clock().now_ms();
+        let puts = [&RequestKey::new(table_id, request_id), call_key]
+            .map(|key| key.put_record(&acknowledgment, fingerprint, now_ms));
+        let compares =
+            [&records.get_fence_key(fingerprint), call_key].map(RequestKey::compare_absent);
         let ticket = upload.create_ticket();
         for ticket in creation.create_ticket().iter().chain([&ticket]) {
             tables.storage().confirm_replicas(ticket, MAX_CONFIRMATION_AGE).await?;
         }
         let transaction = Transaction::new(
-            [creation.compares(), ticket.compares()].concat(),
-            [creation.operations(), ticket.operations(), vec![record]].concat(),
+            [creation.compares(), ticket.compares(), compares.into()].concat(),
+            [creation.operations(), ticket.operations(), puts.into()].concat(),
         );
         if tables.catalog().transact_idempotent(transaction).await?.succeeded {
             upload.mark_committed();
@@ -96,33 +114,88 @@ impl TableWriter {
         }
         // An earlier attempt of the transaction may have succeeded, or could once the name is free.
         upload.discard().await.map_err(mark_outcome_unknown)?;
-        match self.find_creation(name, &request_id).await {
-            Ok(Some(record)) => record.acknowledge_repeat(fingerprint),
-            Err(error) if error.code == ErrorCode::AlreadyExists => Err(error),
-            Err(error) => Err(mark_outcome_unknown(error)),
-            Ok(None) => Err(Error::commit_unknown(format!(
-                "table '{name}' was dropped concurrently, or the upload expired; repeat the write"
-            ))),
-        }
+        records.explain_failure(fingerprint).await
     }
+}
 
-    /// Returns the record of `request_id` in table `name`, `None` if there is no such
-    /// table, and otherwise `ALREADY_EXISTS`.
-    async fn find_creation(
-        &self,
-        name: &str,
-        request_id: &RequestId,
-    ) -> Result<Option<RequestRecord>> {
-        let tables = &self.context.tables;
+/// What the catalog stores about one create.
+struct CreationRecords<'a> {
+    tables: &'a Tables,
+    name: &'a str,
+    request_id: RequestId,
+    call_key: RequestKey,
+}
+
+impl CreationRecords<'_> {
+    /// Returns the record of the call, or else that of the request ID in table `name`. Without
+    /// either, it returns `None` if there is no such table, and otherwise `ALREADY_EXISTS`.
+    async fn find_creation(&self) -> Result<Option<RequestRecord>> {
+        let Self { tables, name, request_id, call_key } = self;
         let head = match tables.read_head(name).await {
-            Err(error) if error.code == ErrorCode::NotFound => return Ok(None),
-            result => result?,
+            Err(error) if error.code == ErrorCode::NotFound => None,
+            result => Some(result?),
         };
+        let call_record = call_key.read_record(tables.catalog()).await?;
+        let Some(head) = head.filter(|_| call_record.is_none()) else { return Ok(call_record) };
         let recorded =
             RequestKey::new(head.table_id, request_id).read_record(tables.catalog()).await?;
         recorded
             .map(Some)
             .ok_or_else(|| Error::already_exists(format!("table '{name}' already exists")))
+    }
+
+    /// Records the call too, so that its other attempts create nothing after a drop.
+    async fn acknowledge_repeat(
+        &self,
+        record: RequestRecord,
+        fingerprint: Fingerprint,
+    ) -> Result<Acknowledgment> {
+        let (acknowledgment, tables) = (record.acknowledge_repeat(fingerprint)?, self.tables);
+        let put = self.call_key.put_record(&acknowledgment, fingerprint, tables.clock().now_ms());
+        let transaction = Transaction::new([self.call_key.compare_absent()], [put]);
+        tables.catalog().transact_idempotent(transaction).await.map_err(mark_outcome_unknown)?;
+        Ok(acknowledgment)
+    }
+
+    /// Returns `error`, unless another attempt has committed. If it is `INVALID_ARGUMENT`, a fence
+    /// keeps the others from committing after its cause has gone.
+    async fn store_refusal(
+        &self,
+        error: Error,
+        fingerprint: Fingerprint,
+    ) -> Result<Acknowledgment> {
+        if error.code != ErrorCode::InvalidArgument {
+            return Err(error);
+        }
+        let refusal = Annotation::Refusal(Refusal::new(error.code));
+        let put =
+            self.get_fence_key(fingerprint).put_annotation(refusal, self.tables.clock().now_ms());
+        let compares =
+            [Compare::absent(format_head_key(self.name)?), self.call_key.compare_absent()];
+        let result = self.tables.catalog().transact_idempotent(Transaction::new(compares, [put]));
+        if result.await?.succeeded { Err(error) } else { self.explain_failure(fingerprint).await }
+    }
+
+    /// Returns the outcome of a create whose transaction has failed a comparison.
+    async fn explain_failure(&self, fingerprint: Fingerprint) -> Result<Acknowledgment> {
+        match self.find_creation().await {
+            Ok(Some(record)) => return self.acknowledge_repeat(record, fingerprint).await,
+            Err(error) if error.code == ErrorCode::AlreadyExists => return Err(error),
+            Err(error) => return Err(mark_outcome_unknown(error)),
+            Ok(None) => {}
+        }
+        Err(match self.get_fence_key(fingerprint).read_entry(self.tables.catalog()).await {
+            Ok(Some(_)) => Refusal::new(ErrorCode::InvalidArgument).create_error(),
+            Ok(None) => Error::commit_unknown(format!(
+                "table '{}' was dropped concurrently, or the upload expired; repeat the write",
+                self.name
+            )),
+            Err(error) => mark_outcome_unknown(error),
+        })
+    }
+
+    fn get_fence_key(&self, fingerprint: Fingerprint) -> RequestKey {
+        RequestKey::new_creation_fence(self.name, &self.request_id, fingerprint)
     }
 }
 

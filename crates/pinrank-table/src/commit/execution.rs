@@ -16,7 +16,6 @@ use super::fence::{Fence, convert_unfenced_error, needs_fence};
 use super::queue::Outcome;
 use super::request::WriteRequest;
 use super::request_log::{RequestState, mark_outcome_unknown};
-use super::validation::check_table_id;
 use super::{Mutation, TableWriter, metrics};
 use crate::{Pin, SnapshotSelector};
 
@@ -39,7 +38,13 @@ impl TableWriter {
             && needs_fence(error)
             && let Some(fence) = Fence::for_request(request)
         {
-            match fence.store_refusal(&self.context.tables, error.code).await {
+            let tables = &self.context.tables;
+            // The records and fences under `table_id` are this write's only while it has the name.
+            let refusal = async {
+                tables.read_selected_head(request.get_table()).await?;
+                fence.store_refusal(tables, error.code).await
+            };
+            match refusal.await {
                 Ok(None) => return result,
                 Ok(Some(record)) => return record.acknowledge_repeat(request.fingerprint),
                 Err(error) => result = Err(error),
@@ -93,13 +98,12 @@ impl TableWriter {
             }
         }
         loop {
-            let pin = tables.pin(&request.table_name, SnapshotSelector::Latest);
+            let pin = tables.pin_selected_table(request.get_table(), SnapshotSelector::Latest);
             let (record, pin) = measure_phase("pin", async {
                 tokio::join!(key.read_record(tables.catalog()), pin)
             })
             .await;
             let pin = pin?;
-            check_table_id(pin.snapshot(), &request.table_name, request.table_id)?;
             if let Some(record) = record? {
                 return record.acknowledge_repeat(request.fingerprint);
             }

@@ -21,7 +21,7 @@ pub(super) fn needs_fence(error: &Error) -> bool {
 }
 
 /// Returns whether no execution of `request` can commit after one of them has returned `error`.
-/// Dropping a table deletes its records, so `NOT_FOUND` does not show that none has committed.
+/// The records of a dropped table are not read, so `NOT_FOUND` does not show that none has committed.
 pub(super) fn is_final_refusal(request: &WriteRequest, error: &Error) -> bool {
     match error.code {
         ErrorCode::AlreadyExists => true,
@@ -47,6 +47,20 @@ pub(super) struct Refusal {
     column_types: Option<Fingerprint>,
 }
 
+impl Refusal {
+    /// Returns a refusal that does not depend on column types.
+    pub fn new(code: ErrorCode) -> Self {
+        Self { code, column_types: None }
+    }
+
+    /// Returns the error of a later attempt.
+    pub fn create_error(&self) -> Error {
+        let message = "another attempt with this request_id was refused, so nothing was \
+                       committed; to try again, use a new request_id";
+        Error { code: self.code, message: message.to_owned() }
+    }
+}
+
 /// Identifies some of the writes with one request ID. The others may still use that ID.
 pub(super) struct Fence {
     request_key: RequestKey,
@@ -69,11 +83,21 @@ impl Fence {
                 | Mutation::CompactBars
                 | Mutation::ReplaceValueKey
         );
-        (!is_unconditional || request.base_version.is_some()).then(|| Self {
-            request_key: request.get_key(),
-            key: RequestKey::new_fence(request.table_id, &request.request_id, request.fingerprint),
-            column_types: None,
+        (!is_unconditional || request.base_version.is_some()).then(|| {
+            Self::for_fingerprint(request.table_id, &request.request_id, request.fingerprint)
         })
+    }
+
+    pub fn for_fingerprint(
+        table_id: TableId,
+        request_id: &RequestId,
+        fingerprint: Fingerprint,
+    ) -> Self {
+        Self {
+            request_key: RequestKey::new(table_id, request_id),
+            key: RequestKey::new_fence(table_id, request_id, fingerprint),
+            column_types: None,
+        }
     }
 
     /// Identifies input by its `column_names`, since rows that `schema` refuses have no fingerprint.
@@ -143,12 +167,10 @@ impl FenceConditions {
             let refusal = match Annotation::decode(&entry)? {
                 Some((Annotation::Refusal(refusal), _)) => refusal,
                 // Format version 2 stored a request record, and only for this code.
-                _ => Refusal { code: ErrorCode::SnapshotExpired, column_types: None },
+                _ => Refusal::new(ErrorCode::SnapshotExpired),
             };
             if refusal.column_types.is_none() || refusal.column_types != fence.column_types {
-                let message = "another attempt with this request_id was refused, so nothing was \
-                               committed; to try again, use a new request_id";
-                return Err(Error { code: refusal.code, message: message.to_owned() });
+                return Err(refusal.create_error());
             }
             *compare = Compare::mod_revision(entry.key, entry.mod_revision);
         }

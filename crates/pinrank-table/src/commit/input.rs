@@ -14,6 +14,7 @@ use super::request::{Input, WriteRequest};
 use super::request_log::{RequestId, RequestKey, mark_outcome_unknown};
 use super::writer::complete_fingerprint;
 use super::{Mutation, TableWriter};
+use crate::TableSelector;
 use crate::ingest::{InputReader, InputSummary, stage_rows, stage_values};
 
 #[derive(Clone, Copy, PartialEq)]
@@ -94,7 +95,8 @@ impl TableWriter {
             RequestKey::new(table_id, &request_id).read_record(tables.catalog()).await?
         {
             drop(pin);
-            let schema = read_covering_schema(tables, &write.table, table_id, record.get_version())
+            let table = TableSelector::with_id(&write.table, table_id);
+            let schema = read_covering_schema(tables, table, record.get_version())
                 .await
                 .map_err(convert_unfenced_error)?;
             let reader = InputReader::new(schema.clone(), None, open_batches(schema));
@@ -110,6 +112,15 @@ impl TableWriter {
             InputKind::Merge => stage_values(&upload, &mut reader).await.map(|all| values = all),
         };
         if let Err(error) = staging {
+            if error.code == ErrorCode::InvalidArgument
+                && let Some(rows) = reader.get_complete_fingerprint()
+            {
+                let fingerprint = complete_fingerprint(rows, operation, base_version);
+                let fence = Fence::for_fingerprint(table_id, &request_id, fingerprint);
+                if let Some(record) = fence.store_refusal(tables, error.code).await? {
+                    return record.acknowledge_repeat(fingerprint);
+                }
+            }
             if error.code == ErrorCode::InvalidArgument
                 && let Some(names) = column_names.get()
             {

@@ -82,8 +82,7 @@ impl TableWriter {
             else {
                 continue;
             };
-            for (name, head) in &heads {
-                self.remember_table_id(name, head.table_id);
+            for (_, head) in &heads {
                 self.connect_to_coordinator(head.table_id);
             }
             let mut previous = std::mem::take(&mut maintained);
@@ -126,7 +125,7 @@ impl TableWriter {
     ) {
         while changes.changed().await.is_ok() {
             let start_time = Instant::now();
-            if log_failure("compaction", Some(name), self.run_compaction(name, policy).await)
+            if log_failure("compaction", Some(name), self.run_compaction(name.into(), policy).await)
                 .is_none()
             {
                 changes.mark_changed();
@@ -144,7 +143,7 @@ impl TableWriter {
             if log_failure(
                 "compaction of patches and bars",
                 Some(name),
-                self.compact_metadata(name).await,
+                self.compact_metadata(name.into()).await,
             )
             .is_none()
             {

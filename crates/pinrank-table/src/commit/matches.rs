@@ -13,6 +13,7 @@ use roaring::RoaringBitmap;
 use super::id_lookup::{RecentSegments, SegmentIds};
 use super::request::Selection;
 use super::{RowAddress, TableWriter};
+use crate::compaction::find_referencing_segments;
 use crate::segment::run_cpu_task;
 use crate::{SegmentEntry, SegmentRef, Snapshot};
 
@@ -53,6 +54,21 @@ impl SegmentMatches {
     }
 }
 
+/// Finds the segments that reference some packs, wherever other writes move the packs' rows.
+struct PackSelection {
+    packs: BTreeSet<FileId>,
+    /// The segments whose pack lists were read.
+    examined_ids: BTreeSet<FileId>,
+}
+
+impl PackSelection {
+    fn list_unexamined_segments(&self, snapshot: &Snapshot) -> Vec<SegmentRef> {
+        let mut segments = snapshot.list_segments();
+        segments.retain(|segment| !self.examined_ids.contains(&segment.file.id));
+        segments
+    }
+}
+
 /// The rows that a write selects in the snapshot of the last rebase.
 #[derive(Default)]
 pub(super) struct RowMatches {
@@ -60,6 +76,8 @@ pub(super) struct RowMatches {
     filter: Option<(String, Predicate)>,
     /// Selects every row of these segments, in place of `ids` and `filter`.
     whole_segments: Option<BTreeSet<FileId>>,
+    /// Extends `whole_segments`.
+    pack_selection: Option<PackSelection>,
     snapshot: Option<Arc<Snapshot>>,
     /// The snapshot of the last search. Its deleted rows may be missing from the matches.
     searched_snapshot: Option<Arc<Snapshot>>,
@@ -82,6 +100,11 @@ impl RowMatches {
 
     pub fn select_segments(segment_ids: BTreeSet<FileId>) -> Self {
         Self { whole_segments: Some(segment_ids), ..Self::default() }
+    }
+
+    pub fn select_referencing_segments(packs: BTreeSet<FileId>) -> Self {
+        let pack_selection = Some(PackSelection { packs, examined_ids: BTreeSet::new() });
+        Self { pack_selection, ..Self::select_segments(BTreeSet::new()) }
     }
 
     /// Returns the same selection, for snapshots with `schema`.
@@ -113,7 +136,9 @@ impl RowMatches {
             let select_all =
                 |entry: &Arc<SegmentEntry>| SegmentMatches::new(entry, entry.list_live_positions());
             self.segments = entries.map(|(id, entry)| (id, select_all(entry))).collect();
-            return true;
+            let selection = self.pack_selection.as_ref();
+            return selection
+                .is_none_or(|packs| packs.list_unexamined_segments(snapshot).is_empty());
         }
         let (Some(previous), Some(searched)) = (previous, self.searched_snapshot.clone()) else {
             return false;
@@ -138,6 +163,14 @@ impl RowMatches {
 
     /// Moves to the committed `snapshot`, and reads what is needed to complete the matches.
     pub async fn prepare(&mut self, snapshot: &Arc<Snapshot>, writer: &TableWriter) -> Result<()> {
+        if let Some(selection) = &mut self.pack_selection {
+            let segments = selection.list_unexamined_segments(snapshot);
+            selection.examined_ids.extend(segments.iter().map(|segment| segment.file.id));
+            let storage = writer.context.tables.storage();
+            let referencing =
+                find_referencing_segments(storage, segments, &selection.packs).await?;
+            self.whole_segments.get_or_insert_default().extend(referencing.into_keys());
+        }
         if self.rebase(snapshot, &writer.recent_segments) {
             return Ok(());
         }

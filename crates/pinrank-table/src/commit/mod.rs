@@ -45,5 +45,6 @@ mod writer;
 pub(crate) use part::WriteFiles;
 pub use preload::{Preloader, Readiness};
 pub(crate) use request::Mutation;
+pub(crate) use request_log::mark_outcome_unknown;
 pub use row_source::{LocalRowSource, RowAddress, RowSource};
 pub use writer::{TableWriter, WriterContext};

@@ -165,11 +165,11 @@ impl Part {
             }
             Mutation::Compact { segments, packs } => {
                 let copies = RowCopies::new(Transform::MoveBlobs { packs: packs.clone() });
-                add_part(
-                    RowMatches::select_segments(segments.clone()),
-                    Effect::Compact(copies),
-                    None,
-                );
+                let matches = match segments {
+                    Some(segments) => RowMatches::select_segments(segments.clone()),
+                    None => RowMatches::select_referencing_segments(packs.clone()),
+                };
+                add_part(matches, Effect::Compact(copies), None);
             }
             _ => {}
         }
@@ -179,6 +179,11 @@ impl Part {
     /// Returns whether [`Self::propose`] needs a key.
     pub fn has_inline_values(&self) -> bool {
         matches!(self.effect, Effect::Patch { values: PatchValues::Inline(_), .. })
+    }
+
+    /// Returns whether another write of the part's rows can make it stale.
+    pub fn depends_on_values(&self) -> bool {
+        self.matches.has_filter() || matches!(self.effect, Effect::Replace(_))
     }
 
     /// Returns whether every matched row that needs a copy has one.

@@ -19,9 +19,9 @@ use super::draft::Draft;
 use super::proposal::Proposal;
 use super::replaced_schemas::keep_replaced_schema;
 use super::request_log::RequestRecord;
-use super::validation::create_dropped_error;
 use super::{Mutation, TableWriter, metrics};
 use crate::keys::format_head_key;
+use crate::selector::create_dropped_error;
 use crate::{PreparedAppend, compare_head};
 
 /// The part of a transaction that is reserved for the log entry and for one more write.
@@ -244,15 +244,13 @@ impl TableQueue {
         }
         let head: Option<SnapshotId> =
             result.get_entry(0).map(|entry| entry.decode()).transpose()?;
-        let Some(head) = head.filter(|head| head.table_id == self.table_id) else {
-            return Err(create_dropped_error(&self.table_name, self.table_id));
-        };
         // The next group starts from there. A head that cannot be loaded may be superseded already.
-        let load = match tables.get_snapshot(head).await {
-            Err(_) => tables.get_head(&self.table_name).await.map(drop),
-            Ok(_) => Ok(()),
+        let load = match head.filter(|head| head.table_id == self.table_id) {
+            None => Err(create_dropped_error(&self.table_name, self.table_id)),
+            Some(head) if tables.get_snapshot(head).await.is_ok() => Ok(()),
+            Some(_) => tables.get_head(&self.table_name).await.map(drop),
         };
-        let is_head_unchanged = head == group.draft.base().id;
+        let is_head_unchanged = head == Some(group.draft.base().id);
         let get_outcome = |index| match result.get_entry(index) {
             Some(entry) => RequestRecord::decode(entry).map(Outcome::Recorded),
             None => load.clone().and(Ok(Outcome::CompareFailed { is_head_unchanged })),

@@ -9,6 +9,7 @@ use pinrank_storage::UploadTicket;
 use serde::{Deserialize, Serialize};
 
 use super::request_log::{RequestId, RequestKey};
+use crate::TableSelector;
 use crate::fingerprint::Fingerprint;
 use crate::ingest::{StagedSegment, StagedValues};
 
@@ -31,6 +32,10 @@ pub(super) struct WriteRequest {
 impl WriteRequest {
     pub fn get_key(&self) -> RequestKey {
         RequestKey::new(self.table_id, &self.request_id)
+    }
+
+    pub fn get_table(&self) -> TableSelector<'_> {
+        TableSelector::with_id(&self.table_name, self.table_id)
     }
 }
 
@@ -97,7 +102,8 @@ pub(crate) enum Mutation {
     },
     /// Replaces `segments` by copies of their live rows, and moves their blobs out of `packs`.
     Compact {
-        segments: BTreeSet<FileId>,
+        /// `None` selects the segments that reference `packs` when the write commits.
+        segments: Option<BTreeSet<FileId>>,
         packs: BTreeSet<FileId>,
     },
     /// Replaces the patches of each of `segments` by one.
@@ -121,10 +127,13 @@ pub(crate) enum Mutation {
 pub(super) enum WriteClass {
     /// A delete of a few rows. It makes no other write stale.
     SmallDelete,
-    /// Another change of a few rows that adds no segment.
+    /// A `take_down` of a few IDs. It can keep only a restore stale.
+    SmallTakedown,
+    /// Another change of a few rows without input.
     SmallUpdate,
     /// An upsert or a merge of a few rows.
     SmallInput,
+    Restore,
     Bulk,
 }
 
@@ -162,10 +171,12 @@ impl Mutation {
 
     pub(super) fn get_class(&self) -> WriteClass {
         match self {
+            Self::Restore { .. } => WriteClass::Restore,
             _ if self.count_ids().is_none_or(|count| count > MAX_SMALL_WRITE_IDS) => {
                 WriteClass::Bulk
             }
             Self::Delete { .. } => WriteClass::SmallDelete,
+            Self::TakeDown { .. } => WriteClass::SmallTakedown,
             Self::Upsert(_) | Self::Merge(_) => WriteClass::SmallInput,
             _ => WriteClass::SmallUpdate,
         }
@@ -173,7 +184,8 @@ impl Mutation {
 
     /// Returns whether the write changes a few IDs without input, or has only a predicate.
     pub(super) fn may_be_takedown(&self) -> bool {
-        matches!(self.get_class(), WriteClass::SmallDelete | WriteClass::SmallUpdate)
+        use WriteClass::{SmallDelete, SmallTakedown, SmallUpdate};
+        matches!(self.get_class(), SmallDelete | SmallTakedown | SmallUpdate)
             || self.has_only_predicate()
     }
 

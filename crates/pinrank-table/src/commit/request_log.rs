@@ -137,6 +137,21 @@ impl RequestKey {
         Self(format!("{KEY_PREFIX}fences/{table_id}/{:016x}/{}", fingerprint.0, request_id.0))
     }
 
+    /// The key of one client call that creates a table. Unlike a request ID, it outlives a drop.
+    pub fn new_creation(table_name: &str, call_id: CommitId) -> Self {
+        Self(format!("{KEY_PREFIX}creations/{table_name}/{call_id}"))
+    }
+
+    /// Like [`Self::new_fence`], for a table that has no ID yet.
+    pub fn new_creation_fence(
+        table_name: &str,
+        request_id: &RequestId,
+        fingerprint: Fingerprint,
+    ) -> Self {
+        let (fingerprint, request_id) = (fingerprint.0, &request_id.0);
+        Self(format!("{KEY_PREFIX}creation-fences/{table_name}/{fingerprint:016x}/{request_id}"))
+    }
+
     /// The key of the schema that a restore replaced after `version`. Keys sort by version.
     pub fn new_schema(table_id: TableId, version: u64) -> Self {
         Self(format!("{KEY_PREFIX}schemas/{table_id}/{version:020}"))
@@ -251,7 +266,7 @@ pub(super) async fn delete_expired_records(catalog: &Catalog, now_ms: u64) -> Re
 }
 
 /// Reclassifies the failure of one attempt of a write, when another attempt may commit.
-pub(super) fn mark_outcome_unknown(error: Error) -> Error {
+pub(crate) fn mark_outcome_unknown(error: Error) -> Error {
     match error.code {
         ErrorCode::CommitUnknown => error,
         _ => Error::commit_unknown(format!(

@@ -9,6 +9,7 @@ use pinrank_core::{Error, Result};
 use super::TableWriter;
 use super::matches::RowMatches;
 use super::proposal::Proposal;
+use crate::gc::UnmarkedErasures;
 use crate::keys::TableKeys;
 use crate::{Bars, LogEntry, Pin, Snapshot};
 
@@ -27,7 +28,9 @@ impl Restoration {
     /// Prepares the return of `head` to the version of `pin`.
     pub async fn prepare(writer: &TableWriter, pin: Pin, head: &Snapshot) -> Result<Self> {
         let (tables, source) = (&writer.context.tables, pin.snapshot());
-        let min_version = head.bars.erasure_marks.min_restorable_version;
+        let min_version = (UnmarkedErasures::read(tables, head).await?)
+            .get_min_restorable_version(&head.bars)
+            .unwrap_or(head.bars.erasure_marks.min_restorable_version);
         if source.id.version < min_version {
             return Err(Error::conflict(format!(
                 "version {} cannot be restored: it precedes the erasure at version {min_version}, \
@@ -65,6 +68,9 @@ impl Restoration {
         let mut proposal = Proposal::new(LogEntry::restore(head, &self.target));
         proposal.acknowledgment.row_count = self.target.summary.row_count;
         proposal.acknowledgment.set_barred_ids(&self.barred_ids);
+        if proposal.entry.is_empty() {
+            return proposal;
+        }
         // A restore has its own group, so `head` is a committed version.
         let key = TableKeys(head.id.table_id).restore_key(head.id.version);
         proposal

@@ -6,9 +6,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Field};
 use pinrank_core::api::{ColumnDefinition, parse_json};
-use pinrank_core::{Assignments, Error, Result, TableId, TableSchema};
-
-use crate::Snapshot;
+use pinrank_core::{Assignments, Error, Result, TableSchema};
 
 /// Bounds the recursion of Arrow's type parser.
 const MAX_TYPE_BYTES: usize = 1024;
@@ -59,20 +57,4 @@ pub(super) fn check_staged_schema(staged: &TableSchema, current: &TableSchema) -
         ));
     }
     Ok(())
-}
-
-/// Refuses a snapshot of another table that has taken the name.
-pub(super) fn check_table_id(
-    snapshot: &Snapshot,
-    table_name: &str,
-    table_id: TableId,
-) -> Result<()> {
-    if snapshot.id.table_id != table_id {
-        return Err(create_dropped_error(table_name, table_id));
-    }
-    Ok(())
-}
-
-pub(super) fn create_dropped_error(table_name: &str, table_id: TableId) -> Error {
-    Error::not_found(format!("table '{table_name}' with ID {table_id} was dropped"))
 }

@@ -4,12 +4,11 @@ use std::ops::Deref;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 
-use moka::sync::Cache;
 use pinrank_catalog::Membership;
 use pinrank_core::api::{
     Acknowledgment, AddColumns, Delete, LiftTakedown, RestoreVersion, TakeDown, Update, WriteRows,
 };
-use pinrank_core::{Error, ErrorCode, Result, TableId};
+use pinrank_core::{Error, Result, TableId};
 use pinrank_rpc::RpcClient;
 use serde_json::Value;
 use tokio::sync::{Mutex, Semaphore};
@@ -21,14 +20,13 @@ use super::placement::PendingSegments;
 use super::queue::CommitQueues;
 use super::request::{Selection, WriteRequest, sort_ids};
 use super::request_log::{RequestId, RequestKey};
-use super::validation::{check_table_id, parse_assignments};
+use super::validation::parse_assignments;
 use super::{Mutation, Preloader, RowSource};
 use crate::fingerprint::Fingerprint;
-use crate::{Pin, SnapshotSelector, Tables};
+use crate::{Pin, SnapshotSelector, TableSelector, Tables};
 
 /// Bounds the memory of updates and compactions: each rewrite holds its output segment.
 const MAX_LARGE_REWRITES: usize = 2;
-const MAX_TABLE_ID_COUNT: u64 = 10_000;
 const MAX_REASON_BYTES: usize = 1024;
 
 /// The parts of a node that a [`TableWriter`] uses.
@@ -64,8 +62,6 @@ pub struct WriterState {
     pub(super) rewrite_permits: Semaphore,
     /// Rotates delegated rewrites over the workers.
     pub(super) next_rewriter_index: AtomicUsize,
-    /// The ID that each table name had when this node last read it.
-    table_ids: Cache<String, TableId>,
 }
 
 impl Deref for TableWriter {
@@ -88,7 +84,6 @@ impl TableWriter {
             pending_segments: SharedValues::default(),
             rewrite_permits: Semaphore::new(MAX_LARGE_REWRITES),
             next_rewriter_index: rand::random_range(0..1 << 30).into(),
-            table_ids: Cache::new(MAX_TABLE_ID_COUNT),
         }))
     }
 
@@ -140,10 +135,28 @@ impl TableWriter {
             .await
     }
 
-    /// Lets barred IDs have rows again. It restores no row.
-    pub async fn lift_takedown(&self, lifting: LiftTakedown) -> Result<Acknowledgment> {
+    /// Returns the acknowledgment of a takedown without an erasure, if it has `request_id`.
+    pub(crate) async fn find_takedown(
+        &self,
+        table_id: TableId,
+        TakeDown { ids, reason, request_id, base_version, .. }: TakeDown,
+    ) -> Result<Option<Acknowledgment>> {
+        let mutation = Mutation::TakeDown { ids: sort_ids(ids), reason, is_erasure: false };
+        let fingerprint =
+            complete_fingerprint(mutation.hash_parameters(), mutation.get_name(), base_version);
+        let key = RequestKey::new(table_id, &RequestId::new(request_id)?);
+        let record = key.read_record(self.context.tables.catalog()).await?;
+        Ok(record.and_then(|record| record.acknowledge_repeat(fingerprint).ok()))
+    }
+
+    /// Lets barred IDs have rows again, unless the table's ID is not `table_id`. It restores no row.
+    pub async fn lift_takedown(
+        &self,
+        lifting: LiftTakedown,
+        table_id: Option<TableId>,
+    ) -> Result<Acknowledgment> {
         let LiftTakedown { table, ids, request_id } = lifting;
-        let write = WriteRows { table, request_id, ..WriteRows::default() };
+        let write = WriteRows { table, request_id, base_version: None, table_id };
         self.commit_write(write, Mutation::LiftTakedown { ids: sort_ids(ids) }).await
     }
 
@@ -165,64 +178,34 @@ impl TableWriter {
     /// Commits a mutation that no client has requested.
     pub(crate) async fn commit_mutation(
         &self,
-        name: &str,
+        TableSelector { name, table_id }: TableSelector<'_>,
         mutation: Mutation,
     ) -> Result<Acknowledgment> {
-        self.commit_write(WriteRows { table: name.to_owned(), ..WriteRows::default() }, mutation)
-            .await
+        let write = WriteRows { table: name.to_owned(), table_id, ..WriteRows::default() };
+        self.commit_write(write, mutation).await
     }
 
+    /// The name is resolved at most once, so that no attempt reaches a table that takes it later.
     async fn commit_write(&self, write: WriteRows, mutation: Mutation) -> Result<Acknowledgment> {
         let expected_id = get_expected_table_id(&write)?;
-        let WriteRows { table: ref name, request_id, base_version, .. } = write;
+        let WriteRows { table: table_name, request_id, base_version, .. } = write;
+        let request_id = RequestId::new(request_id)?;
+        let table_id = match expected_id {
+            Some(table_id) => table_id,
+            None => self.context.tables.read_head(&table_name).await?.table_id,
+        };
         let fingerprint =
             complete_fingerprint(mutation.hash_parameters(), mutation.get_name(), base_version);
-        let (request_id, mutation) = (RequestId::new(request_id)?, Arc::new(mutation));
-        let route_to_table = |table_id| {
-            let (table_name, request_id, mutation) =
-                (name.to_owned(), request_id.clone(), mutation.clone());
-            self.route_request(WriteRequest {
-                table_name,
-                table_id,
-                request_id,
-                fingerprint,
-                base_version,
-                mutation,
-            })
-        };
-        if let Some(table_id) = expected_id {
-            return route_to_table(table_id).await;
-        }
-        let mut refusal = None;
-        if let Some(table_id) = self.table_ids.get(name) {
-            match route_to_table(table_id).await {
-                Err(error) if error.code == ErrorCode::NotFound => {
-                    refusal = Some((table_id, error))
-                }
-                result => return result,
-            }
-        }
-        let table_id = self.context.tables.read_head(name).await?.table_id;
-        self.remember_table_id(name, table_id);
-        match refusal {
-            Some((refused_id, error)) if refused_id == table_id => Err(error),
-            _ => route_to_table(table_id).await,
-        }
-    }
-
-    /// Saves the next write to table `name` a catalog read. A stale ID costs it a refused attempt.
-    pub(super) fn remember_table_id(&self, name: &str, table_id: TableId) {
-        if self.table_ids.get(name) != Some(table_id) {
-            self.table_ids.insert(name.to_owned(), table_id);
-        }
+        let mutation = Arc::new(mutation);
+        let request =
+            WriteRequest { table_name, table_id, request_id, fingerprint, base_version, mutation };
+        self.route_request(request).await
     }
 
     /// Pins the newest version of the table that `write` names.
     pub(super) async fn pin_written_table(&self, write: &WriteRows) -> Result<Pin> {
-        let expected_id = get_expected_table_id(write)?;
-        let pin = self.context.tables.pin(&write.table, SnapshotSelector::Latest).await?;
-        expected_id.map(|id| check_table_id(pin.snapshot(), &write.table, id)).transpose()?;
-        Ok(pin)
+        let table = TableSelector { name: &write.table, table_id: get_expected_table_id(write)? };
+        self.context.tables.pin_selected_table(table, SnapshotSelector::Latest).await
     }
 
     /// Executes a dry run of a delete, or of an update to `values_json`.

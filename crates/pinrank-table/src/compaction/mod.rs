@@ -11,25 +11,31 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use pinrank_core::{Error, FileId, Result};
 
 pub(crate) use self::bars::BarCompaction;
-use self::packs::{find_referencing_segments, find_sparse_packs};
-pub(crate) use self::packs::{move_blobs, read_pack_lists};
+use self::packs::find_sparse_packs;
+pub(crate) use self::packs::{find_referencing_segments, move_blobs, read_pack_lists};
 pub(crate) use self::patches::PatchCompaction;
 #[cfg(test)]
 pub(crate) use self::policy::tests::create_entry;
 pub(crate) use self::policy::{Policy, TARGET_WEIGHT, compute_mergeable_weight, get_size_tier};
 use crate::commit::Mutation;
-use crate::{SnapshotSelector, TableWriter};
+use crate::{SnapshotSelector, TableSelector, TableWriter};
 
 /// Bounds the rounds that follow rows which concurrent updates move out of the selected segments.
 const MAX_ROUND_COUNT: usize = 100;
+/// From this round on, a job selects its segments by their packs. Moved rows then make it stale
+/// instead of escaping it, so it eventually gets exclusive admission.
+const FIRST_PACK_SELECTION_ROUND: usize = 2;
 
 impl TableWriter {
-    /// Merges the small segments of table `name`, rewrites segments and packs with many deleted
+    /// Merges the small segments of `table`, rewrites segments and packs with many deleted
     /// rows, and returns the newest version.
     ///
     /// With `purge`, no file of the returned version holds any byte of a row or blob that was
     /// deleted or replaced before the call.
-    pub async fn compact(&self, name: &str, purge: bool) -> Result<u64> {
+    pub async fn compact(&self, table: impl Into<TableSelector<'_>>, purge: bool) -> Result<u64> {
+        let (tables, table) = (&self.context.tables, table.into());
+        let table =
+            TableSelector::with_id(table.name, tables.read_selected_head(table).await?.table_id);
         // The last pass covers segments committed during the first. Those can hold the obsolete copy
         // of a deleted row; later ones cannot, because the copy's source segment is gone.
         let passes: &[Policy] = match purge {
@@ -37,20 +43,20 @@ impl TableWriter {
             false => &[Policy::AllSegments, Policy::SparsePacks, Policy::AllSegments],
         };
         for &policy in passes {
-            self.run_compaction(name, policy).await?;
+            self.run_compaction(table, policy).await?;
         }
-        self.compact_metadata(name).await?;
-        Ok(self.context.tables.read_head(name).await?.version)
+        self.compact_metadata(table).await?;
+        Ok(tables.read_selected_head(table).await?.version)
     }
 
     /// Compacts the patch lists and the bars that have grown too long.
-    pub(crate) async fn compact_metadata(&self, name: &str) -> Result<()> {
-        let head = self.context.tables.get_head(name).await?;
+    pub(crate) async fn compact_metadata(&self, table: TableSelector<'_>) -> Result<()> {
+        let head = self.context.tables.get_head(table.name).await?;
         for segments in patches::plan_patch_compactions(&head) {
-            self.commit_mutation(name, Mutation::CompactPatches { segments }).await?;
+            self.commit_mutation(table, Mutation::CompactPatches { segments }).await?;
         }
         if bars::needs_compaction(&head.bars) {
-            self.commit_mutation(name, Mutation::CompactBars).await?;
+            self.commit_mutation(table, Mutation::CompactBars).await?;
         }
         Ok(())
     }
@@ -64,22 +70,27 @@ impl TableWriter {
     }
 
     /// Returns when the segments and packs that `policy` selects in the head are no longer in it.
-    pub(crate) async fn run_compaction(&self, name: &str, policy: Policy) -> Result<()> {
+    pub(crate) async fn run_compaction(
+        &self,
+        table: TableSelector<'_>,
+        policy: Policy,
+    ) -> Result<()> {
         let tables = &self.context.tables;
         let mut packs = BTreeSet::new();
         for round in 0..MAX_ROUND_COUNT {
-            let pin = tables.pin(name, SnapshotSelector::Latest).await?;
+            let pin = tables.pin_selected_table(table, SnapshotSelector::Latest).await?;
             if round == 0 {
                 packs = find_sparse_packs(&self.context, pin.snapshot(), policy).await?;
             }
-            let referencing =
-                find_referencing_segments(tables.storage(), pin.snapshot(), &packs).await?;
+            let segments = pin.snapshot().list_segments();
+            let referencing = find_referencing_segments(tables.storage(), segments, &packs).await?;
             let round_policy = if round == 0 { policy } else { Policy::SparsePacks };
             let jobs = round_policy.plan_jobs(&pin.snapshot().segments, |segment_id| {
                 referencing.contains_key(&segment_id)
             });
             // Each job pins for itself, so that replaced files can be collected between jobs.
             drop(pin);
+            let names_segments = round < FIRST_PACK_SELECTION_ROUND;
             let run_job = |segments: BTreeSet<FileId>| {
                 let packs = segments
                     .iter()
@@ -87,18 +98,19 @@ impl TableWriter {
                     .flatten()
                     .copied()
                     .collect();
-                self.commit_mutation(name, Mutation::Compact { segments, packs }).map_ok(drop)
+                let segments = names_segments.then_some(segments);
+                self.commit_mutation(table, Mutation::Compact { segments, packs }).map_ok(drop)
             };
-            stream::iter(jobs)
-                .map(Ok)
-                .try_for_each_concurrent(self.count_concurrent_jobs(), run_job)
-                .await?;
+            // Concurrent jobs that select by packs could rewrite the same segments.
+            let job_count = if names_segments { self.count_concurrent_jobs() } else { 1 };
+            stream::iter(jobs).map(Ok).try_for_each_concurrent(job_count, run_job).await?;
             if referencing.is_empty() {
                 return Ok(());
             }
         }
         Err(Error::conflict(format!(
-            "concurrent updates of table '{name}' moved rows in each of {MAX_ROUND_COUNT} compaction rounds"
+            "concurrent updates of table '{}' moved rows in each of {MAX_ROUND_COUNT} compaction rounds",
+            table.name
         )))
     }
 }

@@ -99,17 +99,17 @@ async fn subtract_deleted_rows(
     Ok(())
 }
 
-/// Maps each segment that references any of `packs` to those that it references.
-pub(super) async fn find_referencing_segments(
+/// Maps each of `segments` that references any of `packs` to those that it references.
+pub(crate) async fn find_referencing_segments(
     storage: &Storage,
-    snapshot: &Snapshot,
+    segments: Vec<SegmentRef>,
     packs: &BTreeSet<FileId>,
 ) -> Result<HashMap<FileId, Vec<FileId>>> {
     let mut referencing: HashMap<FileId, Vec<FileId>> = HashMap::new();
     if packs.is_empty() {
         return Ok(referencing);
     }
-    let mut pack_lists = read_pack_lists(storage, snapshot.list_segments());
+    let mut pack_lists = read_pack_lists(storage, segments);
     while let Some((segment, usages)) = pack_lists.try_next().await? {
         for usage in usages.iter().filter(|usage| packs.contains(&usage.pack.id)) {
             referencing.entry(segment.file.id).or_default().push(usage.pack.id);

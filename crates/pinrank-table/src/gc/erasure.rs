@@ -12,7 +12,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::erasure_record::{Erasure, Stage};
 use super::list_protections;
 use crate::commit::Mutation;
-use crate::{TableWriter, Tables};
+use crate::{TableSelector, TableWriter, Tables};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// The pause after an attempt that left every erasure of a table blocked.
@@ -87,8 +87,9 @@ impl TableWriter {
         let erasures @ [_, ..] = &mut erasures[..ready_count] else { return Ok(()) };
         let Some(start_version) = tables.read_erased_head(erasures).await? else { return Ok(()) };
         // The purge then removes every patch with an older key, so those keys become garbage.
-        self.commit_mutation(&name, Mutation::ReplaceValueKey).await?;
-        self.compact(&name, true).await?;
+        let table = TableSelector::with_id(&name, erasures[0].status.table_id);
+        self.commit_mutation(table, Mutation::ReplaceValueKey).await?;
+        self.compact(table, true).await?;
         let head = tables.get_head(&name).await?;
         if head.id.table_id != erasures[0].status.table_id {
             return Ok(());

@@ -2,12 +2,12 @@
 
 use chrono::{TimeDelta, Utc};
 use pinrank_catalog::{Catalog, Compare, KeyValue, Operation, Revision, Transaction, encode_value};
-use pinrank_core::api::{Erase, ErasureState, ErasureStatus, TakeDown};
-use pinrank_core::{Error, Result};
+use pinrank_core::api::{Acknowledgment, Erase, ErasureState, ErasureStatus, TakeDown};
+use pinrank_core::{Error, ErrorCode, Result, TableId};
 use serde::{Deserialize, Serialize};
 
 use crate::keys::format_head_key;
-use crate::{TableWriter, Tables};
+use crate::{TableSelector, TableWriter, Tables};
 
 const UNFINISHED_PREFIX: &str = "erasures/unfinished/";
 const FINISHED_PREFIX: &str = "erasures/finished/";
@@ -102,7 +102,12 @@ impl Erasure {
 
 impl TableWriter {
     /// Takes the rows down and records their erasure, which the coordinators then carry out.
-    pub async fn start_erasure(&self, action: Erase) -> Result<ErasureStatus> {
+    /// With a `table_id`, it reaches no other table.
+    pub async fn start_erasure(
+        &self,
+        action: Erase,
+        table_id: Option<TableId>,
+    ) -> Result<ErasureStatus> {
         let (Erase { table, mut ids, reason, request_id }, tables) = (action, &self.context.tables);
         if ids.is_empty() {
             return Err(Error::invalid_argument("ids is empty"));
@@ -113,7 +118,8 @@ impl TableWriter {
         hasher.update(&Vec::from_iter(ids.iter().flat_map(|id| id.to_le_bytes())));
         let (id_count, ids_digest) = (ids.len() as u64, hasher.finalize().to_string());
 
-        let table_id = tables.read_head(&table).await?.table_id;
+        let table_id =
+            tables.read_selected_head(TableSelector { name: &table, table_id }).await?.table_id;
         let takedown = TakeDown {
             table: table.clone(),
             ids,
@@ -122,12 +128,29 @@ impl TableWriter {
             base_version: None,
             table_id: Some(table_id),
         };
-        let acknowledgment = self.commit_takedown(takedown, true).await?;
         // A repeat has the same acknowledgment, and so finds the record of the first attempt.
-        hasher.update(&table_id.0).update(&acknowledgment.version.to_le_bytes());
-        hasher.update(&acknowledgment.sequence.to_le_bytes());
+        let derive_erasure_id = |acknowledgment: &Acknowledgment| {
+            let mut hasher = hasher.clone();
+            hasher.update(&table_id.0).update(&acknowledgment.version.to_le_bytes());
+            hasher.update(&acknowledgment.sequence.to_le_bytes());
+            hasher.finalize().to_hex()[..ID_DIGIT_COUNT].to_owned()
+        };
+        let acknowledgment = match self.commit_takedown(takedown.clone(), true).await {
+            // Under log format version 2, an erasure had the fingerprint of a plain takedown. Only
+            // the erasure's record distinguishes the two.
+            Err(refusal) if refusal.code == ErrorCode::AlreadyExists => {
+                let Some(recorded) = self.find_takedown(table_id, takedown).await? else {
+                    return Err(refusal);
+                };
+                return match tables.describe_erasure(&table, &derive_erasure_id(&recorded)).await {
+                    Err(error) if error.code == ErrorCode::NotFound => Err(refusal),
+                    outcome => outcome,
+                };
+            }
+            outcome => outcome?,
+        };
         let status = ErasureStatus {
-            erasure_id: hasher.finalize().to_hex()[..ID_DIGIT_COUNT].to_owned(),
+            erasure_id: derive_erasure_id(&acknowledgment),
             table,
             table_id,
             version: acknowledgment.version,

@@ -13,6 +13,7 @@ mod packs;
 mod plan;
 mod sweep;
 mod totals;
+mod unmarked_erasures;
 mod view;
 
 use std::sync::Arc;
@@ -28,11 +29,12 @@ use tokio::time::{Instant, sleep};
 pub(crate) use self::live_files::LiveFileCache;
 use self::plan::Planner;
 use self::totals::DeletionTotals;
+pub(crate) use self::unmarked_erasures::UnmarkedErasures;
 use self::view::TableView;
 use crate::keys::{REGISTRY_PREFIX, parse_key_suffix};
 use crate::lease::decode_first_version;
 use crate::log::{TableLog, TableState};
-use crate::{Tables, metrics};
+use crate::{TableSelector, Tables, metrics};
 
 /// How long a collection waits for running requests to release versions below the floor.
 const RANGE_LEASE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -54,22 +56,29 @@ impl Tables {
     /// Any number of nodes may call it at once, and it may be cancelled at any point.
     ///
     /// The report counts the files deleted since the previous one, also by background collections.
-    pub async fn collect_garbage(&self, name: &str) -> Result<GarbageReport> {
-        let (log, mut blockers) = self.run_collection(name).await?;
+    pub async fn collect_garbage(
+        &self,
+        table: impl Into<TableSelector<'_>>,
+    ) -> Result<GarbageReport> {
+        let (log, mut blockers) = self.run_collection(table).await?;
         blockers.extend(self.storage().list_deletion_blockers(Revision::MAX).await?);
         let DeletionTotals { file_count, byte_count } = log.take_unreported_deletions().await?;
         Ok(GarbageReport { deleted_file_count: file_count, deleted_bytes: byte_count, blockers })
     }
 
-    /// Collects table `name` without a report, and returns its log and the table's blockers.
-    pub(crate) async fn run_collection(&self, name: &str) -> Result<(TableLog, Vec<String>)> {
-        let head = self.read_head(name).await?;
+    /// Collects `table` without a report, and returns its log and the table's blockers.
+    pub(crate) async fn run_collection(
+        &self,
+        table: impl Into<TableSelector<'_>>,
+    ) -> Result<(TableLog, Vec<String>)> {
+        let table = table.into();
+        let head = self.read_selected_head(table).await?;
         let log = self.open_log(head.table_id);
         let (view, floor) = self.expire_versions(&log, head.version, 0).await?;
         let blockers = list_blockers(&log, &view, floor).await?;
         let leases = view.holds.iter().filter_map(|hold| self.describe_lease(hold));
         let oldest_age = leases.map(|lease| lease.age_seconds).max().unwrap_or(0);
-        metrics::OLDEST_LEASE_AGE.with_label_values(&[name]).set(oldest_age as i64);
+        metrics::OLDEST_LEASE_AGE.with_label_values(&[table.name]).set(oldest_age as i64);
         self.storage().apply_tombstones().await?;
         Ok((log, blockers))
     }

@@ -23,6 +23,7 @@ pub(crate) struct InputReader<'a> {
     ids: Vec<i64>,
     barred_ids: Vec<i64>,
     fingerprint: Fingerprint,
+    has_ended: bool,
 }
 
 /// What is known about the input once all of it is read.
@@ -41,13 +42,25 @@ impl<'a> InputReader<'a> {
         bars: Option<LoadedBars>,
         batches: impl Stream<Item = Result<RecordBatch>> + Send + 'a,
     ) -> Self {
-        let (columns, ids, barred_ids, fingerprint) = Default::default();
-        Self { schema, bars, batches: batches.boxed(), columns, ids, barred_ids, fingerprint }
+        let (columns, ids, barred_ids, fingerprint, has_ended) = Default::default();
+        Self {
+            schema,
+            bars,
+            batches: batches.boxed(),
+            columns,
+            ids,
+            barred_ids,
+            fingerprint,
+            has_ended,
+        }
     }
 
     /// Returns the next batch, with the columns that it has in the table's types and order.
     pub async fn read_batch(&mut self) -> Result<Option<RecordBatch>> {
-        let Some(batch) = self.batches.try_next().await? else { return Ok(None) };
+        let Some(batch) = self.batches.try_next().await? else {
+            self.has_ended = true;
+            return Ok(None);
+        };
         let (schema, bars, first_row_index) =
             (self.schema.clone(), self.bars.clone(), self.ids.len());
         let conversion = run_cpu_task(estimate_read_bytes(&schema, &batch)?, move || {
@@ -88,6 +101,11 @@ impl<'a> InputReader<'a> {
             barred_ids: self.barred_ids.into(),
             fingerprint: self.fingerprint,
         })
+    }
+
+    /// Returns the fingerprint if every row has been read.
+    pub fn get_complete_fingerprint(&self) -> Option<Fingerprint> {
+        self.has_ended.then_some(self.fingerprint)
     }
 
     /// Reads to the end, and returns the fingerprint. It is how a repeat is recognized.

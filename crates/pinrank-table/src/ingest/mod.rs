@@ -17,7 +17,7 @@ use arrow::array::{RecordBatch, new_null_array};
 use futures::channel::mpsc::{Receiver, Sender, channel};
 use futures::stream::FuturesOrdered;
 use futures::{SinkExt, StreamExt};
-use pinrank_core::{Error, Result, TableSchema};
+use pinrank_core::{Error, ErrorCode, Result, TableSchema};
 use pinrank_storage::Upload;
 use serde::{Deserialize, Serialize};
 
@@ -41,28 +41,36 @@ pub(crate) struct StagedSegment {
 }
 
 /// Writes all rows of `input` into `upload`, with nulls in the columns that it lacks.
+///
+/// The refusal of a reference depends on its object, which can change. So `input` is then read to
+/// its end, and its fingerprint can identify the refused write.
 pub(crate) async fn stage_rows(
     upload: &Upload,
     input: &mut InputReader<'_>,
 ) -> Result<Vec<StagedSegment>> {
     // Without a buffer, `send` returns only once the receiver has taken the chunk.
     let ((sender, receiver), schema) = (channel(0), input.schema.clone());
-    let ((), segments) =
-        tokio::try_join!(read_chunks(input, sender), write_chunks(upload, &schema, receiver))?;
-    Ok(segments)
+    let write = async {
+        match write_chunks(upload, &schema, receiver).await {
+            Err(error) if error.code != ErrorCode::InvalidArgument => Err(error),
+            outcome => Ok(outcome),
+        }
+    };
+    tokio::try_join!(read_chunks(input, sender), write)?.1
 }
 
+/// Discards the chunks once their receiver has failed.
 async fn read_chunks(input: &mut InputReader<'_>, mut chunks: Sender<Chunk>) -> Result<()> {
     let mut chunk = Chunk::default();
     while let Some(batch) = input.read_batch().await? {
         for full_chunk in
             chunk.append_batch(&input.schema, &fill_columns(&input.schema, &batch)?)?
         {
-            chunks.send(full_chunk).await.map_err(Error::internal)?;
+            chunks.send(full_chunk).await.ok();
         }
     }
     if !chunk.is_empty() {
-        chunks.send(chunk).await.map_err(Error::internal)?;
+        chunks.send(chunk).await.ok();
     }
     Ok(())
 }

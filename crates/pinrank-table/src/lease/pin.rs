@@ -124,8 +124,10 @@ impl Tables {
     }
 
     /// Pins the newest version that this node has seen, if that takes no I/O. It may be stale.
+    /// Tokens are limited by `name`, so the table with `table_id` must have that name.
     pub(crate) fn pin_newest_seen(&self, name: &str, table_id: TableId) -> Option<Pin> {
-        let snapshot = self.find_cached_head(table_id)?;
+        let cache = self.inner.open_tables.find_cache(table_id)?;
+        let snapshot = (cache.table_name == name).then(|| cache.head.borrow().clone())?;
         let registration = self.inner.range_leases.try_register(table_id, snapshot.id.version)?;
         let protection =
             Some(registration).filter(|registration| registration.version == snapshot.id.version);
@@ -179,10 +181,11 @@ impl Tables {
     }
 
     async fn pin_tag(&self, name: &str, tag: &str) -> Result<Pin> {
-        let (id, head) = tokio::try_join!(self.resolve_tag(name, tag), self.read_head(name))?;
+        let head = self.read_head(name).await?;
+        let id = self.resolve_tag(name, head.table_id, tag).await?;
         let protection = self.protect_version(id.table_id, id.version).await?;
         let pin = self.load_identified_pin(name, id, protection).await?;
-        Ok(Pin { start_version: head.version, ..pin })
+        Ok(Pin { start_version: head.version.max(id.version), ..pin })
     }
 
     async fn pin_lease(&self, name: &str, id: LeaseId) -> Result<Pin> {

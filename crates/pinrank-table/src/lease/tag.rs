@@ -1,14 +1,14 @@
 //! Names that retain a version until they are deleted.
 
-use pinrank_catalog::{Compare, Operation, Transaction, encode_value};
+use pinrank_catalog::{Compare, KeyValue, Operation, Transaction, encode_value};
 use pinrank_core::api::TagInfo;
 use pinrank_core::{Error, Result, SnapshotId, TableId};
 use serde::{Deserialize, Serialize};
 
 use super::SnapshotSelector;
 use super::hold::{Hold, Holder};
-use crate::Tables;
 use crate::keys::{TableKeys, parse_key_suffix, validate_name};
+use crate::{TableSelector, Tables};
 
 #[derive(PartialEq, Serialize, Deserialize)]
 struct TagRecord {
@@ -18,10 +18,16 @@ struct TagRecord {
 }
 
 impl Tables {
-    /// Tags `version` of table `name`, or the newest version if `version` is `None`.
-    pub async fn create_tag(&self, name: &str, tag: &str, version: Option<u64>) -> Result<TagInfo> {
+    /// Tags `version` of `table`, or the newest version if `version` is `None`.
+    pub async fn create_tag(
+        &self,
+        table: impl Into<TableSelector<'_>>,
+        tag: &str,
+        version: Option<u64>,
+    ) -> Result<TagInfo> {
         let selector = version.map_or(SnapshotSelector::Latest, SnapshotSelector::Version);
-        let pin = self.pin(name, selector).await?;
+        let table @ TableSelector { name, .. } = table.into();
+        let pin = self.pin_selected_table(table, selector).await?;
         let snapshot = pin.snapshot().id;
         let log = self.open_log(snapshot.table_id);
         let key = format_tag_key(snapshot.table_id, tag)?;
@@ -30,15 +36,11 @@ impl Tables {
         loop {
             // Rewriting the state keeps a delayed duplicate from reviving the tag after its deletion.
             let (state, revision) = log.read_state().await?;
-            match self.inner.reader.read_value::<TagRecord>(key.clone()).await? {
-                Some(existing) if existing == record => break,
-                Some(existing) => {
-                    return Err(Error::already_exists(format!(
-                        "tag '{tag}' of table '{name}' already names version {}",
-                        existing.snapshot.version
-                    )));
-                }
-                None => {}
+            if let Some(existing) = self.inner.reader.read_value::<TagRecord>(key.clone()).await? {
+                return Err(Error::already_exists(format!(
+                    "tag '{tag}' of table '{name}' already names version {}",
+                    existing.snapshot.version
+                )));
             }
             let mut transaction = log.create_state_update(&state, revision);
             transaction.compares.push(log.create_version_guard(snapshot.version).await?);
@@ -46,16 +48,18 @@ impl Tables {
                 Operation::put(&key, encode_value(&record)),
                 Operation::put(hold.format_key(), encode_value(&hold)),
             ]);
-            if self.catalog().transact_idempotent(transaction).await?.succeeded {
+            let has_record = |entry: &KeyValue| Ok(entry.decode::<TagRecord>()? == record);
+            if self.commit_state_update(transaction, &key, has_record).await? {
                 break;
             }
         }
         Ok(TagInfo { tag: tag.to_owned(), version: snapshot.version })
     }
 
-    /// Deletes a tag of table `name`.
-    pub async fn delete_tag(&self, name: &str, tag: &str) -> Result<()> {
-        let key = format_tag_key(self.read_head(name).await?.table_id, tag)?;
+    /// Deletes a tag of `table`.
+    pub async fn delete_tag(&self, table: impl Into<TableSelector<'_>>, tag: &str) -> Result<()> {
+        let table @ TableSelector { name, .. } = table.into();
+        let key = format_tag_key(self.read_selected_head(table).await?.table_id, tag)?;
         let entry =
             self.catalog().get(&key).await?.ok_or_else(|| create_missing_error(name, tag))?;
         let snapshot = entry.decode::<TagRecord>()?.snapshot;
@@ -70,8 +74,11 @@ impl Tables {
 
     /// Lists the tags of table `name`, by name.
     pub async fn list_tags(&self, name: &str) -> Result<Vec<TagInfo>> {
-        let prefix = TableKeys(self.read_head(name).await?.table_id).tag_prefix();
-        let entries = self.catalog().list(&prefix).await?.entries;
+        self.read_tags(self.read_head(name).await?.table_id).await
+    }
+
+    pub(crate) async fn read_tags(&self, table_id: TableId) -> Result<Vec<TagInfo>> {
+        let entries = self.catalog().list(&TableKeys(table_id).tag_prefix()).await?.entries;
         let tags = entries.iter().map(|entry| {
             let version = entry.decode::<TagRecord>()?.snapshot.version;
             Ok(TagInfo { tag: parse_key_suffix(&entry.key)?, version })
@@ -79,8 +86,13 @@ impl Tables {
         tags.collect()
     }
 
-    pub(super) async fn resolve_tag(&self, name: &str, tag: &str) -> Result<SnapshotId> {
-        let key = format_tag_key(self.read_head(name).await?.table_id, tag)?;
+    pub(super) async fn resolve_tag(
+        &self,
+        name: &str,
+        table_id: TableId,
+        tag: &str,
+    ) -> Result<SnapshotId> {
+        let key = format_tag_key(table_id, tag)?;
         let record = self.inner.reader.read_value::<TagRecord>(key).await?;
         Ok(record.ok_or_else(|| create_missing_error(name, tag))?.snapshot)
     }

@@ -25,6 +25,8 @@ const WATCH_TIMEOUT: Duration = Duration::from_millis(10);
 /// Holds snapshots that share their unchanged entries. Presence here does not imply retention.
 pub(crate) struct SnapshotCache {
     pub log: TableLog,
+    /// The name that the table was created with, which never changes.
+    pub table_name: String,
     /// The newest version seen, which may be behind the catalog's head.
     pub head: watch::Sender<Arc<Snapshot>>,
     head_changed: Notify,
@@ -43,9 +45,10 @@ struct CachedSnapshot {
 
 impl SnapshotCache {
     /// Creates a cache that holds `head`.
-    pub fn new(log: TableLog, head: Arc<Snapshot>) -> Self {
+    pub fn new(log: TableLog, table_name: String, head: Arc<Snapshot>) -> Self {
         let cache = Self {
             log,
+            table_name,
             head: watch::Sender::new(head.clone()),
             head_changed: Notify::new(),
             watched_version: AtomicU64::new(head.id.version),

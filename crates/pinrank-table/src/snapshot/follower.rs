@@ -122,18 +122,19 @@ impl Tables {
 
     async fn start_follower(&self, table_id: TableId) -> Result<Arc<SnapshotCache>> {
         let log = self.open_log(table_id);
-        let mut head_id = read_head(&log).await?.0;
+        let table_name = log.read_state().await?.0.name;
+        let mut head_id = read_head(&log, &table_name).await?.0;
         let head = loop {
             let error = match log.load_snapshot(head_id.version, None).await {
                 Ok(head) => break Arc::new(head),
                 Err(error) => error,
             };
             // Nothing protects `head_id`, so it can be collected once it is superseded.
-            if std::mem::replace(&mut head_id, read_head(&log).await?.0) == head_id {
+            if std::mem::replace(&mut head_id, read_head(&log, &table_name).await?.0) == head_id {
                 return Err(error);
             }
         };
-        let cache = Arc::new(SnapshotCache::new(log, head));
+        let cache = Arc::new(SnapshotCache::new(log, table_name, head));
         let (patch_files, idle_timeout) = (self.patch_files().clone(), self.inner.idle_timeout);
         self.spawn_task(self.inner.open_tables.clone().run_follower(
             cache.clone(),
@@ -163,9 +164,8 @@ async fn follow_value_key(cache: &SnapshotCache, patch_files: &PatchFiles) {
 }
 
 /// Returns the head and the revision of the read, or `NOT_FOUND` if the table was dropped.
-async fn read_head(log: &TableLog) -> Result<(SnapshotId, Revision)> {
-    let (state, _) = log.read_state().await?;
-    let query = RangeQuery::new(KeyRange::key(format_head_key(&state.name)?));
+async fn read_head(log: &TableLog, table_name: &str) -> Result<(SnapshotId, Revision)> {
+    let query = RangeQuery::new(KeyRange::key(format_head_key(table_name)?));
     let result = log.catalog.read_range(query).await?;
     match result.entries.first().map(|entry| entry.decode::<SnapshotId>()).transpose()? {
         Some(head) if head.table_id == log.table_id() => Ok((head, result.revision)),
@@ -176,7 +176,7 @@ async fn read_head(log: &TableLog) -> Result<(SnapshotId, Revision)> {
 /// Catches up, then applies each commit until the watch ends or lags. A drop is `NOT_FOUND`.
 async fn follow_log(cache: &SnapshotCache) -> Result<()> {
     let log = &cache.log;
-    let (head, revision) = read_head(log).await?;
+    let (head, revision) = read_head(log, &cache.table_name).await?;
     cache.watched_version.store(head.version, Ordering::Relaxed);
     let lag = Box::pin(async {
         sleep(MIN_WATCH_DURATION).await;

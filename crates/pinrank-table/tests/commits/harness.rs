@@ -20,7 +20,7 @@ use pinrank_core::api::{
     RowSelector, TakeDown, Update, WriteRows,
 };
 use pinrank_core::{
-    BlobHandle, Error, FileId, FileRef, Metric, NodeId, Result, TableId, TableSchema,
+    BlobHandle, Error, ErrorCode, FileId, FileRef, Metric, NodeId, Result, TableId, TableSchema,
 };
 use pinrank_rpc::{Router, RpcClient};
 use pinrank_storage::{LiveFiles, Storage};
@@ -81,6 +81,7 @@ impl Cluster {
             inner: LocalRowSource::new(self.storage.clone()),
             delay_ms: AtomicU64::new(0),
             failure_interval: AtomicU64::new(0),
+            failure_code: ErrorCode::DataCorrupted.into(),
             call_count: AtomicU64::new(0),
             bulk_delay_ms: AtomicU64::new(0),
             searched_segment_count: AtomicU64::new(0),
@@ -220,6 +221,7 @@ impl Node {
                 retention,
                 batches,
                 request_id.map(str::to_owned),
+                None,
             )
             .await
     }
@@ -316,7 +318,9 @@ impl Node {
                     .await
             }
             Write::LiftTakedown(ids) => {
-                writer.lift_takedown(LiftTakedown { table, ids: ids.clone(), request_id }).await
+                writer
+                    .lift_takedown(LiftTakedown { table, ids: ids.clone(), request_id }, table_id)
+                    .await
             }
             &Write::Restore(version) => {
                 writer
@@ -399,6 +403,7 @@ pub struct InstrumentedSource {
     pub delay_ms: AtomicU64,
     /// One call in this many fails with an error that is not retryable. With 0, none does.
     pub failure_interval: AtomicU64,
+    pub failure_code: parking_lot::Mutex<ErrorCode>,
     pub call_count: AtomicU64,
     /// Added to the delay of predicates and preloads, which are slow on a busy search node.
     pub bulk_delay_ms: AtomicU64,
@@ -426,7 +431,10 @@ impl InstrumentedSource {
         }
         let call_count = self.call_count.fetch_add(1, Ordering::Relaxed) + 1;
         if call_count.is_multiple_of(self.failure_interval.load(Ordering::Relaxed)) {
-            return Err(Error::data_corrupted("an injected read failure"));
+            return Err(Error {
+                code: *self.failure_code.lock(),
+                message: "an injected read failure".into(),
+            });
         }
         Ok(())
     }

@@ -127,7 +127,7 @@ async fn a_conflict_during_the_upload_of_one_attempt_is_not_a_final_refusal() {
         (cluster.get_head().await.schema.clone(), Retention { versions: 1, seconds: 0 });
     let outcomes = [
         node.writer.upsert(create_command(None), create_input()).await,
-        node.writer.create_table("other", schema, retention, create_input(), None).await,
+        node.writer.create_table("other", schema, retention, create_input(), None, None).await,
     ];
     assert_eq!(outcomes.map(|outcome| outcome.unwrap_err().code), [ErrorCode::Unavailable; 2]);
 }

@@ -6,10 +6,10 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::join_all;
 use pinrank_core::ErrorCode;
-use pinrank_core::api::{Erase, ErasureState};
+use pinrank_core::api::{Erase, ErasureState, WriteRows};
 use tokio::time::{Instant, sleep};
 
-use crate::harness::{Cluster, TABLE, create_rows, select_ids};
+use crate::harness::{Cluster, TABLE, create_command, create_rows, select_ids};
 use crate::model::{Selector, Write};
 
 fn list_takedowns(first_id: i64) -> [Write; 3] {
@@ -35,12 +35,18 @@ async fn a_takedown_costs_one_lookup_and_one_transaction() {
         let read_count = coordinator.source.call_count.load(Ordering::Relaxed) as usize;
         [catalog_call_count, read_count, cluster.storage.list_stored_files().await.unwrap().len()]
     };
+    let table_id = Some(cluster.get_head().await.id.table_id);
     let predicates = [Write::SetLabel(Selector::Label(1), 2), Write::Delete(Selector::Label(2))];
     for takedown in list_takedowns(0).into_iter().chain(predicates) {
         let [catalog_call_count, read_count, file_count] = count_work().await;
-        assert_eq!(node_with_route.commit(takedown).await.row_count, 2);
+        let command = WriteRows { table_id, ..create_command(None) };
+        assert_eq!(node_with_route.send_command(command, &takedown).await.unwrap().row_count, 2);
         assert_eq!(count_work().await, [catalog_call_count + 1, read_count + 1, file_count]);
     }
+    // Without a `table_id`, one more read resolves the name.
+    let [catalog_call_count, read_count, file_count] = count_work().await;
+    node_with_route.commit(Write::Delete(select_ids([98]))).await;
+    assert_eq!(count_work().await, [catalog_call_count + 2, read_count + 1, file_count]);
     assert_eq!(cluster.get_head().await.segments.len(), 1);
 }
 
@@ -67,7 +73,7 @@ async fn an_update_that_spans_a_purge_does_not_keep_the_old_key() {
     let (coordinator, _router) = cluster.add_coordinator(0).await;
     let (table, reason) = (TABLE.to_owned(), "court order".to_owned());
     let erase = Erase { table, ids: vec![1], reason, request_id: None };
-    let erasure_id = coordinator.writer.start_erasure(erase).await.unwrap().erasure_id;
+    let erasure_id = coordinator.writer.start_erasure(erase, None).await.unwrap().erasure_id;
     let wait_for_state = async |state| {
         while cluster.tables.describe_erasure(TABLE, &erasure_id).await.unwrap().state != state {
             sleep(Duration::from_millis(10)).await;

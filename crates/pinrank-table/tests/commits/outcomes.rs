@@ -1,0 +1,172 @@
+//! What an acknowledgment or an error reports is what happened. The clock is paused.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use arrow::array::{LargeBinaryArray, RecordBatch};
+use crc_fast::{CrcAlgorithm, checksum};
+use futures::stream;
+use pinrank_catalog::FaultConfig;
+use pinrank_core::ErrorCode;
+use serde_json::json;
+use tokio::time::{sleep, timeout};
+
+use crate::harness::{Cluster, TABLE, create_batch, create_command, create_rows, select_ids};
+use crate::model::{Rows, Selector, Write};
+
+fn lose_replies(lost_reply_probability: f64) -> FaultConfig {
+    FaultConfig { lost_reply_probability, ..FaultConfig::default() }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_action_that_was_applied_has_no_definite_error() {
+    let mut applied_count = 0;
+    for seed in 0..300 {
+        let (cluster, _) = Cluster::start_with_table(&Rows::new()).await;
+        let (node, table_id) = (cluster.add_node(seed).await, cluster.get_head().await.id.table_id);
+        node.commit(Write::Delete(select_ids([1]))).await;
+        node.faults.set_config(lose_replies(0.6));
+        let (outcome, is_applied) = match seed % 3 {
+            0 => (
+                node.tables.drop_table(TABLE).await.map(drop),
+                cluster.tables.read_head(TABLE).await.is_err(),
+            ),
+            1 => (
+                node.tables.create_tag(TABLE, "release", None).await.map(drop),
+                !cluster.tables.list_tags(TABLE).await.unwrap().is_empty(),
+            ),
+            _ => (
+                node.tables.set_retention(TABLE, Some(77), None).await.map(drop),
+                cluster.tables.get_retention(table_id).await.unwrap().versions == 77,
+            ),
+        };
+        if !outcome.as_ref().is_err_and(|error| error.code == ErrorCode::CommitUnknown) {
+            assert_eq!(outcome.is_ok(), is_applied, "seed {seed}: {outcome:?}");
+        }
+        applied_count += usize::from(is_applied);
+    }
+    assert!(applied_count > 30, "only {applied_count} actions were applied");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_action_with_a_lost_reply_does_not_undo_a_later_action() {
+    let (cluster, node) = Cluster::start_with_table(&Rows::new()).await;
+    let table_id = cluster.get_head().await.id.table_id;
+    let get_versions = async || cluster.tables.get_retention(table_id).await.unwrap().versions;
+    let mut reversal_count = 0;
+    for index in 0..60 {
+        node.faults.set_config(lose_replies(0.3));
+        let mut action = Box::pin(async {
+            match index % 2 {
+                0 => node.tables.create_tag(TABLE, "release", None).await.map(drop),
+                _ => node.tables.set_retention(TABLE, Some(77), None).await.map(drop),
+            }
+        });
+        let (mut application_count, mut is_running) = (0, true);
+        while is_running {
+            is_running = timeout(Duration::from_millis(100), &mut action).await.is_err();
+            if get_versions().await == 77 {
+                cluster.tables.set_retention(TABLE, Some(6), None).await.unwrap();
+            } else if cluster.tables.delete_tag(TABLE, "release").await.is_err() {
+                continue;
+            }
+            application_count += 1;
+            reversal_count += usize::from(is_running);
+        }
+        assert!(application_count <= 1, "action {index} was applied {application_count} times");
+    }
+    assert!(reversal_count > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_blob_with_an_equal_length_and_checksum_is_a_conflict() {
+    let rows = create_batch(&create_rows(0..2, 0));
+    let (_cluster, node) = Cluster::start_with_table(&Rows::new()).await;
+    let upsert_blob = async |text: &[u8]| {
+        // All messages that end with their own CRC have one CRC.
+        let crc = checksum(CrcAlgorithm::Crc32Iscsi, text) as u32;
+        let (blob, mut columns) = ([text, &crc.to_le_bytes()].concat(), rows.columns().to_vec());
+        columns[4] = Arc::new(LargeBinaryArray::from_iter_values([&blob, &blob]));
+        let batches = stream::iter([Ok(RecordBatch::try_new(rows.schema(), columns).unwrap())]);
+        node.writer.upsert(create_command(None), batches).await.unwrap().version
+    };
+    let version = upsert_blob(b"first").await;
+    let write = Write::BasedOn(version, Box::new(Write::Delete(select_ids([1]))));
+    upsert_blob(b"other").await;
+    assert_eq!(node.try_commit(&write, None).await.unwrap_err().code, ErrorCode::Conflict);
+    upsert_blob(b"first").await;
+    assert_eq!(node.commit(write).await.row_count, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_takedown_of_barred_ids_creates_no_version() {
+    let (cluster, node) = Cluster::start_with_table(&create_rows(0..3, 0)).await;
+    for ids in [vec![1], Vec::from_iter(1..20_000)] {
+        node.commit(Write::TakeDown(ids)).await;
+        let version = node.writer.compact(TABLE, false).await.unwrap();
+        for node in [&node, &cluster.add_node(0).await] {
+            assert_eq!(node.commit(Write::TakeDown(vec![1])).await.version, version);
+        }
+    }
+    let head = cluster.get_head().await;
+    assert!(head.bars.file.is_some());
+    assert_eq!(node.commit(Write::TakeDown(vec![-1, 1])).await.version, head.id.version + 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_that_changes_nothing_is_not_listed() {
+    let (cluster, node) = Cluster::start_with_table(&create_rows(0..3, 0)).await;
+    assert_eq!(node.commit(Write::Restore(1)).await.version, 1);
+    sleep(Duration::from_millis(10)).await;
+    let version = node.commit(Write::Delete(select_ids([1]))).await.version;
+    let table_id = cluster.get_head().await.id.table_id;
+    assert_eq!(cluster.tables.list_restores(table_id, version).await.unwrap(), []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeat_is_not_refused_after_a_restore_replaced_an_oversized_schema() {
+    let (cluster, node) = Cluster::start_with_table(&create_rows(0..3, 0)).await;
+    let data_type = format!(r#"Struct("{}": Int8)"#, "a".repeat(1000));
+    let columns = (0..1000).map(|index| json!({"name": format!("c{index}"), "type": data_type}));
+    let addition = json!({"table": TABLE, "columns": Vec::from_iter(columns)});
+    node.writer.add_columns(serde_json::from_value(addition).unwrap()).await.unwrap();
+    node.add_column("note", "Int64", None).await.unwrap();
+    let write = Write::MergeColumn("note".to_owned(), 1, Some(5));
+    let acknowledgment = node.try_commit(&write, Some("merge")).await.unwrap();
+    node.commit(Write::Restore(1)).await;
+    assert_eq!(node.try_commit(&write, Some("merge")).await, Ok(acknowledgment));
+    cluster.collect_old_versions().await;
+    let error = node.try_commit(&write, Some("merge")).await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::CommitUnknown);
+}
+
+/// Clients end a call at these two codes although another attempt may be running. A search node can
+/// answer one attempt with either.
+#[tokio::test(start_paused = true)]
+async fn no_write_commits_after_a_conflict_or_an_expired_snapshot() {
+    let mut writes = vec![
+        Write::Upsert(create_rows([1], 1)),
+        Write::MergeLabels([(1, 1)].into()),
+        Write::SetLabel(select_ids([1]), 1),
+        Write::SetComponent(Selector::Label(0), 1),
+        Write::Delete(select_ids([1])),
+        Write::Delete(Selector::Label(0)),
+        Write::TakeDown(vec![1]),
+        Write::Restore(1),
+    ];
+    writes.extend(writes.clone().into_iter().map(|write| Write::BasedOn(2, Box::new(write))));
+    for code in [ErrorCode::Conflict, ErrorCode::SnapshotExpired] {
+        for write in &writes {
+            let (_cluster, node) = Cluster::start_with_table(&create_rows(0..3, 0)).await;
+            node.commit(Write::TakeDown(vec![2])).await;
+            *node.source.failure_code.lock() = code;
+            node.source.failure_interval.store(1, Ordering::Relaxed);
+            let error = node.try_commit(write, Some("late")).await.unwrap_err();
+            node.source.failure_interval.store(0, Ordering::Relaxed);
+            let late_error = node.try_commit(write, Some("late")).await.err();
+            let expected_code = (error.code != ErrorCode::Unavailable).then_some(code);
+            assert_eq!(late_error.map(|error| error.code), expected_code, "{write:?}: {error}");
+        }
+    }
+}
