@@ -18,7 +18,7 @@ use http_body::Frame;
 use http_body_util::StreamBody;
 use parking_lot::Mutex;
 use pinrank_core::api::{Acknowledgment, CommitMarker, WriteCommand};
-use pinrank_core::{Error, Result};
+use pinrank_core::{CommitId, Error, Result};
 use pinrank_rpc::flight::{BatchEncoder, frame_message};
 use tonic::body::Body;
 use tonic::codegen::http;
@@ -130,7 +130,7 @@ impl Client {
         let mut first_node = if data.is_direct() { self.choose_load_target().await } else { None };
         let mut body = serde_json::to_value(&command).map_err(Error::invalid_argument)?;
         match command {
-            WriteCommand::Create(_) => {}
+            WriteCommand::Create(_) => body["call_id"] = CommitId::generate().to_string().into(),
             _ => {
                 let node = self.add_table_id(&mut body, first_node.as_ref()).await?;
                 first_node = first_node.or(node);

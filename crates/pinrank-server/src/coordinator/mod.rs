@@ -103,10 +103,12 @@ impl Coordinator {
     }
 
     /// Commits all of `batches`, or nothing if the stream yields an error or outlasts the token.
+    /// `call_id` identifies the attempts of one create.
     pub async fn write_rows(
         &self,
         caller: &Caller,
         command: WriteCommand,
+        call_id: Option<CommitId>,
         schema: &Schema,
         batches: impl Stream<Item = Result<RecordBatch>> + Send + Unpin,
     ) -> Result<Acknowledgment> {
@@ -117,7 +119,7 @@ impl Coordinator {
         let batches = batches.chain(confirmation.take(1));
         match command {
             WriteCommand::Create(definition) => {
-                let creation = self.create_table(definition, None, schema, batches);
+                let creation = self.create_table(definition, call_id, schema, batches);
                 metrics::observe_request("create", creation).await
             }
             WriteCommand::Upsert(write) => {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use arrow_flight::FlightData;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use pinrank_core::api::{Acknowledgment, CommitMarker, MAX_JSON_TREE_BYTES, parse_json_with_limit};
+use pinrank_core::api::{Acknowledgment, CommitMarker, MAX_JSON_TREE_BYTES, parse_json_with_field};
 use pinrank_core::{Error, Result};
 use pinrank_rpc::Caller;
 use pinrank_rpc::grpc::convert_from_status;
@@ -27,7 +27,8 @@ pub(super) async fn commit_stream(
     let Some(descriptor) = &first_message.flight_descriptor else {
         return Err(Error::invalid_argument("the first DoPut message has no descriptor"));
     };
-    let command = parse_json_with_limit("DoPut command", &descriptor.cmd, MAX_JSON_TREE_BYTES)?;
+    let (command, call_id) =
+        parse_json_with_field("DoPut command", &descriptor.cmd, MAX_JSON_TREE_BYTES, "call_id")?;
     let messages = stream::iter([Ok(first_message)]).chain(messages.map_err(convert_from_status));
     let mut messages = read_until_marker(messages)
         .try_filter(|message| ready(!message.data_header.is_empty()))
@@ -35,7 +36,7 @@ pub(super) async fn commit_stream(
     let mut decoder = BatchDecoder::new(messages.try_next().await?)?;
     let schema = decoder.schema();
     let batches = messages.try_filter_map(move |message| ready(decoder.decode_message(message)));
-    coordinator.write_rows(caller, command, &schema, batches.boxed()).await
+    coordinator.write_rows(caller, command, call_id, &schema, batches.boxed()).await
 }
 
 /// Yields the messages up to the commit marker, or an error if the marker is not the last message.

@@ -82,8 +82,8 @@ impl fmt::Display for Hold {
 
 impl Tables {
     /// Returns a condition that holds only if no file of `version` has been collected, or
-    /// `SNAPSHOT_EXPIRED`. It can also fail because another protection took over, so create a new
-    /// one for each attempt.
+    /// `SNAPSHOT_EXPIRED`, or `NOT_FOUND` after a drop. The condition can also fail because another
+    /// protection took over, so create a new one for each attempt.
     pub async fn create_version_guard(&self, table_id: TableId, version: u64) -> Result<Compare> {
         self.open_log(table_id).create_version_guard(version).await
     }
@@ -102,10 +102,13 @@ impl TableLog {
         if let Some(entry) = result.get_entry(0) {
             return Ok(Compare::present(&entry.key));
         }
-        if let Some(entry) = result.get_entry(1)
-            && entry.decode::<TableState>()?.floor <= version
-        {
-            return Ok(Compare::mod_revision(&entry.key, entry.mod_revision));
+        let entry = result.get_entry(1).ok_or_else(|| self.create_dropped_error())?;
+        match entry.decode::<TableState>()?.floor {
+            TableState::DROPPED_FLOOR => return Err(self.create_dropped_error()),
+            floor if floor <= version => {
+                return Ok(Compare::mod_revision(&entry.key, entry.mod_revision));
+            }
+            _ => {}
         }
         for entry in &result.reads[2].entries {
             if decode_first_version(entry)? <= version {

@@ -254,7 +254,9 @@ impl Tables {
             Protection::Range(registration) if registration.is_active() => Ok(()),
             // The range lease may have ended, and the floor or another lease may have taken over.
             Protection::Range(_) => match check_guard().await {
-                Err(error) if error.code == ErrorCode::SnapshotExpired => {
+                Err(error)
+                    if matches!(error.code, ErrorCode::SnapshotExpired | ErrorCode::NotFound) =>
+                {
                     Err(Error::lease_lost(error.message).with_context("the node's lease ended"))
                 }
                 result => result.map(drop),
