@@ -41,15 +41,17 @@ pub(super) async fn fetch_unleased_blobs(
     scheduler.update_locations(locations);
     scheduler.queue_blobs(&blobs, &[], 0);
     let fetch = async {
-        while !scheduler.has_deferred_jobs() {
+        loop {
             scheduler.start_transfers(u64::MAX, grant);
+            if scheduler.has_failed_blob() && !blobs.is_complete() {
+                return Err(Error::unavailable("a blob is on none of its replicas"));
+            }
             tokio::select! {
                 biased;
                 () = blobs.wait_until_complete() => return Ok(()),
                 outcome = scheduler.handle_next_event(u64::MAX) => outcome?,
             }
         }
-        Err(Error::unavailable("a blob is on none of its replicas"))
     };
     let fetch = timeout(FETCH_TIMEOUT.min(options.progress_timeout), fetch);
     fetch.await.map_err(Error::unavailable)??;

@@ -110,9 +110,10 @@ impl Scheduler {
         std::mem::take(&mut self.has_exhausted_replicas)
     }
 
-    /// Returns whether a blob waits for a retry, because it has failed on all its known replicas.
-    pub fn has_deferred_jobs(&self) -> bool {
-        self.routes.has_deferred_jobs()
+    /// Returns whether a blob has failed on all its known replicas. A late replica has not failed:
+    /// its transfer may still deliver a blob whose hedges did.
+    pub fn has_failed_blob(&self) -> bool {
+        self.routes.has_deferred_jobs() && self.transfers.is_empty()
     }
 
     /// Queues the transfers for a buffer that starts at `position` in the stream. Without

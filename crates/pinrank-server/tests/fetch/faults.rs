@@ -126,6 +126,26 @@ async fn read_without_a_lease_starts_again_with_one_only_if_a_blob_is_unavailabl
 }
 
 #[tokio::test]
+async fn read_without_a_lease_waits_for_a_late_replica_whose_hedges_fail() {
+    let mut cluster =
+        Cluster::start(ClusterConfig { result_row_count: 10, ..Default::default() }).await;
+    let empty_worker = cluster.start_worker(Storage::in_memory(Catalog::in_memory()));
+    let late_worker = &cluster.workers[0];
+    cluster.plan.lock().unleased_replicas = Some(vec![empty_worker, late_worker.address.clone()]);
+    // The first replica is chosen at random, and only the late one is hedged.
+    for _ in 0..10 {
+        let client = cluster.connect().await;
+        late_worker.set_condition(Paused);
+        let resume_worker = async {
+            sleep(Duration::from_millis(150)).await;
+            late_worker.set_condition(Healthy);
+        };
+        let stream = tokio::join!(cluster.verify_result(&client), resume_worker).0.unwrap();
+        assert_eq!(stream.get_statistics().reopen_count, 0);
+    }
+}
+
+#[tokio::test]
 async fn stream_without_progress_fails_and_names_the_cause() {
     let cluster = Cluster::start(ClusterConfig::default()).await;
     set_conditions(&cluster.workers, Killed);
