@@ -48,7 +48,8 @@ pub fn measure_rows(batch: &RecordBatch, rows: Range<usize>) -> usize {
     batch.columns().iter().map(|column| measure_array(column, rows.clone())).sum()
 }
 
-fn measure_array(array: &dyn Array, rows: Range<usize>) -> usize {
+/// Like [`measure_rows`], for one column.
+pub fn measure_array(array: &dyn Array, rows: Range<usize>) -> usize {
     let validity_bytes = rows.len().div_ceil(8);
     let value_bytes = match array.data_type() {
         DataType::Utf8 => measure_values(array.as_string::<i32>().offsets(), None, rows),

@@ -26,7 +26,7 @@ mod statistics;
 mod table;
 
 pub use assembler::{ResultStream, StreamOptions};
-pub use batch_size::{find_batch_end, measure_rows};
+pub use batch_size::{find_batch_end, measure_array, measure_rows};
 pub use client::{Client, ClientOptions, WriteData};
 pub use fetch::BlobFetcher;
 pub use pinrank_core::{Error, ErrorCode, LeaseId, Metric, Result, SnapshotId, api};

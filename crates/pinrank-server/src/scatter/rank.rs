@@ -10,7 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use pinrank_core::blocking::{run_blocking, run_bulk_computation};
 use pinrank_core::{Error, Predicate, Result};
-use pinrank_table::{RowAddress, RowSource, Snapshot};
+use pinrank_table::{RowAddress, Snapshot};
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::Instant;
 
@@ -184,7 +184,8 @@ impl SearchCluster {
             && row_count * self.estimate_row_bytes(snapshot, columns) <= MAX_ATTACHED_BYTES
     }
 
-    /// Returns the columns of the result's rows, if it has any. It takes those that no reply has.
+    /// Returns the columns of the result's rows, unless it has none or they are too large. It takes
+    /// those that no reply has.
     async fn gather_columns(
         &self,
         RankRequest { snapshot, columns, .. }: &RankRequest,
@@ -212,7 +213,11 @@ impl SearchCluster {
         let taken_rows;
         if !missing_indexes.is_empty() {
             let missing = missing_indexes.iter().map(|&index| addresses[index]).collect_vec();
-            taken_rows = EncodedRows::encode(&self.take_rows(snapshot, &missing, columns).await?)?;
+            let max_row_bytes = Some(MAX_ATTACHED_BYTES / missing.len());
+            match self.take_bounded_rows(snapshot, &missing, columns, max_row_bytes).await? {
+                Ok(batch) => taken_rows = EncodedRows::encode(&batch)?,
+                Err(_) => return Ok(None),
+            }
             for (row_index, index) in missing_indexes.into_iter().enumerate() {
                 rows[index] = (sources.len(), row_index);
             }

@@ -11,7 +11,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use pinrank_core::api::RowSelector;
 use pinrank_core::blocking::run_bulk_computation;
-use pinrank_core::{FileId, Result, TableSchema};
+use pinrank_core::{Error, FileId, Result, TableSchema};
 use pinrank_table::{RowAddress, RowSource, SegmentRef, Snapshot};
 use roaring::RoaringBitmap;
 
@@ -19,7 +19,9 @@ use super::SearchCluster;
 use super::coverage::ScatterRequest;
 use super::lane::Lane;
 use crate::search::placement::{Shard, ShardMap};
-use crate::search::protocol::{EncodedRows, FindIds, FindRows, SegmentSelection, TakeRows};
+use crate::search::protocol::{
+    Bounded, EncodedRows, FindIds, FindRows, SegmentSelection, TakeRows,
+};
 
 /// A larger take gets messages of its own, each of which asks for about this much.
 const REPLY_BYTES: usize = 256 << 10;
@@ -107,10 +109,24 @@ impl RowSource for SearchCluster {
         addresses: &[RowAddress],
         columns: &[usize],
     ) -> Result<RecordBatch> {
+        let rows = self.take_bounded_rows(snapshot, addresses, columns, None).await?;
+        rows.map_err(|_| Error::internal("a take without max_row_bytes exceeded a size limit"))
+    }
+}
+
+impl SearchCluster {
+    /// Like [`RowSource::take_rows`], unless the mean size of one reply's rows exceeds `max_row_bytes`.
+    pub(crate) async fn take_bounded_rows(
+        &self,
+        snapshot: &Snapshot,
+        addresses: &[RowAddress],
+        columns: &[usize],
+        max_row_bytes: Option<usize>,
+    ) -> Result<Bounded<RecordBatch>> {
         let schema = Arc::new(snapshot.schema.stored_schema().project(columns)?);
         if columns.is_empty() {
             let options = RecordBatchOptions::new().with_row_count(Some(addresses.len()));
-            return Ok(RecordBatch::try_new_with_options(schema, Vec::new(), &options)?);
+            return Ok(Ok(RecordBatch::try_new_with_options(schema, Vec::new(), &options)?));
         }
         let node_count =
             self.state.routes.get_routes()?.groups.iter().map(Vec::len).fold(1, usize::max);
@@ -123,17 +139,20 @@ impl RowSource for SearchCluster {
         let is_bulk = chunks.iter().map(|(_, byte_count)| byte_count).sum::<usize>() > REPLY_BYTES;
         let chunks: Vec<_> = (chunks.into_iter())
             .map(|(chunk, byte_count)| {
-                self.take_chunk(snapshot, chunk, columns, byte_count / chunk.len(), is_bulk)
+                let row_bytes = byte_count / chunk.len();
+                self.take_chunk(snapshot, chunk, columns, row_bytes, max_row_bytes, is_bulk)
             })
             .collect();
-        let batches: Vec<_> =
-            stream::iter(chunks).buffered(CONCURRENT_CHUNK_COUNT).try_collect().await?;
-        run_bulk_computation(batches.len() > 1, move || Ok(concat_batches(&schema, &batches)?))
+        let mut chunks = stream::iter(chunks).buffered(CONCURRENT_CHUNK_COUNT);
+        let mut batches = Vec::new();
+        while let Some(batch) = chunks.try_next().await? {
+            let Ok(batch) = batch else { return Ok(batch) };
+            batches.push(batch);
+        }
+        run_bulk_computation(batches.len() > 1, move || Ok(Ok(concat_batches(&schema, &batches)?)))
             .await
     }
-}
 
-impl SearchCluster {
     /// Estimates the size of `columns` of a row from the segment with the largest rows, at least 1.
     pub(crate) fn estimate_row_bytes(&self, snapshot: &Snapshot, columns: &[usize]) -> usize {
         let widest = self.state.shard_maps.get_shards(snapshot).widest_segment;
@@ -193,8 +212,9 @@ impl SearchCluster {
         addresses: &[RowAddress],
         columns: &[usize],
         row_bytes: usize,
+        max_row_bytes: Option<usize>,
         is_bulk: bool,
-    ) -> Result<RecordBatch> {
+    ) -> Result<Bounded<RecordBatch>> {
         // For each segment: the positions to take, and their runs in the output.
         let mut rows_by_segment: HashMap<_, (Vec<u32>, Vec<Range<usize>>)> = HashMap::new();
         let mut start = 0;
@@ -211,7 +231,8 @@ impl SearchCluster {
         let create_part = |shard_indexes: &[usize]| {
             let indexes = list_segment_indexes(&shards, shard_indexes).collect_vec();
             let positions = indexes.iter().map(|index| rows_by_segment[index].0.clone()).collect();
-            let operation = TakeRows { positions, columns: columns.to_vec(), row_bytes };
+            let operation =
+                TakeRows { positions, columns: columns.to_vec(), max_row_bytes, row_bytes };
             (SegmentSelection::Segments(indexes), operation)
         };
         let (row_count, lane) =
@@ -220,19 +241,24 @@ impl SearchCluster {
         let replies = self.state.takes.cover_shards(request, create_part).await?;
         let output_schema = Arc::new(snapshot.schema.stored_schema().project(columns)?);
         run_bulk_computation(is_bulk, move || {
+            let sources: Vec<_> = match replies.iter().map(|reply| reply.output.as_ref()).collect()
+            {
+                Ok(sources) => sources,
+                Err(&oversized) => return Ok(Err(oversized)),
+            };
             // The rows of one segment, such as most of a scan's, arrive in the order of the output.
-            if let ([reply], 1) = (replies.as_slice(), rows_by_segment.len()) {
-                return reply.output.decode(output_schema);
+            if let ([source], 1) = (sources.as_slice(), rows_by_segment.len()) {
+                return source.decode(output_schema).map(Ok);
             }
-            let mut sources = vec![(0, 0); row_count];
+            let mut rows = vec![(0, 0); row_count];
             for (batch_index, reply) in replies.iter().enumerate() {
                 let reply_rows = list_segment_indexes(&shards, &reply.shard_indexes)
                     .flat_map(|index| rows_by_segment[&index].1.iter().cloned().flatten());
                 for (row_index, output_index) in reply_rows.enumerate() {
-                    sources[output_index] = (batch_index, row_index);
+                    rows[output_index] = (batch_index, row_index);
                 }
             }
-            EncodedRows::gather(output_schema, replies.iter().map(|reply| &reply.output), &sources)
+            EncodedRows::gather(output_schema, sources, &rows).map(Ok)
         })
         .await
     }

@@ -1,5 +1,6 @@
 //! The search role: holds segments in memory, ranks their rows and serves their narrow columns.
 
+mod bounded_gather;
 pub(crate) mod capacity;
 mod code_filters;
 mod code_updater;

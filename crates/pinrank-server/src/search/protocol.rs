@@ -198,18 +198,30 @@ impl Operation for RankRows {
 pub(crate) struct TakeRows {
     pub positions: Vec<Vec<u32>>,
     pub columns: Vec<usize>,
+    /// The limit on the mean size of the rows.
+    pub max_row_bytes: Option<usize>,
     /// The estimated size of a row of the reply.
     #[serde(skip)]
+    pub row_bytes: usize,
+}
+
+/// Rows that were read under a size limit.
+pub(crate) type Bounded<T> = Result<T, Oversized>;
+
+/// Replaces rows that exceed their limit.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Oversized {
+    /// The next `max_row_bytes` to try.
     pub row_bytes: usize,
 }
 
 impl Operation for TakeRows {
     const METHOD: &'static str = "search.take_rows";
     /// The rows in the order of the request.
-    type Output = EncodedRows;
+    type Output = Bounded<EncodedRows>;
 
-    fn get_payload(output: &mut EncodedRows) -> Option<&mut Bytes> {
-        Some(&mut output.body)
+    fn get_payload(output: &mut Self::Output) -> Option<&mut Bytes> {
+        Some(&mut output.as_mut().ok()?.body)
     }
 
     fn estimate_reply_bytes(&self) -> usize {
@@ -234,10 +246,6 @@ impl EncodedRows {
         let (tracker, context) = (&mut DictionaryTracker::new(false), &mut Default::default());
         let (_, encoded) = IpcDataGenerator::default().encode(rows, tracker, &options, context)?;
         Ok(Self { header: encoded.ipc_message.into(), body: encoded.arrow_data.into() })
-    }
-
-    pub fn count_bytes(&self) -> usize {
-        self.header.len() + self.body.len()
     }
 
     /// Returns row `rows[i].1` of source `rows[i].0`, for each `i`.

@@ -106,6 +106,11 @@ impl RowFile {
         &self.column_sizes
     }
 
+    /// Returns the size of the record at `position`, which has all columns but the vector.
+    pub fn measure_record(&self, position: usize) -> usize {
+        (self.record_offsets[position + 1] - self.record_offsets[position]) as usize
+    }
+
     /// Returns how many rows with `columns` to read at once.
     pub fn count_chunk_rows(&self, columns: &[usize]) -> usize {
         let vector_column = self.schema.vector_column();

@@ -7,6 +7,7 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use foldhash::HashMap;
 use parking_lot::Mutex;
+use pinrank_client::measure_rows;
 use pinrank_core::{Error, FileId, Result};
 use pinrank_table::{PatchList, SegmentValues};
 use tokio::time::Instant;
@@ -119,11 +120,26 @@ impl SegmentPatches {
         file_id: FileId,
         positions: &[u32],
     ) -> Result<(RecordBatch, Vec<u32>)> {
-        match self.find_location(file_id) {
-            Some(Location::Memory(values)) => values.locate_rows(positions),
-            Some(Location::File(file)) => file.locate_rows(positions),
-            None => Err(Error::unavailable(format!("patch file {file_id} is not loaded"))),
+        match self.get_location(file_id)? {
+            Location::Memory(values) => values.locate_rows(positions),
+            Location::File(file) => file.locate_rows(positions),
         }
+    }
+
+    /// Returns the size of all values that patch file `file_id` has for the row at `position`.
+    pub fn measure_row(&self, file_id: FileId, position: u32) -> Result<usize> {
+        match self.get_location(file_id)? {
+            Location::Memory(values) => {
+                let row = values.index.find_rows(&[position])?[0] as usize;
+                Ok(measure_rows(&values.batch, row..row + 1))
+            }
+            Location::File(file) => file.measure_record(position),
+        }
+    }
+
+    fn get_location(&self, file_id: FileId) -> Result<Location> {
+        self.find_location(file_id)
+            .ok_or_else(|| Error::unavailable(format!("patch file {file_id} is not loaded")))
     }
 
     /// Returns whether reading values may wait for a disk.

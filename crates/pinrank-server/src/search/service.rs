@@ -27,7 +27,8 @@ use super::part_route::{PartServer, add_part_route};
 use super::patch_loader::PatchLoader;
 use super::placement::ShardMapCache;
 use super::protocol::{
-    EncodedRows, FindIds, FindRows, Part, PartOutput, PartResult, RankOutput, RankRows, TakeRows,
+    Bounded, EncodedRows, FindIds, FindRows, Part, PartOutput, PartResult, RankOutput, RankRows,
+    TakeRows,
 };
 use super::records::run_record_reads;
 use super::scheduler::Scheduler;
@@ -146,8 +147,8 @@ impl SearchService {
         run_record_reads(is_expensive, encode_hits).await
     }
 
-    async fn take_rows(self: Arc<Self>, part: Part<TakeRows>) -> PartResult<EncodedRows> {
-        let TakeRows { positions, columns, .. } = &part.operation;
+    async fn take_rows(self: Arc<Self>, part: Part<TakeRows>) -> PartResult<Bounded<EncodedRows>> {
+        let TakeRows { ref positions, ref columns, max_row_bytes, .. } = part.operation;
         let take = |loaded: Arc<PartSegments>| {
             let position_lists = positions.iter().skip(loaded.offset).take(loaded.segments.len());
             let rows = Vec::from_iter(position_lists.enumerate().flat_map(|(index, positions)| {
@@ -156,18 +157,24 @@ impl SearchService {
             let is_expensive = rows.len() > MAX_INLINE_TAKE_ROW_COUNT;
             let columns = columns.clone();
             run_record_reads(is_expensive, move || {
-                let batch = loaded.gather_rows(&rows, &columns)?;
-                Ok((batch.schema(), EncodedRows::encode(&batch)?))
+                Ok(match loaded.gather_bounded_rows(&rows, &columns, max_row_bytes)? {
+                    Ok(batch) => Ok((batch.schema(), EncodedRows::encode(&batch)?)),
+                    Err(oversized) => Err(oversized),
+                })
             })
         };
-        let PartOutput { digest, mut output } = self.serve_part(&part, Access::Rows, take).await?;
+        let PartOutput { digest, output } = self.serve_part(&part, Access::Rows, take).await?;
+        let mut output: Vec<_> = match output.into_iter().collect() {
+            Ok(output) => output,
+            Err(oversized) => return Ok(PartOutput { digest, output: Err(oversized) }),
+        };
         if output.len() == 1 {
-            return Ok(PartOutput { digest, output: output.remove(0).1 });
+            return Ok(PartOutput { digest, output: Ok(output.remove(0).1) });
         }
         let batches = output.iter().map(|(schema, rows)| rows.decode(schema.clone()));
         let batches: Vec<_> = batches.collect::<Result<_>>()?;
         let batch = concat_batches(&output[0].0, &batches).map_err(Error::from)?;
-        Ok(PartOutput { digest, output: EncodedRows::encode(&batch)? })
+        Ok(PartOutput { digest, output: Ok(EncodedRows::encode(&batch)?) })
     }
 
     async fn find_rows(self: Arc<Self>, part: Part<FindRows>) -> PartResult<Vec<RoaringBitmap>> {
@@ -259,7 +266,8 @@ fn encode_attached_rows(
         return Ok(None);
     }
     let hits = hit_lists.iter().flat_map(|hits| hits.iter().take(attached_count));
-    let rows = hits.map(|hit| (hit.target_index as usize, hit.position as usize));
-    let rows = EncodedRows::encode(&loaded.gather_rows(&Vec::from_iter(rows), columns)?)?;
-    Ok((rows.count_bytes() <= MAX_HIT_ROWS_BYTES).then_some(rows))
+    let rows = hits.map(|hit| (hit.target_index as usize, hit.position as usize)).collect_vec();
+    let max_row_bytes = MAX_HIT_ROWS_BYTES.checked_div(rows.len());
+    let rows = loaded.gather_bounded_rows(&rows, columns, max_row_bytes)?;
+    rows.ok().as_ref().map(EncodedRows::encode).transpose()
 }

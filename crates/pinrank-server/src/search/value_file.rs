@@ -56,6 +56,12 @@ impl ValueFile {
         Ok((batch, Vec::from_iter(0..positions.len() as u32)))
     }
 
+    /// Returns the size of the values of the row at `position`.
+    pub fn measure_record(&self, position: u32) -> Result<usize> {
+        let row = self.index.find_rows(&[position])?[0] as usize;
+        Ok((self.offsets[row + 1] - self.offsets[row]) as usize)
+    }
+
     /// Reverses [`Self::write`]. It blocks.
     pub fn read_values(&self) -> Result<SegmentValues> {
         let rows = Vec::from_iter(0..self.offsets.len() as u32 - 1);

@@ -61,8 +61,13 @@ async fn search_messages_match_their_fixtures() {
     let hit = Hit { score: 0.5, id: 10, target_index: 0, position: 11 };
     let hit_lists = HitLists::encode(&[vec![hit]], &[8]);
     check_operation(shards.clone(), rank, RankOutput { hit_lists, rows: Some(encode_rows()) });
-    let take = TakeRows { positions: vec![vec![11]], columns: vec![0], row_bytes: 0 };
-    check_operation(segments.clone(), take, encode_rows());
+    let take = TakeRows {
+        positions: vec![vec![11]],
+        columns: vec![0],
+        max_row_bytes: Some(12),
+        row_bytes: 0,
+    };
+    check_operation(segments.clone(), take, Ok(encode_rows()));
     let find = FindRows { selector: RowSelector::Predicate("year > 1990".into()) };
     check_operation(segments, find, vec![[11].into()]);
     check_operation(shards, FindIds { ids: [10].into() }, vec![(10, 8, 11)]);
