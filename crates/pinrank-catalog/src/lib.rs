@@ -16,7 +16,7 @@ mod faults;
 mod local;
 mod model;
 
-pub use client::{Catalog, decode_stored_value};
+pub use client::{Catalog, decode_stored_value, has_checksum_mismatch};
 pub use cluster::{
     ClusterClock, Evidence, EvidenceStore, ExpiryTimer, JoinOptions, Membership, Mirror,
     MirrorEntry, MirrorState, NodeIdentity, NodeInfo, PeerClient, Roles, open_data_directory,

@@ -82,6 +82,12 @@ pub fn decode_stored_value<'a>(key: &str, stored_value: &'a [u8]) -> Option<&'a 
     }
 }
 
+/// Returns whether `stored_value` has a checksum that does not match it or `key`. A value that
+/// another program wrote has none.
+pub fn has_checksum_mismatch(key: &str, stored_value: &[u8]) -> bool {
+    stored_value.first() == Some(&MARKER) && decode_stored_value(key, stored_value).is_none()
+}
+
 /// Builds without checksums stored format versions 1 and 2, and a hexadecimal etcd member ID.
 fn is_legacy_value(value: &[u8]) -> bool {
     let is_digit = |byte: &u8| matches!(byte, b'0'..=b'9' | b'a'..=b'f');

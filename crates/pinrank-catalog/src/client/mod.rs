@@ -2,10 +2,12 @@
 
 mod alarms;
 mod checksum;
+mod evidence_requests;
 mod failover;
 mod guard;
 mod lease;
 mod logged_read;
+mod members;
 mod metrics;
 #[cfg(test)]
 mod tests;
@@ -20,10 +22,11 @@ use parking_lot::Mutex;
 use pinrank_core::{Error, Result};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
-use tokio::sync::{Notify, SetOnce};
+use tokio::sync::{Notify, SetOnce, mpsc};
 use tokio::time::{Instant, sleep};
 
-pub use self::checksum::decode_stored_value;
+pub use self::checksum::{decode_stored_value, has_checksum_mismatch};
+pub(crate) use self::evidence_requests::EvidenceRequest;
 pub(crate) use self::failover::ATTEMPT_TIMEOUT;
 use self::failover::{Endpoint, EndpointPool, Policy, classify_failure};
 use self::guard::Guard;
@@ -59,6 +62,7 @@ struct Shared {
     guard: Mutex<Option<Guard>>,
     /// Notified when this handle has changed a key outside `cluster/`.
     data_written: Notify,
+    evidence_requests: Mutex<Option<mpsc::Sender<EvidenceRequest>>>,
 }
 
 impl Catalog {
@@ -108,6 +112,7 @@ impl Catalog {
             mismatch: SetOnce::new(),
             guard: Mutex::default(),
             data_written: Notify::new(),
+            evidence_requests: Mutex::default(),
         });
         Self { shared }
     }

@@ -220,6 +220,22 @@ async fn value_that_is_damaged_on_every_member_is_never_returned() {
     assert_eq!(client.watch("key", 2).collect::<Vec<_>>().await, [WatchUpdate::Compacted]);
 }
 
+/// A known issue: until the members' hashes are compared, a lost key looks like an absent one.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the key was reported as absent")]
+async fn key_that_one_member_has_lost_is_read_from_another() {
+    for seed in 0..8 {
+        let mut endpoints = Vec::new();
+        for key in ["jey", "key", "key"] {
+            let member = Catalog::in_memory();
+            member.put(key, "value").await.unwrap();
+            endpoints.push(Endpoint::new("test", member.shared.pool.endpoints[0].backend.clone()));
+        }
+        let client = Catalog::new(endpoints, CatalogConfig::DEFAULT_MEMBER_TTL, seed);
+        assert!(client.get("key").await.unwrap().is_some(), "the key was reported as absent");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn write_with_a_lost_reply_is_not_repeated() {
     let server = Catalog::in_memory();

@@ -50,6 +50,9 @@ impl Coordinator {
                         $(let $caller = &caller;)?
                         let output: <$action as Action>::Output =
                             Box::pin(metrics::observe_request(name, async { $output })).await?;
+                        if is_state_change::<$action>() {
+                            tables.catalog().wait_for_evidence().await;
+                        }
                         serde_json::to_vec(&output).map_err(Error::internal)
                     })*
                     _ => Err(Error::invalid_argument(format!("action '{name:.100}' does not exist"))),
@@ -180,6 +183,11 @@ impl Coordinator {
                 .collect(),
         })
     }
+}
+
+/// Returns whether `A` acknowledges a change whose loss in a rollback would not fail explicitly.
+fn is_state_change<A: Action>() -> bool {
+    A::RETRY_SAFETY != RetrySafety::Idempotent || A::NAME == RevokeToken::NAME
 }
 
 fn describe_column(field: &Field) -> ColumnDefinition {

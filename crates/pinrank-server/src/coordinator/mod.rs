@@ -117,7 +117,7 @@ impl Coordinator {
             Poll::Ready(self.context.authenticator.confirm_caller(caller).err().map(Err))
         });
         let batches = batches.chain(confirmation.take(1));
-        match command {
+        let acknowledgment = match command {
             WriteCommand::Create(definition) => {
                 let creation = self.create_table(definition, call_id, schema, batches);
                 metrics::observe_request("create", creation).await
@@ -128,7 +128,9 @@ impl Coordinator {
             WriteCommand::Merge(write) => {
                 metrics::observe_request("merge", self.writer.merge(write, batches)).await
             }
-        }
+        }?;
+        self.context.tables.catalog().wait_for_evidence().await;
+        Ok(acknowledgment)
     }
 
     async fn create_table(

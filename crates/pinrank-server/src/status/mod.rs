@@ -100,13 +100,21 @@ async fn evaluate_cluster(context: &NodeContext) -> Result<ClusterStatus> {
             context.rpc_client.call(&node.address, &GetNodeStatus, STATUS_TIMEOUT).await.ok();
         MemberStatus { node, status }
     });
-    let (nodes, storage) = tokio::join!(join_all(calls), context.tables.storage().get_status());
+    let (nodes, storage, failing_endpoints) = tokio::join!(
+        join_all(calls),
+        context.tables.storage().get_status(),
+        context.tables.catalog().list_failing_endpoints()
+    );
     let storage = storage?;
     let reports = Vec::from_iter(nodes.iter().map(|MemberStatus { node, status }| {
         (node, status.as_ref().map(|status| &status.problems[..]))
     }));
     let blockers = context.tables.storage().list_offline_blockers().await?;
-    let problems = find_problems(&reports, &down_nodes, &blockers, &storage);
+    let mut problems = find_problems(&reports, &down_nodes, &blockers, &storage);
+    problems.extend(failing_endpoints.iter().map(|address| {
+        let message = format!("the etcd member at {address} is down, disconnected or not a voter");
+        Problem::degraded("catalog_member_down", message)
+    }));
     let mut summary = Summary::default();
     summary.add_problems(&problems);
     // A catalog that refuses writes is one of the problems that this call must report.

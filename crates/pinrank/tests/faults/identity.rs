@@ -144,6 +144,28 @@ async fn a_local_cluster_has_a_valid_token_after_its_secret_is_replaced() -> Res
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_rollback_of_only_the_last_acknowledged_write_is_detected() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let store_option = &format!("--store={}", directory.path().join("store").display());
+    let mut cluster = start_with_options(directory.path(), &[store_option]).await?;
+    let table = load_photos(&cluster.connect().await?).await?;
+    table.delete(RowSelector::Ids(vec![6])).await?;
+    let paths = ["catalog.db", "catalog.db-wal"].map(|name| directory.path().join(name));
+    let read_files = || paths.each_ref().map(|path| fs::read(path).unwrap());
+    // Two equal reads show that no checkpoint of SQLite has run between the two files.
+    let mut backup = read_files();
+    while std::mem::replace(&mut backup, read_files()) != backup {}
+    table.delete(RowSelector::Ids(vec![7])).await?;
+    cluster.kill_node(0).await?;
+    cluster.stop().await?;
+
+    std::iter::zip(&paths, backup).try_for_each(|(path, bytes)| fs::write(path, bytes))?;
+    let message = read_cluster_refusal(directory.path(), store_option).await?;
+    assert!(message.contains("the catalog was rolled back"), "{message}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_copied_node_and_a_wrong_secret_are_refused_and_fail_no_request() -> Result<()> {
     let directory = tempfile::tempdir()?;
     let mut cluster = start_cluster(directory.path(), 3).await?;

@@ -183,7 +183,8 @@ async fn open_identity(
     witness.catalog.observe_revision(checkpoint.revision);
     witness.catalog.set_guard(witness.create_guard());
     witness.persist_evidence().await;
-    let _task = spawn_shared_task(witness.clone().run());
+    let requests = witness.catalog.subscribe_to_evidence_requests();
+    let _task = spawn_shared_task(witness.clone().run(requests));
     Ok(NodeIdentity { cluster_id, node_id, witness, _task, _lock: Arc::new(lock) })
 }
 

@@ -280,6 +280,51 @@ async fn a_node_without_evidence_stops_when_another_disproves_the_catalog() {
     assert_eq!(parse_rollback_id(&cluster.wait_for_exit(1).await), rollback_id);
 }
 
+/// A known issue: only the node that is down has the evidence.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "node 1 served a backup")]
+async fn a_node_that_was_down_since_before_a_backup_does_not_serve_it() {
+    let cluster = Cluster::new(false);
+    for index in 0..2 {
+        cluster.start_node(index).await.unwrap();
+    }
+    cluster.kill_node(1).await;
+    let backup = cluster.create_backup().await;
+    cluster.write_value(0, 1).await;
+    cluster.map_node(0, |node| node.catalog.clone()).unwrap().wait_for_evidence().await;
+    cluster.kill_node(0).await;
+    cluster.restore_backup(&backup, 0).await;
+    cluster.start_node(1).await.ok();
+    assert_ne!(cluster.read_value(1).await, Some(0), "node 1 served a backup");
+}
+
+#[tokio::test(start_paused = true)]
+async fn requested_evidence_covers_the_last_write_of_another_node() {
+    let cluster = Cluster::new(false);
+    for index in 0..2 {
+        cluster.start_node(index).await.unwrap();
+    }
+    let backup = cluster.create_backup().await;
+    cluster.write_value(1, 1).await;
+    cluster.map_node(0, |node| node.catalog.clone()).unwrap().wait_for_evidence().await;
+    for index in 0..2 {
+        cluster.kill_node(index).await;
+    }
+    cluster.restore_backup(&backup, 100).await;
+    assert_eq!(cluster.start_node(0).await.unwrap_err().code, ErrorCode::DataCorrupted);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_with_a_raised_revision_is_refused_behind_a_proxy() {
+    let cluster = Cluster::new(false);
+    cluster.start_node(0).await.unwrap();
+    let backup = cluster.create_backup().await;
+    cluster.write_value(0, 1).await;
+    sleep(Duration::from_millis(100)).await;
+    cluster.restore_backup(&RangeResult { revision: 1 << 30, ..backup }, 0).await;
+    assert_eq!(cluster.read_value(0).await, None);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_cluster_without_any_directory_waits_for_the_operator() {
     let mut cluster = Cluster::new(false);

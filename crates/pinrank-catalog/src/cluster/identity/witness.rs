@@ -1,5 +1,6 @@
 //! A running node's checkpoints, and its reaction to a catalog that contradicts them.
 
+use std::convert::Infallible;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,13 +9,14 @@ use futures::StreamExt;
 use parking_lot::Mutex;
 use pinrank_core::blocking::run_blocking;
 use pinrank_core::{Error, ErrorCode, Result};
-use tokio::sync::SetOnce;
+use tokio::sync::{SetOnce, mpsc};
 use tokio::time::{sleep, timeout};
 
 use super::EvidenceStore;
 use super::evidence::{ClusterState, Evidence, WitnessRecord};
 use super::stored::write_evidence;
 use super::verifier::{CLUSTER_ID_KEY, STATE_KEY, Verifier, format_witness_key};
+use crate::client::EvidenceRequest;
 use crate::cluster::member_view::MEMBER_PREFIX;
 use crate::{
     Catalog, Compare, CompareOperator, CompareTarget, KeyRange, Operation, RangeQuery, Transaction,
@@ -65,12 +67,13 @@ impl Witness {
     }
 
     /// Writes checkpoints until the catalog is refused, and then sets `failure`.
-    pub async fn run(self: Arc<Self>) {
+    pub async fn run(self: Arc<Self>, requests: mpsc::Receiver<EvidenceRequest>) {
         let mismatch = tokio::select! {
             biased;
             error = self.catalog.wait_for_mismatch() => error,
             () = self.wait_for_state_change() => self.catalog.report_failed_guard(),
             error = self.write_checkpoints() => error,
+            never = self.write_requested_checkpoints(requests) => match never {},
         };
         let _ = self.failure.set(self.diagnose_mismatch(mismatch).await);
     }
@@ -78,6 +81,17 @@ impl Witness {
     /// Writes a checkpoint to the catalog, then its evidence to the disk and the store. Returns
     /// the number of members.
     pub async fn write_checkpoint(self: &Arc<Self>) -> Result<u32> {
+        let member_count = self.write_record().await?;
+        let update_store = async {
+            let outcome = timeout(STORE_TIMEOUT, self.update_store()).await;
+            outcome.unwrap_or_else(|error| Err(Error::unavailable(error).with_context("the store")))
+        };
+        let ((), store_outcome) = tokio::join!(self.persist_evidence(), update_store);
+        store_outcome.map(|()| member_count)
+    }
+
+    /// Writes a checkpoint to the catalog only. Returns the number of members.
+    async fn write_record(&self) -> Result<u32> {
         let key = format_witness_key(self.evidence.lock().node_id);
         let operations = [
             Operation::put(key, encode_value(&self.record)),
@@ -93,12 +107,24 @@ impl Witness {
             checkpoint.revision = checkpoint.revision.max(result.revision);
         }
         self.catalog.set_guard(self.create_guard());
-        let update_store = async {
-            let outcome = timeout(STORE_TIMEOUT, self.update_store()).await;
-            outcome.unwrap_or_else(|error| Err(Error::unavailable(error).with_context("the store")))
-        };
-        let ((), store_outcome) = tokio::join!(self.persist_evidence(), update_store);
-        store_outcome.map(|()| result.reads[0].key_count as u32)
+        Ok(result.reads[0].key_count as u32)
+    }
+
+    /// One checkpoint serves all requests that precede it. The store gets only the periodic ones,
+    /// because each write there adds a version to a versioned bucket.
+    async fn write_requested_checkpoints(
+        self: &Arc<Self>,
+        mut queue: mpsc::Receiver<EvidenceRequest>,
+    ) -> Infallible {
+        let mut requests = Vec::new();
+        while queue.recv_many(&mut requests, usize::MAX).await > 0 {
+            if let Err(error) = self.write_record().await {
+                tracing::debug!(%error, "the evidence of a write has only its revision");
+            }
+            self.persist_evidence().await;
+            requests.clear();
+        }
+        std::future::pending().await
     }
 
     /// Only logs a failure, because a full disk must not keep a node from serving its files.
