@@ -50,10 +50,13 @@ fn main() -> ExitCode {
     runtime.expect("the runtime must start").block_on(run_command())
 }
 
-/// Checks the arguments with which `command` would run this program.
-fn check_arguments(command: &std::process::Command) -> Result<(), clap::Error> {
+/// Checks the arguments with which `command` would run this program, and a node's settings.
+fn check_arguments(command: &std::process::Command) -> anyhow::Result<()> {
     let arguments = std::iter::once(command.get_program()).chain(command.get_args());
-    Arguments::try_parse_from(arguments).map(drop)
+    match Arguments::try_parse_from(arguments)?.command {
+        Command::Node(command) => command.validate(),
+        _ => Ok(()),
+    }
 }
 
 async fn run_command() -> ExitCode {

@@ -50,21 +50,35 @@ pub(crate) struct References {
     cache: Option<Arc<ObjectCache>>,
 }
 
+impl StorageConfig {
+    /// Checks the settings of the store and the reference prefixes, without a request or a write.
+    pub fn validate_locations(&self) -> Result<()> {
+        if let StoreLocation::S3 { .. } = self.store {
+            ObjectRoot::open(&self.store, self)?;
+        }
+        open_roots(self).map(drop)
+    }
+}
+
+fn open_roots(config: &StorageConfig) -> Result<Vec<(String, ObjectRoot)>> {
+    let open_root = |location: &StoreLocation| {
+        check_directory(location, config)?;
+        let prefix = format!("{}/", location.to_string().trim_end_matches('/'));
+        Ok((prefix, ObjectRoot::open(location, config)?))
+    };
+    let roots = config.reference_prefixes.iter().map(|location| {
+        open_root(location).map_err(|error: Error| {
+            error.with_context(format_args!("--reference-prefix {location}"))
+        })
+    });
+    roots.collect()
+}
+
 impl References {
     pub async fn open(config: &StorageConfig, is_worker: bool) -> Result<Self> {
         let config = config.clone();
         run_blocking(move || {
-            let open_root = |location: &StoreLocation| {
-                check_directory(location, &config)?;
-                let prefix = format!("{}/", location.to_string().trim_end_matches('/'));
-                Ok((prefix, ObjectRoot::open(location, &config)?))
-            };
-            let roots = config.reference_prefixes.iter().map(|location| {
-                open_root(location).map_err(|error: Error| {
-                    error.with_context(format_args!("--reference-prefix {location}"))
-                })
-            });
-            let roots: Vec<_> = roots.collect::<Result<_>>()?;
+            let roots = open_roots(&config)?;
             let cache = ObjectCache::open(&config, is_worker && !roots.is_empty())?.map(Arc::new);
             Ok(Self { roots, store_uris: StoreUris::new(&config.store), cache })
         })

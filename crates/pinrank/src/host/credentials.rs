@@ -6,7 +6,7 @@ use std::io::Write;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use aws_lc_rs::digest::{SHA1_FOR_LEGACY_USE_ONLY, digest};
 use chrono::Datelike;
 use rcgen::{
@@ -54,12 +54,26 @@ pub fn format_flag(flag: &str, path: &Path) -> OsString {
 pub fn create_credentials(hosts: &HostsFile, directory: &Path) -> Result<()> {
     let [secret_path, ca_path, ca_key_path] =
         ["secret", "ca.pem", "ca.key"].map(|name| directory.join(name));
+    for name in ["secret", "ca.pem"].into_iter().filter(|name| is_missing(&directory.join(name))) {
+        let entries = fs::read_dir(directory.join("hosts")).into_iter().flatten().flatten();
+        if let Some(copy_path) =
+            entries.map(|entry| entry.path().join(name)).find(|path| !is_missing(path))
+        {
+            bail!(
+                "{} is missing, and a new one would not match the existing hosts; copy it from {}",
+                directory.join(name).display(),
+                copy_path.display()
+            );
+        }
+    }
     if is_missing(&secret_path) {
         write_private_file(&secret_path, &hex::encode(rand::random::<[u8; 32]>()))?;
     }
     if is_missing(&ca_path) {
-        let key = KeyPair::generate()?;
-        write_private_file(&ca_key_path, &key.serialize_pem())?;
+        if is_missing(&ca_key_path) {
+            write_private_file(&ca_key_path, &KeyPair::generate()?.serialize_pem())?;
+        }
+        let key = read_key(&ca_key_path)?;
         write_private_file(&ca_path, &describe_authority(&key)?.self_signed(&key)?.pem())?;
     }
     for host in hosts.entries.iter().map(|entry| &entry.address.host) {
@@ -68,9 +82,7 @@ pub fn create_credentials(hosts: &HostsFile, directory: &Path) -> Result<()> {
         if !is_missing(&credentials.certificate_path) {
             continue;
         }
-        let (authority, ca_key) = (read_credential(&ca_path)?, read_credential(&ca_key_path)?);
-        let ca_key = KeyPair::from_pem(&ca_key)
-            .with_context(|| format!("{} is not a PKCS #8 key", ca_key_path.display()))?;
+        let (authority, ca_key) = (read_credential(&ca_path)?, read_key(&ca_key_path)?);
         let issuer = Issuer::new(describe_authority(&ca_key)?, ca_key);
         let mut parameters = create_parameters(host, std::slice::from_ref(host))?;
         parameters.use_authority_key_identifier_extension = true;
@@ -86,6 +98,11 @@ pub fn create_credentials(hosts: &HostsFile, directory: &Path) -> Result<()> {
         write_private_file(&credentials.certificate_path, &certificate.pem())?;
     }
     Ok(())
+}
+
+fn read_key(path: &Path) -> Result<KeyPair> {
+    KeyPair::from_pem(&read_credential(path)?)
+        .with_context(|| format!("{} is not a PKCS #8 key", path.display()))
 }
 
 /// The name and the key identifier equal those in the authorities that release 0.1.0 created.

@@ -59,7 +59,7 @@ impl Address {
     }
 }
 
-fn get_scheme(has_tls: bool) -> &'static str {
+pub fn get_scheme(has_tls: bool) -> &'static str {
     if has_tls { "https" } else { "http" }
 }
 

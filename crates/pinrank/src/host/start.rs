@@ -1,7 +1,7 @@
 //! `pinrank host start`: validates the configuration, then runs the node and the etcd member.
 
 use std::ffi::OsString;
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, TcpListener};
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::pin::pin;
@@ -93,6 +93,9 @@ impl StartCommand {
             None => None,
         };
         let listen_host = self.listen_ip.clone().unwrap_or_else(|| choose_listen_ip(&address.host));
+        // A port that is in use may become free, so only the address is checked.
+        TcpListener::bind(format!("{listen_host}:0"))
+            .with_context(|| format!("cannot listen on {listen_host}; check --listen-ip"))?;
         let listen_address = Address { host: listen_host, port: address.port };
 
         let has_node = entry.roles.iter().any(|role| *role != Role::Etcd);
@@ -106,7 +109,7 @@ impl StartCommand {
         let config = MemberConfig {
             address,
             listen_address,
-            members,
+            hosts_path: self.cluster.hosts,
             lost_members: self.lost_host,
             credentials,
             directory: self.etcd_dir.unwrap_or_else(|| self.data_dir.join("etcd")),
@@ -114,7 +117,7 @@ impl StartCommand {
             is_bootstrap: self.bootstrap,
             is_disk_restored: self.restored_disk,
         };
-        Ok(Host { node, supervisor: Some(Supervisor::new(config, tls).await?) })
+        Ok(Host { node, supervisor: Some(Supervisor::new(config, &members, tls).await?) })
     }
 
     fn create_node_command(
@@ -170,10 +173,7 @@ impl Host {
         let node =
             self.node.as_mut().map(spawn_child).transpose().context("cannot run the node")?;
         // The member keeps running while the node stops, so that the node can leave the cluster.
-        let outcome = tokio::select! {
-            outcome = supervisor.run() => outcome,
-            outcome = wait_for_node(node, stop_signal) => outcome,
-        };
+        let outcome = supervisor.run(wait_for_node(node, stop_signal)).await;
         supervisor.stop().await;
         outcome
     }

@@ -84,6 +84,13 @@ impl NodeCommand {
         Ok(node.run_until(stop_signal).await?)
     }
 
+    /// Runs the checks that need no network and change nothing on disk.
+    pub fn validate(self) -> Result<()> {
+        let config = self.into_config()?;
+        config.validate()?;
+        Ok(config.storage.validate_locations()?)
+    }
+
     fn into_config(self) -> Result<NodeConfig> {
         let http_port =
             if self.listen.port() == 0 { 0 } else { self.listen.port().saturating_add(1) };

@@ -105,6 +105,25 @@ impl Deployment {
         command
     }
 
+    pub fn get_hosts_path(&self) -> PathBuf {
+        self.directory.path().join("hosts")
+    }
+
+    /// Starts only the etcd members of these hosts, and waits until they vote.
+    pub async fn start_voters(&mut self, indexes: &[usize], options: &[&str]) -> Result<()> {
+        let options = [&["--only=etcd"], options].concat();
+        indexes.iter().try_for_each(|&index| self.start_host(index, &options))?;
+        for &index in indexes {
+            self.wait_for_log(index, "is a voter").await;
+        }
+        Ok(())
+    }
+
+    /// Waits until every member in the hosts file answers a linearizable read.
+    pub async fn wait_for_etcd_health(&self) {
+        wait_until(async || self.run_etcdctl(&["endpoint", "health"]).await.is_ok()).await;
+    }
+
     pub fn get_data_directory(&self, index: usize) -> PathBuf {
         self.directory.path().join(format!("host-{index}"))
     }
@@ -117,7 +136,8 @@ impl Deployment {
             .arg("--data-dir")
             .arg(self.get_data_directory(index))
             .args(options)
-            .args(["--", "--search-threads=1"]);
+            .args((!options.contains(&"--")).then_some("--"))
+            .arg("--search-threads=1");
         command
     }
 

@@ -3,8 +3,9 @@
 use std::fs;
 use std::os::unix::fs::{PermissionsExt, symlink};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use pinrank_client::api::GetClusterStatus;
+use tokio::time::timeout;
 use tonic::client::Grpc;
 use tonic::transport::Endpoint;
 use tonic_prost::ProstCodec;
@@ -58,8 +59,24 @@ async fn an_invalid_configuration_is_refused_before_anything_changes() -> Result
         (&[dangling_link.as_str()], None, "dangling symbolic link"),
         (&["--host=unlisted"], None, "unlisted:7400 is not in hosts"),
         (&["--", "--replicas=0"], None, "--replicas"),
+        (&[], Some(("ETCD_LOG_OUTPUTS", "/nonexistent/etcd.log")), "ETCD_LOG_OUTPUTS"),
+        (&[], Some(("ETCD_AUTO_COMPACTION_RETENTION", "1day")), "1day"),
+        (&[], Some(("ETCD_CIPHER_SUITES", "TLS_UNKNOWN")), "TLS_UNKNOWN"),
+        (&[], Some(("ETCD_AUTH_TOKEN", "unknown")), "ETCD_AUTH_TOKEN"),
+        (&["--insecure", "--credentials=/nonexistent"], None, "/nonexistent/secret"),
+        (
+            &["--store=s3://bucket"],
+            Some(("AWS_ENDPOINT", "http://127.0.0.1:1")),
+            "AWS_ACCESS_KEY_ID",
+        ),
+        (&["--only=node", "--listen-ip=192.0.2.1"], None, "cannot listen on 192.0.2.1"),
+        (&["--only=etcd", "--listen-ip=192.0.2.1"], None, "cannot listen on 192.0.2.1"),
+        (&["--", "--reference-prefix=relative"], None, "must be an absolute path"),
+        (&["--", "--reference-prefix=/nonexistent"], None, "--reference-prefix /nonexistent"),
     ] {
-        let output = deployment.create_start_command(0, options).envs(variable).output().await?;
+        let mut command = deployment.create_start_command(0, options);
+        command.env_remove("AWS_ACCESS_KEY_ID").envs(variable).kill_on_drop(true);
+        let output = timeout(RECOVERY_TIMEOUT, command.output()).await.context(expected)??;
         let message = String::from_utf8(output.stderr)?;
         assert!(output.status.code() == Some(2) && message.contains(expected), "{message}");
         assert!(!deployment.get_data_directory(0).exists());
@@ -102,6 +119,39 @@ async fn an_existing_authority_signs_the_certificate_of_a_new_host() -> Result<(
     Ok(())
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn credentials_are_not_replaced_if_one_of_their_files_is_missing() -> Result<()> {
+    let Some(deployment) = Deployment::create(1, None).await? else { return Ok(()) };
+    let directory = deployment.get_hosts_path().with_file_name("credentials");
+    let expected_key = fs::read(directory.join("ca.key"))?;
+    let mut command = deployment.create_command("create-credentials");
+    command.args(["hosts", "credentials"]);
+    for name in ["ca.pem", "secret"] {
+        fs::remove_file(directory.join(name))?;
+        let message = run_command(&mut command).await.unwrap_err().to_string();
+        assert!(message.contains(&format!("{name} is missing")), "{message}");
+        fs::copy(deployment.get_credentials_directory().join(name), directory.join(name))?;
+    }
+    fs::remove_file(directory.join("ca.pem"))?;
+    fs::remove_dir_all(directory.join("hosts"))?;
+    run_command(&mut command).await?;
+    assert_eq!(fs::read(directory.join("ca.key"))?, expected_key);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_etcd_directory_of_a_running_host_is_refused() -> Result<()> {
+    let Some(mut deployment) = Deployment::create(3, None).await? else { return Ok(()) };
+    deployment.start_voters(&[0, 1, 2], &["--bootstrap"]).await?;
+    deployment.kill_hosts(&[1]).await?;
+    let option = format!("--data-dir={}", deployment.get_data_directory(0).display());
+    let mut command = deployment.create_start_command(1, &["--only=etcd", &option]);
+    let output = timeout(RECOVERY_TIMEOUT, command.kill_on_drop(true).output()).await??;
+    let message = String::from_utf8(output.stderr)?;
+    assert!(output.status.code() == Some(2) && message.contains("another host"), "{message}");
+    Ok(())
+}
+
 #[derive(prost::Message)]
 struct AlarmRequest {
     #[prost(int32, tag = "1")]
@@ -115,16 +165,55 @@ struct AlarmRequest {
 /// etcd raises the alarm itself only when its database exceeds 8 GiB.
 const ACTIVATE_NOSPACE: AlarmRequest = AlarmRequest { action: 1, member_id: 1, alarm: 1 };
 
-#[tokio::test(flavor = "multi_thread")]
-async fn no_node_is_ready_while_etcd_has_an_alarm() -> Result<()> {
-    let Some(deployment) = Deployment::start(None).await? else { return Ok(()) };
-    let (client, tls) = (deployment.connect_client().await?, deployment.get_catalog_tls());
+async fn raise_nospace_alarm(deployment: &Deployment) -> Result<()> {
+    let tls = deployment.get_catalog_tls().load_files()?;
     let endpoint = Endpoint::from_shared(format!("https://{}", deployment.get_endpoint(0, 2)))?;
-    let mut grpc = Grpc::new(endpoint.tls_config(tls.load_files()?)?.connect().await?);
+    let mut grpc = Grpc::new(endpoint.tls_config(tls)?.connect().await?);
     grpc.ready().await?;
     let (request, path) =
         (tonic::Request::new(ACTIVATE_NOSPACE), "/etcdserverpb.Maintenance/Alarm");
     grpc.unary(request, path.parse()?, ProstCodec::<_, ()>::default()).await?;
+    Ok(())
+}
+
+/// Fails with the host's log if the alarm prevents the rejoin.
+async fn rejoin_during_nospace_alarm(deployment: &mut Deployment) -> Result<()> {
+    raise_nospace_alarm(deployment).await?;
+    deployment.kill_hosts(&[0]).await?;
+    deployment.start_host(0, &["--only=etcd"])?;
+    let has_logged = |text| deployment.read_log(0).contains(text);
+    wait_until(async || has_logged("is a voter") || has_logged("database space exceeded")).await;
+    anyhow::ensure!(has_logged("is a voter"), deployment.read_log(0));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_of_three_etcd_members_rejoins_during_the_alarm_nospace() -> Result<()> {
+    let Some(mut deployment) = Deployment::create(3, None).await? else { return Ok(()) };
+    deployment.start_voters(&[0, 1, 2], &["--bootstrap"]).await?;
+    rejoin_during_nospace_alarm(&mut deployment).await?;
+    assert!(deployment.run_etcdctl(&["alarm", "list"]).await?.contains("NOSPACE"));
+    Ok(())
+}
+
+/// An expected failure, for a known issue. `should_panic` would fail where the test is skipped.
+#[tokio::test(flavor = "multi_thread")]
+async fn expected_failure_one_of_five_etcd_members_rejoins_during_the_alarm_nospace() -> Result<()>
+{
+    let Some(mut deployment) = Deployment::create(5, None).await? else { return Ok(()) };
+    deployment.start_voters(&[0, 1, 2, 3, 4], &["--bootstrap"]).await?;
+    let error = rejoin_during_nospace_alarm(&mut deployment).await.expect_err("the issue is fixed");
+    assert!(error.to_string().contains("database space exceeded"), "{error}");
+    deployment.run_etcdctl(&["alarm", "disarm"]).await?;
+    deployment.wait_for_log(0, "is a voter").await;
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_node_is_ready_while_etcd_has_an_alarm() -> Result<()> {
+    let Some(deployment) = Deployment::start(None).await? else { return Ok(()) };
+    let (client, tls) = (deployment.connect_client().await?, deployment.get_catalog_tls());
+    raise_nospace_alarm(&deployment).await?;
 
     let authority = reqwest::Certificate::from_pem(&fs::read(tls.ca_path)?)?;
     let http_client = reqwest::Client::builder().no_proxy().tls_certs_only([authority]).build()?;

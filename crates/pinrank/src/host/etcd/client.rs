@@ -85,6 +85,9 @@ pub struct MemberStatus {
     pub leader_id: u64,
     #[prost(uint64, tag = "5")]
     pub commit_index: u64,
+    /// Includes the raised alarms.
+    #[prost(string, repeated, tag = "8")]
+    errors: Vec<String>,
     #[prost(bool, tag = "10")]
     pub is_learner: bool,
 }
@@ -96,6 +99,7 @@ impl From<MemberMessage> for Member {
 }
 
 /// Calls one member. Each call has its own connection, so none is stale after a fault.
+#[derive(Clone)]
 pub struct EtcdClient {
     endpoint: Endpoint,
     catalog_config: CatalogConfig,
@@ -150,6 +154,10 @@ impl EtcdClient {
 
     pub async fn get_status(&self) -> Result<MemberStatus> {
         self.call("/etcdserverpb.Maintenance/Status", ()).await
+    }
+
+    pub async fn has_nospace_alarm(&self) -> Result<bool> {
+        Ok(self.get_status().await?.errors.iter().any(|error| error.contains("NOSPACE")))
     }
 
     /// Fails unless this member is the leader.

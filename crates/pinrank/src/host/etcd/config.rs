@@ -1,6 +1,6 @@
 //! The settings of an etcd member: its command line, its environment and its directory.
 
-use std::fs::{self, File};
+use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
@@ -37,8 +37,7 @@ const REFUSED_VARIABLES: [&str; 8] = [
 pub struct MemberConfig {
     pub address: Address,
     pub listen_address: Address,
-    /// All etcd members in the hosts file.
-    pub members: Vec<Address>,
+    pub hosts_path: PathBuf,
     pub lost_members: Vec<Address>,
     pub credentials: Option<Credentials>,
     pub directory: PathBuf,
@@ -51,7 +50,7 @@ pub struct MemberConfig {
 pub enum InitialCluster {
     /// etcd derives the IDs of the cluster and of its members from `token`, and refuses the
     /// messages of a peer that has another cluster ID.
-    New { token: String },
+    New { token: String, urls: Vec<PeerUrl> },
     /// It takes its ID from a running member, whose membership must have these URLs.
     Existing(Vec<PeerUrl>),
 }
@@ -69,15 +68,13 @@ impl MemberConfig {
     pub fn create_command(&self, initial_cluster: &InitialCluster) -> Command {
         let peer_url = self.format_peer_url(&self.address);
         let (state, token, urls) = match initial_cluster {
-            InitialCluster::Existing(urls) => ("existing", "unused", urls.clone()),
-            InitialCluster::New { token } => {
-                let urls = self.members.iter().map(|member| self.format_peer_url(member));
-                ("new", token.as_str(), urls.collect())
-            }
+            InitialCluster::Existing(urls) => ("existing", "unused", urls),
+            InitialCluster::New { token, urls } => ("new", token.as_str(), urls),
         };
+        // Each member publishes its own name when it starts.
         let mut named_urls = urls.iter().enumerate().map(|(index, url)| {
-            let address = self.members.iter().find(|member| self.format_peer_url(member) == *url);
-            format!("{}={url}", address.map_or(index.to_string(), Address::to_string))
+            let name = if *url == peer_url { self.address.to_string() } else { index.to_string() };
+            format!("{name}={url}")
         });
         let has_tls = self.credentials.is_some();
         let mut command = Command::new("etcd");
@@ -124,7 +121,7 @@ impl MemberConfig {
         let version = output.split_whitespace().nth(2).unwrap_or_default();
         ensure!(
             SUPPORTED_VERSIONS.iter().any(|prefix| version.starts_with(prefix)),
-            "etcd version '{version}' is not supported; install 3.5 or 3.6"
+            "etcd version '{version}' is not supported; install 3.4, 3.5 or 3.6"
         );
         check_etcd_version(version)?;
         self.validate_environment().await?;
@@ -136,11 +133,31 @@ impl MemberConfig {
             let is_link = path.is_symlink();
             ensure!(!is_link, "{} is a symbolic link; use --etcd-dir instead", path.display());
         }
+        if self.directory.is_dir() {
+            self.lock_directory()?;
+        }
         Ok(())
     }
 
+    /// Creates and locks the directory. etcd's own locks do not prevent renaming its files.
+    pub fn lock_directory(&self) -> Result<File> {
+        let directory = self.directory.display();
+        let lock = fs::create_dir_all(&self.directory).and_then(|()| File::open(&self.directory));
+        let lock = lock.with_context(|| format!("cannot create {directory}"))?;
+        // Some network file systems cannot lock a directory.
+        let is_in_use = matches!(lock.try_lock(), Err(TryLockError::WouldBlock));
+        ensure!(!is_in_use, "another host is using the etcd directory {directory}");
+        Ok(lock)
+    }
+
+    /// Returns a command that starts this member as a new cluster of one.
+    pub(super) fn create_trial_command(&self) -> Command {
+        let urls = vec![self.format_peer_url(&self.address)];
+        self.create_command(&InitialCluster::New { token: "trial".to_owned(), urls })
+    }
+
     async fn validate_environment(&self) -> Result<()> {
-        let mut command = self.create_command(&InitialCluster::New { token: "unused".to_owned() });
+        let mut command = self.create_trial_command();
         let flag_variables = command.as_std().get_args().map(|argument| {
             let argument = argument.to_string_lossy();
             let flag = argument.split('=').next().unwrap_or_default().trim_start_matches('-');
@@ -162,7 +179,7 @@ impl MemberConfig {
         let output = String::from_utf8_lossy(&output);
         match output.lines().find(|line| line.contains("failed to verify flags")) {
             Some(line) => bail!("etcd refuses its flags or an ETCD_* variable: {line}"),
-            None => Ok(()),
+            None => self.check_variables_by_trial().await,
         }
     }
 

@@ -3,12 +3,12 @@
 //! etcd stores one record for each change of a key. Members differ in the last revision that they
 //! have applied and in the last that they have compacted, so a digest covers a [`RevisionRange`].
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::path::Path;
 
-use pinrank_catalog::decode_stored_value;
+use pinrank_catalog::{decode_stored_value, has_checksum_mismatch};
 use prost::Message;
 
 use super::agreement::{CatalogId, DatabaseSummary, RevisionRange};
@@ -47,6 +47,8 @@ pub struct Database {
     /// One element for each record, in the order of their revisions.
     sums: Vec<Sums>,
     catalog_id: Option<CatalogId>,
+    /// The keys whose newest record is damaged, judging by this database alone.
+    pub damaged_keys: BTreeSet<Vec<u8>>,
 }
 
 impl Database {
@@ -88,7 +90,18 @@ impl Database {
                 let hash = compute_hash(&key, id);
                 database.catalog_id = Some(CatalogId { revision: create_revision, hash });
             }
-            let live_hash = if record_key.len() > RECORD_KEY_BYTES { 0 } else { hash };
+            let is_deletion = record_key.len() > RECORD_KEY_BYTES;
+            // A deletion has no checksum, but only a compaction removes the record that precedes it.
+            let is_damaged = match is_deletion {
+                true => revision > database.compacted_revision && !hashes_by_key.contains_key(&key),
+                false => has_checksum_mismatch(&String::from_utf8_lossy(&key), &value),
+            };
+            if is_damaged {
+                database.damaged_keys.insert(key.clone());
+            } else {
+                database.damaged_keys.remove(&key);
+            }
+            let live_hash = if is_deletion { 0 } else { hash };
             let replaced_hash = hashes_by_key.insert(key, live_hash).unwrap_or(0);
             sums = Sums {
                 revision,

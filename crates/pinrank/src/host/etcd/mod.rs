@@ -6,15 +6,21 @@ mod client;
 mod config;
 mod database;
 mod decision;
+mod host_list;
 mod monitor;
 mod peer_port;
+mod peer_sockets;
 mod startup;
 #[cfg(test)]
 mod tests;
+mod trial;
 mod verification;
 mod wal;
 
+use std::convert::Infallible;
+use std::fs::File;
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
@@ -27,13 +33,17 @@ use tokio::time::{Instant, sleep, timeout};
 use self::client::EtcdClient;
 pub use self::config::MemberConfig;
 use self::decision::{PeerUrl, QuorumState};
+use self::host_list::HostList;
 use self::peer_port::PeerPort;
+use super::hosts::Address;
 use super::start::{spawn_child, terminate_child};
 use super::tls::MutualTls;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const RESTART_DELAY: Duration = Duration::from_secs(1);
 const STOP_TIMEOUT: Duration = Duration::from_secs(15);
+/// How long a host whose node has failed keeps running to complete a rejoin.
+const REJOIN_TIMEOUT: Duration = Duration::from_secs(60);
 const LOG_REPEAT_INTERVAL: Duration = Duration::from_secs(30);
 /// A disk is suspect after this many consecutive starts in which etcd failed before it voted.
 const MAX_FAILED_STARTS: u32 = 3;
@@ -43,81 +53,66 @@ const RESERVATION_KEY: &str = "deploy/replaced-member";
 pub struct Supervisor {
     member: LocalMember,
     process: Option<Child>,
+    directory_lock: Option<File>,
 }
 
 /// This host's member, and its connections to the others.
 struct LocalMember {
     config: MemberConfig,
     peer_url: PeerUrl,
-    host_urls: Vec<PeerUrl>,
+    hosts: Mutex<Arc<HostList>>,
     lost_urls: Vec<PeerUrl>,
     local_client: EtcdClient,
-    other_clients: Vec<EtcdClient>,
     peer_port: PeerPort,
     /// Whether the current etcd process has answered a linearizable read.
     has_voted: AtomicBool,
+    /// Whether this host has begun to give up its vote, and has not voted since.
+    is_rejoining: AtomicBool,
     last_message: Mutex<(String, Instant)>,
 }
 
 impl Supervisor {
-    /// Validates `config`, and changes nothing on disk.
-    pub async fn new(config: MemberConfig, tls: Option<MutualTls>) -> Result<Self> {
+    /// Validates `config`, and changes nothing in its directory. `addresses` are all etcd members.
+    pub async fn new(
+        config: MemberConfig,
+        addresses: &[Address],
+        tls: Option<MutualTls>,
+    ) -> Result<Self> {
         config.validate().await?;
-        let create_client = |address| EtcdClient::new(address, config.credentials.as_ref());
-        let others = config.members.iter().filter(|address| **address != config.address);
         let format_url = |address| config.format_peer_url(address);
         let member = LocalMember {
             peer_url: format_url(&config.address),
-            host_urls: config.members.iter().map(format_url).collect(),
+            hosts: Mutex::new(Arc::new(HostList::new(&config, addresses)?)),
             lost_urls: config.lost_members.iter().map(format_url).collect(),
-            local_client: create_client(&config.address)?,
-            other_clients: others.map(create_client).collect::<Result<_>>()?,
+            local_client: EtcdClient::new(&config.address, config.credentials.as_ref())?,
             peer_port: PeerPort::new(tls)?,
             has_voted: AtomicBool::new(false),
+            is_rejoining: AtomicBool::new(false),
             last_message: Mutex::new((String::new(), Instant::now())),
             config,
         };
-        Ok(Self { member, process: None })
+        Ok(Self { member, process: None, directory_lock: None })
     }
 
-    /// Restarts etcd whenever it exits, because a corrupted or removed member recovers by
-    /// rejoining. Returns only if the directory cannot be created.
-    pub async fn run(&mut self) -> Result<()> {
-        let config = &self.member.config;
-        std::fs::create_dir_all(&config.directory)
-            .with_context(|| format!("cannot create {}", config.directory.display()))?;
-        let mut is_bootstrap = config.is_bootstrap || config.bootstrap_marker.exists();
-        let mut failure_count = if config.is_disk_restored { MAX_FAILED_STARTS } else { 0 };
-        loop {
-            match self.run_etcd(&mut is_bootstrap, failure_count >= MAX_FAILED_STARTS).await {
-                Ok(_) if self.member.has_voted.swap(false, Ordering::Relaxed) => failure_count = 0,
-                Ok(has_failed) => failure_count += u32::from(has_failed),
-                Err(error) => self.member.log_progress(format!("cannot start etcd: {error:#}")),
+    /// Runs the member until `node` completes. If that fails, a rejoin that has begun is completed
+    /// first, so that a refused node does not leave etcd with one voter less.
+    pub async fn run(&mut self, node: impl Future<Output = Result<()>>) -> Result<()> {
+        let Self { member, process, directory_lock } = self;
+        *directory_lock = Some(member.config.lock_directory()?);
+        let wait_for_node = async {
+            let (outcome, deadline) = (node.await, Instant::now() + REJOIN_TIMEOUT);
+            while outcome.is_err()
+                && member.is_rejoining.load(Ordering::Relaxed)
+                && Instant::now() < deadline
+            {
+                sleep(POLL_INTERVAL).await;
             }
-            sleep(RESTART_DELAY).await;
-        }
-    }
-
-    /// Runs one etcd process to its end, and returns whether it exited with an error status.
-    async fn run_etcd(&mut self, is_bootstrap: &mut bool, is_suspect: bool) -> Result<bool> {
-        let member = &self.member;
-        let launch = member.wait_for_start(*is_bootstrap, is_suspect).await?;
-        member.config.consume_bootstrap_marker()?;
-        *is_bootstrap = false;
-        let mut command = member.config.create_command(&launch.initial_cluster);
-        let process = self.process.insert(spawn_child(&mut command)?);
+            outcome
+        };
         tokio::select! {
-            status = process.wait() => {
-                let status = status?;
-                tracing::warn!("etcd exited with {status}");
-                Ok(status.code().is_some_and(|code| code != 0))
-            }
-            cause = member.monitor_membership(&launch) => {
-                tracing::warn!("stopping etcd member {}, because {cause}", member.config.address);
-                process.kill().await?;
-                Ok(false)
-            }
-            never = member.monitor_disk_latency() => match never {},
+            never = member.supervise_etcd(process) => match never {},
+            outcome = wait_for_node => outcome,
+            never = member.follow_hosts_file() => match never {},
         }
     }
 
@@ -131,17 +126,69 @@ impl Supervisor {
 }
 
 impl LocalMember {
-    fn list_other_urls(&self) -> impl Iterator<Item = &PeerUrl> {
-        self.host_urls.iter().filter(|url| **url != self.peer_url)
+    /// Restarts etcd whenever it exits, because a corrupted or removed member recovers by
+    /// rejoining.
+    async fn supervise_etcd(&self, process: &mut Option<Child>) -> Infallible {
+        let config = &self.config;
+        let mut is_bootstrap = config.is_bootstrap || config.bootstrap_marker.exists();
+        let mut failure_count = if config.is_disk_restored { MAX_FAILED_STARTS } else { 0 };
+        loop {
+            match self
+                .run_etcd(process, &mut is_bootstrap, failure_count >= MAX_FAILED_STARTS)
+                .await
+            {
+                Ok(_) if self.has_voted.swap(false, Ordering::Relaxed) => failure_count = 0,
+                Ok(has_failed) => failure_count += u32::from(has_failed),
+                Err(error) => self.log_progress(format!("cannot start etcd: {error:#}")),
+            }
+            sleep(RESTART_DELAY).await;
+        }
+    }
+
+    /// Runs one etcd process to its end, and returns whether it exited with an error status.
+    async fn run_etcd(
+        &self,
+        process: &mut Option<Child>,
+        is_bootstrap: &mut bool,
+        is_suspect: bool,
+    ) -> Result<bool> {
+        let launch = self.wait_for_start(*is_bootstrap, is_suspect).await?;
+        self.config.consume_bootstrap_marker()?;
+        *is_bootstrap = false;
+        let mut command = self.config.create_command(&launch.initial_cluster);
+        let process = process.insert(spawn_child(&mut command)?);
+        let process_id = process.id().context("etcd has no process ID")?;
+        let wait_for_stop_cause = async {
+            tokio::select! {
+                cause = self.monitor_membership(&launch, process_id) => cause,
+                cause = self.wait_for_database_mismatch() => cause,
+            }
+        };
+        tokio::select! {
+            status = process.wait() => {
+                let status = status?;
+                tracing::warn!("etcd exited with {status}");
+                Ok(status.code().is_some_and(|code| code != 0))
+            }
+            cause = wait_for_stop_cause => {
+                tracing::warn!("stopping etcd member {}, because {cause}", self.config.address);
+                process.kill().await?;
+                Ok(false)
+            }
+            never = self.monitor_disk_latency() => match never {},
+        }
     }
 
     /// Returns the client of another member that answers a linearizable read, and its answer.
-    async fn find_quorum(&self) -> Option<(&EtcdClient, QuorumState)> {
-        if self.other_clients.is_empty() {
+    async fn find_quorum(&self) -> Option<(EtcdClient, QuorumState)> {
+        let hosts = self.get_hosts();
+        if hosts.other_hosts.is_empty() {
             return None;
         }
-        let checks = self.other_clients.iter().map(|client| {
-            Box::pin(async move { client.check_quorum().await.map(|quorum| (client, quorum)) })
+        let checks = hosts.other_hosts.iter().map(|(_, client)| {
+            Box::pin(
+                async move { client.check_quorum().await.map(|quorum| (client.clone(), quorum)) },
+            )
         });
         Some(select_ok(checks).await.ok()?.0)
     }

@@ -13,7 +13,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use pinrank_catalog::{Compare, Operation, Transaction};
 use tokio::task::{block_in_place, spawn_blocking};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::client::EtcdClient;
 use super::decision::is_recovery_needed;
@@ -22,6 +22,10 @@ use super::verification::HashMismatch;
 use super::{LocalMember, POLL_INTERVAL, RESERVATION_KEY, parse_member_id};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// A comparison reads every database, so the next one waits for this multiple of its duration.
+const COMPARISON_INTERVAL_FACTOR: u32 = 50;
+const MIN_COMPARISON_INTERVAL: Duration = Duration::from_secs(10);
+const MAX_COMPARISON_INTERVAL: Duration = Duration::from_secs(600);
 /// A disk is slow if two synchronous writes take longer than this.
 const DISK_PROBE_TIMEOUT: Duration = Duration::from_millis(400);
 /// Limits the transfers when every member's disk is slow.
@@ -29,12 +33,17 @@ const LEADERSHIP_TRANSFER_INTERVAL: Duration = Duration::from_secs(30);
 
 impl LocalMember {
     /// Returns the cause once the member must stop.
-    pub(super) async fn monitor_membership(&self, launch: &Launch) -> &'static str {
+    pub(super) async fn monitor_membership(
+        &self,
+        launch: &Launch,
+        process_id: u32,
+    ) -> &'static str {
         let mut is_verified = false;
         loop {
             let has_voted = self.has_voted.load(Ordering::Relaxed);
             sleep(if is_verified { CHECK_INTERVAL } else { POLL_INTERVAL }).await;
             if self.local_client.check_quorum().await.is_err() {
+                self.set_peer_timeouts(process_id);
                 match self.check_membership(launch).await {
                     Some(cause) => return cause,
                     None => continue,
@@ -46,6 +55,7 @@ impl LocalMember {
                 continue;
             }
             self.has_voted.store(true, Ordering::Relaxed);
+            self.is_rejoining.store(false, Ordering::Relaxed);
             match self.verify_databases(&self.local_client, true).await {
                 Ok(()) => {
                     is_verified = true;
@@ -65,6 +75,31 @@ impl LocalMember {
         }
     }
 
+    /// Returns once the database of a running voter differs from another's, unless a quorum confirms
+    /// it. Checksums do not reveal a lost key or a damaged revision.
+    pub(super) async fn wait_for_database_mismatch(&self) -> &'static str {
+        let mut interval = MIN_COMPARISON_INTERVAL;
+        loop {
+            sleep(interval).await;
+            let start_time = Instant::now();
+            // The second comparison excludes an effect of a concurrent compaction.
+            if self.has_unconfirmed_database().await && self.has_unconfirmed_database().await {
+                return "its database differs from another member's";
+            }
+            let scaled_interval = start_time.elapsed() * COMPARISON_INTERVAL_FACTOR;
+            interval = scaled_interval.clamp(MIN_COMPARISON_INTERVAL, MAX_COMPARISON_INTERVAL);
+        }
+    }
+
+    async fn has_unconfirmed_database(&self) -> bool {
+        let outcome = self.verify_databases(&self.local_client, true).await;
+        let Err(Ok(mismatch)) = outcome.map_err(anyhow::Error::downcast::<HashMismatch>) else {
+            return false;
+        };
+        tracing::error!("{mismatch}");
+        !mismatch.is_local_hash_confirmed
+    }
+
     /// Handles a member that answers no linearizable read, and returns a cause to stop it.
     async fn check_membership(&self, launch: &Launch) -> Option<&'static str> {
         let Some((client, _)) = self.find_quorum().await else {
@@ -78,7 +113,7 @@ impl LocalMember {
         // etcd does not always exit when it has been removed.
         let Some(member) = local_member else { return Some("the quorum does not list it") };
         if member.is_learner
-            && let Err(error) = self.promote_learner(client, member.id).await
+            && let Err(error) = self.promote_learner(&client, member.id).await
         {
             self.log_progress(format!("cannot promote the etcd learner yet: {error:#}"));
         }
@@ -92,9 +127,10 @@ impl LocalMember {
     }
 
     async fn check_recovery_need(&self, launch: &Launch) -> bool {
+        let hosts = self.get_hosts();
         let (mut members, survey) = tokio::join!(
             self.peer_port.list_members(&self.peer_url),
-            self.peer_port.collect_reports(self.list_other_urls())
+            self.peer_port.collect_reports(hosts.list_other_urls())
         );
         if !survey.failures.is_empty() {
             self.log_progress(format!("etcd has no quorum: {}", survey.failures.join("; ")));
@@ -156,8 +192,9 @@ impl LocalMember {
     /// Returns the most current other voter, if this member is the leader. It asks only the
     /// others, because the local member's reply may wait for the slow disk.
     async fn find_successor(&self) -> Option<u64> {
+        let hosts = self.get_hosts();
         let requests = FuturesUnordered::from_iter(
-            self.other_clients.iter().map(|client| client.get_status()),
+            hosts.other_hosts.iter().map(|(_, client)| client.get_status()),
         );
         let statuses = requests.filter_map(async |status| status.ok());
         let statuses: Vec<_> = statuses.take_until(sleep(DISK_PROBE_TIMEOUT)).collect().await;

@@ -1,6 +1,7 @@
 //! Carries out the start decision while the member is stopped.
 
 use std::io::{self, ErrorKind};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -15,7 +16,7 @@ use super::config::InitialCluster;
 use super::database::Database;
 use super::decision::{
     LogSummary, Member, Observation, PeerUrl, RecoveryPlan, RejoinStep, Report, StartDecision,
-    decide_rejoin, decide_start,
+    decide_rejoin, decide_start, list_voters,
 };
 use super::peer_port::PeerPort;
 use super::{LocalMember, POLL_INTERVAL, RESERVATION_KEY, parse_member_id, wal};
@@ -24,6 +25,8 @@ use super::{LocalMember, POLL_INTERVAL, RESERVATION_KEY, parse_member_id, wal};
 const PLAN_ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long an emptied member waits until the resumed members have opened their databases.
 const RESUME_TIMEOUT: Duration = Duration::from_secs(120);
+/// With fewer members, two that are stopped leave no quorum that could remove either.
+const MIN_MEMBERS_FOR_OVERLAPPING_REJOINS: usize = 5;
 
 /// How to start etcd.
 pub(super) struct Launch {
@@ -73,7 +76,10 @@ impl LocalMember {
                 tracing::info!("starting a member of a new etcd cluster");
                 self.set_data_aside()?;
                 return Ok(Launch {
-                    initial_cluster: InitialCluster::New { token: plan.format_cluster_token() },
+                    initial_cluster: InitialCluster::New {
+                        token: plan.format_cluster_token(),
+                        urls: self.get_hosts().urls.clone(),
+                    },
                     member_id: None,
                     newest_url,
                     members: Vec::new(),
@@ -85,7 +91,7 @@ impl LocalMember {
                     "recovering etcd from the log in {}",
                     self.config.directory.display()
                 );
-                let initial_cluster = InitialCluster::Existing(self.host_urls.clone());
+                let initial_cluster = InitialCluster::Existing(self.get_hosts().urls.clone());
                 return Ok(Launch {
                     initial_cluster,
                     member_id,
@@ -132,6 +138,16 @@ impl LocalMember {
             }
             files => files.with_context(|| format!("cannot read {}", directory.display()))?.unzip(),
         };
+        // Several members compare their databases instead.
+        if log.as_ref().is_some_and(|log| list_voters(&log.members).count() == 1)
+            && let Some(key) = database.as_ref().and_then(|database| database.damaged_keys.first())
+        {
+            anyhow::bail!(
+                "catalog key {:?} in {} is damaged, and no other member has a copy; restore a backup",
+                String::from_utf8_lossy(key),
+                directory.display()
+            );
+        }
         report.log = log;
         report.database = database.as_ref().map(|database| database.summarize(std::iter::empty()));
         Ok(database)
@@ -143,9 +159,10 @@ impl LocalMember {
         database: Option<Database>,
     ) -> Permission {
         loop {
+            let hosts = self.get_hosts();
             let (quorum, mut survey) = tokio::join!(
                 self.find_quorum(),
-                self.peer_port.collect_reports(self.list_other_urls())
+                self.peer_port.collect_reports(hosts.list_other_urls())
             );
             if let Some(database) = &database {
                 let others = survey.reports.values().filter_map(|report| report.database.as_ref());
@@ -155,14 +172,14 @@ impl LocalMember {
             survey.reports.insert(self.peer_url.clone(), report.borrow().clone());
             let decision = decide_start(Observation {
                 local_url: &self.peer_url,
-                host_urls: &self.host_urls,
+                host_urls: &hosts.urls,
                 lost_urls: &self.lost_urls,
-                quorum: quorum.map(|(_, state)| state),
+                quorum: quorum.as_ref().map(|(_, state)| *state),
                 reports: &survey.reports,
             });
             match decision {
                 StartDecision::Rejoin => {
-                    match self.register_learner(quorum.expect("a rejoin has a quorum").0).await {
+                    match self.register_learner(&quorum.expect("a rejoin has a quorum").0).await {
                         Ok(Some(members)) => return Permission::Learner(members),
                         Ok(None) => {}
                         Err(error) => {
@@ -199,7 +216,7 @@ impl LocalMember {
             let reservation = catalog.get(RESERVATION_KEY).await?;
             let reserved_id = reservation.as_ref().and_then(|entry| parse_member_id(&entry.value));
             let members = client.list_members().await?;
-            match decide_rejoin(&self.peer_url, &self.host_urls, &members, reserved_id) {
+            match decide_rejoin(&self.peer_url, &self.get_hosts().urls, &members, reserved_id) {
                 RejoinStep::WaitFor(url) => {
                     self.log_progress(format!("waiting until {url} has rejoined etcd"));
                     return Ok(None);
@@ -208,6 +225,14 @@ impl LocalMember {
                 _ if !is_verified => {
                     self.verify_databases(client, false).await?;
                     is_verified = true;
+                    self.is_rejoining.store(true, Ordering::Relaxed);
+                }
+                // etcd refuses the reservation during this alarm.
+                RejoinStep::Reserve(id)
+                    if members.len() < MIN_MEMBERS_FOR_OVERLAPPING_REJOINS
+                        && client.has_nospace_alarm().await? =>
+                {
+                    client.remove_member(id).await?
                 }
                 RejoinStep::Reserve(id) => {
                     let revision = reservation.map_or(0, |entry| entry.mod_revision);
@@ -226,9 +251,10 @@ impl LocalMember {
 
     /// Waits until the plan's other members have seen this host's report, which etcd will replace.
     async fn announce_plan(&self, plan: &RecoveryPlan) {
+        let hosts = self.get_hosts();
         loop {
             let urls =
-                self.list_other_urls().filter(|url| plan.list_members().contains(&url.as_str()));
+                hosts.list_other_urls().filter(|url| plan.list_members().contains(&url.as_str()));
             let reports = self.peer_port.collect_reports(urls).await.reports;
             let is_undecided = |report: &Report| {
                 !report.is_starting && report.accepted_plan.as_ref() == Some(plan)

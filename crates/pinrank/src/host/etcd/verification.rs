@@ -19,6 +19,8 @@ const MISMATCH_DELAY: Duration = Duration::from_secs(2);
 pub(super) struct HashMismatch {
     revision: u64,
     hashes: Vec<(PeerUrl, u32)>,
+    /// Whether a quorum of the voters has the hash of this host's member.
+    pub is_local_hash_confirmed: bool,
 }
 
 impl LocalMember {
@@ -30,13 +32,12 @@ impl LocalMember {
         includes_local_member: bool,
     ) -> Result<()> {
         let revision = client.check_quorum().await?.revision;
-        let members = client.list_members().await?;
+        let (members, hosts) = (client.list_members().await?, self.get_hosts());
         // The short timeout of the read excludes a member that is paused or partitioned.
-        let other_requests =
-            self.list_other_urls().zip(&self.other_clients).map(async |(url, client)| {
-                client.check_quorum().await.ok()?;
-                Some((url, self.peer_port.get_hash(url, revision).await.ok()?))
-            });
+        let other_requests = hosts.other_hosts.iter().map(async |(url, client)| {
+            client.check_quorum().await.ok()?;
+            Some((url, self.peer_port.get_hash(url, revision).await.ok()?))
+        });
         let local_request = async {
             if !includes_local_member {
                 return Ok(None);
@@ -51,9 +52,17 @@ impl LocalMember {
             "the members are being compacted"
         );
         if !hashes.iter().map(|(_, hash)| hash.hash).all_equal() {
+            let get_hash = |url: &PeerUrl| {
+                hashes.iter().find(|(other_url, _)| *other_url == url).map(|(_, hash)| hash.hash)
+            };
+            let is_local_hash_confirmed = get_hash(&self.peer_url).is_some_and(|hash| {
+                let voters =
+                    list_voters(&members).filter(|voter| get_hash(&voter.peer_url) == Some(hash));
+                voters.count() >= get_quorum_size(&members)
+            });
             let hashes = hashes.iter().map(|(url, hash)| (url.to_string(), hash.hash)).collect();
             sleep(MISMATCH_DELAY).await;
-            return Err(HashMismatch { revision, hashes }.into());
+            return Err(HashMismatch { revision, hashes, is_local_hash_confirmed }.into());
         }
         let has_hash = |url: &PeerUrl| hashes.iter().any(|(other_url, _)| *other_url == url);
         let voter_count = list_voters(&members).filter(|voter| has_hash(&voter.peer_url)).count();

@@ -194,3 +194,50 @@ async fn replaced_etcd_data_is_kept_until_its_replacement_is_verified() -> Resul
     assert!(!get_etcd_path(&deployment, 0, "set-aside").exists());
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_member_whose_database_is_damaged_while_it_runs_is_replaced() -> Result<()> {
+    let Some(mut deployment) = Deployment::create(3, None).await? else { return Ok(()) };
+    bootstrap_members(&mut deployment).await?;
+    deployment.send_etcd_signal(2, Signal::STOP).await?;
+    flip_value_bit(&deployment, 2)?;
+    deployment.send_etcd_signal(2, Signal::CONT).await?;
+    wait_until(async || deployment.read_log(2).matches("is a voter").count() == 2).await;
+    wait_for_text(&deployment, VALUE).await;
+    assert!((0..2).all(|index| !deployment.read_log(index).contains("stopping etcd member")));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_only_member_does_not_start_with_a_damaged_key() -> Result<()> {
+    let Some(mut deployment) = Deployment::create(1, None).await? else { return Ok(()) };
+    deployment.start_voters(&[0], &["--bootstrap"]).await?;
+    let catalog = deployment.connect_catalog().await?;
+    catalog.put("test/live", "").await?;
+    catalog.put("test/deleted", "").await?;
+    catalog.delete("test/deleted").await?;
+    // A later transaction in the file shows that the earlier one is complete.
+    for value in [VALUE, "a-later-value"] {
+        deployment.run_etcdctl(&["put", KEY, value]).await?;
+        wait_until(async || !find_offsets(&deployment, 0, value).is_empty()).await;
+    }
+    deployment.kill_hosts(&[0]).await?;
+
+    let path = get_etcd_path(&deployment, 0, "member/snap/db");
+    let bytes = fs::read(&path)?;
+    for (key, is_deletion) in [("test/live", false), ("test/deleted", true)] {
+        let mut damaged_bytes = bytes.clone();
+        for offset in find_offsets(&deployment, 0, key).into_iter().map(|offset| offset as usize) {
+            // Except in a deletion, the tag of `create_revision` follows the key.
+            if (bytes[offset + key.len()] != 0x10) == is_deletion {
+                damaged_bytes[offset] ^= 1;
+            }
+        }
+        fs::write(&path, damaged_bytes)?;
+        start_members(&mut deployment, &[0], &[])?;
+        deployment.wait_for_log(0, "no other member has a copy").await;
+        deployment.kill_hosts(&[0]).await?;
+        fs::write(&path, &bytes)?;
+    }
+    deployment.start_voters(&[0], &[]).await
+}
