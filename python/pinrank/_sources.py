@@ -11,6 +11,7 @@ import pyarrow as pa
 
 from ._inference import convert_ndarray, convert_objects, transpose_rows
 from .errors import InvalidArgumentError
+from .result import Result
 
 ArrowData: TypeAlias = Any
 """An Arrow stream, a scanner, a dataset, a mapping of columns, or an iterable of these or rows."""
@@ -25,10 +26,14 @@ def open_reader(data: ArrowData, *, fill_omitted: bool) -> pa.RecordBatchReader:
     if isinstance(data, pa.RecordBatchReader):
         # Exporting it as a C stream would replace the exceptions of its source.
         return data
+    if isinstance(data, Result):
+        return data.to_reader()
     if isinstance(data, pa.Schema):
         return pa.RecordBatchReader.from_batches(data, [])
     if isinstance(data, Mapping):
-        return pa.table({name: convert_column(name, data[name]) for name in data}).to_reader()
+        columns = {name: data[name] for name in data}
+        check_series_order(columns)
+        return pa.table({name: convert_column(name, columns[name]) for name in columns}).to_reader()
     if "pandas" in sys.modules and isinstance(data, sys.modules["pandas"].DataFrame):
         return convert_frame(data).to_reader()
     if "lance" in sys.modules and isinstance(data, sys.modules["lance"].LanceDataset):
@@ -36,14 +41,12 @@ def open_reader(data: ArrowData, *, fill_omitted: bool) -> pa.RecordBatchReader:
         has_option = "blob_handling" in inspect.signature(data.scanner).parameters
         options = {"blob_handling": "all_binary"} if has_option else {}
         return data.scanner(**options).to_reader()
-    if not fill_omitted and (datasets := sys.modules.get("pyarrow.dataset")):
-        if isinstance(data, datasets.Dataset):
-            batches = scan_fragments(data.scanner(), may_have_filter=False)
-            return pa.RecordBatchReader.from_batches(data.schema, batches)
-        # Lance's scanner is a subclass without fragments.
-        if type(data) is datasets.Scanner:
-            batches = scan_fragments(data, may_have_filter=True)
-            return pa.RecordBatchReader.from_batches(data.projected_schema, batches)
+    datasets = sys.modules.get("pyarrow.dataset")
+    # Lance's scanner is a subclass without fragments.
+    if datasets and (isinstance(data, datasets.Dataset) or type(data) is datasets.Scanner):
+        from ._datasets import open_dataset
+
+        return open_dataset(data, fill_omitted)
     if (polars := sys.modules.get("polars")) and isinstance(
         data, polars.DataFrame | polars.LazyFrame
     ):
@@ -136,53 +139,31 @@ def check_same_columns(
         )
 
 
-def scan_fragments(scanner: Any, may_have_filter: bool) -> Iterator[pa.RecordBatch]:
-    """Yield the batches of a pyarrow scanner, or raise if its files have different columns.
+def check_series_order(columns: Mapping[str, Any]) -> None:
+    """Raise if two pandas series have one label at different positions.
 
-    pyarrow fills a column that a file lacks with nulls, and drops one that the first file lacks.
-    If the scanner selects some columns by name, files may differ in the others.
+    Columns are joined by position, but their owner may expect pandas' join by label.
     """
-    from pyarrow.dataset import get_partition_keys
-
-    dataset_names, projected_names = scanner.dataset_schema.names, scanner.projected_schema.names
-    # A scanner does not expose the inputs of a renamed or computed column.
-    is_selection = set(projected_names) <= set(dataset_names)
-    required_names = set(projected_names if is_selection else dataset_names)
-    first_names = None
-    for batch, fragment in scanner.scan_batches():
-        partition_keys = get_partition_keys(fragment.partition_expression)
-        names = {*fragment.physical_schema.names, *partition_keys}
-        # A filter on a partition key may have skipped the first file.
-        may_follow_first = may_have_filter and partition_keys
-        first_names = first_names or (
-            {*dataset_names, *partition_keys} if may_follow_first else names
+    if not (pandas := sys.modules.get("pandas")):
+        return
+    indexes = [
+        (name, column.index)
+        for name, column in columns.items()
+        if isinstance(column, pandas.Series)
+    ]
+    for (first_name, first_index), (name, index) in itertools.combinations(indexes, 2):
+        if len(index) != len(first_index) or index.equals(first_index):
+            continue
+        first_labels, labels = (
+            first_index.to_flat_index().astype(object),
+            index.to_flat_index().astype(object),
         )
-        omitted_names = required_names - names
-        if not omitted_names and (unselected_names := set(dataset_names) - names):
-            omitted_names = unselected_names if has_filled_column(batch, fragment) else set()
-        added_names = names - first_names if projected_names == dataset_names else set()
-        if difference := omitted_names or added_names:
-            path = getattr(fragment, "path", "a fragment")
+        if labels[labels != first_labels].isin(first_labels).any():
             raise InvalidArgumentError(
-                f"{path} of data {'lacks' if omitted_names else 'adds'} column "
-                f"{min(difference)!r}; every file must have the same columns. Write each set of "
-                "columns in its own call"
+                f"columns {first_name!r} and {name!r} are pandas series whose indexes have equal "
+                "labels at different positions; pass pandas.DataFrame(data) to join them by label, "
+                "or each series' to_numpy() to join them by position"
             )
-        yield batch
-
-
-def has_filled_column(batch: pa.RecordBatch, fragment: Any) -> bool:
-    """Return whether a column of `batch` is all null, but cannot be the file's column of its name.
-
-    A scanner that renames one column to the name of another looks like a selection.
-    """
-    from pyarrow.dataset import field
-
-    return any(
-        batch[name].null_count == len(batch)
-        and fragment.count_rows(filter=field(name).is_null()) < len(batch)
-        for name in set(batch.schema.names) & set(fragment.physical_schema.names)
-    )
 
 
 def convert_frame(frame: Any) -> pa.Table:

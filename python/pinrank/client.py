@@ -5,6 +5,7 @@ import os
 from collections.abc import Callable, Sequence
 from contextvars import ContextVar
 from functools import partial
+from pathlib import Path
 from typing import Any, cast
 
 from . import _native
@@ -172,6 +173,8 @@ def connect(
     if isinstance(urls, str):
         urls = [url.strip() for url in urls.split(",")]
     tls_ca = tls_ca or os.environ.get("PINRANK_TLS_CA") or None
+    # A reconnection reads the file again, possibly in another working directory.
+    tls_ca = tls_ca and Path(tls_ca).absolute()
     client = Client(partial(_native.Client, list(urls), token, tls_ca, retry_timeout, buffer_bytes))
     client._connection = client._open_connection(is_lazy=False)
     return client

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import json
-import threading
 from collections.abc import Iterator
 from functools import cached_property
 from typing import Any
@@ -28,9 +27,8 @@ class Result:
 
     def __init__(self, stream: _native.ResultStream) -> None:
         self._stream = stream
-        self._lock = threading.Lock()
-        # The consumer that has read the first batch. Any other would miss rows.
-        self._consumer: object = None
+        # Its one entry is the consumer that has read the first batch. Any other would miss rows.
+        self._consumers: dict[str, object] = {}
         self._is_exhausted = False
 
     @cached_property
@@ -82,14 +80,13 @@ class Result:
     def _iterate_batches(self, consumer: object) -> Iterator[pa.RecordBatch]:
         # A consumer takes the result only with its first batch, because some libraries open a
         # stream just for its schema.
-        if self._is_exhausted or self._consumer not in (None, consumer):
+        if self._is_exhausted or self._consumers.get("first", consumer) is not consumer:
             raise _create_consumed_error()
         return _BatchIterator(self, consumer)
 
     def _acquire_stream(self, consumer: object) -> _native.ResultStream:
-        with self._lock:
-            self._consumer = self._consumer or consumer
-        if self._consumer is not consumer:
+        # `setdefault` is atomic. A lock can stay held after Ctrl-C in CPython 3.14.
+        if self._consumers.setdefault("first", consumer) is not consumer:
             raise _create_consumed_error()
         return self._stream
 

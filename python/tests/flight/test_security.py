@@ -1,5 +1,7 @@
 """Tokens, roles and TLS."""
 
+import pickle
+
 import pytest
 import trustme
 from pyarrow import flight
@@ -88,6 +90,11 @@ def test_tls_serves_both_clients_and_requires_a_trusted_authority(tmp_path):
         assert_rows_equal(stock_client.read_rows(table="photos", **search), expected)
         table = cluster.connect_client(tls_ca=ca_path).open_table("photos")
         assert_rows_equal(table.search(**search).to_arrow(), expected)
+
+        with pytest.MonkeyPatch.context() as patch:
+            patch.chdir(tmp_path)
+            client = cluster.connect_client(tls_ca=ca_path.name)
+        assert pickle.loads(pickle.dumps(client)).list_tables() == ["photos"]
 
         with pytest.raises(pinrank.UnavailableError, match="certificate"):
             cluster.connect_client()

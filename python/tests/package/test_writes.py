@@ -7,6 +7,7 @@ import re
 
 import lance
 import numpy as np
+import pandas as pd
 import polars as pl
 import pyarrow as pa
 import pyarrow.dataset
@@ -177,3 +178,18 @@ def test_every_error_code_has_an_exported_class():
     assert len(definitions) == len(pinrank.PinrankError.__subclasses__())
     for variant, code in definitions:
         assert getattr(pinrank, f"{variant}Error").code == code
+
+
+def test_error_of_a_result_that_is_the_source_keeps_its_class(table):
+    result = table.scan(columns=["*"])
+    result.close()
+    with pytest.raises(pinrank.InvalidArgumentError, match="the result is closed"):
+        table.upsert(result)
+
+
+def test_series_whose_labels_are_in_different_orders_are_refused(table):
+    feed = pd.DataFrame({"id": [0, 1], "caption": ["pier", "dock"]})
+    with pytest.raises(pinrank.InvalidArgumentError, match="'id' and 'caption' are pandas series"):
+        table.merge({"id": feed["id"], "caption": feed["caption"].sort_values()})
+    table.merge({"id": feed["id"], "caption": feed["caption"].set_axis(["a", "b"])})
+    assert table.get([0, 1]).to_arrow()["caption"].to_pylist() == ["pier", "dock"]

@@ -1,0 +1,140 @@
+"""Reads a pyarrow dataset, and refuses files that its scanner would silently alter.
+
+A dataset has its first file's schema by default. pyarrow fills a column that a file lacks with
+nulls, drops one that the schema lacks, and casts the others to the schema's types.
+"""
+
+from collections.abc import Iterator
+from typing import Any
+
+import pyarrow as pa
+import pyarrow.dataset as ds
+
+from .errors import InvalidArgumentError
+
+_STRING_TYPES = (pa.string(), pa.large_string(), pa.string_view())
+_BYTE_TYPES = (*_STRING_TYPES, pa.binary(), pa.large_binary(), pa.binary_view())
+
+
+def open_dataset(source: ds.Dataset | ds.Scanner, fill_omitted: bool) -> pa.RecordBatchReader:
+    """Like `open_reader`. If a scanner selects columns by name, files may differ in the others."""
+    scanner = source if isinstance(source, ds.Scanner) else source.scanner()
+    batches = _scan_fragments(scanner, fill_omitted, _may_have_filter(source))
+    return pa.RecordBatchReader.from_batches(scanner.projected_schema, batches)
+
+
+def _may_have_filter(source: ds.Dataset | ds.Scanner) -> bool:
+    if isinstance(source, ds.Scanner):
+        return True
+    try:
+        # Only a filtered dataset refuses this.
+        source.get_fragments()
+    except ValueError:
+        return True
+    return False
+
+
+def _scan_fragments(
+    scanner: ds.Scanner, fill_omitted: bool, may_have_filter: bool
+) -> Iterator[pa.RecordBatch]:
+    schema, projected_names = scanner.dataset_schema, scanner.projected_schema.names
+    dataset_types = _get_column_types(schema)
+    # A scanner does not expose the inputs of a renamed or computed column.
+    is_selection = set(projected_names) <= set(dataset_types)
+    input_names = set(projected_names if is_selection else dataset_types)
+    explicit_names = None
+    for batch, fragment in scanner.scan_batches():
+        file_types = _get_column_types(fragment.physical_schema)
+        partition_keys = ds.get_partition_keys(fragment.partition_expression)
+        differing_names = {
+            name for name in file_types if file_types[name] != dataset_types.get(name)
+        }
+        if explicit_names is None:
+            # Where the schema differs from the first file, the caller has chosen it. A filter on a
+            # partition key may have skipped that file.
+            explicit_names = set() if may_have_filter and partition_keys else differing_names
+        for name in sorted(differing_names - explicit_names):
+            if name not in dataset_types and projected_names == schema.names:
+                raise _create_file_error(fragment, f"adds column {name!r}")
+            if name in input_names and not _is_read_exactly(fragment, name, dataset_types[name]):
+                difference = f"has column {name!r} as {file_types[name]}, not {dataset_types[name]}"
+                raise _create_file_error(fragment, difference)
+        omitted_names = (
+            set() if fill_omitted else set(dataset_types) - {*file_types, *partition_keys}
+        )
+        omitted_inputs = omitted_names & input_names
+        if omitted_inputs or (omitted_names and _has_filled_column(batch, fragment)):
+            raise _create_file_error(
+                fragment, f"lacks column {min(omitted_inputs or omitted_names)!r}"
+            )
+        yield batch
+
+
+def _get_column_types(schema: pa.Schema | pa.StructType) -> dict[str, pa.DataType]:
+    return {field.name: field.type for field in schema}
+
+
+def _create_file_error(fragment: Any, difference: str) -> InvalidArgumentError:
+    return InvalidArgumentError(
+        f"{getattr(fragment, 'path', 'a fragment')} of data {difference}; every file must have the "
+        "same columns. Write each set of columns in its own call, or give the dataset a schema "
+        "that holds them all"
+    )
+
+
+def _has_filled_column(batch: pa.RecordBatch, fragment: Any) -> bool:
+    """Return whether a column of `batch` is all null, but cannot be the file's column of its name.
+
+    A scanner that renames one column to the name of another looks like a selection.
+    """
+    return any(
+        batch[name].null_count == len(batch)
+        and fragment.count_rows(filter=ds.field(name).is_null()) < len(batch)
+        for name in set(batch.schema.names) & set(fragment.physical_schema.names)
+    )
+
+
+def _is_read_exactly(fragment: Any, name: str, target: pa.DataType) -> bool:
+    # Text is parsed as the dataset's type, whatever type the file alone would suggest.
+    return (
+        isinstance(getattr(fragment, "format", None), ds.CsvFileFormat | ds.JsonFileFormat)
+        or _is_exact_cast(fragment.physical_schema.field(name).type, target)
+        or not fragment.count_rows(filter=ds.field(name).is_valid())
+    )
+
+
+def _is_exact_cast(source: pa.DataType, target: pa.DataType) -> bool:
+    """Return whether pyarrow's safe cast keeps each value or fails."""
+    types = pa.types
+    source, target = (
+        kind.value_type if types.is_dictionary(kind) else kind for kind in (source, target)
+    )
+    if source == target or types.is_null(source):
+        return True
+    if types.is_struct(source) and types.is_struct(target):
+        fields = _get_column_types(target)
+        return all(
+            field.name in fields and _is_exact_cast(field.type, fields[field.name])
+            for field in source
+        )
+    if types.is_nested(source) and types.is_nested(target):
+        return _is_exact_cast(source.field(0).type, target.field(0).type)
+    if types.is_floating(source) and types.is_floating(target):
+        return bool(source.bit_width <= target.bit_width)
+    if types.is_timestamp(source) and types.is_timestamp(target):
+        return (source.tz is None) == (target.tz is None)
+    checked_casts = [
+        (types.is_integer, types.is_integer),
+        (types.is_integer, types.is_float32),
+        (types.is_integer, types.is_float64),
+        (types.is_integer, types.is_decimal),
+        (types.is_floating, types.is_integer),
+        (types.is_decimal, types.is_decimal),
+        (types.is_date, types.is_date),
+        (types.is_date, types.is_timestamp),
+        (types.is_time, types.is_time),
+        (types.is_duration, types.is_duration),
+    ]
+    return (source in _BYTE_TYPES and target in _BYTE_TYPES) or any(
+        is_source(source) and is_target(target) for is_source, is_target in checked_casts
+    )

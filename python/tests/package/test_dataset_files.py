@@ -1,0 +1,99 @@
+"""The files of a pyarrow dataset are stored unchanged, whatever its first file has, or refused."""
+
+import datetime
+
+import pyarrow as pa
+import pyarrow.dataset as ds
+import pyarrow.parquet as pq
+import pytest
+
+import pinrank
+from support.data import create_rows
+
+DAY, EVENING = datetime.date(2027, 3, 1), datetime.datetime(2027, 3, 1, 18)
+
+
+@pytest.fixture
+def create_feed(tmp_path):
+    def write_files(*columns, **options):
+        for day, column in enumerate(columns):
+            rows = create_rows(
+                [day], [[1.0]], day=[day], **({} if column is None else {"value": column})
+            )
+            pq.write_to_dataset(rows, tmp_path, partition_cols=["day"])
+        return ds.dataset(tmp_path, partitioning="hive", **options)
+
+    return write_files
+
+
+@pytest.fixture
+def store_rows(client, table_name):
+    def write_and_read(data):
+        return client.create_table(table_name, data, vector_column="embedding").scan().to_arrow()
+
+    return write_and_read
+
+
+def test_column_that_the_first_file_lacks_is_refused(create_feed, store_rows, client, table_name):
+    feed = create_feed(None, ["revoked"])
+    with pytest.raises(pinrank.InvalidArgumentError, match="adds column 'value'"):
+        store_rows(feed)
+    rows = store_rows(feed.replace_schema(feed.schema.append(pa.field("value", pa.string()))))
+    assert rows["value"].to_pylist() == [None, "revoked"]
+    with pytest.raises(pinrank.InvalidArgumentError, match="adds column 'value'"):
+        client.open_table(table_name).merge(feed.filter(ds.field("day") == 1))
+
+
+@pytest.mark.parametrize("is_filtered", [False, True])
+@pytest.mark.parametrize(
+    "columns",
+    [
+        ([DAY], [EVENING]),
+        (pa.array([0.5], pa.float32()), [1234567.89]),
+        ([True], [-1]),
+        ([7], ["007"]),
+        ([[DAY]], [[EVENING]]),
+        ([{"holder": "a"}], [{"holder": "b", "status": "revoked"}]),
+    ],
+)
+def test_file_that_a_cast_would_change_is_refused(create_feed, store_rows, columns, is_filtered):
+    feed = create_feed(*columns)
+    with pytest.raises(pinrank.InvalidArgumentError, match=r"day=1.* has column 'value' as"):
+        store_rows(feed.filter(ds.field("day") == 1) if is_filtered else feed)
+
+
+@pytest.mark.parametrize(
+    ("first_column", "column"),
+    [
+        ([0.1], pa.array([0.5], pa.float32())),
+        ([0.1], pa.array([3])),
+        ([1], pa.array([2.0])),
+        (["a"], pa.array(["b"], pa.large_string())),
+        (["a"], pa.array(["b"]).dictionary_encode()),
+        (["a"], pa.array([None], pa.float64())),
+        ([["a"]], pa.array([[]])),
+        ([EVENING], pa.array([EVENING], pa.timestamp("ns"))),
+    ],
+)
+def test_file_with_an_exact_cast_is_stored(create_feed, store_rows, first_column, column):
+    rows = store_rows(create_feed(first_column, column))
+    assert rows["value"].to_pylist() == first_column + column.to_pylist()
+
+
+@pytest.mark.parametrize("fields", [{}, {"value": pa.date32()}])
+def test_explicit_schema_may_drop_or_cast_a_column(create_feed, store_rows, fields):
+    schema = pa.schema({"id": pa.int64(), "embedding": pa.list_(pa.float32(), 1), **fields})
+    rows = store_rows(create_feed([EVENING], [EVENING], schema=schema))
+    assert rows.to_pylist()[1] == {"id": 1, **dict.fromkeys(fields, DAY)}
+
+
+def test_text_files_are_parsed_as_the_types_of_the_first(table, tmp_path):
+    (tmp_path / "0.csv").write_text("id,caption\n0,pier\n")
+    (tmp_path / "1.csv").write_text("id,caption\n1,007\n")
+    table.merge(ds.dataset(tmp_path, format="csv"))
+    assert table.get([0, 1]).to_arrow()["caption"].to_pylist() == ["pier", "007"]
+
+
+def test_scanner_without_files_is_stored(store_rows):
+    rows = create_rows([0], [[1.0]], value=["pier"])
+    assert store_rows(ds.Scanner.from_batches(rows.to_reader()))["value"] == rows["value"]
