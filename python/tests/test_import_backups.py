@@ -1,12 +1,13 @@
 """Every table has an export that other programs read, and that an import restores."""
 
 import json
+import subprocess
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from support.cluster import Cluster
+from support.cluster import BINARY_PATH, Cluster
 from support.commands import Importer, create_rows
 
 
@@ -60,6 +61,26 @@ def test_changed_object_does_not_block_the_restore_of_other_rows(reference_impor
         (tmp_path / "objects" / name).write_text(name)
     images = importer.import_rows("records")["image"].to_pylist()
     assert images == [str(index).encode() for index in range(19)]
+
+
+@pytest.mark.parametrize("is_committed", [False, True])
+def test_unconfirmed_chunk_with_a_vanished_object_is_applied_once(
+    reference_importer, tmp_path, is_committed
+):
+    importer, progress_path = reference_importer, tmp_path / "progress"
+    command = [BINARY_PATH, "import", "restored", "records", f"--progress-file={progress_path}"]
+    with open("/dev/full", "w") as output:
+        options = {"env": importer.environment, "cwd": importer.directory, "stdout": output}
+        assert subprocess.call(command, **options) == 1
+        header, start = progress_path.read_text().splitlines(keepends=True)[:2]
+        progress_path.write_text(
+            header + (start if is_committed else start.replace('"import-', '"'))
+        )
+        importer.client.open_table("restored").delete(range(20))
+        (tmp_path / "objects/0").unlink()
+        assert subprocess.call(command, **options) == 1
+    (tmp_path / "objects/0").write_text("0")
+    assert importer.import_rows(*command[3:]).num_rows == (0 if is_committed else 20)
 
 
 @pytest.mark.parametrize(

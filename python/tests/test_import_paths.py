@@ -58,6 +58,13 @@ def test_hexadecimal_names_of_a_fixed_width_keep_their_order(importer):
     assert_own_vectors(importer.import_rows())
 
 
+def test_shards_with_different_gaps_in_their_numbers_are_not_joined(importer):
+    write_shards(importer, "vectors/{}.npy".format, has_metadata=True)
+    for name in ["vectors/3.npy", "metadata/rows_8.parquet"]:
+        (importer.directory / name).unlink()
+    importer.assert_refused("a shard is missing")
+
+
 def test_directory_that_encloses_a_feed_does_not_replace_values(importer):
     rows, name = create_rows([1], year=[1968], rights=["cleared"]), importer.table_name
     table = importer.client.create_table(name, rows, vector_column="embedding")

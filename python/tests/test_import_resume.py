@@ -4,11 +4,12 @@ import json
 import os
 import shutil
 import subprocess
+from contextlib import contextmanager
 
 import numpy as np
 import pytest
 
-from support.cluster import BINARY_PATH, Cluster
+from support.cluster import BINARY_PATH, Cluster, wait_until
 from support.commands import Importer, create_rows
 
 IDS = list(range(6))
@@ -57,7 +58,9 @@ def test_input_at_another_path_is_not_written_again(importer, tmp_path, copy_fun
     assert list(tmp_path.glob("state/pinrank/imports/*")) == []
 
 
-def import_across_cluster_restore(tmp_path, change_table):
+@contextmanager
+def restore_cluster_during_import(tmp_path):
+    """Yield an importer whose committed chunks are lost, and its table."""
     data_directory, copy_directory = tmp_path / "cluster", tmp_path / "copy"
     with Cluster(data_directory, node_count=1) as cluster:
         importer = Importer(cluster, cluster.connect_client(), "photos", tmp_path)
@@ -74,17 +77,65 @@ def import_across_cluster_restore(tmp_path, change_table):
         copy_stopped_cluster(data_directory, copy_directory)
         interrupt_import(importer)
         copy_stopped_cluster(copy_directory, data_directory)
-        change_table(importer.client.open_table("photos"))
+        yield importer, importer.client.open_table("photos")
+
+
+def expire_versions(importer):
+    importer.run_command(
+        "table", "set-retention", importer.table_name, "--versions=1", "--seconds=0"
+    )
+    wait_until(lambda: len(importer.client.open_table(importer.table_name).list_versions()) == 1)
+
+
+@pytest.mark.parametrize(("write_count", "is_expired"), [(0, False), (20, False), (20, True)])
+def test_chunks_that_a_restore_of_the_cluster_lost_are_not_skipped(
+    tmp_path, write_count, is_expired
+):
+    with restore_cluster_during_import(tmp_path) as (importer, table):
+        for index in range(write_count):
+            table.upsert(create_rows([-1 - index]))
+        if is_expired:
+            expire_versions(importer)
         assert_restart_is_needed(importer, "restore of the cluster")
 
 
-@pytest.mark.parametrize("write_count", [0, 20])
-def test_chunks_that_a_restore_of_the_cluster_lost_are_not_skipped(tmp_path, write_count):
-    def write_other_rows(table):
-        for index in range(write_count):
-            table.upsert(create_rows([-1 - index]))
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="the table keeps no evidence of the loss"
+)
+def test_lost_chunks_are_not_skipped_if_their_ids_exist_and_their_versions_expired(tmp_path):
+    with restore_cluster_during_import(tmp_path) as (importer, table):
+        for index in range(20):
+            table.upsert(create_rows([index]))
+        expire_versions(importer)
+        command = [BINARY_PATH, "import", table.name, *ARGUMENTS]
+        status = subprocess.call(command, env=importer.environment, cwd=importer.directory)
+        if status == 0 and table.count_rows(where="image IS NOT NULL") < len(IDS):
+            pytest.fail("the import skipped lost rows")
 
-    import_across_cluster_restore(tmp_path, write_other_rows)
+
+def test_chunks_whose_versions_have_expired_are_skipped(importer):
+    interrupt_import(importer, "--jobs=1").delete([0])
+    expire_versions(importer)
+    assert importer.import_rows(*ARGUMENTS)["id"].to_pylist() == IDS[1:]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="request IDs expire after an hour"
+)
+def test_repeat_of_an_expired_chunk_does_not_revive_a_deleted_row(importer, tmp_path):
+    def expire_chunks(events):
+        yield events[0]
+        for event in filter(lambda event: "chunk" in event, events):
+            event["chunk"] |= {
+                "start_seconds": 0,
+                "request_id": event["chunk"]["request_id"] + "-unknown",
+            }
+            yield event
+
+    interrupt_import(importer).delete([0])
+    rewrite_progress(tmp_path, expire_chunks)
+    if importer.import_rows(*ARGUMENTS, "--repeat-unconfirmed")["id"].to_pylist() == IDS:
+        pytest.fail("the deleted row exists again")
 
 
 def test_import_that_cannot_print_its_result_keeps_its_progress(importer):

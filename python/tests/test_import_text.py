@@ -1,5 +1,6 @@
 """Import infers types that hold every value of JSON and CSV files, or refuses the files."""
 
+import csv
 import datetime
 import json
 import subprocess
@@ -87,6 +88,15 @@ def test_point_that_may_separate_thousands_needs_evidence(importer, delimiter, o
     importer.assert_refused("line 3: column 'fee': the point in '1.250'", ".", *options)
     importer.write_text("rows.csv", text.replace("800", "0.5"))
     assert importer.import_rows(".", *options)["fee"].to_pylist() == [0.5, 1.25]
+
+
+@pytest.mark.parametrize("day", ["2024-03-31", "2024-10-27"])
+def test_local_time_that_a_zone_skips_or_repeats_is_refused(importer, day):
+    write_values(importer, "csv", [f"{day} 02:30:00 Europe/Prague"])
+    importer.assert_refused("Europe/Prague")
+    write_values(importer, "csv", ["2024-10-28 02:30:00 Europe/Prague", "2024-10-28 01:30:00 UTC"])
+    expected = datetime.datetime(2024, 10, 28, 1, 30, tzinfo=UTC)
+    assert importer.import_rows()["value"].to_pylist() == [expected] * 2
 
 
 def test_nanoseconds_are_preserved(importer):
@@ -245,3 +255,33 @@ def test_empty_cells_of_a_wide_column_are_decoded_in_small_batches(importer):
     lines = ["id,embedding,next", *(f"{index},[1]," for index in range(100_000)), "-1,x,"]
     importer.write_text("rows.csv", "\n".join(lines))
     assert "row 0" in importer.run_command("import", importer.table_name, ".", expected_status=1)
+
+
+@pytest.mark.parametrize(
+    ("name", "text", "expected_message"),
+    [
+        (
+            "feed.jsonl",
+            '{"id": 1, "license": {"state": "revoked", "state": "cleared"}}',
+            "'state' is repeated",
+        ),
+        ("fee=5.000/feed.jsonl", '{"id": 1}', "thousands separator"),
+    ],
+)
+def test_ambiguous_text_for_a_typed_column_is_refused(importer, name, text, expected_message):
+    rows = create_rows([1], license=[{"state": "cleared"}], fee=[1])
+    importer.client.create_table(importer.table_name, rows, vector_column="embedding")
+    importer.write_text(name, text)
+    assert expected_message in importer.run_command(
+        "merge", importer.table_name, ".", expected_status=1
+    )
+
+
+def test_quotes_and_three_decimals_are_read_as_pandas_writes_them(importer):
+    """Both would have another meaning in a file that does not follow the CSV conventions."""
+    frame = create_rows([1], caption=["pier"], fee=[5.0]).to_pandas().assign(embedding="[1, 1]")
+    frame.to_csv(importer.create_path("rows.csv"), float_format="%.3f", quoting=csv.QUOTE_ALL)
+    assert (
+        importer.import_rows().to_pylist()
+        == create_rows([1], caption=["pier"], fee=[5.0]).to_pylist()
+    )

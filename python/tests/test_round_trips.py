@@ -9,6 +9,7 @@ import struct
 import subprocess
 
 import numpy as np
+import pandas as pd
 import pyarrow as pa
 import pytest
 import requests
@@ -318,6 +319,15 @@ def test_struct_field_with_a_reserved_name_is_returned(client, table_name, post_
     assert post_json(f"/v1/tables/{table_name}/search", ids=[0])["rows"][0]["value"] == value
 
 
+@pytest.mark.xfail(
+    strict=True, raises=pinrank.InvalidArgumentError, reason="serde_json reserves the key"
+)
+def test_struct_field_with_a_reserved_name_is_updated(client, table_name):
+    table = create_table(client, table_name, create_rows([0], [[1, 1]], value=[{RESERVED_KEY: 1}]))
+    table.update({"value": {RESERVED_KEY: 2}}, ids=[0])
+    assert table.get([0]).to_arrow()["value"].to_pylist() == [{RESERVED_KEY: 2}]
+
+
 @pytest.mark.parametrize(
     ("data_type", "integer"),
     [
@@ -362,3 +372,17 @@ def test_tagged_value_of_another_kind_is_refused(client, table_name, data_type, 
     )
     with pytest.raises(pinrank.InvalidArgumentError, match="is not a value"):
         table.update({"value": value}, ids=[0])
+
+
+def test_period_is_stored_only_in_a_column_of_its_frequency(client, table_name):
+    def create_frame(name, frequency):
+        return pd.DataFrame({"id": [0], name: [pd.Period("2024-05-01", frequency)]})
+
+    frame = create_frame("month", "M").assign(embedding=[[1.0, 2.0]], year=2000)
+    table = client.create_table(table_name, frame, vector_column="embedding")
+    for name, frequency in [("year", "Y"), ("month", "D")]:
+        with pytest.raises(pinrank.InvalidArgumentError, match="extension type"):
+            table.merge(create_frame(name, frequency))
+    table.merge(create_frame("month", "M"))
+    table.upsert(table.get([0], columns=["*"]).to_pandas())
+    assert table.get([0]).to_pandas()["month"][0] == pd.Period("2024-05", "M")

@@ -27,6 +27,15 @@ pub(super) fn locate_instant(text: &str) -> Option<KeyPosition> {
         shifted_text = format!("{:04}{rest}", year.rem_euclid(CYCLE_YEARS));
     }
     let time = string_to_datetime(&Utc, &shifted_text).ok()?;
+    // Arrow chooses an offset for a local time that a named zone repeats or skips.
+    if let Some(colon_index) = shifted_text.rfind(':')
+        && let Some(length) = shifted_text[colon_index..].find(char::is_alphabetic)
+        && let (local_text, name) = shifted_text.split_at(colon_index + length)
+        && let Ok(zone) = name.parse::<Tz>()
+    {
+        let local_time = string_to_datetime(&Utc, local_text.trim_end()).ok()?.naive_utc();
+        local_time.and_local_timezone(zone).single()?;
+    }
     let start = i128::from(time.timestamp()) * SECOND_NANOSECONDS + cycle_count * CYCLE_NANOSECONDS;
     Some(add_fraction(start, time.nanosecond().into(), text))
 }

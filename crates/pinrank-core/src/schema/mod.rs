@@ -2,6 +2,7 @@
 
 mod cast;
 mod encoding;
+mod extension;
 mod normalize;
 mod scalar_cast;
 #[cfg(test)]

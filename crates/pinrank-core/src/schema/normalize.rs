@@ -8,6 +8,7 @@ use arrow::compute::cast;
 use arrow::datatypes::{DataType, Int64Type, Schema};
 
 use super::cast::{ValueError, cast_to_field};
+use super::extension::check_extension_type;
 use super::types::{create_type_error, get_decoded_type};
 use super::validate_names;
 use crate::{Error, MAX_BLOB_BYTES, Result, TableSchema};
@@ -46,7 +47,9 @@ impl TableSchema {
             return Ok(RecordBatch::new_empty(schema));
         }
         let columns = source_indexes.into_iter().map(|(index, source_index)| {
-            self.normalize_column(index, batch.column(source_index))
+            let field = batch.schema_ref().field(source_index);
+            check_extension_type(field, Some(self.arrow_schema.field(index)))
+                .and_then(|()| self.normalize_column(index, batch.column(source_index)))
                 .map_err(|error| self.locate_error(error, index, first_row_index))
         });
         let rows = RecordBatch::try_new(schema, columns.collect::<Result<_>>()?)?;

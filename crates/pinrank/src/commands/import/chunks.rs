@@ -6,9 +6,11 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::{Int64Type, Schema};
+use futures::TryStreamExt;
 use itertools::Itertools;
-use pinrank_client::measure_rows;
+use pinrank_client::{Table, measure_rows};
 use pinrank_core::TableSchema;
+use pinrank_core::api::MAX_LISTED_IDS;
 
 use super::columns::RowAssembler;
 use super::progress::{ChunkRecord, ProgressFile};
@@ -34,6 +36,19 @@ impl Chunk {
         arrays.flat_map(|ids| ids.values()).copied().collect()
     }
 
+    /// Returns whether `table` has a row with one of the chunk's IDs.
+    pub async fn overlaps_table(&self, table: &Table, id_column: &str) -> Result<bool> {
+        for ids in self.list_ids(id_column).chunks(MAX_LISTED_IDS) {
+            let mut rows = table.get(ids.to_vec()).columns([""; 0]).await?;
+            while let Some(batch) = rows.try_next().await? {
+                if batch.num_rows() > 0 {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
     /// Returns `rows`, which must be among the chunk's, as a chunk that has not been sent.
     pub fn slice_rows(&self, rows: Range<u64>) -> Self {
         let (mut batches, mut batch_start) = (Vec::new(), self.rows.start);
@@ -54,6 +69,11 @@ pub(super) struct RowConverter {
 }
 
 impl RowConverter {
+    /// Returns a converter that reads no referenced file.
+    pub fn create_dry_run(&self) -> Self {
+        Self { schema: self.schema.clone(), assembler: self.assembler.create_dry_run(), ..*self }
+    }
+
     /// Converts the first rows of `batch`: at least one, and about `max_bytes` at most. The server
     /// validates them again, but only here can an error name the row within the file.
     pub fn convert_prefix(
@@ -125,6 +145,13 @@ impl ChunkReader {
             }));
         }
         Ok(None)
+    }
+
+    /// Blocks. Returns `rows` of the split, whether or not they are committed.
+    pub fn read_range(mut self, converter: &RowConverter, rows: Range<u64>) -> Result<Chunk> {
+        self.remainder.rows.start = rows.start;
+        let batches = self.convert_rows(converter, rows.end, usize::MAX)?;
+        Ok(Chunk { file: self.remainder.split.file, rows, batches, unconfirmed: None })
     }
 
     /// Consumes about `max_bytes` of rows, and the rest up to row `end` if those are few.

@@ -30,7 +30,7 @@ use serde_json::json;
 use tokio::task::block_in_place;
 
 use self::blobs::{BlobLoader, BlobOptions};
-use self::chunks::RowConverter;
+use self::chunks::{ChunkReader, RowConverter};
 pub use self::merge::MergeCommand;
 use self::progress::ProgressFile;
 use self::schema::{check_files, list_file_schemas};
@@ -136,11 +136,12 @@ impl ImportCommand {
         .with_context(|| format!("progress file {}", progress_path.display()))?;
         let list_versions = ListVersions { table: self.table.clone() };
         let is_resumed = files.iter().any(|file| progress.has_chunks(file));
+        let mut versions = Vec::new();
         if !self.restart {
             progress.check_not_moved(&files)?;
             if is_resumed {
-                progress
-                    .check_history(&files, &client.call_action(&list_versions).await?.versions)?;
+                versions = client.call_action(&list_versions).await?.versions;
+                progress.check_history(&files, &versions)?;
             }
         }
         let fields = converter.schema.arrow_schema().fields();
@@ -170,6 +171,19 @@ impl ImportCommand {
             ));
         }
         let skipped_row_count = progress.count_committed_rows(&files)?;
+        // A restore of the cluster loses the newest chunk first. Its rows are the remaining evidence.
+        if let Some((file, rows)) = progress.find_unverified_chunk(&files, &versions) {
+            let reader = ChunkReader::new(survey.find_split(&file, rows.start)?.clone());
+            let chunk = block_in_place(|| reader.read_range(&converter.create_dry_run(), rows))?;
+            ensure!(
+                chunk.overlaps_table(&table, &description.id_column).await?,
+                "{}: rows {} to {} were committed, but the table has none of them, and their version has \
+                 expired: they were deleted, or lost in a restore of the cluster; --restart writes all rows again",
+                file.path.display(),
+                chunk.rows.start,
+                chunk.rows.end - 1
+            );
+        }
         let row_count = survey.count_rows() - skipped_row_count;
 
         let uploader = Arc::new(Uploader {

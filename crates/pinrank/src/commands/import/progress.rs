@@ -222,6 +222,28 @@ impl ProgressFile {
         Ok(())
     }
 
+    /// Returns the committed chunk of `files` with the highest version, unless that is in `versions`.
+    pub fn find_unverified_chunk(
+        &self,
+        files: &[Arc<InputFile>],
+        versions: &[VersionInfo],
+    ) -> Option<(Arc<InputFile>, Range<u64>)> {
+        let chunks = self.chunks.lock();
+        let records = files.iter().flat_map(|file| {
+            chunks
+                .get(&get_key(file))
+                .into_iter()
+                .flat_map(BTreeMap::values)
+                .map(move |chunk| (file, chunk))
+        });
+        let (file, chunk) = records.max_by_key(|(_, chunk)| chunk.version)?;
+        let version = chunk.version?;
+        versions
+            .iter()
+            .all(|info| info.version != version)
+            .then(|| (file.clone(), chunk.rows.clone()))
+    }
+
     /// Fails if chunks of one of `files` seem to be recorded under another path. They cannot be
     /// skipped either, because its directories and referenced files may give a row other values.
     pub fn check_not_moved(&self, files: &[Arc<InputFile>]) -> Result<()> {

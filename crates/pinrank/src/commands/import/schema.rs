@@ -143,9 +143,7 @@ pub(super) fn check_files(
             .and_then(convert_row)
             .map_err(|error| file.splits[0].split.file.locate_error(error))?;
     }
-    let (schema, assembler) = (converter.schema.clone(), converter.assembler.create_dry_run());
-    let (converter, runtime) =
-        (&RowConverter { schema, assembler, ..*converter }, Handle::current());
+    let (converter, runtime) = (&converter.create_dry_run(), Handle::current());
     let error = files.par_iter().find_map_first(|file| {
         let _guard = runtime.enter();
         file.check(converter).err().map(|error| file.splits[0].split.file.locate_error(error))

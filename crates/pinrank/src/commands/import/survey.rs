@@ -15,7 +15,7 @@ use tokio::task::{block_in_place, spawn_blocking};
 use super::duplicates::{Duplicate, DuplicateFinder};
 use crate::commands::input::{
     Format, InputFile, Inspection, PartitionColumn, PartitionSource, RangeIndex, Split,
-    SplitSummary, ValueStatistics, check_numeric_order, split_numbers,
+    SplitSummary, ValueStatistics, check_numeric_order, check_shard_numbers, split_numbers,
 };
 use crate::commands::output::create_progress_bar;
 
@@ -197,10 +197,12 @@ impl Survey {
         if !self.has_generated_ids && numbers[0] == numbers[1] {
             return Ok(());
         }
+        check_numeric_order(&matrices)?;
         if !self.matrix_splits.is_empty() {
             check_numeric_order(&others)?;
+            check_shard_numbers(&matrices, &others)?;
         }
-        check_numeric_order(&matrices)
+        Ok(())
     }
 
     /// Vectors are matched to rows by index alone, so any difference in length misaligns them.
@@ -231,8 +233,11 @@ impl Survey {
         Ok(())
     }
 
-    /// Fails if a value of a text file has two readings in its type among `text_fields`.
+    /// Fails if a value of a text file or a partition has two readings in its type among `text_fields`.
     pub fn check_unambiguous(&self, text_fields: &Fields) -> Result<()> {
+        for file in self.list_files() {
+            file.check_partition(text_fields).map_err(|error| file.locate_error(error))?;
+        }
         self.text_files.iter().try_for_each(|TextFile { file, columns, .. }| {
             file.check_unambiguous(columns, text_fields).map_err(|error| file.locate_error(error))
         })
@@ -269,6 +274,14 @@ impl Survey {
 
     pub fn list_files(&self) -> Vec<Arc<InputFile>> {
         self.splits.iter().map(|counted| counted.split.file.clone()).dedup_by(Arc::ptr_eq).collect()
+    }
+
+    pub fn find_split(&self, file: &Arc<InputFile>, row: u64) -> Result<&CountedSplit> {
+        let mut splits =
+            self.splits.iter().filter(|counted| Arc::ptr_eq(&counted.split.file, file));
+        splits
+            .find(|counted| counted.rows.contains(&row))
+            .with_context(|| format!("{} has no row {row}", file.path.display()))
     }
 
     /// Returns the splits of each file.

@@ -18,7 +18,9 @@ use super::columns::RowAssembler;
 use super::schema::{FileSchema, find_vector_column, merge_file_schemas};
 use super::survey::{Survey, TextFile};
 use crate::commands::export::TableDefinition;
-use crate::commands::input::{ColumnHints, Format, InputFile, Inspection, Split};
+use crate::commands::input::{
+    ColumnHints, Format, InputFile, Inspection, Split, remove_descriptor_marks,
+};
 use crate::commands::parse_pair;
 use crate::commands::table::{DEFAULT_ID_COLUMN, DEFAULT_VECTOR_COLUMN};
 
@@ -373,7 +375,7 @@ async fn load_table(table: &Table) -> pinrank_core::Result<(TableDescription, Ta
         id_column, vector_column, metric, blob_columns, reference_columns, ..
     } = &description;
     let schema = TableSchema::with_references(
-        &schema,
+        &Schema::new(remove_descriptor_marks(schema.fields())),
         id_column,
         vector_column,
         None,

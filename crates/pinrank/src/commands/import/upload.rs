@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Error, Result, anyhow, bail, ensure};
-use futures::{Stream, StreamExt, TryStreamExt, stream};
+use futures::{Stream, StreamExt, stream};
 use indicatif::ProgressBar;
 use parking_lot::Mutex;
 use pinrank_client::{Client, Table, WriteData};
@@ -210,12 +210,7 @@ impl Uploader {
     async fn check_replacement(&self, chunk: &Chunk) -> Result<()> {
         let Some(error) = &self.replacement_error else { return Ok(()) };
         let table = Table::new(self.client.clone(), &self.description.table);
-        for ids in chunk.list_ids(&self.description.id_column).chunks(MAX_LISTED_IDS) {
-            let mut rows = table.get(ids.to_vec()).columns([""; 0]).await?;
-            while let Some(batch) = rows.try_next().await? {
-                ensure!(batch.num_rows() == 0, "{error}");
-            }
-        }
+        ensure!(!chunk.overlaps_table(&table, &self.description.id_column).await?, "{error}");
         Ok(())
     }
 

@@ -2,12 +2,12 @@
 //! unless the column's type, its other values or a [`TextOptions`] field selects one reading.
 
 use anyhow::{Result, anyhow, ensure};
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, Field};
 use clap::{Args, ValueEnum};
 use itertools::{Itertools, chain};
-use serde_json::Value;
+use serde_json::value::RawValue;
 
-use super::get_list_item;
+use super::inference::Members;
 use super::json_types::parse_id;
 
 #[derive(Args, Clone, Copy, Default)]
@@ -91,51 +91,59 @@ fn is_integral(data_type: &DataType) -> bool {
     data_type.is_integer() || matches!(data_type, DataType::Duration(_))
 }
 
-/// Fails if the JSON `text` of a list, struct or map has a string such as "5.000" for an integer.
-pub(super) fn check_nested_numbers(text: &str, data_type: &DataType) -> Result<()> {
-    // Vectors have no strings, and are not parsed. Invalid JSON is reported when it is decoded.
-    if text.split('"').any(is_grouped_number)
-        && let Ok(value) = text.parse()
-        && let Some(number) = find_grouped_integer(&value, data_type)
-    {
-        return Err(create_number_error(&number));
+/// Fails if the JSON `text` has a repeated key, or a string such as "5.000" for an integer.
+pub(super) fn check_nested_value(
+    text: &str,
+    data_type: &DataType,
+    options: TextOptions,
+) -> Result<()> {
+    // Vectors have no strings, and are not parsed.
+    if !text.contains('"') {
+        return Ok(());
     }
-    Ok(())
-}
-
-fn find_grouped_integer(value: &Value, data_type: &DataType) -> Option<String> {
-    match (value, data_type) {
-        (Value::String(text), _) => {
-            (is_integral(data_type) && is_grouped_number(text)).then(|| text.clone())
-        }
-        (Value::Object(members), DataType::Struct(fields)) => fields
-            .iter()
-            .find_map(|field| find_grouped_integer(members.get(field.name())?, field.data_type())),
-        (Value::Object(members), DataType::Map(entries, _)) => {
-            members.iter().find_map(|(key, value)| {
-                find_grouped_integer(
-                    &[key.as_str().into(), value.clone()].into(),
-                    entries.data_type(),
-                )
+    let check_value = |value: &RawValue, field: &Field| {
+        check_nested_value(value.get(), field.data_type(), options)
+    };
+    let parse_items = || serde_json::from_str::<Vec<&RawValue>>(text);
+    match (text.as_bytes()[0], data_type) {
+        (b'"', _) => check_integer_text(text.trim_matches('"'), data_type, options),
+        (b'{', DataType::Struct(fields)) => {
+            serde_json::from_str::<Members>(text)?.0.iter().try_for_each(|(key, value)| {
+                fields.find(key).map_or(Ok(()), |(_, field)| check_value(value, field))
             })
         }
-        (Value::Array(pairs), DataType::Map(entries, _)) => {
-            pairs.iter().find_map(|pair| find_grouped_integer(pair, entries.data_type()))
+        (b'{', DataType::Map(entries, _)) if let DataType::Struct(pair) = entries.data_type() => {
+            serde_json::from_str::<Members>(text)?.0.iter().try_for_each(|(key, value)| {
+                check_integer_text(key, pair[0].data_type(), options)
+                    .and(check_value(value, &pair[1]))
+            })
         }
-        (Value::Array(pair), DataType::Struct(fields)) => pair
-            .iter()
-            .zip(fields)
-            .find_map(|(value, field)| find_grouped_integer(value, field.data_type())),
-        (Value::Array(items), _) => {
-            let item_type = get_list_item(data_type)?.data_type();
-            items.iter().find_map(|item| find_grouped_integer(item, item_type))
+        // A map's `[key, value]` pair.
+        (b'[', DataType::Struct(pair)) => {
+            parse_items()?.iter().zip(pair).try_for_each(|(value, field)| check_value(value, field))
         }
-        _ => None,
+        (
+            b'[',
+            DataType::Map(item, _)
+            | DataType::List(item)
+            | DataType::LargeList(item)
+            | DataType::FixedSizeList(item, _),
+        ) => parse_items()?.iter().try_for_each(|value| check_value(value, item)),
+        _ => Ok(()),
     }
 }
 
-fn is_grouped_number(text: &str) -> bool {
-    split_number(text).is_some_and(|(integer, fraction)| is_grouped(integer, fraction))
+/// Fails if `data_type` holds integers, and the point of `text` may separate thousands.
+pub(super) fn check_integer_text(
+    text: &str,
+    data_type: &DataType,
+    options: TextOptions,
+) -> Result<()> {
+    let is_ambiguous = is_integral(data_type)
+        && !options.decimal_point
+        && split_number(text).is_some_and(|(integer, fraction)| is_grouped(integer, fraction));
+    ensure!(!is_ambiguous, create_number_error(text));
+    Ok(())
 }
 
 /// Returns the digits before and after the point of a number such as -1.25.
@@ -159,13 +167,8 @@ fn create_number_error(number: &str) -> anyhow::Error {
 
 /// Parses an ID. It is checked at once, because a misread one would be reported as a duplicate.
 pub(super) fn parse_unambiguous_id(text: &str, options: TextOptions) -> Result<i64> {
-    let number = text.trim_matches('"');
-    match split_number(number) {
-        Some((integer, fraction)) if is_grouped(integer, fraction) && !options.decimal_point => {
-            Err(create_number_error(number))
-        }
-        _ => parse_id(text),
-    }
+    check_integer_text(text.trim_matches('"'), &DataType::Int64, options)?;
+    parse_id(text)
 }
 
 /// Refuses a CSV record that is several complete rows if the quotes around one cell are text. A

@@ -39,9 +39,10 @@ pub use self::ambiguity::TextOptions;
 pub use self::inference::ValueStatistics;
 use self::listing::{ListedFile, list_input_files};
 pub use self::listing::{PartitionColumn, PartitionSource};
-pub use self::order::{check_numeric_order, split_numbers};
+pub use self::order::{check_numeric_order, check_shard_numbers, split_numbers};
 pub use self::range_index::RangeIndex;
 use self::table_formats::check_no_descriptors;
+pub use self::table_formats::remove_descriptor_marks;
 pub use self::text::parse_cell;
 pub use self::types::{get_list_item, map_leaf_types, merge_fields};
 use super::export::{ExportMetadata, read_takedowns};
@@ -162,6 +163,7 @@ pub fn open_splits(
                 .checked_add_unsigned(*row_count)
                 .context("the IDs from --first-id exceed int64")?;
         }
+        let fields = if is_original_export { remove_descriptor_marks(&fields) } else { fields };
         check_no_descriptors(&fields).with_context(|| path.display().to_string())?;
         // An export is restored as it was, whatever its directory is called.
         partition.retain(|column| !is_original_export && fields.find(&column.key).is_none());
@@ -274,6 +276,17 @@ impl InputFile {
         Ok(())
     }
 
+    /// Fails if the value of a partition has two readings in its type among `fields`.
+    pub fn check_partition(&self, fields: &Fields) -> Result<()> {
+        for PartitionColumn { key, value, .. } in &self.partition {
+            if let Some((value, (_, field))) = value.as_ref().zip(fields.find(key)) {
+                ambiguity::check_integer_text(value, field.data_type(), self.text_options)
+                    .with_context(|| format!("partition '{key}'"))?;
+            }
+        }
+        Ok(())
+    }
+
     /// Returns the takedowns of an exported file, if it records them.
     pub fn read_takedowns(&self) -> Result<Option<Vec<TakedownInfo>>> {
         read_takedowns(&self.open()?)
@@ -308,18 +321,29 @@ impl InputFile {
 
     fn open(&self) -> Result<File> {
         let file = File::open(&self.path)?;
+        self.check_unchanged(&file).and(Ok(file))
+    }
+
+    fn check_unchanged(&self, file: &File) -> Result<()> {
         ensure!(
             compute_fingerprint(&file.metadata()?, self.format) == self.fingerprint,
             "the file changed during the import"
         );
-        Ok(file)
+        Ok(())
     }
 }
 
 impl Split {
     /// Yields at least one batch, so that an empty file still has a schema.
     pub fn read_batches(&self, hints: &ColumnHints) -> Result<Batches> {
-        let (file, range) = (self.file.open()?, self.range.clone());
+        let (input, file) = (self.file.clone(), self.file.open()?);
+        let batches = self.decode_batches(file.try_clone()?, hints)?;
+        // A file that is rewritten in place gives a mixture of its versions, or zeros.
+        Ok(Box::new(batches.map(move |batch| input.check_unchanged(&file).and(batch))))
+    }
+
+    fn decode_batches(&self, file: File, hints: &ColumnHints) -> Result<Batches> {
+        let range = self.range.clone();
         match self.file.format {
             Format::Parquet => parquet::read_batches(file, range, &self.file.fields, None),
             Format::IpcFile => ipc::read_file_batches(&file, range, None),
@@ -410,12 +434,12 @@ impl Split {
 }
 
 impl Inspection {
-    /// Fails if a string within `text`, a value of the column `name`, has two readings.
+    /// Fails if `text`, a value of the column `name`, has a repeated key or a string with two readings.
     fn check_nested_value(&self, name: &str, text: &str, options: TextOptions) -> Result<()> {
-        // A type that is inferred for nested strings is never numeric.
+        // Inference checks the keys itself, and never gives nested strings a numeric type.
         match self.typed_columns.get(name) {
-            Some(data_type) if data_type.is_nested() && !options.decimal_point => {
-                ambiguity::check_nested_numbers(text, data_type)
+            Some(data_type) if data_type.is_nested() => {
+                ambiguity::check_nested_value(text.trim(), data_type, options)
                     .with_context(|| format!("column '{name}'"))
             }
             _ => Ok(()),

@@ -32,6 +32,38 @@ pub fn check_numeric_order(paths: &[PathBuf]) -> Result<()> {
     Ok(())
 }
 
+/// Fails if a gap in the numbers pairs a matrix with another file than the one of its own number.
+pub fn check_shard_numbers(matrices: &[PathBuf], files: &[PathBuf]) -> Result<()> {
+    let [Some(matrix_numbers), Some(file_numbers)] = [matrices, files].map(list_shard_numbers)
+    else {
+        return Ok(());
+    };
+    // One side may count from 1, or in rows, but then the sides share at most one end.
+    let is_same_range = matrix_numbers.first() == file_numbers.first()
+        && matrix_numbers.last() == file_numbers.last();
+    if is_same_range
+        && matrices.len() == files.len()
+        && let Some(index) =
+            (0..files.len()).find(|&index| matrix_numbers[index] != file_numbers[index])
+    {
+        bail!(
+            "{} would be joined with {}, which has another number; a shard is missing",
+            matrices[index].display(),
+            files[index].display()
+        );
+    }
+    Ok(())
+}
+
+/// Returns the first number in each of `paths` that is not equal in all of them.
+fn list_shard_numbers(paths: &[PathBuf]) -> Option<Vec<u128>> {
+    let numbers = paths.iter().map(|path| split_numbers(path).1).collect_vec();
+    let get_column = |index| numbers.iter().map(|numbers| numbers.get(index).copied()).collect();
+    (0..numbers.first()?.len())
+        .map_while(get_column)
+        .find(|column: &Vec<_>| !column.iter().all_equal())
+}
+
 /// Returns the text around the numbers in `path`, and the numbers.
 pub fn split_numbers(path: &Path) -> (Vec<String>, Vec<u128>) {
     let text = path.to_string_lossy();

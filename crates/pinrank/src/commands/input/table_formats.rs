@@ -3,8 +3,9 @@
 use std::path::Path;
 
 use anyhow::{Result, bail, ensure};
-use arrow::datatypes::{DataType, Fields};
+use arrow::datatypes::{DataType, Field, FieldRef, Fields};
 
+const LANCE_BLOB_KEY: &str = "lance-encoding:blob";
 /// A format's name, a subdirectory of its tables, and part of a file name in that subdirectory.
 const MARKERS: &[(&str, &str, &str)] = &[
     ("Delta Lake", "_delta_log", ""),
@@ -34,12 +35,22 @@ pub(super) fn check_not_table(directory: &Path) -> Result<()> {
     Ok(())
 }
 
+/// Release 0.1.0 accepted such columns. Its tables and their exports must still be importable.
+pub fn remove_descriptor_marks(fields: &Fields) -> Fields {
+    let remove_mark = |field: &FieldRef| {
+        let mut field = Field::clone(field);
+        field.metadata_mut().remove(LANCE_BLOB_KEY);
+        field
+    };
+    fields.iter().map(remove_mark).collect()
+}
+
 /// Fails if a column was copied from a Lance blob column without its bytes.
 pub(super) fn check_no_descriptors(fields: &Fields) -> Result<()> {
     for field in fields {
         if let DataType::Struct(children) = field.data_type() {
             ensure!(
-                !field.metadata().contains_key("lance-encoding:blob"),
+                !field.metadata().contains_key(LANCE_BLOB_KEY),
                 "column '{}' holds the positions of Lance blobs, not their bytes; scan the dataset with blob_handling='all_binary'",
                 field.name()
             );

@@ -1,0 +1,43 @@
+//! Arrow extension types. A write casts only their storage, which is not always the value.
+
+use arrow::datatypes::{DataType, Field};
+use serde_json::Value;
+
+use super::cast::ValueError;
+use super::types::get_list_item;
+
+/// Fails if the storage of `source` would stand for other values in the column `target`.
+pub(super) fn check_extension_type(
+    source: &Field,
+    target: Option<&Field>,
+) -> Result<(), ValueError> {
+    if let Some((name, parameters)) = get_extension_type(source) {
+        let is_compatible = match target.and_then(get_extension_type) {
+            Some((target_name, target_parameters)) if target_name == name => {
+                parameters == target_parameters
+            }
+            // A period's storage counts periods since 1970, and an interval's omits which end is closed.
+            _ => !name.starts_with("pandas."),
+        };
+        if !is_compatible {
+            let reason = format!(
+                "the column does not have the extension type {name:.64} {:.128}",
+                parameters.to_string()
+            );
+            return Err(ValueError { row: None, reason });
+        }
+    }
+    // A table keeps no extension type of a nested field.
+    let children = match source.data_type() {
+        DataType::Struct(fields) => &fields[..],
+        DataType::Map(entries, _) => std::slice::from_ref(entries),
+        data_type => get_list_item(data_type).map(std::slice::from_ref).unwrap_or_default(),
+    };
+    children.iter().try_for_each(|child| check_extension_type(child, None))
+}
+
+/// Parameters in JSON are parsed, because writers differ in their spacing.
+fn get_extension_type(field: &Field) -> Option<(&str, Value)> {
+    let parameters = field.extension_type_metadata().unwrap_or_default();
+    Some((field.extension_type_name()?, parameters.parse().unwrap_or_else(|_| parameters.into())))
+}
