@@ -5,19 +5,21 @@
 //! its process, so its node is recorded in the catalog, and keeps that deletion pending while it is
 //! offline. A cache in memory counts only while its node is online.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::{StreamExt, future, stream};
 use parking_lot::Mutex;
-use pinrank_catalog::{Catalog, Compare, KeyValue, Operation, Transaction, encode_value};
-use pinrank_core::blocking::run_blocking;
+use pinrank_catalog::{Catalog, Compare, KeyValue, Mirror, Operation, Transaction, encode_value};
 use pinrank_core::{Error, FileId, NodeId, Result};
 use pinrank_rpc::{Request, Router};
+use tokio::sync::SetOnce;
+use tokio::time::timeout;
 
 use crate::OfflineNode;
 use crate::context::{Context, FAN_OUT_CONCURRENCY};
+use crate::disk::{OpenDirectory, ThreadLimit};
 use crate::pending::PendingDeletion;
 use crate::protocol::{ListCachedFiles, RemoveCachedFiles};
 use crate::worker::check_node_id;
@@ -45,25 +47,40 @@ pub enum CacheKind {
 }
 
 #[derive(Default)]
-pub(crate) struct LocalCaches(Mutex<Vec<Weak<dyn FileCache>>>);
+pub(crate) struct LocalCaches {
+    caches: Mutex<Vec<Weak<dyn FileCache>>>,
+    /// The data directory, once a cache keeps files in it.
+    directory: SetOnce<Arc<OpenDirectory>>,
+    threads: ThreadLimit<16>,
+}
 
 impl LocalCaches {
-    fn list_caches(&self) -> Vec<Arc<dyn FileCache>> {
-        self.0.lock().iter().filter_map(Weak::upgrade).collect()
-    }
-
     async fn list_files(&self) -> Result<Vec<FileId>> {
-        let caches = self.list_caches();
-        run_blocking(move || Ok(caches.iter().flat_map(|cache| cache.list_files()).collect())).await
+        Ok(self.visit_caches(|cache| Ok(cache.list_files())).await?.concat())
     }
 
     async fn remove_files(&self, file_ids: Vec<FileId>) -> Result<()> {
-        let caches = self.list_caches();
+        self.visit_caches(move |cache| cache.remove_files(&file_ids)).await.map(drop)
+    }
+
+    /// Fails if the disk hangs, or if it is unmounted, which a cache cannot tell from absent files.
+    async fn visit_caches<T: Send + 'static>(
+        &self,
+        visit: impl Fn(&dyn FileCache) -> Result<T> + Send + 'static,
+    ) -> Result<Vec<T>> {
+        let caches = Vec::from_iter(self.caches.lock().iter().filter_map(Weak::upgrade));
         if caches.is_empty() {
-            return Ok(());
+            return Ok(Vec::new());
         }
-        run_blocking(move || caches.iter().try_for_each(|cache| cache.remove_files(&file_ids)))
-            .await
+        let directory = self.directory.get().cloned();
+        let visits = self.threads.run_blocking(move || {
+            let verify_path = || directory.as_deref().map_or(Ok(()), OpenDirectory::verify_path);
+            let initial_outcome = verify_path();
+            let results = caches.iter().map(|cache| visit(cache.as_ref())).collect();
+            initial_outcome.and(verify_path()).and(results)
+        });
+        let outcome = timeout(CALL_TIMEOUT, visits).await;
+        outcome.map_err(|_| Error::unavailable(format!("the caches took over {CALL_TIMEOUT:?}")))?
     }
 }
 
@@ -83,14 +100,44 @@ pub(crate) async fn register_cache(
     cache: Weak<dyn FileCache>,
     kind: CacheKind,
 ) -> Result<()> {
-    context.caches.0.lock().push(cache.clone());
+    context.caches.caches.lock().push(cache.clone());
     if kind == CacheKind::Memory {
         return Ok(());
     }
+    let has_files = cache.upgrade().is_some_and(|cache| !cache.list_files().is_empty());
+    record_disk_cache(context, has_files).await?;
+    if let Some(directory) = &context.data_directory {
+        // Another cache may have set it.
+        let _ = context.caches.directory.set(directory.clone());
+    }
+    Ok(())
+}
+
+/// Restores this node's record whenever a drain has taken the running node for destroyed.
+pub(crate) async fn maintain_record(context: Arc<Context>) {
+    context.caches.directory.wait().await;
+    while let Err(error) = restore_deleted_record(&context).await {
+        tracing::warn!(%error, "cannot maintain the record of this node's caches");
+        context.sleep_intervals(1).await;
+    }
+}
+
+async fn restore_deleted_record(context: &Context) -> Result<()> {
+    let mirror =
+        Mirror::<OfflineNode>::start(context.catalog.clone(), &get_key(context.node_id)).await?;
+    let mut states = mirror.subscribe();
+    while states.wait_for(|state| state.entries.is_empty()).await.is_ok() {
+        record_disk_cache(context, true).await?;
+        mirror.refresh().await?;
+    }
+    Ok(())
+}
+
+async fn record_disk_cache(context: &Context, has_files: bool) -> Result<()> {
     let node = OfflineNode { node_id: context.node_id, address: context.address.clone() };
     let mut operations = vec![Operation::put(get_key(node.node_id), encode_value(&node))];
     // The disk may be older than deletions that the controller considers complete.
-    if cache.upgrade().is_some_and(|cache| !cache.list_files().is_empty()) {
+    if has_files {
         operations.push(PendingDeletion::Caches.create_record(&describe_cause(node.node_id)));
     }
     context.catalog.transact_idempotent(Transaction::new([], operations)).await.map(drop)
@@ -115,16 +162,16 @@ pub(crate) async fn remove_files(context: &Context, file_ids: &[FileId]) -> Resu
 }
 
 /// Removes the files that are proved dead from all caches. Returns whether every node confirmed.
-pub(crate) async fn sweep_caches(
+pub(crate) async fn sweep_caches<F: Future<Output = Result<HashSet<FileId>>>>(
     context: &Context,
-    is_dead: &(dyn Fn(FileId) -> bool + Sync),
+    select_dead_files: &impl Fn(Vec<FileId>) -> F,
 ) -> Result<bool> {
     let sweep_node = |node_id| async move {
-        let mut file_ids = match node_id == context.node_id {
+        let file_ids = match node_id == context.node_id {
             true => context.caches.list_files().await?,
             false => call_node(context, node_id, &ListCachedFiles(node_id)).await?,
         };
-        file_ids.retain(|&file_id| is_dead(file_id));
+        let file_ids = Vec::from_iter(select_dead_files(file_ids).await?);
         remove_node_files(context, node_id, file_ids).await
     };
     Ok(visit_nodes(context, sweep_node).await?.is_empty())

@@ -14,9 +14,11 @@ use tokio::sync::{OnceCell, watch};
 use crate::StorageConfig;
 use crate::caches::LocalCaches;
 use crate::controller::ControllerSignals;
+use crate::disk::{OpenDirectory, ThreadLimit};
+use crate::health::HealthState;
 use crate::placement::{Placement, PlacementMap};
 use crate::references::References;
-use crate::store::Store;
+use crate::store::{ObjectVersions, Store};
 use crate::worker::Worker;
 
 const SUSPECT_TIMEOUT: Duration = Duration::from_millis(250);
@@ -70,6 +72,10 @@ pub(crate) struct Context {
     /// The uploads of this process that have not been dropped.
     pub open_uploads: Mutex<HashSet<UploadId>>,
     pub controller: ControllerSignals,
+    /// `None` for a storage in memory.
+    pub data_directory: Option<Arc<OpenDirectory>>,
+    pub deletion_threads: ThreadLimit<16>,
+    pub health: HealthState,
 }
 
 impl Context {
@@ -79,6 +85,11 @@ impl Context {
 
     fn get_view(&self) -> &watch::Receiver<Arc<Vec<NodeInfo>>> {
         self.worker_view.as_ref().and_then(|view| view.nodes.get()).unwrap_or(&self.nodes)
+    }
+
+    /// Returns `None` unless the store is in S3.
+    pub fn get_bucket_versions(&self) -> Option<&ObjectVersions> {
+        self.store.as_ref()?.versions.as_deref()
     }
 
     /// Returns the address of `node_id`, or `None` if it is offline.

@@ -1,11 +1,25 @@
-//! The condition of the disk on which this node keeps durable files.
+//! The condition of this node's disk, and of its access to the store.
 
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use parking_lot::Mutex;
 use pinrank_core::blocking::run_blocking;
-use pinrank_core::{Error, Result};
+use pinrank_core::{Error, ErrorCode, Result};
+use tokio::time::{sleep, timeout};
 
 use crate::context::Context;
-use crate::disk::Space;
-use crate::{StoreLocation, metrics};
+use crate::disk::{OpenDirectory, Space, ThreadLimit};
+use crate::store::StoreComparison;
+use crate::{StoreLocation, controller, metrics};
+
+const DISK_PROBE_INTERVAL: Duration = Duration::from_secs(5);
+const STORE_PROBE_INTERVAL: Duration = Duration::from_secs(10);
+/// A replica write without progress for this long has failed too.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(20);
+const SPACE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A disk is full below this much space outside its reserve: a large upsert is refused by then.
 /// The limit is lower on a small disk.
@@ -16,17 +30,107 @@ const MIN_AVAILABLE_BYTES: u64 = 64 << 20;
 pub struct LocalHealth {
     /// Why the disk takes no new rows. A cache never has this problem.
     pub space_error: Option<Error>,
+    /// Why the disk is unusable: it is unmounted, refuses writes or hangs.
+    pub disk_error: Option<Error>,
+    /// Why this node cannot read or write the store.
+    pub store_error: Option<Error>,
     /// Whether the disk is a directory store, rather than this worker's replicas.
     pub is_store: bool,
     /// The number of local files that have failed verification since the process started.
     pub corrupted_file_count: u64,
 }
 
+/// The results of the last probes.
+#[derive(Default)]
+pub(crate) struct HealthState {
+    pub disk_error: Mutex<Option<Error>>,
+    store_error: Mutex<Option<Error>>,
+    /// Whether no other node has yet confirmed that it uses the same copy of the store.
+    pub is_store_unverified: AtomicBool,
+    threads: ThreadLimit<4>,
+}
+
 pub(crate) async fn check_local_health(context: &Context) -> LocalHealth {
     LocalHealth {
-        space_error: check_space(context).await.err(),
+        // The probes report a disk that hangs.
+        space_error: timeout(SPACE_TIMEOUT, check_space(context)).await.ok().and_then(Result::err),
+        disk_error: context.health.disk_error.lock().clone(),
+        store_error: context.health.store_error.lock().clone(),
         is_store: context.store.is_some(),
         corrupted_file_count: metrics::CORRUPTED_FILES.get(),
+    }
+}
+
+/// Probes the disk and the store, and reports damage in the store to the controller. Never returns.
+pub(crate) async fn run_probes(context: Arc<Context>) {
+    let (context, health) = (&context, &context.health);
+    let watch_store = async {
+        let Some(store) = &context.store else { return };
+        let probe = || async { verify_shared_store(context).await.and(store.probe_access().await) };
+        tokio::join!(
+            repeat_probe(context, STORE_PROBE_INTERVAL, &health.store_error, probe),
+            controller::send_damage_reports(context, store),
+        );
+    };
+    let probe = || probe_disk(context.clone());
+    tokio::join!(
+        repeat_probe(context, DISK_PROBE_INTERVAL, &health.disk_error, probe),
+        watch_store
+    );
+}
+
+/// Fails if this node's store is a copy of the other nodes'. Nodes that start together cannot find
+/// that out before they join.
+pub(crate) async fn verify_shared_store(context: &Context) -> Result<()> {
+    let Context { catalog, rpc_client, health, .. } = context;
+    if let Some(store) = &context.store
+        && health.is_store_unverified.load(Ordering::Relaxed)
+        && store.compare_with_peers(catalog, rpc_client, context.node_id).await?
+            != StoreComparison::Unknown
+    {
+        health.is_store_unverified.store(false, Ordering::Relaxed);
+    }
+    Ok(())
+}
+
+async fn probe_disk(context: Arc<Context>) -> Result<()> {
+    run_blocking(move || {
+        context.data_directory.as_deref().map_or(Ok(()), OpenDirectory::verify_path)?;
+        context.worker.iter().try_for_each(|worker| worker.disk.probe_writes())
+    })
+    .await
+}
+
+/// Runs one `probe` at a time, so that a hung disk occupies only one thread.
+async fn repeat_probe<F: Future<Output = Result<()>>>(
+    context: &Context,
+    interval: Duration,
+    last_error: &Mutex<Option<Error>>,
+    probe: impl Fn() -> F,
+) {
+    let record_error = |error: Option<Error>| {
+        let was_failed = std::mem::replace(&mut *last_error.lock(), error.clone()).is_some();
+        if let Some(error) = error.filter(|_| !was_failed) {
+            tracing::error!(%error, "a probe of the disk or the store failed");
+            context.worker.iter().for_each(|worker| worker.disk_changed.notify_one());
+        }
+    };
+    loop {
+        let mut running_probe = pin!(probe());
+        let outcome = match timeout(PROBE_TIMEOUT, &mut running_probe).await {
+            Ok(outcome) => outcome,
+            Err(_) => {
+                record_error(Some(Error::unavailable(format!(
+                    "no reply within {PROBE_TIMEOUT:?}"
+                ))));
+                running_probe.await
+            }
+        };
+        // A full disk has its own cause, unless it lacks inodes or quota instead of bytes.
+        let is_full = outcome.as_ref().is_err_and(|error| error.code == ErrorCode::Overloaded)
+            && check_space(context).await.is_err();
+        record_error(outcome.err().filter(|_| !is_full));
+        sleep(interval).await;
     }
 }
 
@@ -34,13 +138,13 @@ async fn check_space(context: &Context) -> Result<()> {
     let (used_bytes, available_bytes) = match (&context.config.store, &context.worker) {
         (StoreLocation::Directory(path), _) => {
             let path = path.clone();
-            let space = run_blocking(move || Space::measure(&path)).await?;
+            let space = context.health.threads.run_blocking(move || Space::measure(&path)).await?;
             let reserved_bytes = space.cap_reserve(context.config.reserved_bytes);
             (space.total_bytes - space.free_bytes, space.free_bytes.saturating_sub(reserved_bytes))
         }
         (StoreLocation::None, Some(worker)) => {
             let disk = worker.disk.clone();
-            let usage = run_blocking(move || disk.measure_usage()).await?;
+            let usage = context.health.threads.run_blocking(move || disk.measure_usage()).await?;
             (usage.stored_bytes, usage.available_bytes)
         }
         _ => return Ok(()),

@@ -35,6 +35,6 @@ pub use references::ObjectRoot;
 pub use status::{
     DeletionReport, OfflineNode, ReplicationStatus, StorageStatus, UnreadableFile, WorkerStatus,
 };
-pub use storage::Storage;
+pub use storage::{PreparedStorage, Storage};
 pub use upload::{Upload, UploadTicket};
 pub use worker::LocalFile;

@@ -7,8 +7,8 @@ use pinrank_core::Result;
 use tokio::time::{Instant, sleep};
 
 use crate::context::Context;
-use crate::upload::{FencedUpload, UploadListing, get_start_revision};
-use crate::{OfflineNode, caches, controller, tombstone};
+use crate::upload::{FencedUpload, InterruptedUpload, UploadListing, get_start_revision};
+use crate::{OfflineNode, UnreadableFile, caches, controller, tombstone};
 
 /// How long a report waits for the uploads that were open when it began.
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(3);
@@ -27,9 +27,9 @@ pub(crate) enum PendingDeletion {
 
 /// A recorded [`PendingDeletion`].
 pub(crate) struct PendingRecord {
-    key: &'static str,
+    pub key: &'static str,
     cause: String,
-    revision: Revision,
+    pub revision: Revision,
 }
 
 impl PendingDeletion {
@@ -57,13 +57,7 @@ impl PendingDeletion {
     }
 }
 
-impl PendingRecord {
-    /// Removes the record, unless it was written again since it was read.
-    pub async fn remove_if_unchanged(&self, catalog: &Catalog) -> Result<()> {
-        remove_key_if_unchanged(catalog, self.key, self.revision).await
-    }
-}
-
+/// Removes a record, unless it was written again since it was read at `revision`.
 pub(crate) async fn remove_key_if_unchanged(
     catalog: &Catalog,
     key: &str,
@@ -94,24 +88,47 @@ pub(crate) async fn list_blockers(
             ),
         });
     }
+    let interrupted_uploads = InterruptedUpload::list_records(&context.catalog).await?;
+    let upload_ids = interrupted_uploads.iter().map(|upload| upload.upload_id);
+    blockers.extend(upload_ids.filter(|&id| get_start_revision(id) <= max_revision).map(|id| {
+        format!(
+            "an unanswered request of upload {id} may create a file until AWS_TIMEOUT has passed"
+        )
+    }));
     tombstone::apply_tombstones(context).await?;
     let mut causes = list_pending_causes(context).await?;
     if !causes.is_empty() && controller::await_round(context).await.is_some() {
         causes = list_pending_causes(context).await?;
     }
     blockers.extend(causes);
-    for node in tombstone::list_unconfirmed_nodes(context).await? {
-        let blocker = describe_offline_node(&node);
+    let nodes = tombstone::list_unconfirmed_nodes(context).await?;
+    let is_online = |node: &OfflineNode| context.get_address(node.node_id).is_some();
+    let mut unreadable_file = None;
+    if nodes.iter().any(is_online)
+        && let Some(mut report) = controller::get_last_round(context).await
+    {
+        unreadable_file = report.unreadable_files.pop();
+    }
+    for node in nodes {
+        let blocker = match is_online(&node) {
+            true => describe_online_node(&node, unreadable_file.as_ref()),
+            false => describe_offline_node(&node),
+        };
         blockers.extend((!blockers.contains(&blocker)).then_some(blocker));
     }
     Ok(blockers)
 }
 
-/// Lists the offline nodes that have missed a deletion. It waits for nothing.
+/// Lists the offline nodes that have missed a deletion or own a fenced upload. It waits for nothing.
 pub(crate) async fn list_offline_blockers(context: &Context) -> Result<Vec<OfflineNode>> {
     let (markers, map) =
         (tombstone::list_markers(&context.catalog).await?, context.placement.get_map());
     let mut nodes = Vec::from_iter(markers.into_iter().map(|marker| marker.node));
+    let fenced_uploads = FencedUpload::list_records(&context.catalog).await?;
+    nodes.extend(fenced_uploads.into_iter().map(|upload| OfflineNode {
+        node_id: upload.owner,
+        address: upload.owner_address.unwrap_or_default(),
+    }));
     nodes.retain(|node| {
         context.get_address(node.node_id).is_none() && !map.is_discarded(node.node_id)
     });
@@ -134,6 +151,18 @@ fn describe_offline_node(node: &OfflineNode) -> String {
         "offline node {node} may hold copies of deleted files; start it, or destroy its disk and \
          then drain it"
     )
+}
+
+fn describe_online_node(node: &OfflineNode, unreadable_file: Option<&UnreadableFile>) -> String {
+    let cause = match unreadable_file {
+        Some(UnreadableFile { table, file_id, .. }) => {
+            format!(
+                "they cannot be identified while file {file_id} of table '{table}' is unreadable"
+            )
+        }
+        None => "if this lasts, resolve the problems in `pinrank status`".to_owned(),
+    };
+    format!("running node {node} may hold copies of deleted files; {cause}")
 }
 
 async fn list_pending_causes(context: &Context) -> Result<Vec<String>> {

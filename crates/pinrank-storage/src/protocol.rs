@@ -13,6 +13,8 @@ use twox_hash::XxHash3_64;
 use crate::disk::{DiskUsage, UploadKind};
 use crate::placement::Epoch;
 use crate::status::RoundReport;
+use crate::store::StoredRange;
+use crate::upload::OpenUploads;
 
 /// Files up to this size travel in one call. Larger files each get
 /// their own connection, so that small files never queue behind them.
@@ -48,6 +50,9 @@ define_requests! {
     VerifyFile: "storage.verify_file" => ();
     DeleteFiles: "storage.delete_files" => ();
     Reconcile: "storage.reconcile" => ReconcileReport;
+    ReleaseFiles: "storage.release_files" => ();
+    FindStoreProbe: "storage.find_store_probe" => bool;
+    VerifyStoredRange: "storage.verify_stored_range" => ();
     ConfirmFiles: "storage.confirm_files" => Vec<FileId>;
     ListCachedFiles: "storage.list_cached_files" => Vec<FileId>;
     RemoveCachedFiles: "storage.remove_cached_files" => ();
@@ -83,6 +88,7 @@ impl<const IS_BULK: bool> Request for ReadRange<IS_BULK> {
     type Response = ();
 }
 
+/// A node without the fetch role has no files and no space.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct GetUsage;
 
@@ -139,6 +145,10 @@ pub(crate) struct Reconcile {
     pub digests: Vec<(GroupId, GroupDigest)>,
     /// The live files of the worker's other groups.
     pub files: Vec<FileRef>,
+    /// The listing that preceded that of the live files.
+    pub uploads: OpenUploads,
+    /// The addresses of workers that have files of this worker's groups without being their holders.
+    pub repair_sources: Vec<(GroupId, String)>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -151,7 +161,28 @@ pub(crate) struct ReconcileReport {
     /// The worker's files that the request did not list.
     pub unlisted_files: Vec<FileRef>,
     pub usage: DiskUsage,
+    /// Whether the disk passed its last probe.
+    pub is_writable: bool,
 }
+
+/// Deletes copies that are not needed on a worker outside their groups. Unlike a tombstone, it does
+/// not keep them from being written again.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReleaseFiles {
+    pub node_id: NodeId,
+    pub files: Vec<FileRef>,
+}
+
+/// Returns whether the node's store has the probe object that the caller has just written.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FindStoreProbe {
+    pub node_id: NodeId,
+    pub nonce: u64,
+}
+
+/// Tells the controller that a read of the store has found a range damaged or missing.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct VerifyStoredRange(pub StoredRange);
 
 /// Returns the IDs of the uncommitted `files` that the worker has, and makes it copy the others.
 #[derive(Serialize, Deserialize)]

@@ -1,9 +1,11 @@
 //! Verified reads from the local disk, the store or other workers.
 
+use std::pin::pin;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
+use futures::future::{self, Either};
 use futures::{StreamExt, TryStreamExt, stream};
 use pinrank_core::blocking::{run_blocking, run_computation};
 use pinrank_core::{
@@ -12,7 +14,7 @@ use pinrank_core::{
 use pinrank_rpc::policy::HedgeBudget;
 use pinrank_rpc::{Recovery, hedge};
 use rand::seq::SliceRandom;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::LocalFile;
 use crate::context::{Context, MAX_INLINE_CHECKSUM_BYTES};
@@ -21,6 +23,8 @@ use crate::protocol::{MAX_READ_BYTES, ReadRange, SMALL_FILE_BYTES, VerifyFile};
 use crate::worker::Worker;
 
 const HEDGE_DELAY: Duration = Duration::from_millis(25);
+/// A local read takes this much longer than a transfer before other copies are read too.
+const LOCAL_HEDGE_DELAY: Duration = Duration::from_secs(1);
 /// A transfer that is slower than this is hedged.
 const MIN_BYTES_PER_SECOND: f64 = 20e6;
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(10);
@@ -55,6 +59,10 @@ impl Extent {
         Self::new(file.id, file.group, 0, file.length as usize, file.checksum)
     }
 
+    fn estimate_transfer_duration(&self) -> Duration {
+        Duration::from_secs_f64(self.length as f64 / MIN_BYTES_PER_SECOND)
+    }
+
     /// Splits `bytes`, which came from `source`, into the verified parts.
     async fn verify_parts(self: &Arc<Self>, mut bytes: Bytes, source: &str) -> Result<Vec<Bytes>> {
         let extent = self.clone();
@@ -81,6 +89,15 @@ pub(crate) async fn read_file(context: &Context, file: &FileRef) -> Result<Bytes
 pub(crate) async fn read_file_in_background(context: &Context, file: &FileRef) -> Result<Bytes> {
     let extent = Extent { concurrency: 1, ..Extent::from_file(file) };
     Ok(read_extent(context, Arc::new(extent)).await?.remove(0))
+}
+
+/// Reads `file` from one of the workers at `addresses`.
+pub(crate) async fn read_file_from(
+    context: &Context,
+    file: &FileRef,
+    addresses: Vec<String>,
+) -> Result<Bytes> {
+    Ok(read_from_replicas(context, &Arc::new(Extent::from_file(file)), addresses).await?.remove(0))
 }
 
 pub(crate) async fn read_blobs(context: &Context, handles: &[BlobHandle]) -> Result<Vec<Bytes>> {
@@ -128,25 +145,40 @@ async fn read_extent(context: &Context, extent: Arc<Extent>) -> Result<Vec<Bytes
     if extent.length == 0 {
         return Ok(vec![Bytes::new(); extent.parts.len()]);
     }
-    if let Some(worker) = &context.worker {
-        match read_from_disk(worker, &extent).await {
-            Ok(Some(parts)) => return Ok(parts),
-            Ok(None) => {}
-            Err(_) => worker.schedule_verification(extent.file_id),
-        }
+    let read_remote_copy = || Box::pin(read_remote_extent(context, &extent));
+    let Some(worker) = &context.worker else { return read_remote_copy().await };
+    let mut local_read = pin!(async {
+        let outcome = read_from_disk(worker, &extent).await;
+        outcome.inspect_err(|_| worker.schedule_verification(extent.file_id)).ok().flatten()
+    });
+    match timeout(LOCAL_HEDGE_DELAY + extent.estimate_transfer_duration(), &mut local_read).await {
+        Ok(Some(parts)) => return Ok(parts),
+        Ok(None) => return read_remote_copy().await,
+        Err(_) => {}
     }
+    let local_read = pin!(timeout(CHUNK_TIMEOUT, local_read));
+    match future::select(local_read, read_remote_copy()).await {
+        Either::Left((Ok(Some(parts)), _)) | Either::Right((Ok(parts), _)) => Ok(parts),
+        Either::Left((_, remote_read)) => remote_read.await,
+        Either::Right((Err(error), local_read)) => local_read.await.ok().flatten().ok_or(error),
+    }
+}
+
+async fn read_remote_extent(context: &Context, extent: &Arc<Extent>) -> Result<Vec<Bytes>> {
     if let Some(store) = &context.store {
         let bytes = store.read_range(extent.file_id, extent.offset, extent.length).await?;
-        return extent.verify_parts(bytes, "the store").await;
+        let report =
+            |_: &Error| store.report_damage(extent.file_id, extent.offset, extent.parts.clone());
+        return extent.verify_parts(bytes, "the store").await.inspect_err(report);
     }
     let mut addresses = locate_group(context, extent.group);
     addresses.shuffle(&mut rand::rng());
-    if let Ok(parts) = read_from_replicas(context, &extent, addresses).await {
+    if let Ok(parts) = read_from_replicas(context, extent, addresses).await {
         return Ok(parts);
     }
     // The map, the list of live nodes or a pooled connection may have been stale.
     context.placement.refresh_map().await?;
-    let outcome = read_from_replicas(context, &extent, locate_holders(context, extent.group)).await;
+    let outcome = read_from_replicas(context, extent, locate_holders(context, extent.group)).await;
     outcome.map_err(|error| {
         error.with_context(format_args!("cannot read file {} from any replica", extent.file_id))
     })
@@ -170,7 +202,7 @@ async fn read_from_replicas(
         let (index, _) = hedge_replicas(context, &addresses, HEDGE_DELAY, probe).await?;
         addresses.rotate_left(index);
     }
-    let delay = HEDGE_DELAY + Duration::from_secs_f64(extent.length as f64 / MIN_BYTES_PER_SECOND);
+    let delay = HEDGE_DELAY + extent.estimate_transfer_duration();
     let read = |address| read_from_worker(context, address, extent);
     Ok(hedge_replicas(context, &addresses, delay, read).await?.1)
 }

@@ -78,6 +78,9 @@ pub(crate) async fn apply_settings(
             settings.replica_count
         )));
     }
+    if let Some(directory) = store.as_ref().and_then(|store| store.directory.as_ref()) {
+        directory.accept_identity()?;
+    }
     Ok((store, replica_count))
 }
 

@@ -17,6 +17,8 @@ pub struct StorageStatus {
     pub replication: Option<ReplicationStatus>,
     /// The files that the controller cannot read although they reference other files.
     pub unreadable_files: Vec<UnreadableFile>,
+    /// Up to 16 live files that reads have found damaged or missing in the store.
+    pub damaged_file_ids: Vec<FileId>,
 }
 
 /// A pack list, checkpoint or log entry that cannot be read. The files that it references are
@@ -36,6 +38,7 @@ pub struct UnreadableFile {
 pub(crate) struct RoundReport {
     pub replication: ReplicationStatus,
     pub unreadable_files: Vec<UnreadableFile>,
+    pub damaged_file_ids: Vec<FileId>,
 }
 
 /// The result of comparing every worker's disk with the live files.
@@ -43,8 +46,14 @@ pub(crate) struct RoundReport {
 pub struct ReplicationStatus {
     /// Whether the comparison began before the request, because a new one did not finish in time.
     pub is_stale: bool,
+    /// The time since the comparison began.
+    pub age_ms: u64,
+    /// Like [`StorageStatus::is_replicated`], but also for a stale comparison.
+    pub was_replicated: bool,
     /// How many more worker disks can be lost without losing a file.
     pub fault_tolerance: usize,
+    /// How many more workers can fail before writes do.
+    pub write_fault_tolerance: usize,
     /// The number of live files.
     pub file_count: u64,
     /// The size of one copy of the live files.

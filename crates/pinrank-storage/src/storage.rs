@@ -1,21 +1,24 @@
 //! The crate's entry point.
 
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::TryStreamExt;
+use futures::FutureExt;
 use pinrank_catalog::{Catalog, Membership, NodeInfo, Operation, Revision, Roles};
-use pinrank_core::{BlobHandle, ClusterId, FileId, FileRef, GroupId, NodeId, Result};
+use pinrank_core::blocking::run_blocking;
+use pinrank_core::{BlobHandle, ClusterId, Error, FileId, FileRef, GroupId, NodeId, Result};
 use pinrank_rpc::{Router, RpcClient};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use crate::context::{Context, WorkerView};
+use crate::disk::{OpenDirectory, convert_io_error};
 use crate::pending::{self, PendingDeletion};
 use crate::placement::Placement;
 use crate::references::References;
-use crate::store::Store;
+use crate::store::{Store, StoreComparison};
 use crate::worker::Worker;
 use crate::{
     CacheKind, DeletionReport, FileCache, LiveFiles, LocalFile, LocalHealth, OfflineNode,
@@ -30,9 +33,66 @@ pub struct Storage {
     _tasks: Arc<JoinSet<()>>,
 }
 
+/// The store and the disk of a node whose settings are accepted. A node joins the cluster only after
+/// that, because the controller assumes that every member may hold files.
+pub struct PreparedStorage {
+    config: StorageConfig,
+    catalog: Catalog,
+    store: Option<Store>,
+    is_store_unverified: bool,
+    replica_count: usize,
+    data_directory: OpenDirectory,
+    worker: Option<Worker>,
+    references: References,
+}
+
+impl PreparedStorage {
+    /// Opens the store and the local disk. Refuses a store or a replica count that is not the
+    /// cluster's, and replicas on a node without the fetch role.
+    pub async fn open(
+        config: StorageConfig,
+        cluster_id: ClusterId,
+        node_id: NodeId,
+        roles: Roles,
+        catalog: Catalog,
+        rpc_client: &RpcClient,
+    ) -> Result<Self> {
+        metrics::register_metrics();
+        let (store, replica_count) =
+            settings::apply_settings(&config, cluster_id, &catalog).await?;
+        let is_store_unverified = match &store {
+            Some(store) => {
+                store.compare_with_peers(&catalog, rpc_client, node_id).await?
+                    != StoreComparison::Shared
+            }
+            None => false,
+        };
+        let (data_directory, config) = run_blocking(move || {
+            let path = &config.data_directory;
+            std::fs::create_dir_all(path).map_err(|error| convert_io_error(path, error))?;
+            if !roles.fetch {
+                worker::check_former_worker(&config)?;
+            }
+            Ok((OpenDirectory::open(path)?, config))
+        })
+        .await?;
+        let worker = if roles.fetch { Worker::open(&config).await? } else { None };
+        let references = References::open(&config, roles.fetch).await?;
+        Ok(Self {
+            config,
+            catalog,
+            store,
+            is_store_unverified,
+            replica_count,
+            data_directory,
+            worker,
+            references,
+        })
+    }
+}
+
 impl Storage {
-    /// Opens the store and the local disk, and starts a fetch worker's repair and scrubbing.
-    /// Refuses a store or a replica count that is not the cluster's.
+    /// Prepares and starts the storage of a node that is a member already.
     pub async fn start(
         config: StorageConfig,
         cluster_id: ClusterId,
@@ -40,12 +100,21 @@ impl Storage {
         membership: Membership,
         rpc_client: RpcClient,
     ) -> Result<Self> {
-        metrics::register_metrics();
-        let (store, replica_count) =
-            settings::apply_settings(&config, cluster_id, &catalog).await?;
+        let NodeInfo { id, roles, .. } = *membership.local_node();
+        let prepared =
+            PreparedStorage::open(config, cluster_id, id, roles, catalog, &rpc_client).await?;
+        Self::start_prepared(prepared, membership, rpc_client).await
+    }
+
+    /// Starts the probes, and a fetch worker's repair and scrubbing.
+    pub async fn start_prepared(
+        prepared: PreparedStorage,
+        membership: Membership,
+        rpc_client: RpcClient,
+    ) -> Result<Self> {
+        let PreparedStorage { config, catalog, store, replica_count, worker, references, .. } =
+            prepared;
         let local_node = membership.local_node();
-        let worker = if local_node.roles.fetch { Worker::open(&config).await? } else { None };
-        let references = References::open(&config, local_node.roles.fetch).await?;
         // A watch of the members on every fetch worker would cost nodes x nodes events.
         let watches_members = local_node.roles.coordinator || local_node.roles.search;
         let context = Arc::new(Context {
@@ -68,7 +137,11 @@ impl Storage {
             caches: Default::default(),
             open_uploads: Default::default(),
             controller: Default::default(),
+            data_directory: Some(Arc::new(prepared.data_directory)),
+            deletion_threads: Default::default(),
+            health: Default::default(),
         });
+        context.health.is_store_unverified.store(prepared.is_store_unverified, Ordering::Relaxed);
         if let Some(cache) = context.references.get_cache() {
             caches::register_cache(&context, cache, CacheKind::Disk).await?;
         }
@@ -80,6 +153,8 @@ impl Storage {
             follow_placement.await;
         });
         tasks.spawn(worker::run_worker(context.clone()));
+        tasks.spawn(health::run_probes(context.clone()));
+        tasks.spawn(caches::maintain_record(context.clone()));
         Ok(Self { context, _tasks: Arc::new(tasks) })
     }
 
@@ -109,8 +184,17 @@ impl Storage {
             caches: Default::default(),
             open_uploads: Default::default(),
             controller: Default::default(),
+            data_directory: None,
+            deletion_threads: Default::default(),
+            health: Default::default(),
         };
         Self { context: Arc::new(context), _tasks: Arc::default() }
+    }
+
+    /// Has the files of abandoned histories deleted, once for each `history_id`. After an accepted
+    /// rollback of the catalog, call it before the node serves.
+    pub async fn record_rollback(&self, history_id: u64) -> Result<()> {
+        controller::record_rollback(&self.context, history_id).await
     }
 
     /// Registers the handlers that every node must serve, whatever its roles.
@@ -137,6 +221,9 @@ impl Storage {
         if let Some(view) = &self.context.worker_view {
             view.start_watch().await?;
         }
+        let outcome = health::verify_shared_store(&self.context).boxed().await;
+        // The request is valid, and another node may be able to serve it.
+        outcome.map_err(|error| Error::unavailable(error.message))?;
         Upload::begin(self.context.clone()).await
     }
 
@@ -199,12 +286,17 @@ impl Storage {
         LocalFile::open(&self.context, pack, group).await
     }
 
-    /// Schedules verification, and repair if necessary, of this worker's copy of `pack`.
-    pub fn report_corruption(&self, pack: FileId, group: GroupId) {
+    /// Schedules verification, and repair if necessary, of the copy from which this worker served
+    /// the blob of `handle`.
+    pub fn report_corruption(&self, handle: BlobHandle) {
+        let BlobHandle { pack, group, offset, length, checksum } = handle;
         // One damaged pack causes many reports. Verification logs it once, as an error.
         tracing::debug!(%pack, group = group.0, "a reader reported a checksum mismatch");
         if let Some(worker) = &self.context.worker {
             worker.schedule_verification(pack);
+        }
+        if let Some(store) = self.context.store.as_ref().filter(|_| !handle.is_reference()) {
+            store.report_damage(pack, offset.into(), vec![(length as usize, checksum)]);
         }
     }
 
@@ -269,7 +361,7 @@ impl Storage {
     /// Lists the files in the store or, without a store, on this node's disk.
     pub async fn list_stored_files(&self) -> Result<Vec<FileId>> {
         let files = match (&self.context.store, &self.context.worker) {
-            (Some(store), _) => store.list_files().try_collect().await?,
+            (Some(store), _) => store.list_files().await?,
             (None, Some(worker)) => worker.disk.list_files(),
             (None, None) => Vec::new(),
         };

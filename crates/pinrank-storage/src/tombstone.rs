@@ -16,7 +16,7 @@ use pinrank_catalog::{
 use pinrank_core::{Error, FileId, FileRef, NodeId, Result};
 
 use crate::context::{Context, FAN_OUT_CONCURRENCY};
-use crate::pending::{PendingDeletion, remove_key_if_unchanged};
+use crate::pending::PendingDeletion;
 use crate::placement::PlacementMap;
 use crate::protocol::DeleteFiles;
 use crate::{DeletionReport, OfflineNode, caches, controller};
@@ -124,17 +124,10 @@ pub(crate) async fn record_remaining_versions(context: &Context, error: &Error) 
 /// Records that a worker's disk may hold deleted files.
 pub(crate) struct Marker {
     pub node: OfflineNode,
-    revision: Revision,
+    pub revision: Revision,
 }
 
-impl Marker {
-    /// Removes the marker, unless the worker has missed another deletion since it was read.
-    pub async fn remove_if_unchanged(&self, catalog: &Catalog) -> Result<()> {
-        remove_key_if_unchanged(catalog, &get_marker_key(self.node.node_id), self.revision).await
-    }
-}
-
-fn get_marker_key(node_id: NodeId) -> String {
+pub(crate) fn get_marker_key(node_id: NodeId) -> String {
     format!("{MARKERS_PREFIX}{node_id}")
 }
 

@@ -99,6 +99,13 @@ impl Membership {
         Ok(Self { registration, view, registration_task, _view_task })
     }
 
+    /// Lists the live nodes without joining them.
+    pub async fn list_members(catalog: &Catalog) -> Result<Vec<NodeInfo>> {
+        let listing = MirrorState::<MemberRecord>::load(catalog, MEMBER_PREFIX).await?;
+        let records = listing.entries.values().map(|entry| &entry.value);
+        Ok(records.filter(|record| !record.has_left).map(|record| record.node.clone()).collect())
+    }
+
     /// Returns this node.
     pub fn local_node(&self) -> &NodeInfo {
         &self.registration.node

@@ -175,6 +175,7 @@ impl Scheduler {
             grant,
             slots: jobs.iter().map(|job| job.slot.clone()).collect(),
             has_progressed: has_progressed.clone(),
+            recorder: self.recorder.clone(),
         };
         let transfer = RunningTransfer {
             task: self.tasks.spawn(transfer.run()),

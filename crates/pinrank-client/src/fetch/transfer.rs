@@ -16,6 +16,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use super::BlobFetcher;
 use super::buffer::BlobSlot;
 use super::connections::{Connection, delay_acknowledgments};
+use crate::statistics::Recorder;
 
 const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -29,6 +30,7 @@ pub(super) struct Transfer {
     pub slots: Vec<BlobSlot>,
     /// Set whenever bytes arrive. The scheduler clears it.
     pub has_progressed: Arc<AtomicBool>,
+    pub recorder: Recorder,
 }
 
 impl Transfer {
@@ -62,6 +64,11 @@ impl Transfer {
         let (reply_id, statuses) = loop {
             match read_frame::<FetchReply>(connection).await? {
                 (_, Ok(heartbeat)) if heartbeat.is_empty() => {
+                    // The worker's own error may come only after the read's `progress_timeout`.
+                    self.recorder.record_error(Error::unavailable(format!(
+                        "fetch worker {} is waiting for an S3 bucket or a disk",
+                        self.address
+                    )));
                     self.has_progressed.store(true, Ordering::Relaxed)
                 }
                 (reply_id, Ok(statuses)) => break (reply_id, statuses),

@@ -189,7 +189,7 @@ impl FetchService {
 
     fn report_corruption(&self, handle: BlobHandle) {
         metrics::DAMAGED_BLOBS.inc();
-        self.storage.report_corruption(handle.pack, handle.group);
+        self.storage.report_corruption(handle);
     }
 }
 

@@ -14,7 +14,7 @@ use pinrank_catalog::{
 };
 use pinrank_core::{ClusterId, Error, Result};
 use pinrank_rpc::{Authenticator, Router, RpcServer, ServerTls, bind_listener};
-use pinrank_storage::Storage;
+use pinrank_storage::{PreparedStorage, Storage};
 use pinrank_table::Tables;
 use tokio::net::TcpListener;
 use tokio::sync::{mpsc, watch};
@@ -63,6 +63,16 @@ impl Node {
         let join_options = admission::create_join_options(config).await?;
         let identity =
             open_data_directory(&config.storage.data_directory, &catalog, &join_options).await?;
+        // It has its own client, because a call to a node that is starting too marks it as suspect.
+        let storage = PreparedStorage::open(
+            config.storage.clone(),
+            identity.cluster_id,
+            identity.node_id,
+            config.roles,
+            catalog.clone(),
+            &config.create_rpc_client()?,
+        )
+        .await?;
         let (listener, address) = bind_port(config, config.listen_address)?;
         let (http_listener, http_address) = bind_port(config, config.http_address)?;
         let info = NodeInfo {
@@ -72,9 +82,13 @@ impl Node {
             roles: config.roles,
             search_group: config.search_group,
         };
-        let context = Arc::new(join_cluster(config, &catalog, identity.cluster_id, info).await?);
+        let context =
+            Arc::new(join_cluster(config, &catalog, identity.cluster_id, info, storage).await?);
         let NodeContext { authenticator, membership, tables, .. } = &*context;
         let storage = tables.storage();
+        if let Some(history_id) = identity.get_history_id() {
+            storage.record_rollback(history_id).await?;
+        }
         status::register_node(&catalog, membership.local_node()).await?;
         if let Some(store) = join_options.store.filter(|_| config.roles.coordinator) {
             identity.attach_store(store).await;
@@ -200,18 +214,12 @@ async fn join_cluster(
     catalog: &Catalog,
     cluster_id: ClusterId,
     info: NodeInfo,
+    storage: PreparedStorage,
 ) -> Result<NodeContext> {
     let rpc_client = config.create_rpc_client()?;
     let clock = ClusterClock::start(catalog.clone()).await?;
     let membership = Membership::join(catalog.clone(), info).await?;
-    let storage = Storage::start(
-        config.storage.clone(),
-        cluster_id,
-        catalog.clone(),
-        membership.clone(),
-        rpc_client.clone(),
-    )
-    .await?;
+    let storage = Storage::start_prepared(storage, membership.clone(), rpc_client.clone()).await?;
     let tables = match membership.local_node().roles {
         Roles { coordinator: false, search: false, .. } => {
             Tables::for_worker(catalog.clone(), storage, clock)

@@ -7,7 +7,7 @@ use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
 use parking_lot::Mutex;
 use pinrank_catalog::Mirror;
-use pinrank_core::{Error, Result};
+use pinrank_core::{Error, ErrorCode, Result};
 use pinrank_rpc::{Request, Router};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -64,7 +64,7 @@ pub(crate) struct NodeMonitor {
 #[derive(Default)]
 struct Observations {
     catalog_error: Option<Error>,
-    disk_problem: Option<Problem>,
+    storage_problems: Vec<Problem>,
     corrupted_file_count: u64,
     last_corruption_time: Option<Instant>,
 }
@@ -171,7 +171,7 @@ impl NodeMonitor {
             problems.push(Problem::degraded("search_memory_full", message));
         }
         let observations = self.observations.lock();
-        problems.extend(observations.disk_problem.clone());
+        problems.extend(observations.storage_problems.clone());
         if observations
             .last_corruption_time
             .is_some_and(|time| time.elapsed() < CORRUPTION_REPORT_DURATION)
@@ -192,8 +192,22 @@ impl NodeMonitor {
         }
         // Other workers take the writes of a full replica disk, but a store has no substitute.
         let create_problem = if health.is_store { Problem::failing } else { Problem::degraded };
-        observations.disk_problem =
-            health.space_error.map(|error| create_problem("disk_full", error.message));
+        let problems = [
+            health
+                .space_error
+                .filter(|error| error.code == ErrorCode::Overloaded)
+                .map(|error| create_problem("disk_full", error.message)),
+            health.disk_error.map(|error| {
+                Problem::degraded("disk_failed", format!("its disk has failed: {}", error.message))
+            }),
+            health.store_error.map(|error| {
+                Problem::failing(
+                    "store_unavailable",
+                    format!("it cannot use the store: {}", error.message),
+                )
+            }),
+        ];
+        observations.storage_problems = problems.into_iter().flatten().collect();
     }
 
     async fn get_node_status(self: Arc<Self>) -> Result<NodeStatus> {

@@ -1,10 +1,14 @@
 //! What can be wrong with a cluster, and how serious each cause is.
 
+use std::collections::HashSet;
 use std::fmt;
 
 use pinrank_catalog::NodeInfo;
-use pinrank_storage::{OfflineNode, StorageStatus, StoreLocation};
+use pinrank_storage::{OfflineNode, StorageStatus, StoreLocation, WorkerStatus};
 use serde::{Deserialize, Serialize};
+
+/// Evaluations start a round every minute, so an older comparison means that rounds do not finish.
+const MAX_COMPARISON_AGE_MS: u64 = 120_000;
 
 /// The overall state, or the state that one problem implies. A greater one is worse.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -80,24 +84,32 @@ pub(super) fn find_problems(
         Problem::degraded("erasure_blocked", message)
     }));
     problems.extend(find_missing_roles(members, storage));
-    problems.extend(find_storage_problems(storage));
+    problems.extend(find_storage_problems(members, storage));
     problems.sort_by_key(|problem| std::cmp::Reverse(problem.state));
     problems
 }
 
 fn find_missing_roles(members: &[MemberReport], storage: &StorageStatus) -> Vec<Problem> {
-    let answering = members.iter().filter_map(|(node, report)| Some((node.roles, (*report)?)));
-    let workers = answering.clone().filter(|(roles, _)| roles.fetch);
-    let is_full =
-        |problems: &[Problem]| problems.iter().any(|problem| problem.cause == "disk_full");
-    let writable_count = workers.clone().filter(|(_, problems)| !is_full(problems)).count();
+    let answering = members.iter().filter_map(|(node, report)| Some((*node, (*report)?)));
+    let workers = answering.clone().filter(|(node, _)| node.roles.fetch);
+    let statuses = storage.replication.iter().flat_map(|replication| &replication.workers);
+    let drained_ids: HashSet<_> =
+        statuses.filter(|worker| worker.is_draining).map(|worker| worker.node_id).collect();
+    let is_writable = |(node, problems): &(&NodeInfo, &[Problem])| {
+        !drained_ids.contains(&node.id)
+            && !problems
+                .iter()
+                .any(|problem| matches!(&problem.cause[..], "disk_full" | "disk_failed"))
+    };
+    let writable_count = workers.clone().filter(is_writable).count();
     let mut problems = Vec::new();
-    if !answering.clone().any(|(roles, _)| roles.search) {
+    if !answering.clone().any(|(node, _)| node.roles.search) {
         problems.push(Problem::failing("too_few_nodes", "no search node answers"));
     }
     if has_replicas(storage) && writable_count < storage.replica_count {
         let message = format!(
-            "new rows need {} fetch workers with free space, and there are {writable_count}",
+            "new rows need {} undrained fetch workers with a working disk and free space, and \
+             there are {writable_count}",
             storage.replica_count
         );
         problems.push(Problem::failing("too_few_nodes", message));
@@ -111,10 +123,16 @@ fn has_replicas(storage: &StorageStatus) -> bool {
     storage.store == StoreLocation::None.to_string()
 }
 
-fn find_storage_problems(storage: &StorageStatus) -> Vec<Problem> {
+fn find_storage_problems(members: &[MemberReport], storage: &StorageStatus) -> Vec<Problem> {
     let mut problems = Vec::from_iter(storage.unreadable_files.iter().map(|file| {
         let message = format!("table '{}': file {}: {}", file.table, file.file_id, file.error);
         Problem::failing("table_unreadable", message)
+    }));
+    problems.extend(storage.damaged_file_ids.iter().map(|file_id| {
+        Problem::failing(
+            "store_corruption",
+            format!("file {file_id} in the store is damaged or missing"),
+        )
     }));
     let Some(replication) = &storage.replication else {
         let unknown =
@@ -122,6 +140,18 @@ fn find_storage_problems(storage: &StorageStatus) -> Vec<Problem> {
         problems.extend(has_replicas(storage).then_some(unknown));
         return problems;
     };
+    let has_stopped = |worker: &WorkerStatus| {
+        worker.is_online
+            && !members.iter().any(|(node, report)| node.id == worker.node_id && report.is_some())
+    };
+    if replication.is_stale
+        && (replication.age_ms > MAX_COMPARISON_AGE_MS
+            || replication.workers.iter().any(has_stopped))
+    {
+        let message =
+            format!("the controller last compared the disks {} s ago", replication.age_ms / 1000);
+        problems.push(Problem::degraded("replicas_unknown", message));
+    }
     if let count @ 1.. = replication.unavailable_file_count {
         let message = format!("{count} files have no intact copy on a worker that answers");
         problems.push(Problem::failing("files_unavailable", message));
@@ -162,6 +192,7 @@ mod tests {
             is_replicated: false,
             replication,
             unreadable_files: Vec::new(),
+            damaged_file_ids: Vec::new(),
         };
         let members = Vec::from_iter(reports.iter().map(|report| (&node, *report)));
         let problems = find_problems(&members, &[], &[], &storage);
@@ -181,6 +212,15 @@ mod tests {
         ];
         for (reports, expected) in cases {
             assert_eq!(list_causes(reports, Some(ReplicationStatus::default())), expected);
+        }
+    }
+
+    #[test]
+    fn only_an_old_stale_comparison_leaves_the_replicas_unknown() {
+        for (age_ms, expected) in [(30_000, &[][..]), (300_000, &["degraded replicas_unknown"])] {
+            let replication =
+                ReplicationStatus { is_stale: true, age_ms, ..ReplicationStatus::default() };
+            assert_eq!(list_causes(&[Some(&[][..]); 2], Some(replication)), expected);
         }
     }
 

@@ -2,18 +2,15 @@
 //! commit is refused. Time decides only when to fence, never whether a file can be deleted.
 
 use std::collections::{HashMap, HashSet};
-use std::io::ErrorKind;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use pinrank_core::{NodeId, Result, UploadId};
-use tokio::net::TcpStream;
-use tokio::time::timeout;
 
-use crate::UploadTicket;
 use crate::context::{Context, FAN_OUT_CONCURRENCY};
 use crate::protocol::ListOpenUploads;
-use crate::upload::{FencedUpload, UploadListing};
+use crate::upload::{FencedUpload, InterruptedUpload, UploadListing};
+use crate::{UploadTicket, tombstone};
 
 const INTERVALS_BETWEEN_CHECKS: u32 = 10;
 const OWNER_TIMEOUT: Duration = Duration::from_secs(5);
@@ -33,13 +30,16 @@ struct Observation {
 }
 
 pub(super) async fn fence_abandoned_uploads(context: &Context) {
-    let mut observations = HashMap::new();
+    let (mut observations, mut listing_times) = (HashMap::new(), HashMap::new());
     loop {
         if let Err(error) = check_uploads(context, &mut observations).await {
             tracing::warn!(%error, "cannot check for abandoned uploads");
         }
         if let Err(error) = check_fenced_uploads(context).await {
             tracing::warn!(%error, "cannot check the fenced uploads");
+        }
+        if let Err(error) = InterruptedUpload::expire_records(context, &mut listing_times).await {
+            tracing::warn!(%error, "cannot check the interrupted uploads");
         }
         context.sleep_intervals(INTERVALS_BETWEEN_CHECKS).await;
     }
@@ -83,17 +83,18 @@ async fn check_uploads(
             let (owner, owner_address) = (record.owner, record.owner_address);
             FencedUpload { upload_id, owner, owner_address }.write_record(&context.catalog).await?;
         }
-        if UploadTicket::new(upload_id, Vec::new()).fence_upload(&context.catalog, true).await? {
+        if UploadTicket::new(upload_id, Vec::new()).fence_upload(context, true).await? {
             tracing::info!(%upload_id, owner = %record.owner, "fenced an abandoned upload");
             // The next round finds the upload's files as orphans.
-            context.controller.round_requested.notify_one();
+            context.controller.request_round();
         }
     }
     Ok(())
 }
 
 /// Removes the records of the fenced uploads that can gain no more files. An offline owner may be
-/// paused or cut off for any time, so its absence is no evidence.
+/// paused or cut off for any time, so its absence is no evidence. Nor is a refused connection or
+/// another node at its address, which a firewall or a reassigned address also causes.
 async fn check_fenced_uploads(context: &Context) -> Result<()> {
     let uploads = FencedUpload::list_records(&context.catalog).await?;
     let checks = stream::iter(uploads).map(Ok);
@@ -101,31 +102,14 @@ async fn check_fenced_uploads(context: &Context) -> Result<()> {
         .try_for_each_concurrent(FAN_OUT_CONCURRENCY, |upload| async move {
             let upload_ids = list_open_uploads(context, upload.owner).await;
             if upload_ids.is_some_and(|ids| !ids.contains(&upload.upload_id))
-                || has_owner_terminated(context, &upload).await
+                || tombstone::is_discarded(context, &context.placement.get_map(), upload.owner)
             {
-                upload.remove_record(&context.catalog).await?;
-                context.controller.round_requested.notify_one();
+                upload.remove_record(context).await?;
+                context.controller.request_round();
             }
             Ok(())
         })
         .await
-}
-
-/// A paused process keeps its listening socket, and a partition gives no reply. So the process is
-/// gone if its address refuses connections or belongs to another node.
-async fn has_owner_terminated(context: &Context, upload: &FencedUpload) -> bool {
-    if context.get_address(upload.owner).is_some() {
-        return false;
-    }
-    if context.placement.get_map().is_discarded(upload.owner) {
-        return true;
-    }
-    let Some(address) = &upload.owner_address else { return false };
-    context.get_nodes().iter().any(|node| node.address == *address)
-        || matches!(
-            timeout(OWNER_TIMEOUT, TcpStream::connect(address)).await,
-            Ok(Err(error)) if error.kind() == ErrorKind::ConnectionRefused
-        )
 }
 
 /// Returns `None` if `owner` does not answer.

@@ -5,12 +5,16 @@
 //! because each change is a CAS or rests on evidence that stays true.
 
 mod fencing;
+mod foreign_files;
 mod live_index;
 mod orphans;
+mod rollback;
 mod round;
+mod store_damage;
 mod survey;
 
 use std::cmp::Reverse;
+use std::collections::HashSet;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
@@ -18,12 +22,18 @@ use std::time::Duration;
 use async_trait::async_trait;
 use pinrank_catalog::NodeInfo;
 use pinrank_core::blocking::run_blocking;
-use pinrank_core::{BlobHandle, Error, FileId, FileRef, Result};
+use pinrank_core::{BlobHandle, Error, FileId, FileRef, NodeId, Result};
 use pinrank_rpc::Router;
 use tokio::sync::{Notify, watch};
+use tokio::time::Instant;
 
+pub(crate) use self::rollback::record_rollback;
+use self::store_damage::StoreDamage;
+pub(crate) use self::store_damage::send_damage_reports;
 use crate::context::Context;
-use crate::protocol::{AwaitRound, GetLastRound, ListBlobs, ListOpenUploads, ScheduleRound};
+use crate::protocol::{
+    AwaitRound, GetLastRound, ListBlobs, ListOpenUploads, ScheduleRound, VerifyStoredRange,
+};
 use crate::status::RoundReport;
 use crate::{ReplicationStatus, StorageStatus, UnreadableFile, placement, tombstone};
 
@@ -65,20 +75,33 @@ pub trait LiveFiles: Send + Sync + 'static {
 pub(crate) struct ControllerSignals {
     round_requested: Notify,
     started_round_count: AtomicU64,
-    /// The number and result of the last round; no result if it failed.
-    last_round: watch::Sender<(u64, Option<RoundReport>)>,
+    /// The number of the last round and, unless it failed, its result and start time.
+    last_round: watch::Sender<(u64, Option<(RoundReport, Instant)>)>,
+    /// The online workers that are being replaced, and so get no new groups.
+    failed_workers: watch::Sender<HashSet<NodeId>>,
+    store_damage: StoreDamage,
     /// Weak, because the table layer owns the storage.
     live_files: OnceLock<Weak<dyn LiveFiles>>,
 }
 
 impl ControllerSignals {
+    pub fn request_round(&self) {
+        self.round_requested.notify_one();
+    }
+
+    fn get_last_report(&self) -> Option<RoundReport> {
+        let (mut report, start_time) = self.last_round.borrow().1.clone()?;
+        report.replication.age_ms = start_time.elapsed().as_millis() as u64;
+        Some(report)
+    }
+
     async fn await_round(&self) -> Option<RoundReport> {
         let started_round_count = self.started_round_count.load(Ordering::SeqCst);
         self.round_requested.notify_one();
         let mut rounds = self.last_round.subscribe();
         let next_round = rounds.wait_for(|(number, _)| *number > started_round_count);
         let is_stale = tokio::time::timeout(ROUND_TIMEOUT, next_round).await.is_err();
-        let mut report = self.last_round.borrow().1.clone()?;
+        let mut report = self.get_last_report()?;
         report.replication.is_stale = is_stale;
         Some(report)
     }
@@ -97,10 +120,16 @@ pub(crate) fn add_routes(context: &Arc<Context>, router: &mut Router) {
         Ok(context.controller.await_round().await)
     });
     context.add_route(router, |context, GetLastRound| async move {
-        Ok(context.controller.last_round.borrow().1.clone())
+        Ok(context.controller.get_last_report())
+    });
+    context.add_route(router, |context, VerifyStoredRange(range)| async move {
+        if context.controller.store_damage.add_report(range) {
+            context.controller.request_round();
+        }
+        Ok(())
     });
     context.add_route(router, |context, ScheduleRound| async move {
-        context.controller.round_requested.notify_one();
+        context.controller.request_round();
         Ok(())
     });
 }
@@ -136,7 +165,7 @@ pub(crate) async fn await_round(context: &Context) -> Option<RoundReport> {
     context.call_node(address, &AwaitRound, timeout).await.ok()?
 }
 
-async fn get_last_round(context: &Context) -> Option<RoundReport> {
+pub(crate) async fn get_last_round(context: &Context) -> Option<RoundReport> {
     let address = &get_controller_address(context).ok()?;
     context.call_node(address, &GetLastRound, LAST_ROUND_TIMEOUT).await.ok()?
 }
@@ -145,29 +174,41 @@ pub(crate) async fn get_status(context: &Context) -> StorageStatus {
     let report = if context.store.is_none() {
         await_round(context).await
     } else {
-        get_last_round(context).await
+        match get_last_round(context).await {
+            // The operator may have restored the files since.
+            Some(report) if !report.damaged_file_ids.is_empty() => {
+                await_round(context).await.or(Some(report))
+            }
+            report => report,
+        }
     };
-    let (replication, unreadable_files) =
-        report.map(|report| (report.replication, report.unreadable_files)).unzip();
-    let replication = replication.filter(|_| context.store.is_none());
-    let unreadable_files = unreadable_files.unwrap_or_default();
+    let (replication, unreadable_files, damaged_file_ids) = report
+        .map(|report| (Some(report.replication), report.unreadable_files, report.damaged_file_ids))
+        .unwrap_or_default();
+    let map = context.placement.get_map();
     let is_complete = |status: &ReplicationStatus| {
         let is_listed = |node: &NodeInfo| {
+            // The list omits a drained worker that has no group and does not answer.
             status.workers.binary_search_by_key(&node.id, |worker| worker.node_id).is_ok()
+                || map.is_draining(node.id)
         };
-        !status.is_stale
-            && unreadable_files.is_empty()
+        unreadable_files.is_empty()
             && context.get_nodes().iter().filter(|node| node.roles.fetch).all(is_listed)
             && status.under_replicated_file_count == 0
             && status.fault_tolerance + 1 == context.replica_count
             && status.workers.iter().all(|worker| !worker.is_draining || worker.group_count == 0)
     };
+    let replication = replication
+        .filter(|_| context.store.is_none())
+        .map(|status| ReplicationStatus { was_replicated: is_complete(&status), ..status });
+    let is_replicated = |status: &ReplicationStatus| status.was_replicated && !status.is_stale;
     StorageStatus {
         store: context.config.store.to_string(),
         replica_count: context.replica_count,
-        is_replicated: context.store.is_some() || replication.as_ref().is_some_and(is_complete),
+        is_replicated: context.store.is_some() || replication.as_ref().is_some_and(is_replicated),
         replication,
         unreadable_files,
+        damaged_file_ids,
     }
 }
 
@@ -201,19 +242,27 @@ async fn wait_for_election(context: &Context, is_elected: bool) {
 /// Registers new workers and gives them groups, in at most one change of the map for each interval.
 async fn admit_workers(context: &Context) {
     let mut node_updates = context.nodes.clone();
+    let mut failure_updates = context.controller.failed_workers.subscribe();
     loop {
         let nodes = node_updates.borrow_and_update().clone();
+        let failed_workers = failure_updates.borrow_and_update().clone();
         let (map, replica_count, has_groups) =
             (context.placement.get_map(), context.replica_count, context.store.is_none());
         let mut successor = map.create_successor();
         successor.controller_address = context.get_address(context.node_id);
         let successor = run_blocking(move || {
             let workers = nodes.iter().filter(|node| node.roles.fetch);
-            workers.clone().for_each(|node| successor.register_worker(node.id, &node.address));
+            for node in nodes.iter() {
+                if node.roles.fetch || successor.is_discarded(node.id) {
+                    successor.register_worker(node.id, &node.address);
+                }
+            }
             if has_groups {
                 let workers = workers
                     .map(|node| node.id)
-                    .filter(|&worker| !successor.is_draining(worker))
+                    .filter(|&worker| {
+                        !successor.is_draining(worker) && !failed_workers.contains(&worker)
+                    })
                     .collect();
                 placement::add_missing_groups(
                     &mut successor,
@@ -235,6 +284,7 @@ async fn admit_workers(context: &Context) {
         }
         tokio::select! {
             Ok(()) = node_updates.changed() => {}
+            Ok(()) = failure_updates.changed() => {}
             () = context.placement.wait_for_change(&map) => {}
         }
     }

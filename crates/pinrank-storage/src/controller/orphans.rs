@@ -1,53 +1,68 @@
 //! The last step of a round: deletes orphans, and removes the records that waited for that.
 
-use std::collections::BTreeSet;
+use std::collections::{HashMap, HashSet};
+use std::sync::atomic::Ordering;
+use std::time::Duration;
 
-use futures::{TryStreamExt, future};
-use pinrank_catalog::Catalog;
-use pinrank_core::{FileRef, NodeId, Result};
+use futures::future::join_all;
+use pinrank_catalog::Revision;
+use pinrank_core::{NodeId, Result};
 use tokio::time::Instant;
 
 use super::survey::Survey;
 use crate::caches;
 use crate::context::Context;
-use crate::pending::{PendingDeletion, PendingRecord};
+use crate::pending::{PendingDeletion, PendingRecord, remove_key_if_unchanged};
+use crate::protocol::GetUsage;
 use crate::tombstone::{self, Marker};
 
 const INTERVALS_BETWEEN_STORE_SWEEPS: u32 = 3600;
+const USAGE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The records of unfinished deletions. They must be read before the survey, so that it covers
 /// every deletion that they record.
 pub(super) struct DeletionRequests {
     markers: Vec<Marker>,
+    /// The marked nodes that run without the fetch role, and so have no files.
+    former_workers: HashSet<NodeId>,
     orphans: Option<PendingRecord>,
     versions: Option<PendingRecord>,
     caches: Option<PendingRecord>,
 }
 
 impl DeletionRequests {
-    pub async fn read(catalog: &Catalog) -> Result<Self> {
+    pub async fn read(context: &Context) -> Result<Self> {
+        let catalog = &context.catalog;
         let (markers, orphans, versions, caches) = tokio::try_join!(
             tombstone::list_markers(catalog),
             PendingDeletion::Orphans.read_record(catalog),
             PendingDeletion::Versions.read_record(catalog),
             PendingDeletion::Caches.read_record(catalog),
         )?;
-        Ok(Self { markers, orphans, versions, caches })
+        let former_workers = find_former_workers(context, &markers).await;
+        Ok(Self { markers, former_workers, orphans, versions, caches })
     }
 
     /// Returns whether `survey` may resolve the marker of a worker that has answered.
     pub fn has_resolvable_marker(&self, survey: &Survey) -> bool {
-        self.markers.iter().any(|marker| is_clean(survey, marker))
+        self.markers.iter().any(|marker| self.is_clean(survey, marker.node.node_id))
+    }
+
+    /// If the worker then fails to delete its orphans, its marker changes and stays.
+    fn is_clean(&self, survey: &Survey, worker: NodeId) -> bool {
+        survey.is_clean(worker) || self.former_workers.contains(&worker)
     }
 }
 
 pub(super) struct OrphanCollector {
     next_store_sweep: Instant,
+    /// The revision of each record whose sweep has met ambiguous files.
+    swept_revisions: HashMap<String, Revision>,
 }
 
 impl OrphanCollector {
     pub fn new() -> Self {
-        Self { next_store_sweep: Instant::now() }
+        Self { next_store_sweep: Instant::now(), swept_revisions: HashMap::new() }
     }
 
     /// `has_advanced_map` is whether this round has stored the successor of the surveyed map.
@@ -58,43 +73,87 @@ impl OrphanCollector {
         requests: DeletionRequests,
         has_advanced_map: bool,
     ) -> Result<()> {
+        let mut unmarked_workers = Vec::from_iter(survey.foreign_files.keys().copied());
+        unmarked_workers
+            .retain(|&id| requests.markers.iter().all(|marker| marker.node.node_id != id));
+        tombstone::write_markers(context, &survey.map, unmarked_workers).await?;
         if survey.is_complete() {
-            let is_periodic = Instant::now() >= self.next_store_sweep;
-            delete_found_orphans(context, survey, is_periodic || requests.orphans.is_some())
-                .await?;
-            if let Some(record) = requests.orphans {
-                tombstone::write_markers(
-                    context,
-                    &survey.map,
-                    list_silent_workers(context, survey),
-                )
-                .await?;
-                record.remove_if_unchanged(&context.catalog).await?;
-            }
-            if is_periodic || requests.versions.is_some() {
-                delete_orphaned_versions(context, survey, requests.versions).await?;
-            }
-            if let Some(record) = requests.caches
-                && caches::sweep_caches(context, &|file_id| survey.is_orphan(file_id)).await?
+            self.sweep_orphans(context, survey, &requests).await?;
+        }
+        for Marker { node, revision } in &requests.markers {
+            let key = tombstone::get_marker_key(node.node_id);
+            // Another controller may have written a marker for a move that it is about to complete. So a
+            // clean worker's marker is removed only after the map has advanced, which fails that proposal.
+            if has_advanced_map && requests.is_clean(survey, node.node_id)
+                || tombstone::is_discarded(context, &survey.map, node.node_id)
             {
-                record.remove_if_unchanged(&context.catalog).await?;
-            }
-            if is_periodic {
-                self.next_store_sweep = Instant::now()
-                    + context.config.maintenance_interval * INTERVALS_BETWEEN_STORE_SWEEPS;
+                self.remove_record(context, survey, &key, *revision).await?;
             }
         }
-        remove_markers(context, survey, &requests.markers, has_advanced_map).await
+        Ok(())
+    }
+
+    async fn sweep_orphans(
+        &mut self,
+        context: &Context,
+        survey: &Survey,
+        requests: &DeletionRequests,
+    ) -> Result<()> {
+        let is_periodic = Instant::now() >= self.next_store_sweep;
+        let select_orphan_ids = |file_ids| survey.select_orphan_ids(context, file_ids);
+        delete_found_orphans(context, survey, is_periodic || requests.orphans.is_some()).await?;
+        if let Some(record) = &requests.orphans {
+            tombstone::write_markers(context, &survey.map, list_silent_workers(context, survey))
+                .await?;
+            self.remove_record(context, survey, record.key, record.revision).await?;
+        }
+        // If someone else has deleted a live file, its noncurrent version is the only copy.
+        if let Some(versions) = context.get_bucket_versions()
+            && (is_periodic || requests.versions.is_some())
+        {
+            match (versions.sweep_versions(select_orphan_ids).await, &requests.versions) {
+                (Ok(()), Some(record)) => {
+                    self.remove_record(context, survey, record.key, record.revision).await?
+                }
+                (Err(error), None) => tombstone::record_remaining_versions(context, &error).await?,
+                (Ok(()), None) | (Err(_), Some(_)) => {}
+            }
+        }
+        if let Some(record) = &requests.caches
+            && caches::sweep_caches(context, &select_orphan_ids).await?
+        {
+            self.remove_record(context, survey, record.key, record.revision).await?;
+        }
+        if is_periodic {
+            self.next_store_sweep = Instant::now()
+                + context.config.maintenance_interval * INTERVALS_BETWEEN_STORE_SWEEPS;
+        }
+        Ok(())
+    }
+
+    /// Removes a record whose sweep has succeeded. Ambiguous files take a second sweep, which deletes
+    /// those of an abandoned history: the first has deleted all with a higher revision.
+    async fn remove_record(
+        &mut self,
+        context: &Context,
+        survey: &Survey,
+        key: &str,
+        revision: Revision,
+    ) -> Result<()> {
+        let is_second_sweep = self.swept_revisions.remove(key) == Some(revision);
+        if is_second_sweep || !survey.has_ambiguous_files.load(Ordering::Relaxed) {
+            return remove_key_if_unchanged(&context.catalog, key, revision).await;
+        }
+        self.swept_revisions.insert(key.to_owned(), revision);
+        context.controller.request_round();
+        Ok(())
     }
 }
 
 async fn delete_found_orphans(context: &Context, survey: &Survey, lists_store: bool) -> Result<()> {
-    let unlisted_files = survey.reports.values().flat_map(|report| &report.unlisted_files);
-    let mut orphans: BTreeSet<FileRef> =
-        unlisted_files.filter(|file| survey.is_orphan(file.id)).copied().collect();
+    let mut orphans = survey.disk_orphans.clone();
     if let Some(store) = context.store.as_ref().filter(|_| lists_store) {
-        let files = store.list_files().try_filter(|file| future::ready(survey.is_orphan(file.id)));
-        orphans.extend(files.try_collect::<Vec<_>>().await?);
+        orphans.extend(survey.select_orphans(context, store.list_files().await?).await?);
     }
     if orphans.is_empty() {
         return Ok(());
@@ -103,21 +162,18 @@ async fn delete_found_orphans(context: &Context, survey: &Survey, lists_store: b
     tombstone::delete_orphans(context, &Vec::from_iter(orphans)).await
 }
 
-/// Deletes the versions of orphans only. If someone else has deleted a live file, its noncurrent
-/// version is the only copy.
-async fn delete_orphaned_versions(
-    context: &Context,
-    survey: &Survey,
-    record: Option<PendingRecord>,
-) -> Result<()> {
-    let Some(versions) = context.store.as_ref().and_then(|store| store.versions.as_ref()) else {
-        return Ok(());
-    };
-    match (versions.sweep_versions(&|file_id| survey.is_orphan(file_id)).await, record) {
-        (Ok(()), Some(record)) => record.remove_if_unchanged(&context.catalog).await,
-        (Err(error), None) => tombstone::record_remaining_versions(context, &error).await,
-        (Ok(()), None) | (Err(_), Some(_)) => Ok(()),
+/// The nodes are asked, because the list of members may be older than their markers.
+async fn find_former_workers(context: &Context, markers: &[Marker]) -> HashSet<NodeId> {
+    let nodes = context.get_nodes();
+    let is_marked = |id| markers.iter().any(|marker| marker.node.node_id == id);
+    let mut calls = Vec::new();
+    for node in nodes.iter().filter(|node| !node.roles.fetch && is_marked(node.id)) {
+        calls.push(async move {
+            let usage = context.call_node(&node.address, &GetUsage, USAGE_TIMEOUT).await.ok()?;
+            (usage.stored_bytes == 0).then_some(node.id)
+        });
     }
+    join_all(calls).await.into_iter().flatten().collect()
 }
 
 /// Lists the workers that may have orphans which the survey has not seen.
@@ -127,30 +183,4 @@ fn list_silent_workers(context: &Context, survey: &Survey) -> Vec<NodeId> {
         |worker: &NodeId| context.store.is_some() || groups_by_holder.contains_key(worker);
     let workers = survey.map.workers.keys().copied().filter(has_files);
     workers.filter(|worker| !survey.reports.contains_key(worker)).collect()
-}
-
-/// If the worker then fails to delete its orphans, its marker changes and stays.
-fn is_clean(survey: &Survey, marker: &Marker) -> bool {
-    let worker = &marker.node.node_id;
-    survey.reports.contains_key(worker) && !survey.undecided_workers.contains(worker)
-}
-
-/// Removes the markers of workers that are clean now, and of discarded disks.
-///
-/// Another controller may have written a marker for a move that it is about to complete. So a
-/// clean worker's marker is removed only after the map has advanced, which fails that proposal.
-async fn remove_markers(
-    context: &Context,
-    survey: &Survey,
-    markers: &[Marker],
-    has_advanced_map: bool,
-) -> Result<()> {
-    for marker in markers {
-        if has_advanced_map && is_clean(survey, marker)
-            || tombstone::is_discarded(context, &survey.map, marker.node.node_id)
-        {
-            marker.remove_if_unchanged(&context.catalog).await?;
-        }
-    }
-    Ok(())
 }

@@ -11,6 +11,7 @@ use pinrank_core::{FileRef, NodeId, Result, UploadId};
 use tokio::time::{Instant, sleep};
 
 use super::LiveFiles;
+use super::foreign_files::{RepairSources, list_repair_sources};
 use super::live_index::LiveIndex;
 use super::orphans::{DeletionRequests, OrphanCollector};
 use super::survey::Survey;
@@ -33,6 +34,9 @@ struct Controller<'a> {
     context: &'a Context,
     /// When each worker in the map was first seen to be offline.
     offline_times: HashMap<NodeId, Instant>,
+    /// Since when each online worker has not answered, or has had a disk that refuses writes.
+    failure_times: HashMap<NodeId, Instant>,
+    repair_sources: RepairSources,
     previous_uploads: HashSet<UploadId>,
     orphan_collector: OrphanCollector,
     live_index: Arc<LiveIndex>,
@@ -44,6 +48,8 @@ pub(super) async fn run_rounds(context: &Context, live_files: &dyn LiveFiles) {
     let mut controller = Controller {
         context,
         offline_times: HashMap::new(),
+        failure_times: HashMap::new(),
+        repair_sources: RepairSources::new(),
         previous_uploads: HashSet::new(),
         orphan_collector: OrphanCollector::new(),
         live_index: Arc::default(),
@@ -53,6 +59,7 @@ pub(super) async fn run_rounds(context: &Context, live_files: &dyn LiveFiles) {
     loop {
         let node_count = node_updates.borrow_and_update().len() as u32;
         let round_number = signals.started_round_count.fetch_add(1, Ordering::SeqCst) + 1;
+        let start_time = Instant::now();
         let outcome = controller.run_round(live_files).await;
         let outcome = outcome
             .inspect_err(|error| tracing::warn!(%error, "a reconciliation round failed"))
@@ -60,7 +67,8 @@ pub(super) async fn run_rounds(context: &Context, live_files: &dyn LiveFiles) {
         let is_busy = outcome.as_ref().is_none_or(|outcome| outcome.has_pending_work);
         let listing_duration =
             outcome.as_ref().map_or(Duration::ZERO, |outcome| outcome.listing_duration);
-        signals.last_round.send_replace((round_number, outcome.map(|outcome| outcome.report)));
+        let report = outcome.map(|outcome| (outcome.report, start_time));
+        signals.last_round.send_replace((round_number, report));
 
         // The pause bounds the controller's share of a core, whatever the number of nodes and
         // files. It uses the shorter of two listings, because one may have waited for a fault.
@@ -80,10 +88,16 @@ pub(super) async fn run_rounds(context: &Context, live_files: &dyn LiveFiles) {
 impl Controller<'_> {
     async fn run_round(&mut self, live_files: &dyn LiveFiles) -> Result<RoundOutcome> {
         let context = self.context;
-        let requests = DeletionRequests::read(&context.catalog).await?;
-        let survey = Arc::new(Survey::collect(context, live_files, &mut self.live_index).await?);
+        let requests = DeletionRequests::read(context).await?;
+        let store_damage = &context.controller.store_damage;
+        let suspect_ranges = store_damage.take_ranges();
+        let survey =
+            Survey::collect(context, live_files, &mut self.live_index, &self.repair_sources);
+        let survey = Arc::new(survey.await?);
+        self.repair_sources = list_repair_sources(context, &survey);
         self.log_unreadable_files(&survey);
         let lost_workers = self.find_lost_workers(&survey.map);
+        let failed_workers = self.find_failed_workers(&survey);
 
         // During a bulk load the committed bytes say little, and moves would wait for its uploads.
         let uploads: HashSet<_> = survey.uploads.records.keys().copied().collect();
@@ -93,7 +107,7 @@ impl Controller<'_> {
         let (input, replica_count) = (survey.clone(), context.replica_count);
         let (status, successor) = run_blocking(move || {
             let status = input.summarize_status(replica_count);
-            Ok((status, plan_successor(&input, &lost_workers, threshold_bytes)))
+            Ok((status, plan_successor(&input, &lost_workers, &failed_workers, threshold_bytes)))
         })
         .await?;
         if context.store.is_none() {
@@ -113,7 +127,7 @@ impl Controller<'_> {
             .await?;
             has_advanced_map = context.placement.propose_map(successor).await?;
             if has_changes || !has_advanced_map {
-                context.controller.round_requested.notify_one();
+                context.controller.request_round();
             }
         }
         self.orphan_collector.delete_orphans(context, &survey, requests, has_advanced_map).await?;
@@ -122,24 +136,51 @@ impl Controller<'_> {
             |node: &NodeInfo| node.roles.fetch && !survey.reports.contains_key(&node.id);
         let has_pending_work = status.moving_group_count > 0
             || !survey.is_complete()
+            || survey.foreign_files.keys().any(|worker| survey.reports[worker].is_writable)
+            || self.failure_times.keys().any(|&worker| !survey.map.is_draining(worker))
             || survey.reports.values().any(|report| !report.missing_files.is_empty())
             || context.config.store.has_worker_copies()
                 && (self.offline_times.keys().any(|&worker| !survey.map.is_draining(worker))
                     || context.get_nodes().iter().any(is_silent));
-        let report =
-            RoundReport { replication: status, unreadable_files: survey.unreadable_files.clone() };
+        let report = RoundReport {
+            replication: status,
+            unreadable_files: survey.unreadable_files.clone(),
+            damaged_file_ids: store_damage
+                .verify_ranges(context, suspect_ranges, &survey.live_files)
+                .await,
+        };
         Ok(RoundOutcome { report, has_pending_work, listing_duration: survey.listing_duration })
     }
 
     /// Logs the unreadable files that the previous round did not report.
     fn log_unreadable_files(&self, survey: &Survey) {
         let last_round = self.context.controller.last_round.borrow();
-        let logged_files = last_round.1.as_ref().map_or(&[][..], |report| &report.unreadable_files);
+        let logged_files =
+            last_round.1.as_ref().map_or(&[][..], |(report, _)| &report.unreadable_files);
         for UnreadableFile { table, file_id, error } in &survey.unreadable_files {
             if !logged_files.iter().any(|file| file.file_id == *file_id) {
                 tracing::error!(table, %file_id, error, "a metadata file is unreadable");
             }
         }
+    }
+
+    /// Returns the online workers whose replicas have been unusable for the replacement delay.
+    fn find_failed_workers(&mut self, survey: &Survey) -> HashSet<NodeId> {
+        let (context, nodes) = (self.context, self.context.get_nodes());
+        let workers = nodes.iter().filter(|node| node.roles.fetch && context.store.is_none());
+        let is_failing =
+            |id: &NodeId| survey.reports.get(id).is_none_or(|report| !report.is_writable);
+        let get_time = |id| self.failure_times.get(&id).copied().unwrap_or_else(Instant::now);
+        self.failure_times =
+            workers.map(|node| node.id).filter(is_failing).map(|id| (id, get_time(id))).collect();
+        let failed_workers: HashSet<_> = (self.failure_times.iter())
+            .filter(|(_, time)| time.elapsed() >= context.config.replacement_delay)
+            .map(|(&worker, _)| worker)
+            .collect();
+        context.controller.failed_workers.send_if_modified(|workers| {
+            std::mem::replace(workers, failed_workers.clone()) != failed_workers
+        });
+        failed_workers
     }
 
     /// Returns the offline workers that are no longer waited for.
@@ -168,6 +209,7 @@ impl Controller<'_> {
 fn plan_successor(
     survey: &Survey,
     lost_workers: &HashSet<NodeId>,
+    failed_workers: &HashSet<NodeId>,
     rebalance_threshold_bytes: Option<u64>,
 ) -> PlacementMap {
     let sum_bytes = |files: &[FileRef]| files.iter().map(|file| file.length).sum::<u64>();
@@ -181,19 +223,22 @@ fn plan_successor(
             .map(|(&group_id, group)| (group_id, group.byte_count))
             .collect(),
         rebalance_threshold_bytes,
-        lost_workers: lost_workers.clone(),
+        lost_workers: lost_workers | failed_workers,
         ..MoveInputs::default()
     };
     for &worker in map.workers.keys() {
-        if map.is_draining(worker) || lost_workers.contains(&worker) {
+        if map.is_draining(worker) || inputs.lost_workers.contains(&worker) {
             inputs.leaving_workers.insert(worker);
             // A move that waits for a complete listing may have only its joiners' copies left.
-            if !survey.is_complete() && survey.reports.contains_key(&worker) {
+            if !survey.is_complete()
+                && survey.reports.get(&worker).is_some_and(|report| report.is_writable)
+            {
                 inputs.retained_joiners.insert(worker);
             }
         } else if let Some(report) = survey.reports.get(&worker) {
             let available_bytes =
                 report.usage.available_bytes.checked_sub(sum_bytes(&report.missing_files));
+            let available_bytes = available_bytes.filter(|_| report.is_writable);
             inputs.available_bytes.insert(worker, available_bytes.unwrap_or(0));
             inputs.full_workers.extend(available_bytes.is_none().then_some(worker));
         }

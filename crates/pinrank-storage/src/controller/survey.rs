@@ -1,20 +1,22 @@
 //! The evidence of one round: the open uploads, the live files and every worker's disk.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::{StreamExt, future, stream};
-use pinrank_catalog::NodeInfo;
+use pinrank_catalog::Revision;
 use pinrank_core::{FileId, FileRef, GroupId, NodeId, Result};
 use tokio::time::Instant;
 
+use super::foreign_files::{self, RepairSources};
 use super::live_index::LiveIndex;
-use super::{LiveFileListing, LiveFiles};
+use super::{LiveFileListing, LiveFiles, rollback};
 use crate::context::{Context, FAN_OUT_CONCURRENCY};
 use crate::placement::{Epoch, Group, PlacementMap};
 use crate::protocol::{Reconcile, ReconcileReport};
-use crate::upload::UploadListing;
+use crate::upload::{UploadListing, get_start_revision};
 use crate::{ReplicationStatus, UnreadableFile, WorkerStatus};
 
 const RECONCILE_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -34,6 +36,14 @@ pub(super) struct Survey {
     pub map: Arc<PlacementMap>,
     /// The replies of the workers that answered.
     pub reports: HashMap<NodeId, ReconcileReport>,
+    /// The orphans among the reported files.
+    pub disk_orphans: BTreeSet<FileRef>,
+    /// The files that workers still have outside their groups.
+    pub foreign_files: HashMap<NodeId, Vec<FileRef>>,
+    has_rollback: bool,
+    /// Whether a file was seen that may belong to a new upload or to an abandoned history. The next
+    /// survey can tell.
+    pub has_ambiguous_files: AtomicBool,
 }
 
 impl Survey {
@@ -43,7 +53,9 @@ impl Survey {
         context: &Context,
         source: &dyn LiveFiles,
         index: &mut Arc<LiveIndex>,
+        repair_sources: &RepairSources,
     ) -> Result<Self> {
+        let has_rollback = rollback::has_rollback(&context.catalog).await?;
         let initial_epoch = context.placement.get_map().epoch;
         let uploads = UploadListing::read(&context.catalog).await?;
         let drained_epoch =
@@ -53,7 +65,6 @@ impl Survey {
         LiveIndex::update(index, file_lists.clone()).await?;
         let listing_duration = start_time.elapsed();
         let map = context.placement.refresh_map().await?;
-        let reports = reconcile_workers(context, &map, index).await;
         let mut survey = Self {
             uploads,
             drained_epoch,
@@ -62,11 +73,18 @@ impl Survey {
             undecided_workers: HashSet::new(),
             listing_duration,
             map,
-            reports,
+            reports: HashMap::new(),
+            disk_orphans: BTreeSet::new(),
+            foreign_files: HashMap::new(),
+            has_rollback,
+            has_ambiguous_files: AtomicBool::new(false),
         };
+        survey.reports = survey.reconcile_workers(context, repair_sources).await;
         if !survey.is_complete() {
-            survey.include_undecided_files(context, index, file_lists).await?;
+            survey.include_undecided_files(context, index, file_lists, repair_sources).await?;
         }
+        survey.classify_unlisted_files(context).await?;
+        foreign_files::release_files(context, &mut survey).await;
         Ok(survey)
     }
 
@@ -75,18 +93,19 @@ impl Survey {
         self.unreadable_files.is_empty()
     }
 
-    /// Treats each committed file on a disk as live, because an unreadable file may reference it.
+    /// Treats each committed file on a holder as live, because an unreadable file may reference it.
     /// Such files are thus repaired and moved like the listed ones.
     async fn include_undecided_files(
         &mut self,
         context: &Context,
         index: &mut Arc<LiveIndex>,
         mut file_lists: Vec<Arc<[FileRef]>>,
+        repair_sources: &RepairSources,
     ) -> Result<()> {
         let mut undecided_files = HashSet::new();
         for (&worker, report) in &self.reports {
             for file in &report.unlisted_files {
-                if self.is_unreferenced(file.id) {
+                if self.is_unreferenced(file.id) && !self.is_foreign(context, worker, file) {
                     undecided_files.insert(*file);
                     self.undecided_workers.insert(worker);
                 }
@@ -100,17 +119,75 @@ impl Survey {
         self.live_files = Arc::default();
         LiveIndex::update(index, file_lists).await?;
         self.live_files = index.clone();
-        let mut reports = reconcile_workers(context, &self.map, &self.live_files).await;
+        let mut reports = self.reconcile_workers(context, repair_sources).await;
         // A worker that missed the first request has not contributed its files.
         reports.retain(|worker, _| self.reports.contains_key(worker));
         self.reports = reports;
         Ok(())
     }
 
-    /// Returns whether the file can never be referenced again: its upload was closed, and
-    /// afterwards it was not live.
-    pub fn is_orphan(&self, file_id: FileId) -> bool {
-        self.is_complete() && self.is_unreferenced(file_id)
+    fn is_foreign(&self, context: &Context, worker: NodeId, file: &FileRef) -> bool {
+        context.store.is_none() && !self.map.is_holder(worker, file.group)
+    }
+
+    async fn classify_unlisted_files(&mut self, context: &Context) -> Result<()> {
+        let mut files = Vec::new();
+        for (&worker, report) in &self.reports {
+            for &file in &report.unlisted_files {
+                files.push(file);
+                if self.is_foreign(context, worker, &file) {
+                    self.foreign_files.entry(worker).or_default().push(file);
+                }
+            }
+        }
+        self.disk_orphans = self.select_orphans(context, files).await?;
+        Ok(())
+    }
+
+    /// Like [`Self::select_orphan_ids`].
+    pub async fn select_orphans(
+        &self,
+        context: &Context,
+        files: Vec<FileRef>,
+    ) -> Result<BTreeSet<FileRef>> {
+        let file_ids = files.iter().map(|file| file.id).collect();
+        let orphan_ids = self.select_orphan_ids(context, file_ids).await?;
+        Ok(files.into_iter().filter(|file| orphan_ids.contains(&file.id)).collect())
+    }
+
+    /// Returns those of the existing files `file_ids` that can never be referenced again: their
+    /// upload was closed, and afterwards they were not live. So is a file whose upload has a revision
+    /// that the catalog has not reached, because only an abandoned history can have registered it.
+    pub async fn select_orphan_ids(
+        &self,
+        context: &Context,
+        mut file_ids: Vec<FileId>,
+    ) -> Result<HashSet<FileId>> {
+        file_ids.retain(|&file_id| self.is_complete() && !self.live_files.contains_file(file_id));
+        let get_revision = |file_id: &FileId| get_start_revision(file_id.upload_id());
+        let later_revision = file_ids
+            .iter()
+            .map(get_revision)
+            .filter(|&revision| revision > self.uploads.revision)
+            .min();
+        let mut current_revision = Revision::MAX;
+        if let Some(later_revision) = later_revision.filter(|_| self.has_rollback) {
+            current_revision = context.catalog.get_revision().await?;
+            self.has_ambiguous_files
+                .fetch_or(later_revision <= current_revision, Ordering::Relaxed);
+        }
+        file_ids.retain(|file_id| {
+            self.uploads.is_closed(file_id.upload_id()) || get_revision(file_id) > current_revision
+        });
+        Ok(HashSet::from_iter(file_ids))
+    }
+
+    /// Returns whether `worker` has answered, and has no dead file that a tombstone would miss.
+    pub fn is_clean(&self, worker: NodeId) -> bool {
+        self.reports.contains_key(&worker)
+            && !self.undecided_workers.contains(&worker)
+            && !self.foreign_files.contains_key(&worker)
+            && (self.is_complete() || !self.has_rollback)
     }
 
     /// Returns whether `live_files` has every file that the members of `group` must keep. Without
@@ -147,7 +224,8 @@ impl Survey {
                 group.target = None;
                 group.epoch = map.epoch;
             }
-            self.live_files.groups.contains_key(&group_id)
+            // After a rollback, the files that the listing lacks may be on other workers.
+            !self.is_complete() || self.live_files.groups.contains_key(&group_id)
         });
     }
 
@@ -161,7 +239,10 @@ impl Survey {
             *missing_counts.entry(file.group).or_default().entry(file.id).or_default() +=
                 usize::from(get_members(&file.group).contains(&worker));
         }
+        let writable_workers = (self.reports.iter())
+            .filter(|(worker, report)| report.is_writable && !self.map.is_draining(**worker));
         let mut status = ReplicationStatus {
+            write_fault_tolerance: writable_workers.count().saturating_sub(replica_count),
             group_count: self.map.groups.len(),
             moving_group_count: self
                 .map
@@ -221,56 +302,67 @@ impl Survey {
             .collect()
     }
 
-    fn iter_missing_files(&self) -> impl Iterator<Item = (NodeId, &FileRef)> {
+    pub fn iter_missing_files(&self) -> impl Iterator<Item = (NodeId, &FileRef)> {
         self.reports.iter().flat_map(|(&worker, report)| {
             report.missing_files.iter().map(move |file| (worker, file))
         })
     }
-}
 
-/// Compares each online worker with the live files of its groups. Workers of a directory store have no
-/// files of their own.
-async fn reconcile_workers(
-    context: &Context,
-    map: &PlacementMap,
-    live_files: &LiveIndex,
-) -> HashMap<NodeId, ReconcileReport> {
-    if !context.config.store.has_worker_copies() {
-        return HashMap::new();
-    }
-    let groups_by_holder = map.index_groups_by_holder();
-    let workers: Vec<_> =
-        context.get_nodes().iter().filter(|node| node.roles.fetch).cloned().collect();
-    let calls = stream::iter(workers).map(|node| {
-        let group_ids = groups_by_holder.get(&node.id).map_or(&[][..], Vec::as_slice);
-        async move {
-            Some((
-                node.id,
-                reconcile_worker(context, &node, map.epoch, group_ids, live_files).await.ok()?,
-            ))
+    /// Compares each online worker with the live files of its groups. Workers of a directory store
+    /// have no files of their own.
+    async fn reconcile_workers(
+        &self,
+        context: &Context,
+        repair_sources: &RepairSources,
+    ) -> HashMap<NodeId, ReconcileReport> {
+        if !context.config.store.has_worker_copies() {
+            return HashMap::new();
         }
-    });
-    calls.buffer_unordered(FAN_OUT_CONCURRENCY).filter_map(future::ready).collect().await
+        let (groups_by_holder, live_files) = (self.map.index_groups_by_holder(), &self.live_files);
+        let workers: Vec<_> =
+            context.get_nodes().iter().filter(|node| node.roles.fetch).cloned().collect();
+        let uploads = self.uploads.to_open_uploads();
+        let calls = stream::iter(workers).map(|node| {
+            let group_ids = groups_by_holder.get(&node.id).map_or(&[][..], Vec::as_slice);
+            let get_digest = |id: &GroupId| Some((*id, live_files.groups.get(id)?.digest));
+            let list_sources = |&id: &GroupId| {
+                repair_sources
+                    .get(&id)
+                    .into_iter()
+                    .flatten()
+                    .map(move |address| (id, address.clone()))
+            };
+            let request = Reconcile {
+                node_id: node.id,
+                epoch: self.map.epoch,
+                digests: group_ids.iter().filter_map(get_digest).collect(),
+                files: Vec::new(),
+                uploads: uploads.clone(),
+                repair_sources: group_ids.iter().flat_map(list_sources).collect(),
+            };
+            async move {
+                let report = reconcile_worker(context, &node.address, request, live_files).await;
+                Some((node.id, report.ok()?))
+            }
+        });
+        calls.buffer_unordered(FAN_OUT_CONCURRENCY).filter_map(future::ready).collect().await
+    }
 }
 
 /// Sends the digest of each group, and then the files of only those groups that differ. A group
 /// that has matched once needs no more evidence, whatever the second reply says of it.
 async fn reconcile_worker(
     context: &Context,
-    node: &NodeInfo,
-    epoch: Epoch,
-    group_ids: &[GroupId],
+    address: &str,
+    mut request: Reconcile,
     live_files: &LiveIndex,
 ) -> Result<ReconcileReport> {
-    let get_digest = |id: &GroupId| Some((*id, live_files.groups.get(id)?.digest));
-    let digests = group_ids.iter().filter_map(get_digest).collect();
-    let mut request = Reconcile { node_id: node.id, epoch, digests, files: Vec::new() };
-    let report = context.call_node(&node.address, &request, RECONCILE_TIMEOUT).await?;
+    let report = context.call_node(address, &request, RECONCILE_TIMEOUT).await?;
     if report.differing_groups.is_empty() {
         return Ok(report);
     }
     request.digests.retain(|(group_id, _)| !report.differing_groups.contains(group_id));
     let groups = report.differing_groups.iter().filter_map(|id| live_files.groups.get(id));
     request.files = groups.flat_map(|group| &group.files).copied().collect();
-    context.call_node(&node.address, &request, RECONCILE_TIMEOUT).await
+    context.call_node(address, &request, RECONCILE_TIMEOUT).await
 }

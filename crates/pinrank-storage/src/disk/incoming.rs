@@ -1,6 +1,7 @@
 //! A file that is being written. It becomes visible only when it is verified and durable.
 
 use std::io::{self, IoSlice};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use crc_fast::Digest;
@@ -10,7 +11,7 @@ use tempfile::NamedTempFile;
 use super::direct::DirectWriter;
 use super::inventory::PARTIAL_SUFFIX;
 use super::{
-    CHUNK_BYTES, Disk, Space, WritePurpose, create_digest, create_directory, sync_directory,
+    CHUNK_BYTES, Disk, OpenDirectory, Space, WritePurpose, create_digest, create_directory,
     write_chunks,
 };
 use crate::contents::split_chunks;
@@ -19,11 +20,12 @@ use crate::contents::split_chunks;
 struct Reservation {
     disk: Arc<Disk>,
     length: u64,
+    partial_path: Option<PathBuf>,
 }
 
 impl Reservation {
     fn acquire(disk: &Arc<Disk>, length: u64, purpose: WritePurpose) -> Result<Self> {
-        let file_system = Space::measure(&disk.data_directory)?;
+        let file_system = Space::measure(&disk.data_directory.path)?;
         let mut inventory = disk.inventory.lock();
         disk.limit_space(file_system, &inventory).check_write(
             length,
@@ -31,13 +33,31 @@ impl Reservation {
             disk.reserved_bytes,
         )?;
         inventory.incoming_bytes += length;
-        Ok(Self { disk: disk.clone(), length })
+        Ok(Self { disk: disk.clone(), length, partial_path: None })
+    }
+
+    /// Makes the empty file at `path` visible to deletions and reconciliations, unless one of them
+    /// has shown that `file` must not be written.
+    fn register_file(&mut self, path: &Path, file: FileRef, purpose: WritePurpose) -> Result<()> {
+        let (mut inventory, upload_id) = (self.disk.inventory.lock(), file.id.upload_id());
+        if matches!(purpose, WritePurpose::Upload(_)) && inventory.uploads.is_closed(upload_id) {
+            return Err(Error::conflict(format!("upload {upload_id} is closed")));
+        }
+        inventory.partial_files.insert(path.to_owned(), file);
+        self.partial_path = Some(path.to_owned());
+        check_not_deleted(&self.disk, file)
     }
 }
 
 impl Drop for Reservation {
     fn drop(&mut self) {
-        self.disk.inventory.lock().incoming_bytes -= self.length;
+        // A partial file that could not be unlinked stays registered.
+        let path = self.partial_path.take().filter(|path| matches!(path.try_exists(), Ok(false)));
+        let mut inventory = self.disk.inventory.lock();
+        inventory.incoming_bytes -= self.length;
+        if let Some(path) = path {
+            inventory.partial_files.remove(&path);
+        }
     }
 }
 
@@ -48,18 +68,23 @@ pub(crate) struct IncomingFile {
     direct_writer: Option<DirectWriter>,
     written_bytes: u64,
     digest: Digest,
+    /// Dropped after `partial_file`.
     reservation: Reservation,
 }
 
 impl IncomingFile {
     /// Fails with `OVERLOADED` if `file` does not fit.
     pub fn create(disk: &Arc<Disk>, file: FileRef, purpose: WritePurpose) -> Result<Self> {
-        let reservation = Reservation::acquire(disk, file.length, purpose)?;
-        if !disk.directory.exists() {
+        disk.verify_directory()?;
+        let mut reservation = Reservation::acquire(disk, file.length, purpose)?;
+        if disk.open_directory.get().is_none() {
             create_directory(&disk.directory).map_err(|error| disk.convert_error(error))?;
+            let directory = OpenDirectory::open(&disk.directory)?;
+            disk.open_directory.get_or_init(|| directory);
         }
         let partial_file = NamedTempFile::with_suffix_in(PARTIAL_SUFFIX, &disk.directory)
             .map_err(|error| disk.convert_error(error))?;
+        reservation.register_file(partial_file.path(), file, purpose)?;
         // A cache fill is about to be read.
         let is_direct = file.length >= CHUNK_BYTES as u64
             && !matches!(purpose, WritePurpose::Cache)
@@ -100,16 +125,23 @@ impl IncomingFile {
         }
         self.partial_file.as_file().sync_all().map_err(|error| disk.convert_error(error))?;
         let _guard = disk.lock_file(file.id);
-        if disk.has_tombstone(file.id) {
-            return Err(Error::conflict(format!("file {} was deleted during its write", file.id)));
-        }
+        check_not_deleted(disk, file)?;
         self.partial_file
             .persist(disk.get_path(&file))
             .map_err(|error| disk.convert_error(error.error))?;
-        let outcome = sync_directory(&disk.directory);
+        let outcome =
+            disk.get_directory().sync_entries().map_err(|error| disk.convert_error(error));
+        let outcome = outcome.and_then(|()| disk.verify_directory());
         // A file that may not be durable counts as missing, but a tombstone must still find it.
         disk.inventory.lock().insert_file(file, outcome.is_err());
         disk.open_files.close_files(&[file.id]);
-        outcome.map_err(|error| disk.convert_error(error))
+        outcome
     }
+}
+
+fn check_not_deleted(disk: &Disk, file: FileRef) -> Result<()> {
+    if disk.has_tombstone(file.id) {
+        return Err(Error::conflict(format!("file {} was deleted during its write", file.id)));
+    }
+    Ok(())
 }

@@ -2,12 +2,13 @@
 
 use std::collections::HashMap;
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use pinrank_core::{FileId, FileRef, GroupId};
 use tokio::time::Instant;
 
 use crate::metrics;
+use crate::upload::OpenUploads;
 
 /// The extension of complete files, which is the version of this layout.
 const FILE_SUFFIX: &str = ".v1";
@@ -27,6 +28,10 @@ pub(super) struct Inventory {
     pub stored_bytes: u64,
     /// The full length of the files that are being written.
     pub incoming_bytes: u64,
+    /// The partial files, from before their first byte until they are renamed or unlinked.
+    pub partial_files: HashMap<PathBuf, FileRef>,
+    /// The newest listing that a reconciliation has brought. Its closed uploads may add no file.
+    pub uploads: OpenUploads,
 }
 
 impl Inventory {
@@ -67,7 +72,7 @@ pub(super) fn format_file_name(file: &FileRef) -> String {
     format!("{}-{}-{}-{:08x}{FILE_SUFFIX}", file.id, file.group.0, file.length, file.checksum)
 }
 
-fn parse_file_name(name: &str) -> Option<FileRef> {
+pub(super) fn parse_file_name(name: &str) -> Option<FileRef> {
     let mut fields = name.strip_suffix(FILE_SUFFIX)?.splitn(4, '-');
     Some(FileRef {
         id: fields.next()?.parse().ok()?,

@@ -37,6 +37,13 @@ pub(crate) fn create_directory(directory: &Path) -> io::Result<()> {
     directory.ancestors().take(missing_count.max(1) + 1).try_for_each(sync_directory)
 }
 
+/// Writes and syncs a file in `directory` that has no name, so that nothing remains of it.
+pub(crate) fn probe_writes(directory: &Path) -> Result<()> {
+    let write_file = |file: File| write_chunks(&file, 0, &[[0]]).and_then(|()| file.sync_all());
+    let outcome = tempfile::tempfile_in(directory).and_then(write_file);
+    outcome.map_err(|error| convert_io_error(directory, error))
+}
+
 /// Writes `buffers` at `offset`. Writeback of each full chunk starts at once, so that the disk works
 /// during the transfer, and so that the fsync of a small file finds few dirty pages ahead of it.
 pub(crate) fn write_chunks(

@@ -1,38 +1,43 @@
 //! A worker's local files: its replicas, or its cache of an S3 store.
 
 mod direct;
+mod directory;
 mod incoming;
 mod inventory;
 mod io;
 mod open_files;
 #[cfg(test)]
 mod tests;
+mod thread_limit;
 
+use std::collections::HashSet;
 use std::fs::File;
 use std::io::{BufReader, ErrorKind};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use crc_fast::{CrcAlgorithm, Digest};
+pub(crate) use directory::OpenDirectory;
 pub(crate) use incoming::IncomingFile;
-use inventory::{Inventory, format_file_name};
+use inventory::{Inventory, format_file_name, parse_file_name};
 pub use io::UploadKind;
 pub(crate) use io::{
-    CHUNK_BYTES, Space, WritePurpose, convert_io_error, create_directory, sync_directory,
-    write_chunks,
+    CHUNK_BYTES, Space, WritePurpose, convert_io_error, create_directory, probe_writes,
+    sync_directory, write_chunks,
 };
 use moka::policy::EvictionPolicy;
 use moka::sync::Cache;
 pub use open_files::OpenFile;
 pub(crate) use open_files::OpenFiles;
 use parking_lot::{Mutex, MutexGuard};
-use pinrank_core::blocking::run_blocking;
 use pinrank_core::{Error, FileId, FileRef, Result};
 use serde::{Deserialize, Serialize};
+pub(crate) use thread_limit::{ReadThreads, ThreadLimit};
 use tokio::time::Instant;
 
 use crate::metrics;
+use crate::upload::OpenUploads;
 
 const FILE_LOCK_COUNT: usize = 256;
 const RECENT_TOMBSTONE_COUNT: u64 = 16_384;
@@ -47,8 +52,11 @@ pub(crate) struct DiskUsage {
 
 /// Methods that access the file system block, unless they are `async`.
 pub(crate) struct Disk {
-    data_directory: PathBuf,
+    data_directory: OpenDirectory,
     directory: PathBuf,
+    /// Unset while a disk that was full at the start has no `directory`.
+    open_directory: OnceLock<OpenDirectory>,
+    pub read_threads: ReadThreads,
     capacity_bytes: u64,
     reserved_bytes: u64,
     /// While the disk holds more, large replicas are written past the page cache.
@@ -65,16 +73,19 @@ impl Disk {
     /// Succeeds on a full disk too.
     pub fn open(data_directory: &Path, capacity_bytes: u64, reserved_bytes: u64) -> Result<Self> {
         let directory = data_directory.join("files");
-        let inventory = match create_directory(&directory) {
+        let (open_directory, inventory) = match create_directory(&directory) {
             Err(error) if error.kind() == ErrorKind::StorageFull && !directory.exists() => {
-                Ok(Inventory::default())
+                (OnceLock::new(), Ok(Inventory::default()))
             }
-            outcome => outcome.and_then(|()| Inventory::scan(&directory)),
+            Err(error) => return Err(convert_io_error(&directory, error)),
+            Ok(()) => (OpenDirectory::open(&directory)?.into(), Inventory::scan(&directory)),
         };
         Ok(Self {
             inventory: Mutex::new(inventory.map_err(|error| convert_io_error(&directory, error))?),
-            data_directory: data_directory.to_owned(),
+            data_directory: OpenDirectory::open(data_directory)?,
             directory,
+            open_directory,
+            read_threads: ReadThreads::default(),
             capacity_bytes,
             reserved_bytes,
             max_cached_bytes: direct::compute_max_cached_bytes(),
@@ -92,13 +103,52 @@ impl Disk {
         self.inventory.lock().entries.values().map(|entry| entry.file).collect()
     }
 
-    /// Calls `visit` with each file and whether it is intact.
+    /// Calls `visit` with each file and whether it is intact. A partial file is not.
     pub fn visit_files(&self, mut visit: impl FnMut(&FileRef, bool)) {
-        self.inventory
-            .lock()
-            .entries
-            .values()
-            .for_each(|entry| visit(&entry.file, !entry.is_damaged));
+        let Inventory { entries, partial_files, .. } = &*self.inventory.lock();
+        entries.values().for_each(|entry| visit(&entry.file, !entry.is_damaged));
+        let new_files = partial_files.values().filter(|file| !entries.contains_key(&file.id));
+        new_files.for_each(|file| visit(file, false));
+    }
+
+    /// Fails unless the disk is still the one that this process opened.
+    pub fn verify_directory(&self) -> Result<()> {
+        self.get_directory().verify_path()
+    }
+
+    /// Fails unless the disk takes writes.
+    pub fn probe_writes(&self) -> Result<()> {
+        self.verify_directory().and_then(|()| probe_writes(&self.get_directory().path))
+    }
+
+    /// Marks the files that the directory no longer has as damaged, and returns their number.
+    pub fn detect_missing_files(&self) -> Result<usize> {
+        self.verify_directory()?;
+        let mut file_ids = HashSet::new();
+        let entries = std::fs::read_dir(&self.get_directory().path);
+        for entry in entries.map_err(|error| self.convert_error(error))? {
+            let name = entry.map_err(|error| self.convert_error(error))?.file_name();
+            file_ids.extend(name.to_str().and_then(parse_file_name).map(|file| file.id));
+        }
+        let mut files = Vec::new();
+        self.visit_files(|file, is_intact| {
+            files.extend((is_intact && !file_ids.contains(&file.id)).then_some(*file));
+        });
+        // These may have been written or deleted during the listing.
+        let is_missing = |file: &&FileRef| {
+            let _guard = self.lock_file(file.id);
+            !self.confirm_file(file) && self.get_file(file.id).is_some()
+        };
+        Ok(files.iter().filter(|file| !self.get_path(file).exists()).filter(is_missing).count())
+    }
+
+    /// Refuses new files of the uploads that `uploads` shows to be closed. Every other file of
+    /// theirs is in a later [`Self::visit_files`].
+    pub fn refuse_closed_uploads(&self, uploads: OpenUploads) {
+        let mut inventory = self.inventory.lock();
+        if uploads.revision > inventory.uploads.revision {
+            inventory.uploads = uploads;
+        }
     }
 
     /// Lists the files that were not opened for `min_idle_time`, least recently used first.
@@ -126,7 +176,7 @@ impl Disk {
     }
 
     pub fn measure_usage(&self) -> Result<DiskUsage> {
-        let file_system = Space::measure(&self.data_directory)?;
+        let file_system = Space::measure(&self.data_directory.path)?;
         let inventory = self.inventory.lock();
         let space = self.limit_space(file_system, &inventory);
         Ok(DiskUsage {
@@ -150,11 +200,12 @@ impl Disk {
             return Ok(Some(open_file));
         }
         let disk = self.clone();
-        run_blocking(move || {
-            let _guard = disk.lock_file(file_id);
-            disk.open_files.open_file(file_id, &disk.get_path(&file)).map(Some)
-        })
-        .await
+        self.read_threads
+            .run_blocking(move || {
+                let _guard = disk.lock_file(file_id);
+                disk.open_files.open_file(file_id, &disk.get_path(&file)).map(Some)
+            })
+            .await
     }
 
     /// Stores `bytes` durably as `file`.
@@ -210,24 +261,44 @@ impl Disk {
         self.remove_files(file_ids)
     }
 
-    /// Durably deletes this disk's copies, which may be written again later.
+    /// Durably deletes this disk's copies, partial ones included. They may be written again later.
     pub fn remove_files(&self, file_ids: &[FileId]) -> Result<()> {
-        let mut removed_ids = Vec::new();
+        self.verify_directory()?;
+        let mut removed_files = Vec::new();
         let outcome = file_ids.iter().try_for_each(|&file_id| {
             let _guard = self.lock_file(file_id);
-            let Some(file) = self.get_file(file_id) else { return Ok(()) };
-            match std::fs::remove_file(self.get_path(&file)) {
-                Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
-                _ => self.inventory.lock().remove_file(file_id),
+            for (path, file) in self.list_partial_files(file_id) {
+                self.get_directory().remove_entry(&path)?;
+                self.inventory.lock().partial_files.remove(&path);
+                removed_files.push(file);
             }
-            removed_ids.push(file_id);
+            let Some(file) = self.get_file(file_id) else { return Ok(()) };
+            self.get_directory().remove_entry(&self.get_path(&file))?;
+            self.inventory.lock().remove_file(file_id);
+            removed_files.push(file);
             Ok(())
         });
-        if !removed_ids.is_empty() {
-            self.open_files.close_files(&removed_ids);
-            sync_directory(&self.directory).map_err(|error| self.convert_error(error))?;
+        if !removed_files.is_empty() {
+            self.open_files.close_files(&Vec::from_iter(removed_files.iter().map(|file| file.id)));
+            if let Err(error) = self.get_directory().sync_entries() {
+                // The files may return after a power loss, so their deletion must be repeated.
+                let mut inventory = self.inventory.lock();
+                removed_files.into_iter().for_each(|file| inventory.insert_file(file, true));
+                return Err(self.convert_error(error));
+            }
         }
         outcome.map_err(|error| self.convert_error(error))
+    }
+
+    fn list_partial_files(&self, file_id: FileId) -> Vec<(PathBuf, FileRef)> {
+        let inventory = self.inventory.lock();
+        let partial_files = inventory.partial_files.iter().filter(|(_, file)| file.id == file_id);
+        partial_files.map(|(path, file)| (path.clone(), *file)).collect()
+    }
+
+    /// Returns the directory of the files or, while there is none, its parent.
+    fn get_directory(&self) -> &OpenDirectory {
+        self.open_directory.get().unwrap_or(&self.data_directory)
     }
 
     /// Applies the quota and the space promised to incoming files to `file_system`.

@@ -73,6 +73,20 @@ fn tombstone_cancels_a_write_in_progress() {
 }
 
 #[test]
+fn partial_file_is_listed_and_is_deleted_without_its_writer() {
+    let directory = TempDir::new().unwrap();
+    let (disk, file) = (open_disk(&directory), describe_file(b"abc"));
+    let mut incoming_file = IncomingFile::create(&disk, file, INSERT).unwrap();
+    incoming_file.append_buffers(&[b"ab"]).unwrap();
+    let mut listing = Vec::new();
+    disk.visit_files(|file, is_intact| listing.push((*file, is_intact)));
+    assert_eq!(listing, [(file, false)]);
+    disk.apply_tombstones(&[file.id]).unwrap();
+    assert!(IncomingFile::create(&disk, file, INSERT).is_err());
+    assert_eq!(std::fs::read_dir(&disk.directory).unwrap().count(), 0);
+}
+
+#[test]
 fn disk_above_the_cache_limit_stores_files_of_any_length_and_layout() {
     let directory = TempDir::new().unwrap();
     let disk = Disk::open(directory.path(), u64::MAX, 0).unwrap();

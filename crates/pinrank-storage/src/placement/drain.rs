@@ -18,11 +18,16 @@ pub(crate) async fn set_draining(
     // All steps use one view, so that they agree on whether the node is offline.
     let nodes = context.get_nodes();
     let is_discarded = is_draining && nodes.iter().all(|node| node.id != node_id);
-    let had_uploads = is_discarded && upload::close_uploads(&context.catalog, node_id).await?;
+    let had_uploads = is_discarded && upload::close_uploads(context, node_id).await?;
     let had_cache = is_discarded && caches::forget_disk_cache(&context.catalog, node_id).await?;
+    let was_discarded = context.placement.refresh_map().await?.is_discarded(node_id);
     match set_worker_state(context, &nodes, node_id, is_draining).await {
         Err(error) if error.code == ErrorCode::NotFound && (had_uploads || had_cache) => {}
         outcome => outcome?,
+    }
+    if was_discarded && !is_draining {
+        // The disk exists after all, and its missed deletions were not recorded.
+        tombstone::write_markers(context, &context.placement.get_map(), vec![node_id]).await?;
     }
     // The controller's periodic round covers a failure of this call.
     let _ = controller::schedule_round(context).await;
@@ -37,7 +42,7 @@ async fn set_worker_state(
 ) -> Result<()> {
     let workers = || nodes.iter().filter(|node| node.roles.fetch);
     let online_worker = workers().find(|node| node.id == node_id);
-    let state = match (is_draining, online_worker) {
+    let state = match (is_draining, nodes.iter().find(|node| node.id == node_id)) {
         (false, _) => WorkerState::Active,
         (true, Some(_)) => WorkerState::Draining,
         (true, None) => WorkerState::Discarded,
@@ -52,7 +57,7 @@ async fn set_worker_state(
             .ok_or_else(|| Error::not_found(format!("node {node_id} is not a fetch worker")))?;
         map.workers.insert(node_id, WorkerRecord { address: address.clone(), state });
         let remaining_count = workers().filter(|node| !map.is_draining(node.id)).count();
-        let removes_replicas = state == WorkerState::Draining && context.store.is_none();
+        let removes_replicas = is_draining && online_worker.is_some() && context.store.is_none();
         if removes_replicas && remaining_count < context.replica_count {
             return Err(Error::invalid_argument(format!(
                 "draining node {node_id} would leave {remaining_count} online fetch workers for {} replicas",

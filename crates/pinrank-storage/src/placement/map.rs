@@ -109,6 +109,10 @@ impl PlacementMap {
             && self.groups == other.groups
     }
 
+    pub fn is_holder(&self, node_id: NodeId, group_id: GroupId) -> bool {
+        self.groups.get(&group_id).is_some_and(|group| group.has_holder(node_id))
+    }
+
     pub fn is_draining(&self, node_id: NodeId) -> bool {
         self.workers.get(&node_id).is_some_and(|worker| worker.state != WorkerState::Active)
     }

@@ -20,9 +20,9 @@ pub(crate) struct MoveInputs {
     pub available_bytes: BTreeMap<NodeId, u64>,
     /// The workers that must leave all groups.
     pub leaving_workers: HashSet<NodeId>,
-    /// The leaving workers that are offline. Their groups lack a copy until they have moved.
+    /// The leaving workers that are offline or have failed. Their groups must be rebuilt soon.
     pub lost_workers: HashSet<NodeId>,
-    /// The workers that have no space for the groups that they are joining.
+    /// The workers that cannot store the groups that they are joining.
     pub full_workers: HashSet<NodeId>,
     /// The leaving workers that still complete their moves, because the members may be lost.
     pub retained_joiners: HashSet<NodeId>,

@@ -16,7 +16,9 @@ use pinrank_core::blocking::run_blocking;
 use pinrank_core::{BlobHandle, FileId, Result};
 
 use super::{CHECKSUM_BYTES, is_intact};
-use crate::disk::{Space, WritePurpose, convert_io_error, create_directory, sync_directory};
+use crate::disk::{
+    OpenDirectory, Space, WritePurpose, convert_io_error, create_directory, sync_directory,
+};
 use crate::{FileCache, StorageConfig, metrics};
 
 const FILL_LOCK_COUNT: u64 = 4096;
@@ -69,6 +71,7 @@ impl Index {
 }
 
 pub(super) struct ObjectCache {
+    data_directory: OpenDirectory,
     directory: PathBuf,
     capacity_bytes: u64,
     reserved_bytes: u64,
@@ -87,7 +90,11 @@ impl ObjectCache {
         let directory = config.data_directory.join("reference-cache");
         let convert_error = |error| convert_io_error(&directory, error);
         ignore_missing(std::fs::remove_dir_all(&directory)).map_err(convert_error)?;
-        Ok((is_enabled && config.cache_bytes > 0).then(|| Self {
+        if !is_enabled || config.cache_bytes == 0 {
+            return Ok(None);
+        }
+        Ok(Some(Self {
+            data_directory: OpenDirectory::open(&config.data_directory)?,
             directory,
             capacity_bytes: config.cache_bytes,
             reserved_bytes: config.reserved_bytes,
@@ -140,6 +147,8 @@ impl ObjectCache {
             return Ok(());
         }
         let convert_error = |error| convert_io_error(&self.directory, error);
+        // A copy in a bare mount point would be hidden from deletions by the next mount.
+        self.data_directory.verify_path()?;
         if !self.directory.exists() {
             create_directory(&self.directory).map_err(convert_error)?;
         }

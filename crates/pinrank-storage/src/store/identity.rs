@@ -66,7 +66,7 @@ impl Store {
         Ok(Some(identity.store_id))
     }
 
-    async fn read_object(&self, path: &str) -> Result<Option<Bytes>> {
+    pub(super) async fn read_object(&self, path: &str) -> Result<Option<Bytes>> {
         match self.objects.get(&path.into()).await {
             Ok(object) => object.bytes().await.map(Some).map_err(convert_error),
             Err(object_store::Error::NotFound { .. }) => Ok(None),

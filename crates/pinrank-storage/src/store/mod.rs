@@ -1,9 +1,12 @@
 //! Stores that hold the durable copy of every file: S3, a directory, or memory in tests.
 
+mod damage;
 mod directory;
 mod identity;
+mod interruption;
 mod keys;
 mod s3;
+mod sharing;
 mod signed_client;
 mod versions;
 
@@ -11,21 +14,29 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use directory::StoreDirectory;
-use futures::{Stream, StreamExt, TryStreamExt, future, stream};
+use futures::{StreamExt, TryStreamExt, future, stream};
 use object_store::local::LocalFileSystem;
 use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ObjectStore, ObjectStoreExt};
+use object_store::{ObjectStore, ObjectStoreExt, PutOptions};
+use parking_lot::Mutex;
 use pinrank_core::{Error, FileId, FileRef, GroupId, Result};
 
+pub(crate) use self::damage::StoredRange;
+use self::identity::IDENTITY_PATH;
+pub(crate) use self::interruption::InterruptionFlag;
 pub(crate) use self::keys::StoreUris;
 use self::keys::find_key_prefix;
+pub(crate) use self::sharing::StoreComparison;
 pub(crate) use self::signed_client::SignedClient;
-use self::versions::ObjectVersions;
+pub(crate) use self::versions::ObjectVersions;
+use crate::worker::WorkQueue;
 use crate::{FileContents, StorageConfig, StoreLocation, UploadKind};
 
 const FILES_PREFIX: &str = "files";
+/// The S3 error codes for refused credentials that have status 400 instead of 401 or 403.
+const TOKEN_ERROR_CODES: [&str; 3] = ["ExpiredToken", "InvalidToken", "TokenRefreshRequired"];
 
 #[derive(Clone)]
 pub(crate) struct Store {
@@ -34,6 +45,9 @@ pub(crate) struct Store {
     pub directory: Option<Arc<StoreDirectory>>,
     /// Access to the object versions of an S3 store.
     pub versions: Option<Arc<ObjectVersions>>,
+    pub damage_reports: Arc<WorkQueue<StoredRange>>,
+    /// The error of the last write to a bucket, if that failed.
+    write_error: Arc<Mutex<Option<Error>>>,
 }
 
 impl Store {
@@ -42,46 +56,83 @@ impl Store {
         Ok(match &config.store {
             StoreLocation::None => None,
             StoreLocation::Directory(path) => {
-                let directory =
-                    StoreDirectory::open(path.join(FILES_PREFIX), config.reserved_bytes)?;
+                let directory = StoreDirectory::open(path, config.reserved_bytes)?;
                 let objects = LocalFileSystem::new_with_prefix(path).map_err(convert_error)?;
                 Some(Self {
-                    objects: Arc::new(objects.with_fsync(true)),
                     directory: Some(Arc::new(directory)),
-                    versions: None,
+                    ..Self::new(objects.with_fsync(true))
                 })
             }
             StoreLocation::S3 { bucket, prefix } => {
                 let client = SignedClient::new(bucket, prefix, config)?;
                 let prefix = find_key_prefix(&client.bucket, prefix).await?;
+                let objects = PrefixStore::new(client.bucket.clone(), prefix.clone());
                 Some(Self {
-                    objects: Arc::new(PrefixStore::new(client.bucket.clone(), prefix.clone())),
-                    directory: None,
                     versions: Some(Arc::new(ObjectVersions::new(client, prefix))),
+                    ..Self::new(objects)
                 })
             }
         })
     }
 
     pub fn in_memory() -> Self {
-        Self { objects: Arc::new(InMemory::new()), directory: None, versions: None }
+        Self::new(InMemory::new())
     }
 
-    /// The file is durable on return.
+    fn new(objects: impl ObjectStore) -> Self {
+        Self {
+            objects: Arc::new(objects),
+            directory: None,
+            versions: None,
+            damage_reports: Arc::new(WorkQueue::new()),
+            write_error: Arc::default(),
+        }
+    }
+
+    /// The file is durable on return. If the call is cancelled or sets `interruption`, it may
+    /// create the file later, also after its deletion.
     pub async fn write_file(
         &self,
         file_id: FileId,
         contents: FileContents,
         kind: UploadKind,
+        interruption: &InterruptionFlag,
     ) -> Result<()> {
+        if let Some(directory) = &self.directory {
+            return directory.write_file(file_id, contents, kind).await;
+        }
+        let mut options = PutOptions::default();
+        options.extensions.insert(interruption.clone());
+        let outcome = self.objects.put_opts(&get_path(file_id), contents, options).await;
+        self.record_write(outcome.map(drop).map_err(convert_error))
+    }
+
+    fn record_write(&self, outcome: Result<()>) -> Result<()> {
+        *self.write_error.lock() = outcome.clone().err();
+        outcome
+    }
+
+    /// Fails unless the store serves reads and writes. A bucket is written only after a failed write,
+    /// because each write may leave an object version.
+    pub async fn probe_access(&self) -> Result<()> {
+        if let Some(directory) = &self.directory {
+            return directory.probe_writes().await;
+        }
+        if self.write_error.lock().is_some() {
+            let nonce = rand::random();
+            self.record_write(self.write_probe(nonce).await)?;
+            // A probe that remains is an empty object.
+            let _ = self.delete_probe(nonce).await;
+        }
+        let identity = self.read_object(IDENTITY_PATH).await?;
+        identity.map(drop).ok_or_else(|| Error::unavailable(format!("{IDENTITY_PATH} is missing")))
+    }
+
+    /// Fails for an unmounted directory, in which every file would seem to be absent.
+    async fn verify_mount(&self) -> Result<()> {
         match &self.directory {
-            Some(directory) => directory.write_file(file_id, contents, kind).await,
-            None => self
-                .objects
-                .put(&get_path(file_id), contents)
-                .await
-                .map(drop)
-                .map_err(convert_error),
+            Some(directory) => directory.verify_mount().await,
+            None => Ok(()),
         }
     }
 
@@ -104,8 +155,16 @@ impl Store {
             .objects
             .get_range(&get_path(file_id), offset..end)
             .await
+            .inspect_err(|error| {
+                // Other errors of a bucket are outages, during which verification only delays rounds.
+                if self.directory.is_some() || matches!(error, object_store::Error::NotFound { .. })
+                {
+                    self.report_damage(file_id, end, Vec::new());
+                }
+            })
             .map_err(|error| self.convert_read_error(error))?;
         if bytes.len() != length {
+            self.report_damage(file_id, end, Vec::new());
             return Err(Error::data_corrupted(format!(
                 "file {file_id} in the store ends before offset {end}"
             )));
@@ -125,6 +184,7 @@ impl Store {
 
     /// Succeeds for files that do not exist.
     pub async fn delete_files(&self, file_ids: Vec<FileId>) -> Result<()> {
+        self.verify_mount().await?;
         let paths = stream::iter(file_ids).map(|file_id| Ok(get_path(file_id)));
         let mut outcomes = self.objects.delete_stream(paths.boxed());
         while let Some(outcome) = outcomes.next().await {
@@ -134,24 +194,28 @@ impl Store {
             }
         }
         match &self.directory {
-            Some(directory) => directory.sync_entries().await,
+            Some(directory) => directory.sync_entries().await.and(directory.verify_mount().await),
             None => Ok(()),
         }
     }
 
     /// Lists all files. A store records neither groups nor checksums, so those fields are 0.
-    pub fn list_files(&self) -> impl Stream<Item = Result<FileRef>> + use<> {
-        self.objects.list(Some(&FILES_PREFIX.into())).map_err(convert_error).try_filter_map(
-            |object| {
-                let file_id = object.location.filename().and_then(|name| name.parse().ok());
-                future::ok(file_id.map(|id| FileRef {
-                    id,
-                    group: GroupId(0),
-                    length: object.size,
-                    checksum: 0,
-                }))
-            },
-        )
+    pub async fn list_files(&self) -> Result<Vec<FileRef>> {
+        self.verify_mount().await?;
+        let files =
+            self.objects.list(Some(&FILES_PREFIX.into())).map_err(convert_error).try_filter_map(
+                |object| {
+                    let file_id = object.location.filename().and_then(|name| name.parse().ok());
+                    future::ok(file_id.map(|id| FileRef {
+                        id,
+                        group: GroupId(0),
+                        length: object.size,
+                        checksum: 0,
+                    }))
+                },
+            );
+        let files = files.try_collect().await?;
+        self.verify_mount().await.map(|()| files)
     }
 }
 
@@ -161,10 +225,35 @@ fn get_path(file_id: FileId) -> Path {
 
 pub(crate) fn convert_error(error: object_store::Error) -> Error {
     use object_store::Error::{PermissionDenied, Unauthenticated};
-    match error {
-        PermissionDenied { .. } | Unauthenticated { .. } => {
-            Error::permission_denied(format!("the object store refused the credentials: {error}"))
+    let message = error.to_string();
+    let has_code = |code| message.contains(&format!("<Code>{code}</Code>"));
+    if matches!(error, PermissionDenied { .. } | Unauthenticated { .. })
+        || TOKEN_ERROR_CODES.into_iter().any(has_code)
+    {
+        return Error::permission_denied(format!(
+            "the object store refused the credentials: {error}"
+        ));
+    }
+    Error::unavailable(error)
+}
+
+#[cfg(test)]
+mod tests {
+    use pinrank_core::ErrorCode;
+
+    use super::*;
+
+    #[test]
+    fn expired_token_is_a_refusal_of_the_credentials() {
+        for (code, expected) in [
+            ("ExpiredToken", ErrorCode::PermissionDenied),
+            ("RequestTimeout", ErrorCode::Unavailable),
+        ] {
+            let source = format!("400 Bad Request: <Error><Code>{code}</Code></Error>").into();
+            assert_eq!(
+                convert_error(object_store::Error::Generic { store: "S3", source }).code,
+                expected
+            );
         }
-        error => Error::unavailable(error),
     }
 }

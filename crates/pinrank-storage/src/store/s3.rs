@@ -6,6 +6,7 @@ use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::{BackoffConfig, RetryConfig};
 use pinrank_core::{Error, Result};
 
+use super::interruption::ObservingConnector;
 use crate::StorageConfig;
 
 /// The library's default of 180 s would hide an outage from callers for too long.
@@ -46,6 +47,7 @@ pub(super) fn create_bucket_client(
         retry_timeout: RETRY_TIMEOUT,
         backoff: BackoffConfig { max_backoff: MAX_BACKOFF, ..BackoffConfig::default() },
     };
+    let builder = builder.with_http_connector(ObservingConnector);
     builder.with_bucket_name(bucket).with_retry(retry).build().map_err(Error::invalid_argument)
 }
 

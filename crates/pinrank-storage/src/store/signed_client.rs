@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use object_store::ClientOptions;
 use object_store::aws::{AmazonS3, AmazonS3ConfigKey};
 use object_store::client::{
     HttpClient, HttpConnector, HttpRequest, HttpRequestBody, HttpResponse, ReqwestConnector,
 };
 use object_store::path::Path;
 use object_store::signer::{Method, SignedUrlOptions, Signer};
+use object_store::{ClientConfigKey, ClientOptions};
 use pinrank_core::{Error, Result};
 
 use super::convert_error;
@@ -21,6 +21,8 @@ pub(crate) struct SignedClient {
     /// The client for all other requests.
     pub bucket: AmazonS3,
     http_client: HttpClient,
+    /// The value of `AWS_TIMEOUT`.
+    pub request_timeout: Duration,
 }
 
 impl SignedClient {
@@ -33,9 +35,12 @@ impl SignedClient {
             }
         }
         let http_client = ReqwestConnector::default().connect(&options);
+        let timeout = options.get_config_value(&ClientConfigKey::Timeout).unwrap_or_default();
         Ok(Self {
             bucket: create_bucket_client(bucket, prefix, config)?,
             http_client: http_client.map_err(Error::invalid_argument)?,
+            request_timeout: humantime::parse_duration(&timeout)
+                .map_err(Error::invalid_argument)?,
         })
     }
 

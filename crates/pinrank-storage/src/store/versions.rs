@@ -3,6 +3,9 @@
 //! `object_store` has no call that lists or deletes versions, so these requests use URLs that it
 //! signs. See journal/erasure-blockers.md.
 
+use std::collections::HashSet;
+use std::time::Duration;
+
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::client::HttpResponse;
 use object_store::path::Path;
@@ -52,29 +55,47 @@ impl ObjectVersions {
         if !self.detect_versioning().await? {
             return Ok(());
         }
-        let deletions = stream::iter(file_ids.to_vec()).map(|file_id| async move {
-            self.delete_versions(&self.add_prefix(get_path(file_id)), &|_| true).await
-        });
+        let deletions = stream::iter(file_ids.to_vec())
+            .map(|file_id| self.delete_object_versions(get_path(file_id)));
         deletions.buffer_unordered(CONCURRENT_REQUEST_COUNT).try_collect().await
     }
 
-    /// Deletes every version of each file for which `is_dead` holds.
-    pub async fn sweep_versions(&self, is_dead: &(dyn Fn(FileId) -> bool + Sync)) -> Result<()> {
+    /// Deletes every version of the object at `path`, which is relative to the store.
+    pub async fn delete_object_versions(&self, path: Path) -> Result<()> {
+        self.delete_versions(self.list_all_versions(&self.add_prefix(path)).await?).await
+    }
+
+    /// Deletes every version of the files that `select_dead_files` returns.
+    pub async fn sweep_versions<F: Future<Output = Result<HashSet<FileId>>>>(
+        &self,
+        select_dead_files: impl FnOnce(Vec<FileId>) -> F,
+    ) -> Result<()> {
         if !self.detect_versioning().await? {
             return Ok(());
         }
         let directory = self.add_prefix(FILES_PREFIX.into());
-        let is_selected = |key: &str| {
-            let name = key.strip_prefix(directory.as_ref()).and_then(|rest| rest.strip_prefix('/'));
-            name.and_then(|name| name.parse().ok()).is_some_and(is_dead)
+        let parse_id = |version: &Version| -> Option<FileId> {
+            version.key.strip_prefix(directory.as_ref())?.strip_prefix('/')?.parse().ok()
         };
-        self.delete_versions(&directory, &is_selected).await
+        let mut listing = self.list_all_versions(&directory).await?;
+        let file_ids = listing.iter().flatten().filter_map(parse_id).collect();
+        let dead_ids = select_dead_files(file_ids).await?;
+        for versions in &mut listing {
+            versions.retain(|version| parse_id(version).is_some_and(|id| dead_ids.contains(&id)));
+        }
+        self.delete_versions(listing).await
+    }
+
+    /// Returns the time within which the store must finish each request.
+    pub fn get_request_timeout(&self) -> Duration {
+        self.client.request_timeout
     }
 
     /// Returns whether a deletion leaves a delete marker, as it does if versioning is enabled or
     /// suspended. Unlike `GetBucketVersioning`, this needs no permission that a store lacks.
     async fn detect_versioning(&self) -> Result<bool> {
-        let path = self.add_prefix(format!("version-probe-{:032x}", rand::random::<u128>()).into());
+        let name = Path::from(format!("version-probe-{:032x}", rand::random::<u128>()));
+        let path = self.add_prefix(name.clone());
         self.client.bucket.put(&path, PutPayload::new()).await.map_err(convert_error)?;
         self.client.bucket.delete(&path).await.map_err(convert_error)?;
         let response = self.client.send_request(Method::HEAD, &path, &[]).await?;
@@ -85,26 +106,21 @@ impl ObjectVersions {
             response.headers().get("x-amz-delete-marker").is_some_and(|value| value == "true");
         if is_versioned {
             // The probe is empty. If it stays, that says nothing about the versions of files.
-            let _ = self.delete_versions(&path, &|_| true).await;
+            let _ = self.delete_object_versions(name).await;
         }
         Ok(is_versioned)
     }
 
-    /// Deletes the versions and delete markers of the selected keys that start with `prefix`.
-    async fn delete_versions(
-        &self,
-        prefix: &Path,
-        is_selected: &(dyn Fn(&str) -> bool + Sync),
-    ) -> Result<()> {
-        // Deleting during the listing could remove the version at which the next page starts.
+    /// Returns the versions and the delete markers of the keys that start with `prefix`. Deleting
+    /// during the listing could remove the version at which the next page starts.
+    async fn list_all_versions(&self, prefix: &Path) -> Result<[Vec<Version>; 2]> {
         let (mut versions, mut delete_markers) = (Vec::new(), Vec::new());
         let mut page = self.list_versions(prefix, &[]).await?;
         loop {
-            versions.extend(page.versions.into_iter().filter(|version| is_selected(&version.key)));
-            delete_markers
-                .extend(page.delete_markers.into_iter().filter(|marker| is_selected(&marker.key)));
+            versions.extend(page.versions);
+            delete_markers.extend(page.delete_markers);
             if !page.is_truncated {
-                break;
+                return Ok([versions, delete_markers]);
             }
             let start = [
                 ("key-marker", &page.next_key_marker[..]),
@@ -112,8 +128,11 @@ impl ObjectVersions {
             ];
             page = self.list_versions(prefix, &start).await?;
         }
+    }
+
+    async fn delete_versions(&self, listing: [Vec<Version>; 2]) -> Result<()> {
         // The markers are last, because removing one makes the version behind it current again.
-        for versions in [versions, delete_markers] {
+        for versions in listing {
             let deletions = stream::iter(versions).map(|version| self.delete_version(version));
             deletions.buffer_unordered(CONCURRENT_REQUEST_COUNT).try_collect::<()>().await?;
         }

@@ -33,16 +33,35 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct ReplicatedFiles {
     files: Vec<FileRef>,
-    /// Each file had all its replicas at this time or later. Unknown on another node.
+    /// Unknown on another node.
     #[serde(skip)]
-    confirmation_time: Arc<Mutex<Option<Instant>>>,
+    confirmation: Arc<Mutex<Option<Confirmation>>>,
+}
+
+#[derive(Debug)]
+struct Confirmation {
+    /// Each file had all its replicas at this time or later.
+    time: Instant,
+    /// The workers whose copies were counted while they were online.
+    workers: HashSet<NodeId>,
+}
+
+impl Confirmation {
+    fn new() -> Self {
+        Self { time: Instant::now(), workers: HashSet::new() }
+    }
+
+    fn has_offline_worker(&self, context: &Context) -> bool {
+        self.workers.iter().any(|&worker| context.get_address(worker).is_none())
+    }
 }
 
 impl ReplicatedFiles {
-    /// Adds a file whose replicas were just written.
-    pub fn add_file(&mut self, file: FileRef) {
+    /// Adds a file whose replicas were just written to the members of its group in `map`.
+    pub fn add_file(&mut self, file: FileRef, map: &PlacementMap) {
         self.files.push(file);
-        self.confirmation_time.lock().get_or_insert_with(Instant::now);
+        let members = map.groups.get(&file.group).into_iter().flat_map(|group| &group.members);
+        self.confirmation.lock().get_or_insert_with(Confirmation::new).workers.extend(members);
     }
 }
 
@@ -54,6 +73,8 @@ struct ReplicaSurvey {
     missing_copy_count: usize,
     /// The holders that did not answer.
     failed_workers: HashSet<NodeId>,
+    /// The online holders that have a copy.
+    counted_workers: Vec<NodeId>,
 }
 
 pub(crate) async fn confirm_replicas(
@@ -61,8 +82,11 @@ pub(crate) async fn confirm_replicas(
     ticket: &UploadTicket,
     max_age: Duration,
 ) -> Result<()> {
-    let ReplicatedFiles { files, confirmation_time } = &ticket.replicated_files;
-    if files.is_empty() || confirmation_time.lock().is_some_and(|time| time.elapsed() < max_age) {
+    let ReplicatedFiles { files, confirmation } = &ticket.replicated_files;
+    let is_current = |confirmation: &Confirmation| {
+        confirmation.time.elapsed() < max_age && !confirmation.has_offline_worker(context)
+    };
+    if files.is_empty() || confirmation.lock().as_ref().is_some_and(is_current) {
         return Ok(());
     }
     let byte_count: u64 = files.iter().map(|file| file.length).sum();
@@ -71,11 +95,19 @@ pub(crate) async fn confirm_replicas(
         Instant::now() + transfer_duration.clamp(MIN_REPLACEMENT_DELAY, MAX_REPLACEMENT_DELAY);
     let (mut progress_time, mut least_missing_count) = (replacement_time, usize::MAX);
     let (mut unconfirmed_files, mut lost_workers) = (files.clone(), HashSet::new());
+    let mut new_confirmation = Confirmation::new();
     loop {
         let survey = survey_replicas(context, &unconfirmed_files, &lost_workers).await;
         unconfirmed_files = survey.incomplete_files;
+        new_confirmation.workers.extend(survey.counted_workers);
+        if new_confirmation.has_offline_worker(context) {
+            // An earlier survey may have confirmed a file with that worker's copy.
+            (unconfirmed_files, new_confirmation) = (files.clone(), Confirmation::new());
+            least_missing_count = usize::MAX;
+            continue;
+        }
         let Some(file) = unconfirmed_files.first() else {
-            *confirmation_time.lock() = Some(Instant::now());
+            *confirmation.lock() = Some(new_confirmation);
             return Ok(());
         };
         if !ticket.is_open(&context.catalog).await? {
@@ -131,7 +163,11 @@ async fn survey_replicas(
     let (mut survey, mut copy_counts) = (ReplicaSurvey::default(), HashMap::<FileId, usize>::new());
     while let Some((node_id, reply)) = replies.next().await {
         survey.failed_workers.extend(reply.is_err().then_some(node_id));
-        for file_id in reply.unwrap_or_default() {
+        let file_ids = reply.unwrap_or_default();
+        if !file_ids.is_empty() && context.get_address(node_id).is_some() {
+            survey.counted_workers.push(node_id);
+        }
+        for file_id in file_ids {
             *copy_counts.entry(file_id).or_default() += 1;
         }
     }

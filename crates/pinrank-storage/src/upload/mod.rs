@@ -1,6 +1,7 @@
 //! Uploads: the files that a writer stores before its commit.
 
 mod confirm;
+mod interrupted;
 mod record;
 mod replicate;
 mod select;
@@ -11,15 +12,21 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 pub(crate) use confirm::confirm_replicas;
+pub(crate) use interrupted::InterruptedUpload;
 use parking_lot::Mutex;
+use pinrank_catalog::Transaction;
 use pinrank_core::blocking::run_computation;
 use pinrank_core::{Error, ErrorCode, FileId, FileRef, GroupId, Result, UploadId, extend_checksum};
 pub use record::UploadTicket;
-pub(crate) use record::{FencedUpload, UploadListing, close_uploads, get_start_revision};
+pub(crate) use record::{
+    FencedUpload, OpenUploads, UploadListing, close_uploads, get_start_revision,
+};
+use tokio::sync::RwLock;
 
 use self::confirm::ReplicatedFiles;
 use self::replicate::HedgeDelays;
 use crate::context::{Context, MAX_INLINE_CHECKSUM_BYTES};
+use crate::store::{InterruptionFlag, Store};
 use crate::{FileContents, UploadKind, metrics, placement, tombstone};
 
 /// The files that one writer stores before a commit. Dropping it fences the upload, unless it has
@@ -35,6 +42,9 @@ pub struct Upload {
     replicated_files: Mutex<ReplicatedFiles>,
     is_closed: AtomicBool,
     hedge_delays: HedgeDelays,
+    /// Each write to the store holds a read lock until it ends. The value is whether one was
+    /// interrupted and could not record that.
+    store_writes: Arc<RwLock<AtomicBool>>,
 }
 
 impl Upload {
@@ -50,6 +60,7 @@ impl Upload {
             replicated_files: Mutex::default(),
             is_closed: AtomicBool::new(false),
             hedge_delays: HedgeDelays::default(),
+            store_writes: Arc::default(),
         })
     }
 
@@ -64,8 +75,8 @@ impl Upload {
         self.id
     }
 
-    /// Stores a file, which is durable on return. Calls may be concurrent. They make no catalog
-    /// request and hold no buffer but `contents`. A full disk or store is `OVERLOADED`.
+    /// Stores a file, which is durable on return. Calls may be concurrent. They hold no buffer but
+    /// `contents`, and without a fault make no catalog request. A full disk or store is `OVERLOADED`.
     pub async fn write_file(&self, contents: impl Into<FileContents>) -> Result<FileRef> {
         let contents: FileContents = contents.into();
         let (length, buffers) = (contents.content_length() as u64, contents.clone());
@@ -86,7 +97,7 @@ impl Upload {
         let outcome = match &self.context.store {
             Some(store) => {
                 let file = allocate_file(placement::choose_store_group());
-                store.write_file(file.id, contents, self.kind).await.map(|()| file)
+                self.write_to_store(store.clone(), file.id, contents).await.map(|()| file)
             }
             None => {
                 replicate::write_replicas(
@@ -107,9 +118,33 @@ impl Upload {
         let file = outcome.inspect_err(log_full_disk)?;
         metrics::UPLOADED_BYTES.inc_by(length);
         if self.context.store.is_none() {
-            self.replicated_files.lock().add_file(file);
+            self.replicated_files.lock().add_file(file, &self.context.placement.get_map());
         }
         Ok(file)
+    }
+
+    /// The write continues if this call is cancelled, because only its end shows that it can create
+    /// no file after the upload's tombstones.
+    async fn write_to_store(
+        &self,
+        store: Store,
+        file_id: FileId,
+        contents: FileContents,
+    ) -> Result<()> {
+        let has_unrecorded_interruption = self.store_writes.clone().read_owned().await;
+        let (catalog, kind) = (self.context.catalog.clone(), self.kind);
+        let write = tokio::spawn(async move {
+            let interruption = InterruptionFlag::default();
+            let outcome = store.write_file(file_id, contents, kind, &interruption).await;
+            if !interruption.is_set() {
+                return outcome;
+            }
+            let record = InterruptedUpload::create_record(file_id.upload_id());
+            let result = catalog.transact_idempotent(Transaction::new([], [record])).await;
+            has_unrecorded_interruption.fetch_or(result.is_err(), Ordering::SeqCst);
+            outcome.and(result.map(drop))
+        });
+        write.await.map_err(Error::internal)?
     }
 
     /// Checks the objects that the `values` of a reference column name. Returns the record of each,
@@ -133,7 +168,7 @@ impl Upload {
     /// Fences the upload unless it has committed. After `Ok`, no transaction can commit it.
     pub async fn discard(self) -> Result<()> {
         let files = self.attempted_files.lock().clone();
-        discard_upload(&self.context, self.id, files).await?;
+        discard_upload(&self.context, self.id, files, &self.store_writes).await?;
         self.is_closed.store(true, Ordering::Relaxed);
         Ok(())
     }
@@ -141,16 +176,20 @@ impl Upload {
 
 impl Drop for Upload {
     fn drop(&mut self) {
-        self.context.open_uploads.lock().remove(&self.id);
-        if *self.is_closed.get_mut() {
-            return;
-        }
-        // If this fence does not run or fails, the controller fences the upload.
-        let Ok(runtime) = tokio::runtime::Handle::try_current() else { return };
-        let files = std::mem::take(self.attempted_files.get_mut());
         let (context, upload_id) = (self.context.clone(), self.id);
+        // If this fence does not run or fails, the controller fences the upload.
+        let runtime = tokio::runtime::Handle::try_current().ok();
+        let Some(runtime) = runtime.filter(|_| !*self.is_closed.get_mut()) else {
+            context.open_uploads.lock().remove(&upload_id);
+            return;
+        };
+        let files = std::mem::take(self.attempted_files.get_mut());
+        let store_writes = self.store_writes.clone();
         runtime.spawn(async move {
-            if let Err(error) = discard_upload(&context, upload_id, files).await {
+            // The controller takes an upload's absence from this set for the end of its writes.
+            drop(store_writes.write().await);
+            context.open_uploads.lock().remove(&upload_id);
+            if let Err(error) = discard_upload(&context, upload_id, files, &store_writes).await {
                 tracing::warn!(%upload_id, %error, "cannot discard an upload");
             }
         });
@@ -169,13 +208,20 @@ fn log_full_disk(error: &Error) {
     }
 }
 
-async fn discard_upload(context: &Context, upload_id: UploadId, files: Vec<FileRef>) -> Result<()> {
-    let (has_files, is_truncated) =
-        (!files.is_empty(), files.len() > tombstone::FILES_PER_TOMBSTONE);
+async fn discard_upload(
+    context: &Context,
+    upload_id: UploadId,
+    files: Vec<FileRef>,
+    store_writes: &RwLock<AtomicBool>,
+) -> Result<()> {
+    let has_unrecorded_interruption = *store_writes.write().await.get_mut();
+    let has_unlisted_files =
+        has_unrecorded_interruption || files.len() > tombstone::FILES_PER_TOMBSTONE;
+    let has_files = !files.is_empty();
     let (ticket, catalog) = (UploadTicket::new(upload_id, files), &context.catalog);
     // Most of these uploads were committed, and a read costs the catalog less than a failed write.
     if ticket.is_open(catalog).await?
-        && ticket.fence_upload(catalog, is_truncated).await?
+        && ticket.fence_upload(context, has_unlisted_files).await?
         && has_files
         && let Err(error) = tombstone::apply_tombstones(context).await
     {

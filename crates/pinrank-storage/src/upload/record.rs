@@ -3,7 +3,7 @@
 //! An upload ID is a random nonce followed by the revision that registered it. One listing of the
 //! records therefore tells, for any file name, whether its upload was closed at that time.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use pinrank_catalog::{
     Catalog, Compare, KeyValue, Operation, Revision, Transaction, decode_value,
@@ -12,6 +12,7 @@ use pinrank_catalog::{
 use pinrank_core::{FileRef, NodeId, Result, UploadId};
 use serde::{Deserialize, Serialize};
 
+use super::InterruptedUpload;
 use super::confirm::ReplicatedFiles;
 use crate::context::Context;
 use crate::pending::PendingDeletion;
@@ -92,7 +93,7 @@ pub(super) async fn register_upload(context: &Context) -> Result<UploadId> {
 
 /// The uploads that were open at one catalog revision.
 pub(crate) struct UploadListing {
-    revision: Revision,
+    pub revision: Revision,
     pub records: HashMap<UploadId, UploadRecord>,
 }
 
@@ -109,6 +110,24 @@ impl UploadListing {
     /// Returns whether the upload was committed or fenced before this listing.
     pub fn is_closed(&self, upload_id: UploadId) -> bool {
         get_start_revision(upload_id) <= self.revision && !self.records.contains_key(&upload_id)
+    }
+
+    pub fn to_open_uploads(&self) -> OpenUploads {
+        OpenUploads { revision: self.revision, upload_ids: self.records.keys().copied().collect() }
+    }
+}
+
+/// The part of an [`UploadListing`] that workers receive.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct OpenUploads {
+    pub revision: Revision,
+    upload_ids: BTreeSet<UploadId>,
+}
+
+impl OpenUploads {
+    /// Like [`UploadListing::is_closed`].
+    pub fn is_closed(&self, upload_id: UploadId) -> bool {
+        get_start_revision(upload_id) <= self.revision && !self.upload_ids.contains(&upload_id)
     }
 }
 
@@ -132,9 +151,10 @@ impl FencedUpload {
     }
 
     /// Replaces the record with a request to delete the files that followed the fence.
-    pub async fn remove_record(&self, catalog: &Catalog) -> Result<()> {
-        let operations = [Operation::delete(self.get_key()), create_orphan_record(self.upload_id)];
-        catalog.transact_idempotent(Transaction::new([], operations)).await.map(drop)
+    pub async fn remove_record(&self, context: &Context) -> Result<()> {
+        let mut operations = create_abandonment_records(context, self.upload_id);
+        operations.push(Operation::delete(self.get_key()));
+        context.catalog.transact_idempotent(Transaction::new([], operations)).await.map(drop)
     }
 
     fn get_key(&self) -> String {
@@ -143,21 +163,30 @@ impl FencedUpload {
 }
 
 /// Closes the uploads of a node whose process has terminated, and returns whether it had any.
-pub(crate) async fn close_uploads(catalog: &Catalog, owner: NodeId) -> Result<bool> {
+pub(crate) async fn close_uploads(context: &Context, owner: NodeId) -> Result<bool> {
+    let catalog = &context.catalog;
     let mut open_uploads = UploadListing::read(catalog).await?.records;
     open_uploads.retain(|_, record| record.owner == owner);
     for &upload_id in open_uploads.keys() {
-        UploadTicket::new(upload_id, Vec::new()).fence_upload(catalog, true).await?;
+        UploadTicket::new(upload_id, Vec::new()).fence_upload(context, true).await?;
     }
     let mut fenced_uploads = FencedUpload::list_records(catalog).await?;
     fenced_uploads.retain(|upload| upload.owner == owner);
     for upload in &fenced_uploads {
-        upload.remove_record(catalog).await?;
+        upload.remove_record(context).await?;
     }
     Ok(!open_uploads.is_empty() || !fenced_uploads.is_empty())
 }
 
-fn create_orphan_record(upload_id: UploadId) -> Operation {
+/// Returns the records for an upload whose files are unknown, and whose requests may be in flight.
+fn create_abandonment_records(context: &Context, upload_id: UploadId) -> Vec<Operation> {
+    let mut operations = vec![create_orphan_record(upload_id)];
+    operations
+        .extend(context.get_bucket_versions().map(|_| InterruptedUpload::create_record(upload_id)));
+    operations
+}
+
+pub(super) fn create_orphan_record(upload_id: UploadId) -> Operation {
     let cause = format!("the files of abandoned upload {upload_id} are not deleted yet");
     PendingDeletion::Orphans.create_record(&cause)
 }
@@ -210,14 +239,14 @@ impl UploadTicket {
     /// `has_unlisted_files` is whether the upload may have files that are not in this ticket.
     pub(crate) async fn fence_upload(
         &self,
-        catalog: &Catalog,
+        context: &Context,
         has_unlisted_files: bool,
     ) -> Result<bool> {
         let mut transaction = Transaction::new(self.compares(), self.operations());
-        transaction
-            .success
-            .extend(has_unlisted_files.then(|| create_orphan_record(self.upload_id)));
-        Ok(catalog.transact_idempotent(transaction).await?.succeeded)
+        if has_unlisted_files {
+            transaction.success.extend(create_abandonment_records(context, self.upload_id));
+        }
+        Ok(context.catalog.transact_idempotent(transaction).await?.succeeded)
     }
 }
 

@@ -184,6 +184,10 @@ impl ReplicatedWrite<'_> {
         };
         tracing::debug!(%node_id, %error, "a replica write failed");
         self.progress_times.lock().retain(|(file_id, _), _| *file_id != file.id);
+        if error.code == ErrorCode::Conflict {
+            // The upload is fenced, so no other group can help.
+            return Err(AttemptFailure::Other(Error::unavailable(error.message)));
+        }
         self.failures.lock().insert(node_id, error.with_context(format_args!("worker {node_id}")));
         Err(AttemptFailure::MemberFailed)
     }

@@ -9,7 +9,7 @@ use pinrank_core::{FileId, FileRef, GroupId, Result, compute_checksum};
 
 use super::Worker;
 use crate::context::Context;
-use crate::disk::{Disk, WritePurpose};
+use crate::disk::{Disk, IncomingFile, WritePurpose};
 use crate::store::Store;
 
 /// Files used within this many maintenance intervals are not evicted. A working set that exceeds
@@ -28,6 +28,10 @@ struct Downloads {
 }
 
 pub(super) async fn fill_cache(context: &Context, worker: &Worker, store: &Store) {
+    let (disk, capacity_bytes) = (worker.disk.clone(), context.config.cache_bytes);
+    if let Err(error) = run_blocking(move || evict_excess_files(&disk, capacity_bytes)).await {
+        tracing::warn!(%error, "cannot shrink the cache");
+    }
     let downloads = Downloads::default();
     let start_downloads = |_| download_files(context, worker, store, &downloads);
     join_all((0..CONCURRENT_DOWNLOAD_COUNT).map(start_downloads)).await;
@@ -75,11 +79,28 @@ async fn cache_file(
     let bytes = store.read_range(id, 0, length as usize).await?;
     let Some(_space) = reserve_space().await? else { return Ok(false) };
     let disk = worker.disk.clone();
-    run_blocking(move || {
+    let (mut incoming_file, bytes) = run_blocking(move || {
         let file = FileRef { id, group, length, checksum: compute_checksum(&bytes) };
-        disk.write_file(file, &bytes, WritePurpose::Cache).map(|()| true)
+        Ok((IncomingFile::create(&disk, file, WritePurpose::Cache)?, bytes))
+    })
+    .await?;
+    // This worker may have missed the file's tombstone. A deletion from now on finds the copy.
+    store.get_length(id).await?;
+    run_blocking(move || {
+        incoming_file.append_buffers(&[&bytes])?;
+        incoming_file.publish_file().map(|()| true)
     })
     .await
+}
+
+/// Shrinks a cache that an earlier process with a higher limit has filled.
+fn evict_excess_files(disk: &Disk, capacity_bytes: u64) -> Result<()> {
+    let (mut byte_count, mut evicted_ids) = (0, Vec::new());
+    for file in disk.list_files() {
+        byte_count += file.length;
+        evicted_ids.extend((byte_count > capacity_bytes).then_some(file.id));
+    }
+    disk.remove_files(&evicted_ids)
 }
 
 /// Evicts the shortest prefix of `candidates` that leaves space for `length` bytes, if any does.

@@ -4,12 +4,11 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use pinrank_core::blocking::run_blocking;
 use pinrank_core::{Error, FileId, GroupId, Result};
 
 use super::Worker;
 use crate::context::Context;
-use crate::disk::OpenFile;
+use crate::disk::{OpenFile, ReadThreads};
 use crate::store::Store;
 
 /// A pack that this worker can serve. Hold it only for one request: an open file keeps the bytes
@@ -22,7 +21,7 @@ pub struct LocalFile {
 
 #[derive(Clone)]
 enum Source {
-    File(Arc<OpenFile>),
+    File(Arc<OpenFile>, ReadThreads),
     Store(Store),
 }
 
@@ -38,7 +37,11 @@ impl LocalFile {
             worker.cache_queue.offer_item((file_id, group));
         }
         let source = match &store.directory {
-            Some(directory) => Source::File(directory.open_file(file_id).await?),
+            Some(directory) => {
+                let file = directory.open_file(file_id).await;
+                let file = file.inspect_err(|_| store.report_damage(file_id, 0, Vec::new()))?;
+                Source::File(file, directory.read_threads.clone())
+            }
             None => Source::Store(store.clone()),
         };
         Ok(Self { file_id, source })
@@ -50,24 +53,24 @@ impl LocalFile {
             worker.schedule_verification(file_id);
             None
         });
-        Some(Self { file_id, source: Source::File(file?) })
+        Some(Self { file_id, source: Source::File(file?, worker.disk.read_threads.clone()) })
     }
 
     /// Returns the open file for `sendfile`, or `None` if the pack is only in the object store.
     pub fn as_file(&self) -> Option<&Arc<OpenFile>> {
         match &self.source {
-            Source::File(file) => Some(file),
+            Source::File(file, _) => Some(file),
             Source::Store(_) => None,
         }
     }
 
     /// Reads exactly `length` bytes at `offset`, without verifying them.
     pub async fn read_range(&self, offset: u64, length: usize) -> Result<Bytes> {
-        let file = match &self.source {
-            Source::File(file) => file.clone(),
+        let (file, threads) = match &self.source {
+            Source::File(file, threads) => (file.clone(), threads),
             Source::Store(store) => return store.read_range(self.file_id, offset, length).await,
         };
-        let outcome = run_blocking(move || {
+        let outcome = threads.run_blocking(move || {
             let mut bytes = vec![0; length];
             Ok(file.read_exact_at(&mut bytes, offset).map(|()| bytes.into()))
         });

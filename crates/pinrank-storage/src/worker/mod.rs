@@ -14,14 +14,14 @@ use std::time::Duration;
 pub use local_file::LocalFile;
 use parking_lot::Mutex;
 use pinrank_core::blocking::run_blocking;
-use pinrank_core::{FileId, FileRef, GroupId, Result};
+use pinrank_core::{Error, FileId, FileRef, GroupId, Result};
 pub(crate) use replica::IncomingReplica;
 pub(crate) use service::{add_routes, check_node_id};
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, sleep_until};
 
 use crate::context::Context;
-use crate::disk::Disk;
+use crate::disk::{Disk, ThreadLimit};
 use crate::{StorageConfig, StoreLocation, controller};
 
 /// These limits bound a worker's buffers at 64 MiB for writes and 64 MiB for reads.
@@ -36,16 +36,19 @@ const MAX_QUEUE_LENGTH: usize = 256;
 
 pub(crate) struct Worker {
     pub disk: Arc<Disk>,
-    stream_permits: Semaphore,
+    stream_permits: Arc<Semaphore>,
     small_write_permits: Arc<Semaphore>,
     read_permits: Semaphore,
-    /// Serializes reconciliations, so that none reports a file that another is about to delete.
+    inspection_threads: ThreadLimit<32>,
+    /// Keeps a reconciliation from reporting a file that a release is about to delete.
     reconcile_lock: Mutex<()>,
     repair_queue: WorkQueue<FileRef>,
+    /// The `repair_sources` of the last reconciliation.
+    repair_sources: Mutex<Vec<(GroupId, String)>>,
     verification_queue: WorkQueue<FileId>,
     cache_queue: WorkQueue<(FileId, GroupId)>,
     /// Notified when the controller's view of this disk is out of date.
-    disk_changed: Notify,
+    pub disk_changed: Notify,
 }
 
 impl Worker {
@@ -63,11 +66,13 @@ impl Worker {
                 .await?;
         Ok(Some(Self {
             disk: Arc::new(disk),
-            stream_permits: Semaphore::new(MAX_CONCURRENT_STREAMS),
+            stream_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_STREAMS)),
             small_write_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_SMALL_WRITES)),
             read_permits: Semaphore::new(MAX_CONCURRENT_READS),
+            inspection_threads: ThreadLimit::default(),
             reconcile_lock: Mutex::new(()),
             repair_queue: WorkQueue::new(),
+            repair_sources: Mutex::default(),
             verification_queue: WorkQueue::new(),
             cache_queue: WorkQueue::new(),
             disk_changed: Notify::new(),
@@ -77,6 +82,26 @@ impl Worker {
     pub fn schedule_verification(&self, file_id: FileId) {
         self.verification_queue.offer_item(file_id);
     }
+}
+
+/// Makes sure that a node without the fetch role has no files, because no deletion would reach them.
+/// A cache is deleted. Replicas may be the only copies, so they make it fail. Blocks.
+pub(crate) fn check_former_worker(config: &StorageConfig) -> Result<()> {
+    let directory = config.data_directory.join("files");
+    if !config.store.has_worker_copies() || !directory.exists() {
+        return Ok(());
+    }
+    let disk = Disk::open(&config.data_directory, 0, 0)?;
+    let file_ids = Vec::from_iter(disk.list_files().iter().map(|file| file.id));
+    if config.store == StoreLocation::None && !file_ids.is_empty() {
+        return Err(Error::invalid_argument(format!(
+            "--roles lacks fetch, but {} has {} replicas; start the node with the fetch role, drain \
+             it, and remove the role once `pinrank status --wait-replicated` has returned",
+            directory.display(),
+            file_ids.len()
+        )));
+    }
+    disk.remove_files(&file_ids)
 }
 
 /// Runs the worker's background tasks, if this node is a worker.
@@ -115,18 +140,18 @@ async fn limit_rate(start_time: Instant, byte_count: u64, bytes_per_second: u64)
 }
 
 /// Background work, newest first. Items are hints: a lost one is offered again later.
-struct WorkQueue<T> {
+pub(crate) struct WorkQueue<T> {
     items: Mutex<Vec<T>>,
     item_added: Notify,
 }
 
 impl<T: Clone + PartialEq> WorkQueue<T> {
-    fn new() -> Self {
+    pub fn new() -> Self {
         Self { items: Mutex::default(), item_added: Notify::new() }
     }
 
     /// Adds `item` unless it is already queued or the queue is full.
-    fn offer_item(&self, item: T) {
+    pub fn offer_item(&self, item: T) {
         let mut items = self.items.lock();
         if items.len() < MAX_QUEUE_LENGTH && !items.contains(&item) {
             items.push(item);
@@ -156,7 +181,7 @@ impl<T: Clone + PartialEq> WorkQueue<T> {
         self.items.lock().pop_if(predicate)
     }
 
-    async fn take_item(&self) -> T {
+    pub async fn take_item(&self) -> T {
         loop {
             if let Some(item) = self.items.lock().pop() {
                 return item;

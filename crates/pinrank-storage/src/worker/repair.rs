@@ -4,6 +4,7 @@
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::join_all;
 use pinrank_core::blocking::run_blocking;
 use pinrank_core::{Error, FileId, FileRef, Result};
@@ -27,12 +28,14 @@ const MAX_BATCH_BYTES: u64 = 64 << 20;
 pub(super) fn reconcile_disk(
     context: &Context,
     worker: &Worker,
-    Reconcile { digests, files: expected_files, .. }: Reconcile,
+    Reconcile { digests, files: expected_files, uploads, repair_sources, .. }: Reconcile,
 ) -> Result<ReconcileReport> {
-    let guard = worker.reconcile_lock.try_lock_for(LOCK_TIMEOUT);
-    let _guard = guard.ok_or_else(|| Error::overloaded("an earlier reconciliation is running"))?;
-    if context.store.is_none() {
-        remove_former_groups(context, worker)?;
+    let _guard = lock_reconciliation(worker)?;
+    worker.disk.refuse_closed_uploads(uploads);
+    *worker.repair_sources.lock() = repair_sources;
+    if let file_count @ 1.. = worker.disk.detect_missing_files()? {
+        tracing::error!(file_count, "local files are missing");
+        metrics::CORRUPTED_FILES.inc_by(file_count as u64);
     }
     let expected_ids: HashSet<_> = expected_files.iter().map(|file| file.id).collect();
     let mut local_digests: HashMap<_, _> =
@@ -56,14 +59,25 @@ pub(super) fn reconcile_disk(
         missing_files,
         unlisted_files,
         usage: worker.disk.measure_usage()?,
+        is_writable: context.health.disk_error.lock().is_none(),
     })
 }
 
 /// Returns the IDs of the `files` that the disk has, and queues the others for repair. Fails if
-/// those do not fit, so that the caller replaces this worker. Blocks.
-pub(super) fn confirm_files(worker: &Worker, files: Vec<FileRef>) -> Result<Vec<FileId>> {
+/// it cannot store those, so that the caller replaces this worker. Blocks.
+pub(super) fn confirm_files(
+    context: &Context,
+    worker: &Worker,
+    files: Vec<FileRef>,
+) -> Result<Vec<FileId>> {
+    worker.disk.verify_directory()?;
     let (stored_files, missing_files): (Vec<_>, Vec<_>) =
         files.into_iter().partition(|file| worker.disk.confirm_file(file));
+    if !missing_files.is_empty()
+        && let Some(error) = context.health.disk_error.lock().clone()
+    {
+        return Err(error);
+    }
     if let Some(length) = missing_files.iter().map(|file| file.length).max()
         && length > worker.disk.measure_usage()?.available_bytes
     {
@@ -73,25 +87,20 @@ pub(super) fn confirm_files(worker: &Worker, files: Vec<FileRef>) -> Result<Vec<
     Ok(stored_files.iter().map(|file| file.id).collect())
 }
 
-/// Deletes the files of the groups from which the catalog has removed this worker.
-fn remove_former_groups(context: &Context, worker: &Worker) -> Result<()> {
+/// Deletes `files`, which the controller has proved unneeded. The proof is void if this worker has
+/// since joined one of their groups, because a reconciliation may have counted its copies. Blocks.
+pub(super) fn release_files(context: &Context, worker: &Worker, files: &[FileRef]) -> Result<()> {
+    let _guard = lock_reconciliation(worker)?;
     let map = context.placement.get_map();
-    let held_groups: HashSet<_> = (map.groups.iter())
-        .filter_map(|(&group_id, group)| group.has_holder(context.node_id).then_some(group_id))
-        .collect();
-    let mut files = Vec::new();
-    worker
-        .disk
-        .visit_files(|file, _| files.extend((!held_groups.contains(&file.group)).then_some(*file)));
-    // The map that decides is read after the files. A worker accepts a file only when its map has
-    // reached the sender's epoch, so that map cannot predate the worker's membership.
-    let map = context.placement.get_map();
-    let is_holder = |file: &FileRef| {
-        map.groups.get(&file.group).is_some_and(|group| group.has_holder(context.node_id))
-    };
-    let file_ids: Vec<_> =
-        files.iter().filter(|file| !is_holder(file)).map(|file| file.id).collect();
-    worker.disk.remove_files(&file_ids)
+    if let Some(file) = files.iter().find(|file| map.is_holder(context.node_id, file.group)) {
+        return Err(Error::conflict(format!("this worker holds group {}", file.group.0)));
+    }
+    worker.disk.remove_files(&Vec::from_iter(files.iter().map(|file| file.id)))
+}
+
+fn lock_reconciliation(worker: &Worker) -> Result<parking_lot::MutexGuard<'_, ()>> {
+    let guard = worker.reconcile_lock.try_lock_for(LOCK_TIMEOUT);
+    guard.ok_or_else(|| Error::overloaded("an earlier reconciliation is running"))
 }
 
 /// Copies the queued files in batches. The next reconciliation retries failures.
@@ -141,7 +150,7 @@ async fn copy_file(
     // Space is reserved first, so that a full disk causes no transfer.
     let mut incoming_file =
         run_blocking(move || IncomingFile::create(&disk, file, WritePurpose::Repair)).await?;
-    let bytes = match read::read_file(context, &file).await {
+    let bytes = match read_any_copy(context, worker, &file).await {
         Ok(bytes) => bytes,
         Err(error) => {
             reconstructor.lock().await.reconstruct_file(context, file).await?.ok_or(error)?
@@ -153,4 +162,20 @@ async fn copy_file(
     .await?;
     metrics::REPAIRED_BYTES.inc_by(file.length);
     Ok(())
+}
+
+async fn read_any_copy(context: &Context, worker: &Worker, file: &FileRef) -> Result<Bytes> {
+    let outcome = read::read_file(context, file).await;
+    if outcome.is_ok() {
+        return outcome;
+    }
+    let addresses: Vec<_> = (worker.repair_sources.lock().iter())
+        .filter(|(group_id, _)| *group_id == file.group)
+        .map(|(_, address)| address.clone())
+        .collect();
+    if addresses.is_empty() {
+        outcome
+    } else {
+        read::read_file_from(context, file, addresses).await
+    }
 }

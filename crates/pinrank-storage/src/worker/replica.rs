@@ -8,7 +8,7 @@ use pinrank_core::blocking::run_blocking;
 use pinrank_core::{Error, Result};
 use pinrank_rpc::Stream;
 use tokio::io::AsyncReadExt;
-use tokio::sync::SemaphorePermit;
+use tokio::sync::OwnedSemaphorePermit;
 
 use super::service::{check_node_id, get_worker};
 use crate::context::Context;
@@ -19,19 +19,23 @@ use crate::protocol::{WriteReplica, receive_message, send_message};
 const RECEIVE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A large file that is being written to this worker's disk. Dropping it deletes the partial file.
-pub(crate) struct IncomingReplica<'a> {
+pub(crate) struct IncomingReplica {
     file: IncomingFile,
-    permit: SemaphorePermit<'a>,
+    /// Moves into each blocking call, so that it also limits the threads that wait for a hung disk.
+    permit: OwnedSemaphorePermit,
 }
 
-impl<'a> IncomingReplica<'a> {
-    pub async fn create(context: &'a Context, request: &WriteReplica) -> Result<Self> {
+impl IncomingReplica {
+    pub async fn create(context: &Context, request: &WriteReplica) -> Result<Self> {
         admit_write(context, request).await?;
         let worker = get_worker(context)?;
-        let permit = limit_wait(worker.stream_permits.acquire()).await?.map_err(Error::internal)?;
+        let permit = limit_wait(worker.stream_permits.clone().acquire_owned())
+            .await?
+            .map_err(Error::internal)?;
         let (disk, WriteReplica { file, kind, .. }) = (worker.disk.clone(), *request);
-        let create_file = move || IncomingFile::create(&disk, file, WritePurpose::Upload(kind));
-        Ok(Self { file: run_blocking(create_file).await?, permit })
+        let purpose = WritePurpose::Upload(kind);
+        run_blocking(move || Ok(Self { file: IncomingFile::create(&disk, file, purpose)?, permit }))
+            .await
     }
 
     /// Appends `buffers`, and returns them for reuse.
@@ -40,14 +44,18 @@ impl<'a> IncomingReplica<'a> {
         buffers: Vec<B>,
     ) -> Result<(Self, Vec<B>)> {
         let Self { mut file, permit } = self;
-        let (file, buffers) =
-            run_blocking(move || file.append_buffers(&buffers).map(|()| (file, buffers))).await?;
-        Ok((Self { file, permit }, buffers))
+        run_blocking(move || {
+            file.append_buffers(&buffers).map(|()| (Self { file, permit }, buffers))
+        })
+        .await
     }
 
     pub async fn publish_file(self) -> Result<()> {
-        let file = self.file;
-        run_blocking(move || file.publish_file()).await
+        run_blocking(move || {
+            let _permit = self.permit;
+            self.file.publish_file()
+        })
+        .await
     }
 }
 

@@ -33,7 +33,7 @@ pub(super) async fn scrub_files(context: &Context, worker: &Worker) {
     }
 }
 
-/// A report alone changes nothing, because the damage may have happened in transit.
+/// A report alone changes no replica, because the damage may have happened in transit.
 pub(super) async fn verify_reported_files(context: &Context, worker: &Worker) {
     loop {
         let file_id = worker.verification_queue.take_item().await;
@@ -46,14 +46,15 @@ pub(super) async fn verify_reported_files(context: &Context, worker: &Worker) {
 
 async fn verify_file(context: &Context, worker: &Worker, file_id: FileId) {
     let disk = worker.disk.clone();
-    if run_blocking(move || Ok(disk.detect_damage(file_id))).await != Ok(true) {
+    if run_blocking(move || Ok(disk.detect_damage(file_id))).await == Ok(true) {
+        tracing::error!(%file_id, "a local file is damaged");
+        metrics::CORRUPTED_FILES.inc();
+        worker.disk_changed.notify_one();
+    }
+    if context.store.is_none() {
         return;
     }
-    tracing::error!(%file_id, "a local file is damaged");
-    metrics::CORRUPTED_FILES.inc();
-    if context.store.is_none() {
-        return worker.disk_changed.notify_one();
-    }
+    // A cached file's checksum is that of its download, which may have been damaged.
     let disk = worker.disk.clone();
     if let Err(error) = run_blocking(move || disk.remove_files(&[file_id])).await {
         tracing::warn!(%file_id, %error, "cannot evict a damaged file");

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use pinrank_core::blocking::run_blocking;
 use pinrank_core::{Error, FileId, NodeId, Result};
 use pinrank_rpc::{Role, Router};
 
@@ -11,17 +10,28 @@ use super::local_file::create_missing_error;
 use super::replica::{serve_write_stream, write_small_file};
 use super::{LocalFile, Worker, repair};
 use crate::context::Context;
+use crate::disk::DiskUsage;
 use crate::protocol::{
-    ConfirmFiles, DeleteFiles, GetUsage, MAX_READ_BYTES, ReadRange, Reconcile, ReconcileReport,
-    VerifyFile, WRITE_SERVICE,
+    ConfirmFiles, DeleteFiles, FindStoreProbe, GetUsage, MAX_READ_BYTES, ReadRange, Reconcile,
+    ReconcileReport, ReleaseFiles, VerifyFile, WRITE_SERVICE,
 };
 
 pub(crate) fn add_routes(context: &Arc<Context>, router: &mut Router) {
     context.add_route(router, delete_files);
     context.add_route(router, reconcile_disk);
     context.add_route(router, confirm_files);
-    context.add_route(router, |context, GetUsage| {
-        run_blocking(move || get_worker(&context)?.disk.measure_usage())
+    context.add_route(router, release_files);
+    context.add_route(router, |context, FindStoreProbe { node_id, nonce }| async move {
+        check_node_id(&context, node_id)?;
+        let store =
+            context.store.as_ref().ok_or_else(|| Error::unavailable("there is no store"))?;
+        store.find_probe(nonce).await
+    });
+    context.add_route(router, |context, GetUsage| async move {
+        if context.worker.is_none() {
+            return Ok(DiskUsage::default());
+        }
+        inspect_disk(context, |_, worker| worker.disk.measure_usage()).await
     });
     context.add_route(router, |context, VerifyFile(file_id)| async move {
         get_worker(&context).map(|worker| worker.schedule_verification(file_id))
@@ -68,24 +78,48 @@ async fn read_range(context: Arc<Context>, request: ReadRange<false>) -> Result<
 
 async fn delete_files(context: Arc<Context>, request: DeleteFiles) -> Result<()> {
     check_node_id(&context, request.node_id)?;
-    run_blocking(move || {
-        if let Some(directory) = context.store.as_ref().and_then(|store| store.directory.as_ref()) {
-            directory.open_files.close_files(&request.file_ids);
-            return Ok(());
-        }
-        get_worker(&context)?.disk.apply_tombstones(&request.file_ids)
-    })
-    .await
+    let threads = context.deletion_threads.clone();
+    threads
+        .run_blocking(move || {
+            if let Some(directory) =
+                context.store.as_ref().and_then(|store| store.directory.as_ref())
+            {
+                directory.open_files.close_files(&request.file_ids);
+                return Ok(());
+            }
+            // A node without the fetch role has no files.
+            context
+                .worker
+                .iter()
+                .try_for_each(|worker| worker.disk.apply_tombstones(&request.file_ids))
+        })
+        .await
 }
 
 async fn reconcile_disk(context: Arc<Context>, request: Reconcile) -> Result<ReconcileReport> {
     check_node_id(&context, request.node_id)?;
     context.placement.wait_for_epoch(request.epoch).await?;
-    run_blocking(move || repair::reconcile_disk(&context, get_worker(&context)?, request)).await
+    inspect_disk(context, |context, worker| repair::reconcile_disk(context, worker, request)).await
 }
 
 async fn confirm_files(context: Arc<Context>, request: ConfirmFiles) -> Result<Vec<FileId>> {
     check_node_id(&context, request.node_id)?;
     context.placement.wait_for_epoch(request.epoch).await?;
-    run_blocking(move || repair::confirm_files(get_worker(&context)?, request.files)).await
+    inspect_disk(context, |context, worker| repair::confirm_files(context, worker, request.files))
+        .await
+}
+
+async fn release_files(context: Arc<Context>, request: ReleaseFiles) -> Result<()> {
+    check_node_id(&context, request.node_id)?;
+    let threads = context.deletion_threads.clone();
+    let release = move || repair::release_files(&context, get_worker(&context)?, &request.files);
+    threads.run_blocking(release).await
+}
+
+async fn inspect_disk<T: Send + 'static>(
+    context: Arc<Context>,
+    inspect: impl FnOnce(&Context, &Worker) -> Result<T> + Send + 'static,
+) -> Result<T> {
+    let threads = get_worker(&context)?.inspection_threads.clone();
+    threads.run_blocking(move || inspect(&context, get_worker(&context)?)).await
 }

@@ -72,3 +72,15 @@ async fn memory_cache_loses_deleted_files_and_ends_with_its_node() {
     cluster.delete_file(files[1]).await;
     wait_until(async || cluster.list_blockers().await.is_empty()).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn running_node_restores_the_cache_record_that_a_drain_has_deleted() {
+    let (cluster, mut node, _cache, files) = start_cluster(CacheKind::Disk).await;
+    // A drain does this while the node is paused or cut off.
+    let (catalog, key) = (&cluster.table.0, format!("storage/caches/{}", node.info.id));
+    catalog.delete(&key).await.unwrap();
+    wait_until(async || catalog.get(&key).await.unwrap().is_some()).await;
+    node.kill_process().await;
+    cluster.delete_file(files[0]).await;
+    assert!(cluster.list_blockers().await.concat().contains(&node.info.id.to_string()));
+}

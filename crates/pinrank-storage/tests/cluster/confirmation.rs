@@ -42,3 +42,18 @@ async fn confirmation_fails_if_every_copy_is_lost() {
         "{error}"
     );
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn confirmation_expires_when_one_of_its_workers_goes_offline() {
+    let mut cluster = Cluster::start(4, |config, _| config.replacement_delay = Duration::MAX).await;
+    let storage = cluster.get_storage().clone();
+    let upload = storage.begin_upload().await.unwrap();
+    let file = upload.write_file(generate_bytes(10)).await.unwrap();
+    let ticket = upload.create_ticket();
+    storage.confirm_replicas(&ticket, Duration::ZERO).await.unwrap();
+    let index = cluster.find_holders(&file).pop_first().unwrap();
+    cluster.workers[index].kill_process().await;
+    cluster.wait_for_membership(&cluster.workers[index], false).await;
+    storage.confirm_replicas(&ticket, Duration::MAX).await.unwrap();
+    assert_eq!(cluster.find_holders(&file).len(), 3);
+}

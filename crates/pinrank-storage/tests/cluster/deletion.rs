@@ -195,7 +195,7 @@ async fn file_that_is_written_after_the_fence_is_a_blocker_until_it_is_deleted()
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn fenced_upload_is_a_blocker_until_its_owner_is_drained_or_has_terminated() {
+async fn fenced_upload_is_a_blocker_until_its_owner_is_drained_or_has_restarted() {
     let cluster = start_directory_cluster().await;
     for is_drained in [true, false] {
         let mut owner = cluster.create_worker();
@@ -213,6 +213,7 @@ async fn fenced_upload_is_a_blocker_until_its_owner_is_drained_or_has_terminated
             cluster.get_storage().drain_node(owner.info.id).await.unwrap();
         } else {
             drop(listener);
+            owner.start_process().await.unwrap();
         }
         wait_until(async || cluster.list_blockers().await.is_empty()).await;
         assert_eq!(cluster.get_storage().list_stored_files().await.unwrap(), []);

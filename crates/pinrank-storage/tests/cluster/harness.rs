@@ -19,8 +19,8 @@ use pinrank_core::{BlobHandle, ClusterId, FileId, FileRef, NodeId, Result, compu
 use pinrank_rpc::testing::{create_client, start_server_on};
 use pinrank_rpc::{Router, bind_listener};
 use pinrank_storage::{
-    DeletionReport, LiveFileListing, LiveFiles, ReplicationStatus, Storage, StorageConfig,
-    StoreLocation, UnreadableFile, UploadTicket,
+    DeletionReport, LiveFileListing, LiveFiles, PreparedStorage, ReplicationStatus, Storage,
+    StorageConfig, StoreLocation, UnreadableFile, UploadTicket,
 };
 use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};
@@ -207,10 +207,12 @@ async fn start_node(
 ) -> Result<(Storage, Membership)> {
     let listener = bind_listener(info.address.parse().unwrap()).unwrap();
     info.address = listener.local_addr().unwrap().to_string();
-    let membership = Membership::join(catalog.clone(), info).await?;
-    let storage =
-        Storage::start(config, cluster_id, catalog.clone(), membership.clone(), create_client())
+    let rpc_client = &create_client();
+    let prepared =
+        PreparedStorage::open(config, cluster_id, info.id, info.roles, catalog.clone(), rpc_client)
             .await?;
+    let membership = Membership::join(catalog.clone(), info).await?;
+    let storage = Storage::start_prepared(prepared, membership.clone(), create_client()).await?;
     let mut router = Router::new();
     storage.add_routes(&mut router);
     let (server, controller) = (start_server_on(listener, router), storage.clone());

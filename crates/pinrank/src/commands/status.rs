@@ -9,7 +9,7 @@ use pinrank_client::Client;
 use pinrank_core::NodeId;
 use pinrank_core::api::{CancelDrain, DrainNode, GetClusterStatus, RemoveNode};
 use serde_json::{Value, json};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::connection::CommonOptions;
 use super::output::print_result;
@@ -92,15 +92,24 @@ impl RemoveNodeCommand {
 }
 
 async fn wait_until_replicated(client: &Client) -> Result<Value> {
-    let mut interval = MIN_POLL_INTERVAL;
+    let (start_time, mut interval) = (Instant::now(), MIN_POLL_INTERVAL);
     loop {
+        let wait_duration = start_time.elapsed();
         match client.call_action(&GetClusterStatus {}).await {
-            Ok(status) if status["storage"]["is_replicated"] == true => return Ok(status),
+            Ok(status) if is_replicated(&status["storage"], wait_duration) => return Ok(status),
             Err(error) if !error.is_retryable() => return Err(error.into()),
             _ => sleep(interval).await,
         }
         interval = MAX_POLL_INTERVAL.min(interval * 2);
     }
+}
+
+/// Where a round outlasts a status call, one that began during the last `wait_duration` counts too.
+fn is_replicated(storage: &Value, wait_duration: Duration) -> bool {
+    let replication = &storage["replication"];
+    let age = replication["age_ms"].as_u64().map(Duration::from_millis);
+    storage["is_replicated"] == true
+        || replication["was_replicated"] == true && age.is_some_and(|age| age < wait_duration)
 }
 
 /// Flattens the status into scalars, a list of nodes and, without a store, a list of disks.
@@ -142,4 +151,20 @@ fn summarize_node(node: &Value, silent_state: &str) -> Value {
         "peak_memory": status["peak_resident_bytes"].as_u64().map(|bytes| ByteSize(bytes).to_string()),
         "release": status["software_version"],
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stale_round_counts_only_if_it_began_during_the_wait() {
+        for (was_replicated, age_ms, expected) in
+            [(true, 9_000, true), (true, 11_000, false), (false, 9_000, false)]
+        {
+            let replication = json!({"was_replicated": was_replicated, "age_ms": age_ms});
+            let storage = json!({"is_replicated": false, "replication": replication});
+            assert_eq!(is_replicated(&storage, Duration::from_secs(10)), expected);
+        }
+    }
 }

@@ -86,6 +86,11 @@ impl NodeIdentity {
         self.witness.failure.wait().await.clone()
     }
 
+    /// Returns the ID of the catalog's history, or `None` if no rollback was ever accepted.
+    pub fn get_history_id(&self) -> Option<u64> {
+        Some(self.witness.state.history_id).filter(|&id| id != INITIAL_HISTORY_ID)
+    }
+
     /// Returns a function that reports what this node has observed of the catalog.
     pub fn get_evidence_source(&self) -> impl Fn() -> Evidence + Send + Sync + use<> {
         let witness = self.witness.clone();

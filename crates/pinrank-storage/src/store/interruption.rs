@@ -1,0 +1,53 @@
+//! Detects the attempts of an S3 request that the server may still carry out after the call.
+//!
+//! The client repeats such an attempt by itself, so even a successful call may have left one.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use async_trait::async_trait;
+use object_store::ClientOptions;
+use object_store::client::{
+    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
+    ReqwestConnector,
+};
+
+/// A request extension that is set once an attempt has been sent and the store has not answered it.
+#[derive(Clone, Default)]
+pub(crate) struct InterruptionFlag(Arc<AtomicBool>);
+
+impl InterruptionFlag {
+    pub fn is_set(&self) -> bool {
+        self.0.load(Ordering::SeqCst)
+    }
+}
+
+/// Creates clients that set the [`InterruptionFlag`] of their requests.
+#[derive(Debug)]
+pub(super) struct ObservingConnector;
+
+impl HttpConnector for ObservingConnector {
+    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
+        Ok(HttpClient::new(ObservingService(ReqwestConnector::default().connect(options)?)))
+    }
+}
+
+#[derive(Debug)]
+struct ObservingService(HttpClient);
+
+#[async_trait]
+impl HttpService for ObservingService {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let flag = request.extensions().get::<InterruptionFlag>().cloned();
+        let outcome = self.0.execute(request).await;
+        let is_interrupted = match &outcome {
+            // A gateway sends these when it has no reply of the store.
+            Ok(response) => matches!(response.status().as_u16(), 502 | 504),
+            Err(error) => error.kind() != HttpErrorKind::Connect,
+        };
+        if let Some(flag) = flag {
+            flag.0.fetch_or(is_interrupted, Ordering::SeqCst);
+        }
+        outcome
+    }
+}

@@ -1,0 +1,169 @@
+//! Directories that are replaced, emptied or copied while their nodes run.
+
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use pinrank_core::{ErrorCode, FileId, Result};
+use pinrank_storage::{CacheKind, FileCache, StoreLocation};
+
+use crate::harness::{Cluster, generate_bytes, wait_until};
+
+/// Replaces the directory at `path` with one that has only an empty `files`, as an unmount may.
+/// Returns the new path of the original.
+fn unmount_directory(path: &Path) -> PathBuf {
+    let original = path.with_extension("unmounted");
+    std::fs::rename(path, &original).unwrap();
+    std::fs::create_dir_all(path.join("files")).unwrap();
+    original
+}
+
+async fn start_store_cluster() -> (Cluster, PathBuf) {
+    let cluster = Cluster::start(0, |config, directory| {
+        config.store = StoreLocation::Directory(directory.join("store"))
+    })
+    .await;
+    let path = cluster.directory.path().join("store");
+    (cluster, path)
+}
+
+/// Copies a store that has no files.
+fn copy_store(path: &Path) -> StoreLocation {
+    let copy = path.with_extension("copy");
+    std::fs::create_dir_all(copy.join("files")).unwrap();
+    std::fs::copy(path.join("pinrank-store.json"), copy.join("pinrank-store.json")).unwrap();
+    StoreLocation::Directory(copy)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn removed_files_are_not_counted_without_scrubbing() {
+    let cluster = Cluster::start_replicated(2, 2).await;
+    let files = cluster.commit_files(1..20).await;
+    cluster.wait_for_copies(&files, 2).await;
+    cluster.workers[0].list_paths().iter().for_each(|path| std::fs::remove_file(path).unwrap());
+    wait_until(async || cluster.get_storage().get_status().await.unwrap().is_replicated).await;
+    assert!(files.iter().all(|file| cluster.find_holders(file).len() == 2));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn unmounted_disk_takes_no_file_and_confirms_no_deletion() {
+    let mut cluster = Cluster::start_replicated(2, 2).await;
+    let files = cluster.commit_files([10, 20]).await;
+    let path = cluster.workers[0].config.data_directory.clone();
+    let original = unmount_directory(&path);
+    assert_eq!(cluster.delete_file(files[0]).await.offline_nodes.len(), 1);
+    assert!(!cluster.get_storage().get_status().await.unwrap().is_replicated);
+    cluster.add_worker().await;
+    for file in cluster.commit_files(1..20).await {
+        assert_eq!(cluster.find_holders(&file), [1, 2].into());
+    }
+
+    cluster.workers[0].kill_process().await;
+    std::fs::remove_dir_all(&path).unwrap();
+    std::fs::rename(original, path).unwrap();
+    cluster.workers[0].start_process().await.unwrap();
+    wait_until(async || cluster.list_blockers().await.is_empty()).await;
+    assert_eq!(cluster.workers[0].find_path(files[0].id), None);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn running_worker_with_a_failed_disk_is_replaced() {
+    let cluster = Cluster::start(3, |config, _| {
+        config.replica_count = Some(2);
+        config.replacement_delay = Duration::from_millis(200);
+    })
+    .await;
+    let files = cluster.commit_files(1..30).await;
+    let path = &cluster.workers[0].config.data_directory;
+    std::fs::rename(path, path.with_extension("failed")).unwrap();
+    cluster.wait_for_copies(&files, 2).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn unmounted_store_takes_no_file_and_confirms_no_deletion() {
+    let (cluster, path) = start_store_cluster().await;
+    let (storage, file) = (cluster.get_storage(), cluster.commit_files([10]).await[0]);
+    let original = unmount_directory(&path);
+    let upload = storage.begin_upload().await.unwrap();
+    let error = upload.write_file(generate_bytes(20)).await.unwrap_err();
+    assert!(error.code == ErrorCode::Unavailable && error.message.contains("mounted"), "{error}");
+    drop(upload);
+    cluster.table.delete_file(storage, file).await.unwrap_err();
+
+    std::fs::remove_dir(path.join("files")).unwrap();
+    std::fs::rename(original, path).unwrap();
+    wait_until(async || cluster.list_blockers().await.is_empty()).await;
+    assert_eq!(storage.list_stored_files().await.unwrap(), []);
+    cluster.assert_readable(&cluster.commit_files([30]).await).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn copy_of_the_store_is_refused_while_another_node_runs() {
+    let (cluster, path) = start_store_cluster().await;
+    let mut worker = cluster.create_worker();
+    worker.config.store = copy_store(&path);
+    let error = worker.start_process().await.unwrap_err();
+    assert!(
+        error.code == ErrorCode::InvalidArgument && error.message.contains("a copy"),
+        "{error}"
+    );
+
+    let link = path.with_extension("link");
+    std::os::unix::fs::symlink(&path, &link).unwrap();
+    worker.config.store = StoreLocation::Directory(link);
+    worker.start_process().await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn node_that_started_unverified_on_a_copy_of_the_store_writes_nothing() {
+    let (cluster, path) = start_store_cluster().await;
+    let mut worker = cluster.create_worker();
+    worker.config.store = copy_store(&path);
+    let pause = cluster.coordinator.pause_process();
+    worker.start_process().await.unwrap();
+    drop(pause);
+    let error = worker.get_storage().begin_upload().await.err().expect("the upload began");
+    assert!(error.message.contains("a copy"), "{error}");
+}
+
+/// A cache on a hung disk: its removals return only once the sender is dropped.
+struct HungCache(Mutex<mpsc::Receiver<()>>);
+
+impl FileCache for HungCache {
+    fn list_files(&self) -> Vec<FileId> {
+        Vec::new()
+    }
+
+    fn remove_files(&self, _: &[FileId]) -> Result<()> {
+        self.0.lock().iter().for_each(drop);
+        Ok(())
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn hung_cache_on_the_controller_stops_neither_deletion_nor_repair() {
+    let mut cluster = Cluster::start_replicated(3, 2).await;
+    let files = cluster.commit_files(1..20).await;
+    let (_sender, receiver) = mpsc::channel();
+    let cache: Arc<dyn FileCache> = Arc::new(HungCache(Mutex::new(receiver)));
+    let storage = cluster.get_storage().clone();
+    storage.register_cache(Arc::downgrade(&cache), CacheKind::Disk).await.unwrap();
+    let deletion = tokio::time::timeout(Duration::from_secs(60), cluster.delete_file(files[0]));
+    deletion.await.expect("the deletion hangs");
+
+    cluster.workers[1].kill_process().await;
+    cluster.wait_for_membership(&cluster.workers[1], false).await;
+    storage.drain_node(cluster.workers[1].info.id).await.unwrap();
+    wait_until(async || files[1..].iter().all(|file| cluster.find_holders(file).len() == 2)).await;
+    assert!(cluster.list_blockers().await.concat().contains("caches"));
+
+    // Each round waits for the cache, and so outlasts a status call.
+    let start_time = Instant::now();
+    wait_until(async || {
+        let wait_duration = start_time.elapsed();
+        let status = storage.get_status().await.unwrap().replication.unwrap_or_default();
+        status.was_replicated && Duration::from_millis(status.age_ms) < wait_duration
+    })
+    .await;
+}

@@ -1,0 +1,214 @@
+"""The state, the starts and the erasures of a cluster whose disks or store have faults."""
+
+import re
+import resource
+import shutil
+import subprocess
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+
+import pinrank
+from support.cluster import BINARY_PATH, Cluster, find_files, wait_until
+from support.data import create_table, generate_photos
+from support.s3 import S3
+
+PHOTOS = generate_photos(20, blob_bytes=20_000)
+IMAGE = PHOTOS["image"][0].as_py()
+PHOTO_ID = PHOTOS["id"][0].as_py()
+
+needs_minio = pytest.mark.skipif(not shutil.which("minio"), reason="minio is not on PATH")
+
+
+@pytest.fixture
+def s3(tmp_path, monkeypatch):
+    with S3(tmp_path) as server:
+        server.call("PUT", "/archive")
+        for name, value in server.get_environment().items():
+            monkeypatch.setenv(name, value)
+        yield server
+
+
+def list_causes(client):
+    return {problem["cause"] for problem in client.get_status()["problems"]}
+
+
+def get_node_id(cluster, index):
+    nodes = cluster.connect_client().get_status()["nodes"]
+    return next(node["id"] for node in nodes if cluster.urls[index].endswith(node["address"]))
+
+
+def wait_until_replicated(cluster):
+    command = [BINARY_PATH, "status", "--wait-replicated", "--timeout-seconds=60"]
+    subprocess.run([*command, f"--cluster={cluster.data_directory}"], check=True)
+
+
+def read_image(table):
+    return table.get([PHOTO_ID], columns=["image"]).to_arrow()["image"][0].as_py()
+
+
+def test_failed_disk_is_reported_and_its_drain_finishes(tmp_path):
+    with Cluster(tmp_path, "--store=none", "--replicas=2") as cluster:
+        client, node_id = cluster.connect_client(), get_node_id(cluster, 2)
+        create_table(client, "photos", PHOTOS)
+        Path(cluster.nodes[2]["data_dir"]).rename(tmp_path / "unmounted")
+        wait_until(lambda: "disk_failed" in list_causes(client))
+        client.drain_node(node_id)
+        wait_until_replicated(cluster)
+
+
+@pytest.mark.skipif(not hasattr(resource, "prlimit"), reason="it needs Linux")
+def test_rebuild_avoids_a_read_only_disk(tmp_path):
+    options = ["--store=none", "--replicas=2", "--replace-after-seconds=3600"]
+    with Cluster(tmp_path, *options, node_count=4) as cluster:
+        client, node_id = cluster.connect_client(), get_node_id(cluster, 2)
+        table = create_table(client, "photos", PHOTOS)
+        for first_id in range(100, 130):
+            table.upsert(generate_photos(1, first_id))
+        cluster.kill_node(3)
+        # The node inherits that SIGXFSZ is ignored, so the limit makes its writes fail.
+        command = cluster.nodes[3]["command"]
+        process = subprocess.Popen(command, stderr=subprocess.DEVNULL, restore_signals=False)
+        cluster.restarted_nodes.append(process)
+        wait_until_replicated(cluster)
+        resource.prlimit(process.pid, resource.RLIMIT_FSIZE, (0, 0))
+        cluster.kill_node(2)
+        client.drain_node(node_id)
+        wait_until_replicated(cluster)
+        wait_until(lambda: "disk_failed" in list_causes(client))
+
+
+def test_drained_worker_does_not_count_as_writable(tmp_path):
+    with Cluster(tmp_path, "--store=none", "--replicas=2") as cluster:
+        client = cluster.connect_client()
+
+        def get_tolerance():
+            replication = client.get_status()["storage"]["replication"]
+            return replication and replication.get("write_fault_tolerance")
+
+        node_id = get_node_id(cluster, 2)
+        client.drain_node(node_id)
+        cluster.kill_node(1)
+        wait_until(lambda: "too_few_nodes" in list_causes(client))
+        cluster.start_node(1)
+        wait_until(lambda: not list_causes(client) and get_tolerance() == 0)
+        client.cancel_drain(node_id)
+        wait_until(lambda: get_tolerance() == 1)
+
+
+def test_unmounted_store_is_reported_and_gets_no_directory(tmp_path):
+    with Cluster(tmp_path, node_count=2) as cluster:
+        client, store = cluster.connect_client(), tmp_path / "store"
+        original = store.rename(tmp_path / "unmounted")
+        store.mkdir(exist_ok=True)
+        cluster.kill_node(1)
+        assert subprocess.run(cluster.nodes[1]["command"], timeout=60, check=False).returncode
+        assert not (store / "files").exists()
+        wait_until(lambda: "store_unavailable" in list_causes(client))
+        shutil.copytree(original, store, dirs_exist_ok=True)
+        wait_until(lambda: list_causes(client) == {"node_down"})
+
+
+def test_damaged_file_in_the_store_is_reported_until_it_is_restored(tmp_path):
+    with Cluster(tmp_path, node_count=1) as cluster:
+        client = cluster.connect_client()
+        table = create_table(client, "photos", PHOTOS)
+        (path,) = find_files([tmp_path / "store"], IMAGE)
+        content = path.read_bytes()
+        path.write_bytes(content.replace(IMAGE, bytes(len(IMAGE))))
+        with pytest.raises(pinrank.DataCorruptedError):
+            read_image(table)
+        wait_until(lambda: list_causes(client) == {"store_corruption"})
+        path.write_bytes(content)
+        wait_until(lambda: not list_causes(client))
+        assert read_image(table) == IMAGE
+
+
+@needs_minio
+def test_bucket_outage_is_reported_until_it_ends(tmp_path, s3):
+    with Cluster(tmp_path / "cluster", "--store=s3://archive/store", node_count=1) as cluster:
+        client = cluster.connect_client()
+        table = create_table(client, "photos", PHOTOS)
+        s3.throttle_end_time = float("inf")
+        wait_until(lambda: "store_unavailable" in list_causes(client))
+        s3.throttle_end_time = 0
+        wait_until(lambda: not list_causes(client))
+        assert read_image(table) == IMAGE
+
+
+@needs_minio
+def test_damaged_download_leaves_the_cache(tmp_path, s3):
+    with Cluster(tmp_path / "cluster", "--store=s3://archive/store", node_count=1) as cluster:
+        table = create_table(cluster.connect_client(), "photos", PHOTOS)
+        paths = {path for method, path, _ in s3.requests if method == "PUT" and "/files/" in path}
+        (path,) = [path for path in paths if IMAGE in s3.call("GET", path)]
+        content = s3.call("GET", path)
+        s3.call("PUT", path, content.replace(IMAGE, IMAGE[::-1]))
+        table.get([PHOTO_ID + 1], columns=["image"]).to_arrow()
+        wait_until(lambda: find_files([cluster.data_directory], IMAGE[::-1]))
+        s3.call("PUT", path, content)
+
+        def is_readable():
+            with suppress(pinrank.DataCorruptedError):
+                return read_image(table) == IMAGE
+
+        wait_until(is_readable)
+
+
+@needs_minio
+def test_restart_with_a_lower_cache_size_shrinks_the_cache(tmp_path, s3):
+    options = ["--store=s3://archive/store", "--cache-size=1GiB"]
+    with Cluster(tmp_path / "cluster", *options, node_count=1) as cluster:
+        read_image(create_table(cluster.connect_client(), "photos", PHOTOS))
+        directory = Path(cluster.nodes[0]["data_dir"], "files")
+        wait_until(lambda: list(directory.glob("*.v1")))
+        cluster.kill_processes()
+        cluster.command[cluster.command.index(options[1])] = "--cache-size=100KiB"
+        cluster.start_processes()
+        wait_until(lambda: not find_files([directory], IMAGE))
+
+
+def test_refused_node_never_becomes_a_worker(tmp_path):
+    with Cluster(tmp_path, "--store=none", "--replicas=1", node_count=1) as cluster:
+        command = [
+            re.sub(r"^(--(?:listen|http)\S*=.*):\d+$", r"\1:0", argument)
+            .replace("node-0", "refused")
+            .replace("--replicas=1", "--replicas=2")
+            for argument in cluster.nodes[0]["command"]
+        ]
+        outcome = subprocess.run(command, capture_output=True, text=True, timeout=60, check=False)
+        assert "created with 1" in outcome.stderr
+        status = cluster.connect_client().get_status()
+        assert (len(status["nodes"]), status["state"]) == (1, "healthy")
+
+
+@pytest.mark.parametrize("options", [[], ["--store=none", "--replicas=1"]])
+def test_erasure_reaches_the_files_of_a_rolled_back_history(tmp_path, options):
+    directory = tmp_path / "cluster"
+    with Cluster(directory, *options, node_count=1) as cluster:
+
+        def stop_cluster():
+            cluster.process.terminate()
+            cluster.process.wait()
+
+        create_table(cluster.connect_client(), "photos", PHOTOS.slice(1))
+        stop_cluster()
+        shutil.copy(directory / "catalog.db", tmp_path)
+        cluster.start_processes()
+        table = cluster.connect_client().open_table("photos")
+        # The restored catalog must not reach the revision of the photo's upload during the test.
+        for number in range(300):
+            table.create_tag(f"tag{number}")
+        table.upsert(PHOTOS.slice(0, 1))
+        stop_cluster()
+
+        shutil.copy(tmp_path / "catalog.db", directory)
+        refusal = subprocess.run(cluster.command, capture_output=True, text=True, check=False)
+        messages = refusal.stderr + (directory / "node-0.log").read_text()
+        cluster.command.append(re.search(r"--accept-rollback=\d+", messages)[0])
+        cluster.start_processes()
+        table = cluster.connect_client().open_table("photos")
+        table.upsert(PHOTOS.slice(0, 1))
+        table.wait_for_erasure(table.erase([PHOTO_ID])["erasure_id"], timeout_seconds=60)
+        assert find_files([directory], IMAGE) == []
