@@ -7,6 +7,7 @@ use std::time::Duration;
 use pinrank_core::{Error, Result};
 use pinrank_index::{Hit, ScanQuery};
 use tokio::sync::oneshot;
+use tokio::time::Instant;
 
 use super::{BATCH_TIME_SLICE, MAX_INTERACTIVE_TIME_RATIO};
 use crate::search::{Priority, SearchConfig};
@@ -27,9 +28,14 @@ const MIN_LARGE_QUERY_COUNT: usize = 16;
 const ROWS_PER_HIT: usize = 750;
 /// The cost that one thread scans per second: 1.5 billion rows of 128 dimensions.
 const NOMINAL_THREAD_RATE: f64 = 1.5e9 * 128.0;
-/// Smaller passes are limited by memory bandwidth or overhead, and do not show the scan rate.
+/// Smaller passes are limited by memory bandwidth or overhead, and show only a lower bound on the rate.
 const MIN_MEASURED_QUERY_COUNT: usize = 16;
 const MIN_MEASURED_SECONDS: f64 = 0.002;
+/// A rate below the nominal one expires after this long without a pass. The table or the
+/// contention that caused it may be gone.
+const SLOWDOWN_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Scan codes are padded to a multiple of this many dimensions.
+const DIMENSION_ALIGNMENT: usize = 64;
 
 pub(super) struct Task {
     pub query: ScanQuery,
@@ -88,12 +94,23 @@ pub(super) struct ScanQueue {
     last_batch_index: usize,
     /// The measured scan time divided by the nominal one.
     slowdown: f64,
+    /// Passes that were taken and are not recorded yet.
+    running_pass_count: usize,
+    last_pass_end_time: Instant,
 }
 
 impl ScanQueue {
     pub fn new(config: SearchConfig) -> Self {
         let (interactive, batch) = Default::default();
-        Self { config, interactive, batch, last_batch_index: 1, slowdown: 1.0 }
+        Self {
+            config,
+            interactive,
+            batch,
+            last_batch_index: 1,
+            slowdown: 1.0,
+            running_pass_count: 0,
+            last_pass_end_time: Instant::now(),
+        }
     }
 
     /// Enqueues all of `queries`, or none if the queue of `priority` is past its budget.
@@ -102,6 +119,11 @@ impl ScanQueue {
         queries: Vec<ScanQuery>,
         priority: Priority,
     ) -> Result<Vec<oneshot::Receiver<Vec<Hit>>>> {
+        if self.running_pass_count == 0
+            && self.last_pass_end_time.elapsed() >= SLOWDOWN_IDLE_TIMEOUT
+        {
+            self.slowdown = self.slowdown.min(1.0);
+        }
         let (rate, budget) = (self.get_scan_rate(), self.config.get_max_backlog(priority));
         let queues = self.get_queues(priority);
         if queues.iter().map(TaskQueue::sum_costs).sum::<f64>() > budget.as_secs_f64() * rate {
@@ -133,6 +155,12 @@ impl ScanQueue {
     /// Removes the tasks of a pass of `priority`, possibly none. `interactive_share` is the part of
     /// the time for which a batch pass will be paused.
     pub fn take_pass(&mut self, priority: Priority, interactive_share: f64) -> Vec<Task> {
+        let tasks = self.select_tasks(priority, interactive_share);
+        self.running_pass_count += usize::from(!tasks.is_empty());
+        tasks
+    }
+
+    fn select_tasks(&mut self, priority: Priority, interactive_share: f64) -> Vec<Task> {
         let rate = self.get_scan_rate();
         if priority == Priority::Interactive {
             let max_cost = INTERACTIVE_PASS_BUDGET.as_secs_f64() * rate;
@@ -173,13 +201,20 @@ impl ScanQueue {
 
     /// Calibrates the scan rate with a finished pass.
     pub fn record_pass(&mut self, query_count: usize, cost: u64, duration: Duration) {
+        self.running_pass_count = self.running_pass_count.saturating_sub(1);
+        self.last_pass_end_time = Instant::now();
         let nominal_seconds = cost as f64 / self.get_nominal_rate();
-        let is_measurable = nominal_seconds * self.slowdown >= MIN_MEASURED_SECONDS;
-        if query_count >= MIN_MEASURED_QUERY_COUNT && is_measurable {
-            // The limit keeps a pause of the process from distorting the estimate.
-            let slowdown = (duration.as_secs_f64() / nominal_seconds).min(3.0 * self.slowdown);
-            self.slowdown += 0.2 * (slowdown - self.slowdown);
+        if nominal_seconds * self.slowdown < MIN_MEASURED_SECONDS {
+            return;
         }
+        let (min_slowdown, max_slowdown) = match query_count >= MIN_MEASURED_QUERY_COUNT {
+            // The limit keeps a pause of the process from distorting the estimate.
+            true => (0.0, 3.0 * self.slowdown),
+            // An overestimate makes every pass small, so those must be able to correct it.
+            false => (self.slowdown.min(1.0), self.slowdown),
+        };
+        let slowdown = (duration.as_secs_f64() / nominal_seconds).clamp(min_slowdown, max_slowdown);
+        self.slowdown += 0.2 * (slowdown - self.slowdown);
     }
 
     fn get_nominal_rate(&self) -> f64 {
@@ -193,7 +228,8 @@ impl ScanQueue {
 
 /// Estimates the work of one query, in rows times dimensions.
 fn estimate_scan_cost(row_count: usize, dimension: usize, k: usize) -> u64 {
-    ((row_count + ROWS_PER_HIT * k.min(row_count)) * dimension) as u64
+    ((row_count + ROWS_PER_HIT * k.min(row_count))
+        * dimension.next_multiple_of(DIMENSION_ALIGNMENT)) as u64
 }
 
 #[cfg(test)]
@@ -257,6 +293,35 @@ mod tests {
             assert_eq!(queue.take_pass(Priority::Batch, 0.0).len(), 4);
             assert_eq!(queue.take_pass(Priority::Interactive, 0.0).len(), 25);
         }
+    }
+
+    /// Returns a queue after passes that took 1,000 times their nominal time.
+    fn create_slow_queue() -> ScanQueue {
+        let mut queue = create_queue();
+        let cost = (NOMINAL_THREAD_RATE / 100.0) as u64;
+        (0..100).for_each(|_| queue.record_pass(100, cost, Duration::from_secs(10)));
+        assert!(queue.slowdown > 900.0);
+        queue
+    }
+
+    #[test]
+    fn passes_of_one_query_correct_an_overestimate() {
+        let mut queue = create_slow_queue();
+        for _ in 0..40 {
+            let _receivers = queue.push_queries(create_queries(1), Priority::Interactive).unwrap();
+            let pass = queue.take_pass(Priority::Interactive, 0.0);
+            queue.record_pass(1, pass[0].cost, Duration::from_millis(4));
+        }
+        let _receivers = queue.push_queries(create_queries(50), Priority::Interactive).unwrap();
+        assert!((200..210).contains(&queue.estimate_backlog().as_millis()));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn idle_node_discards_an_overestimate() {
+        let mut queue = create_slow_queue();
+        tokio::time::advance(Duration::from_secs(10)).await;
+        let _receivers = queue.push_queries(create_queries(50), Priority::Interactive).unwrap();
+        assert_eq!(queue.estimate_backlog().as_millis(), 25);
     }
 
     #[test]
