@@ -1,9 +1,10 @@
 //! A sample of a table's queries, to which scan structures are fitted. It affects only speed.
 //!
 //! A query can be the vector of a row that is later erased. So only aggregates of many distinct
-//! queries leave the sample, and it can drop the queries themselves. See journal/local-files.md.
+//! queries leave the sample, and it can drop the queries themselves. With the other queries, those
+//! aggregates still reveal one, so they must never be stored. See journal/local-files.md.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 use pinrank_core::Metric;
@@ -42,14 +43,6 @@ struct State {
     profile: Option<Arc<QueryProfile>>,
 }
 
-impl State {
-    /// Returns a state without queries.
-    fn from_profile(profile: Option<Arc<QueryProfile>>) -> Self {
-        let due_count = if profile.is_some() { MIN_REPLACING_QUERY_COUNT } else { 0 };
-        Self { profile, due_count, ..Self::default() }
-    }
-}
-
 impl QuerySample {
     /// Adds a query. The profile changes each time that the query count doubles, and then once in
     /// each window, which bounds how often structures are rebuilt.
@@ -77,25 +70,8 @@ impl QuerySample {
     pub fn clear_queries(&self) {
         let mut state = self.state.lock();
         let profile = state.profile.take().map(QueryProfile::into_synthetic);
-        *state = State::from_profile(profile);
-    }
-
-    /// Returns the components of synthetic queries like the recorded ones, which may be stored.
-    /// They are empty until enough queries were recorded.
-    pub fn export_profile(&self) -> Vec<f32> {
-        self.get_profile()
-            .map(|profile| profile.into_synthetic().vectors.concat())
-            .unwrap_or_default()
-    }
-
-    /// Adopts the `components` that [`Self::export_profile`] gave, unless there is a profile.
-    pub fn import_profile(&self, metric: Metric, dimension: usize, components: &[f32]) {
-        let vectors = Vec::from_iter(components.chunks_exact(dimension).map(Arc::from));
-        let mut state = self.state.lock();
-        if state.profile.is_none() && !vectors.is_empty() {
-            let profile = QueryProfile { is_synthetic: true, ..QueryProfile::new(metric, vectors) };
-            *state = State::from_profile(Some(Arc::new(profile)));
-        }
+        let due_count = if profile.is_some() { MIN_REPLACING_QUERY_COUNT } else { 0 };
+        *state = State { profile, due_count, ..State::default() };
     }
 
     /// Returns `None` until enough queries were recorded.
@@ -112,8 +88,6 @@ pub(crate) struct QueryProfile {
     variance: f64,
     /// Whether none of `vectors` is a real query.
     is_synthetic: bool,
-    /// There is only one, because many sums of the same queries would tell more about each.
-    synthetic: OnceLock<Arc<Self>>,
 }
 
 impl QueryProfile {
@@ -129,18 +103,18 @@ impl QueryProfile {
         }
         let variance = mean_square - mean.iter().map(|value| value * value).sum::<f64>();
         let (mean, variance) = (mean.into(), variance.max(0.0));
-        Self { vectors, mean, variance, is_synthetic: false, synthetic: OnceLock::new() }
+        Self { vectors, mean, variance, is_synthetic: false }
     }
 
     fn into_synthetic(self: Arc<Self>) -> Arc<Self> {
         match self.is_synthetic {
             true => self,
-            false => self.synthetic.get_or_init(|| Arc::new(self.synthesize_queries())).clone(),
+            false => Arc::new(self.synthesize_queries()),
         }
     }
 
     /// Returns this profile with queries that each add the deviations of several real ones to
-    /// their mean. The choices and signs are random and not kept, so the sums cannot be undone.
+    /// their mean. The choices and signs are random and not kept.
     fn synthesize_queries(&self) -> Self {
         let (count, mut random) = (self.vectors.len(), rand::rng());
         let sum_component =
@@ -159,7 +133,7 @@ impl QueryProfile {
         };
         let vectors = (0..count).map(synthesize_query).collect();
         let (mean, variance) = (self.mean.clone(), self.variance);
-        Self { vectors, mean, variance, is_synthetic: true, synthetic: OnceLock::new() }
+        Self { vectors, mean, variance, is_synthetic: true }
     }
 
     /// Returns whether structures that were fitted to queries with this `mean` suit these too.
@@ -189,21 +163,6 @@ mod tests {
         let synthetic = QueryProfile::new(Metric::L2, vectors);
         assert!(synthetic.has_similar_mean(&real.mean));
         assert!((0.5..2.0).contains(&(synthetic.variance / real.variance)));
-    }
-
-    #[test]
-    fn imported_profile_has_no_real_query_and_outlasts_a_first_batch() {
-        let (sample, restarted) = (QuerySample::default(), QuerySample::default());
-        let queries = Vec::from_iter((0..1000).map(|index| [index as f32, (index as f32).sin()]));
-        queries.iter().for_each(|query| sample.record_query(Metric::L2, query));
-        let components = sample.export_profile();
-        assert!(components.as_chunks().0.iter().all(|vector| !queries.contains(vector)));
-        assert_eq!(components, sample.export_profile());
-
-        restarted.import_profile(Metric::L2, 2, &components);
-        (0..1000).for_each(|index| restarted.record_query(Metric::L2, &[-9000.0, index as f32]));
-        let mean = &sample.get_profile().unwrap().mean;
-        assert!(restarted.get_profile().unwrap().has_similar_mean(mean));
     }
 
     #[test]

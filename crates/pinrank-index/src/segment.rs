@@ -30,6 +30,7 @@ pub struct SegmentIndex {
     pub(crate) prefilter: Option<Arc<Prefilter>>,
     /// The mean of the queries to which the structures were fitted, or `None` before optimization.
     pub(crate) query_mean: Option<Arc<[f64]>>,
+    pub(crate) is_fitted_to_queries: bool,
     pub(crate) query_sample: Option<Arc<QuerySample>>,
 }
 
@@ -59,6 +60,7 @@ impl SegmentIndex {
             codes,
             prefilter: None,
             query_mean: None,
+            is_fitted_to_queries: false,
             query_sample: None,
         }
     }
@@ -102,10 +104,22 @@ impl SegmentIndex {
         let codes = self.codes.as_ref().filter(|_| self.needs_optimization())?;
         let vectors = self.vectors.read_components(self.row_count(), self.dimension).ok()?;
         let index = self.clone().with_vector_source(VectorSource::Memory(vectors));
-        let Optimization { codes, prefilter, query_mean } =
+        let Optimization { codes, prefilter, query_mean, is_fitted_to_queries } =
             optimize_structures(&index, codes, self.get_query_profile().as_deref());
         let (prefilter, query_mean) = (prefilter.map(Arc::new), Some(query_mean));
-        Some(Self { codes: Some(codes), prefilter, query_mean, ..self.clone() })
+        Some(Self {
+            codes: Some(codes),
+            prefilter,
+            query_mean,
+            is_fitted_to_queries,
+            ..self.clone()
+        })
+    }
+
+    /// Returns whether [`Self::optimize`] derived the structures from sampled queries too. They can
+    /// then reveal a query.
+    pub fn is_fitted_to_queries(&self) -> bool {
+        self.is_fitted_to_queries
     }
 
     /// Returns the number of rows.

@@ -28,10 +28,12 @@ pub struct Optimization {
     pub prefilter: Option<Prefilter>,
     /// The mean of the queries to which they were fitted.
     pub query_mean: Arc<[f64]>,
+    /// False if the rows stood in for the queries.
+    pub is_fitted_to_queries: bool,
 }
 
 /// Returns the structures with the lowest estimated cost for queries like those of `profile`, or
-/// like the rows if there is none. `codes` are those of `index`.
+/// like the rows if there is none or it resembles them. `codes` are those of `index`.
 pub fn optimize_structures(
     index: &SegmentIndex,
     codes: &Arc<RowCodes>,
@@ -42,14 +44,20 @@ pub fn optimize_structures(
         .map(Arc::from)
         .collect();
     let row_profile = QueryProfile::new(metric, rows);
+    let profile = profile.filter(|profile| !profile.has_similar_mean(&row_profile.mean));
+    let axis = profile.map(|profile| &*profile.mean);
     let profile = profile.unwrap_or(&row_profile);
-    let axis = (!profile.has_similar_mean(&row_profile.mean)).then_some(&*profile.mean);
     let codes = match (axis, &index.query_mean) {
         (None, None) => codes.clone(),
         _ => Arc::new(RowCodes::build(metric, dimension, index.vectors.components(), axis)),
     };
     let (codes, prefilter) = build_prefilter(index, codes, &profile.vectors, axis);
-    Optimization { codes, prefilter, query_mean: profile.mean.clone() }
+    Optimization {
+        codes,
+        prefilter,
+        query_mean: profile.mean.clone(),
+        is_fitted_to_queries: axis.is_some(),
+    }
 }
 
 /// Returns the prefilter with the lowest estimated cost if one pays, and `codes` in its order.

@@ -69,9 +69,7 @@ impl LoadedSegment {
         rows: SegmentRows,
     ) -> Result<Self> {
         let (vectors, ids) = (get_vector_source(&schema, &rows), id_index.ids());
-        let read_index = |files| {
-            read_index_file(files, &schema, vectors.clone(), ids.clone(), &usage.query_sample)
-        };
+        let read_index = |files| read_index_file(files, &schema, vectors.clone(), ids.clone());
         let index = match files.as_deref().and_then(read_index) {
             Some(index) => index,
             None => {
@@ -183,9 +181,9 @@ impl LoadedSegment {
         self.filter_codes.reorder_rows(&optimized);
         self.replace_state(None, Some(optimized));
         self.is_indexed.store(true, Ordering::Relaxed);
-        self.files.as_ref().map_or(Ok(()), |files| {
-            write_index_file(files, &self.schema, &self.get_index(), &self.usage.query_sample)
-        })
+        self.files
+            .as_ref()
+            .map_or(Ok(()), |files| write_index_file(files, &self.schema, &self.get_index()))
     }
 
     fn replace_state(&self, rows: Option<SegmentRows>, index: Option<SegmentIndex>) {

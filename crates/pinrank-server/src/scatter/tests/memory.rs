@@ -232,3 +232,31 @@ async fn first_predicate_on_a_coded_column_reads_no_row_file() {
     }
     assert!(paths.iter().all(|path| fs::read(path).is_ok_and(|bytes| bytes.is_empty())));
 }
+
+/// A query can be the vector of a row that is erased later.
+#[tokio::test(flavor = "multi_thread")]
+async fn index_files_do_not_depend_on_queries() {
+    // Queries with an offset are unlike the rows, so the structures are fitted to them.
+    for offset in [0.0, 3.0] {
+        let (directories, mut cluster) =
+            ([(); 2].map(|()| TempDir::new().unwrap()), TestCluster::start().await);
+        let is_optimized = |node: &TestNode| {
+            let status = node.search.get_status();
+            (status.loaded_segment_count, status.optimizing_segment_count) == (2, 0)
+        };
+        let queried_node = add_node(&mut cluster, directories[0].path(), 100 << 20).await;
+        let mut table = TestTable::create_random(&cluster, &[100]).await;
+        let mut request = table.create_request(300, 1, 100);
+        request.vectors.iter_mut().flatten().for_each(|component| *component += offset);
+        table.verify_request(request).await;
+        table.append_random_segments(&[ROW_COUNT]).await;
+        wait_until(|| is_optimized(&queried_node)).await;
+        let idle_node = add_node(&mut cluster, directories[1].path(), 100 << 20).await;
+        wait_until(|| is_optimized(&idle_node)).await;
+
+        let expected = fs::read(&list_files(directories[1].path(), "index")[0]).unwrap();
+        let paths = list_files(directories[0].path(), "index");
+        assert!(paths.iter().all(|path| fs::read(path).unwrap() == expected), "offset {offset}");
+        assert_eq!(paths.len(), usize::from(offset == 0.0));
+    }
+}
