@@ -18,6 +18,8 @@ const MIN_PATCH_TIMEOUT: Duration = Duration::from_millis(20);
 const MAX_PATCH_TIMEOUT: Duration = Duration::from_secs(20);
 /// A low estimate of how fast a busy search node loads patch files.
 const PATCH_BYTES_PER_MS: u64 = 8 << 10;
+/// An update of at most this many rows may be a takedown, which must work on a full cluster.
+const MAX_UNCHECKED_ROW_COUNT: u64 = 1024;
 
 /// When preloaded segments may be published.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -68,7 +70,7 @@ pub trait Preloader: Send + Sync + 'static {
 
 impl TableWriter {
     /// Preloads the files that `change` would add to `snapshot`, except `preloaded_files`. Fails if
-    /// an upsert would not fit on the search nodes. Every other write must work on a full cluster.
+    /// its new rows would not fit on the search nodes.
     pub(super) async fn preload_change(
         &self,
         change: &Change,
@@ -103,9 +105,12 @@ impl TableWriter {
         }
         let (preloader, table_id) = (&self.context.preloader, snapshot.id.table_id);
         let schema = entry.schema.as_ref().unwrap_or(&snapshot.schema);
-        if let Mutation::Upsert(_) = mutation {
-            let retained = snapshot.list_segments();
-            preloader.check_capacity(table_id, schema, &retained, &added_segments).await?;
+        match mutation {
+            Mutation::Upsert(_) => self.check_upsert_capacity(snapshot, &added_segments).await?,
+            Mutation::Merge(_) | Mutation::Update { .. } => {
+                self.check_copy_capacity(snapshot, entry).await?
+            }
+            _ => {}
         }
         let readiness = match mutation {
             Mutation::Compact { .. } => Readiness::AllReplicas,
@@ -114,6 +119,39 @@ impl TableWriter {
         let preload = preloader.preload_segments(table_id, schema, &added_segments, readiness);
         measure_phase("preload", preload).await;
         Ok(())
+    }
+
+    /// Counts the segments of the upserts that were accepted earlier, committed or not.
+    async fn check_upsert_capacity(&self, snapshot: &Snapshot, added: &[SegmentRef]) -> Result<()> {
+        let table_id = snapshot.id.table_id;
+        let pending = self.pending_segments.get_or_create(table_id);
+        let _guard = pending.capacity_lock.lock().await;
+        // A segment is in the head before it stops being pending, so this order misses none.
+        let mut retained = pending.list_accepted_segments();
+        let head = self.context.tables.find_cached_head(table_id);
+        let head = head.as_deref().unwrap_or(snapshot);
+        retained.retain(|segment| head.find_segment(segment.file.id).is_none());
+        retained.extend(list_compacted_segments(head));
+        self.context.preloader.check_capacity(table_id, &snapshot.schema, &retained, added).await?;
+        pending.accept_segments(added);
+        Ok(())
+    }
+
+    /// Checks an update that copies its rows. The replaced rows count unless compaction drops them.
+    async fn check_copy_capacity(&self, snapshot: &Snapshot, entry: &LogEntry) -> Result<()> {
+        let count_rows = |segments: &[SegmentRef]| -> u64 {
+            segments.iter().map(|segment| u64::from(segment.row_count)).sum()
+        };
+        if count_rows(&entry.added_segments) <= MAX_UNCHECKED_ROW_COUNT {
+            return Ok(());
+        }
+        let mut retained = list_compacted_segments(&snapshot.apply(entry)?);
+        if count_rows(&retained) <= count_rows(&list_compacted_segments(snapshot)) {
+            return Ok(());
+        }
+        retained.retain(|segment| snapshot.find_segment(segment.file.id).is_some());
+        let (preloader, table_id) = (&self.context.preloader, snapshot.id.table_id);
+        preloader.check_capacity(table_id, &snapshot.schema, &retained, &entry.added_segments).await
     }
 
     /// A takedown may be waiting, so the loads continue without it after a short time. Nothing waits
@@ -149,4 +187,8 @@ impl TableWriter {
         }
         Ok(())
     }
+}
+
+fn list_compacted_segments(snapshot: &Snapshot) -> Vec<SegmentRef> {
+    snapshot.segments.iter().map(|entry| entry.estimate_compacted_segment()).collect()
 }

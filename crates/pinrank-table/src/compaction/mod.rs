@@ -16,7 +16,9 @@ pub(crate) use self::packs::{find_referencing_segments, move_blobs, read_pack_li
 pub(crate) use self::patches::PatchCompaction;
 #[cfg(test)]
 pub(crate) use self::policy::tests::create_entry;
-pub(crate) use self::policy::{Policy, TARGET_WEIGHT, compute_mergeable_weight, get_size_tier};
+pub(crate) use self::policy::{
+    Policy, TARGET_WEIGHT, compute_mergeable_weight, compute_weight, get_size_tier,
+};
 use crate::commit::Mutation;
 use crate::{SnapshotSelector, TableSelector, TableWriter};
 

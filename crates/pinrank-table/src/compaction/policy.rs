@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use pinrank_core::FileId;
 
-use crate::{MAX_SEGMENT_BYTES, MAX_SEGMENT_ROWS, SegmentEntry, ShardId};
+use crate::{MAX_SEGMENT_BYTES, MAX_SEGMENT_ROWS, SegmentEntry, SegmentRef, ShardId};
 
 /// The exclusive upper bound of each tier's weight. A heavier segment is full and is never merged.
 const TIER_LIMITS: [u64; 4] = [200, 1600, 12_800, 90_000];
@@ -114,6 +114,20 @@ impl Policy {
     }
 }
 
+impl SegmentEntry {
+    /// Returns the segment with the size that it has once automatic compaction has run.
+    pub fn estimate_compacted_segment(&self) -> SegmentRef {
+        let policies = [Policy::SmallSegments, Policy::LargeSegments];
+        if !policies.iter().any(|policy| policy.drops_deleted_rows(self)) {
+            return self.segment;
+        }
+        let row_count = self.count_live_rows();
+        let memory_bytes =
+            self.segment.memory_bytes * row_count / u64::from(self.segment.row_count);
+        SegmentRef { row_count: row_count as u32, memory_bytes, ..self.segment }
+    }
+}
+
 /// Returns the size class of a segment's live rows; 0 is the smallest.
 pub(crate) fn get_size_tier(entry: &SegmentEntry) -> usize {
     let weight = compute_weight(entry);
@@ -138,7 +152,7 @@ fn find_filled_shards(segments: &[Arc<SegmentEntry>]) -> BTreeMap<ShardId, Vec<&
 }
 
 /// Returns the live row count, scaled up for rows so wide that a segment's byte limit applies.
-fn compute_weight(entry: &SegmentEntry) -> u64 {
+pub(crate) fn compute_weight(entry: &SegmentEntry) -> u64 {
     let live_row_count = entry.count_live_rows();
     let live_bytes =
         entry.segment.memory_bytes * live_row_count / u64::from(entry.segment.row_count.max(1));
@@ -168,7 +182,6 @@ pub(crate) mod tests {
     use pinrank_core::{FileRef, GroupId};
 
     use super::*;
-    use crate::SegmentRef;
 
     /// Returns the metadata of a segment without deleted rows.
     pub fn create_entry(row_count: u32, row_bytes: u64) -> Arc<SegmentEntry> {
