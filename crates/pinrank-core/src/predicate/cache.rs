@@ -43,6 +43,12 @@ impl EvaluationCache {
         bitmap_bytes + built.map(|dictionary| dictionary.memory_bytes()).sum::<usize>()
     }
 
+    /// Drops the cached bitmaps and dictionaries.
+    pub fn clear(&self) {
+        lock(&self.conjuncts).clear();
+        lock(&self.dictionaries).clear();
+    }
+
     /// Builds the dictionary of `values`, the column at `column_index`, before a filter needs it.
     pub fn prepare_column(&self, column_index: usize, values: &ArrayRef) {
         self.get_dictionary(&[column_index], values);

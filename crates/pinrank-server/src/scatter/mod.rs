@@ -3,6 +3,7 @@
 mod admission;
 mod attempts;
 mod batcher;
+mod capacity;
 mod config;
 mod coverage;
 mod lane;
@@ -24,7 +25,7 @@ use std::sync::Arc;
 use moka::sync::Cache;
 use parking_lot::Mutex;
 use pinrank_catalog::{Catalog, Membership};
-use pinrank_core::TableId;
+use pinrank_core::{NodeId, TableId};
 use pinrank_rpc::RpcClient;
 
 use self::admission::ConcurrencyLimit;
@@ -38,10 +39,12 @@ pub use self::rank::{RankRequest, Ranking};
 use self::routes::RouteCache;
 pub use crate::search::Priority;
 use crate::search::SearchConfig;
+use crate::search::capacity::Capacity;
 use crate::search::placement::ShardMapCache;
 use crate::search::protocol::{FindIds, FindRows, RankRows, TakeRows};
 
 const MAX_QUOTA_POLICY_COUNT: u64 = 10_000;
+const MAX_CAPACITY_COUNT: u64 = 10_000;
 
 /// All search nodes as one service. It ranks, and implements [`pinrank_table::RowSource`] and
 /// [`pinrank_table::Preloader`]. Concurrent requests through its clones share messages.
@@ -65,6 +68,8 @@ struct ClusterState {
     rankings: Arc<()>,
     /// By table, the logarithm of K, and priority.
     quota_policies: Cache<(TableId, u32, Priority), Arc<Mutex<QuotaPolicy>>>,
+    /// What each node last reported, which applies while it is silent.
+    last_capacities: Cache<(NodeId, TableId), Capacity>,
 }
 
 impl SearchCluster {
@@ -92,6 +97,7 @@ impl SearchCluster {
             lookahead_lock: Arc::default(),
             rankings: Arc::default(),
             quota_policies: Cache::new(MAX_QUOTA_POLICY_COUNT),
+            last_capacities: Cache::new(MAX_CAPACITY_COUNT),
             routes,
         };
         Self { state: Arc::new(state) }

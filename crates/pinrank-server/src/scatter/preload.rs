@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::StreamExt;
-use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use itertools::Itertools;
 use pinrank_core::{FileId, FileRef, Result, TableId, TableSchema};
@@ -18,15 +17,10 @@ use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::SearchCluster;
-use super::remote_node::Availability;
 use super::routes::Routes;
 use crate::search::Urgency;
-use crate::search::capacity::{GetCapacity, estimate_required_bytes};
 use crate::search::protocol::{PreloadPatchFiles, PreloadSegments};
 
-/// Capacity is checked when a table grows past a multiple of this, so most small writes skip it.
-const CAPACITY_CHECK_BYTES: usize = 1 << 20;
-const CAPACITY_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long a table's creation waits for the first assignment of a new cluster.
 const ASSIGNMENT_TIMEOUT: Duration = Duration::from_secs(5);
 /// A compaction waits this long for a node that answers pings. Publishing sooner costs only speed.
@@ -51,7 +45,6 @@ impl Preloader for SearchCluster {
         assignment.choose_shard(row_counts, first_candidate)
     }
 
-    /// Accepts the write if any group can hold the table. A node that does not answer has room.
     async fn check_capacity(
         &self,
         table_id: TableId,
@@ -59,38 +52,7 @@ impl Preloader for SearchCluster {
         retained: &[SegmentRef],
         added: &[SegmentRef],
     ) -> Result<()> {
-        let count_bytes = |segments: &[SegmentRef]| -> usize {
-            segments.iter().map(|segment| estimate_required_bytes(schema, segment, true)).sum()
-        };
-        let retained_bytes = count_bytes(retained);
-        let Ok(routes) = self.state.routes.get_routes() else { return Ok(()) };
-        if retained_bytes % CAPACITY_CHECK_BYTES + count_bytes(added) < CAPACITY_CHECK_BYTES {
-            return Ok(());
-        }
-        let capacities = join_all(routes.nodes.iter().map(async |node| {
-            let is_ready = node.get_ping_availability() == Availability::Ready;
-            let (address, request) = (is_ready.then_some(&node.address)?, GetCapacity(table_id));
-            node.rpc_client.call(address, &request, CAPACITY_TIMEOUT).await.ok()
-        }));
-        let (capacities, segments) = (capacities.await, retained.iter().chain(added));
-        let mut required_bytes = vec![0; capacities.len()];
-        for segment in segments {
-            for owner in routes.list_owners(segment.shard, 0) {
-                let stores_rows = capacities[owner].is_none_or(|node| node.stores_rows);
-                required_bytes[owner] += estimate_required_bytes(schema, segment, stores_rows);
-            }
-        }
-        let check_node = |index: usize| {
-            let address = &routes.nodes[index].address;
-            capacities[index].map_or(Ok(()), |capacity| {
-                capacity.check_table(address, schema, required_bytes[index])
-            })
-        };
-        let groups = routes.groups.iter().filter(|group| !group.is_empty());
-        groups
-            .map(|group| group.iter().copied().try_for_each(check_node))
-            .reduce(Result::or)
-            .unwrap_or(Ok(()))
+        self.check_groups(table_id, schema, retained, added).await
     }
 
     async fn preload_segments(

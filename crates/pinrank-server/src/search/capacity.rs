@@ -6,9 +6,12 @@ use pinrank_rpc::Request;
 use pinrank_table::SegmentRef;
 use serde::{Deserialize, Serialize};
 
-/// A row's ID, its entry in the ID index, its offset in the row file, and typical filter columns.
-const ROW_OVERHEAD_BYTES: usize = 8 + 4 + 4 + 16;
-/// The rest is for writes that were checked at the same time or not at all.
+/// The memory of typical filter columns. What exceeds it can be evicted.
+pub(super) const FILTER_BYTES_PER_ROW: usize = 16;
+/// A row's ID, its entry in the ID index, its offset in the row file, and its filter columns.
+const ROW_OVERHEAD_BYTES: usize = 8 + 4 + 4 + FILTER_BYTES_PER_ROW;
+/// A write fills a node up to this. The rest is for writes that are not checked, and for concurrent
+/// writes of other tables.
 const MAX_FILLED_PERCENT: usize = 95;
 
 /// Asks a search node for its [`Capacity`] for a table.
@@ -35,15 +38,17 @@ impl Capacity {
         address: &str,
         schema: &TableSchema,
         required_bytes: usize,
+        receives_rows: bool,
     ) -> Result<()> {
-        let available_bytes = self.available_bytes / 100 * MAX_FILLED_PERCENT;
+        let max_percent = if receives_rows { MAX_FILLED_PERCENT } else { 100 };
+        let available_bytes = self.available_bytes / 100 * max_percent;
         if required_bytes <= available_bytes {
             return Ok(());
         }
         let cause = match self.stores_rows {
             true => format!(
                 "the scan codes of {} dimensions take up to {} bytes a row; add search nodes, raise \
-                 --search-memory or delete rows",
+                 --search-memory, or run compact --purge after deleting or replacing rows",
                 schema.dimension(),
                 estimate_row_bytes(schema)
             ),

@@ -34,7 +34,7 @@ impl SearchService {
         else {
             return Ok(());
         };
-        let encoded = self.get_codes(loaded, &columns, targets).await?;
+        let Some(encoded) = self.get_codes(loaded, &columns, targets).await? else { return Ok(()) };
         let cache = &self.filter_masks.slots;
         let slots = match cache.record_use(keyed.predicate(), MIN_CHEAP_USE_COUNT) {
             true => {
@@ -93,19 +93,22 @@ impl SearchService {
         run_blocking(move || Ok(targets.iter().map(list_matches).collect())).await
     }
 
-    /// Returns the codes of `columns` for each target, and creates those that do not exist.
+    /// Returns the codes of `columns` for each target, and creates those that do not exist. Returns
+    /// `None` if there is no memory for them.
     async fn get_codes(
         &self,
         loaded: &Arc<PartSegments>,
         columns: &[Arc<FilterColumn>],
         targets: &[ScanTarget],
-    ) -> Result<Vec<EncodedColumns>> {
-        let (now, mut encodings) = (Instant::now(), Vec::new());
+    ) -> Result<Option<Vec<EncodedColumns>>> {
+        let (now, mut encodings, mut new_value_count) = (Instant::now(), Vec::new(), 0);
         let mut encoded = Vec::with_capacity(targets.len());
         for (offset, (segment, target)) in loaded.segments.iter().zip(targets).enumerate() {
             let patches = &loaded.patch_lists[offset];
             let request = CodeRequest { index: &target.index, patches, columns };
             encoded.push(segment.filter_codes.find_columns(request, now).unwrap_or_else(|| {
+                new_value_count +=
+                    segment.filter_codes.count_missing_columns(columns) * segment.row_count();
                 encodings.push(Box::pin(self.encode_columns(
                     loaded,
                     offset,
@@ -115,9 +118,17 @@ impl SearchService {
                 Vec::new()
             }));
         }
+        let _reservation = if new_value_count as u64 > MAX_INLINE_VALUE_COUNT {
+            let Some(reservation) = self.segments.reserve_codes(new_value_count).await else {
+                return Ok(None);
+            };
+            Some(reservation)
+        } else {
+            None
+        };
         let missing = encoded.iter_mut().filter(|columns| columns.is_empty());
         missing.zip(try_join_all(encodings).await?).for_each(|(entry, columns)| *entry = columns);
-        Ok(encoded)
+        Ok(Some(encoded))
     }
 
     /// Creates codes for the segment at `offset`. Requests share a long encoding, which ends even if

@@ -96,6 +96,27 @@ impl FilterCodes {
         columns.filter(|column| column.column.exists_in(schema)).cloned().collect()
     }
 
+    /// Returns each column that has codes, with the time since their last use.
+    pub fn list_idle_times(&self) -> Vec<(Arc<FilterColumn>, Duration)> {
+        let versions = self.versions.lock();
+        (versions.iter().filter(|version| version.encoded.is_some()))
+            .map(|version| (version.column.clone(), version.last_use_time.elapsed()))
+            .sorted_by_key(|&(_, idle_time)| idle_time)
+            .unique_by(|(column, _)| Arc::as_ptr(column))
+            .collect()
+    }
+
+    pub fn remove_column(&self, column: &Arc<FilterColumn>) {
+        self.versions.lock().retain(|version| !Arc::ptr_eq(&version.column, column));
+    }
+
+    /// Returns how many of `columns` have no version.
+    pub fn count_missing_columns(&self, columns: &[Arc<FilterColumn>]) -> usize {
+        let versions = self.versions.lock();
+        let has_version = |column| versions.iter().any(|item| Arc::ptr_eq(&item.column, column));
+        columns.iter().filter(|column| !has_version(column)).count()
+    }
+
     pub fn memory_bytes(&self) -> usize {
         let versions = self.versions.lock();
         let list_encoded = || versions.iter().filter_map(|version| version.encoded.as_ref());
@@ -261,7 +282,7 @@ impl LoadedSegment {
         for (byte_count, column) in sizes.sorted_by_key(|&(byte_count, _)| byte_count) {
             total_bytes += byte_count;
             if total_bytes > MAX_SPECULATIVE_BYTES_PER_ROW * self.row_count() {
-                self.filter_codes.versions.lock().retain(|item| !Arc::ptr_eq(&item.column, column));
+                self.filter_codes.remove_column(column);
             }
         }
         Ok(())

@@ -18,6 +18,13 @@ pub(super) struct FilterColumn {
     is_used: AtomicBool,
 }
 
+impl FilterColumn {
+    /// Stops new segments from encoding the column, until a filter uses it again.
+    pub fn mark_unused(&self) {
+        self.is_used.store(false, Ordering::Relaxed);
+    }
+}
+
 #[derive(Default)]
 pub(super) struct FilterColumns(Mutex<Vec<Arc<FilterColumn>>>);
 

@@ -3,6 +3,8 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use itertools::Itertools;
+use pinrank_core::compare_ranks;
 use pinrank_index::Hit;
 use serde::{Deserialize, Serialize};
 
@@ -21,9 +23,28 @@ pub(crate) struct HitLists {
 impl HitLists {
     /// `segment_indexes` has the index in the snapshot of each target of the scan.
     pub fn encode(lists: &[Vec<Hit>], segment_indexes: &[u32]) -> Self {
+        Self::encode_with(lists, |target_index| segment_indexes[target_index as usize])
+    }
+
+    /// Returns the best `quota` hits of each query in one or more `parts` of disjoint segments.
+    pub fn merge_lists(parts: &[Self], quota: usize) -> Self {
+        let merge_list = |list_index| {
+            (parts.iter())
+                .map(|part| part.get_range(list_index).map(|hit_index| part.get_hit(hit_index)))
+                .kmerge_by(|left, right| {
+                    compare_ranks((left.score, left.id), (right.score, right.id)).is_lt()
+                })
+                .take(quota)
+                .collect_vec()
+        };
+        let lists = (0..parts[0].offsets.len() - 1).map(merge_list).collect_vec();
+        Self::encode_with(&lists, |segment_index| segment_index)
+    }
+
+    fn encode_with(lists: &[Vec<Hit>], get_segment_index: impl Fn(u32) -> u32) -> Self {
         let encode_hit = |hit: &Hit| -> EncodedHit {
-            let address = u64::from(segment_indexes[hit.target_index as usize]) << 32
-                | u64::from(hit.position);
+            let address =
+                u64::from(get_segment_index(hit.target_index)) << 32 | u64::from(hit.position);
             [hit.score.to_le_bytes(), hit.id.to_le_bytes(), address.to_le_bytes()]
         };
         let mut hits = Vec::with_capacity(lists.iter().map(Vec::len).sum());

@@ -10,6 +10,7 @@ use std::io::{BufWriter, ErrorKind, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use foldhash::{HashMap, HashSet};
@@ -19,7 +20,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 /// Change this with the layout of any file. A file of another version is rebuilt.
-const FORMAT_VERSION: u32 = 3;
+const FORMAT_VERSION: u32 = 4;
 /// The files of a segment that is not loaded stay this long, for a restart or a move back.
 const UNUSED_FILE_RETENTION: Duration = Duration::from_secs(600);
 /// With less space than this, a few large compactions could fill the disk.
@@ -65,36 +66,50 @@ pub(super) enum DiskSpace {
 /// The files of all segments.
 pub(super) struct LocalFiles {
     directory: Arc<LocalDirectory>,
-    /// Each segment's files, with the last time that it was seen loaded.
+    /// Each segment's files, with the last time that it was seen loaded or owned.
     segments: Mutex<HashMap<FileId, (Arc<SegmentFiles>, Instant)>>,
+    /// The unusable files of an earlier process, until their deletion is durable.
+    obsolete_paths: Mutex<Vec<PathBuf>>,
 }
 
 impl LocalFiles {
-    /// Lists the files of an earlier process, and deletes those that it did not complete.
+    /// Lists the files of an earlier process, and deletes those that it did not complete. Index files
+    /// of other formats go too: up to format 3, they reveal queries, and so the vectors of erased rows.
     pub fn open(directory: LocalDirectory) -> Result<Self> {
-        let files = Self { directory: Arc::new(directory), segments: Mutex::default() };
+        let (segments, obsolete_paths) = Default::default();
+        let files = Self { directory: Arc::new(directory), segments, obsolete_paths };
         let list_files = || {
             fs::create_dir_all(&files.directory.path)?;
             for entry in fs::read_dir(&files.directory.path)? {
                 let path = entry?.path();
                 let name = path.file_name().unwrap_or_default().to_string_lossy();
                 match name.split_once('.').map(|(id, extension)| (id.parse(), extension)) {
-                    Some((Ok(id), "index" | "rows")) => drop(files.get_files(id)),
-                    Some((Ok(_), _)) => fs::remove_file(&path)?,
+                    Some((Ok(id), "rows")) => files.get_files(id).set_usable(FileKind::Rows, true),
+                    Some((Ok(id), "index")) if has_current_format(&path) => {
+                        files.get_files(id).set_usable(FileKind::Index, true);
+                    }
+                    Some((Ok(_), _)) => files.obsolete_paths.lock().push(path),
                     _ => {}
                 }
             }
             Ok(())
         };
         list_files().map_err(|error| convert_io_error(&files.directory.path, error))?;
+        if let Err(error) = files.remove_segments(&[]) {
+            tracing::warn!(%error, "deleting obsolete search files failed");
+        }
         Ok(files)
+    }
+
+    pub fn has_row_file(&self, id: FileId) -> bool {
+        self.segments.lock().get(&id).is_some_and(|(files, _)| files.is_usable(FileKind::Rows))
     }
 
     /// Returns the files of segment `id`. They are kept while the result is alive.
     pub fn get_files(&self, id: FileId) -> Arc<SegmentFiles> {
         let create_files = || {
-            let directory = self.directory.clone();
-            (Arc::new(SegmentFiles { id, directory, is_removed: false.into() }), Instant::now())
+            let (directory, (is_removed, is_usable)) = (self.directory.clone(), Default::default());
+            (Arc::new(SegmentFiles { id, directory, is_removed, is_usable }), Instant::now())
         };
         self.segments.lock().entry(id).or_insert_with(create_files).0.clone()
     }
@@ -103,13 +118,15 @@ impl LocalFiles {
         self.segments.lock().keys().copied().collect()
     }
 
-    /// Durably deletes the files of `ids`, including those that are being written.
+    /// Durably deletes the files of `ids`, including those that are being written, and the obsolete ones.
     pub fn remove_segments(&self, ids: &[FileId]) -> Result<()> {
         let find_files = |id| Some(self.segments.lock().get(id)?.0.clone());
         let removed = Vec::from_iter(ids.iter().filter_map(find_files));
-        if removed.is_empty() {
+        let obsolete_paths = self.obsolete_paths.lock().clone();
+        if removed.is_empty() && obsolete_paths.is_empty() {
             return Ok(());
         }
+        obsolete_paths.iter().try_for_each(|path| remove_path(path))?;
         removed.iter().try_for_each(|files| files.remove_all_files())?;
         let path = &self.directory.path;
         File::open(path)
@@ -118,6 +135,7 @@ impl LocalFiles {
             .map_err(|error| convert_io_error(path, error))?;
         // Until here, a failure leaves the segments listed, so the deletion is repeated.
         removed.iter().for_each(|files| drop(self.segments.lock().remove(&files.id)));
+        self.obsolete_paths.lock().clear();
         Ok(())
     }
 
@@ -129,17 +147,16 @@ impl LocalFiles {
         })
     }
 
-    /// Deletes the files of segments that have long been unloaded. With low `space`, it deletes
-    /// those of all unloaded segments but `owned_ids`. With none, those too, and all scan structures.
+    /// Deletes the files of segments that have long been neither loaded nor in `owned_ids`, or at once
+    /// with low `space`. With none, it also deletes all scan structures, which need no disk to rebuild.
     pub fn remove_unused_files(&self, space: DiskSpace, owned_ids: &HashSet<FileId>) -> Result<()> {
         let is_disk_full = space == DiskSpace::Full;
         let (mut used, mut unused) = (Vec::new(), Vec::new());
         for (&id, (files, last_use_time)) in self.segments.lock().iter_mut() {
-            if Arc::strong_count(files) > 1 {
+            if Arc::strong_count(files) > 1 || owned_ids.contains(&id) {
                 *last_use_time = Instant::now();
                 used.extend(is_disk_full.then(|| files.clone()));
-            } else if is_disk_full
-                || (space == DiskSpace::Low && !owned_ids.contains(&id))
+            } else if space != DiskSpace::Sufficient
                 || last_use_time.elapsed() >= UNUSED_FILE_RETENTION
             {
                 unused.push(id);
@@ -156,9 +173,20 @@ pub(super) struct SegmentFiles {
     directory: Arc<LocalDirectory>,
     /// A file is created or renamed only under this lock, and only while it is false.
     is_removed: Mutex<bool>,
+    /// For each [`FileKind`], whether it exists and was not discarded. A read-only file system keeps
+    /// a discarded file.
+    is_usable: [AtomicBool; 2],
 }
 
 impl SegmentFiles {
+    fn is_usable(&self, kind: FileKind) -> bool {
+        self.is_usable[kind as usize].load(Ordering::Relaxed)
+    }
+
+    fn set_usable(&self, kind: FileKind, is_usable: bool) {
+        self.is_usable[kind as usize].store(is_usable, Ordering::Relaxed);
+    }
+
     /// Writes a file of about `expected_bytes`, whose body and trailer come from `write_body`.
     pub fn write_file<T: Serialize>(
         &self,
@@ -179,7 +207,9 @@ impl SegmentFiles {
                 .and_then(|()| writer.write_all(footer.as_flattened()))
                 .and_then(|()| writer.flush())
                 .map_err(|error| convert_io_error(&path, error))?;
-            self.change_directory(|| fs::rename(&path, self.get_path(kind, "")))
+            self.change_directory(|| fs::rename(&path, self.get_path(kind, "")))?;
+            self.set_usable(kind, true);
+            Ok(())
         };
         write().inspect_err(|_| drop(fs::remove_file(&path)))
     }
@@ -215,7 +245,14 @@ impl SegmentFiles {
         schema: &TableSchema,
         read_body: impl FnOnce(File, u64, T) -> Result<R>,
     ) -> Option<R> {
-        let file = File::open(self.get_path(kind, "")).ok()?;
+        if !self.is_usable(kind) {
+            return None;
+        }
+        let file = File::open(self.get_path(kind, ""));
+        if file.as_ref().is_err_and(|error| error.kind() == ErrorKind::NotFound) {
+            self.set_usable(kind, false);
+        }
+        let file = file.ok()?;
         let read = || {
             let (body_length, bytes) = read_trailer(&file).map_err(Error::data_corrupted)?;
             let (identity, rest): (&str, _) =
@@ -235,6 +272,7 @@ impl SegmentFiles {
     }
 
     pub fn remove_file(&self, kind: FileKind) {
+        self.set_usable(kind, false);
         // The segment stays listed, so a file that remains is deleted with it.
         let _ = fs::remove_file(self.get_path(kind, ""));
     }
@@ -244,10 +282,7 @@ impl SegmentFiles {
         for (kind, suffix) in
             itertools::iproduct!([FileKind::Index, FileKind::Rows], ["", ".partial"])
         {
-            let path = self.get_path(kind, suffix);
-            fs::remove_file(&path)
-                .or_else(ignore_absence)
-                .map_err(|error| convert_io_error(&path, error))?;
+            remove_path(&self.get_path(kind, suffix))?;
         }
         Ok(())
     }
@@ -292,6 +327,18 @@ fn read_trailer(file: &File) -> std::io::Result<(u64, Vec<u8>)> {
     let mut trailer = vec![0; length as usize];
     file.read_exact_at(&mut trailer, offset)?;
     (compute_checksum(&trailer) == checksum).then_some((offset, trailer)).ok_or_else(create_error)
+}
+
+/// Returns whether the identity in the file's trailer names [`FORMAT_VERSION`].
+fn has_current_format(path: &Path) -> bool {
+    File::open(path).and_then(|file| read_trailer(&file)).is_ok_and(|(_, trailer)| {
+        postcard::from_bytes::<&str>(&trailer)
+            .is_ok_and(|identity| identity.contains(&format!(", format {FORMAT_VERSION},")))
+    })
+}
+
+fn remove_path(path: &Path) -> Result<()> {
+    fs::remove_file(path).or_else(ignore_absence).map_err(|error| convert_io_error(path, error))
 }
 
 fn ignore_absence(error: std::io::Error) -> std::io::Result<()> {
@@ -370,12 +417,56 @@ pub(super) mod tests {
             local_files.get_files(id).write_file(FileKind::Rows, &schema, 0, |_| Ok(())).unwrap();
         }
         for (space, expected_count) in
-            [(DiskSpace::Sufficient, 3), (DiskSpace::Low, 2), (DiskSpace::Full, 1)]
+            [(DiskSpace::Sufficient, 3), (DiskSpace::Low, 2), (DiskSpace::Full, 2)]
         {
             local_files.remove_unused_files(space, &HashSet::from_iter([owned_id])).unwrap();
             assert_eq!(count_files(&directory), expected_count);
             assert_eq!(local_files.list_segments().contains(&replaced_id), expected_count == 3);
         }
+    }
+
+    #[test]
+    fn discarded_file_that_remains_is_not_read_again() {
+        let (directory, schema) = (TempDir::new().unwrap(), create_schema(Metric::Dot));
+        let (_local_files, files) = open_files(&directory);
+        let read_value = || files.read_file(FileKind::Rows, &schema, |_, _, value: i32| Ok(value));
+        files.write_file(FileKind::Rows, &schema, 0, |_| Ok(1)).unwrap();
+        let path = files.get_path(FileKind::Rows, "");
+        let contents = fs::read(&path).unwrap();
+        files.discard_file(FileKind::Rows, &Error::data_corrupted("a record is damaged"));
+        // A read-only file system keeps the file.
+        fs::write(&path, contents).unwrap();
+        assert_eq!(read_value(), None);
+        files.write_file(FileKind::Rows, &schema, 0, |_| Ok(2)).unwrap();
+        assert_eq!(read_value(), Some(2));
+    }
+
+    #[test]
+    fn index_file_of_format_3_is_deleted_at_the_start() {
+        let directory = TempDir::new().unwrap();
+        let identity = format!(
+            "segment {ID}, ID column 0, vector column 1, dimension 4, metric dot, format 3, \
+             pinrank 0.1.0, arrow {}",
+            arrow::ARROW_VERSION
+        );
+        let trailer = postcard::to_stdvec(&(identity, (0_u32, vec![0.5_f32; 4]))).unwrap();
+        let footer = [trailer.len() as u32, compute_checksum(&trailer)].map(u32::to_le_bytes);
+        let contents = [&trailer, footer.as_flattened()].concat();
+        fs::write(directory.path().join(format!("{ID}.index")), contents).unwrap();
+        open_files(&directory);
+        assert_eq!(count_files(&directory), 0);
+    }
+
+    #[test]
+    fn obsolete_file_that_cannot_be_deleted_blocks_deletions_but_not_the_start() {
+        let directory = TempDir::new().unwrap();
+        // Even root cannot unlink a directory.
+        let path = directory.path().join(format!("{ID}.index.partial"));
+        fs::create_dir(&path).unwrap();
+        let (local_files, _) = open_files(&directory);
+        assert!(local_files.remove_segments(&[]).is_err());
+        fs::remove_dir(&path).unwrap();
+        local_files.remove_segments(&[]).unwrap();
     }
 
     #[test]

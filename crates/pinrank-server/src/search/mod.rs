@@ -8,6 +8,7 @@ mod config;
 mod filter_codes;
 mod filter_columns;
 mod filter_masks;
+mod filter_memory;
 mod filter_parser;
 mod filter_queue;
 mod filter_slots;

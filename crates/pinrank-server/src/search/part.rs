@@ -1,14 +1,17 @@
 //! Resolves a part to loaded segments.
 
+use std::slice;
 use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
+use foldhash::HashMap;
 use futures::future::try_join_all;
 use pinrank_core::{Error, Result, SnapshotId};
 use pinrank_rpc::trace::measure_phase;
 use pinrank_table::{PatchList, SegmentEntry, SegmentRef, Snapshot};
-use tokio::time::{sleep, timeout};
+use tokio::sync::MutexGuard;
+use tokio::time::timeout;
 
 use super::loaded_segment::LoadedSegment;
 use super::placement::compute_digest;
@@ -22,19 +25,20 @@ use super::service::SearchService;
 /// groups are unlikely to have sooner.
 const QUICK_LOAD_TIMEOUT: Duration = Duration::from_millis(25);
 
-/// A part that does not fit in memory is served in groups of segments that each take at most this
-/// part of the budget.
-const GROUP_BUDGET_DIVISOR: usize = 4;
-const MEMORY_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// A scan loads the segments that do not fit in the budget one at a time. It is refused if its
+/// segments need more than this many budgets, because each scan would then load most of them.
+const MAX_SCANNED_BUDGET_MULTIPLE: usize = 2;
+/// A request fails once it has found the local files of one segment damaged this often.
+const MAX_DAMAGED_READ_COUNT: usize = 3;
 
 /// What an operation reads.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Access {
     /// Only IDs, so it needs no patch.
     Ids,
-    /// Columns of one segment at a time.
+    /// Columns under their patches.
     Rows,
-    /// All segments at once.
+    /// The same for a ranking, which unlike a takedown or an export may be refused.
     Scan,
 }
 
@@ -43,6 +47,8 @@ pub(super) struct PartSegments {
     pub snapshot: Arc<Snapshot>,
     /// The number of the part's segments before these.
     pub offset: usize,
+    /// Whether these are all segments of the part.
+    pub is_complete: bool,
     /// The index of each segment in the snapshot.
     pub indexes: Vec<u32>,
     pub segments: Vec<Arc<LoadedSegment>>,
@@ -61,7 +67,7 @@ impl PartSegments {
         segments: Vec<Arc<LoadedSegment>>,
     ) -> Self {
         let (patch_lists, patch_pins) = Default::default();
-        Self { snapshot, offset, indexes, segments, patch_lists, patch_pins }
+        Self { snapshot, offset, is_complete: false, indexes, segments, patch_lists, patch_pins }
     }
 
     pub fn list_entries(&self) -> impl Iterator<Item = &SegmentEntry> {
@@ -81,7 +87,7 @@ impl PartSegments {
 
 impl SearchService {
     /// Loads the segments of `part`, and returns the outputs of `serve`. There is one, unless the
-    /// segments do not fit in memory together: takedowns and exports must work even then.
+    /// segments do not fit in memory together.
     pub async fn serve_part<O, T, F: Future<Output = Result<T>>>(
         &self,
         part: &Part<O>,
@@ -97,22 +103,31 @@ impl SearchService {
         };
         let references: Vec<_> = indexes.iter().map(get_reference).collect::<Result<_>>()?;
         let (mut outputs, mut offset) = (Vec::with_capacity(1), 0);
+        let mut damage_counts = HashMap::<_, usize>::default();
         while outputs.is_empty() || offset < references.len() {
             let waits_for_loads = part.waits_for_loads || offset > 0;
             let segments =
                 self.get_segments(&snapshot, &references[offset..], access, waits_for_loads);
-            let segments = measure_phase("load", segments).await?;
+            let (segments, _overflow_guard) = measure_phase("load", segments).await?;
             let indexes = indexes[offset..][..segments.len()].to_vec();
             let mut loaded = PartSegments::new(snapshot.clone(), offset, indexes, segments);
+            loaded.is_complete = loaded.segments.len() == references.len();
             if access != Access::Ids {
                 self.load_patches(&mut loaded).await?;
             }
             let loaded = Arc::new(loaded);
-            match serve(loaded.clone()).await {
-                // The next attempt loads those segments from the storage.
-                Err(_) if loaded.segments.iter().any(|segment| segment.is_damaged()) => continue,
-                output => outputs.push(output?),
+            let output = serve(loaded.clone()).await;
+            if output.is_err()
+                && let Some(damaged) = loaded.segments.iter().find(|segment| segment.is_damaged())
+            {
+                let damage_count = damage_counts.entry(damaged.id).or_default();
+                *damage_count += 1;
+                if *damage_count < MAX_DAMAGED_READ_COUNT {
+                    // The next attempt loads the damaged segments from the storage.
+                    continue;
+                }
             }
+            outputs.push(output?);
             offset += loaded.segments.len();
         }
         let segment_ids = references.iter().map(|segment| segment.file.id);
@@ -161,58 +176,74 @@ impl SearchService {
         Err(Refusal::Loading(Vec::new()))
     }
 
-    /// Returns all `segments`, or the first few if they do not fit in memory together.
+    /// Returns all `segments`, or the first few if they do not fit in memory together. If not even
+    /// one fits, it comes with the guard of the overflow slot.
     async fn get_segments(
         &self,
         snapshot: &Snapshot,
-        mut segments: &[SegmentRef],
+        segments: &[SegmentRef],
         access: Access,
-        mut waits_for_loads: bool,
-    ) -> Result<Vec<Arc<LoadedSegment>>, Refusal> {
+        waits_for_loads: bool,
+    ) -> Result<(Vec<Arc<LoadedSegment>>, Option<MutexGuard<'_, ()>>), Refusal> {
         if let Some(loaded) = self.segments.find_loaded_segments(segments) {
-            return Ok(loaded);
+            return Ok((loaded, None));
         }
-        let estimate_bytes =
-            |segments| self.segments.estimate_required_bytes(&snapshot.schema, segments);
-        let (required_bytes, budget_bytes) = (estimate_bytes(segments), self.segments.budget_bytes);
-        if required_bytes > budget_bytes {
-            if access == Access::Scan {
-                return Err(Refusal::Failed(Error::overloaded(format!(
-                    "a search node needs {required_bytes} bytes for its segments of this table, but has \
-                     {budget_bytes}; add search nodes, raise --search-memory or delete rows"
-                ))));
-            }
-            while segments.len() > 1
-                && estimate_bytes(segments) > budget_bytes / GROUP_BUDGET_DIVISOR
-            {
-                segments = &segments[..segments.len() / 2];
-            }
-            // Waiting for all of them to be loaded would never end.
-            waits_for_loads = true;
+        let sources =
+            Vec::from_iter(segments.iter().map(|&item| TableSegment::new(snapshot, item)));
+        if access == Access::Scan {
+            self.check_scan_size(snapshot, &sources)?;
         }
-        let start_load = |&segment| self.segments.start_load(&TableSegment::new(snapshot, segment));
-        let loads: Vec<_> = loop {
-            match segments.iter().map(start_load).collect() {
-                Ok(loads) => break loads,
-                Err(error) if access == Access::Scan => return Err(error.into()),
-                // Other requests use the memory. This one holds none while it waits.
-                Err(_) => sleep(MEMORY_POLL_INTERVAL).await,
-            }
-            (segments, waits_for_loads) = (&segments[..segments.len().div_ceil(2)], true);
-        };
+        let loads = self.segments.start_loads(&sources);
+        if loads.len() < segments.len() && !waits_for_loads {
+            // Another replica may have these segments in memory.
+            let missing = segments.iter().filter(|&segment| {
+                self.segments.find_loaded_segments(slice::from_ref(segment)).is_none()
+            });
+            return Err(Refusal::Loading(missing.map(|segment| segment.shard).collect()));
+        }
+        if loads.is_empty() {
+            let max_wait = match access {
+                Access::Scan => self.config.batch_queue_budget,
+                Access::Ids | Access::Rows => Duration::MAX,
+            };
+            let outcome = timeout(max_wait, self.segments.start_overflow_load(&sources[0])).await;
+            let (load, guard) = outcome.map_err(|_| {
+                Error::overloaded(format!(
+                    "a search waited {max_wait:?} for the memory of a search node; add search nodes \
+                     or raise --search-memory"
+                ))
+            })?;
+            return Ok((vec![load.await?], Some(guard)));
+        }
         let missing: Vec<_> = (segments.iter().zip(&loads))
             .filter_map(|(segment, load)| load.peek().is_none().then_some(*segment))
             .collect();
         let all_loads = try_join_all(loads);
         if waits_for_loads || missing.is_empty() {
-            return Ok(all_loads.await?);
+            return Ok((all_loads.await?, None));
         }
         if missing.iter().all(is_quick_to_load)
             && let Ok(loaded) = timeout(QUICK_LOAD_TIMEOUT, all_loads).await
         {
-            return Ok(loaded?);
+            return Ok((loaded?, None));
         }
         let shards = missing.iter().map(|segment| segment.shard);
         Err(Refusal::Loading(shards.collect()))
+    }
+
+    /// Applies [`MAX_SCANNED_BUDGET_MULTIPLE`] to the rows that the capacity check of writes counts.
+    fn check_scan_size(&self, snapshot: &Snapshot, sources: &[TableSegment]) -> Result<()> {
+        let entries = sources.iter().filter_map(|item| snapshot.find_segment(item.segment.file.id));
+        let compacted =
+            entries.map(|entry| TableSegment::new(snapshot, entry.estimate_compacted_segment()));
+        let required_bytes = self.segments.estimate_required_bytes(&Vec::from_iter(compacted));
+        let budget_bytes = self.segments.budget_bytes;
+        if required_bytes / MAX_SCANNED_BUDGET_MULTIPLE <= budget_bytes {
+            return Ok(());
+        }
+        Err(Error::overloaded(format!(
+            "a search node needs {required_bytes} bytes for its segments of this table, but has \
+             {budget_bytes}; add search nodes, raise --search-memory or delete rows"
+        )))
     }
 }

@@ -100,15 +100,20 @@ impl SegmentCache {
         self.budget_bytes / 100 * percent
     }
 
-    /// Drops replaced data, and moves other data to files, until the segments fit or no more can.
+    /// Drops replaced data, moves rows to files, and then drops what filters have cached, until the
+    /// segments fit or no more can be freed.
     pub async fn free_excess_memory(self: &Arc<Self>) {
         let _guard = self.residency_lock.lock().await;
         if self.count_excess_bytes(&self.state.lock()) > 0 {
             self.drop_idle_values(MIN_DROPPED_IDLE_TIME).await;
         }
-        if self.loader.local_files.is_none() {
-            return;
+        if self.loader.local_files.is_some() {
+            self.move_excess_to_files().await;
         }
+        self.evict_filter_data().await;
+    }
+
+    async fn move_excess_to_files(self: &Arc<Self>) {
         let (mut failed_moves, mut last_error) = (HashSet::default(), None);
         let mut remedies = [DiskSpace::Low, DiskSpace::Full].into_iter();
         while let Some(Move { segment, patch_file }) = self.choose_move(&failed_moves) {
@@ -158,6 +163,10 @@ impl SegmentCache {
                 DiskSpace::Full => Duration::ZERO,
             };
             let mut state = cache.state.lock();
+            // A full disk could not take the row file of an owned segment again.
+            if !state.is_ownership_known {
+                return Ok(());
+            }
             let evicted = state.evict_obsolete_entries(usize::MAX, min_idle_time);
             let owned_ids = state.owned.keys().copied().collect();
             drop(state);

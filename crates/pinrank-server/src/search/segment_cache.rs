@@ -9,20 +9,23 @@ use foldhash::{HashMap, HashSet};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
-use pinrank_core::{Error, FileId, Result, TableId, TableSchema};
+use pinrank_core::{Error, FileId, Result, TableId};
 use pinrank_table::{SegmentRef, ShardId};
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
+use tokio::sync::MutexGuard;
+use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
-use super::capacity::{Capacity, estimate_required_bytes};
+use super::capacity::Capacity;
 use super::loaded_segment::LoadedSegment;
+use super::local_files::LocalFiles;
 use super::segment_loader::{SegmentLoader, TableSegment};
 use super::{Urgency, metrics};
 
 /// A segment that the node does not own is dropped after this long without use. Until then it
 /// serves older snapshots, and queries whose new owner is still loading it.
 pub(crate) const SEGMENT_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+const OVERFLOW_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// A running or finished load. It continues when all its clones are dropped.
 pub(super) type SegmentLoad = Shared<BoxFuture<'static, Result<Arc<LoadedSegment>>>>;
@@ -50,13 +53,17 @@ pub struct SearchStatus {
     pub unreadable_segment: Option<FileId>,
 }
 
-/// Why a segment is loaded, which decides what it may evict.
+/// The memory that an entry occupies.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum LoadReason {
-    /// A request needs it now. It may evict any segment that is not in use.
-    Request,
-    /// Requests will need it. It may evict only segments that the node does not own.
-    Preload,
+enum Allocation {
+    /// None, because its preload waits for its turn.
+    Pending,
+    Budget,
+    /// A part of the budget that an owned segment needs. Requests do not get the entry there, so its
+    /// use ends and it can be evicted.
+    Revoked,
+    /// The slot for one segment above the budget. Requests whose segments do not fit take turns in it.
+    Overflow,
 }
 
 pub(super) struct Entry {
@@ -64,8 +71,7 @@ pub(super) struct Entry {
     source: TableSegment,
     /// Cancelled once a request or a commit waits for the load.
     promotion: CancellationToken,
-    /// False while a preload waits for its turn.
-    is_charged: bool,
+    allocation: Allocation,
     pub last_use_time: Instant,
     /// Whether the node has lost the segment's ownership since the load was last requested.
     pub is_obsolete: bool,
@@ -82,15 +88,15 @@ impl Entry {
             || self.get_loaded().is_none_or(|segment| Arc::strong_count(segment) > 1)
     }
 
-    /// Returns the memory that only eviction frees.
-    fn count_required_bytes(&self, stores_rows: bool) -> usize {
-        let stores_rows =
-            stores_rows || self.get_loaded().is_some_and(|segment| !segment.is_in_memory());
-        usize::from(self.is_charged) * self.source.estimate_required_bytes(stores_rows)
+    pub fn is_overflow(&self) -> bool {
+        self.allocation == Allocation::Overflow
     }
 
     pub fn count_memory_bytes(&self) -> usize {
-        let Some(segment) = self.get_loaded() else { return self.count_required_bytes(true) };
+        let Some(segment) = self.get_loaded() else {
+            let is_loading = self.allocation != Allocation::Pending;
+            return usize::from(is_loading) * self.source.estimate_required_bytes(true);
+        };
         segment.count_resident_bytes() + usize::from(segment.is_in_memory()) * segment.row_bytes
     }
 }
@@ -105,6 +111,11 @@ pub(super) struct CacheState {
     pub stores_rows: bool,
     /// The files and the decoded rows of the large segments that are being read.
     pub loading_bytes: usize,
+    /// An upper bound on the filter codes that are being created.
+    pub encoding_bytes: usize,
+    /// Whether `owned` has been set since the node started.
+    pub is_ownership_known: bool,
+    local_files: Option<Arc<LocalFiles>>,
 }
 
 impl CacheState {
@@ -112,35 +123,78 @@ impl CacheState {
         self.entries.values().map(Entry::count_memory_bytes).sum()
     }
 
-    fn count_required_bytes(&self) -> usize {
-        self.entries.values().map(|entry| entry.count_required_bytes(self.stores_rows)).sum()
+    /// Returns the part of the budget that only eviction frees.
+    pub fn count_required_bytes(&self) -> usize {
+        self.entries.values().map(|entry| self.count_charged_bytes(entry)).sum()
+    }
+
+    /// Returns the estimate for `entry`, or its real size if that is smaller and its index is final.
+    fn count_charged_bytes(&self, entry: &Entry) -> usize {
+        if matches!(entry.allocation, Allocation::Pending | Allocation::Overflow) {
+            return 0;
+        }
+        let Some(segment) = entry.get_loaded() else {
+            return self.estimate_required_bytes(&entry.source);
+        };
+        let stores_rows = self.can_store_rows(segment.id) || !segment.is_in_memory();
+        let estimated_bytes = entry.source.estimate_required_bytes(stores_rows);
+        if segment.is_optimizing() {
+            return estimated_bytes;
+        }
+        let row_bytes = usize::from(!stores_rows) * segment.row_bytes;
+        estimated_bytes.min(segment.count_resident_bytes() + row_bytes)
+    }
+
+    /// A row file that exists needs no disk space.
+    fn can_store_rows(&self, id: FileId) -> bool {
+        self.stores_rows || self.local_files.as_ref().is_some_and(|files| files.has_row_file(id))
+    }
+
+    fn estimate_required_bytes(&self, source: &TableSegment) -> usize {
+        source.estimate_required_bytes(self.can_store_rows(source.segment.file.id))
     }
 
     /// Returns the required memory of the owned segments of all tables but `excluded_table`.
     fn count_owned_bytes(&self, excluded_table: Option<TableId>) -> usize {
         let counted = self.owned.values().filter(|source| Some(source.table_id) != excluded_table);
-        counted.map(|source| source.estimate_required_bytes(self.stores_rows)).sum()
+        counted.map(|source| self.estimate_required_bytes(source)).sum()
     }
 
-    /// Evicts the least useful segments until `excess_bytes` are free, and returns whether they are.
-    /// A preload evicts nothing in vain.
-    fn evict_segments(&mut self, excess_bytes: usize, reason: LoadReason) -> bool {
-        let mut candidates: Vec<_> = (self.entries.iter())
-            .filter(|(_, entry)| !entry.is_in_use())
-            .map(|(id, entry)| (self.owned.contains_key(id), entry.last_use_time, *id))
-            .filter(|(is_owned, ..)| !is_owned || reason == LoadReason::Request)
-            .collect();
-        candidates.sort_unstable();
-        let mut freed_bytes = 0;
-        let last_index = candidates.iter().position(|(.., id)| {
-            freed_bytes += self.entries[id].count_required_bytes(self.stores_rows);
-            freed_bytes >= excess_bytes
-        });
-        if last_index.is_some() || reason == LoadReason::Request {
-            candidates.truncate(last_index.map_or(usize::MAX, |index| index + 1));
-            candidates.iter().for_each(|(.., id)| drop(self.entries.remove(id)));
+    fn is_in_budget(&self, id: FileId) -> bool {
+        self.entries.get(&id).is_some_and(|entry| entry.allocation == Allocation::Budget)
+    }
+
+    /// Evicts the least recently used unowned segments until `source` fits in `limit_bytes` beside
+    /// the others, and returns whether it does. It evicts nothing in vain, and no owned segment.
+    fn evict_segments(&mut self, source: &TableSegment, limit_bytes: usize) -> bool {
+        let id = source.segment.file.id;
+        let is_owned = self.owned.contains_key(&id);
+        let (mut total_bytes, mut candidates) = (self.estimate_required_bytes(source), Vec::new());
+        for (&other_id, entry) in self.entries.iter().filter(|&(&other_id, _)| other_id != id) {
+            let (byte_count, is_in_use) = (self.count_charged_bytes(entry), entry.is_in_use());
+            total_bytes += byte_count;
+            if byte_count > 0 && !self.owned.contains_key(&other_id) && (is_owned || !is_in_use) {
+                candidates.push((is_in_use, entry.last_use_time, other_id, byte_count));
+            }
         }
-        last_index.is_some()
+        if total_bytes <= limit_bytes {
+            return true;
+        }
+        candidates.sort_unstable();
+        let Some(last_index) = candidates.iter().position(|(.., byte_count)| {
+            total_bytes -= byte_count;
+            total_bytes <= limit_bytes
+        }) else {
+            return false;
+        };
+        for &(is_in_use, _, id, _) in &candidates[..=last_index] {
+            if is_in_use {
+                self.entries.entry(id).and_modify(|entry| entry.allocation = Allocation::Revoked);
+            } else {
+                self.entries.remove(&id);
+            }
+        }
+        !candidates[last_index].0
     }
 }
 
@@ -150,30 +204,35 @@ pub(super) struct SegmentCache {
     pub state: Mutex<CacheState>,
     /// Held while rows move between memory and a file.
     pub residency_lock: tokio::sync::Mutex<()>,
+    /// Held by the request that uses [`Allocation::Overflow`].
+    overflow_lock: tokio::sync::Mutex<()>,
 }
 
 impl SegmentCache {
     pub fn new(loader: SegmentLoader, budget_bytes: usize) -> Arc<Self> {
         let stores_rows = loader.local_files.is_some();
-        let state = CacheState { stores_rows, ..CacheState::default() };
-        Arc::new(Self { loader, budget_bytes, state: state.into(), residency_lock: ().into() })
+        let local_files = loader.local_files.clone();
+        let state = CacheState { stores_rows, local_files, ..CacheState::default() }.into();
+        let (residency_lock, overflow_lock) = Default::default();
+        Arc::new(Self { loader, budget_bytes, state, residency_lock, overflow_lock })
     }
 
-    /// Returns `segments` for a request if all of them are loaded.
+    /// Returns `segments` for a request if all of them are loaded within the budget.
     pub fn find_loaded_segments(&self, segments: &[SegmentRef]) -> Option<Vec<Arc<LoadedSegment>>> {
         let (now, entries) = (Instant::now(), &mut self.state.lock().entries);
         let use_segment = |segment: &SegmentRef| {
-            let entry = entries.get_mut(&segment.file.id)?;
+            let entry = entries.get_mut(&segment.file.id);
+            let entry = entry.filter(|entry| entry.allocation == Allocation::Budget)?;
             entry.last_use_time = now;
             entry.get_loaded().filter(|segment| !segment.is_damaged()).cloned()
         };
         segments.iter().map(use_segment).collect()
     }
 
-    /// Returns the least memory in which `segments` can be loaded together.
-    pub fn estimate_required_bytes(&self, schema: &TableSchema, segments: &[SegmentRef]) -> usize {
-        let stores_rows = self.state.lock().stores_rows;
-        segments.iter().map(|segment| estimate_required_bytes(schema, segment, stores_rows)).sum()
+    /// Returns the least memory in which `sources` can be loaded together.
+    pub fn estimate_required_bytes(&self, sources: &[TableSegment]) -> usize {
+        let state = self.state.lock();
+        sources.iter().map(|source| state.estimate_required_bytes(source)).sum()
     }
 
     /// Returns what remains for `table_id` beside the owned segments of other tables.
@@ -184,15 +243,70 @@ impl SegmentCache {
         Capacity { available_bytes, stores_rows: state.stores_rows }
     }
 
-    /// Returns the load of a segment for a request, which may evict any segment that is not in use,
-    /// and may exceed the budget. Fails with `OVERLOADED` if the segments in use already exceed it.
-    pub fn start_load(self: &Arc<Self>, source: &TableSegment) -> Result<SegmentLoad> {
+    /// Returns the loads of as many of the first `sources` of a request as fit in the budget.
+    pub fn start_loads(self: &Arc<Self>, sources: &[TableSegment]) -> Vec<SegmentLoad> {
         let state = &mut *self.state.lock();
+        // These references keep one segment of the request from evicting another.
+        let find_load =
+            |source: &TableSegment| Some(state.entries.get(&source.segment.file.id)?.load.clone());
+        let _existing_loads = Vec::from_iter(sources.iter().filter_map(find_load));
+        let start_load = |source: &TableSegment| {
+            let id = source.segment.file.id;
+            if !state.is_in_budget(id) {
+                // An unowned segment leaves the memory for the owned ones that are not loaded yet.
+                let reserved = state.owned.iter().filter(|&(&other_id, _)| {
+                    !state.owned.contains_key(&id) && !state.is_in_budget(other_id)
+                });
+                let reserved_bytes =
+                    reserved.map(|(_, other)| state.estimate_required_bytes(other)).sum();
+                if !state.evict_segments(source, self.budget_bytes.saturating_sub(reserved_bytes)) {
+                    return None;
+                }
+            }
+            Some(self.request_load(state, source, Allocation::Budget))
+        };
+        sources.iter().map_while(start_load).collect()
+    }
+
+    /// Waits for the overflow slot, and returns the load of `source` in it. The caller has the slot
+    /// until it drops the guard, and must hold no segment while it waits.
+    pub async fn start_overflow_load(
+        self: &Arc<Self>,
+        source: &TableSegment,
+    ) -> (SegmentLoad, MutexGuard<'_, ()>) {
+        let (id, guard) = (source.segment.file.id, self.overflow_lock.lock().await);
+        let replace_entry = || {
+            let state = &mut *self.state.lock();
+            if state.is_in_budget(id) {
+                return Some(self.request_load(state, source, Allocation::Budget));
+            }
+            let previous = state.entries.iter().find(|(_, entry)| entry.is_overflow());
+            if let Some((&previous_id, entry)) = previous.filter(|&(&other_id, _)| other_id != id) {
+                if entry.is_in_use() {
+                    return None;
+                }
+                state.entries.remove(&previous_id);
+            }
+            Some(self.request_load(state, source, Allocation::Overflow))
+        };
+        loop {
+            match replace_entry() {
+                Some(load) => return (load, guard),
+                None => sleep(OVERFLOW_POLL_INTERVAL).await,
+            }
+        }
+    }
+
+    fn request_load(
+        self: &Arc<Self>,
+        state: &mut CacheState,
+        source: &TableSegment,
+        allocation: Allocation,
+    ) -> SegmentLoad {
         let entry = self.get_or_create_entry(state, source);
-        entry.last_use_time = Instant::now();
+        (entry.last_use_time, entry.allocation) = (Instant::now(), allocation);
         entry.promotion.cancel();
-        let load = entry.load.clone();
-        self.reserve_memory(state, source, LoadReason::Request).map(|()| load)
+        entry.load.clone()
     }
 
     /// Returns the load of a segment ahead of requests. It evicts only unowned segments, and only
@@ -234,7 +348,8 @@ impl SegmentCache {
             // A shared future stores its result only when it is polled.
             tokio::spawn(load.clone().map(drop));
             let (source, last_use_time) = (source.clone(), Instant::now());
-            Entry { load, source, promotion, is_charged: false, last_use_time, is_obsolete: false }
+            let allocation = Allocation::Pending;
+            Entry { load, source, promotion, allocation, last_use_time, is_obsolete: false }
         });
         entry.is_obsolete = false;
         entry
@@ -247,7 +362,7 @@ impl SegmentCache {
     ) -> Result<Arc<LoadedSegment>> {
         let id = source.segment.file.id;
         let permits = self.loader.acquire_permits(&source.segment, &promotion).await;
-        self.reserve_memory(&mut self.state.lock(), &source, LoadReason::Preload)?;
+        self.admit_preload(&source)?;
         let loading_bytes = self.free_memory_for_load(&source.segment).await;
         let result = self.loader.load_segment(&source, &promotion).await;
         let mut state = self.state.lock();
@@ -259,6 +374,12 @@ impl SegmentCache {
             return result;
         }
         state.unreadable_ids.remove(&id);
+        // An optimization would keep the overflow slot occupied for seconds.
+        if let Ok(segment) = &result
+            && !state.entries.get(&id).is_some_and(Entry::is_overflow)
+        {
+            self.loader.schedule_optimization(segment);
+        }
         let (cache, load) = (self.clone(), state.entries.get(&id).map(|entry| entry.load.clone()));
         // The next load waits until the rows of this one fit in the budget.
         tokio::spawn(async move {
@@ -272,42 +393,29 @@ impl SegmentCache {
     }
 
     /// Charges the entry of `source` to the budget, unless it is charged already.
-    fn reserve_memory(
-        &self,
-        state: &mut CacheState,
-        source: &TableSegment,
-        reason: LoadReason,
-    ) -> Result<()> {
-        let id = source.segment.file.id;
+    fn admit_preload(&self, source: &TableSegment) -> Result<()> {
+        let (id, state) = (source.segment.file.id, &mut *self.state.lock());
         let Some(entry) = state.entries.get(&id) else {
             return Err(Error::conflict(format!("segment {id} was deleted before it was loaded")));
         };
-        if entry.is_charged {
+        if entry.allocation != Allocation::Pending {
             return Ok(());
         }
-        let required_bytes = source.estimate_required_bytes(state.stores_rows);
-        let excess_bytes =
-            (state.count_required_bytes() + required_bytes).saturating_sub(self.budget_bytes);
         let error = if entry.is_obsolete {
             Error::conflict(format!("segment {id} moved to another node before it was loaded"))
-        } else if excess_bytes == 0
-            || state.evict_segments(excess_bytes, reason)
-            // A takedown must be able to load a segment however small the budget is.
-            || (reason == LoadReason::Request && state.count_required_bytes() <= self.budget_bytes)
-        {
-            state.entries.entry(id).and_modify(|entry| entry.is_charged = true);
+        } else if state.evict_segments(source, self.budget_bytes) {
+            state.entries.entry(id).and_modify(|entry| entry.allocation = Allocation::Budget);
             return Ok(());
         } else {
             Error::overloaded(format!(
-                "segment {id} ({required_bytes} bytes) does not fit in a search node's memory budget \
-                 of {} bytes for segments; add search nodes or raise --search-memory",
+                "segment {id} ({} bytes) does not fit in a search node's memory budget of {} bytes \
+                 for segments; add search nodes or raise --search-memory",
+                state.estimate_required_bytes(source),
                 self.budget_bytes
             ))
         };
-        if reason == LoadReason::Preload {
-            // The load ends here, and a request must not join it.
-            state.entries.remove(&id);
-        }
+        // The load ends here, and a request must not join it.
+        state.entries.remove(&id);
         Err(error)
     }
 
@@ -322,7 +430,7 @@ impl SegmentCache {
             (entry.last_use_time, entry.is_obsolete) = (Instant::now(), true);
         }
         state.unreadable_ids.retain(|id| owned.contains_key(id));
-        state.owned = owned;
+        (state.owned, state.is_ownership_known) = (owned, true);
     }
 
     /// Drops the segments that are neither owned nor recently used, and optimizes the indexes of
@@ -336,7 +444,10 @@ impl SegmentCache {
                 && entry.last_use_time.elapsed() >= SEGMENT_IDLE_TIMEOUT
         };
         let idle_entries: Vec<_> = entries.extract_if(is_idle).collect();
-        for segment in owned.keys().filter_map(|id| entries.get(id)?.get_loaded()) {
+        let owned_entries = owned.keys().filter_map(|id| entries.get(id));
+        for segment in
+            owned_entries.filter(|entry| !entry.is_overflow()).flat_map(Entry::get_loaded)
+        {
             self.loader.schedule_optimization(segment);
         }
         metrics::SEGMENT_BYTES.set(state.count_memory_bytes() as i64);
@@ -387,7 +498,7 @@ impl SegmentCache {
 #[cfg(test)]
 mod tests {
     use pinrank_catalog::Catalog;
-    use pinrank_core::{ErrorCode, FileRef, GroupId, Metric};
+    use pinrank_core::{ErrorCode, FileRef, GroupId, Metric, TableSchema};
     use pinrank_storage::Storage;
 
     use super::*;
@@ -443,7 +554,7 @@ mod tests {
             segments.each_ref().map(|segment| cache.start_preload(segment, Urgency::Background));
         tokio::task::yield_now().await;
         assert!(cache.start_preload(&segments[1], Urgency::NewRows).await.is_err());
-        assert!(cache.start_load(&segments[2]).unwrap().await.is_err());
+        assert!(cache.start_loads(&segments[2..]).remove(0).await.is_err());
         assert!(loads[0].peek().is_none());
     }
 
@@ -462,7 +573,7 @@ mod tests {
         assert_eq!(cache.get_status().memory_bytes, 0);
 
         cache.set_owned_segments(&segments[..1]);
-        let _request = cache.start_load(&segments[1]).unwrap();
+        let _request = cache.start_loads(&segments[1..2]).remove(0);
         assert_eq!(cache.get_status().memory_bytes, segments[1].estimate_required_bytes(true));
         drop(permits);
         for (load, is_abandoned) in loads.into_iter().zip([false, false, true]) {

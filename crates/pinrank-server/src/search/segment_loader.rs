@@ -19,8 +19,8 @@ use super::scheduler::{BackgroundBudget, lower_thread_priority, run_at_low_prior
 use super::segment_rows::{FileRows, SegmentRows};
 use super::{SearchConfig, metrics};
 
-/// The files of one urgency that are read but not yet decoded take at most this part of the memory
-/// budget, in addition to it. A larger file is loaded alone. See journal/search-memory.md.
+/// The files of one urgency that are being loaded take at most this part of the memory budget, and
+/// so do their decoded rows. A larger segment is loaded alone. See journal/search-memory.md.
 const LOAD_BUDGET_DIVISOR: usize = 20;
 /// An optimization keeps a segment's vectors in memory, so one runs for each this much of budget.
 const BUDGET_BYTES_PER_OPTIMIZER: usize = 1 << 30;
@@ -49,7 +49,7 @@ impl TableSegment {
 }
 
 pub(super) struct SegmentLoader {
-    pub local_files: Option<LocalFiles>,
+    pub local_files: Option<Arc<LocalFiles>>,
     pub background_budget: Arc<BackgroundBudget>,
     storage: Storage,
     usages: Mutex<HashMap<TableId, Weak<TableUsage>>>,
@@ -68,7 +68,12 @@ impl SegmentLoader {
         let permit_count = config.get_load_concurrency();
         let bytes_per_permit = config.memory_budget_bytes / LOAD_BUDGET_DIVISOR / permit_count;
         Ok(Self {
-            local_files: config.local_directory.clone().map(LocalFiles::open).transpose()?,
+            local_files: config
+                .local_directory
+                .clone()
+                .map(LocalFiles::open)
+                .transpose()?
+                .map(Arc::new),
             background_budget: Arc::new(BackgroundBudget::new(config.thread_count)),
             storage,
             usages: Mutex::default(),
@@ -126,7 +131,6 @@ impl SegmentLoader {
             segment.prepare_uncoded_columns(&schema)
         };
         let _ = run_load_step(promotion, prepare_filters).await;
-        self.schedule_optimization(&loaded);
         Ok(loaded)
     }
 
@@ -140,7 +144,8 @@ impl SegmentLoader {
         if is_quick_to_load(segment) {
             return [None, None];
         }
-        let count = segment.file.length.div_ceil(self.bytes_per_permit).min(self.permit_count);
+        let byte_count = segment.file.length.max(segment.memory_bytes);
+        let count = byte_count.div_ceil(self.bytes_per_permit).min(self.permit_count);
         let acquire = |permits: &Arc<Semaphore>| permits.clone().acquire_many_owned(count as u32);
         let acquire_background = async {
             let memory_permits = acquire(&self.background_permits).await.ok();

@@ -55,9 +55,15 @@ impl FileRows {
 
     /// Returns the size of the record offsets and the filter columns.
     pub fn memory_bytes(&self) -> usize {
-        let columns = self.filter_columns.lock();
-        let column_sizes = columns.iter().map(|&(column, _)| self.file.column_sizes()[column]);
-        size_of::<u32>() * self.file.ids().len() + column_sizes.sum::<usize>()
+        size_of::<u32>() * self.file.ids().len() + self.count_filter_bytes()
+    }
+
+    pub fn count_filter_bytes(&self) -> usize {
+        self.filter_columns.lock().iter().map(|&(column, _)| self.file.column_sizes()[column]).sum()
+    }
+
+    pub fn clear_filter_columns(&self) {
+        self.filter_columns.lock().clear();
     }
 
     /// Reads as many of `columns` into memory as fit, unless they are there.

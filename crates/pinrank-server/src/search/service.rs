@@ -104,12 +104,22 @@ impl SearchService {
                 output => return Ok(PartOutput { digest, output: output? }),
             }
         }
-        let rank = |loaded| {
-            self.part_cache.insert_part(&part.selection, &loaded);
+        let rank = |loaded: Arc<PartSegments>| {
+            if loaded.is_complete {
+                self.part_cache.insert_part(&part.selection, &loaded);
+            }
             self.rank_segments(loaded, &part.operation)
         };
         let PartOutput { digest, mut output } = self.serve_part(&part, Access::Scan, rank).await?;
-        Ok(PartOutput { digest, output: output.remove(0) })
+        if output.len() == 1 {
+            return Ok(PartOutput { digest, output: output.remove(0) });
+        }
+        let parts = output.into_iter().map(|output| output.hit_lists).collect_vec();
+        let is_expensive =
+            parts.iter().map(HitLists::count_hits).sum::<usize>() > MAX_INLINE_HIT_COUNT;
+        let quota = part.operation.quota;
+        let merge = run_computation(is_expensive, move || Ok(HitLists::merge_lists(&parts, quota)));
+        Ok(PartOutput { digest, output: RankOutput { hit_lists: merge.await?, rows: None } })
     }
 
     async fn rank_segments(

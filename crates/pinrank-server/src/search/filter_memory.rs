@@ -1,0 +1,112 @@
+//! Keeps what filters cache in segments within the memory budget.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use pinrank_core::blocking::run_blocking;
+
+use super::capacity::FILTER_BYTES_PER_ROW;
+use super::loaded_segment::LoadedSegment;
+use super::segment_cache::{Entry, SegmentCache};
+use super::segment_rows::SegmentRows;
+
+/// The widest code of a value.
+const MAX_CODE_BYTES: usize = 8;
+/// New codes may exceed the budget by this part of it, until older ones are evicted.
+const ENCODING_BUDGET_DIVISOR: usize = 8;
+/// The general evaluator's columns and results are evicted like codes that were unused this long.
+const EVALUATOR_IDLE_TIME: Duration = Duration::from_secs(5);
+
+/// Memory for codes that are being created.
+pub(super) struct EncodingReservation<'a> {
+    cache: &'a SegmentCache,
+    byte_count: usize,
+}
+
+impl Drop for EncodingReservation<'_> {
+    fn drop(&mut self) {
+        self.cache.state.lock().encoding_bytes -= self.byte_count;
+    }
+}
+
+impl SegmentCache {
+    /// Returns `None` if the codes of `value_count` values may not fit beside the scan structures.
+    pub async fn reserve_codes(
+        self: &Arc<Self>,
+        value_count: usize,
+    ) -> Option<EncodingReservation<'_>> {
+        if self.count_bytes_above_budget() > 0 {
+            // A cancelled request must not interrupt a move.
+            let cache = self.clone();
+            tokio::spawn(async move { cache.free_excess_memory().await }).await.ok();
+        }
+        let (byte_count, mut state) = (value_count * MAX_CODE_BYTES, self.state.lock());
+        let limit_bytes = self.budget_bytes + self.budget_bytes / ENCODING_BUDGET_DIVISOR;
+        if state.count_required_bytes() + state.encoding_bytes + byte_count > limit_bytes {
+            return None;
+        }
+        state.encoding_bytes += byte_count;
+        Some(EncodingReservation { cache: self, byte_count })
+    }
+
+    /// Drops the least recently used filter data until the segments fit in the budget. Each segment
+    /// keeps [`FILTER_BYTES_PER_ROW`], which count as its required memory.
+    pub async fn evict_filter_data(&self) {
+        let mut excess_bytes = self.count_bytes_above_budget();
+        if excess_bytes == 0 {
+            return;
+        }
+        let segments = self.list_loaded_segments();
+        let evict_data = move || {
+            let mut candidates = Vec::new();
+            for segment in &segments {
+                let columns = segment.filter_codes.list_idle_times().into_iter();
+                candidates.extend(columns.map(|(column, time)| (time, segment, Some(column))));
+                candidates.push((EVALUATOR_IDLE_TIME, segment, None));
+            }
+            candidates.sort_by_key(|&(idle_time, ..)| idle_time);
+            while excess_bytes > 0
+                && let Some((_, segment, column)) = candidates.pop()
+            {
+                let byte_count = segment.count_filter_bytes();
+                if byte_count <= segment.row_count() * FILTER_BYTES_PER_ROW {
+                    continue;
+                }
+                match column {
+                    Some(column) => {
+                        segment.filter_codes.remove_column(&column);
+                        column.mark_unused();
+                    }
+                    None => segment.clear_evaluator_data(),
+                }
+                let freed_bytes = byte_count.saturating_sub(segment.count_filter_bytes());
+                excess_bytes = excess_bytes.saturating_sub(freed_bytes);
+            }
+            Ok(())
+        };
+        run_blocking(evict_data).await.ok();
+    }
+
+    fn count_bytes_above_budget(&self) -> usize {
+        let state = self.state.lock();
+        let entries = state.entries.values().filter(|entry| !entry.is_overflow());
+        entries.map(Entry::count_memory_bytes).sum::<usize>().saturating_sub(self.budget_bytes)
+    }
+}
+
+impl LoadedSegment {
+    fn count_filter_bytes(&self) -> usize {
+        let column_bytes = match self.get_rows() {
+            SegmentRows::File(rows) => rows.count_filter_bytes(),
+            SegmentRows::Memory(_) => 0,
+        };
+        column_bytes + self.filter_cache.memory_bytes() + self.filter_codes.memory_bytes()
+    }
+
+    fn clear_evaluator_data(&self) {
+        self.filter_cache.clear();
+        if let SegmentRows::File(rows) = self.get_rows() {
+            rows.clear_filter_columns();
+        }
+    }
+}

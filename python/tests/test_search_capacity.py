@@ -1,0 +1,87 @@
+"""Writes and filters on a search node that is nearly full."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+import pinrank
+from support.cluster import Cluster, wait_until
+
+DIMENSION = 128
+
+
+def generate_rows(first_id, row_count, seed=0):
+    generator = np.random.default_rng([seed, first_id])
+    return {
+        "id": np.arange(row_count) + first_id,
+        "embedding": generator.standard_normal((row_count, DIMENSION), dtype=np.float32),
+    }
+
+
+def get_search_status(client):
+    return client.get_status()["nodes"][0]["status"]["search"]
+
+
+def find_best_id(table, vector):
+    return table.search(vector, k=1).to_arrow()["id"][0].as_py()
+
+
+@pytest.fixture
+def client(tmp_path):
+    """A client of one node that accepts 99,000 rows."""
+    with Cluster(tmp_path / "cluster", "--search-memory=32MB", node_count=1) as cluster:
+        yield cluster.connect_client()
+
+
+def test_copies_of_rows_are_refused_unless_compaction_frees_their_memory(client):
+    rows = generate_rows(0, 98_000)
+    table = client.create_table("photos", rows, vector_column="embedding")
+    with pytest.raises(pinrank.InvalidArgumentError, match="compact --purge"):
+        table.merge(generate_rows(0, 7_500, seed=1))
+    with pytest.raises(pinrank.InvalidArgumentError, match="compact --purge"):
+        table.update({"embedding": [1.0] * DIMENSION}, where="id < 7500")
+    assert find_best_id(table, rows["embedding"][7]) == 7
+
+    # Together, the two small merges exceed what the node accepts.
+    for seed, row_count in enumerate([1000, 1000, 98_000], start=2):
+        rows = generate_rows(0, row_count, seed)
+        assert table.merge(rows).row_count == row_count
+        assert find_best_id(table, rows["embedding"][7]) == 7
+
+
+def test_concurrent_upserts_do_not_pass_the_capacity_check_together(client):
+    table = client.create_table("photos", generate_rows(0, 10), vector_column="embedding")
+    batches = [generate_rows(index * 40_000, 40_000) for index in range(1, 9)]
+    with ThreadPoolExecutor(len(batches)) as executor:
+        futures = [executor.submit(table.upsert, rows) for rows in batches]
+    errors = [future.exception() for future in futures if future.exception()]
+    assert [type(error) for error in errors] == [pinrank.InvalidArgumentError] * 6
+    assert table.count_rows() == 80_010
+
+
+def test_filters_on_many_columns_stay_within_the_budget(client):
+    row_count, generator = 80_000, np.random.default_rng(0)
+    scores = {f"score_{index}": generator.random(row_count) for index in range(40)}
+    rows = generate_rows(0, row_count) | scores
+    table = client.create_table("photos", rows, vector_column="embedding")
+    query = rows["embedding"][0]
+    ranked_ids = table.search(query, k=5000, columns=["id"]).to_arrow()["id"].to_numpy()
+
+    def verify_filter(names, limit):
+        where = " AND ".join(f"{name} > {limit}" for name in names)
+        is_match = np.all([scores[name][ranked_ids] > limit for name in names], axis=0)
+        result = table.search(query, k=10, where=where, columns=["id"]).to_arrow()
+        assert result["id"].to_pylist() == ranked_ids[is_match][:10].tolist()
+
+    def is_within_budget():
+        status = get_search_status(client)
+        return status["memory_bytes"] <= status["budget_bytes"]
+
+    for name in [*scores, *scores]:
+        verify_filter([name], 0.5)
+    wait_until(is_within_budget)
+    verify_filter(scores, 0.03)
+    status = get_search_status(client)
+    assert status["memory_bytes"] <= status["budget_bytes"] * 1.25
+    wait_until(is_within_budget)
