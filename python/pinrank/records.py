@@ -86,6 +86,7 @@ class TableDescription(TypedDict):
     table: str
     table_id: str
     version: int
+    commit_id: str
     row_count: int
     deleted_row_count: int
     segment_count: int

@@ -11,6 +11,7 @@ import numpy as np
 import pyarrow as pa
 import pytest
 import requests
+from pyarrow import flight
 
 import pinrank
 from support.cluster import BINARY_PATH, Cluster, find_files
@@ -218,6 +219,41 @@ def test_record_without_a_version_id_reads_the_null_version(archive):
     finally:
         set_versioning(archive.s3, "Enabled")
     archive.put_object("versioned", "0")
+    assert read_images(table) == [image]
+
+
+def test_outage_of_the_null_version_is_not_reported_as_a_change(archive, monkeypatch):
+    set_versioning(archive.s3, "Suspended")
+    uri, image = archive.put_object("versioned", "0")
+    table = archive.create_table([uri])
+    set_versioning(archive.s3, "Enabled")
+    archive.put_object("versioned", "0")
+    rows = table.get([0], columns=["*"], references=True).to_arrow()
+    stock_client = StockClient(archive.cluster.urls[0], archive.cluster.token)
+    with monkeypatch.context() as patch:
+        patch.setattr(archive.s3, "should_throttle", lambda _, path: "versionId=null" in path)
+        with pytest.raises(flight.FlightUnavailableError):
+            stock_client.upsert_rows(archive.name, rows)
+    assert read_images(table) == [image]
+
+
+def test_delete_marker_as_the_null_version_is_reported_as_a_change(archive):
+    set_versioning(archive.s3, "Suspended")
+    uri, _ = archive.put_object("versioned", "0")
+    table = archive.create_table([uri])
+    archive.delete_object(uri)
+    set_versioning(archive.s3, "Enabled")
+    with pytest.raises(pinrank.DataCorruptedError, match="vanished"):
+        read_images(table)
+
+
+def test_rows_are_written_back_with_their_records(archive):
+    uri, image = archive.put_object("archive", "0", 5000)
+    table = archive.create_table([uri])
+    with pytest.raises(pinrank.InvalidArgumentError, match="read them with `references`"):
+        table.upsert(table.get([0], columns=["*"]).to_arrow())
+    result = table.get([0], columns=["*"], references=True)
+    table.upsert(result.to_arrow(), base_version=result.version)
     assert read_images(table) == [image]
 
 

@@ -98,6 +98,8 @@ pub struct TableDescription {
     pub table_id: TableId,
     /// The version described.
     pub version: u64,
+    /// The commit that created it.
+    pub commit_id: CommitId,
     /// The number of live rows.
     pub row_count: u64,
     /// The number of deleted or replaced rows that segments still store.

@@ -164,6 +164,7 @@ impl Coordinator {
             table: action.table,
             table_id: snapshot.id.table_id,
             version: snapshot.id.version,
+            commit_id: snapshot.id.commit_id,
             retention,
             restores,
             row_count: snapshot.summary.row_count,

@@ -7,6 +7,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use md5::{Digest, Md5};
 use object_store::ObjectMeta;
 use object_store::client::HttpResponse;
+use object_store::path::Path;
 use object_store::signer::Method;
 use pinrank_core::blocking::run_computation;
 use pinrank_core::{Error, Result};
@@ -114,16 +115,26 @@ async fn request_headers(
     object: &ObjectMeta,
     part_number: Option<u32>,
 ) -> Result<Option<HttpResponse>> {
+    let reply = send_head_request(client, &object.location, object.version.as_deref(), part_number);
+    Ok(reply.await?.filter(|reply| get_header(reply, "etag") == object.e_tag.as_deref()))
+}
+
+/// Returns `None` if the server refuses the request, and an error if a repeat may succeed.
+pub(super) async fn send_head_request(
+    client: &SignedClient,
+    key: &Path,
+    version_id: Option<&str>,
+    part_number: Option<u32>,
+) -> Result<Option<HttpResponse>> {
     let part_number = part_number.map(|number| number.to_string());
-    let query = [("versionId", object.version.as_deref()), ("partNumber", part_number.as_deref())];
+    let query = [("versionId", version_id), ("partNumber", part_number.as_deref())];
     let query = Vec::from_iter(query.into_iter().filter_map(|(name, value)| Some((name, value?))));
-    let reply = client.send_request(Method::HEAD, &object.location, &query).await?;
+    let reply = client.send_request(Method::HEAD, key, &query).await?;
     let status = reply.status();
     if status == 429 || (status.is_server_error() && status != 501) {
         return Err(Error::unavailable(format!("HeadObject returned {status}")));
     }
-    let is_same_object = get_header(&reply, "etag") == object.e_tag.as_deref();
-    Ok((status.is_success() && is_same_object).then_some(reply))
+    Ok(status.is_success().then_some(reply))
 }
 
 fn get_header<'a>(reply: &'a HttpResponse, name: &str) -> Option<&'a str> {

@@ -96,10 +96,10 @@ impl References {
     }
 
     async fn resolve_value(&self, value: Bytes) -> Result<(Bytes, u32)> {
-        check_record_length(&value)?;
         let text = str::from_utf8(&value).map_err(|_| {
-            Error::invalid_argument("a reference column takes URIs or paths, not an object's bytes")
+            Error::invalid_argument("a reference column takes URIs or paths, not an object's bytes; to write rows back, read them with `references`")
         })?;
+        check_record_length(&value)?;
         let (uri, expected) = if text.starts_with('{') {
             let Record { uri, version } = serde_json::from_str(text).map_err(|error| {
                 Error::invalid_argument(format!("the record {text} is invalid: {error}"))

@@ -15,7 +15,7 @@ use pinrank_core::blocking::run_blocking;
 use pinrank_core::{Error, MAX_BLOB_BYTES, Result};
 use serde::{Deserialize, Serialize};
 
-use super::etag::{Verification, verify_etag};
+use super::etag::{Verification, send_head_request, verify_etag};
 use crate::store::{SignedClient, convert_error};
 use crate::{StorageConfig, StoreLocation};
 
@@ -105,7 +105,7 @@ impl ObjectRoot {
                 version.check_against(expected).map(|()| version)
             }
             Source::S3 { client, prefix } => {
-                Ok(request_object(&client.bucket, prefix, path, expected, true).await?.0)
+                Ok(request_object(client, prefix, path, expected, true).await?.0)
             }
         }
     }
@@ -141,8 +141,7 @@ async fn download_object(
 ) -> Result<Bytes> {
     let mut unconfirmed_hashes = Vec::new();
     for _ in 0..MAX_DOWNLOAD_COUNT {
-        let (version, object) =
-            request_object(&client.bucket, prefix, path, expected, false).await?;
+        let (version, object) = request_object(client, prefix, path, expected, false).await?;
         let metadata = object.meta.clone();
         let bytes = object.bytes().await.map_err(convert_object_error)?;
         if bytes.len() as u64 != version.size {
@@ -193,7 +192,7 @@ fn check_size(size: u64) -> Result<()> {
 /// Finds the expected bytes under their recorded version ID, or else as the latest version, since a
 /// restore assigns new IDs, or as the version from before the bucket was versioned.
 async fn request_object(
-    bucket: &AmazonS3,
+    client: &SignedClient,
     prefix: &str,
     path: &str,
     expected: Option<&ObjectVersion>,
@@ -201,16 +200,22 @@ async fn request_object(
 ) -> Result<(ObjectVersion, GetResult)> {
     let key = ObjectPath::parse(format!("{prefix}/{path}")).map_err(Error::invalid_argument)?;
     let recorded_id = expected.and_then(|expected| expected.version.as_deref());
-    let outcome = request_version(bucket, &key, recorded_id, expected, is_head).await;
+    let outcome = request_version(&client.bucket, &key, recorded_id, expected, is_head).await;
     let error = match outcome {
         Err(error) if expected.is_some() && !error.is_retryable() => error,
         outcome => return outcome,
     };
-    for version_id in [None, Some("null")] {
-        if version_id != recorded_id
-            && let Ok(reply) = request_version(bucket, &key, version_id, expected, is_head).await
-        {
-            return Ok(reply);
+    for version_id in [None, Some("null")].into_iter().filter(|&id| id != recorded_id) {
+        match request_version(&client.bucket, &key, version_id, expected, is_head).await {
+            Ok(reply) => return Ok(reply),
+            // An outage is no evidence of a change. But `object_store` reports a delete marker, and
+            // a server without versions, like an outage, so the reply's status decides.
+            Err(error) if error.is_retryable() => {
+                if send_head_request(client, &key, version_id, None).await?.is_some() {
+                    return Err(error);
+                }
+            }
+            Err(_) => {}
         }
     }
     Err(error)

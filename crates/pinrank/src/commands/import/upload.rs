@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use pinrank_client::{Client, Table, WriteData};
 use pinrank_core::ErrorCode;
 use pinrank_core::api::MAX_LISTED_IDS;
-use pinrank_core::api::{ListVersions, TableDescription, WriteCommand, WriteRows};
+use pinrank_core::api::{DescribeTable, TableDescription, WriteCommand, WriteRows};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::task::{block_in_place, spawn_blocking};
 use tokio::time::sleep;
@@ -162,11 +162,9 @@ impl Uploader {
             version = self.write_chunk(chunk).await?;
         }
         // The chunk is committed even if this fails, as it does if the version has expired.
-        let action = ListVersions { table: self.description.table.clone() };
-        if let Ok(list) = self.client.call_action(&action).await
-            && let Some(commit_id) =
-                list.versions.iter().find(|info| info.version == version).map(|info| info.commit_id)
-        {
+        let action =
+            DescribeTable { table: self.description.table.clone(), version: Some(version) };
+        if let Ok(TableDescription { commit_id, .. }) = self.client.call_action(&action).await {
             block_in_place(|| {
                 self.progress.record_commit(&chunk.file, chunk.rows.start, commit_id)
             })?;
