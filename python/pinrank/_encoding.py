@@ -15,6 +15,7 @@ import pyarrow as pa
 
 from ._inference import get_missing_classes
 from .errors import InvalidArgumentError
+from .records import TableVersion
 
 RowIds: TypeAlias = Iterable[SupportsIndex]
 Vectors: TypeAlias = npt.ArrayLike
@@ -131,10 +132,22 @@ def _format_instant(nanoseconds: int) -> str:
     return f"{time.year + 400 * cycle_count:+05}-{time:%m-%dT%H:%M:%S}.{fraction:09}"
 
 
+def resolve_table_id(version: object, table_id: object = None) -> Any:
+    """Return the ID of the table that `version` was read from, or else `table_id`."""
+    if not isinstance(version, TableVersion):
+        return table_id
+    if table_id not in (None, version.table_id):
+        raise InvalidArgumentError(
+            f"version {version} belongs to the table with ID {version.table_id}, not {table_id}"
+        )
+    return version.table_id
+
+
 def encode_request(
     fields: Mapping[str, object], vectors: Vectors | None = None
 ) -> tuple[str, bytes, int]:
     """Return a read request as JSON, its `vectors` as a float32 matrix, and their dimension."""
+    fields = {**fields, "table_id": resolve_table_id(fields.get("version"), fields.get("table_id"))}
     body = encode_json({name: value for name, value in fields.items() if value is not None})
     if vectors is None:
         return body, b"", 0

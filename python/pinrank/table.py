@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, Any, cast
 import pyarrow as pa
 
 from . import _native
-from ._encoding import RowIds, convert_update_values, encode_json
+from ._encoding import RowIds, convert_update_values, encode_json, resolve_table_id
 from ._sources import ArrowData
 from .errors import DeadlineExceededError, InvalidArgumentError, PinrankError
 from .reader import Reader
@@ -21,7 +21,6 @@ from .records import (
     LeaseInfo,
     Retention,
     TableDescription,
-    TableVersion,
     TagInfo,
     TakedownInfo,
     TakedownList,
@@ -35,18 +34,8 @@ if TYPE_CHECKING:
 _ERASURE_POLL_SECONDS = 0.5
 
 
-def _resolve_table_id(version: int | None, table_id: str | None) -> str | None:
-    if not isinstance(version, TableVersion):
-        return table_id
-    if table_id not in (None, version.table_id):
-        raise InvalidArgumentError(
-            f"version {version} belongs to the table with ID {version.table_id}, not {table_id}"
-        )
-    return version.table_id
-
-
 def _encode_conditions(base_version: int | None, table_id: str | None) -> dict[str, object]:
-    fields = {"base_version": base_version, "table_id": _resolve_table_id(base_version, table_id)}
+    fields = {"base_version": base_version, "table_id": resolve_table_id(base_version, table_id)}
     return {name: value for name, value in fields.items() if value is not None}
 
 
@@ -273,7 +262,7 @@ class Table(Reader):
         request_id: str | None = None,
     ) -> Commit:
         """Commit a new version with the rows of the retained `version`, except barred ones."""
-        conditions = _encode_conditions(base_version, _resolve_table_id(version, table_id))
+        conditions = _encode_conditions(base_version, resolve_table_id(version, table_id))
         return self._commit_action("restore_version", conditions, request_id, version=version)
 
     def pin(
@@ -284,12 +273,14 @@ class Table(Reader):
         The lease outlives its last renewal by `ttl_seconds` (default 60, at least 2).
         """
         body = {"table": self.name, "version": version, "tag": tag, "ttl_seconds": ttl_seconds}
+        body["table_id"] = resolve_table_id(version)
         handle = self._client._get_connection().pin_snapshot(encode_json(body))
         return Snapshot(self._client, handle)
 
     def describe(self, version: int | None = None) -> TableDescription:
         """Describe `version`, or else the latest."""
-        return cast(TableDescription, self._call_action("describe_table", version=version))
+        body = {"version": version, "table_id": resolve_table_id(version)}
+        return cast(TableDescription, self._call_action("describe_table", **body))
 
     def list_versions(self) -> list[VersionInfo]:
         """List the retained versions."""
@@ -301,7 +292,8 @@ class Table(Reader):
 
     def create_tag(self, tag: str, version: int | None = None) -> TagInfo:
         """Name `version`, or else the latest, and retain it until the tag is deleted."""
-        return cast(TagInfo, self._call_action("create_tag", tag=tag, version=version))
+        body = {"version": version, "table_id": resolve_table_id(version)}
+        return cast(TagInfo, self._call_action("create_tag", tag=tag, **body))
 
     def list_tags(self) -> list[TagInfo]:
         """List the tags."""

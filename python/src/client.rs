@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
-use pinrank_client::api::PinSnapshot;
+use pinrank_client::api::{MAX_REQUEST_BYTES, PinSnapshot, parse_json_with_field};
 use pinrank_client::{ClientOptions, ClientTls, Partition, PinOptions, Table};
 use pyo3::prelude::*;
 use serde_json::Value;
@@ -107,8 +107,13 @@ impl Client {
     }
 
     fn pin_snapshot(&self, py: Python<'_>, body: &str) -> PyResult<Snapshot> {
-        let PinSnapshot { table, version, tag, ttl_seconds } = decode_json(py, "pin", body)?;
-        let table = Table::new(self.0.get(py)?.clone(), &table);
+        let (PinSnapshot { table, version, tag, ttl_seconds }, table_id) =
+            parse_json_with_field("arguments", body.as_bytes(), MAX_REQUEST_BYTES, "table_id")
+                .map_err(|error| reject_argument(py, "pin", error.message))?;
+        let mut table = Table::new(self.0.get(py)?.clone(), &table);
+        if let Some(table_id) = table_id {
+            table = table.with_table_id(table_id);
+        }
         Snapshot::new(py, block_on(py, table.pin_with(PinOptions { version, tag, ttl_seconds }))?)
     }
 

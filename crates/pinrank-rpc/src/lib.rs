@@ -31,7 +31,7 @@ use serde::de::DeserializeOwned;
 pub use server::{Acceptor, ReplySender, Router, RpcServer};
 pub use tls::{ClientTls, ServerTls};
 pub use token_limits::TokenLimits;
-pub use transport::{Stream, bind_listener, connect_socket, get_socket};
+pub use transport::{Stream, TCP_USER_TIMEOUT, bind_listener, connect_socket, get_socket};
 
 /// A message that starts a call. [`codec`] lists the ways in which it and its reply may change.
 pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {

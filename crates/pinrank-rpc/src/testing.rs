@@ -55,6 +55,14 @@ pub fn start_server_on(listener: TcpListener, router: Router) -> TestServer {
     TestServer { address, _task: AbortOnDropHandle::new(tokio::spawn(server.serve(listener))) }
 }
 
+/// Makes `socket` discard every packet that it receives, as a firewall that has lost its state does.
+#[cfg(target_os = "linux")]
+pub fn drop_incoming_packets(socket: &impl std::os::fd::AsFd) {
+    const BPF_RETURN_CONSTANT: u16 = 0x06;
+    let filter = [socket2::SockFilter::new(BPF_RETURN_CONSTANT, 0, 0, 0)];
+    socket2::SockRef::from(socket).attach_filter(&filter).expect("the filter is valid");
+}
+
 /// Returns what a client sends to connect, make `request`, ping, and cancel that ping.
 pub async fn encode_connection(token: &str, request: &impl Request) -> Vec<u8> {
     let mut bytes = encode_hello(&Hello::new(token, None)).await.expect("the hello is valid");

@@ -5,16 +5,18 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::{StreamExt, stream};
 use pinrank_core::{Error, ErrorCode, TokenId};
 use pinrank_rpc::policy::{HedgeBudget, PeerState};
 use pinrank_rpc::testing::{
-    bind_loopback, create_client, get_secret, start_server, start_server_on,
+    bind_loopback, create_client, drop_incoming_packets, get_secret, start_server, start_server_on,
 };
 use pinrank_rpc::{
     Authenticator, ClientTls, Request, Role, Router, RpcClient, RpcServer, ServerTls,
 };
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 use tokio::sync::{mpsc, oneshot};
 
 const TIMEOUT: Duration = Duration::from_secs(30);
@@ -204,4 +206,44 @@ async fn tls_server_accepts_only_clients_that_trust_it() {
     assert_eq!(call_server(Some(ClientTls::load(Some(&certificate_path)).unwrap())).await, Ok(4));
     assert!(call_server(Some(ClientTls::load(None).unwrap())).await.is_err());
     assert!(call_server(None).await.is_err());
+}
+
+#[tokio::test]
+async fn call_fails_on_a_connection_that_drops_every_packet() {
+    let (server, client) = (start_server(create_router()), create_client());
+    let (listener, address) = bind_loopback();
+    client.keep_connected(&address);
+    let mut downstream = listener.accept().await.unwrap().0;
+    let mut upstream = TcpStream::connect(&server.address).await.unwrap();
+    tokio::select! {
+        reply = client.call(&address, &Double(1), TIMEOUT) => assert_eq!(reply, Ok(2)),
+        _ = tokio::io::copy_bidirectional(&mut downstream, &mut upstream) => unreachable!(),
+    }
+    drop_incoming_packets(&downstream);
+    let error = client.call(&address, &Double(1), 2 * TIMEOUT).await.unwrap_err();
+    assert!(error.message.contains("the connection broke"), "{error}");
+}
+
+#[test]
+fn slow_name_lookup_does_not_prevent_a_connection_to_a_suspect_peer() {
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    builder.enable_all().max_blocking_threads(1).build().unwrap().block_on(async {
+        let (server, client) = (start_server(create_router()), create_client());
+        let address = server.address.replace("127.0.0.1", "localhost");
+        // A lookup needs the only blocking thread, for which 3 s of work are always queued.
+        let delays = stream::repeat_with(|| {
+            tokio::task::spawn_blocking(|| std::thread::sleep(Duration::from_millis(100)))
+        });
+        let reconnection = async {
+            client.mark_suspect(&address);
+            while client.is_suspect(&address) {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            _ = delays.buffer_unordered(30).count() => unreachable!(),
+            outcome = tokio::time::timeout(TIMEOUT, reconnection) => outcome.unwrap(),
+        }
+    });
 }

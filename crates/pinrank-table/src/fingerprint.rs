@@ -59,7 +59,7 @@ pub(crate) fn hash_stored_rows(schema: &TableSchema, rows: &RecordBatch) -> Vec<
             }
             false => hash_values(values),
         };
-        let name_hash = hash_bytes(field.name());
+        let name_hash = hash_bytes(format!("{}: {}", field.name(), field.data_type()));
         for (row_hash, value_hash) in row_hashes.iter_mut().zip(value_hashes) {
             if value_hash != NULL_HASH {
                 *row_hash =

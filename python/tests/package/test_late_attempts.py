@@ -1,5 +1,6 @@
 """An attempt that arrives after its call has ended changes nothing."""
 
+import asyncio
 import json
 import select
 import socket
@@ -12,6 +13,7 @@ import pyarrow as pa
 import pytest
 
 import pinrank
+from pinrank import aio
 from support.cluster import Cluster
 from support.data import PHOTOS, create_rows, create_table
 from support.flight import expect_error
@@ -134,3 +136,24 @@ def test_refused_reference_stays_refused_once_its_object_exists(tmp_path):
         for write in writes:
             write(create_batches(present_path))
         assert table.count_rows() == client.open_table("scans").count_rows() == 10_000
+
+
+def test_version_of_a_dropped_table_selects_nothing_in_its_successor(client, table):
+    def list_calls(version):
+        return [
+            lambda: table.search(vector_ids=[1], version=version, offset=5).to_arrow(),
+            lambda: table.get([1], version=version).to_arrow(),
+            lambda: table.count_rows(version=version),
+            lambda: table.pin(version).release(),
+            lambda: table.describe(version),
+            lambda: table.create_tag("release", version),
+            lambda: asyncio.run(aio.AsyncTable(table).scan(version=version)),
+        ]
+
+    old_version = table.get([1]).version
+    client.drop_table(table.name)
+    new_version = create_table(client, table.name, PHOTOS).get([1]).version
+    for old_call, new_call in zip(list_calls(old_version), list_calls(new_version), strict=True):
+        with pytest.raises(pinrank.NotFoundError, match=old_version.table_id):
+            old_call()
+        new_call()

@@ -7,8 +7,8 @@ use std::time::Duration;
 use futures::TryFutureExt;
 use hyper_util::rt::TokioIo;
 use pinrank_core::{Error, Result};
-use pinrank_rpc::RpcClient;
 use pinrank_rpc::policy::{HedgeBudget, PeerState};
+use pinrank_rpc::{RpcClient, TCP_USER_TIMEOUT};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 use tonic::transport::{Channel, Endpoint, Uri};
@@ -16,6 +16,11 @@ use tonic::transport::{Channel, Endpoint, Uri};
 /// New calls avoid a coordinator for this long after it failed one. It may answer pings, but be
 /// cut off from the search nodes or the workers.
 const AVOIDANCE_DURATION: Duration = Duration::from_secs(10);
+/// HTTP/2 pings detect a connection that has died beyond a proxy, where TCP shows no fault.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
+/// Such a ping can wait behind the rows of a write on a slow link.
+const MIN_KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(30);
+const MAX_KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(900);
 
 /// In order of preference.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -91,8 +96,8 @@ impl Coordinator {
         self.answer_time.send_replace(Instant::now());
     }
 
-    pub fn get_channel(&self) -> Channel {
-        self.channel.lock().get_or_insert_with(|| self.create_channel()).clone()
+    pub fn get_channel(&self, retry_timeout: Duration) -> Channel {
+        self.channel.lock().get_or_insert_with(|| self.create_channel(retry_timeout, true)).clone()
     }
 
     /// After a partition, a new connection recovers sooner than TCP's retransmissions. Running calls
@@ -101,12 +106,20 @@ impl Coordinator {
         self.channel.lock().take();
     }
 
-    pub fn create_channel(&self) -> Channel {
+    /// A call that cannot be repeated waits for a paused coordinator for `retry_timeout`, so the
+    /// channel outlasts such a pause. Unless it is shared, it also outlasts such a partition.
+    pub fn create_channel(&self, retry_timeout: Duration, is_shared: bool) -> Channel {
+        let keepalive_timeout = retry_timeout.clamp(MIN_KEEPALIVE_TIMEOUT, MAX_KEEPALIVE_TIMEOUT);
+        let user_timeout = if is_shared { TCP_USER_TIMEOUT } else { keepalive_timeout };
+        let endpoint = (self.endpoint.clone())
+            .http2_keep_alive_interval(KEEPALIVE_INTERVAL)
+            .keep_alive_timeout(keepalive_timeout);
         let (rpc_client, address) = (self.rpc_client.clone(), self.address.clone());
-        self.endpoint.connect_with_connector_lazy(tower::service_fn(move |_: Uri| {
+        endpoint.connect_with_connector_lazy(tower::service_fn(move |_: Uri| {
             let (rpc_client, address) = (rpc_client.clone(), address.clone());
             async move {
-                rpc_client.open_grpc_stream(&address).await.map(TokioIo::new).map_err(|error| {
+                let stream = rpc_client.open_grpc_stream(&address, user_timeout).await;
+                stream.map(TokioIo::new).map_err(|error| {
                     // The error code tells the caller that its request was not sent.
                     io::Error::other(Error::unavailable(format!(
                         "cannot connect to {address}: {error}"

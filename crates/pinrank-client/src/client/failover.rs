@@ -28,6 +28,9 @@ const MAX_PING_DELAY: Duration = Duration::from_millis(200);
 /// After a fault of all coordinators, such as a catalog election, pings show their recovery at
 /// different times within this period. Earlier hedges would all go to the first, and fill it.
 const COMMON_RECOVERY_PERIOD: Duration = Duration::from_millis(400);
+/// The reads that have waited through an outage arrive together, and can exceed the coordinators'
+/// limits at an ordinary load. For this long afterwards, a refused read is retried.
+const OUTAGE_BACKLOG_PERIOD: Duration = Duration::from_secs(30);
 
 /// Whether a call may be sent again.
 #[derive(Clone, Copy)]
@@ -92,6 +95,8 @@ pub(super) struct CoordinatorSet {
     retry_timeout: Duration,
     hedge_budget: HedgeBudget,
     throttle: SearchThrottle,
+    /// When a read last found every coordinator unavailable.
+    last_outage_time: Mutex<Option<Instant>>,
 }
 
 impl CoordinatorSet {
@@ -103,6 +108,7 @@ impl CoordinatorSet {
             retry_timeout,
             hedge_budget,
             throttle: SearchThrottle::default(),
+            last_outage_time: Mutex::default(),
         }
     }
 
@@ -146,7 +152,8 @@ impl CoordinatorSet {
     }
 
     /// Runs `attempt` on one coordinator after another, until the retry timeout has passed since
-    /// the first failure. Overload ends the call after one round, because retries would add to it.
+    /// the first failure. Overload ends the call after one round, because retries would add to it,
+    /// unless it is a read within [`OUTAGE_BACKLOG_PERIOD`] of an outage.
     pub async fn call_any<T, F: Future<Output = Result<T>>>(
         &self,
         kind: CallKind<'_>,
@@ -197,7 +204,10 @@ impl CoordinatorSet {
                 Ok(value) => return Ok(value),
                 Err(error) => error,
             };
-            if is_final || error.code == ErrorCode::Overloaded && !is_outcome_unknown {
+            let is_in_backlog = kind.is_read() && self.record_failed_round(&error);
+            if is_final
+                || error.code == ErrorCode::Overloaded && !is_outcome_unknown && !is_in_backlog
+            {
                 break error;
             }
             wait_before_retry(round_index).await;
@@ -208,6 +218,15 @@ impl CoordinatorSet {
         }
         is_outcome_unknown &= !kind.is_final_refusal(&error);
         Err(if is_outcome_unknown { describe_unknown_outcome(error) } else { error })
+    }
+
+    /// Records the `error` that ended a round of a read. Returns whether an outage is recent.
+    fn record_failed_round(&self, error: &Error) -> bool {
+        let mut last_outage_time = self.last_outage_time.lock();
+        if error.code == ErrorCode::Unavailable {
+            *last_outage_time = Some(Instant::now());
+        }
+        last_outage_time.is_some_and(|time| time.elapsed() < OUTAGE_BACKLOG_PERIOD)
     }
 
     /// Returns when a call to `owner` should be repeated on another coordinator.

@@ -119,10 +119,11 @@ impl Client {
         attempt: impl Fn(Channel) -> F,
     ) -> Result<T> {
         let attempt = |coordinator: Arc<Coordinator>| {
+            let retry_timeout = self.settings.1.retry_timeout;
             // A large write gets its own connection, so that no takedown queues behind its rows.
             let call = attempt(match kind {
-                CallKind::StreamedWrite(_) => coordinator.create_channel(),
-                _ => coordinator.get_channel(),
+                CallKind::StreamedWrite(_) => coordinator.create_channel(retry_timeout, false),
+                _ => coordinator.get_channel(retry_timeout),
             });
             async move { call.await.map_err(|status| convert_failure(status, &coordinator, kind)) }
         };
@@ -150,7 +151,8 @@ impl Client {
     ) -> Result<Arc<Coordinator>> {
         let kind = CallKind::Idempotent;
         let attempt = |coordinator: Arc<Coordinator>| async move {
-            let mut flight = create_flight_client(coordinator.get_channel());
+            let mut flight =
+                create_flight_client(coordinator.get_channel(self.settings.1.retry_timeout));
             let call = async {
                 let response = flight.list_actions(self.create_request(Empty {})).await?;
                 response.into_inner().trailers().await

@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::mem;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use arrow::array::{RecordBatch, RecordBatchOptions};
@@ -18,7 +19,7 @@ use http_body::Frame;
 use http_body_util::StreamBody;
 use parking_lot::Mutex;
 use pinrank_core::api::{Acknowledgment, CommitMarker, WriteCommand};
-use pinrank_core::{CommitId, Error, Result};
+use pinrank_core::{CommitId, Error, ErrorCode, Result};
 use pinrank_rpc::flight::{BatchEncoder, frame_message};
 use tonic::body::Body;
 use tonic::codegen::http;
@@ -143,6 +144,7 @@ impl Client {
             batches: data.batches,
             remainder: data.remainder.map(|remainder| Mutex::new(Some(remainder))),
             create_batches: data.create_batches,
+            has_sent_marker: AtomicBool::new(false),
         });
         let input_error = Mutex::new(Arc::<OnceLock<Error>>::default());
         let attempt = |channel| {
@@ -156,8 +158,16 @@ impl Client {
             if is_small { CallKind::BufferedWrite } else { CallKind::StreamedWrite(&can_replay) };
         let outcome = self.call_flight(kind, first_node, attempt).await;
         match (outcome, input_error.into_inner().get()) {
-            (_, Some(error)) => Err(error.clone()),
-            (outcome, None) => decode_result(&outcome?.app_metadata),
+            (_, Some(error)) if !source.has_sent_marker.load(Ordering::Relaxed) => {
+                Err(error.clone())
+            }
+            (Err(failure), Some(error)) if failure.code == ErrorCode::CommitUnknown => {
+                Err(Error::commit_unknown(format!(
+                    "the write may have been applied; reading its rows again failed with {error}"
+                )))
+            }
+            (Err(_), Some(error)) => Err(error.clone()),
+            (outcome, _) => decode_result(&outcome?.app_metadata),
         }
     }
 }
@@ -182,6 +192,8 @@ struct MessageSource {
     /// Emptied by the first attempt that gets past `batches`.
     remainder: Option<Mutex<Option<BatchStream>>>,
     create_batches: Option<BatchFactory>,
+    /// Whether any attempt has reached the commit marker.
+    has_sent_marker: AtomicBool,
 }
 
 impl MessageSource {
@@ -215,6 +227,9 @@ impl MessageSource {
             .with_descriptor(self.descriptor.clone());
         let commit_marker =
             FlightData::new().with_app_metadata(encode_json(&CommitMarker { commit: true })?);
+        let source = self.clone();
+        let last_message = stream::iter([frame_message(&commit_marker)])
+            .inspect(move |_| source.has_sent_marker.store(true, Ordering::Relaxed));
         let mut encoder = BatchEncoder::new(wire_schema.clone()).map_err(convert_encoding_error)?;
         let batch_messages = stream::iter(self.batches.clone())
             .map(Ok)
@@ -228,7 +243,7 @@ impl MessageSource {
                 ready(parts.map_err(convert_encoding_error))
             });
         let messages = stream::iter([frame_message(&first_message)]).chain(batch_messages);
-        Ok(messages.chain(stream::iter([frame_message(&commit_marker)])).boxed())
+        Ok(messages.chain(last_message).boxed())
     }
 }
 

@@ -56,15 +56,24 @@ pub struct Query {
 }
 
 impl Query {
-    /// Keeps only the rows for which the SQL `predicate` is true, before ranking.
+    /// Keeps only the rows for which the SQL `predicate` is true, before ranking. The predicates of
+    /// earlier calls apply too.
     pub fn filter(mut self, predicate: impl Into<String>) -> Self {
-        self.request.filter = Some(predicate.into());
+        self.request.filter = Some(match self.request.filter {
+            // The line breaks end trailing comments.
+            Some(earlier) => format!("({earlier}\n) AND ({}\n)", predicate.into()),
+            None => predicate.into(),
+        });
         self
     }
 
-    /// Keeps only the rows of a search whose score is at least `min_score`.
+    /// Keeps only the rows of a search whose score is at least `min_score`. The bounds of earlier
+    /// calls apply too.
     pub fn min_score(mut self, min_score: f64) -> Self {
-        self.request.min_score = Some(min_score);
+        // A NaN is kept, so that the request is refused.
+        let earlier =
+            self.request.min_score.filter(|&earlier| earlier > min_score || earlier.is_nan());
+        self.request.min_score = earlier.or(Some(min_score));
         self
     }
 

@@ -13,8 +13,9 @@ use pinrank_core::{Error, Result};
 use tokio::io::{AsyncRead, BufReader};
 use tokio::sync::{Notify, mpsc};
 
-use super::dialer::Dialer;
+use super::dialer::{Dialer, ResolvedAddress};
 use crate::frame::{Frame, IO_BUFFER_BYTES, MAX_FRAME_BYTES, PARTIAL_REPLY_FLAG, write_frames};
+use crate::transport::{TCP_USER_TIMEOUT, set_user_timeout};
 
 const SEND_QUEUE_LENGTH: usize = 64;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -51,9 +52,12 @@ impl Connection {
         let connection = Self { frames, calls: Arc::default(), close_signal: Arc::default() };
         let (calls, close_signal) = (connection.calls.clone(), connection.close_signal.clone());
         tokio::spawn(async move {
-            let outcome = tokio::select! {
-                outcome = exchange_frames(&dialer, &address, queued_frames, &calls) => outcome,
-                () = close_signal.notified() => Err(Error::unavailable("the peer is silent")),
+            let outcome = match ResolvedAddress::look_up(&address).await {
+                Ok(target) => tokio::select! {
+                    outcome = exchange_frames(&dialer, &target, queued_frames, &calls) => outcome,
+                    () = close_signal.notified() => Err(Error::unavailable("the peer is silent")),
+                },
+                Err(error) => Err(error),
             };
             let error = outcome.err().unwrap_or_else(create_closed_error);
             calls.lock().fail_all(error);
@@ -70,8 +74,9 @@ impl Connection {
         self.calls.lock().is_kept_open = true;
     }
 
+    /// Has no effect during the name lookup, which a new connection would only start again.
     pub fn close(&self) {
-        self.close_signal.notify_one();
+        self.close_signal.notify_waiters();
     }
 
     /// Returns the last reply, and passes earlier ones to `receive_partial`.
@@ -132,11 +137,13 @@ fn create_closed_error() -> Error {
 
 async fn exchange_frames(
     dialer: &Dialer,
-    address: &str,
+    target: &ResolvedAddress<'_>,
     queued_frames: mpsc::Receiver<Frame>,
     calls: &Mutex<Calls>,
 ) -> Result<()> {
-    let (reader, writer) = tokio::io::split(dialer.open_native_stream(address, None).await?);
+    let stream = dialer.open_native_stream(target, None).await?;
+    set_user_timeout(&stream, TCP_USER_TIMEOUT).map_err(Error::unavailable)?;
+    let (reader, writer) = tokio::io::split(stream);
     let outcome = tokio::select! {
         outcome = write_frames(writer, queued_frames) => outcome,
         outcome = deliver_replies(reader, calls) => outcome,

@@ -17,12 +17,11 @@ use tokio::time::{Instant, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use self::connection::Connection;
-use self::dialer::Dialer;
+use self::dialer::{Dialer, ResolvedAddress};
 use crate::codec::{decode_message, encode_call, encode_error};
 use crate::frame::{Frame, MAX_FRAME_BYTES, check_frame_length};
 use crate::policy::PeerHealth;
 use crate::server::ReplyChannel;
-use crate::tls::HTTP2_PROTOCOL;
 use crate::trace::continue_request;
 use crate::{ClientTls, Request, Router, Stream};
 
@@ -115,13 +114,21 @@ impl RpcClient {
 
     /// Opens an authenticated connection that belongs to the stream service named `service`.
     pub async fn open_stream(&self, address: &str, service: &str) -> Result<Stream> {
-        let stream = self.pool.dialer.open_native_stream(address, Some(service)).await;
-        stream.map_err(|error| error.with_context(format_args!("{service} on {address}")))
+        let stream = async {
+            let target = ResolvedAddress::look_up(address).await?;
+            self.pool.dialer.open_native_stream(&target, Some(service)).await
+        };
+        stream.await.map_err(|error| error.with_context(format_args!("{service} on {address}")))
     }
 
-    /// Opens a connection for gRPC, with this client's socket and TLS settings.
-    pub async fn open_grpc_stream(&self, address: &str) -> std::io::Result<Stream> {
-        self.pool.dialer.connect(address, HTTP2_PROTOCOL).await
+    /// Opens a connection for gRPC, with this client's socket and TLS settings. It fails once sent
+    /// bytes are unacknowledged for `user_timeout`.
+    pub async fn open_grpc_stream(
+        &self,
+        address: &str,
+        user_timeout: Duration,
+    ) -> std::io::Result<Stream> {
+        self.pool.dialer.open_grpc_stream(address, user_timeout).await
     }
 
     /// Returns the last reply, and passes earlier ones to `receive_partial`.

@@ -1,12 +1,13 @@
 //! A loopback TCP proxy that makes the server behind it appear paused, dead, slow or corrupt.
 
 use std::io;
+use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use pinrank_rpc::testing::bind_loopback;
+use pinrank_rpc::testing::{bind_loopback, drop_incoming_packets};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
@@ -24,6 +25,8 @@ pub enum Condition {
     Paused,
     /// Stalls all connections, also after it ends, as TCP's retransmission backoff does.
     Partitioned,
+    /// The open gRPC connections drop every packet, also after it ends.
+    DroppingGrpc,
     /// Closes all connections.
     Killed,
     /// Changes bytes of replies.
@@ -91,6 +94,16 @@ impl State {
         let mut server = TcpStream::connect(&self.server_address).await?;
         client.set_nodelay(true)?;
         server.set_nodelay(true)?;
+        let mut preface = [0; 3];
+        client.peek(&mut preface).await?;
+        let descriptor = client.as_fd().try_clone_to_owned()?;
+        let drop_packets = async {
+            if preface == *b"PRI" && *self.condition.borrow() != Condition::DroppingGrpc {
+                self.wait_for_condition(|condition| condition == Condition::DroppingGrpc).await;
+                drop_incoming_packets(&descriptor);
+            }
+            std::future::pending().await
+        };
         let (mut client_reader, mut client_writer) = client.split();
         let (mut server_reader, mut server_writer) = server.split();
         let forward_replies = async {
@@ -104,6 +117,7 @@ impl State {
         };
         tokio::select! {
             biased;
+            outcome = drop_packets => outcome,
             _ = self.wait_for_condition(|condition| condition == Condition::Killed) => Ok(()),
             _ = self.wait_for_condition(|condition| condition == Condition::Partitioned) => {
                 std::future::pending().await

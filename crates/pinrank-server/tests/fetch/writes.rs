@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use arrow::array::{ArrayRef, Int64Array, RecordBatch};
@@ -396,4 +397,68 @@ async fn calls_can_run_in_spawned_tasks() {
     });
     task.await.unwrap().unwrap();
     assert_eq!(mock.take_calls()[1].body["values"], json!({"rights": "revoked"}));
+}
+
+#[tokio::test]
+async fn write_leaves_a_dead_connection_to_a_responsive_coordinator() {
+    let (cluster, _, table) = start_cluster().await;
+    for condition in [Condition::Healthy, Condition::DroppingGrpc] {
+        cluster.coordinators[0].set_condition(condition);
+        for _ in 0..12 {
+            let delete = table.delete(RowSelector::Ids(vec![1]));
+            tokio::time::timeout(Duration::from_secs(60), delete).await.unwrap().unwrap();
+        }
+    }
+}
+
+#[tokio::test]
+async fn source_error_in_a_repeat_leaves_the_outcome_unknown() {
+    let (_cluster, mock, table) = start_cluster().await;
+    mock.0.lock().failures =
+        [create_lost_reply(), convert_to_status(Error::invalid_argument("no marker"))].into();
+    let (batch, was_read) = (create_batch("id", 1), AtomicBool::new(false));
+    let data = WriteData::from_repeatable_stream(batch.schema(), move || {
+        stream::iter([match was_read.swap(true, Ordering::Relaxed) {
+            false => Ok(batch.clone()),
+            true => Err(Error::unavailable("the file server is down")),
+        }])
+    });
+    let error = table.upsert(data).await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::CommitUnknown);
+    assert!(error.message.contains("the file server is down"), "{error}");
+}
+
+#[tokio::test]
+async fn overloaded_read_is_retried_only_after_an_outage() {
+    let (cluster, mock, table) = start_cluster().await;
+    let fail_rounds = |error: Error, round_count| {
+        let status = convert_to_status(error);
+        mock.0.lock().failures.extend(vec![status; round_count * cluster.coordinators.len()]);
+    };
+    fail_rounds(Error::overloaded("the queue is full"), 1);
+    assert_eq!(table.pin().await.unwrap_err().code, ErrorCode::Overloaded);
+    mock.0.lock().failures.clear();
+    fail_rounds(Error::unavailable("the node is starting"), 1);
+    fail_rounds(Error::overloaded("the queue is full"), 3);
+    table.pin().await.unwrap();
+}
+
+#[tokio::test]
+async fn repeated_conditions_of_a_query_all_apply() {
+    let (_cluster, _, table) = start_cluster().await;
+    let query = table.scan().filter("a OR b -- comment").min_score(0.9).filter("c").min_score(0.1);
+    assert_eq!(query.request.filter.unwrap(), "(a OR b -- comment\n) AND (c\n)");
+    assert_eq!(query.request.min_score, Some(0.9));
+}
+
+#[tokio::test]
+async fn drain_and_its_cancellation_are_sent_once() {
+    let (cluster, mock, _) = start_cluster().await;
+    let client = cluster.connect().await;
+    for name in ["drain_node", "cancel_drain"] {
+        mock.0.lock().failures = [create_lost_reply()].into();
+        let outcome = client.call_action_by_name::<Value>(name, json!({})).await;
+        assert_eq!(outcome.unwrap_err().code, ErrorCode::CommitUnknown);
+        assert_eq!(mock.take_calls().len(), 1);
+    }
 }

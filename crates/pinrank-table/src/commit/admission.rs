@@ -1,7 +1,7 @@
 //! Decides which writes may enter a table's commit queue.
 //!
 //! Takedowns enter at once. Other writes enter a few at a time, which bounds the work ahead of a
-//! takedown. A write that others keep making stale gets exclusive access while it is prepared again.
+//! takedown. A write that others keep making stale gets exclusive access until it commits.
 
 use std::collections::HashMap;
 use std::hash::Hash;
@@ -37,6 +37,15 @@ pub(super) struct Permit<'a> {
     pub is_exclusive: bool,
 }
 
+impl Permit<'_> {
+    /// Ends one attempt. An exclusive write excludes the other writes until it commits, because a
+    /// compaction between two attempts would make its copies unusable. Takedowns may enter again.
+    pub fn keep_exclusion(self) -> Self {
+        let Self { _writes: writes, is_exclusive, .. } = self;
+        Self { _writes: writes.filter(|_| is_exclusive), is_exclusive, ..Self::default() }
+    }
+}
+
 impl Default for TableAdmission {
     fn default() -> Self {
         Self {
@@ -48,7 +57,13 @@ impl Default for TableAdmission {
 }
 
 impl TableAdmission {
-    pub async fn admit_write(&self, class: WriteClass, stale_count: u32) -> Permit<'_> {
+    /// `kept` is the write's previous permit, after [`Permit::keep_exclusion`].
+    pub async fn admit_write<'a>(
+        &'a self,
+        class: WriteClass,
+        stale_count: u32,
+        kept: Permit<'a>,
+    ) -> Permit<'a> {
         let is_exclusive = stale_count >= STALE_COUNT_TO_EXCLUDE_WRITES;
         let permit_count = match class {
             WriteClass::SmallDelete => return Permit::default(),
@@ -68,11 +83,11 @@ impl TableAdmission {
             WriteClass::SmallInput => 1,
             WriteClass::Restore | WriteClass::Bulk => BULK_PERMIT_COUNT,
         };
-        let mut permit = Permit {
-            _writes: self.writes.acquire_many(permit_count).await.ok(),
-            is_exclusive,
-            ..Permit::default()
-        };
+        let mut permit = kept;
+        if !permit.is_exclusive {
+            permit._writes = self.writes.acquire_many(permit_count).await.ok();
+            permit.is_exclusive = is_exclusive;
+        }
         if stale_count >= STALE_COUNT_TO_EXCLUDE_UPDATES {
             permit._exclusive_updates = Some(self.small_updates.write().await);
             if class == WriteClass::Restore {

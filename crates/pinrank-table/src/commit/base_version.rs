@@ -10,12 +10,12 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use pinrank_core::{BlobHandle, Error, FileId, Result};
+use pinrank_core::{BlobHandle, Error, FileId, Predicate, Result};
 use pinrank_storage::Storage;
 use roaring::RoaringBitmap;
 
 use super::matches::RowMatches;
-use super::{RowAddress, RowSource};
+use super::{RowAddress, RowSource, TableWriter};
 use crate::fingerprint::hash_stored_rows;
 use crate::segment::get_ids;
 use crate::{Pin, Snapshot, decode_handles};
@@ -62,6 +62,40 @@ impl RowSet {
             .iter()
             .map(|entry| (entry.segment.file.id, entry.list_live_positions()));
         Self { snapshot: snapshot.clone(), positions: positions.collect(), has_filter: false }
+    }
+
+    /// Returns the rows that have one of `ids`, if set, and satisfy `predicate`. That reads columns
+    /// which were added after `snapshot`, and which count as null. Search nodes cannot evaluate it.
+    pub async fn from_later_predicate(
+        snapshot: &Arc<Snapshot>,
+        ids: Option<Arc<[i64]>>,
+        predicate: &Predicate,
+        writer: &TableWriter,
+    ) -> Result<Self> {
+        let mut rows = match ids.map(RowMatches::select_ids) {
+            Some(mut matches) => {
+                matches.prepare(snapshot, writer).await?;
+                Self::from_matches(snapshot, std::iter::once(&matches))
+            }
+            None => Self::from_snapshot(snapshot),
+        };
+        let mut columns = predicate.columns().to_vec();
+        columns.retain(|&column| column < snapshot.schema.stored_schema().fields().len());
+        for (&segment_id, positions) in &mut rows.positions {
+            let addresses =
+                Vec::from_iter(RowAddress::list_rows(segment_id, &std::mem::take(positions)));
+            for addresses in addresses.chunks(ROWS_PER_READ) {
+                let mut values = Vec::new();
+                if !columns.is_empty() {
+                    let read = writer.context.row_source.take_rows(snapshot, addresses, &columns);
+                    values = read.await?.columns().to_vec();
+                }
+                let selection =
+                    predicate.evaluate(&predicate.create_batch(&values, addresses.len())?)?;
+                positions.extend(selection.set_indices().map(|index| addresses[index].position));
+            }
+        }
+        Ok(Self { has_filter: true, ..rows })
     }
 
     /// Iterates over the rows that `other` lacks at the same address, or has with other patches.

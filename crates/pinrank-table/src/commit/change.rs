@@ -17,7 +17,7 @@ use super::placement::SegmentPlacement;
 use super::proposal::Proposal;
 use super::request::{MAX_SMALL_WRITE_IDS, WriteClass, WriteRequest};
 use super::restoration::Restoration;
-use super::validation::extend_schema;
+use super::validation::{extend_schema, is_extension};
 use super::value_key::WriteKey;
 use super::{Mutation, TableWriter};
 use crate::compaction::{BarCompaction, PatchCompaction};
@@ -306,6 +306,11 @@ impl Change {
         }
     }
 
+    /// Returns whether the last rebase has made a copy of rows unusable.
+    pub fn has_unusable_copies(&self) -> bool {
+        self.parts.iter().any(Part::has_unusable_copies)
+    }
+
     /// Returns false if no proposal names a file that the head lacks, as for a takedown.
     pub fn may_add_files(&self) -> bool {
         matches!(self.edit, TableEdit::Restore(_)) || !self.list_tickets().is_empty()
@@ -366,6 +371,19 @@ impl Change {
         let pin =
             self.pin_version(version).await.map_err(|error| error.with_context("base_version"))?;
         let (snapshot, mut all_matches) = (pin.snapshot().clone(), Vec::new());
+        if let [Part { matches, .. }] = &self.parts[..]
+            && let Some(predicate) = matches.get_predicate()
+            && predicate.columns().last() >= Some(&snapshot.schema.stored_schema().fields().len())
+            && is_extension(&self.schema, &snapshot.schema)
+        {
+            let rows = RowSet::from_later_predicate(
+                &snapshot,
+                matches.share_ids(),
+                predicate,
+                &self.writer,
+            );
+            return Ok(BaseVersion::new(pin, rows.await?));
+        }
         for part in &self.parts {
             let matches = part.matches.repeat_selection(&snapshot.schema);
             all_matches.push(

@@ -33,6 +33,10 @@ impl RowCopies {
         self.list_missing_rows(matches).is_empty()
     }
 
+    pub fn has_unusable_copy(&self, matches: &RowMatches) -> bool {
+        self.segments.iter().any(|copy| !is_usable(copy, matches))
+    }
+
     /// Copies the rows of `matches` that have no usable copy.
     pub async fn prepare(
         &mut self,

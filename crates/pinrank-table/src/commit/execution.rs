@@ -11,6 +11,7 @@ use pinrank_core::{Error, ErrorCode, Result};
 use pinrank_rpc::trace::{measure_phase, record_note};
 use tokio::time::sleep;
 
+use super::admission::Permit;
 use super::change::Change;
 use super::fence::{Fence, convert_unfenced_error, needs_fence};
 use super::queue::Outcome;
@@ -25,6 +26,9 @@ pub(super) const MAX_CONFIRMATION_AGE: Duration = Duration::from_millis(250);
 const MAX_ADMITTED_CONFIRMATION_AGE: Duration = Duration::from_secs(60);
 /// Most takedowns have committed by then, and make no catalog read.
 const RECORD_READ_DELAY: Duration = Duration::from_millis(200);
+/// Admission does not exclude the commits of other nodes. A write whose copies they keep making
+/// unusable fails after this many attempts, which deletes those copies.
+const MAX_STALE_COUNT: u32 = 12;
 
 impl TableWriter {
     /// Commits `request` through this node's queue, unless it is committed already.
@@ -137,6 +141,7 @@ impl TableWriter {
             Box::new(measure_phase("prepare", Change::new(self, request, first_snapshot)).await?);
         let (mut snapshot, mut preloaded_files, mut stale_count) =
             (first_snapshot.clone(), HashSet::new(), 0);
+        let mut permit = Permit::default();
         loop {
             self.preload_change(&change, &snapshot, &mut preloaded_files).await?;
             // The copies inherit the patches of a feed that ran during their long preload.
@@ -148,8 +153,8 @@ impl TableWriter {
             }
             change.confirm_replicas(MAX_CONFIRMATION_AGE).await?;
             let class = change.get_class(stale_count);
-            let permit =
-                measure_phase("admission", admission.admit_write(class, stale_count)).await;
+            permit =
+                measure_phase("admission", admission.admit_write(class, stale_count, permit)).await;
             snapshot = tables.get_newest_seen(request.table_id).await?;
             if permit.is_exclusive {
                 measure_phase("prepare", change.prepare(&snapshot)).await?;
@@ -161,13 +166,18 @@ impl TableWriter {
                 true => measure_phase("commit", self.submit_change(change)).await?,
                 false => (change, Outcome::Stale),
             };
-            drop(permit);
+            permit = permit.keep_exclusion();
             match outcome {
                 Outcome::Committed(acknowledgment) => return Ok(acknowledgment),
                 Outcome::Recorded(record) => return record.acknowledge_repeat(request.fingerprint),
                 Outcome::Stale => {
                     metrics::count_retry("stale");
                     stale_count += 1;
+                    if stale_count >= MAX_STALE_COUNT && change.has_unusable_copies() {
+                        return Err(Error::unavailable(format!(
+                            "concurrent writes moved the rows in {stale_count} attempts; repeat the write"
+                        )));
+                    }
                 }
                 Outcome::CompareFailed { is_head_unchanged } => {
                     metrics::count_retry("compare_failed");

@@ -117,6 +117,10 @@ impl RowMatches {
         self.filter.is_some()
     }
 
+    pub fn get_predicate(&self) -> Option<&Predicate> {
+        self.filter.as_ref().map(|(_, predicate)| predicate)
+    }
+
     pub fn share_ids(&self) -> Option<Arc<[i64]>> {
         self.ids.clone()
     }

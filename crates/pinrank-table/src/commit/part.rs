@@ -194,6 +194,10 @@ impl Part {
         }
     }
 
+    pub fn has_unusable_copies(&self) -> bool {
+        matches!(&self.effect, Effect::Replace(copies) | Effect::Compact(copies) if copies.has_unusable_copy(&self.matches))
+    }
+
     /// Writes the missing copies. The matches must be prepared for `snapshot`.
     pub async fn prepare_copies(
         &mut self,

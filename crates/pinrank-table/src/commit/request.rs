@@ -212,6 +212,19 @@ impl Mutation {
 
     /// Hashes the parameters that the caller supplied. Rows are hashed as they are staged.
     pub(super) fn hash_parameters(&self) -> Fingerprint {
+        if let Self::Update { selection, values_json } = self
+            && let Ok(mut values) = serde_json::from_str::<serde_json::Value>(values_json)
+        {
+            // Only the hash is sorted: a map column stores its entries in the given order.
+            values.sort_all_objects();
+            let (selection, values_json) = (selection.clone(), values.to_string());
+            return Self::Update { selection, values_json }.hash_parameters_in_order();
+        }
+        self.hash_parameters_in_order()
+    }
+
+    /// Like [`Self::hash_parameters`], but depends on the order of the fields within a value.
+    pub(super) fn hash_parameters_in_order(&self) -> Fingerprint {
         let mut fingerprint = Fingerprint::default();
         if let Self::Update { selection, .. } | Self::Delete { selection } = self {
             fingerprint.add_parameter("rows", &(&selection.ids, &selection.filter));

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use pinrank_catalog::{
     Catalog, Compare, KeyRange, KeyValue, MAX_TRANSACTION_OPERATIONS, Operation, RangeQuery,
-    Transaction, decode_versioned_value, encode_versioned_value,
+    Revision, Transaction, decode_versioned_value, encode_versioned_value,
 };
 use pinrank_core::api::Acknowledgment;
 use pinrank_core::{CommitId, Error, ErrorCode, Result, TableId, TableSchema};
@@ -21,6 +21,8 @@ const MAX_REQUEST_ID_BYTES: usize = 1024;
 /// The promised hour, plus a margin for the time between writing a record and acknowledging it.
 const RETENTION_MS: u64 = 65 * 60 * 1000;
 const EXPIRY_PAGE_LENGTH: usize = 2048;
+/// A record that lists absent and barred IDs has up to 1 MB.
+const RECORDS_PER_READ: usize = 16;
 
 /// Identifies a write among the writes to one table.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -237,28 +239,46 @@ impl RequestKey {
 
 /// Deletes the expired records of all tables, dropped ones included.
 pub(super) async fn delete_expired_records(catalog: &Catalog, now_ms: u64) -> Result<()> {
-    let mut range = KeyRange::prefix(KEY_PREFIX);
+    let (mut range, mut page_length) = (KeyRange::prefix(KEY_PREFIX), EXPIRY_PAGE_LENGTH);
+    // The records that were stored after an unexpired one are left to a later round, unread.
+    let mut unexpired_revision = Revision::MAX;
     loop {
-        let page = catalog
-            .read_range(RangeQuery::new(range.clone()).with_limit(EXPIRY_PAGE_LENGTH))
-            .await?;
-        let Some(last_entry) = page.entries.last() else { return Ok(()) };
+        let query = RangeQuery::new(range.clone()).with_limit(page_length).with_keys_only();
+        let mut keys = match catalog.read_range(query).await {
+            // etcd loads the values even for a read of keys.
+            Err(error) if error.is_retryable() && page_length > RECORDS_PER_READ => {
+                page_length /= 4;
+                continue;
+            }
+            page => page?.entries,
+        };
+        let Some(last_entry) = keys.last() else { return Ok(()) };
         range.start = KeyRange::key(&last_entry.key).end;
+        keys.sort_by_key(|entry| entry.mod_revision);
         let mut expired = Vec::new();
-        for entry in page.entries {
-            let cluster_time_ms = match Annotation::decode(&entry)? {
-                Some((_, cluster_time_ms)) => cluster_time_ms,
-                None => RequestRecord::decode(&entry)?.cluster_time_ms,
-            };
-            if cluster_time_ms + RETENTION_MS <= now_ms {
-                expired.push(entry);
+        for keys in keys.chunks(RECORDS_PER_READ) {
+            if keys[0].mod_revision > unexpired_revision {
+                break;
+            }
+            let reads = Vec::from_iter(keys.iter().map(|entry| Operation::get(&entry.key)));
+            let result = catalog.transact(Transaction::new([], reads)).await?;
+            for entry in result.reads.into_iter().flat_map(|read| read.entries) {
+                let cluster_time_ms = match Annotation::decode(&entry)? {
+                    Some((_, cluster_time_ms)) => cluster_time_ms,
+                    None => RequestRecord::decode(&entry)?.cluster_time_ms,
+                };
+                if cluster_time_ms + RETENTION_MS <= now_ms {
+                    expired.push((entry.key, entry.mod_revision));
+                } else if cluster_time_ms <= now_ms {
+                    unexpired_revision = unexpired_revision.min(entry.mod_revision);
+                }
             }
         }
         for entries in expired.chunks(MAX_TRANSACTION_OPERATIONS) {
             // A delayed deletion must not remove the record of a later write with the same ID.
             let compares =
-                entries.iter().map(|entry| Compare::mod_revision(&entry.key, entry.mod_revision));
-            let deletions = entries.iter().map(|entry| Operation::delete(&entry.key));
+                entries.iter().map(|(key, revision)| Compare::mod_revision(key, *revision));
+            let deletions = entries.iter().map(|(key, _)| Operation::delete(key));
             let transaction = Transaction::new(compares, deletions);
             catalog.transact(transaction).await?;
         }

@@ -2,9 +2,12 @@
 //!
 //! A write goes to the next coordinator only if the first fails, or fails a probe. Its own duration
 //! says nothing about the coordinator, so a slow write is not executed twice.
+//!
+//! A running write also goes to a node that becomes the table's coordinator, because only there can
+//! its admission exclude that node's commits.
 
 use std::cmp::Reverse;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use pinrank_catalog::NodeInfo;
@@ -31,6 +34,7 @@ const MIN_PROBE_TIMEOUT: Duration = Duration::from_millis(150);
 /// The minimum for large input, which only counts while the sender's own link is responsive.
 const MIN_LARGE_INPUT_PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_PROBE_TIMEOUT: Duration = Duration::from_secs(10);
+const COORDINATOR_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const LINK_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// Networks forget the route of an idle connection, and finding it again can take seconds.
 const MAX_IDLE_TIME: Duration = Duration::from_secs(10);
@@ -104,12 +108,41 @@ impl TableWriter {
             metrics::COMMIT_SECONDS.with_label_values(&[request.mutation.get_name()]).start_timer();
         let (request, mut is_outcome_unknown) = (Arc::new(request), false);
         let candidates = self.list_candidates(request.table_id);
+        // It has the index after the last candidate.
+        let new_coordinator = OnceLock::new();
+        let get_address =
+            |index: usize| candidates.get(index).or(new_coordinator.get())?.as_deref();
+        let find_new_coordinator = || {
+            let first = self.list_candidates(request.table_id).swap_remove(0);
+            (new_coordinator.get().is_none() && !candidates.contains(&first)).then_some(first)
+        };
+        let mut later_indexes = 1..candidates.len();
+        let indexes =
+            std::iter::once(0).chain(std::iter::from_fn(|| match find_new_coordinator() {
+                Some(address) => new_coordinator.set(address).ok().and(Some(candidates.len())),
+                None => later_indexes.next(),
+            }));
         let execute = |index: usize| {
             metrics::FAILOVERS.inc_by((index > 0).into());
-            self.execute_on(candidates[index].as_deref(), &request)
+            self.execute_on(get_address(index), &request)
         };
         let wait_until_late = |index: usize, _| {
-            self.wait_for_failed_probe(candidates[index].as_deref(), &request.mutation)
+            let failed_probe = self.wait_for_failed_probe(get_address(index), &request.mutation);
+            let (is_last, find_new_coordinator) =
+                (index + 1 == candidates.len(), &find_new_coordinator);
+            let coordinator_change = async move {
+                sleep(COORDINATOR_CHECK_INTERVAL).await;
+                while find_new_coordinator().is_none() {
+                    sleep(COORDINATOR_CHECK_INTERVAL).await;
+                }
+            };
+            async move {
+                tokio::select! {
+                    biased;
+                    () = failed_probe, if !is_last => {}
+                    () = coordinator_change => {}
+                }
+            }
         };
         let classify_failure = |_, error: Error, _| {
             is_outcome_unknown |= error.code == ErrorCode::CommitUnknown;
@@ -119,7 +152,7 @@ impl TableWriter {
                 _ => (Recovery::Drain, error),
             }
         };
-        let outcome = hedge(0..candidates.len(), wait_until_late, execute, classify_failure).await;
+        let outcome = hedge(indexes, wait_until_late, execute, classify_failure).await;
         outcome.map_err(|error| match is_outcome_unknown && !is_final_refusal(&request, &error) {
             true => mark_outcome_unknown(error),
             false => error,

@@ -8,7 +8,7 @@ use pinrank_catalog::Membership;
 use pinrank_core::api::{
     Acknowledgment, AddColumns, Delete, LiftTakedown, RestoreVersion, TakeDown, Update, WriteRows,
 };
-use pinrank_core::{Error, Result, TableId};
+use pinrank_core::{Error, ErrorCode, Result, TableId};
 use pinrank_rpc::RpcClient;
 use serde_json::Value;
 use tokio::sync::{Mutex, Semaphore};
@@ -99,7 +99,19 @@ impl TableWriter {
         if dry_run {
             return self.count_matches(write, selection, Some(&values_json)).await;
         }
-        self.commit_write(write, Mutation::Update { selection, values_json }).await
+        let mutation = Mutation::Update { selection, values_json };
+        let unsorted_fingerprint = complete_fingerprint(
+            mutation.hash_parameters_in_order(),
+            mutation.get_name(),
+            base_version,
+        );
+        match self.commit_write(write.clone(), mutation).await {
+            // The records of earlier releases depend on the order of a struct's fields.
+            Err(refusal) if refusal.code == ErrorCode::AlreadyExists => {
+                self.find_acknowledgment(write, unsorted_fingerprint).await?.ok_or(refusal)
+            }
+            outcome => outcome,
+        }
     }
 
     /// Deletes the selected rows.
@@ -138,14 +150,29 @@ impl TableWriter {
     /// Returns the acknowledgment of a takedown without an erasure, if it has `request_id`.
     pub(crate) async fn find_takedown(
         &self,
-        table_id: TableId,
-        TakeDown { ids, reason, request_id, base_version, .. }: TakeDown,
+        TakeDown { table, ids, reason, request_id, base_version, table_id }: TakeDown,
     ) -> Result<Option<Acknowledgment>> {
         let mutation = Mutation::TakeDown { ids: sort_ids(ids), reason, is_erasure: false };
         let fingerprint =
             complete_fingerprint(mutation.hash_parameters(), mutation.get_name(), base_version);
-        let key = RequestKey::new(table_id, &RequestId::new(request_id)?);
-        let record = key.read_record(self.context.tables.catalog()).await?;
+        self.find_acknowledgment(
+            WriteRows { table, request_id, base_version, table_id },
+            fingerprint,
+        )
+        .await
+    }
+
+    /// Returns the acknowledgment under the request ID of `write`, if its record has `fingerprint`.
+    async fn find_acknowledgment(
+        &self,
+        write: WriteRows,
+        fingerprint: Fingerprint,
+    ) -> Result<Option<Acknowledgment>> {
+        let (tables, table) =
+            (&self.context.tables, TableSelector { name: &write.table, table_id: write.table_id });
+        let table_id = tables.read_selected_head(table).await?.table_id;
+        let key = RequestKey::new(table_id, &RequestId::new(write.request_id)?);
+        let record = key.read_record(tables.catalog()).await?;
         Ok(record.and_then(|record| record.acknowledge_repeat(fingerprint).ok()))
     }
 

@@ -139,7 +139,7 @@ impl TableWriter {
             // Under log format version 2, an erasure had the fingerprint of a plain takedown. Only
             // the erasure's record distinguishes the two.
             Err(refusal) if refusal.code == ErrorCode::AlreadyExists => {
-                let Some(recorded) = self.find_takedown(table_id, takedown).await? else {
+                let Some(recorded) = self.find_takedown(takedown).await? else {
                     return Err(refusal);
                 };
                 return match tables.describe_erasure(&table, &derive_erasure_id(&recorded)).await {

@@ -8,7 +8,8 @@ use arrow::array::{LargeBinaryArray, RecordBatch};
 use crc_fast::{CrcAlgorithm, checksum};
 use futures::stream;
 use pinrank_catalog::FaultConfig;
-use pinrank_core::ErrorCode;
+use pinrank_core::api::Retention;
+use pinrank_core::{ErrorCode, Metric, TableSchema};
 use serde_json::json;
 use tokio::time::{sleep, timeout};
 
@@ -169,4 +170,124 @@ async fn no_write_commits_after_a_conflict_or_an_expired_snapshot() {
             assert_eq!(late_error.map(|error| error.code), expected_code, "{write:?}: {error}");
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeat_may_list_the_fields_of_a_struct_in_another_order() {
+    let (_cluster, node) = Cluster::start_with_table(&create_rows(0..3, 0)).await;
+    node.add_column("size", r#"Struct("a": Int8, "b": Int8)"#, None).await.unwrap();
+    let update = async |size| {
+        let body =
+            json!({"table": TABLE, "ids": [1], "values": {"size": size}, "request_id": "edit"});
+        node.writer.update(serde_json::from_str(&body.to_string()).unwrap()).await
+    };
+    let acknowledgment = update(json!({"b": 2, "a": 1})).await.unwrap();
+    assert_eq!(update(json!({"a": 1, "b": 2})).await, Ok(acknowledgment));
+    assert_eq!(update(json!({"a": 2, "b": 1})).await.unwrap_err().code, ErrorCode::AlreadyExists);
+}
+
+#[tokio::test(start_paused = true)]
+async fn equal_bits_in_another_type_are_a_conflict() {
+    let (_cluster, node) = Cluster::start_with_table(&create_rows(0..3, 0)).await;
+    let mut versions = Vec::new();
+    for (data_type, value) in [("Int8", -1), ("UInt8", 255)] {
+        node.commit(Write::Restore(1)).await;
+        node.add_column("note", data_type, None).await.unwrap();
+        versions.push(node.commit(Write::MergeColumn("note".into(), 1, Some(value))).await.version);
+    }
+    let write = Write::BasedOn(versions[0], Box::new(Write::Delete(select_ids([1]))));
+    assert_eq!(node.try_commit(&write, None).await.unwrap_err().code, ErrorCode::Conflict);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_conditional_predicate_may_name_a_column_that_the_base_version_lacks() {
+    let (cluster, node) = Cluster::start_with_table(&create_rows(0..6, 0)).await;
+    node.add_column("note", "Int64", None).await.unwrap();
+    node.commit(Write::MergeColumn("note".into(), 1, Some(5))).await;
+    node.commit(Write::SetLabel(select_ids([2]), 0)).await;
+    let table_id = cluster.get_head().await.id.table_id;
+    for (ids, filter, expected) in [
+        (None, "note = 6", Ok(0)),
+        (None, "note = 5", Err(ErrorCode::Conflict)),
+        (None, "note IS NULL", Err(ErrorCode::Conflict)),
+        (Some([0, 1]), "note IS NULL", Err(ErrorCode::Conflict)),
+        (Some([0, 9]), "note IS NULL", Ok(1)),
+        (None, "note IS NULL AND id IN (2, 3)", Ok(2)),
+        (None, "note IS NULL AND id IN (3, 4)", Err(ErrorCode::Conflict)),
+    ] {
+        let body = json!({
+            "table": TABLE, "table_id": table_id, "base_version": 1, "ids": ids, "where": filter
+        });
+        let outcome = node.writer.delete(serde_json::from_value(body).unwrap()).await;
+        let outcome = outcome.map(|acknowledgment| acknowledgment.row_count);
+        assert_eq!(outcome.map_err(|error| error.code), expected, "{filter}");
+    }
+}
+
+/// Records can be so large that a read of all of them times out.
+#[tokio::test(start_paused = true)]
+async fn request_ids_expire_without_a_read_of_the_newest_records() {
+    let (cluster, node) = Cluster::start_with_table(&Rows::new()).await;
+    let prefix = format!("requests/{}/", cluster.get_head().await.id.table_id);
+    for (age, minute_count) in [("old", 62), ("recent", 0)] {
+        for index in 0..40 {
+            let request_id = format!("{age}-{index}");
+            node.try_commit(&Write::Delete(select_ids([1])), Some(&request_id)).await.unwrap();
+        }
+        sleep(Duration::from_secs(60 * minute_count)).await;
+    }
+    cluster.catalog.put(&format!("{prefix}unreadable"), vec![u8::MAX]).await.unwrap();
+    let (coordinator, _router) = cluster.add_coordinator(0).await;
+    timeout(Duration::from_secs(360), coordinator.writer.run_maintenance()).await.unwrap_err();
+    for (age, expected_count) in [("old", 0), ("recent", 40)] {
+        let listing = cluster.catalog.list(&format!("{prefix}{age}")).await.unwrap();
+        assert_eq!(listing.entries.len(), expected_count);
+    }
+}
+
+/// A known issue: a blob column has no patches, and inline values are limited to a few columns.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the update wrote a file")]
+async fn an_update_that_clears_a_blob_needs_no_fetch_worker() {
+    let rows = create_batch(&create_rows(0..3, 0));
+    let fields = rows.schema_ref().fields().iter().map(|field| field.name());
+    let columns = fields.zip(rows.columns()).map(|(name, array)| (name, array.clone(), true));
+    let rows = RecordBatch::try_from_iter_with_nullable(columns).unwrap();
+    let schema =
+        TableSchema::new(&rows.schema(), "id", "vector", None, Metric::Dot, &["image".into()]);
+    let (cluster, retention) = (Cluster::start().await, Retention { versions: 1, seconds: 0 });
+    let (writer, batches) = (cluster.add_node(0).await.writer, stream::iter([Ok(rows)]));
+    writer
+        .create_table(TABLE, schema.unwrap().into(), retention, batches, None, None)
+        .await
+        .unwrap();
+    let file_count = cluster.storage.list_stored_files().await.unwrap().len();
+    let update = json!({"table": TABLE, "ids": [1], "values": {"image": null}}).to_string();
+    writer.update(serde_json::from_str(&update).unwrap()).await.unwrap();
+    let new_file_count = cluster.storage.list_stored_files().await.unwrap().len();
+    assert_eq!(new_file_count, file_count, "the update wrote a file");
+}
+
+/// A known issue: the hash in a request record has no key, so it outlives an erasure.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the record confirms a guess")]
+async fn a_request_record_does_not_confirm_a_guess_of_its_values() {
+    let read_record = async || {
+        let (cluster, node) = Cluster::start_with_table(&create_rows(0..3, 0)).await;
+        node.try_commit(&Write::SetLabel(select_ids([1]), 7), Some("edit")).await.unwrap();
+        let key = format!("requests/{}/edit", cluster.get_head().await.id.table_id);
+        cluster.catalog.get(&key).await.unwrap().unwrap().value
+    };
+    // The hash is the record's last field.
+    let (original, guess) = (read_record().await, read_record().await);
+    assert_ne!(original.last_chunk::<8>(), guess.last_chunk(), "the record confirms a guess");
+}
+
+/// A known issue: an update does not read the values that it replaces.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the update created a version")]
+async fn an_update_to_equal_values_creates_no_version() {
+    let (_cluster, node) = Cluster::start_with_table(&create_rows(0..3, 0)).await;
+    let version = node.commit(Write::SetLabel(select_ids([1]), 0)).await.version;
+    assert_eq!(version, 1, "the update created a version");
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
+use pinrank_core::ErrorCode;
 use tokio::time::sleep;
 
 use crate::harness::{Cluster, Node, TABLE, create_rows, select_ids};
@@ -71,4 +72,77 @@ async fn a_purge_ends_while_merges_move_the_rows_of_its_pack() {
     cluster.collect_old_versions().await;
     assert!(!cluster.stores_blob(&rows[&0]).await);
     assert!(cluster.read_head_rows().await.into_keys().eq(1..10));
+}
+
+/// Runs `operation`, and runs `interfere` to its end after each step of it.
+async fn interleave<T>(operation: impl Future<Output = T>, mut interfere: impl AsyncFnMut()) -> T {
+    let mut operation = pin!(operation);
+    loop {
+        if let Some(output) = operation.as_mut().now_or_never() {
+            return output;
+        }
+        sleep(Duration::from_millis(1)).await;
+        interfere().await;
+    }
+}
+
+/// Moves all rows into a new segment, which makes every copy of them unusable.
+async fn move_rows(node: &Node) {
+    node.commit(Write::Upsert(create_rows([100], 1))).await;
+    node.writer.compact(TABLE, false).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_compaction_commits_once_an_update_has_exclusive_admission() {
+    let (cluster, node) = Cluster::start_with_table(&create_rows(0..10, 0)).await;
+    let update = node.commit(Write::SetComponent(Selector::Label(0), 5));
+    let create_edit = |id, index| Write::SetLabel(select_ids([id]), index + 1);
+    let mut move_count = 0;
+    let compactions = async {
+        loop {
+            sleep(Duration::from_millis(50)).await;
+            let start_time = tokio::time::Instant::now();
+            move_rows(&node).await;
+            move_count += usize::from(start_time.elapsed() > Duration::from_millis(10));
+        }
+    };
+    tokio::select! {
+        acknowledgment = run_under_load(&node, create_edit, update) => assert_eq!(acknowledgment.row_count, 7),
+        () = compactions => {}
+    }
+    assert_eq!(move_count, 0, "a write that had waited for the update committed before it");
+    assert_eq!(cluster.read_head_rows().await[&9].component, 5);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stale_update_moves_to_the_coordinator_that_has_returned() {
+    let (cluster, node) = Cluster::start_with_table(&create_rows(0..10, 0)).await;
+    let update = node.commit(Write::SetComponent(Selector::Label(0), 5));
+    let update = node.pause_before_commit(update).await;
+    let (coordinator, router) = cluster.add_coordinator(0).await;
+    node.route_to(&router);
+    // The node's view of the members is updated after a delay.
+    sleep(Duration::from_secs(1)).await;
+    move_rows(&coordinator).await;
+    let mut steps = 0..300;
+    let interfere = async || {
+        steps.next().expect("the update starved");
+        move_rows(&coordinator).await;
+    };
+    assert_eq!(interleave(update, interfere).await.row_count, 10);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_update_fails_if_an_unreachable_node_keeps_moving_its_rows() {
+    let (cluster, node) = Cluster::start_with_table(&create_rows(0..10, 0)).await;
+    let (other_node, write) =
+        (cluster.add_node(0).await, Write::SetComponent(Selector::Label(0), -5));
+    let mut steps = 0..300;
+    let interfere = async || {
+        steps.next().expect("the update starved");
+        move_rows(&other_node).await;
+    };
+    let error = interleave(node.try_commit(&write, None), interfere).await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::Unavailable);
+    assert_ne!(cluster.read_head_rows().await[&9].component, -5);
 }

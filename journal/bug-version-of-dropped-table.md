@@ -1,0 +1,11 @@
+# A read by `result.version` answered from a re-created table
+
+**Found by:** An independent model that tested the clients.
+
+**Symptom:** The second page of a search came from another table.
+
+**Cause:** Only writes sent the table ID that such a version carries.
+
+**Fix:** Python sends it with every read, `pin`, `describe` and `create_tag`. Rust has `Table::with_table_id`.
+
+**Test:** `test_version_of_a_dropped_table_selects_nothing_in_its_successor`.
