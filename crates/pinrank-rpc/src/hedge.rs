@@ -105,7 +105,16 @@ mod tests {
             run_calls(&[(99, None), (1, failure), (2, None)]).await,
             (Ok(2), vec![0, 10, 11])
         );
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn failure_of_all_candidates_is_reported() {
+        let failure = Some(Recovery::TryNext);
         assert_eq!(run_calls(&[(1, failure), (2, failure)]).await, (Err("2".into()), vec![0, 1]));
+        assert_eq!(
+            run_calls(&[(99, failure), (2, failure)]).await,
+            (Err("99".into()), vec![0, 10])
+        );
         assert!(run_calls(&[]).await.0.is_err());
     }
 

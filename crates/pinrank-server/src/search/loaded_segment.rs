@@ -123,7 +123,11 @@ impl LoadedSegment {
 
     /// Returns whether its first optimization is pending. A refit gains far less than that one.
     pub fn is_flat(&self) -> bool {
-        self.is_optimizing() && !self.is_indexed.load(Ordering::Relaxed)
+        self.is_optimizing() && !self.is_indexed()
+    }
+
+    pub fn is_indexed(&self) -> bool {
+        self.is_indexed.load(Ordering::Relaxed)
     }
 
     pub fn is_in_memory(&self) -> bool {

@@ -152,7 +152,7 @@ impl SegmentCache {
 
     /// Deletes the files that the measured free space calls for, or `assumed_space` after a write
     /// did not fit. On a short disk, replaced segments are dropped early, so that their files go too.
-    async fn free_disk_space(self: &Arc<Self>, assumed_space: Option<DiskSpace>) {
+    pub async fn free_disk_space(self: &Arc<Self>, assumed_space: Option<DiskSpace>) {
         let cache = self.clone();
         let remove_files = move || -> Result<()> {
             let Some(files) = &cache.loader.local_files else { return Ok(()) };

@@ -128,17 +128,22 @@ impl CacheState {
         self.entries.values().map(|entry| self.count_charged_bytes(entry)).sum()
     }
 
-    /// Returns the estimate for `entry`, or its real size if that is smaller and its index is final.
     fn count_charged_bytes(&self, entry: &Entry) -> usize {
-        if matches!(entry.allocation, Allocation::Pending | Allocation::Overflow) {
-            return 0;
+        match entry.allocation {
+            Allocation::Budget | Allocation::Revoked => self.measure_entry(entry),
+            Allocation::Pending | Allocation::Overflow => 0,
         }
+    }
+
+    /// Returns the estimate for `entry`, or its real size if that is smaller and its index is final.
+    fn measure_entry(&self, entry: &Entry) -> usize {
         let Some(segment) = entry.get_loaded() else {
             return self.estimate_required_bytes(&entry.source);
         };
         let stores_rows = self.can_store_rows(segment.id) || !segment.is_in_memory();
         let estimated_bytes = entry.source.estimate_required_bytes(stores_rows);
-        if segment.is_optimizing() {
+        if segment.is_optimizing() || !segment.is_indexed() && self.owned.contains_key(&segment.id)
+        {
             return estimated_bytes;
         }
         let row_bytes = usize::from(!stores_rows) * segment.row_bytes;
@@ -164,12 +169,45 @@ impl CacheState {
         self.entries.get(&id).is_some_and(|entry| entry.allocation == Allocation::Budget)
     }
 
+    /// Returns how much of `budget_bytes` a request may fill with segment `id`. An unowned one leaves
+    /// the memory for the owned ones that are not loaded yet.
+    fn compute_request_limit(&self, id: FileId, budget_bytes: usize) -> usize {
+        if self.owned.contains_key(&id) {
+            return budget_bytes;
+        }
+        let missing = self.owned.iter().filter(|&(&other_id, _)| !self.is_in_budget(other_id));
+        budget_bytes
+            .saturating_sub(missing.map(|(_, other)| self.estimate_required_bytes(other)).sum())
+    }
+
+    /// Frees the overflow slot for segment `id`, and returns whether it could. The slot's segment stays
+    /// loaded if its real size fits in `budget_bytes`.
+    fn free_overflow_slot(&mut self, id: FileId, budget_bytes: usize) -> bool {
+        let occupant = self.entries.iter().find(|(_, entry)| entry.is_overflow());
+        let Some((&other_id, entry)) = occupant.filter(|&(&other_id, _)| other_id != id) else {
+            return true;
+        };
+        let total_bytes = self.count_required_bytes() + self.measure_entry(entry);
+        if total_bytes <= self.compute_request_limit(other_id, budget_bytes) {
+            self.entries.entry(other_id).and_modify(|entry| entry.allocation = Allocation::Budget);
+        } else if entry.is_in_use() {
+            return false;
+        } else {
+            self.entries.remove(&other_id);
+        }
+        true
+    }
+
     /// Evicts the least recently used unowned segments until `source` fits in `limit_bytes` beside
     /// the others, and returns whether it does. It evicts nothing in vain, and no owned segment.
     fn evict_segments(&mut self, source: &TableSegment, limit_bytes: usize) -> bool {
         let id = source.segment.file.id;
         let is_owned = self.owned.contains_key(&id);
-        let (mut total_bytes, mut candidates) = (self.estimate_required_bytes(source), Vec::new());
+        let mut total_bytes = match self.entries.get(&id) {
+            Some(entry) => self.measure_entry(entry),
+            None => self.estimate_required_bytes(source),
+        };
+        let mut candidates = Vec::new();
         for (&other_id, entry) in self.entries.iter().filter(|&(&other_id, _)| other_id != id) {
             let (byte_count, is_in_use) = (self.count_charged_bytes(entry), entry.is_in_use());
             total_bytes += byte_count;
@@ -252,18 +290,9 @@ impl SegmentCache {
         let _existing_loads = Vec::from_iter(sources.iter().filter_map(find_load));
         let start_load = |source: &TableSegment| {
             let id = source.segment.file.id;
-            if !state.is_in_budget(id) {
-                // An unowned segment leaves the memory for the owned ones that are not loaded yet.
-                let reserved = state.owned.iter().filter(|&(&other_id, _)| {
-                    !state.owned.contains_key(&id) && !state.is_in_budget(other_id)
-                });
-                let reserved_bytes =
-                    reserved.map(|(_, other)| state.estimate_required_bytes(other)).sum();
-                if !state.evict_segments(source, self.budget_bytes.saturating_sub(reserved_bytes)) {
-                    return None;
-                }
-            }
-            Some(self.request_load(state, source, Allocation::Budget))
+            let has_room = state.is_in_budget(id)
+                || state.evict_segments(source, state.compute_request_limit(id, self.budget_bytes));
+            has_room.then(|| self.request_load(state, source, Allocation::Budget))
         };
         sources.iter().map_while(start_load).collect()
     }
@@ -280,14 +309,8 @@ impl SegmentCache {
             if state.is_in_budget(id) {
                 return Some(self.request_load(state, source, Allocation::Budget));
             }
-            let previous = state.entries.iter().find(|(_, entry)| entry.is_overflow());
-            if let Some((&previous_id, entry)) = previous.filter(|&(&other_id, _)| other_id != id) {
-                if entry.is_in_use() {
-                    return None;
-                }
-                state.entries.remove(&previous_id);
-            }
-            Some(self.request_load(state, source, Allocation::Overflow))
+            let is_free = state.free_overflow_slot(id, self.budget_bytes);
+            is_free.then(|| self.request_load(state, source, Allocation::Overflow))
         };
         loop {
             match replace_entry() {
@@ -500,10 +523,12 @@ mod tests {
     use pinrank_catalog::Catalog;
     use pinrank_core::{ErrorCode, FileRef, GroupId, Metric, TableSchema};
     use pinrank_storage::Storage;
+    use tempfile::TempDir;
 
     use super::*;
-    use crate::search::SearchConfig;
+    use crate::search::local_files::DiskSpace;
     use crate::search::local_files::tests::create_schema;
+    use crate::search::{LocalDirectory, SearchConfig};
 
     const SEGMENT_BYTES: u64 = 40 << 20;
 
@@ -556,6 +581,40 @@ mod tests {
         assert!(cache.start_preload(&segments[1], Urgency::NewRows).await.is_err());
         assert!(cache.start_loads(&segments[2..]).remove(0).await.is_err());
         assert!(loads[0].peek().is_none());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn full_disk_keeps_the_row_files_of_segments_that_may_be_owned() {
+        let (directory, schema) = (TempDir::new().unwrap(), Arc::new(create_schema(Metric::Dot)));
+        let segments = [0, 1].map(|index| create_segment(&schema, index));
+        let paths = segments
+            .each_ref()
+            .map(|source| directory.path().join(format!("{}.rows", source.segment.file.id)));
+        paths.iter().for_each(|path| std::fs::write(path, []).unwrap());
+        let local_directory =
+            Some(LocalDirectory { path: directory.path().to_owned(), reserved_bytes: 0 });
+        let config = SearchConfig { local_directory, ..SearchConfig::default() };
+        let loader = SegmentLoader::new(Storage::in_memory(Catalog::in_memory()), &config).unwrap();
+        let cache = SegmentCache::new(loader, config.memory_budget_bytes);
+
+        cache.free_disk_space(Some(DiskSpace::Full)).await;
+        assert_eq!(paths.each_ref().map(|path| path.exists()), [true, true]);
+        cache.set_owned_segments(&segments[..1]);
+        cache.free_disk_space(Some(DiskSpace::Full)).await;
+        assert_eq!(paths.each_ref().map(|path| path.exists()), [true, false]);
+        cache.state.lock().stores_rows = false;
+        assert_eq!(cache.get_status().required_bytes, segments[0].estimate_required_bytes(true));
+    }
+
+    #[tokio::test]
+    async fn owned_segment_revokes_the_memory_of_unowned_ones_that_are_in_use() {
+        let (cache, schema) = create_cache();
+        let segments = [0, 1, 2].map(|index| create_segment(&schema, index));
+        let old_loads = cache.start_loads(&segments[..2]);
+        assert_eq!(old_loads.len(), 2);
+        cache.set_owned_segments(&segments[2..]);
+        assert!(cache.start_loads(&segments[2..]).is_empty());
+        assert!(cache.start_loads(&segments[..2]).len() < 2);
     }
 
     #[tokio::test]
