@@ -23,8 +23,8 @@ const FAILING_EXIT_STATUS: u8 = 4;
 
 #[derive(Args)]
 pub struct StatusCommand {
-    /// First wait until every file has all its replicas and no worker is draining. The exit status
-    /// then ignores the state
+    /// First wait until every file has all its replicas, no worker is draining and every etcd member
+    /// votes. The exit status then ignores the state
     #[arg(long)]
     wait_replicated: bool,
     /// Fail after waiting this long [default: no limit]
@@ -55,7 +55,7 @@ impl StatusCommand {
             let outcome =
                 timeout(Duration::from_secs(seconds), wait_until_replicated(&client)).await;
             outcome.ok().with_context(|| {
-                format!("the files are not fully replicated after {seconds} s")
+                format!("the files are not fully replicated after {seconds} s, or an etcd member is down")
             })??
         } else {
             client.call_action(&GetClusterStatus {}).await?
@@ -96,7 +96,12 @@ async fn wait_until_replicated(client: &Client) -> Result<Value> {
     loop {
         let wait_duration = start_time.elapsed();
         match client.call_action(&GetClusterStatus {}).await {
-            Ok(status) if is_replicated(&status["storage"], wait_duration) => return Ok(status),
+            Ok(status)
+                if is_replicated(&status["storage"], wait_duration)
+                    && !is_catalog_member_down(&status) =>
+            {
+                return Ok(status);
+            }
             Err(error) if !error.is_retryable() => return Err(error.into()),
             _ => sleep(interval).await,
         }
@@ -110,6 +115,11 @@ fn is_replicated(storage: &Value, wait_duration: Duration) -> bool {
     let age = replication["age_ms"].as_u64().map(Duration::from_millis);
     storage["is_replicated"] == true
         || replication["was_replicated"] == true && age.is_some_and(|age| age < wait_duration)
+}
+
+fn is_catalog_member_down(status: &Value) -> bool {
+    let mut problems = status["problems"].as_array().into_iter().flatten();
+    problems.any(|problem| problem["cause"] == "catalog_member_down")
 }
 
 /// Flattens the status into scalars, a list of nodes and, without a store, a list of disks.

@@ -45,6 +45,7 @@ async fn status_is_degraded_and_a_rolling_restart_waits_while_an_etcd_member_is_
             .env("PINRANK_TOKEN", secret.create_token(Role::Admin, TokenId::generate()));
         run_command(&mut command).await
     };
+    assert!(wait_for_replicas(3).await.unwrap_err().to_string().contains("after 3 s"));
     deployment.start_voters(&[2], &[]).await?;
     wait_for_replicas(RECOVERY_TIMEOUT.as_secs()).await?;
     wait_for_state("healthy").await;
