@@ -2,7 +2,7 @@
 
 use std::future::pending;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -53,6 +53,7 @@ pub struct FaultInjector {
     is_partitioned: watch::Sender<bool>,
     /// Watches that were opened in an earlier generation are stalled.
     watch_generation: Arc<AtomicUsize>,
+    loses_writes: Arc<AtomicBool>,
     call_count: Arc<AtomicUsize>,
 }
 
@@ -71,6 +72,7 @@ impl FaultInjector {
             generator,
             is_partitioned: watch::Sender::new(false),
             watch_generation: Arc::default(),
+            loses_writes: Arc::default(),
             call_count: Arc::default(),
         }
     }
@@ -88,6 +90,11 @@ impl FaultInjector {
     /// Stalls the open watches forever, as a paused endpoint does. Calls and new watches succeed.
     pub fn stall_open_watches(&self) {
         self.watch_generation.fetch_add(1, Ordering::Relaxed);
+    }
+
+    /// Answers only reads from now on, as etcd does while it has an alarm.
+    pub fn lose_writes(&self) {
+        self.loses_writes.store(true, Ordering::Relaxed);
     }
 
     /// Returns the number of requests that the handle has sent, apart from watches.
@@ -143,7 +150,9 @@ impl Backend for FaultyBackend {
     async fn call(&self, request: &Request) -> CallResult<Response> {
         self.injector.call_count.fetch_add(1, Ordering::Relaxed);
         let faults = self.injector.draw_faults();
-        self.injector.stall_if_lost(faults.is_request_lost).await;
+        let is_lost_write =
+            self.injector.loses_writes.load(Ordering::Relaxed) && !request.is_read();
+        self.injector.stall_if_lost(faults.is_request_lost || is_lost_write).await;
         // As on a network, a request in flight is applied even if its caller is dropped.
         let (inner, request) = (self.inner.clone(), request.clone());
         let delivery = tokio::spawn(async move {

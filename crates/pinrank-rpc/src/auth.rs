@@ -2,14 +2,17 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
 use parking_lot::RwLock;
 use pinrank_core::{Error, Result, TokenId};
 use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
 
 use crate::{Role, TokenLimits};
 
 const MIN_SECRET_LENGTH: usize = 32;
+const TOKEN_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A 128-bit message authentication code.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -155,14 +158,35 @@ impl Authenticator {
     }
 
     /// Fails once the token of `caller` is revoked or has expired.
-    pub fn confirm_caller(&self, Caller { token_id, limits, .. }: &Caller) -> Result<()> {
-        if self.revoked_tokens.read().contains(token_id) {
+    pub fn confirm_caller(&self, caller: &Caller) -> Result<()> {
+        self.check_token(caller.token_id, caller.limits.expires_at())
+    }
+
+    fn check_token(&self, token_id: TokenId, expiry: Option<SystemTime>) -> Result<()> {
+        if self.revoked_tokens.read().contains(&token_id) {
             return Err(Error::unauthenticated(format!("token {token_id} is revoked")));
         }
-        if limits.is_expired() {
+        if expiry.is_some_and(|expiry| expiry <= SystemTime::now()) {
             return Err(Error::unauthenticated(format!("token {token_id} has expired")));
         }
         Ok(())
+    }
+
+    /// Returns once the token has reached its `expiry`, or this node knows that it is revoked.
+    pub fn wait_for_token_end(
+        &self,
+        token_id: TokenId,
+        expiry: Option<SystemTime>,
+    ) -> impl Future<Output = Error> + use<> {
+        let authenticator = self.clone();
+        async move {
+            loop {
+                if let Err(error) = authenticator.check_token(token_id, expiry) {
+                    return error;
+                }
+                sleep(TOKEN_CHECK_INTERVAL).await;
+            }
+        }
     }
 
     /// Like [`Self::authorize`], for the value of an `authorization` header.

@@ -6,9 +6,12 @@ pub mod fetch;
 mod flight;
 mod http;
 mod node;
+mod reply;
+mod request_body;
 pub mod scatter;
 pub mod search;
 mod status;
+mod ticket;
 
 pub use node::{Node, NodeConfig, TlsPaths};
 pub use search::{LocalDirectory, SearchConfig};

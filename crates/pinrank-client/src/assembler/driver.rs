@@ -1,7 +1,7 @@
 //! The task that advances one stream, whether or not its consumer is polling.
 
 use std::net::SocketAddr;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
@@ -9,7 +9,7 @@ use arrow::datatypes::{Fields, SchemaRef};
 use futures::{Stream, StreamExt, stream};
 use pinrank_core::{Error, ErrorCode, Result};
 use pinrank_rpc::plan::PlanBlock;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{SetOnce, mpsc, watch};
 use tokio::task::{JoinSet, yield_now};
 use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
 
@@ -36,10 +36,11 @@ pub(super) fn start_driver(
     fetcher: BlobFetcher,
     options: StreamOptions,
     deadline: Deadline,
+    urgent_error: Arc<SetOnce<Error>>,
 ) -> impl Stream<Item = Result<RecordBatch>> {
     let (output, batches) = mpsc::unbounded_channel();
     let (position_sender, consumed_position) = watch::channel(0);
-    let consumer = Consumer { batches, position_sender, urgent_error: Arc::default() };
+    let consumer = Consumer { batches, position_sender, urgent_error };
     let budget = fetcher.add_budget(options.buffer_bytes);
     let start_row = session.header.range.start;
     // The rows of one query or one scan are distinct.
@@ -75,7 +76,7 @@ struct Consumer {
     batches: mpsc::UnboundedReceiver<Output>,
     position_sender: watch::Sender<u64>,
     /// An error that takes precedence over the queued batches.
-    urgent_error: Arc<OnceLock<Error>>,
+    urgent_error: Arc<SetOnce<Error>>,
 }
 
 impl Consumer {
@@ -133,7 +134,7 @@ impl Driver {
         self,
         first_block: PlanBlock,
         deadline: Deadline,
-        urgent_error: Arc<OnceLock<Error>>,
+        urgent_error: Arc<SetOnce<Error>>,
     ) {
         let (session, output, options) = (self.session.clone(), self.output.clone(), self.options);
         let outcome = tokio::select! {
@@ -143,12 +144,15 @@ impl Driver {
             () = output.closed() => return session.close_read(options.release_lease_on_drop).await,
         };
         let Err(error) = outcome else {
-            session.close_read(true).await;
+            session.close_read(options.release_lease_on_drop).await;
             let _ = output.send(Ok(None));
             return;
         };
-        if matches!(error.code, ErrorCode::LeaseLost | ErrorCode::DeadlineExceeded) {
-            urgent_error.get_or_init(|| error.clone());
+        if matches!(
+            error.code,
+            ErrorCode::LeaseLost | ErrorCode::Unauthenticated | ErrorCode::DeadlineExceeded
+        ) {
+            let _ = urgent_error.set(error.clone());
         }
         // After a retryable error the lease stays, so that the caller can resume the read.
         let release_lease = options.release_lease_on_drop && !error.is_retryable();
@@ -156,8 +160,8 @@ impl Driver {
         session.close_read(release_lease).await;
     }
 
-    /// Delivers the rows and confirms the lease. A lost lease takes precedence over another error,
-    /// because it explains missing files.
+    /// Delivers the rows and confirms the lease. A lost lease or token takes precedence over another
+    /// error, because it explains missing files and closed connections.
     async fn complete_read(self, first_block: PlanBlock) -> Result<()> {
         let (session, options) = (self.session.clone(), self.options);
         match self.deliver_rows(first_block).await {
@@ -165,7 +169,11 @@ impl Driver {
                 .await
                 .map_err(|_| create_stall_error(&options, &session.recorder))?,
             Err(error) => match timeout(DIAGNOSIS_TIMEOUT, session.confirm_lease()).await {
-                Ok(Err(cause)) if cause.code == ErrorCode::LeaseLost => Err(cause),
+                Ok(Err(cause))
+                    if matches!(cause.code, ErrorCode::LeaseLost | ErrorCode::Unauthenticated) =>
+                {
+                    Err(cause)
+                }
                 _ => Err(error),
             },
         }

@@ -25,6 +25,7 @@ use futures::{Stream, StreamExt};
 use pinrank_core::api::ReadRequest;
 use pinrank_core::{Error, Result, SnapshotId};
 use pinrank_rpc::plan::{OpenRead, PlanBlock, PlanService, ReadHeader};
+use tokio::sync::SetOnce;
 use tokio::time::{Instant, sleep, timeout};
 
 use self::block::create_result_schema;
@@ -52,7 +53,7 @@ pub struct StreamOptions {
     pub reuse_blobs: bool,
     /// How long the consumer may wait without any progress before the stream fails.
     pub progress_timeout: Duration,
-    /// Whether dropping an unfinished stream releases its server-held lease. Otherwise the lease
+    /// Whether finishing or dropping a stream releases its server-held lease. Otherwise the lease
     /// lasts until its TTL passes, so that the read can be resumed.
     pub release_lease_on_drop: bool,
 }
@@ -79,6 +80,8 @@ pub struct ResultStream {
     schema: SchemaRef,
     recorder: Recorder,
     batches: BoxStream<'static, Result<RecordBatch>>,
+    deadline: Deadline,
+    urgent_error: Arc<SetOnce<Error>>,
 }
 
 impl ResultStream {
@@ -117,9 +120,19 @@ impl ResultStream {
             outcome = opening => outcome?,
             error = deadline.wait_for_expiry() => return Err(error),
         };
+        let urgent_error = Arc::<SetOnce<Error>>::default();
         let batches = if let Some(state) = header.session {
             let session = Session::new(service, request, header.clone(), state, recorder.clone());
-            start_driver(session, block, schema.clone(), fetcher, options, deadline).boxed()
+            start_driver(
+                session,
+                block,
+                schema.clone(),
+                fetcher,
+                options,
+                deadline,
+                urgent_error.clone(),
+            )
+            .boxed()
         } else if block.rows.schema_ref().fields() == schema.fields()
             && header.range.start + block.rows.num_rows() as u64 == header.range.end
         {
@@ -129,7 +142,19 @@ impl ResultStream {
                 "the coordinator sent an incomplete result without a session",
             ));
         };
-        Ok(Self { header, schema, recorder, batches })
+        Ok(Self { header, schema, recorder, batches, deadline, urgent_error })
+    }
+
+    /// Returns once the stream's deadline has passed or its lease or token has ended, even if the
+    /// stream is not polled. Its buffered rows can then be dropped.
+    pub fn wait_for_abort(&self) -> impl Future<Output = Error> + use<> {
+        let (deadline, urgent_error) = (self.deadline, self.urgent_error.clone());
+        async move {
+            tokio::select! {
+                error = urgent_error.wait() => error.clone(),
+                error = deadline.wait_for_expiry() => error,
+            }
+        }
     }
 
     /// Returns the schema of every batch, with the result's metadata.

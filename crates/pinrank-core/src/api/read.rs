@@ -141,9 +141,10 @@ impl ReadRequest {
         self.omitted_queries == [0, 0] && self.min_score.is_none()
     }
 
-    /// Estimates the JSON that [`Self::select_rows`] repeats in every partition.
+    /// Estimates the JSON that [`Self::select_rows`] repeats in every partition, apart from the
+    /// one query that two adjacent partitions may share.
     fn estimate_repeated_bytes(&self) -> usize {
-        let vector_count = if self.can_omit_queries() { 1 } else { usize::MAX };
+        let vector_count = if self.can_omit_queries() { 0 } else { usize::MAX };
         let vector_lengths = self.vectors.iter().flatten().take(vector_count).map(Vec::len);
         let id_counts = self.ids.iter().chain(&self.vector_ids).map(Vec::len);
         let strings = self.columns.iter().flatten().chain(&self.filter);

@@ -2,6 +2,8 @@
 
 mod acceptor;
 mod router;
+#[cfg(test)]
+mod tests;
 
 use std::collections::HashMap;
 use std::io;
@@ -32,6 +34,8 @@ use crate::{Authenticator, Role, ServerTls, Stream};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const REPLY_QUEUE_LENGTH: usize = 64;
+/// A client's connection is closed at this many calls. Pausing it would block their cancellations.
+const MAX_CLIENT_CALL_COUNT: usize = 16_384;
 /// A client's frame holds one request, whose vector components take five bytes instead of four.
 const MAX_CLIENT_FRAME_BYTES: usize = MAX_REQUEST_BYTES / 4 * 5 + (4 << 20);
 
@@ -73,8 +77,14 @@ impl RpcServer {
         let hello = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
         if let Some(service) = &hello.service {
             let (_, handler) = &self.router.services[service.as_str()];
-            handler(stream).await;
-            return Ok(());
+            let caller =
+                self.authenticator.authorize(&hello.token, Role::Read).map_err(io::Error::other)?;
+            let token_end =
+                self.authenticator.wait_for_token_end(caller.token_id, caller.limits.expires_at());
+            return tokio::select! {
+                () = handler(stream) => Ok(()),
+                error = token_end => Err(io::Error::other(error)),
+            };
         }
         let (reader, writer) = tokio::io::split(stream);
         let (replies, queued_replies) = mpsc::channel(REPLY_QUEUE_LENGTH);
@@ -111,6 +121,11 @@ impl RpcServer {
             if request.message.is_empty() {
                 calls.remove(&call_id);
                 continue;
+            }
+            if !is_node && calls.len() >= MAX_CLIENT_CALL_COUNT {
+                return Err(io::Error::other(format!(
+                    "the client has {MAX_CLIENT_CALL_COUNT} calls running or unread"
+                )));
             }
             let (server, token, replies) = (self.clone(), token.clone(), replies.clone());
             let running_calls = Arc::downgrade(&running_calls);

@@ -1,70 +1,245 @@
-//! Bounds the memory of all reads on one coordinator.
+//! Bounds the memory of all reads on one coordinator. See journal/bug-stalled-streams.md.
 //!
-//! A stream holds its memory for as long as its consumer stalls. So streams and large reads must
-//! leave a headroom, which only small reads that finish at once may use.
+//! A read holds its memory for as long as its consumer stalls. So bulk reads must leave a headroom
+//! for small ones, and one token must leave a share for the others. If that is too little, the
+//! stalled reads of a token that holds more are evicted.
 
+use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
-use pinrank_core::{Error, Result};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use parking_lot::Mutex;
+use pinrank_core::{Error, Result, TokenId};
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
 
-const BUDGET_BYTES: usize = 1536 << 20;
-const HEADROOM_BYTES: usize = 256 << 20;
+use crate::reply::MAX_UNSENT_BYTES;
+
+const SMALL_READ_LIMITS: Limits = Limits { total_bytes: 1536 << 20, token_bytes: 1216 << 20 };
+const BULK_READ_LIMITS: Limits = Limits { total_bytes: 1280 << 20, token_bytes: 1024 << 20 };
 const MAX_SMALL_READ_BYTES: usize = 4 << 20;
+const MIN_EVICTED_STALL_DURATION: Duration = Duration::from_secs(5);
 
-/// Returns its bytes to the budget when dropped.
-pub(super) type Reservation = OwnedSemaphorePermit;
+/// A read may grow only while all reads, and all reads of its token, stay within these.
+struct Limits {
+    total_bytes: usize,
+    token_bytes: usize,
+}
 
-pub(super) struct MemoryBudget(Arc<Semaphore>);
+#[derive(Clone, Default)]
+pub(super) struct MemoryBudget(Arc<Mutex<BudgetState>>);
 
-impl Default for MemoryBudget {
-    fn default() -> Self {
-        Self(Arc::new(Semaphore::new(BUDGET_BYTES)))
-    }
+#[derive(Default)]
+struct BudgetState {
+    entries: HashMap<u64, Entry>,
+    last_id: u64,
+    /// The sums of `entries`. A token without bytes has no key.
+    total_bytes: usize,
+    token_bytes: HashMap<TokenId, usize>,
+}
+
+struct Entry {
+    token_id: TokenId,
+    byte_count: usize,
+    is_bulk: bool,
+    stall_start_time: Option<Instant>,
+    eviction: CancellationToken,
+}
+
+/// Returns its bytes to the budget when the last clone is dropped.
+#[derive(Clone)]
+pub(crate) struct Reservation(Arc<EntryGuard>);
+
+struct EntryGuard {
+    budget: MemoryBudget,
+    id: u64,
 }
 
 impl MemoryBudget {
-    /// Never waits: another coordinator may have `byte_count` bytes free now.
-    pub fn reserve_bytes(&self, byte_count: usize) -> Result<Reservation> {
-        if byte_count > MAX_SMALL_READ_BYTES {
-            self.check_headroom(byte_count)?;
-        }
-        let permit_count = u32::try_from(byte_count).unwrap_or(u32::MAX);
-        self.0.clone().try_acquire_many_owned(permit_count).map_err(|_| {
-            Error::overloaded(format!(
-                "the read needs {byte_count} bytes, but only {} of the coordinator's {BUDGET_BYTES} are free",
-                self.0.available_permits()
-            ))
-        })
+    pub fn reserve_bytes(&self, token_id: TokenId, byte_count: usize) -> Result<Reservation> {
+        let (is_bulk, stall_start_time, eviction) = Default::default();
+        let entry = Entry { token_id, byte_count: 0, is_bulk, stall_start_time, eviction };
+        let mut state = self.0.lock();
+        state.last_id += 1;
+        let id = state.last_id;
+        state.entries.insert(id, entry);
+        drop(state);
+        let reservation = Reservation(Arc::new(EntryGuard { budget: self.clone(), id }));
+        reservation.grow_to(byte_count).map(|()| reservation)
     }
+}
 
-    /// Fails if reserving `byte_count` more would leave less than the headroom.
-    pub fn check_headroom(&self, byte_count: usize) -> Result<()> {
-        if self.0.available_permits().saturating_sub(byte_count) < HEADROOM_BYTES {
-            return Err(Error::overloaded(format!(
-                "streams and large reads would exceed their {} bytes on this coordinator",
-                BUDGET_BYTES - HEADROOM_BYTES
-            )));
+impl Reservation {
+    /// Raises the size to at least `byte_count`, or fails with `OVERLOADED`. It never waits,
+    /// because another coordinator may have the memory.
+    pub fn grow_to(&self, byte_count: usize) -> Result<()> {
+        let (mut state, id) = (self.0.budget.0.lock(), self.0.id);
+        if byte_count > state.entries[&id].byte_count {
+            state.admit_size(id, byte_count)?;
+            state.set_size(id, byte_count);
         }
         Ok(())
     }
+
+    /// Keeps a read that is likely to stall out of the headroom, however small it is.
+    pub fn mark_bulk(&self) -> Result<()> {
+        let byte_count = self.update_entry(|entry| {
+            entry.is_bulk = true;
+            entry.byte_count
+        });
+        self.0.budget.0.lock().admit_size(self.0.id, byte_count)
+    }
+
+    /// Returns a separate reservation of the same token.
+    pub fn reserve_sibling(&self, byte_count: usize) -> Result<Self> {
+        self.0.budget.reserve_bytes(self.update_entry(|entry| entry.token_id), byte_count)
+    }
+
+    /// Records whether the read waits for its consumer. Only then can it be evicted.
+    pub fn set_stalled(&self, is_stalled: bool) {
+        self.update_entry(|entry| entry.stall_start_time = is_stalled.then(Instant::now));
+    }
+
+    /// Once this returns, the read must free all but its unsent frames.
+    pub fn wait_for_eviction(&self) -> impl Future<Output = Error> + use<> {
+        let eviction = self.update_entry(|entry| entry.eviction.clone());
+        async move {
+            eviction.cancelled().await;
+            create_eviction_error()
+        }
+    }
+
+    /// Keeps only the memory of unsent frames, which a connection does not give back.
+    pub fn release_buffers(&self) {
+        self.0.budget.0.lock().evict_entry(self.0.id);
+    }
+
+    fn update_entry<T>(&self, update: impl FnOnce(&mut Entry) -> T) -> T {
+        update(self.0.budget.0.lock().get_entry(self.0.id))
+    }
+}
+
+impl Drop for EntryGuard {
+    fn drop(&mut self) {
+        let mut state = self.budget.0.lock();
+        state.set_size(self.id, 0);
+        state.entries.remove(&self.id);
+    }
+}
+
+impl BudgetState {
+    fn get_entry(&mut self, id: u64) -> &mut Entry {
+        self.entries.get_mut(&id).expect("an entry lasts as long as its guard")
+    }
+
+    fn get_token_bytes(&self, token_id: TokenId) -> usize {
+        self.token_bytes.get(&token_id).copied().unwrap_or(0)
+    }
+
+    fn set_size(&mut self, id: u64, byte_count: usize) {
+        let entry = self.get_entry(id);
+        let (token_id, old_bytes) =
+            (entry.token_id, std::mem::replace(&mut entry.byte_count, byte_count));
+        self.total_bytes = self.total_bytes - old_bytes + byte_count;
+        match self.get_token_bytes(token_id) - old_bytes + byte_count {
+            0 => self.token_bytes.remove(&token_id),
+            sum => self.token_bytes.insert(token_id, sum),
+        };
+    }
+
+    /// Succeeds if entry `id` may have `byte_count` bytes, if necessary after evictions.
+    fn admit_size(&mut self, id: u64, byte_count: usize) -> Result<()> {
+        let entry = &self.entries[&id];
+        if entry.eviction.is_cancelled() {
+            return Err(create_eviction_error());
+        }
+        let is_bulk = entry.is_bulk || byte_count > MAX_SMALL_READ_BYTES;
+        let limits = if is_bulk { BULK_READ_LIMITS } else { SMALL_READ_LIMITS };
+        let (token_id, added_bytes) = (entry.token_id, byte_count - entry.byte_count);
+        let token_bytes = self.get_token_bytes(token_id).saturating_add(added_bytes);
+        if token_bytes > limits.token_bytes {
+            return Err(Error::overloaded(format!(
+                "the reads of token {token_id} would take {token_bytes} bytes on this coordinator; \
+                 the limit is {}",
+                limits.token_bytes
+            )));
+        }
+        while self.total_bytes + added_bytes > limits.total_bytes {
+            let victim = self.find_victim(token_bytes).ok_or_else(|| {
+                Error::overloaded(format!(
+                    "the reads on this coordinator would take {} bytes; the limit is {}",
+                    self.total_bytes + added_bytes,
+                    limits.total_bytes
+                ))
+            })?;
+            self.evict_entry(victim);
+        }
+        Ok(())
+    }
+
+    /// Returns the read that has stalled longest among the tokens with more than `token_bytes`.
+    fn find_victim(&self, token_bytes: usize) -> Option<u64> {
+        let candidates = self.entries.iter().filter(|(_, entry)| {
+            entry.byte_count > MAX_UNSENT_BYTES
+                && self.get_token_bytes(entry.token_id) > token_bytes
+        });
+        let (start_time, id) =
+            candidates.filter_map(|(&id, entry)| Some((entry.stall_start_time?, id))).min()?;
+        (start_time.elapsed() >= MIN_EVICTED_STALL_DURATION).then_some(id)
+    }
+
+    fn evict_entry(&mut self, id: u64) {
+        let entry = &self.entries[&id];
+        entry.eviction.cancel();
+        self.set_size(id, entry.byte_count.min(MAX_UNSENT_BYTES));
+    }
+}
+
+fn create_eviction_error() -> Error {
+    Error::overloaded(format!(
+        "the consumer read nothing for {MIN_EVICTED_STALL_DURATION:?} while another token needed \
+         the coordinator's memory; resume the read"
+    ))
 }
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
+
     use super::*;
+
+    fn reserve_all(budget: &MemoryBudget, token_index: u8, byte_count: usize) -> Vec<Reservation> {
+        let token_id = TokenId([token_index; _]);
+        Vec::from_iter(std::iter::from_fn(|| budget.reserve_bytes(token_id, byte_count).ok()))
+    }
 
     #[test]
     fn large_reads_leave_the_headroom_to_small_ones() {
         let budget = MemoryBudget::default();
-        let reserve_all = |byte_count| {
-            Vec::from_iter(std::iter::from_fn(|| budget.reserve_bytes(byte_count).ok()))
-        };
-        let large_reads = reserve_all(32 << 20);
-        let small_reads = reserve_all(1 << 20);
-        assert_eq!((large_reads.len(), small_reads.len()), (40, 256));
-        assert!(budget.check_headroom(0).is_err());
+        let large_reads = [1, 2].map(|token| reserve_all(&budget, token, 32 << 20));
+        let small_reads = [1, 2].map(|token| reserve_all(&budget, token, 1 << 20));
+        assert_eq!(large_reads.each_ref().map(Vec::len), [32, 8]);
+        assert_eq!(small_reads.each_ref().map(Vec::len), [192, 64]);
+        let stream = budget.reserve_bytes(TokenId::generate(), 0).unwrap();
+        assert!(stream.mark_bulk().is_err());
         drop(small_reads);
-        assert!(budget.check_headroom(0).is_ok());
+        assert!(stream.mark_bulk().is_ok());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn stalled_reads_are_evicted_until_two_tokens_have_equal_shares() {
+        let budget = MemoryBudget::default();
+        let streams = reserve_all(&budget, 1, 32 << 20);
+        let count_evictions = || {
+            streams.iter().filter_map(|stream| stream.wait_for_eviction().now_or_never()).count()
+        };
+        streams.iter().for_each(|stream| stream.set_stalled(true));
+        assert_eq!((reserve_all(&budget, 2, 32 << 20).len(), count_evictions()), (8, 0));
+        tokio::time::sleep(MIN_EVICTED_STALL_DURATION).await;
+        assert_eq!((reserve_all(&budget, 1, 32 << 20).len(), count_evictions()), (0, 0));
+        assert_eq!((reserve_all(&budget, 2, 32 << 20).len(), count_evictions()), (20, 13));
+        drop(streams);
+        let state = budget.0.lock();
+        assert_eq!((state.total_bytes, state.token_bytes.len(), state.entries.len()), (0, 0, 0));
     }
 }

@@ -9,7 +9,6 @@ mod tokens;
 mod write_lookups;
 
 use std::sync::Arc;
-use std::task::Poll;
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
@@ -17,11 +16,12 @@ use arrow::datatypes::Schema;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use pinrank_client::BlobFetcher;
 use pinrank_core::api::{Acknowledgment, CreateTable, Retention, WriteCommand};
-use pinrank_core::{CommitId, Result, TableSchema};
+use pinrank_core::{CommitId, Result, TableSchema, TokenId};
 use pinrank_rpc::{Caller, Router};
 use pinrank_table::{TableWriter, WriterContext};
 
-use self::admission::{MemoryBudget, Reservation};
+use self::admission::MemoryBudget;
+pub(crate) use self::admission::Reservation;
 use self::read::{Cursors, Speculations};
 pub(crate) use self::read::{LeasePolicy, count_batch_bytes, parse_read_request};
 use crate::context::NodeContext;
@@ -98,8 +98,8 @@ impl Coordinator {
     }
 
     /// Takes `byte_count` from the budget that all reads share, or fails with `OVERLOADED`.
-    pub fn reserve_memory(&self, byte_count: usize) -> Result<Reservation> {
-        self.memory.reserve_bytes(byte_count)
+    pub fn reserve_memory(&self, token_id: TokenId, byte_count: usize) -> Result<Reservation> {
+        self.memory.reserve_bytes(token_id, byte_count)
     }
 
     /// Commits all of `batches`, or nothing if the stream yields an error or outlasts the token.
@@ -113,10 +113,8 @@ impl Coordinator {
         batches: impl Stream<Item = Result<RecordBatch>> + Send + Unpin,
     ) -> Result<Acknowledgment> {
         caller.check_table(command.table())?;
-        let confirmation = stream::poll_fn(|_| {
-            Poll::Ready(self.context.authenticator.confirm_caller(caller).err().map(Err))
-        });
-        let batches = batches.chain(confirmation.take(1));
+        self.confirm_token(caller).await?;
+        let batches = self.guard_input(caller, batches);
         let acknowledgment = match command {
             WriteCommand::Create(definition) => {
                 let creation = self.create_table(definition, call_id, schema, batches);

@@ -4,6 +4,7 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
+use futures::{Stream, TryStreamExt, stream};
 use pinrank_catalog::{MAX_TRANSACTION_OPERATIONS, Operation, Transaction, encode_value};
 use pinrank_core::api::{CreateToken, CreatedToken, Role, TokenInfo, TokenList, parse_json};
 use pinrank_core::{Error, LeaseId, Result, TokenId};
@@ -25,6 +26,43 @@ struct ActionTarget {
 }
 
 impl Coordinator {
+    /// Fails if the caller's token ended before this call. It reads the catalog, because this
+    /// node's watch of the revocations can lag by seconds.
+    pub async fn confirm_token(&self, caller: &Caller) -> Result<()> {
+        let authenticator = &self.context.authenticator;
+        authenticator.confirm_caller(caller)?;
+        if self.context.tables.is_token_revoked(caller.token_id).await? {
+            authenticator.revoke_tokens([caller.token_id]);
+        }
+        authenticator.confirm_caller(caller)
+    }
+
+    pub fn wait_for_token_end(&self, caller: &Caller) -> impl Future<Output = Error> + use<> {
+        self.context.authenticator.wait_for_token_end(caller.token_id, caller.limits.expires_at())
+    }
+
+    /// Makes the input of a write fail when the caller's token ends. Aborting the whole write
+    /// instead could report `UNAUTHENTICATED` for a commit.
+    pub(super) fn guard_input<T: Send>(
+        &self,
+        caller: &Caller,
+        input: impl Stream<Item = Result<T>> + Send + Unpin,
+    ) -> impl Stream<Item = Result<T>> + Send + Unpin {
+        let state = (input, Box::pin(self.wait_for_token_end(caller)));
+        let items = stream::try_unfold(state, move |(mut input, mut token_end)| async move {
+            let item = tokio::select! {
+                biased;
+                error = &mut token_end => return Err(error),
+                item = input.try_next() => item?,
+            };
+            match item {
+                Some(item) => Ok(Some((item, (input, token_end)))),
+                None => self.confirm_token(caller).await.map(|()| None),
+            }
+        });
+        Box::pin(items)
+    }
+
     pub(super) async fn create_token(
         &self,
         CreateToken { role, name, tables, ttl_seconds }: CreateToken,

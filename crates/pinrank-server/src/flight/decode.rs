@@ -11,8 +11,14 @@ use arrow::error::ArrowError;
 use arrow::ipc::reader::{read_dictionary, read_record_batch};
 use arrow::ipc::{Message, MessageHeader, root_as_message};
 use arrow_flight::FlightData;
+use futures::{Stream, TryStreamExt, stream};
 use pinrank_core::ipc::validate_array_lengths;
 use pinrank_core::{Error, Result};
+
+use super::messages::MessageBudget;
+
+/// Separate from the budget of received messages, whose permit an upload holds while it waits here.
+static DECOMPRESSED_MESSAGES: MessageBudget = MessageBudget::new();
 
 pub(super) struct BatchDecoder {
     schema: SchemaRef,
@@ -34,8 +40,29 @@ impl BatchDecoder {
         self.schema.clone()
     }
 
+    /// Yields the batches of `messages`. Each counts toward the budget until the next is requested.
+    pub fn decode_messages(
+        self,
+        messages: impl Stream<Item = Result<FlightData>> + Unpin,
+    ) -> impl Stream<Item = Result<RecordBatch>> {
+        stream::try_unfold(
+            (self, messages, None),
+            |(mut decoder, mut messages, permit)| async move {
+                drop(permit);
+                while let Some(message) = messages.try_next().await? {
+                    let byte_count = count_decompressed_bytes(&message)?;
+                    let permit = DECOMPRESSED_MESSAGES.acquire_permit(byte_count).await?;
+                    if let Some(batch) = decoder.decode_message(message)? {
+                        return Ok(Some((batch, (decoder, messages, permit))));
+                    }
+                }
+                Ok(None)
+            },
+        )
+    }
+
     /// Returns `None` for a dictionary, which later batches may reference.
-    pub fn decode_message(&mut self, message: FlightData) -> Result<Option<RecordBatch>> {
+    fn decode_message(&mut self, message: FlightData) -> Result<Option<RecordBatch>> {
         let (header, body) = (parse_header(&message)?, &message.data_body.clone().into());
         let (schema, dictionaries, version) =
             (self.schema(), &mut self.dictionaries, &header.version());
@@ -52,6 +79,21 @@ impl BatchDecoder {
     }
 }
 
+/// Sums the lengths that compressed buffers declare in their first 8 bytes, which Arrow enforces.
+fn count_decompressed_bytes(message: &FlightData) -> Result<usize> {
+    let header = parse_header(message)?;
+    let layout =
+        header.header_as_record_batch().or_else(|| header.header_as_dictionary_batch()?.data());
+    let buffers =
+        layout.filter(|layout| layout.compression().is_some()).and_then(|layout| layout.buffers());
+    let lengths = buffers.into_iter().flatten().filter_map(|buffer| {
+        let bytes =
+            message.data_body.get(buffer.offset() as usize..)?.get(..buffer.length() as usize)?;
+        usize::try_from(i64::from_le_bytes(*bytes.first_chunk()?)).ok()
+    });
+    Ok(lengths.fold(0, usize::saturating_add))
+}
+
 fn parse_header(message: &FlightData) -> Result<Message<'_>> {
     root_as_message(&message.data_header).map_err(create_malformed_error)
 }
@@ -62,6 +104,6 @@ fn run_reader<T>(read: impl FnOnce() -> Result<T, ArrowError>) -> Result<T> {
     outcome.map_err(|_| create_malformed_error("invalid layout"))?.map_err(create_malformed_error)
 }
 
-fn create_malformed_error(cause: impl std::fmt::Display) -> Error {
+pub(super) fn create_malformed_error(cause: impl std::fmt::Display) -> Error {
     Error::invalid_argument(format!("a DoPut message is malformed: {cause}"))
 }

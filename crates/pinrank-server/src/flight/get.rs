@@ -1,4 +1,4 @@
-//! `DoGet`. It bypasses tonic's codec, to pass the assembler's buffers to the socket.
+//! `DoGet`. It bypasses tonic's codec, which would copy each whole message.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -8,10 +8,9 @@ use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::HeaderMap;
-use axum::http::header::CONTENT_TYPE;
-use axum::response::{IntoResponse, Response};
+use axum::response::Response;
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use http_body::Frame;
 use http_body_util::StreamBody;
 use pinrank_client::ResultStream;
@@ -22,18 +21,19 @@ use pinrank_rpc::grpc::{convert_from_status, convert_to_status};
 use tonic::{Status, Streaming};
 use tonic_prost::ProstDecoder;
 
-use super::MAX_MESSAGE_BYTES;
+use super::{MAX_MESSAGE_BYTES, create_response};
 use crate::coordinator::{Coordinator, parse_read_request};
+use crate::reply::send_reply;
+use crate::ticket::split_ticket;
+
+const FRAME_BYTES: usize = 256 << 10;
 
 pub(super) async fn serve_get(
     State(coordinator): State<Arc<Coordinator>>,
     Extension(caller): Extension<Caller>,
     body: Body,
 ) -> Response {
-    match open_body(&coordinator, &caller, body).await {
-        Ok(body) => ([(CONTENT_TYPE, "application/grpc")], body).into_response(),
-        Err(error) => convert_to_status(error).into_http(),
-    }
+    create_response(open_body(&coordinator, &caller, body).await)
 }
 
 async fn open_body(coordinator: &Arc<Coordinator>, caller: &Caller, body: Body) -> Result<Body> {
@@ -41,35 +41,46 @@ async fn open_body(coordinator: &Arc<Coordinator>, caller: &Caller, body: Body) 
     let mut tickets = Streaming::new_request(decoder, body, None, Some(MAX_MESSAGE_BYTES));
     let ticket = tickets.message().await.map_err(convert_from_status)?.unwrap_or_default();
     tickets.trailers().await.map_err(convert_from_status)?;
-    let request = parse_read_request(ticket.ticket).await?;
-    let (rows, reservation) = coordinator.open_stream(caller, request).await?;
+    let (json, vectors) = split_ticket(ticket.ticket)?;
+    let mut request = parse_read_request(json).await?;
+    request.vectors = vectors.or(request.vectors);
+    let (rows, reservation) = coordinator.open_stream(caller, request, false).await?;
 
-    let schema = FlightData::from(SchemaAsIpc::new(&rows.schema(), &Default::default()));
-    let encoder = BatchEncoder::new(rows.schema())?;
-    let messages = stream::unfold(Some((rows, encoder, reservation)), |state| async {
-        let (mut rows, mut encoder, reservation) = state?;
-        let status = match encode_next_batch(&mut rows, &mut encoder).await {
-            Ok(Some(frames)) => return Some((frames, Some((rows, encoder, reservation)))),
+    let (stream_abort, token_end) = (rows.wait_for_abort(), coordinator.wait_for_token_end(caller));
+    let abort = async {
+        tokio::select! {
+            error = stream_abort => error,
+            error = token_end => error,
+        }
+    };
+    let frames = send_reply(encode_messages(rows)?, FRAME_BYTES, reservation, abort).boxed();
+    let frames = stream::unfold(Some(frames), |frames| async {
+        let mut frames = frames?;
+        let status = match frames.try_next().await {
+            Ok(Some(bytes)) => return Some((Frame::data(bytes), Some(frames))),
             Ok(None) => Status::ok(""),
             Err(error) => convert_to_status(error),
         };
         let mut trailers = HeaderMap::new();
         // A stream that ends without trailers is an error to the client.
         status.add_header(&mut trailers).ok()?;
-        Some((vec![Frame::trailers(trailers)], None))
+        Some((Frame::trailers(trailers), None))
     });
-    let messages = stream::iter([create_frames(frame_message(&schema)?)]).chain(messages);
-    Ok(Body::new(StreamBody::new(messages.flat_map(stream::iter).map(Ok::<_, Infallible>))))
+    Ok(Body::new(StreamBody::new(frames.map(Ok::<_, Infallible>))))
 }
 
-async fn encode_next_batch(
-    rows: &mut ResultStream,
-    encoder: &mut BatchEncoder,
-) -> Result<Option<Vec<Frame<Bytes>>>> {
-    let Some(batch) = rows.try_next().await? else { return Ok(None) };
-    Ok(Some(create_frames(encoder.frame_batch(&batch)?)))
-}
-
-fn create_frames(parts: Vec<Bytes>) -> Vec<Frame<Bytes>> {
-    parts.into_iter().map(Frame::data).collect()
+/// Returns the parts of the messages for the schema and the batches of `rows`.
+fn encode_messages(rows: ResultStream) -> Result<impl Stream<Item = Result<Bytes>>> {
+    let schema = FlightData::from(SchemaAsIpc::new(&rows.schema(), &Default::default()));
+    let (mut encoder, mut unsent_rows) = (BatchEncoder::new(rows.schema())?, rows.row_range());
+    let batches = rows.map(move |batch| {
+        let batch = batch?;
+        let mut parts = encoder.frame_batch(&batch)?;
+        unsent_rows.start += batch.num_rows() as u64;
+        // The lease is renewed until `rows` ends, which an empty part delays until all is written.
+        parts.extend(unsent_rows.is_empty().then(Bytes::new));
+        Ok(parts)
+    });
+    let messages = stream::iter([frame_message(&schema)]).chain(batches);
+    Ok(messages.map_ok(|parts| stream::iter(parts).map(Ok)).try_flatten())
 }

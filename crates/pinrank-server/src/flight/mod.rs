@@ -2,7 +2,8 @@
 
 mod decode;
 mod get;
-mod partitions;
+mod messages;
+pub(crate) mod partitions;
 mod put;
 mod service;
 
@@ -13,15 +14,18 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use arrow_flight::flight_service_server::FlightServiceServer;
+use axum::body::Body;
 use axum::extract::{Request, State};
-use axum::http::header::AUTHORIZATION;
+use axum::http::header::{AUTHORIZATION, CONTENT_TYPE};
 use axum::middleware::{Next, from_fn_with_state};
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use futures::StreamExt;
-use pinrank_core::Error;
+use http_body::Frame;
+use http_body_util::BodyExt;
 use pinrank_core::api::MAX_REQUEST_BYTES;
-use pinrank_rpc::{Authenticator, Role, Stream, grpc};
+use pinrank_core::{Error, Result};
+use pinrank_rpc::{Authenticator, Caller, Role, Stream, grpc};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::mpsc;
 use tokio::time::sleep;
@@ -33,10 +37,10 @@ use tonic::{Code, Status};
 
 use self::service::Service;
 use crate::coordinator::Coordinator;
+use crate::reply::attach_guard;
+use crate::request_body::receive_body;
 
-/// Stock clients send each chunk of a table as one message, however large it is.
-const MAX_PUT_MESSAGE_BYTES: usize = i32::MAX as usize;
-/// Any other call has one request and a small envelope.
+/// Any call but `DoPut` has one request and a small envelope.
 const MAX_MESSAGE_BYTES: usize = MAX_REQUEST_BYTES + 4096;
 /// Detects an unreachable client whose stream still holds a lease and buffers.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(60);
@@ -57,12 +61,10 @@ pub(crate) async fn serve_flight(
     shutdown: CancellationToken,
 ) {
     let get_route = post(get::serve_get).with_state(coordinator.clone());
-    let service =
-        FlightServiceServer::new(Service { coordinator, authenticator: authenticator.clone() });
-    let routes = axum::Router::new().route_service(
-        "/arrow.flight.protocol.FlightService/DoPut",
-        service.clone().max_decoding_message_size(MAX_PUT_MESSAGE_BYTES),
-    );
+    let put_route = post(put::serve_put).with_state((coordinator.clone(), authenticator.clone()));
+    let guard_state = (coordinator.clone(), authenticator.clone(), shutdown.clone());
+    let service = FlightServiceServer::new(Service { coordinator, authenticator });
+    let routes = axum::Router::new().route("/arrow.flight.protocol.FlightService/DoPut", put_route);
     let routes = match has_coordinator_role {
         true => routes
             .route("/arrow.flight.protocol.FlightService/DoGet", get_route)
@@ -72,7 +74,7 @@ pub(crate) async fn serve_flight(
                 .into_http()
         }),
     };
-    let routes = routes.layer(from_fn_with_state((authenticator, shutdown.clone()), guard_call));
+    let routes = routes.layer(from_fn_with_state(guard_state, guard_call));
     let connections =
         ReceiverStream::new(connections).map(|stream| io::Result::Ok(Connection(stream)));
     let outcome = Server::builder()
@@ -95,25 +97,60 @@ pub(crate) async fn serve_flight(
 
 /// Authenticates a call before its body is read, and gives tonic's own errors an error code.
 async fn guard_call(
-    State((authenticator, shutdown)): State<(Authenticator, CancellationToken)>,
-    mut request: Request,
+    State((coordinator, authenticator, shutdown)): State<(
+        Arc<Coordinator>,
+        Authenticator,
+        CancellationToken,
+    )>,
+    request: Request,
     next: Next,
 ) -> Response {
-    let header = request.headers().get(AUTHORIZATION).map(|value| value.as_bytes());
-    match authenticator.authorize_header(header, Role::Read) {
-        Ok(caller) => drop(request.extensions_mut().insert(caller)),
-        Err(error) => return grpc::convert_to_status(error).into_http(),
-    }
-    if shutdown.is_cancelled() {
-        return grpc::convert_to_status(Error::unavailable("the node is shutting down"))
-            .into_http();
-    }
-    let response = next.run(request).await;
-    match Status::from_header_map(response.headers()) {
-        Some(status) if status.code() == Code::OutOfRange => {
-            grpc::convert_to_status(Error::invalid_argument(status.message())).into_http()
+    let call = async {
+        let header = request.headers().get(AUTHORIZATION).map(|value| value.as_bytes());
+        let caller = authenticator.authorize_header(header, Role::Read)?;
+        if shutdown.is_cancelled() {
+            return Err(Error::unavailable("the node is shutting down"));
         }
-        _ => response,
+        let response = match request.uri().path().rsplit('/').next() {
+            Some("DoPut" | "DoExchange" | "Handshake") => next.run(request).await,
+            _ => run_unary_call(&coordinator, caller, request, next).await?,
+        };
+        match Status::from_header_map(response.headers()) {
+            Some(status) if status.code() == Code::OutOfRange => {
+                Err(Error::invalid_argument(status.message()))
+            }
+            _ => Ok(response),
+        }
+    };
+    call.await.unwrap_or_else(|error| grpc::convert_to_status(error).into_http())
+}
+
+/// Runs a call that has one request, within the coordinator's memory budget.
+async fn run_unary_call(
+    coordinator: &Coordinator,
+    caller: Caller,
+    request: Request,
+    next: Next,
+) -> Result<Response> {
+    let (mut parts, body) = request.into_parts();
+    let reservation = coordinator.reserve_memory(caller.token_id, 0)?;
+    let body = receive_body(body, MAX_MESSAGE_BYTES, &reservation).await?;
+    let reply_repeats_request = parts.uri.path().ends_with("/GetFlightInfo");
+    parts.extensions.insert(caller);
+    parts.extensions.insert(reservation.clone());
+    let response = next.run(Request::from_parts(parts, body)).await;
+    if !reply_repeats_request {
+        return Ok(response);
+    }
+    let charge_frame =
+        move |frame: Frame<_>| frame.map_data(|bytes| attach_guard(bytes, reservation.clone()));
+    Ok(response.map(|body| Body::new(body.map_frame(charge_frame))))
+}
+
+fn create_response(body: Result<Body>) -> Response {
+    match body {
+        Ok(body) => ([(CONTENT_TYPE, "application/grpc")], body).into_response(),
+        Err(error) => grpc::convert_to_status(error).into_http(),
     }
 }
 

@@ -4,32 +4,28 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use arrow_flight::{FlightEndpoint, FlightInfo, Ticket};
+use pinrank_core::Result;
 use pinrank_core::api::ReadRequest;
-use pinrank_core::{Error, Result};
 use pinrank_rpc::Caller;
 
-use crate::coordinator::Coordinator;
+use crate::coordinator::{Coordinator, Reservation};
+use crate::ticket::{check_ticket_size, encode_ticket};
 
 const TICKET_TTL: Duration = Duration::from_secs(600);
 
 /// A ticket names a version, which a lease retains until the ticket expires. A stream that starts
 /// before then takes its own lease, so it can outlast the ticket. Neither is affected by a
 /// takedown after the call, or after the grant of the lease in `request`.
-pub(super) async fn plan_partitions(
+pub(crate) async fn plan_partitions(
     coordinator: &Arc<Coordinator>,
     caller: &Caller,
     request: ReadRequest,
+    reservation: &Reservation,
 ) -> Result<FlightInfo> {
     let expiration_time = prost_types::Timestamp::from(SystemTime::now() + TICKET_TTL);
-    let lease = coordinator.lease_snapshot(caller, &request, TICKET_TTL).await?;
+    let (lease, guard) = coordinator.lease_snapshot(caller, &request, TICKET_TTL).await?;
     let request = ReadRequest { version: None, tag: None, lease: Some(lease), ..request };
-    let result = match coordinator.describe_result(caller, request.clone()).await {
-        Ok(result) => result,
-        Err(error) => {
-            coordinator.abandon_lease(lease).await;
-            return Err(error);
-        }
-    };
+    let result = coordinator.describe_result(caller, request.clone()).await?;
     let snapshot = result.snapshot();
     let request = ReadRequest {
         lease: None,
@@ -48,13 +44,21 @@ pub(super) async fn plan_partitions(
         .try_with_schema(&result.schema())?
         .with_ordered(true)
         .with_total_records(row_count as i64);
+    let mut ticket_bytes = 0;
     for index in 0..partition_count {
-        let partition = request
+        let mut partition = request
             .select_rows(get_boundary(index)..get_boundary(index + 1), result.row_counts()[0]);
-        let ticket = Ticket::new(serde_json::to_vec(&partition).map_err(Error::internal)?);
+        let vectors = partition.vectors.take();
+        let ticket = encode_ticket(&partition, vectors)?;
+        check_ticket_size("a ticket", ticket.len())?;
+        ticket_bytes += ticket.len();
+        // The reply is encoded as a copy of its tickets.
+        reservation.grow_to(2 * ticket_bytes)?;
+        let ticket = Ticket::new(ticket);
         info = info.with_endpoint(
             FlightEndpoint::new().with_ticket(ticket).with_expiration_time(expiration_time),
         );
     }
+    guard.keep_lease();
     Ok(info)
 }

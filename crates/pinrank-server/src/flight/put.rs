@@ -1,41 +1,70 @@
 //! `DoPut`: one stream is one commit, and only if it ends with the commit marker.
 
 use std::future::ready;
+use std::sync::Arc;
 use std::time::Duration;
 
-use arrow_flight::FlightData;
+use arrow_flight::{FlightData, PutResult};
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::HeaderMap;
+use axum::http::header::AUTHORIZATION;
+use axum::response::Response;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use pinrank_core::api::{Acknowledgment, CommitMarker, MAX_JSON_TREE_BYTES, parse_json_with_field};
 use pinrank_core::{Error, Result};
-use pinrank_rpc::Caller;
-use pinrank_rpc::grpc::convert_from_status;
+use pinrank_rpc::{Authenticator, Caller, Role};
+use prost::Message;
 use tokio::time::timeout;
-use tonic::Streaming;
+use tonic::codec::EncodeBody;
+use tonic_prost::{ProstEncoder, prost};
 
-use super::decode::BatchDecoder;
+use super::create_response;
+use super::decode::{BatchDecoder, create_malformed_error};
+use super::messages::receive_messages;
 use crate::coordinator::Coordinator;
 
 /// Ends the call of a client that waits for the acknowledgment without closing its side of the stream.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(20);
 
-pub(super) async fn commit_stream(
+pub(super) async fn serve_put(
+    State((coordinator, authenticator)): State<(Arc<Coordinator>, Authenticator)>,
+    headers: HeaderMap,
+    body: Body,
+) -> Response {
+    let commit = async {
+        let header = headers.get(AUTHORIZATION).map(|value| value.as_bytes());
+        let caller = authenticator.authorize_header(header, Role::Write)?;
+        let acknowledgment = commit_stream(&coordinator, &caller, body).await?;
+        let app_metadata = serde_json::to_vec(&acknowledgment).map_err(Error::internal)?.into();
+        let results = stream::iter([Ok(PutResult { app_metadata })]);
+        let encoder = ProstEncoder::default();
+        Ok(Body::new(EncodeBody::new_server(encoder, results, None, Default::default(), None)))
+    };
+    create_response(commit.await)
+}
+
+async fn commit_stream(
     coordinator: &Coordinator,
     caller: &Caller,
-    mut messages: Streaming<FlightData>,
+    body: Body,
 ) -> Result<Acknowledgment> {
-    let first_message = messages.message().await.map_err(convert_from_status)?.unwrap_or_default();
+    let mut messages = receive_messages(body)
+        .map(|bytes| FlightData::decode(bytes?).map_err(create_malformed_error))
+        .boxed();
+    let first_message = messages.try_next().await?.unwrap_or_default();
     let Some(descriptor) = &first_message.flight_descriptor else {
         return Err(Error::invalid_argument("the first DoPut message has no descriptor"));
     };
     let (command, call_id) =
         parse_json_with_field("DoPut command", &descriptor.cmd, MAX_JSON_TREE_BYTES, "call_id")?;
-    let messages = stream::iter([Ok(first_message)]).chain(messages.map_err(convert_from_status));
+    let messages = stream::iter([Ok(first_message)]).chain(messages);
     let mut messages = read_until_marker(messages)
         .try_filter(|message| ready(!message.data_header.is_empty()))
         .boxed();
-    let mut decoder = BatchDecoder::new(messages.try_next().await?)?;
+    let decoder = BatchDecoder::new(messages.try_next().await?)?;
     let schema = decoder.schema();
-    let batches = messages.try_filter_map(move |message| ready(decoder.decode_message(message)));
+    let batches = decoder.decode_messages(messages);
     coordinator.write_rows(caller, command, call_id, &schema, batches.boxed()).await
 }
 

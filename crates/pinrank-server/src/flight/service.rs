@@ -17,7 +17,6 @@ use pinrank_rpc::{Authenticator, Role};
 use tonic::{Request, Response, Status, Streaming};
 
 use super::partitions::plan_partitions;
-use super::put::commit_stream;
 use crate::coordinator::{Coordinator, parse_read_request};
 
 type Reply<T> = Result<Response<T>, Status>;
@@ -46,9 +45,10 @@ impl FlightService for Service {
         create_reply(async {
             let caller =
                 self.authenticator.authorize_header(get_authorization(&call), Role::Read)?;
-            let descriptor = call.into_inner();
+            let (_, extensions, descriptor) = call.into_parts();
+            let reservation = extensions.get().expect("guard_call inserts it");
             let request = parse_read_request(descriptor.cmd.clone()).await?;
-            Ok(plan_partitions(&self.coordinator, &caller, request)
+            Ok(plan_partitions(&self.coordinator, &caller, request, reservation)
                 .await?
                 .with_descriptor(descriptor))
         })
@@ -66,20 +66,14 @@ impl FlightService for Service {
         .await
     }
 
-    async fn do_put(&self, call: Request<Streaming<FlightData>>) -> Reply<Self::DoPutStream> {
-        create_reply(async {
-            let caller =
-                self.authenticator.authorize_header(get_authorization(&call), Role::Write)?;
-            let acknowledgment =
-                commit_stream(&self.coordinator, &caller, call.into_inner()).await?;
-            let app_metadata = serde_json::to_vec(&acknowledgment).map_err(Error::internal)?.into();
-            Ok(stream::iter([Ok(PutResult { app_metadata })]).boxed())
-        })
-        .await
+    async fn do_put(&self, _: Request<Streaming<FlightData>>) -> Reply<Self::DoPutStream> {
+        Err(convert_to_status(Error::internal("DoPut has its own route")))
     }
 
     async fn do_action(&self, call: Request<Action>) -> Reply<Self::DoActionStream> {
         create_reply(async {
+            let caller = call.extensions().get().expect("guard_call inserts it");
+            self.coordinator.confirm_token(caller).await?;
             let Action { r#type: name, body } = call.get_ref();
             let output = self.coordinator.run_action(get_authorization(&call), name, body).await?;
             Ok(stream::iter([Ok(arrow_flight::Result::new(output))]).boxed())

@@ -15,13 +15,14 @@ use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use pinrank_core::api::ReadRequest;
 use pinrank_core::{BlobHandle, Error, LeaseId, Result, TokenId};
 use pinrank_rpc::{Caller, Signature};
-use pinrank_table::REVOKED_TOKEN_PREFIX;
 use serde::{Deserialize, Serialize};
 
 use super::Api;
 use super::error::HttpResult;
+use super::reply_memory::create_sized_reply;
 use super::search::PAGE_TTL;
 use crate::context::NodeContext;
+use crate::reply::estimate_reply_bytes;
 
 /// Image formats that cannot contain scripts. Any other blob is served as a download.
 const INLINE_TYPES: [&str; 5] =
@@ -83,12 +84,13 @@ impl BlobLinker {
 }
 
 pub(super) async fn get_signed_blob(
-    State(Api { context, .. }): State<Api>,
+    State(api): State<Api>,
     Path(text): Path<String>,
 ) -> HttpResult<Response> {
+    let context = &api.context;
     let bytes = BASE64_URL_SAFE_NO_PAD.decode(text).unwrap_or_default();
     let reference = match postcard::from_bytes::<(BlobReference, Signature)>(&bytes) {
-        Ok((reference, signature)) if signature == reference.compute_signature(&context) => {
+        Ok((reference, signature)) if signature == reference.compute_signature(context) => {
             reference
         }
         _ => return Err(Error::permission_denied("the blob URL has an invalid signature").into()),
@@ -99,15 +101,14 @@ pub(super) async fn get_signed_blob(
         return Err(Error::lease_lost("the blob URL has expired").into());
     }
     let BlobReference { masked_lease, nonce, token_id, .. } = reference;
-    let revocation_key = format!("{REVOKED_TOKEN_PREFIX}{token_id}");
-    let (_, revocation) = tokio::try_join!(
-        context.tables.check_lease(toggle_mask(&context, masked_lease, nonce)),
-        context.tables.catalog().get(&revocation_key),
+    let (_, is_revoked) = tokio::try_join!(
+        context.tables.check_lease(toggle_mask(context, masked_lease, nonce)),
+        context.tables.is_token_revoked(token_id),
     )?;
-    if revocation.is_some() {
+    if is_revoked {
         return Err(Error::lease_lost("the token that requested the blob URL is revoked").into());
     }
-    Ok(serve_blob(&context, reference.handle).await?)
+    Ok(serve_blob(&api, reference.handle, token_id, reference.token_expiry).await?)
 }
 
 pub(super) async fn get_latest_blob(
@@ -141,13 +142,21 @@ pub(super) async fn get_latest_blob(
     let cached_etags = headers.get(IF_NONE_MATCH).and_then(|value| value.to_str().ok());
     let response = match cached_etags {
         Some(etags) if etags.contains(&etag) => Ok(StatusCode::NOT_MODIFIED.into_response()),
-        _ => serve_blob(&api.context, handle).await,
+        _ => serve_blob(&api, handle, caller.token_id, caller.limits.expires_at()).await,
     };
     pin.confirm().await?;
     Ok(([(ETAG, etag)], response?).into_response())
 }
 
-async fn serve_blob(context: &NodeContext, handle: BlobHandle) -> Result<Response> {
+async fn serve_blob(
+    Api { context, coordinator }: &Api,
+    handle: BlobHandle,
+    token_id: TokenId,
+    token_expiry: Option<SystemTime>,
+) -> Result<Response> {
+    let reservation =
+        coordinator.reserve_memory(token_id, estimate_reply_bytes(handle.length as usize))?;
+    reservation.mark_bulk()?;
     let bytes = context.tables.storage().read_blobs(&[handle]).await?.remove(0);
     let (content_type, disposition) = match infer::get(&bytes).map(|kind| kind.mime_type()) {
         Some(content_type) if INLINE_TYPES.contains(&content_type) => (content_type, "inline"),
@@ -160,5 +169,6 @@ async fn serve_blob(context: &NodeContext, handle: BlobHandle) -> Result<Respons
         // A cache must not outlive a takedown.
         (CACHE_CONTROL, "private, no-cache"),
     ];
-    Ok((headers, bytes).into_response())
+    let token_end = context.authenticator.wait_for_token_end(token_id, token_expiry);
+    Ok((headers, create_sized_reply(bytes, reservation, token_end)).into_response())
 }

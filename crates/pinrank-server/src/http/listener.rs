@@ -4,17 +4,23 @@ use std::pin::pin;
 use std::time::Duration;
 
 use axum::Router;
+use axum::body::Body;
+use axum::http::{Request, Version};
+use futures::TryFutureExt;
+use http_body_util::BodyExt;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
 use pinrank_rpc::{Acceptor, ServerTls};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use tower::ServiceExt;
+
+use crate::reply::attach_guard;
 
 /// Longer than the 60 s for which load balancers usually keep an idle connection.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(65);
@@ -53,10 +59,15 @@ async fn serve_connection(
     routes: Router,
     closing: CancellationToken,
 ) {
-    let request_started = Notify::new();
-    let service = service_fn(|request| {
+    let (request_started, stall) = (Notify::new(), CancellationToken::new());
+    let service = service_fn(|request: Request<_>| {
         request_started.notify_one();
-        routes.clone().oneshot(request)
+        // HTTP/2 has its own flow control, so its unread replies do not stall TCP.
+        let stall = (request.version() == Version::HTTP_2).then(|| stall.clone());
+        routes.clone().oneshot(request).map_ok(|response| match stall {
+            Some(stall) => response.map(|body| watch_progress(body, stall)),
+            None => response,
+        })
     });
     let mut builder = Builder::new(TokioExecutor::new());
     // Without vectored writes, hyper would copy a reply and release its memory reservation.
@@ -65,21 +76,41 @@ async fn serve_connection(
     let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
     let wait_until_idle =
         async { while timeout(IDLE_TIMEOUT, request_started.notified()).await.is_ok() {} };
-    let outcome = tokio::select! {
-        outcome = &mut connection => outcome,
-        _ = closing.run_until_cancelled(wait_until_idle) => {
-            connection.as_mut().graceful_shutdown();
-            connection.await
+    let serve = async {
+        tokio::select! {
+            outcome = &mut connection => outcome,
+            _ = closing.run_until_cancelled(wait_until_idle) => {
+                connection.as_mut().graceful_shutdown();
+                connection.await
+            }
         }
     };
-    if let Err(error) = outcome {
+    if let Some(Err(error)) = stall.run_until_cancelled(serve).await {
         tracing::debug!(%error, "an HTTP connection failed");
     }
+}
+
+/// Cancels `stall` if the connection spends [`IDLE_TIMEOUT`] on one frame of `body`.
+fn watch_progress(body: Body, stall: CancellationToken) -> Body {
+    let (progress, mut changes) = watch::channel(());
+    tokio::spawn(async move {
+        while let Ok(change) = timeout(IDLE_TIMEOUT, changes.changed()).await {
+            if change.is_err() {
+                return;
+            }
+        }
+        stall.cancel();
+    });
+    Body::new(body.map_frame(move |frame| {
+        progress.send_replace(());
+        frame.map_data(|bytes| attach_guard(bytes, progress.clone()))
+    }))
 }
 
 #[cfg(test)]
 mod tests {
     use axum::routing::get;
+    use futures::StreamExt;
     use tokio::io::{AsyncReadExt, AsyncWriteExt, duplex};
     use tokio::time::sleep;
 
@@ -115,5 +146,31 @@ mod tests {
             let reply_count = output.windows(5).filter(|window| window == b"reply").count();
             assert_eq!(reply_count, expected_reply_count);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_http2_connection_is_closed_only_if_it_stops_reading_a_reply() {
+        const FRAME_COUNT: usize = 100;
+        let send_frames = async || {
+            let frame = std::io::Result::Ok;
+            Body::from_stream(
+                futures::stream::iter(vec![vec![0_u8; 65_536]; FRAME_COUNT]).map(frame),
+            )
+        };
+        let routes = Router::new().route("/", get(send_frames));
+        let (client, server) = duplex(4096);
+        let server = tokio::spawn(serve_connection(server, routes, CancellationToken::new()));
+        let mut builder = hyper::client::conn::http2::Builder::new(TokioExecutor::new());
+        let handshake = builder.initial_stream_window_size(65_536).handshake(TokioIo::new(client));
+        let (mut sender, connection) = handshake.await.unwrap();
+        tokio::spawn(connection);
+        let request = Request::get("http://node/").body(Body::empty()).unwrap();
+        let mut body = sender.send_request(request).await.unwrap().into_body();
+        for _ in 0..FRAME_COUNT / 2 {
+            sleep(IDLE_TIMEOUT / 10).await;
+            body.frame().await.unwrap().unwrap();
+        }
+        assert!(!server.is_finished());
+        timeout(2 * IDLE_TIMEOUT, server).await.unwrap().unwrap();
     }
 }

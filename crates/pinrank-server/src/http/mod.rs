@@ -10,24 +10,24 @@ mod search;
 
 use std::sync::Arc;
 
-use axum::Router;
 use axum::body::Bytes;
 use axum::extract::{DefaultBodyLimit, Path, Query, Request, State};
 use axum::http::HeaderMap;
 use axum::http::header::{AUTHORIZATION, CONTENT_TYPE};
-use axum::middleware::{map_request_with_state, map_response, map_response_with_state};
-use axum::response::IntoResponse;
+use axum::middleware::{Next, from_fn_with_state, map_response};
+use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
+use axum::{Extension, Router};
 use pinrank_core::Error;
 use pinrank_core::api::MAX_REQUEST_BYTES;
-use pinrank_rpc::{Role, ServerTls};
+use pinrank_rpc::{Caller, Role, ServerTls};
 use serde::Deserialize;
 use tokio::net::TcpListener;
 
 use self::error::{HttpResult, complete_response};
-use self::reply_memory::reserve_reply_memory;
 use crate::context::NodeContext;
 use crate::coordinator::Coordinator;
+use crate::request_body::receive_body;
 use crate::status::NodeMonitor;
 
 const JSON_TYPE: &str = "application/json";
@@ -66,27 +66,31 @@ impl HttpServer {
 }
 
 fn create_api_routes(api: Api) -> Router {
-    // It does not apply to actions, because `OVERLOADED` would claim that a write did not commit.
-    let memory_layer = map_response_with_state(api.clone(), reserve_reply_memory);
     Router::new()
         .route("/v1/tables/{table}/search", post(search::search_table))
         .route("/v1/tables/{table}/rows/{id}/blobs/{column}", get(blobs::get_latest_blob))
-        .route_layer(memory_layer.clone())
         .route("/v1/actions/{action}", post(run_action))
-        .route_layer(map_request_with_state(api.clone(), require_token))
+        .route_layer(from_fn_with_state(api.clone(), require_token))
         // A blob URL needs no token, because it is signed.
-        .route("/v1/blobs/{reference}", get(blobs::get_signed_blob).route_layer(memory_layer))
+        .route("/v1/blobs/{reference}", get(blobs::get_signed_blob))
         .layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES))
         .with_state(api)
         .merge(page::create_asset_routes())
 }
 
-/// Runs before the body is read, and passes the caller to the handler.
-async fn require_token(State(api): State<Api>, mut request: Request) -> HttpResult<Request> {
-    let header = get_authorization(request.headers());
+/// Authorizes a request before it reads the body, and passes the caller to the handler.
+async fn require_token(
+    State(api): State<Api>,
+    request: Request,
+    next: Next,
+) -> HttpResult<Response> {
+    let (mut parts, body) = request.into_parts();
+    let header = get_authorization(&parts.headers);
     let caller = api.context.authenticator.authorize_header(header, Role::Read)?;
-    request.extensions_mut().insert(caller);
-    Ok(request)
+    let reservation = api.coordinator.reserve_memory(caller.token_id, 0)?;
+    let body = receive_body(body, MAX_REQUEST_BYTES, &reservation).await?;
+    parts.extensions.insert(caller);
+    Ok(next.run(Request::from_parts(parts, body)).await)
 }
 
 fn get_authorization(headers: &HeaderMap) -> Option<&[u8]> {
@@ -95,10 +99,12 @@ fn get_authorization(headers: &HeaderMap) -> Option<&[u8]> {
 
 async fn run_action(
     State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
     Path(action): Path<String>,
     headers: HeaderMap,
     body: Bytes,
 ) -> HttpResult<impl IntoResponse> {
+    api.coordinator.confirm_token(&caller).await?;
     let output = api.coordinator.run_action(get_authorization(&headers), &action, &body).await?;
     Ok(([(CONTENT_TYPE, JSON_TYPE)], output))
 }

@@ -1,38 +1,35 @@
 //! Charges a reply to the coordinator's memory budget until the socket has taken its last byte.
 
-use axum::body::{Body, Bytes, to_bytes};
-use axum::extract::State;
-use axum::response::Response;
-use pinrank_core::Error;
+use axum::body::{Body, Bytes};
+use axum::http::header::CONTENT_LENGTH;
+use axum::response::{IntoResponse, Response};
+use futures::{Stream, stream};
+use pinrank_core::{Error, Result};
 
-use super::Api;
-use super::error::HttpResult;
+use crate::coordinator::Reservation;
+use crate::reply::{attach_guard, send_reply};
 
-/// A smaller reply, such as an error, fits in the socket's send buffer.
-const MIN_CHARGED_BYTES: usize = 16 << 10;
+/// A client must read this much for its reply to count as progressing.
+const FRAME_BYTES: usize = 64 << 10;
 
-struct ChargedBytes<R> {
+/// Returns a reply of unknown length, which is cut off when `abort` returns.
+pub(super) fn create_streamed_reply(
+    parts: impl Stream<Item = Result<Bytes>> + Send + 'static,
+    reservation: Reservation,
+    abort: impl Future<Output = Error> + Send + 'static,
+) -> Response {
+    Response::new(Body::from_stream(send_reply(parts, FRAME_BYTES, reservation, abort)))
+}
+
+/// Like [`create_streamed_reply`], for a reply of one part.
+pub(super) fn create_sized_reply(
     bytes: Bytes,
-    _reservation: R,
-}
-
-impl<R> AsRef<[u8]> for ChargedBytes<R> {
-    fn as_ref(&self) -> &[u8] {
-        &self.bytes
+    reservation: Reservation,
+    abort: impl Future<Output = Error> + Send + 'static,
+) -> Response {
+    if bytes.len() <= FRAME_BYTES {
+        return Response::new(attach_guard(bytes, reservation).into());
     }
-}
-
-/// Replaces `response`, whose body is one buffer, with `OVERLOADED` if the budget is exhausted.
-pub(super) async fn reserve_reply_memory(
-    State(api): State<Api>,
-    response: Response,
-) -> HttpResult<Response> {
-    let (parts, body) = response.into_parts();
-    let mut bytes = to_bytes(body, usize::MAX).await.map_err(Error::internal)?;
-    if bytes.len() >= MIN_CHARGED_BYTES {
-        // The connection keeps the buffer after it has dropped the body.
-        let reservation = api.coordinator.reserve_memory(bytes.len())?;
-        bytes = Bytes::from_owner(ChargedBytes { bytes, _reservation: reservation });
-    }
-    Ok(Response::from_parts(parts, Body::from(bytes)))
+    let headers = [(CONTENT_LENGTH, bytes.len())];
+    (headers, create_streamed_reply(stream::iter([Ok(bytes)]), reservation, abort)).into_response()
 }

@@ -8,46 +8,39 @@ use axum::extract::{Path, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
+use futures::{StreamExt, TryStreamExt, stream};
 use pinrank_core::api::{ReadRequest, parse_json};
-use pinrank_core::blocking::run_computation;
 use pinrank_core::{Error, Result, TableId};
 use pinrank_rpc::Caller;
 use pinrank_rpc::plan::{CloseRead, KeepRead, NextBlock, OpenRead, PlanBlock, ReadHeader};
 use serde::Serialize;
 
-use super::Api;
 use super::blobs::BlobLinker;
 use super::error::HttpResult;
-use super::rows::encode_rows;
-use crate::coordinator::{LeasePolicy, parse_read_request};
+use super::reply_memory::{create_sized_reply, create_streamed_reply};
+use super::rows::PageRows;
+use super::{Api, JSON_TYPE};
+use crate::coordinator::{LeasePolicy, Reservation, count_batch_bytes, parse_read_request};
+use crate::reply::estimate_reply_bytes;
+use crate::ticket::{check_ticket_size, encode_ticket, split_ticket};
 
 /// How long a page's token and blob URLs last.
 pub(super) const PAGE_TTL: Duration = Duration::from_secs(300);
 const DEFAULT_TIMEOUT_MS: u64 = 60_000;
 const MAX_PAGE_ROW_COUNT: u64 = 100_000;
 const MAX_PAGE_BYTES: usize = 64 << 20;
-const MAX_INLINE_PAGE_BYTES: usize = 64 << 10;
-/// The peak memory of a page over its size in Arrow: the batches, their JSON, and the response.
-const PAGE_MEMORY_FACTOR: usize = 8;
+/// Room for the JSON around a page token in its request.
+const TOKEN_ENVELOPE_BYTES: usize = 1024;
+const PAGE_SUFFIX: &[u8] = b"]}";
 
+/// The fields of a page apart from `rows`.
 #[derive(Serialize)]
-pub(super) struct Page {
+struct Page<'a> {
     table_id: TableId,
     version: u64,
-    row_counts: Vec<u64>,
-    /// A JSON array. A `RawValue` could not hold rows with the key that `serde_json` reserves.
-    #[serde(skip)]
-    rows: String,
+    row_counts: &'a [u64],
     #[serde(skip_serializing_if = "Option::is_none")]
     next_page_token: Option<String>,
-}
-
-impl IntoResponse for Page {
-    fn into_response(self) -> Response {
-        let object = serde_json::json!(self).to_string();
-        let body = [&object[..object.len() - 1], r#","rows":"#, &self.rows, "}"].concat();
-        ([(CONTENT_TYPE, "application/json")], body).into_response()
-    }
 }
 
 pub(super) async fn search_table(
@@ -55,7 +48,7 @@ pub(super) async fn search_table(
     Extension(caller): Extension<Caller>,
     Path(table): Path<String>,
     body: Bytes,
-) -> HttpResult<Page> {
+) -> HttpResult<Response> {
     let mut open = apply_page_token(parse_read_request(body).await?)?;
     if !open.request.table.is_empty() && open.request.table != table {
         let message = format!(
@@ -83,73 +76,104 @@ fn apply_page_token(request: ReadRequest) -> Result<OpenRead> {
     let Some(token) = &request.page_token else {
         return Ok(OpenRead::new(request));
     };
-    let json = BASE64_URL_SAFE_NO_PAD
+    let ticket = BASE64_URL_SAFE_NO_PAD
         .decode(token)
         .map_err(|error| Error::invalid_argument(format!("page_token: {error}")))?;
+    let (json, vectors) =
+        split_ticket(ticket.into()).map_err(|error| error.with_context("page_token"))?;
     let mut open: OpenRead = parse_json("page_token", &json)?;
+    open.request.vectors = vectors.or(open.request.vectors);
     open.request.limit = request.limit.or(open.request.limit);
     Ok(open)
 }
 
-fn create_page_token(request: &ReadRequest, header: &ReadHeader) -> Option<String> {
-    let (session, _) = header.session.as_ref().filter(|_| header.has_later_rows())?;
-    let mut open = OpenRead::resume_at(request, header, session, header.range.end);
+fn create_page_token(request: &ReadRequest, header: &ReadHeader) -> Result<Option<String>> {
+    let Some((session, _)) = header.session.filter(|_| header.has_later_rows()) else {
+        return Ok(None);
+    };
+    let mut open = OpenRead::resume_at(request, header, &session, header.range.end);
     open.request.limit = request.limit;
-    Some(BASE64_URL_SAFE_NO_PAD.encode(serde_json::json!(open).to_string()))
+    let vectors = open.request.vectors.take();
+    let token = BASE64_URL_SAFE_NO_PAD.encode(encode_ticket(&open, vectors)?);
+    check_ticket_size("the request for the next page", token.len() + TOKEN_ENVELOPE_BYTES)?;
+    Ok(Some(token))
 }
 
-async fn read_page(api: &Api, caller: &Caller, open: OpenRead) -> Result<Page> {
-    let request = open.request.clone();
-    let policy = LeasePolicy { ttl: PAGE_TTL, is_page: true };
-    let (header, first_block) = api.coordinator.start_read(caller, open, policy).await?;
-    let rows = read_rows(api, caller, &header, first_block).await;
-    if let Some((session, _)) = header.session {
-        let needs_lease =
-            rows.is_ok() && (header.has_later_rows() || !header.blob_columns.is_empty());
-        api.coordinator.close_read(CloseRead { session, release_lease: !needs_lease }).await?;
-        if needs_lease && request.lease.is_some() {
-            api.coordinator.keep_read(KeepRead(session)).await?;
-        }
-    }
-    Ok(Page {
+/// Returns the JSON before the first row.
+fn encode_page_prefix(request: &ReadRequest, header: &ReadHeader) -> Result<Bytes> {
+    let page = Page {
         table_id: header.snapshot.table_id,
         version: header.snapshot.version,
-        rows: rows?,
-        next_page_token: create_page_token(&request, &header),
-        row_counts: header.row_counts,
-    })
+        row_counts: &header.row_counts,
+        next_page_token: create_page_token(request, header)?,
+    };
+    let mut json = serde_json::to_vec(&page).map_err(Error::internal)?;
+    json.pop();
+    json.extend(br#","rows":["#);
+    Ok(json.into())
 }
 
+/// Releases only a lease that it has created and that the client does not get. The lease of a page
+/// token also serves a repeat of this request, and the blob URLs of earlier pages.
+async fn read_page(api: &Api, caller: &Caller, open: OpenRead) -> Result<Response> {
+    let (coordinator, request) = (&api.coordinator, open.request.clone());
+    let policy = LeasePolicy { ttl: PAGE_TTL, is_page: true };
+    let (header, first_block, guard) = coordinator.start_read(caller, open, policy).await?;
+    let prefix = encode_page_prefix(&request, &header)?;
+    let (rows, reservation) = read_rows(api, caller, &header, first_block, prefix.len()).await?;
+    let grant = header.blob_grant.or(header.session.unzip().1);
+    let linker = grant.map(|grant| BlobLinker::new(api.context.clone(), caller, grant.lease));
+    let slice_count = rows.count_slices();
+    let mut slices = rows.encode_slices(header.blob_columns.clone(), linker).boxed();
+    // A column that cannot be encoded fails here, before the status is sent.
+    let first_slice = slices.try_next().await?.unwrap_or_default();
+    if let Some((session, _)) = header.session {
+        if request.lease.is_some() {
+            coordinator.keep_read(caller, KeepRead(session)).await?;
+        } else {
+            let release_lease = !header.has_later_rows() && header.blob_columns.is_empty();
+            coordinator.close_read(CloseRead { session, release_lease }).await?;
+            guard.keep_session();
+        }
+    }
+    api.context.authenticator.confirm_caller(caller)?;
+    let token_end = coordinator.wait_for_token_end(caller);
+    let reply = if slice_count <= 1 {
+        let json = [&prefix, &first_slice, PAGE_SUFFIX].concat();
+        create_sized_reply(json.into(), reservation, token_end)
+    } else {
+        let suffix = stream::iter([Ok(PAGE_SUFFIX.into())]);
+        let parts = stream::iter([Ok(prefix), Ok(first_slice)]).chain(slices).chain(suffix);
+        create_streamed_reply(parts, reservation, token_end)
+    };
+    Ok(([(CONTENT_TYPE, JSON_TYPE)], reply).into_response())
+}
+
+/// Returns the rows of a page, and the memory to send them after `prefix_bytes`.
 async fn read_rows(
     api: &Api,
     caller: &Caller,
     header: &ReadHeader,
     mut block: PlanBlock,
-) -> Result<String> {
+    prefix_bytes: usize,
+) -> Result<(PageRows, Reservation)> {
     let row_count = header.range.end - header.range.start;
-    let (mut offset, mut page_bytes) = (header.range.start, 0);
-    let (mut batches, mut reservations) = (Vec::new(), Vec::new());
+    let (mut rows, mut offset, mut page_bytes) = (PageRows::default(), header.range.start, 0);
+    let reservation = api.coordinator.reserve_memory(caller.token_id, 0)?;
     loop {
-        let block_bytes = crate::coordinator::count_batch_bytes(&block.rows)?;
-        page_bytes += block_bytes;
+        page_bytes += count_batch_bytes(&block.rows)?;
         if row_count > MAX_PAGE_ROW_COUNT || page_bytes > MAX_PAGE_BYTES {
             return Err(Error::invalid_argument(format!(
                 "a page of {row_count} rows exceeds the limit of {MAX_PAGE_ROW_COUNT} rows or {MAX_PAGE_BYTES} bytes; set a lower limit"
             )));
         }
-        reservations.push(api.coordinator.reserve_memory(PAGE_MEMORY_FACTOR * block_bytes)?);
         offset += block.rows.num_rows() as u64;
-        batches.push(block.rows);
+        rows.append_block(block.rows);
+        reservation
+            .grow_to(page_bytes + estimate_reply_bytes(prefix_bytes + rows.max_slice_bytes))?;
         let Some((session, _)) = header.session.filter(|_| offset < header.range.end) else {
-            break;
+            return Ok((rows, reservation));
         };
         block = api.coordinator.next_block(NextBlock { cursor: session.cursor, offset }).await?;
     }
-    let grant = header.blob_grant.or(header.session.unzip().1);
-    let linker = grant.map(|grant| BlobLinker::new(api.context.clone(), caller, grant.lease));
-    let blob_columns = header.blob_columns.clone();
-    run_computation(page_bytes > MAX_INLINE_PAGE_BYTES, move || {
-        encode_rows(&batches, &blob_columns, linker.as_ref())
-    })
-    .await
 }

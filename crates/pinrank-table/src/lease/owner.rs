@@ -40,6 +40,12 @@ pub(crate) struct LeaseOwner {
 }
 
 impl Tables {
+    /// Returns whether `token_id` was revoked before the call. Concurrent calls share a catalog read.
+    pub async fn is_token_revoked(&self, token_id: TokenId) -> Result<bool> {
+        let key = format!("{REVOKED_TOKEN_PREFIX}{token_id}");
+        Ok(self.inner.reader.read_value::<TokenId>(key).await?.is_some())
+    }
+
     /// Ends every lease of `token_id`. Call it after the token's revocation is in the catalog.
     pub async fn release_token_leases(&self, token_id: TokenId) -> Result<()> {
         let mut table_ids = HashSet::new();

@@ -9,7 +9,7 @@ use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use pinrank_core::api::ReadRequest;
 use pinrank_core::{BlobHandle, Error, Predicate, Result, TableSchema};
 use pinrank_rpc::plan::ReadHeader;
-use pinrank_table::{RowAddress, RowSource, Snapshot};
+use pinrank_table::{RowAddress, Snapshot};
 
 use super::barred_rows::BarredRows;
 use super::ranked::{self, RankedRows, SliceRows};
@@ -17,6 +17,7 @@ use super::selected::{SelectedRows, read_vectors};
 use crate::coordinator::admission::Reservation;
 use crate::coordinator::metrics::observe_phase;
 use crate::scatter::SearchCluster;
+use crate::search::protocol::Oversized;
 
 /// The first block is small, so that it arrives early and reveals the size of a row.
 const FIRST_BLOCK_ROW_COUNT: usize = 1024;
@@ -24,13 +25,23 @@ const FIRST_BLOCK_ROW_COUNT: usize = 1024;
 pub(super) const FIRST_ID_BLOCK_ROW_COUNT: usize = 32_768;
 /// Interactive replies can wait behind a block on the coordinator's link.
 const BLOCK_BYTES: usize = 1 << 20;
-/// Blocks of IDs and scores need no take, so their time is mostly their round trips.
-const ID_BLOCK_BYTES: usize = 4 << 20;
-/// The blocks that are being read ahead, encoded and sent.
-const RESIDENT_BLOCK_BYTES: usize = 8 << 20;
+/// Only a block of one row is larger. Blocks of IDs and scores have this size, because they need no
+/// take and their time is mostly their round trips.
+const MAX_BLOCK_BYTES: usize = 2 << 20;
+/// The requested block and those that are read ahead.
+pub(super) const MAX_CONCURRENT_BLOCK_COUNT: usize = 4;
+/// The copies and hash tables in which a lookup locates one ID.
+const LOOKUP_BYTES_PER_ID: usize = 96;
+/// The cursor, its rankings, and the stream or page each hold the request.
+const REQUEST_COPY_COUNT: usize = 3;
 const RANKED_ROW_BYTES: usize = size_of::<(f64, i64, RowAddress)>();
 /// Limits the number of concurrent reads, however small they are.
 const MIN_READ_BYTES: usize = 256 << 10;
+/// The replies of a take, and the block that is copied from them.
+const TAKE_COPY_COUNT: usize = 2;
+
+/// Rows, and their memory if the cursor's own reservation does not cover them.
+type Reserved<T> = (T, Option<Reservation>);
 
 pub(super) struct Cursor {
     search: SearchCluster,
@@ -43,7 +54,10 @@ pub(super) struct Cursor {
     /// Whether a reference column gives the records instead of the objects.
     returns_records: bool,
     block_row_count: AtomicUsize,
-    _reservation: Reservation,
+    reserved_block_bytes: usize,
+    pub reservation: Reservation,
+    /// Covers the first block until that is handed out.
+    pub first_block_reservation: Option<Reservation>,
 }
 
 enum RowOrder {
@@ -74,9 +88,12 @@ impl Cursor {
             None => request.max_row_count().min(ranked::MAX_RESIDENT_ROW_COUNT),
         };
         let order_bytes = if request.scan { 0 } else { resident_row_count * RANKED_ROW_BYTES };
-        let block_bytes =
-            if resident_row_count > FIRST_BLOCK_ROW_COUNT { RESIDENT_BLOCK_BYTES } else { 0 };
-        MIN_READ_BYTES + request.count_vector_bytes() + order_bytes + block_bytes
+        let request_bytes =
+            request.count_vector_bytes() + request.filter.as_ref().map_or(0, String::len);
+        order_bytes
+            + MAX_CONCURRENT_BLOCK_COUNT * get_reserved_block_bytes(request)
+            + REQUEST_COPY_COUNT * request_bytes
+            + LOOKUP_BYTES_PER_ID * request.ids.as_ref().map_or(0, Vec::len)
     }
 
     /// Checks everything in `request` that depends on the schema.
@@ -102,7 +119,11 @@ impl Cursor {
         let columns = snapshot.schema.select_columns(request.columns.as_deref())?;
         let is_blob = |column: &usize| snapshot.schema.blob_columns().contains(column);
         barred_rows.check_request(&search, &snapshot, &request).await?;
+        let (cursor_bytes, reserved_block_bytes) =
+            (Self::estimate_bytes(&request), get_reserved_block_bytes(&request));
         if let Some(ids) = request.vector_ids.take() {
+            let vector_bytes = ids.len() * snapshot.schema.dimension() * size_of::<f32>();
+            reservation.grow_to(cursor_bytes + REQUEST_COPY_COUNT * vector_bytes)?;
             request.vectors = Some(read_vectors(&search, &snapshot, &ids).await?);
         }
         let (requested_range, returns_records) = (request.row_range(), request.references);
@@ -133,7 +154,7 @@ impl Cursor {
             _ => FIRST_BLOCK_ROW_COUNT
                 .min(BLOCK_BYTES.div_ceil(search.estimate_row_bytes(&snapshot, &columns))),
         });
-        let cursor = Self {
+        let mut cursor = Self {
             search,
             snapshot,
             header,
@@ -142,10 +163,13 @@ impl Cursor {
             order,
             returns_records,
             block_row_count,
-            _reservation: reservation,
+            reserved_block_bytes,
+            reservation,
+            first_block_reservation: None,
         };
-        let rows = if cursor.header.range.is_empty() {
-            RecordBatch::new_empty(cursor.schema.clone())
+        let rows;
+        (rows, cursor.first_block_reservation) = if cursor.header.range.is_empty() {
+            (RecordBatch::new_empty(cursor.schema.clone()), None)
         } else {
             cursor.read_block(cursor.select_block(cursor.header.range.start)?).await?
         };
@@ -186,8 +210,9 @@ impl Cursor {
         })
     }
 
-    pub async fn read_block(&self, rows: BlockRows) -> Result<RecordBatch> {
-        let mut arrays = match rows {
+    /// Returns `rows`, or at least the first if they are too large for one block.
+    pub async fn read_block(&self, rows: BlockRows) -> Result<Reserved<RecordBatch>> {
+        let (mut arrays, reservation) = match rows {
             BlockRows::Ranked(rows) => self.read_ranked_arrays(rows).await?,
             BlockRows::Selected(addresses) => self.take_columns(&addresses, &self.columns).await?,
         };
@@ -203,34 +228,65 @@ impl Cursor {
         let rows = RecordBatch::try_new(self.schema.clone(), arrays)?;
         let row_bytes = count_batch_bytes(&rows)?.div_ceil(rows.num_rows());
         let block_bytes = match (&self.order, self.columns.len()) {
-            (RowOrder::Ranked(_), 1) => ID_BLOCK_BYTES,
+            (RowOrder::Ranked(_), 1) => MAX_BLOCK_BYTES,
             _ => BLOCK_BYTES,
         };
         self.block_row_count.store(block_bytes.div_ceil(row_bytes), Ordering::Relaxed);
-        Ok(rows)
+        Ok((rows, reservation))
     }
 
-    async fn read_ranked_arrays(&self, rows: SliceRows) -> Result<Vec<ArrayRef>> {
+    async fn read_ranked_arrays(&self, mut rows: SliceRows) -> Result<Reserved<Vec<ArrayRef>>> {
         let ranking = rows.wait_for_ranking().await?;
-        let mut arrays = rows.create_arrays(&ranking);
-        if let Some(columns) = &ranking.rows {
-            arrays.extend(columns.slice(rows.range.start, rows.range.len()).into_parts().1);
+        let (columns, reservation) = if let Some(columns) = &ranking.rows {
+            (columns.slice(rows.range.start, rows.range.len()).into_parts().1, None)
         } else if self.columns.len() > 1 {
-            arrays.extend(
-                self.take_columns(&ranking.addresses[rows.range], &self.columns[1..]).await?,
-            );
+            self.take_columns(&ranking.addresses[rows.range.clone()], &self.columns[1..]).await?
+        } else {
+            (Vec::new(), None)
+        };
+        if let Some(column) = columns.first() {
+            rows.range.end = rows.range.start + column.len();
         }
-        Ok(arrays)
+        Ok(([rows.create_arrays(&ranking), columns].concat(), reservation))
     }
 
+    /// Takes the first of `addresses`, and as many more as fit in a block. Search nodes send only
+    /// rows whose memory is reserved, and otherwise their size.
     async fn take_columns(
         &self,
         addresses: &[RowAddress],
         columns: &[usize],
-    ) -> Result<Vec<ArrayRef>> {
-        let rows = observe_phase("take", self.search.take_rows(&self.snapshot, addresses, columns))
-            .await?;
-        Ok(rows.into_parts().1)
+    ) -> Result<Reserved<Vec<ArrayRef>>> {
+        let mut max_row_bytes = (2 * self.search.estimate_row_bytes(&self.snapshot, columns))
+            .max(self.reserved_block_bytes / addresses.len())
+            .min(MAX_BLOCK_BYTES / addresses.len());
+        loop {
+            let addresses =
+                &addresses[..(MAX_BLOCK_BYTES / max_row_bytes).clamp(1, addresses.len())];
+            let byte_count = addresses.len() * max_row_bytes;
+            let reservation = (byte_count > self.reserved_block_bytes)
+                .then(|| self.reservation.reserve_sibling(TAKE_COPY_COUNT * byte_count))
+                .transpose()?;
+            let take = self.search.take_bounded_rows(
+                &self.snapshot,
+                addresses,
+                columns,
+                Some(max_row_bytes),
+            );
+            match observe_phase("take", take).await? {
+                Ok(rows) => return Ok((rows.into_parts().1, reservation)),
+                // The margin bounds the number of attempts.
+                Err(Oversized { row_bytes }) => max_row_bytes = row_bytes + row_bytes / 4,
+            }
+        }
+    }
+}
+
+/// Returns the memory for each block that the cursor of `request` reserves when it opens.
+fn get_reserved_block_bytes(request: &ReadRequest) -> usize {
+    match request.max_row_count() > FIRST_BLOCK_ROW_COUNT {
+        true => MAX_BLOCK_BYTES,
+        false => MIN_READ_BYTES / MAX_CONCURRENT_BLOCK_COUNT,
     }
 }
 

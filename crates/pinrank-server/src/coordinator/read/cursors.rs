@@ -7,23 +7,33 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use pinrank_core::{CursorId, Error, Result};
 use tokio::time::{Instant, sleep};
+use tokio_util::task::AbortOnDropHandle;
 
 use super::read_ahead::BlockReader;
 
 /// An assembler renews its cursor every second.
 const CURSOR_TTL: Duration = Duration::from_secs(15);
 
-#[derive(Default)]
-pub(in crate::coordinator) struct Cursors(Mutex<HashMap<CursorId, Entry>>);
+#[derive(Clone, Default)]
+pub(in crate::coordinator) struct Cursors(Arc<Mutex<HashMap<CursorId, Entry>>>);
 
 struct Entry {
     reader: Arc<BlockReader>,
     renewal_time: Instant,
+    _eviction_task: AbortOnDropHandle<()>,
 }
 
 impl Cursors {
     pub(super) fn insert_cursor(&self, id: CursorId, reader: BlockReader) {
-        let entry = Entry { reader: Arc::new(reader), renewal_time: Instant::now() };
+        let (cursors, eviction) = (Arc::downgrade(&self.0), reader.wait_for_eviction());
+        let _eviction_task = AbortOnDropHandle::new(tokio::spawn(async move {
+            eviction.await;
+            if let Some(cursors) = cursors.upgrade() {
+                Self(cursors).remove_cursor(id);
+            }
+        }));
+        let entry =
+            Entry { reader: Arc::new(reader), renewal_time: Instant::now(), _eviction_task };
         self.0.lock().insert(id, entry);
     }
 

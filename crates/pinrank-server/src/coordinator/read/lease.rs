@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
-use pinrank_core::LeaseId;
+use pinrank_core::{CursorId, LeaseId};
 use pinrank_table::Tables;
 use tokio::runtime::Handle;
+
+use super::Cursors;
 
 /// The lease that the server holds for a read that is not complete after its first block.
 pub(crate) struct LeasePolicy {
@@ -14,8 +16,32 @@ pub(crate) struct LeasePolicy {
     pub is_page: bool,
 }
 
+/// Closes the session of a read that fails or is cancelled before its caller has the reply.
+#[derive(Default)]
+pub(crate) struct SessionGuard(Option<(Cursors, CursorId, LeaseGuard)>);
+
+impl SessionGuard {
+    pub(super) fn new(cursors: &Cursors, cursor: CursorId, lease: LeaseGuard) -> Self {
+        Self(Some((cursors.clone(), cursor, lease)))
+    }
+
+    pub fn keep_session(mut self) {
+        if let Some((_, _, lease)) = self.0.take() {
+            lease.keep_lease();
+        }
+    }
+}
+
+impl Drop for SessionGuard {
+    fn drop(&mut self) {
+        if let Some((cursors, cursor, _)) = &self.0 {
+            cursors.remove_cursor(*cursor);
+        }
+    }
+}
+
 /// Releases a new lease if its read fails or is cancelled before any caller has received it.
-pub(super) struct LeaseGuard(Option<(Tables, LeaseId)>);
+pub(crate) struct LeaseGuard(Option<(Tables, LeaseId)>);
 
 impl LeaseGuard {
     /// Guards `new_lease`, if there is one.

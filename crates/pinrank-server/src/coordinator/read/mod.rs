@@ -11,6 +11,8 @@ mod ranked;
 mod read_ahead;
 mod selected;
 mod service;
+#[cfg(test)]
+mod tests;
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -33,8 +35,8 @@ use self::barred_rows::BarredRows;
 pub(crate) use self::cursor::count_batch_bytes;
 use self::cursor::{Cursor, FIRST_ID_BLOCK_ROW_COUNT};
 pub(super) use self::cursors::Cursors;
-use self::lease::LeaseGuard;
 pub(crate) use self::lease::LeasePolicy;
+use self::lease::{LeaseGuard, SessionGuard};
 pub(super) use self::opening::Speculations;
 use self::plan::{count_blob_bytes, create_plan_block};
 use self::read_ahead::BlockReader;
@@ -49,6 +51,8 @@ const STREAM_LEASE_POLICY: LeasePolicy =
     LeasePolicy { ttl: Duration::from_secs(60), is_page: false };
 /// Outlasts a catalog failover, so that blobs keep flowing while leases cannot be confirmed.
 const GRANT_TTL_MS: u64 = 30_000;
+/// How long a heartbeat waits for its renewal, which then continues in the background.
+const RENEWAL_TIMEOUT: Duration = Duration::from_secs(1);
 /// The buffers of a stream that this node assembles for a Flight or HTTP client.
 const MAX_STREAM_BUFFER_BYTES: usize = 32 << 20;
 const STREAM_BUFFER_BYTES_PER_ROW: usize = 32 << 10;
@@ -87,14 +91,32 @@ impl Coordinator {
         }
     }
 
-    pub async fn keep_read(&self, KeepRead(session): KeepRead) -> Result<LeaseGrant> {
+    /// A stream under another token's lease also ends with the caller's own token.
+    pub async fn keep_read(
+        &self,
+        caller: &Caller,
+        KeepRead(session): KeepRead,
+    ) -> Result<LeaseGrant> {
         self.cursors.renew_cursor(session.cursor);
-        if session.is_server_held {
-            self.context.tables.renew_lease(session.lease).await?;
-        } else {
-            self.context.tables.check_lease(session.lease).await?;
-        }
+        tokio::try_join!(biased; self.confirm_token(caller), self.keep_lease(session))?;
         Ok(self.sign_grant(session.table_id, session.lease))
+    }
+
+    /// A catalog that refuses writes expires no lease, so a read continues while its lease exists.
+    async fn keep_lease(
+        &self,
+        ReadSession { lease, is_server_held, .. }: ReadSession,
+    ) -> Result<()> {
+        if is_server_held {
+            let tables = self.context.tables.clone();
+            let renewal = tokio::spawn(async move { tables.renew_lease(lease).await });
+            if let Ok(Ok(outcome)) = timeout(RENEWAL_TIMEOUT, renewal).await
+                && !outcome.as_ref().is_err_and(Error::is_retryable)
+            {
+                return outcome;
+            }
+        }
+        self.context.tables.check_lease(lease).await.map(drop)
     }
 
     pub async fn close_read(&self, CloseRead { session, release_lease }: CloseRead) -> Result<()> {
@@ -109,23 +131,31 @@ impl Coordinator {
 }
 
 impl Coordinator {
-    /// Runs the assembler on this node. The caller keeps the reservation as long as the stream.
-    /// A stream that is dropped early leaves its lease for a resume.
+    /// Runs the assembler on this node. The caller keeps the reservation until the rows are sent.
+    /// Unless `release_lease` is set, the stream leaves its lease for a resume, even after its last
+    /// row, which the client may never receive.
     pub async fn open_stream(
         self: &Arc<Self>,
         caller: &Caller,
         request: ReadRequest,
+        release_lease: bool,
     ) -> Result<(ResultStream, Reservation)> {
         let buffer_bytes = (request.max_row_count().saturating_mul(STREAM_BUFFER_BYTES_PER_ROW))
             .clamp(MIN_STREAM_BUFFER_BYTES, MAX_STREAM_BUFFER_BYTES);
-        let reservation = self.reserve_memory(buffer_bytes)?;
+        let reservation = self.reserve_memory(caller.token_id, 0)?;
         let options = StreamOptions {
             buffer_bytes,
             max_batch_bytes: STREAM_BATCH_BYTES,
-            release_lease_on_drop: false,
+            release_lease_on_drop: release_lease,
             ..StreamOptions::default()
         };
-        let service = Arc::new(CallerService { coordinator: self.clone(), caller: caller.clone() });
+        let service = Arc::new(CallerService {
+            coordinator: self.clone(),
+            caller: caller.clone(),
+            reservation: reservation.clone(),
+            buffer_bytes,
+            header: Default::default(),
+        });
         Ok((
             ResultStream::open(service, self.fetcher.clone(), request, options).await?,
             reservation,
@@ -139,7 +169,7 @@ impl Coordinator {
         request: ReadRequest,
     ) -> Result<ResultStream> {
         let (mut stream, _) =
-            self.open_stream(caller, ReadRequest { limit: Some(0), ..request }).await?;
+            self.open_stream(caller, ReadRequest { limit: Some(0), ..request }, true).await?;
         while stream.try_next().await?.is_some() {}
         Ok(stream)
     }
@@ -150,22 +180,28 @@ impl Coordinator {
         caller: &Caller,
         request: &ReadRequest,
         ttl: Duration,
-    ) -> Result<LeaseId> {
+    ) -> Result<(LeaseId, LeaseGuard)> {
         caller.check_table(&request.table)?;
         request.validate()?;
-        let pin = self.pin_request(request).await?;
+        let pin = self.pin_for_caller(caller, request).await?;
         Cursor::validate_request(&pin.snapshot().schema, request)?;
         self.grant_read_lease(caller, &pin, ttl).await
     }
 
-    async fn grant_read_lease(&self, caller: &Caller, pin: &Pin, ttl: Duration) -> Result<LeaseId> {
+    /// The grant runs in a task, because its transaction may commit after the read is cancelled.
+    async fn grant_read_lease(
+        &self,
+        caller: &Caller,
+        pin: &Pin,
+        ttl: Duration,
+    ) -> Result<(LeaseId, LeaseGuard)> {
         let applicant = self.create_applicant(caller, true);
-        Ok(self.context.tables.grant_lease_to(Some(applicant), pin, ttl).await?.lease)
-    }
-
-    /// Releases a lease that no caller received. If that fails, the lease expires after its TTL.
-    pub async fn abandon_lease(&self, lease: LeaseId) {
-        let _ = self.context.tables.release_lease(lease).await;
+        let (tables, pin) = (self.context.tables.clone(), pin.clone());
+        let grant = tokio::spawn(async move {
+            let lease = tables.grant_lease_to(Some(applicant), &pin, ttl).await?.lease;
+            Ok((lease, LeaseGuard::new(&tables, Some(lease))))
+        });
+        grant.await.map_err(Error::internal)?
     }
 
     pub async fn start_read(
@@ -173,7 +209,7 @@ impl Coordinator {
         caller: &Caller,
         open: OpenRead,
         policy: LeasePolicy,
-    ) -> Result<(ReadHeader, PlanBlock)> {
+    ) -> Result<(ReadHeader, PlanBlock, SessionGuard)> {
         caller.check_table(&open.request.table)?;
         observe_request("read", self.open_cursor(caller, open, policy)).await
     }
@@ -185,7 +221,7 @@ impl Coordinator {
         request: ReadRequest,
     ) -> Result<(Pin, RecordBatch)> {
         caller.check_table(&request.table)?;
-        let (pin, reservation) = self.admit_request(&request).await?;
+        let (pin, reservation) = self.admit_request(caller, &request).await?;
         let barred_rows = BarredRows::load(caller, &pin).await?;
         let (_, rows) = Cursor::open(
             self.search.clone(),
@@ -198,10 +234,14 @@ impl Coordinator {
         Ok((pin, rows))
     }
 
-    async fn admit_request(&self, request: &ReadRequest) -> Result<(Pin, Reservation)> {
+    async fn admit_request(
+        &self,
+        caller: &Caller,
+        request: &ReadRequest,
+    ) -> Result<(Pin, Reservation)> {
         request.validate()?;
-        let reservation = self.reserve_memory(Cursor::estimate_bytes(request))?;
-        Ok((observe_phase("pin", self.pin_request(request)).await?, reservation))
+        let reservation = self.reserve_memory(caller.token_id, Cursor::estimate_bytes(request))?;
+        Ok((observe_phase("pin", self.pin_for_caller(caller, request)).await?, reservation))
     }
 
     async fn open_cursor(
@@ -209,7 +249,7 @@ impl Coordinator {
         caller: &Caller,
         OpenRead { request, is_server_held, max_unleased_bytes }: OpenRead,
         policy: LeasePolicy,
-    ) -> Result<(ReadHeader, PlanBlock)> {
+    ) -> Result<(ReadHeader, PlanBlock, SessionGuard)> {
         let search_size = request.query_count().zip(request.k);
         let permit = match search_size {
             Some((query_count, k)) => self.search.admit_search(query_count, k)?,
@@ -236,7 +276,8 @@ impl Coordinator {
         {
             let (mut header, rows) = (cursor.header().clone(), rows.clone());
             if header.blob_columns.is_empty() {
-                return Ok((header, PlanBlock { rows, locations: Default::default() }));
+                let block = PlanBlock { rows, locations: Default::default() };
+                return Ok((header, block, SessionGuard::default()));
             }
             let lease = if caller_lease.is_some() {
                 None
@@ -252,23 +293,23 @@ impl Coordinator {
                 let block =
                     create_plan_block(&self.context, rows, &header.blob_columns, lease).await?;
                 header.blob_grant = Some(self.sign_grant(table_id, lease));
-                return Ok((header, block));
+                return Ok((header, block, SessionGuard::default()));
             }
         }
 
         if !policy.is_page {
             // Unlike a page, a stream keeps its reservations until its consumer has finished.
-            self.memory.check_headroom(0)?;
+            self.reserve_memory(caller.token_id, 0)?.mark_bulk()?;
         }
-        let lease = match caller_lease {
-            Some(lease) => lease,
+        let (lease, guard) = match caller_lease {
+            Some(lease) => (lease, LeaseGuard::new(&self.context.tables, None)),
             None => self.grant_read_lease(caller, &pin, policy.ttl).await?,
         };
-        let guard = LeaseGuard::new(&self.context.tables, caller_lease.is_none().then_some(lease));
         drop(pin);
         opening.as_mut().await;
-        let (cursor, rows) = opening.take_output().expect("the future has completed")?;
+        let (mut cursor, rows) = opening.take_output().expect("the future has completed")?;
         let block = create_plan_block(&self.context, rows, cursor.blob_columns(), lease).await?;
+        cursor.first_block_reservation = None;
         let is_server_held = is_server_held || caller_lease.is_none();
         let session = ReadSession { cursor: CursorId::generate(), table_id, lease, is_server_held };
         let header = ReadHeader {
@@ -277,8 +318,16 @@ impl Coordinator {
         };
         self.cursors
             .insert_cursor(session.cursor, BlockReader::new(self.context.clone(), cursor, lease));
-        guard.keep_lease();
-        Ok((header, block))
+        Ok((header, block, SessionGuard::new(&self.cursors, session.cursor, guard)))
+    }
+
+    /// Confirms the token after the pin, so that the snapshot has no commit that followed its end.
+    async fn pin_for_caller(&self, caller: &Caller, request: &ReadRequest) -> Result<Pin> {
+        let pin = self.pin_request(request).await;
+        if !pin.as_ref().is_err_and(Error::is_retryable) {
+            self.confirm_token(caller).await?;
+        }
+        pin
     }
 
     async fn pin_request(&self, request: &ReadRequest) -> Result<Pin> {

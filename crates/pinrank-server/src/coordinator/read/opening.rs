@@ -52,13 +52,13 @@ impl Coordinator {
         };
         let may_speculate = permit.is_some()
             && (&request.version, &request.tag, &request.lease) == (&None, &None, &None);
-        let mut admission = Box::pin(maybe_done(self.admit_request(&request)));
+        let mut admission = Box::pin(maybe_done(self.admit_request(caller, &request)));
         let head = may_speculate.then(|| self.find_watched_head(&request.table));
         let mut speculation = None;
         if let Some(head) = head.flatten() {
             request.validate()?;
             let (head_id, byte_count) = (head.id, Cursor::estimate_bytes(&request));
-            let reservation = self.reserve_memory(byte_count)?;
+            let reservation = self.reserve_memory(caller.token_id, byte_count)?;
             let mut opening =
                 open_cursor(head, BarredRows::default(), request.clone(), reservation);
             tokio::select! {
@@ -98,16 +98,11 @@ mod tests {
     use std::future::pending;
 
     use futures::future::try_join_all;
-    use pinrank_catalog::FaultConfig;
-    use pinrank_core::api::Retention;
-    use pinrank_core::{ClusterId, TokenId};
-    use pinrank_rpc::testing::{create_client, get_secret};
-    use pinrank_rpc::{Authenticator, Role, Router};
-    use pinrank_table::Tables;
+    use pinrank_rpc::Router;
     use tokio::time::timeout;
 
     use super::*;
-    use crate::context::NodeContext;
+    use crate::coordinator::read::tests::create_coordinator;
     use crate::scatter::tests::cluster::{
         TEST_TIMEOUT, TestCluster, add_mock_route, create_config,
     };
@@ -121,21 +116,9 @@ mod tests {
         add_mock_route::<RankRows, _>(&mut router, |_| pending());
         cluster.add_mock_node(0, router).await;
         let mut table = TestTable::create_random(&cluster, &[10]).await;
-        let (catalog, faults) = cluster.tables.catalog().with_faults(1, FaultConfig::default());
-        let (storage, clock) = (cluster.tables.storage().clone(), cluster.tables.clock().clone());
-        let context = Arc::new(NodeContext {
-            cluster_id: ClusterId::generate(),
-            authenticator: Authenticator::new(get_secret()),
-            membership: cluster.membership.clone(),
-            rpc_client: create_client(),
-            tables: Tables::new(catalog, storage, clock),
-        });
         let (mut config, search_count) = (create_config(), 100);
         config.routing.max_concurrent_searches = search_count;
-        let retention = Retention { versions: 1, seconds: 0 };
-        let coordinator = Coordinator::new(context, retention, TEST_TIMEOUT, &config);
-        let caller =
-            Caller { role: Role::Read, token_id: TokenId::generate(), limits: Default::default() };
+        let (coordinator, faults, caller) = create_coordinator(&cluster, &config);
         let (vectors, k) = (Some(table.generate_vectors(1)), Some(1));
         let request = ReadRequest { table: "photos".into(), vectors, k, ..ReadRequest::default() };
         let start_search = async || {

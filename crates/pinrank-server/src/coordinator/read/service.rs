@@ -1,38 +1,85 @@
 //! The plan service of one caller, for assemblers in this process and behind a connection.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
+use arrow::array::{AsArray, RecordBatch};
 use async_trait::async_trait;
+use bytes::Bytes;
 use pinrank_core::ipc::encode_batch;
 use pinrank_core::{Error, Result};
 use pinrank_rpc::plan::{
     CloseRead, KeepRead, LeaseGrant, NextBlock, OpenRead, PlanBlock, PlanService, ReadHeader,
+    SignedHandle,
 };
-use pinrank_rpc::{Caller, ReplySender, Router};
+use pinrank_rpc::{Caller, ReplySender, Request, Router};
 
-use super::STREAM_LEASE_POLICY;
 use super::catalog_probe::CatalogProbe;
-use crate::coordinator::Coordinator;
+use super::{STREAM_LEASE_POLICY, count_batch_bytes};
+use crate::coordinator::{Coordinator, Reservation};
+use crate::reply::{attach_guard, estimate_reply_bytes};
 
+/// However large they are, an assembler and its consumer hold this many plan blocks, and the blobs
+/// of this many rows.
+const MIN_BUFFERED_BLOCK_COUNT: usize = 5;
+const MIN_BUFFERED_ROW_COUNT: usize = 2;
+
+/// Serves an assembler in this process, which gets a block only once its memory is reserved.
 pub(super) struct CallerService {
     pub coordinator: Arc<Coordinator>,
     pub caller: Caller,
+    pub reservation: Reservation,
+    /// The assembler's own limit, which only large rows exceed.
+    pub buffer_bytes: usize,
+    /// That of the first session.
+    pub header: OnceLock<ReadHeader>,
+}
+
+impl CallerService {
+    fn reserve_block(&self, header: &ReadHeader, rows: &RecordBatch) -> Result<()> {
+        let mut blob_sizes = vec![0; rows.num_rows()];
+        for &index in &header.blob_columns {
+            for (size, bytes) in
+                blob_sizes.iter_mut().zip(rows.column(index).as_fixed_size_binary())
+            {
+                *size +=
+                    bytes.map_or(0, |bytes| SignedHandle::from_bytes(bytes).handle.length as usize);
+            }
+        }
+        let block_bytes = count_batch_bytes(rows)?;
+        let byte_count = if header.session.is_some() {
+            let row_count = (header.range.end - header.range.start) as usize;
+            let block_count = row_count.div_ceil(rows.num_rows().max(1));
+            self.buffer_bytes.max(block_bytes * block_count.min(MIN_BUFFERED_BLOCK_COUNT))
+                + blob_sizes.iter().max().unwrap_or(&0) * row_count.min(MIN_BUFFERED_ROW_COUNT)
+        } else {
+            block_bytes + blob_sizes.iter().sum::<usize>()
+        };
+        self.reservation.grow_to(estimate_reply_bytes(byte_count))
+    }
 }
 
 #[async_trait]
 impl PlanService for CallerService {
     async fn open_read(&self, open: OpenRead) -> Result<(ReadHeader, PlanBlock)> {
-        self.coordinator.start_read(&self.caller, open, STREAM_LEASE_POLICY).await
+        let (header, block, guard) =
+            self.coordinator.start_read(&self.caller, open, STREAM_LEASE_POLICY).await?;
+        let is_new_stream = header.session.is_some() && self.header.set(header.clone()).is_ok();
+        if is_new_stream || header.blob_grant.is_some() {
+            self.reservation.mark_bulk()?;
+        }
+        self.reserve_block(&header, &block.rows)?;
+        guard.keep_session();
+        Ok((header, block))
     }
 
     async fn next_block(&self, request: NextBlock) -> Result<PlanBlock> {
-        self.coordinator.next_block(request).await
+        let header = self.header.get().ok_or_else(|| Error::internal("the read has no session"))?;
+        let block = self.coordinator.next_block(request).await?;
+        self.reserve_block(header, &block.rows).map(|()| block)
     }
 
-    /// A stream under another token's lease also ends with the caller's own token.
     async fn keep_read(&self, request: KeepRead) -> Result<LeaseGrant> {
-        self.coordinator.context.authenticator.confirm_caller(&self.caller)?;
-        self.coordinator.keep_read(request).await
+        self.coordinator.keep_read(&self.caller, request).await
     }
 
     async fn close_read(&self, request: CloseRead) -> Result<()> {
@@ -46,28 +93,44 @@ impl Coordinator {
         router.set_health_check(move || std::future::ready(probe.check_catalog()));
         let [opener, reader, keeper, closer] = std::array::from_fn(|_| self.clone());
         router.add_streaming(move |request, _, replies: ReplySender<OpenRead>| {
-            let (coordinator, caller) = (opener.clone(), replies.caller().cloned());
+            let coordinator = opener.clone();
             async move {
-                let caller = caller.ok_or_else(|| Error::internal("open_read has no caller"))?;
-                let (header, block) =
-                    coordinator.start_read(&caller, request, STREAM_LEASE_POLICY).await?;
-                Ok(((header, block.locations), encode_batch(&block.rows)?))
+                let caller = get_caller(&replies)?;
+                let (header, block, guard) =
+                    coordinator.start_read(caller, request, STREAM_LEASE_POLICY).await?;
+                let payload = coordinator.encode_block(caller, &block.rows)?;
+                guard.keep_session();
+                Ok(((header, block.locations), payload))
             }
         });
-        router.add_with_payload(move |request: NextBlock, _| {
+        router.add_streaming(move |request, _, replies: ReplySender<NextBlock>| {
             let coordinator = reader.clone();
             async move {
                 let block = coordinator.next_block(request).await?;
-                Ok((block.locations, encode_batch(&block.rows)?))
+                Ok((block.locations, coordinator.encode_block(get_caller(&replies)?, &block.rows)?))
             }
         });
-        router.add(move |request: KeepRead| {
+        router.add_streaming(move |request, _, replies: ReplySender<KeepRead>| {
             let coordinator = keeper.clone();
-            async move { coordinator.keep_read(request).await }
+            async move {
+                Ok((coordinator.keep_read(get_caller(&replies)?, request).await?, Bytes::new()))
+            }
         });
         router.add(move |request: CloseRead| {
             let coordinator = closer.clone();
             async move { coordinator.close_read(request).await }
         });
     }
+
+    /// Returns a payload that counts toward the memory budget until it is sent.
+    fn encode_block(&self, caller: &Caller, rows: &RecordBatch) -> Result<Bytes> {
+        let reservation = self.reserve_memory(caller.token_id, count_batch_bytes(rows)?)?;
+        let payload = encode_batch(rows)?;
+        reservation.grow_to(payload.len())?;
+        Ok(attach_guard(payload, reservation))
+    }
+}
+
+fn get_caller<R: Request>(replies: &ReplySender<R>) -> Result<&Caller> {
+    replies.caller().ok_or_else(|| Error::internal(format!("{} has no caller", R::METHOD)))
 }

@@ -1,0 +1,93 @@
+//! Reads on a coordinator whose catalog or search nodes are late.
+
+use pinrank_catalog::{FaultConfig, FaultInjector, Operation, Transaction, encode_value};
+use pinrank_core::api::Retention;
+use pinrank_core::{ClusterId, TokenId};
+use pinrank_rpc::testing::{create_client, get_secret};
+use pinrank_rpc::{Authenticator, Role, Router};
+use pinrank_table::{REVOKED_TOKEN_PREFIX, Tables};
+
+use super::*;
+use crate::context::NodeContext;
+use crate::flight::partitions::plan_partitions;
+use crate::scatter::tests::cluster::{TEST_TIMEOUT, TestCluster, add_mock_route, create_config};
+use crate::scatter::tests::table::TestTable;
+use crate::search::SearchConfig;
+use crate::search::protocol::RankRows;
+
+/// Returns a coordinator that does not watch revocations, its faults, and a reader.
+pub(super) fn create_coordinator(
+    cluster: &TestCluster,
+    config: &SearchConfig,
+) -> (Arc<Coordinator>, FaultInjector, Caller) {
+    let (catalog, faults) = cluster.tables.catalog().with_faults(1, FaultConfig::default());
+    let (storage, clock) = (cluster.tables.storage().clone(), cluster.tables.clock().clone());
+    let context = Arc::new(NodeContext {
+        cluster_id: ClusterId::generate(),
+        authenticator: Authenticator::new(get_secret()),
+        membership: cluster.membership.clone(),
+        rpc_client: create_client(),
+        tables: Tables::new(catalog, storage, clock),
+    });
+    let retention = Retention { versions: 1, seconds: 0 };
+    let caller =
+        Caller { role: Role::Read, token_id: TokenId::generate(), limits: Default::default() };
+    (Coordinator::new(context, retention, TEST_TIMEOUT, config), faults, caller)
+}
+
+fn create_scan() -> ReadRequest {
+    ReadRequest { table: "photos".into(), scan: true, ..ReadRequest::default() }
+}
+
+#[tokio::test]
+async fn revoked_token_is_refused_before_the_watch_reports_it() {
+    let mut cluster = TestCluster::start().await;
+    let _nodes = cluster.add_nodes(1, None).await;
+    let _table = TestTable::create_random(&cluster, &[10]).await;
+    let (coordinator, _, caller) = create_coordinator(&cluster, &create_config());
+    coordinator.describe_result(&caller, create_scan()).await.unwrap();
+
+    let key = format!("{REVOKED_TOKEN_PREFIX}{}", caller.token_id);
+    let revocation = Transaction::new([], [Operation::put(key, encode_value(&caller.token_id))]);
+    cluster.tables.catalog().transact_idempotent(revocation).await.unwrap();
+    let error = coordinator.describe_result(&caller, create_scan()).await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::Unauthenticated);
+}
+
+#[tokio::test]
+async fn stream_finishes_while_the_catalog_refuses_writes() {
+    let mut cluster = TestCluster::start().await;
+    let _nodes = cluster.add_nodes(1, None).await;
+    let _table = TestTable::create_random(&cluster, &[2000]).await;
+    let (coordinator, faults, caller) = create_coordinator(&cluster, &create_config());
+    let (stream, _) = coordinator.open_stream(&caller, create_scan(), false).await.unwrap();
+    assert_eq!(cluster.tables.list_leases("photos", None).await.unwrap().len(), 1);
+
+    faults.lose_writes();
+    // A renewal just after the grant would need no write.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let batches: Vec<_> = stream.try_collect().await.unwrap();
+    assert_eq!(batches.iter().map(RecordBatch::num_rows).sum::<usize>(), 2000);
+}
+
+#[tokio::test]
+async fn cancelled_flight_plan_releases_its_lease() {
+    let (mut cluster, mut router) = (TestCluster::start().await, Router::new());
+    add_mock_route::<RankRows, _>(&mut router, |_| std::future::pending());
+    cluster.add_mock_node(0, router).await;
+    let vectors = Some(TestTable::create_random(&cluster, &[10]).await.generate_vectors(1));
+    let request = ReadRequest { scan: false, vectors, k: Some(1), ..create_scan() };
+    let (coordinator, _, caller) = create_coordinator(&cluster, &create_config());
+    let caller = Caller { role: Role::Admin, ..caller };
+    let wait_for_lease_count = async |expected_count| {
+        while cluster.tables.list_leases("photos", None).await.unwrap().len() != expected_count {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    let reservation = coordinator.reserve_memory(caller.token_id, 0).unwrap();
+    tokio::select! {
+        plan = plan_partitions(&coordinator, &caller, request, &reservation) => panic!("{plan:?}"),
+        () = wait_for_lease_count(1) => {}
+    }
+    timeout(TEST_TIMEOUT, wait_for_lease_count(0)).await.unwrap();
+}

@@ -1,0 +1,68 @@
+"""A read's lease lasts until the client can have its last row, and an abandoned read has none."""
+
+import json
+
+import numpy as np
+import pyarrow as pa
+import requests
+
+from support.cluster import wait_until
+from support.data import QUERIES, create_rows, create_table, generate_vectors
+from support.flight import StockClient
+from support.http import post_search
+
+
+def test_stream_resumes_after_the_server_has_sent_its_last_row(client, stock_client, table):
+    request = {"table": table.name, "vectors": QUERIES * 10, "k": 100, "columns": ["image"]}
+    table.set_retention(versions=1, seconds=0)
+    rows = stock_client.read_rows(**request)
+    table.delete(ids=[0])
+    version = int(rows.schema.metadata[b"pinrank.version"])
+    assert stock_client.read_rows(**request, version=version, offset=4990) == rows[4990:]
+
+
+def test_refused_and_last_pages_can_be_repeated(cluster, client, table_name):
+    row_count = 100_002
+    images = pa.array([b"image"] * row_count, pa.large_binary())
+    rows = create_rows(range(row_count), generate_vectors(row_count), image=images)
+    create_table(client, table_name, rows)
+    page = post_search(cluster, table_name, scan=True, limit=1, columns=["image"]).json()
+    token = page["next_page_token"]
+    assert post_search(cluster, table_name, page_token=token, limit=row_count).status_code == 400
+    assert post_search(cluster, table_name, page_token=token).status_code == 200
+    assert requests.get(page["rows"][0]["image"], timeout=60).content == b"image"
+
+    token = post_search(cluster, table_name, ids=[1, 2], limit=1).json()["next_page_token"]
+    for _ in range(2):
+        assert post_search(cluster, table_name, page_token=token).json()["rows"] == [{"id": "2"}]
+
+
+def test_page_that_times_out_leaves_no_lease(cluster, client, table_name):
+    table = create_table(client, table_name, create_rows(range(50_000), generate_vectors(50_000)))
+    search = {"vectors": generate_vectors(2000).round(2).tolist(), "k": 50}
+    statuses = [
+        post_search(cluster, table_name, **search, timeout_ms=timeout_ms).status_code
+        for timeout_ms in (1, 5, 10, 20, 30, 40, 60, 80, 100)
+    ]
+    assert 504 in statuses
+    wait_until(lambda: not table.list_leases(), timeout=30)
+
+
+def test_tickets_and_page_tokens_of_a_large_search_are_accepted(cluster, client, table_name):
+    dimension = 1024
+    create_table(client, table_name, create_rows(range(20), np.eye(20, dimension)))
+    # The JSON of the `float32` nearest to 0.1 has 19 characters.
+    vectors = np.full((3500, dimension), 0.1)
+    vectors[range(3500), np.arange(3500) % 20] = 1
+    search = {"vectors": vectors.tolist(), "k": 1, "columns": []}
+    stock_client = StockClient(cluster.urls[0], cluster.token, max_message_bytes=-1)
+    [endpoint] = stock_client.get_flight_info(table=table_name, **search).endpoints
+    ids = stock_client.read_ticket(endpoint.ticket)["id"]
+    assert ids == pa.chunked_array([np.arange(3500) % 20])
+
+    token = post_search(cluster, table_name, **search, limit=3499).json()["next_page_token"]
+    [row] = json.loads(post_search(cluster, table_name, page_token=token).content)["rows"]
+    assert (row["_query_index"], row["id"]) == (3499, "19")
+
+    search |= {"vectors": search["vectors"][:500], "k": 20, "partitions": 5000}
+    assert len(stock_client.get_flight_info(table=table_name, **search).endpoints) == 5000

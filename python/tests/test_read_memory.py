@@ -1,0 +1,183 @@
+"""Reads stay within a coordinator's memory, and stalled ones do not keep it from others."""
+
+import json
+import re
+from contextlib import ExitStack, closing, contextmanager, suppress
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+import pytest
+from pyarrow import flight
+
+from support.cluster import Cluster, wait_until
+from support.data import (
+    DIMENSION,
+    QUERIES,
+    create_rows,
+    create_table,
+    generate_photos,
+    generate_vectors,
+)
+from support.flight import StockClient, expect_error
+from support.http import open_connection, post_search
+
+TOKEN_SHARE_BYTES = 1 << 30
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with Cluster(tmp_path / "cluster", node_count=1) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def client(cluster):
+    return cluster.connect_client()
+
+
+@contextmanager
+def limit_memory_growth(cluster, max_bytes):
+    """Require that the node's peak resident size grows by at most `max_bytes`."""
+
+    def read_peak_bytes():
+        status = Path(f"/proc/{cluster.nodes[0]['pid']}/status").read_text()
+        return int(re.search(r"VmHWM:\s*(\d+)", status)[1]) << 10
+
+    initial_bytes = read_peak_bytes()
+    yield
+    assert read_peak_bytes() - initial_bytes <= max_bytes
+
+
+@contextmanager
+def stall_streams(cluster, token, **request):
+    """Open Flight streams, without reading them, until one is refused."""
+    # Otherwise gRPC may enlarge its receive window until whole results fit.
+    options = [("grpc.http2.bdp_probe", 0)]
+    consumer, streams = StockClient(cluster.urls[0], token, -1, generic_options=options), []
+    try:
+        with pytest.raises(pa.ArrowException, match="OVERLOADED"):
+            streams.extend(consumer.open_stream(table="photos", **request) for _ in range(50))
+        yield streams
+    finally:
+        for stream in streams:
+            stream.cancel()
+
+
+def count_admitted_streams(cluster, token, **request):
+    with stall_streams(cluster, token, **request) as streams:
+        return len(streams)
+
+
+def test_page_whose_json_exceeds_the_budget_is_sent_in_little_memory(cluster, client):
+    row_count, labels = 100_000, pa.array(np.arange(100_000) % 3 == 0)
+    columns = {f"label_{index:0240}": labels for index in range(70)}
+    create_table(
+        client, "photos", create_rows(range(row_count), generate_vectors(row_count), **columns)
+    )
+    with limit_memory_growth(cluster, 512 << 20):
+        chunks = post_search(cluster, "photos", scan=True).iter_content(1 << 20)
+        assert sum(chunk.count(b"}") for chunk in chunks) == row_count + 1
+    rows = post_search(cluster, "photos", ids=list(range(500))).json()["rows"]
+    assert rows == [{"id": str(id)} | dict.fromkeys(columns, id % 3 == 0) for id in range(500)]
+
+
+@pytest.mark.parametrize("source", ["segment", "patch"])
+def test_search_that_repeats_the_largest_rows_takes_little_memory(cluster, client, source):
+    vectors, large_caption = generate_vectors(20_000), "x" * (1 << 20)
+    vectors[:4] = 9
+    captions = [large_caption if source == "segment" else "a"] * 4 + ["a"] * 19_996
+    table = create_table(client, "photos", create_rows(range(20_000), vectors, caption=captions))
+    if source == "patch":
+        table.merge(pa.table({"id": range(20_000), "caption": [large_caption] * 4 + captions[4:]}))
+    queries = np.repeat([[-1.0] * DIMENSION, [1.0] * DIMENSION], 300, axis=0)
+    with limit_memory_growth(cluster, 512 << 20):
+        lengths = [pc.binary_length(batch["caption"]) for batch in table.search(queries, k=4)]
+        assert pa.chunked_array(lengths).to_pylist() == [1] * 1200 + [1 << 20] * 1200
+        assert sum(batch.num_rows for batch in table.get([0] * 1000)) == 1000
+
+
+@pytest.mark.parametrize("column", ["image", "narrow"])
+def test_lookup_reserves_the_size_of_its_row(cluster, client, column):
+    value = bytes(50 << 20)
+    create_table(client, "photos", create_rows([0], QUERIES[:1], **{column: [value]}))
+    with stall_streams(cluster, cluster.token, ids=[0], columns=[column]) as streams:
+        assert len(streams) * len(value) <= TOKEN_SHARE_BYTES
+        assert streams[0].read_all()[column][0].as_py() == value
+
+
+def test_unread_downloads_leave_memory_for_small_searches(cluster, client):
+    create_table(client, "photos", generate_photos(1, blob_bytes=2_900_000))
+    headers = {"authorization": f"Bearer {cluster.token}"}
+    with ExitStack() as stack:
+        for _ in range(600):
+            connection = stack.enter_context(closing(open_connection(cluster)))
+            connection.request("GET", "/v1/tables/photos/rows/0/blobs/image", headers=headers)
+            response = stack.enter_context(connection.getresponse())
+            if response.status != 200:
+                break
+        assert json.load(response)["code"] == "OVERLOADED"
+        editor = StockClient(cluster.urls[0], cluster.token)
+        assert len(editor.read_rows(table="photos", vectors=QUERIES[:1], k=120)) == 1
+
+
+@pytest.mark.parametrize("code", ["UNAUTHENTICATED", "LEASE_LOST", "DEADLINE_EXCEEDED"])
+def test_ended_streams_free_their_memory_without_being_read(cluster, client, large_photos, code):
+    table, token = create_table(client, "photos", large_photos), client.create_token("read")
+    request = {"scan": True, "columns": ["image"]}
+    timeout_ms = 10_000 if code == "DEADLINE_EXCEEDED" else None
+    with stall_streams(cluster, token["token"], **request, timeout_ms=timeout_ms) as streams:
+        if code == "UNAUTHENTICATED":
+            client.revoke_token(token["token_id"])
+            token = client.create_token("read")
+        for lease in table.list_leases() if code == "LEASE_LOST" else []:
+            StockClient(cluster.urls[0], cluster.token).call_action(
+                "release_lease", lease=lease["lease"]
+            )
+        min_count = len(streams) - 2
+        wait_until(lambda: count_admitted_streams(cluster, token["token"], **request) >= min_count)
+        with expect_error(code):
+            streams[0].read_all()
+
+
+def test_stalled_streams_leave_another_token_an_equal_share(cluster, client, large_photos):
+    create_table(client, "photos", large_photos)
+    request, token = {"scan": True, "columns": ["image"]}, client.create_token("read")["token"]
+    with stall_streams(cluster, cluster.token, **request) as streams:
+        assert count_admitted_streams(cluster, token, **request) > 0
+        wait_until(lambda: count_admitted_streams(cluster, token, **request) >= len(streams) / 2)
+        row_count = 0
+        with suppress(pa.ArrowException):
+            for chunk in streams[0]:
+                row_count += chunk.data.num_rows
+        assert row_count < len(large_photos)
+    reader = StockClient(cluster.urls[0], token)
+    rows = reader.read_rows(table="photos", **request, version=1, offset=row_count)
+    assert row_count + len(rows) == len(large_photos)
+
+
+def test_unfinished_request_bodies_count_toward_the_budget(cluster, client):
+    create_table(client, "photos", generate_photos(1))
+    body, connections = json.dumps({"scan": True}).ljust(60 << 20).encode(), []
+    with ExitStack() as stack, limit_memory_growth(cluster, TOKEN_SHARE_BYTES):
+        for _ in range(24):
+            connections.append(connection := stack.enter_context(closing(open_connection(cluster))))
+            headers = {"authorization": f"Bearer {cluster.token}", "content-length": len(body)}
+            connection.request("POST", "/v1/tables/photos/search", body[:-1], headers)
+        for connection in connections:
+            connection.send(body[-1:])
+        assert {connection.getresponse().status for connection in connections} == {200, 429}
+
+
+def test_message_that_decompresses_beyond_2_gib_is_refused(cluster):
+    values = pa.array([bytes(100 << 20)])
+    rows = create_rows([0], QUERIES[:1], **{f"column_{index}": values for index in range(21)})
+    options = flight.FlightCallOptions(
+        headers=[(b"authorization", f"Bearer {cluster.token}".encode())],
+        write_options=pa.ipc.IpcWriteOptions(compression="zstd"),
+    )
+    uploader = StockClient(cluster.urls[0], cluster.token)
+    uploader.options = options
+    with limit_memory_growth(cluster, 512 << 20), expect_error("INVALID_ARGUMENT", "smaller"):
+        uploader.create_table("photos", rows)
