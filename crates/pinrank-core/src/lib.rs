@@ -3,6 +3,7 @@
 pub mod api;
 mod assignments;
 pub mod blocking;
+pub mod decoded_size;
 mod error;
 mod file;
 mod huge_pages;

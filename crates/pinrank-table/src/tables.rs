@@ -12,6 +12,7 @@ use tokio_util::sync::CancellationToken;
 use crate::bars::BarFileCache;
 use crate::commit::mark_outcome_unknown;
 use crate::gc::{Collectors, LiveFileCache};
+use crate::ingest::UploadBudget;
 use crate::keys::{HEAD_PREFIX, TableKeys, format_head_key, parse_key_suffix};
 use crate::lease::{LeaseCache, RangeLeases};
 use crate::log::{TableLog, TableState};
@@ -43,6 +44,7 @@ pub(crate) struct TablesInner {
     pub idle_timeout: Duration,
     pub patch_files: PatchFiles,
     pub bar_files: BarFileCache,
+    upload_budget: UploadBudget,
     pub reader: SharedReader,
     pub open_tables: OpenTables,
     pub range_leases: RangeLeases,
@@ -78,6 +80,7 @@ impl Tables {
             reader: SharedReader::new(catalog.clone()),
             patch_files: PatchFiles::new(storage.clone()),
             bar_files: BarFileCache::new(),
+            upload_budget: UploadBudget::default(),
             catalog,
             storage,
             clock,
@@ -100,6 +103,10 @@ impl Tables {
     /// Returns the file storage.
     pub fn storage(&self) -> &Storage {
         &self.inner.storage
+    }
+
+    pub(crate) fn upload_budget(&self) -> &UploadBudget {
+        &self.inner.upload_budget
     }
 
     /// Returns the reader of patch values.

@@ -7,6 +7,7 @@ use arrow::array::{ArrayRef, RecordBatch, UInt32Array, new_null_array};
 use arrow::compute::take;
 use serde_json::{Map, Value};
 
+use crate::decoded_size::{check_row_size, count_json_bits};
 use crate::schema::add_column_context;
 use crate::{Error, Result, TableSchema, convert_value};
 
@@ -23,8 +24,11 @@ impl Assignments {
         if values.is_empty() {
             return Err(Error::invalid_argument("values must name at least one column"));
         }
+        let mut bit_count = 0;
         let values = values.iter().map(|(name, value)| {
             let index = schema.find_column(name)?;
+            bit_count += count_json_bits(value, schema.arrow_schema().field(index).data_type());
+            check_row_size(bit_count)?;
             let array = parse_value(schema, index, value)
                 .map_err(|error| add_column_context(error, schema.arrow_schema().field(index)))?;
             Ok((index, array))

@@ -112,6 +112,17 @@ impl RowSource for SearchCluster {
         let rows = self.take_bounded_rows(snapshot, addresses, columns, None).await?;
         rows.map_err(|_| Error::internal("a take without max_row_bytes exceeded a size limit"))
     }
+
+    async fn take_rows_within(
+        &self,
+        snapshot: &Snapshot,
+        addresses: &[RowAddress],
+        columns: &[usize],
+        max_bytes: usize,
+    ) -> Result<Option<RecordBatch>> {
+        let max_row_bytes = max_bytes.checked_div(addresses.len());
+        Ok(self.take_bounded_rows(snapshot, addresses, columns, max_row_bytes).await?.ok())
+    }
 }
 
 impl SearchCluster {

@@ -13,6 +13,7 @@ use super::execution::MAX_CONFIRMATION_AGE;
 use super::fence::{Refusal, convert_unfenced_error};
 use super::placement::SegmentPlacement;
 use super::request_log::{Annotation, RequestId, RequestKey, RequestRecord, mark_outcome_unknown};
+use super::validation::check_null_row_size;
 use super::{TableWriter, metrics};
 use crate::fingerprint::Fingerprint;
 use crate::ingest::{InputReader, stage_rows};
@@ -50,8 +51,9 @@ impl TableWriter {
         batches: impl Stream<Item = Result<RecordBatch>> + Send,
     ) -> Result<Acknowledgment> {
         let CreationRecords { tables, name, request_id, call_key } = records;
+        check_null_row_size(&schema)?;
         let mut fingerprint = hash_definition(&schema);
-        let mut input = InputReader::new(schema.clone(), None, batches);
+        let mut input = InputReader::new(schema.clone(), None, tables.upload_budget(), batches);
         if let Some(record) = records.find_creation().await? {
             fingerprint += input.hash_remaining_rows().await?;
             return records.acknowledge_repeat(record, fingerprint).await;

@@ -44,17 +44,21 @@ impl TableWriter {
         self.commit_batches(InputKind::Merge, write, batches).await
     }
 
-    /// Like [`Self::merge`], for untyped rows with `column_names`. `convert_rows` may block. It gets
-    /// the newest schema or, for a repeat, one with the columns that the first attempt saw.
+    /// Like [`Self::merge`], for untyped rows with `column_names`. `convert_rows` returns the next
+    /// batch, or `None` after the last, and may block. It gets the newest schema or, for a repeat, one
+    /// with the columns that the first attempt saw.
     pub async fn merge_untyped_rows(
         &self,
         write: WriteRows,
         column_names: Vec<String>,
-        convert_rows: impl FnOnce(&TableSchema) -> Result<Option<RecordBatch>> + Send + 'static,
+        convert_rows: impl FnMut(&TableSchema) -> Result<Option<RecordBatch>> + Send + 'static,
     ) -> Result<Acknowledgment> {
         let open_batches = |schema: Arc<TableSchema>| {
-            stream::once(run_blocking(move || convert_rows(&schema)))
-                .try_filter_map(|batch| std::future::ready(Ok(batch)))
+            stream::try_unfold((schema, convert_rows), |(schema, mut convert_rows)| {
+                run_blocking(move || {
+                    Ok(convert_rows(&schema)?.map(|batch| (batch, (schema, convert_rows))))
+                })
+            })
         };
         self.commit_input(InputKind::Merge, write, &column_names.into(), open_batches).await
     }
@@ -99,13 +103,23 @@ impl TableWriter {
             let schema = read_covering_schema(tables, table, record.get_version())
                 .await
                 .map_err(convert_unfenced_error)?;
-            let reader = InputReader::new(schema.clone(), None, open_batches(schema));
+            let reader = InputReader::new(
+                schema.clone(),
+                None,
+                tables.upload_budget(),
+                open_batches(schema),
+            );
             let rows = reader.hash_remaining_rows().await?;
             return record.acknowledge_repeat(complete_fingerprint(rows, operation, base_version));
         }
         let bars = tables.load_bars(&pin.snapshot().bars).await?;
         drop(pin);
-        let mut reader = InputReader::new(schema.clone(), Some(bars), open_batches(schema.clone()));
+        let mut reader = InputReader::new(
+            schema.clone(),
+            Some(bars),
+            tables.upload_budget(),
+            open_batches(schema.clone()),
+        );
         let (mut segments, mut values) = Default::default();
         let staging = match kind {
             InputKind::Upsert => stage_rows(&upload, &mut reader).await.map(|all| segments = all),

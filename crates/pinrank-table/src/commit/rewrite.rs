@@ -1,19 +1,21 @@
 //! Streams stored rows into new segments. It holds one output segment and a few slices in memory.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, RecordBatch, UInt32Array, new_null_array};
+use arrow::array::{ArrayRef, AsArray, RecordBatch, UInt32Array};
 use arrow::compute::take;
 use arrow::datatypes::Int64Type;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::TryStreamExt;
+use pinrank_core::decoded_size::check_row_size;
 use pinrank_core::{FileId, FileRef, Result, TableSchema};
 use pinrank_storage::Upload;
 use roaring::RoaringBitmap;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::id_lookup::SegmentIds;
-use super::{LocalRowSource, RowAddress, RowSource, TableWriter, WriterContext};
+use super::{LocalRowSource, RowAddress, RowSource, SliceReader, TableWriter, WriterContext};
 use crate::compaction::{get_size_tier, move_blobs, read_pack_lists};
 use crate::patch::select_values;
 use crate::segment::{count_array_bytes, get_ids, run_cpu_task};
@@ -24,8 +26,8 @@ use crate::{
 
 /// An output up to this size never waits for another rewrite.
 const MAX_SMALL_OUTPUT_BYTES: u64 = 8 << 20;
-const SLICE_BYTES: u64 = 2 << 20;
-const CONCURRENT_SLICE_COUNT: usize = 4;
+/// Smaller new values are not refused for the size of their row, so that any stored row can be updated.
+const MIN_CHECKED_VALUE_BYTES: u64 = 1 << 20;
 /// An update of at most this many rows is cheap to repeat, so it writes a single segment.
 const MAX_MIXED_TIER_ROWS: u64 = 1024;
 
@@ -52,6 +54,13 @@ impl Transform {
         match self {
             Self::Assign { columns, .. } => columns,
             Self::MoveBlobs { .. } => &[],
+        }
+    }
+
+    fn estimate_added_row_bytes(&self) -> u64 {
+        match self {
+            Self::Assign { source, .. } => source.estimate_row_bytes(),
+            Self::MoveBlobs { .. } => 0,
         }
     }
 }
@@ -110,12 +119,19 @@ impl CopiedSegment {
     }
 }
 
-/// The rows of one output segment.
-#[derive(Default)]
-struct OutputPlan {
-    sources: Vec<SourceRows>,
-    row_count: u64,
-    byte_count: u64,
+/// The permit of one output segment, which is acquired once the output is known to be large.
+struct OutputPermit<'a> {
+    permits: &'a Semaphore,
+    permit: Option<SemaphorePermit<'a>>,
+}
+
+impl OutputPermit<'_> {
+    /// Waits until the output may hold `byte_count` bytes.
+    async fn admit_bytes(&mut self, byte_count: u64) {
+        if byte_count > MAX_SMALL_OUTPUT_BYTES && self.permit.is_none() {
+            self.permit = self.permits.acquire().await.ok();
+        }
+    }
 }
 
 /// Writes a copy of each of `rows`, which are rows of `snapshot`, into `upload`.
@@ -126,69 +142,114 @@ pub(super) async fn rewrite_rows(
     transform: &Transform,
     rows: Vec<SourceRows>,
 ) -> Result<Vec<CopiedSegment>> {
-    let storage = writer.context.tables.storage();
     let mut copies = Vec::new();
-    for plan in plan_outputs(rows, transform, measure_null_row(&snapshot.schema)?) {
-        let _permit = match plan.byte_count > MAX_SMALL_OUTPUT_BYTES {
-            true => Some(writer.rewrite_permits.acquire().await),
-            false => None,
-        };
-        let mut source_segments =
-            Vec::from_iter(plan.sources.iter().map(|source| source.entry.segment));
-        if let Transform::Assign { source: ValueSource::Segment(segment, _), .. } = transform {
-            source_segments.push(*segment);
+    for mut rows in group_by_tier(rows, transform) {
+        while !rows.is_empty() {
+            copies.push(write_output(writer, upload, snapshot, transform, &mut rows).await?);
         }
-        let (pack_lists, (batches, new_packs)) = tokio::try_join!(
-            read_pack_lists(storage, source_segments).try_collect::<Vec<_>>(),
-            transform_rows(&writer.context, upload, snapshot, transform, &plan),
-        )?;
-        let old_packs = pack_lists.iter().flat_map(|(_, usages)| usages).map(|usage| usage.pack);
-        let packs: Vec<FileRef> = old_packs.chain(new_packs.iter().copied()).collect();
-        let ids = Vec::from_iter(
-            batches.iter().flat_map(|batch| get_ids(&snapshot.schema, batch)).copied(),
-        );
-        let ids = run_cpu_task(size_of_val(&ids[..]) as u64, || Ok(Arc::new(SegmentIds::new(ids))));
-        let (segment, ids) =
-            tokio::try_join!(write_segment(upload, &snapshot.schema, batches, &packs), ids)?;
-        copies.push(CopiedSegment { segment, ids, sources: plan.sources, new_packs });
     }
     Ok(copies)
 }
 
-/// Returns the rows of one output segment, and the packs written for them.
-async fn transform_rows(
-    context: &WriterContext,
+/// Removes as many leading `rows` as fit one segment, and writes their copies.
+async fn write_output(
+    writer: &TableWriter,
     upload: &Upload,
     snapshot: &Snapshot,
     transform: &Transform,
-    plan: &OutputPlan,
-) -> Result<(Vec<RecordBatch>, Vec<FileRef>)> {
-    let storage = context.tables.storage();
-    let all_columns = 0..snapshot.schema.stored_schema().fields().len();
+    rows: &mut VecDeque<SourceRows>,
+) -> Result<CopiedSegment> {
+    let (storage, schema) = (writer.context.tables.storage(), &snapshot.schema);
+    let mut permit = OutputPermit { permits: &writer.rewrite_permits, permit: None };
+    permit.admit_bytes(estimate_held_bytes(rows, transform)).await;
+    let mut batches =
+        transform_rows(&writer.context, snapshot, transform, rows, &mut permit).await?;
+    let sources = take_first_rows(rows, batches.iter().map(|batch| batch.num_rows() as u64).sum());
+    let mut source_segments = Vec::from_iter(sources.iter().map(|source| source.entry.segment));
+    let mut new_packs = Vec::new();
     match transform {
-        Transform::Assign { columns, source } => {
-            let (schema, values) =
-                (&snapshot.schema, source.read_values(context, &snapshot.schema, columns).await?);
-            let is_read =
-                |column: &usize| *column == schema.id_column() || !columns.contains(column);
-            let read_columns = Vec::from_iter(all_columns.filter(is_read));
-            let assign_values = |rows| assign_columns(schema, &rows, &values, columns);
-            Ok((
-                read_rows(&*context.row_source, snapshot, plan, &read_columns, assign_values)
-                    .await?,
-                Vec::new(),
-            ))
+        Transform::Assign { source: ValueSource::Segment(segment, _), .. } => {
+            source_segments.push(*segment)
         }
-        // A compaction reads whole segments, which would take CPU time from searches.
+        Transform::Assign { .. } => {}
         Transform::MoveBlobs { packs } => {
-            let row_source = LocalRowSource::new(storage.clone());
-            let mut batches =
-                read_rows(&row_source, snapshot, plan, &Vec::from_iter(all_columns), Ok).await?;
-            let new_packs =
-                move_blobs(storage, upload, &snapshot.schema, &mut batches, packs).await?;
-            Ok((batches, new_packs))
+            new_packs = move_blobs(storage, upload, schema, &mut batches, packs).await?
         }
     }
+    let pack_lists: Vec<_> = read_pack_lists(storage, source_segments).try_collect().await?;
+    let old_packs = pack_lists.iter().flat_map(|(_, usages)| usages).map(|usage| usage.pack);
+    let packs: Vec<FileRef> = old_packs.chain(new_packs.iter().copied()).collect();
+    let ids = Vec::from_iter(batches.iter().flat_map(|batch| get_ids(schema, batch)).copied());
+    let ids = run_cpu_task(size_of_val(&ids[..]) as u64, || Ok(Arc::new(SegmentIds::new(ids))));
+    let (segment, ids) = tokio::try_join!(write_segment(upload, schema, batches, &packs), ids)?;
+    Ok(CopiedSegment { segment, ids, sources, new_packs })
+}
+
+/// Estimates the memory of a rewrite from metadata, so that most large ones wait before they read.
+fn estimate_held_bytes(rows: &VecDeque<SourceRows>, transform: &Transform) -> u64 {
+    let estimate_source = |SourceRows { entry, positions }: &SourceRows| {
+        let row_bytes = entry.segment.memory_bytes.div_ceil(entry.segment.row_count.into());
+        positions.len() * (row_bytes + transform.estimate_added_row_bytes())
+    };
+    let value_bytes = match transform {
+        Transform::Assign { source: ValueSource::Segment(segment, _), .. } => segment.memory_bytes,
+        _ => 0,
+    };
+    value_bytes.max(rows.iter().map(estimate_source).sum())
+}
+
+/// Returns the copies of as many leading `rows` as fit one segment, by their measured size.
+async fn transform_rows(
+    context: &WriterContext,
+    snapshot: &Snapshot,
+    transform: &Transform,
+    rows: &VecDeque<SourceRows>,
+    permit: &mut OutputPermit<'_>,
+) -> Result<Vec<RecordBatch>> {
+    let (schema, assigned_columns) = (&snapshot.schema, transform.get_assigned_columns());
+    let local_source;
+    let (row_source, values): (&dyn RowSource, _) = match transform {
+        Transform::Assign { columns, source } => {
+            (&*context.row_source, Some(source.read_values(context, schema, columns).await?))
+        }
+        // A compaction reads whole segments, which would take CPU time from searches.
+        Transform::MoveBlobs { .. } => {
+            local_source = LocalRowSource::new(context.tables.storage().clone());
+            (&local_source, None)
+        }
+    };
+    let mut columns = Vec::from_iter(0..schema.stored_schema().fields().len());
+    columns.retain(|column| *column == schema.id_column() || !assigned_columns.contains(column));
+    let addresses = list_first_addresses(rows);
+    let mut reader = SliceReader::new(row_source, snapshot, &addresses, &columns)
+        .with_added_row_bytes(transform.estimate_added_row_bytes());
+    let (mut batches, mut byte_count) = (Vec::new(), 0);
+    while let Some(mut slice) = reader.read_slice().await? {
+        let read_bytes = count_array_bytes(slice.columns())?;
+        if let Some(values) = &values {
+            slice = assign_columns(schema, &slice, values, assigned_columns)?;
+        }
+        let slice_bytes = count_array_bytes(slice.columns())?;
+        if slice.num_rows() == 1 && slice_bytes >= read_bytes + MIN_CHECKED_VALUE_BYTES {
+            let id = get_ids(schema, &slice)[0];
+            check_row_size(8 * slice_bytes)
+                .map_err(|error| error.with_context(format_args!("ID {id}")))?;
+        }
+        byte_count += slice_bytes;
+        if byte_count > MAX_SEGMENT_BYTES && !batches.is_empty() {
+            break;
+        }
+        batches.push(slice);
+        permit.admit_bytes(byte_count).await;
+    }
+    Ok(batches)
+}
+
+/// Returns as many leading `rows` as the row limit of a segment allows.
+fn list_first_addresses(rows: &VecDeque<SourceRows>) -> Vec<RowAddress> {
+    let addresses = (rows.iter())
+        .flat_map(|rows| RowAddress::list_rows(rows.entry.segment.file.id, &rows.positions));
+    addresses.take(MAX_SEGMENT_ROWS as usize).collect()
 }
 
 /// Returns whole rows: `columns` from `values`, and the others from `rows`.
@@ -218,58 +279,42 @@ fn assign_columns(
     )?)
 }
 
-/// Returns the least size of a row. A null of a fixed-size type occupies its full width, so a copy
-/// can be much larger than a source row that predates an added column.
-fn measure_null_row(schema: &TableSchema) -> Result<u64> {
-    let fields = schema.stored_schema().fields().iter();
-    fields.map(|field| count_array_bytes([&new_null_array(field.data_type(), 1)])).sum()
-}
-
-/// Splits `rows` into segments within the size limits.
+/// Returns the groups of `rows` that may share an output segment.
 ///
 /// An output is rewritten when any of its sources is compacted, which happens to small segments
 /// every few seconds. So a large update does not mix sources of different size tiers.
-fn plan_outputs(
-    mut rows: Vec<SourceRows>,
-    transform: &Transform,
-    min_row_bytes: u64,
-) -> Vec<OutputPlan> {
+fn group_by_tier(mut rows: Vec<SourceRows>, transform: &Transform) -> Vec<VecDeque<SourceRows>> {
+    rows.retain(|rows| !rows.positions.is_empty());
     rows.sort_by_key(|rows| (Reverse(get_size_tier(&rows.entry)), rows.entry.segment.min_id));
-    let (added_row_bytes, max_mixed_tier_rows) = match transform {
-        Transform::Assign { source, .. } => (source.estimate_row_bytes(), MAX_MIXED_TIER_ROWS),
-        Transform::MoveBlobs { .. } => (0, u64::MAX),
-    };
-    let mut plans = Vec::new();
-    let mut plan = OutputPlan::default();
-    for tier in
-        rows.chunk_by_mut(|left, right| get_size_tier(&left.entry) == get_size_tier(&right.entry))
-    {
-        for SourceRows { entry, positions } in tier {
-            let row_bytes = entry
-                .segment
-                .memory_bytes
-                .div_ceil(entry.segment.row_count.into())
-                .max(min_row_bytes)
-                + added_row_bytes;
-            while !positions.is_empty() {
-                let free_bytes = MAX_SEGMENT_BYTES.saturating_sub(plan.byte_count);
-                let capacity = (free_bytes / row_bytes).min(MAX_SEGMENT_ROWS - plan.row_count);
-                if capacity == 0 && plan.row_count > 0 {
-                    plans.push(std::mem::take(&mut plan));
-                    continue;
-                }
-                let selected = take_first_positions(positions, capacity.max(1));
-                plan.row_count += selected.len();
-                plan.byte_count += selected.len() * row_bytes;
-                plan.sources.push(SourceRows { entry: entry.clone(), positions: selected });
-            }
+    let (mut groups, mut group) = (Vec::new(), VecDeque::<SourceRows>::new());
+    let mut row_count = 0;
+    for rows in rows {
+        if matches!(transform, Transform::Assign { .. })
+            && row_count > MAX_MIXED_TIER_ROWS
+            && group
+                .back()
+                .is_some_and(|last| get_size_tier(&last.entry) != get_size_tier(&rows.entry))
+        {
+            groups.push(std::mem::take(&mut group));
+            row_count = 0;
         }
-        if plan.row_count > max_mixed_tier_rows {
-            plans.push(std::mem::take(&mut plan));
-        }
+        row_count += rows.positions.len();
+        group.push_back(rows);
     }
-    plans.extend((plan.row_count > 0).then_some(plan));
-    plans
+    groups.push(group);
+    groups
+}
+
+/// Removes the first `row_count` of `rows`, and returns them.
+fn take_first_rows(rows: &mut VecDeque<SourceRows>, mut row_count: u64) -> Vec<SourceRows> {
+    let mut first_rows = Vec::new();
+    while row_count > 0 {
+        let positions = take_first_positions(&mut rows[0].positions, row_count);
+        row_count -= positions.len();
+        first_rows.push(SourceRows { entry: rows[0].entry.clone(), positions });
+        rows.pop_front_if(|rows| rows.positions.is_empty());
+    }
+    first_rows
 }
 
 fn take_first_positions(positions: &mut RoaringBitmap, count: u64) -> RoaringBitmap {
@@ -279,63 +324,26 @@ fn take_first_positions(positions: &mut RoaringBitmap, count: u64) -> RoaringBit
     first_positions
 }
 
-async fn read_rows(
-    row_source: &dyn RowSource,
-    snapshot: &Snapshot,
-    plan: &OutputPlan,
-    columns: &[usize],
-    convert_rows: impl Fn(RecordBatch) -> Result<RecordBatch>,
-) -> Result<Vec<RecordBatch>> {
-    let addresses =
-        Vec::from_iter(plan.sources.iter().flat_map(|source| {
-            RowAddress::list_rows(source.entry.segment.file.id, &source.positions)
-        }));
-    let slice_row_count = (SLICE_BYTES * plan.row_count).div_ceil(plan.byte_count) as usize;
-    let reads = Vec::from_iter(
-        addresses
-            .chunks(slice_row_count)
-            .map(|slice| row_source.take_rows(snapshot, slice, columns)),
-    );
-    let mut slices = stream::iter(reads).buffered(CONCURRENT_SLICE_COUNT);
-    let mut batches = Vec::new();
-    while let Some(batch) = slices.next().await {
-        batches.push(convert_rows(batch?)?);
-        tokio::task::yield_now().await;
-    }
-    Ok(batches)
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::compaction::create_entry;
 
     #[test]
-    fn outputs_cover_each_row_once_within_the_segment_limits() {
-        for (row_count, row_bytes, min_row_bytes, expected_count) in [
-            (600_000, 8, 1, 3),
-            (30_000, 16 << 10, 1, 3),
-            (30_000, 8, 16 << 10, 3),
-            (2, 1 << 30, 1, 2),
-        ] {
-            let rows = SourceRows {
-                entry: create_entry(row_count, row_bytes),
-                positions: (0..row_count).collect(),
-            };
-            let transform = Transform::MoveBlobs { packs: BTreeSet::new() };
-            let plans = plan_outputs(vec![rows], &transform, min_row_bytes);
-            assert_eq!(plans.len(), expected_count);
-            assert!(
-                plans
-                    .iter()
-                    .flat_map(|plan| &plan.sources)
-                    .flat_map(|source| &source.positions)
-                    .eq(0..row_count)
-            );
-            for plan in plans {
-                assert!(plan.row_count <= MAX_SEGMENT_ROWS);
-                assert!(plan.byte_count <= MAX_SEGMENT_BYTES || plan.row_count == 1);
-            }
+    fn outputs_cover_each_row_once_within_the_row_limit() {
+        let entries = [500_000, 100_000].map(|row_count| create_entry(row_count, 8));
+        let mut rows = VecDeque::from_iter(entries.iter().map(|entry| SourceRows {
+            entry: entry.clone(),
+            positions: entry.list_live_positions(),
+        }));
+        let mut copied = BTreeSet::new();
+        for expected_count in [262_144, 262_144, 75_712] {
+            let addresses = list_first_addresses(&rows);
+            assert_eq!(addresses.len() as u64, expected_count);
+            let sources = take_first_rows(&mut rows, expected_count);
+            assert_eq!(list_first_addresses(&sources.into()), addresses);
+            copied.extend(addresses);
         }
+        assert!(rows.is_empty() && copied.len() == 600_000);
     }
 }

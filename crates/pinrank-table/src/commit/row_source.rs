@@ -94,6 +94,16 @@ pub trait RowSource: Send + Sync + 'static {
         addresses: &[RowAddress],
         columns: &[usize],
     ) -> Result<RecordBatch>;
+
+    /// Like [`Self::take_rows`], but returns `None` instead of allocating much more than `max_bytes`.
+    /// It may also do so if some of the rows exceed their share of `max_bytes`.
+    async fn take_rows_within(
+        &self,
+        snapshot: &Snapshot,
+        addresses: &[RowAddress],
+        columns: &[usize],
+        max_bytes: usize,
+    ) -> Result<Option<RecordBatch>>;
 }
 
 /// A [`RowSource`] that loads segments into this process, through a bounded cache.
@@ -120,14 +130,19 @@ impl LocalRowSource {
         segment_id: FileId,
     ) -> Result<(PatchedSegment, &'a SegmentEntry)> {
         let entry = snapshot.get_segment(segment_id)?;
-        let segment = self.load_segment(&entry.segment).await?;
+        let patch_bytes = entry.patches.list_value_files().map(|file| file.length).sum();
+        let segment = self.load_segment(&entry.segment, patch_bytes).await?;
         let mut segment = segment.lock().await;
         segment.load_patches(&self.patch_files, &snapshot.schema, &entry.patches).await?;
         Ok((segment.clone(), entry))
     }
 
-    async fn load_segment(&self, segment: &SegmentRef) -> Result<Arc<Mutex<PatchedSegment>>> {
-        let weight = segment.memory_bytes.min(SEGMENT_CACHE_BYTES.into()) as u32;
+    async fn load_segment(
+        &self,
+        segment: &SegmentRef,
+        patch_bytes: u64,
+    ) -> Result<Arc<Mutex<PatchedSegment>>> {
+        let weight = (segment.memory_bytes + patch_bytes).min(SEGMENT_CACHE_BYTES.into()) as u32;
         let load = async {
             let segment = PatchedSegment::new(Segment::load(&self.storage, segment).await?);
             Ok::<_, Error>((Arc::new(Mutex::new(segment)), weight))
@@ -167,13 +182,29 @@ impl RowSource for LocalRowSource {
         addresses: &[RowAddress],
         columns: &[usize],
     ) -> Result<RecordBatch> {
-        let mut batches = Vec::new();
+        let rows = self.take_rows_within(snapshot, addresses, columns, usize::MAX).await?;
+        Ok(rows.expect("no rows exceed usize::MAX bytes"))
+    }
+
+    async fn take_rows_within(
+        &self,
+        snapshot: &Snapshot,
+        addresses: &[RowAddress],
+        columns: &[usize],
+        max_bytes: usize,
+    ) -> Result<Option<RecordBatch>> {
+        let (mut batches, mut byte_count) = (Vec::new(), 0);
         for run in addresses.chunk_by(|left, right| left.segment == right.segment) {
             let (segment, _) = self.load_patched_segment(snapshot, run[0].segment).await?;
             let positions = run.iter().map(|address| address.position);
+            byte_count += segment.measure_rows(&snapshot.schema, positions.clone(), columns)?;
+            if byte_count > max_bytes as u64 {
+                return Ok(None);
+            }
             batches.push(segment.take_rows(&snapshot.schema, positions, columns)?);
         }
-        Ok(concat_batches(&Arc::new(snapshot.schema.stored_schema().project(columns)?), &batches)?)
+        let schema = Arc::new(snapshot.schema.stored_schema().project(columns)?);
+        Ok(Some(concat_batches(&schema, &batches)?))
     }
 }
 
@@ -187,7 +218,7 @@ impl Preloader for LocalRowSource {
         _: Readiness,
     ) {
         for segment in added {
-            if let Err(error) = self.load_segment(segment).await {
+            if let Err(error) = self.load_segment(segment, 0).await {
                 tracing::debug!(%error, segment = %segment.file.id, "preloading failed");
             }
         }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Field};
 use pinrank_core::api::{ColumnDefinition, parse_json};
+use pinrank_core::decoded_size::{check_row_size, count_null_row_bits};
 use pinrank_core::{Assignments, Error, Result, TableSchema};
 
 /// Bounds the recursion of Arrow's type parser.
@@ -28,7 +29,14 @@ pub(super) fn extend_schema(
     columns: &[ColumnDefinition],
 ) -> Result<Arc<TableSchema>> {
     let fields: Vec<Field> = columns.iter().map(parse_field).collect::<Result<_>>()?;
-    Ok(Arc::new(schema.add_columns(&fields)?))
+    let schema = schema.add_columns(&fields)?;
+    check_null_row_size(&schema)?;
+    Ok(Arc::new(schema))
+}
+
+/// Refuses a schema in which every row would exceed the size limit.
+pub(super) fn check_null_row_size(schema: &TableSchema) -> Result<()> {
+    check_row_size(count_null_row_bits(schema.stored_schema().fields()))
 }
 
 fn parse_field(column: &ColumnDefinition) -> Result<Field> {

@@ -60,6 +60,11 @@ impl TableWriter {
         if bars::needs_compaction(&head.bars) {
             self.commit_mutation(table, Mutation::CompactBars).await?;
         }
+        let newest = self.context.tables.get_head(table.name).await?;
+        for segment_id in patches::plan_patch_rewrites(&head, &newest) {
+            let (segments, packs) = (Some([segment_id].into()), BTreeSet::new());
+            self.commit_mutation(table, Mutation::Compact { segments, packs }).await?;
+        }
         Ok(())
     }
 

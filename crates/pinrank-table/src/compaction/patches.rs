@@ -4,14 +4,19 @@
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
+use arrow::array::RecordBatch;
+use arrow::compute::concat_batches;
 use pinrank_core::{FileId, FileRef, Result};
 use roaring::RoaringBitmap;
 
-use crate::commit::WriteFiles;
+use crate::commit::{SliceReader, WriteFiles};
 use crate::log::MAX_INLINE_BYTES;
 use crate::patch::sort_by_id;
 use crate::segment::{count_array_bytes, run_cpu_task};
-use crate::{Patch, PatchEdit, PatchValues, RowAddress, SegmentEntry, Snapshot, WriterContext};
+use crate::{
+    MAX_SEGMENT_BYTES, Patch, PatchEdit, PatchValues, RowAddress, SegmentEntry, Snapshot,
+    WriterContext,
+};
 
 /// Every node holds the patch lists of all segments, and a checkpoint stores them.
 const MAX_TABLE_PATCH_COUNT: usize = 8192;
@@ -20,6 +25,9 @@ const MIN_LIST_LIMIT: usize = 4;
 const MAX_LIST_LIMIT: usize = 64;
 /// A node that loads a segment reads whole patch files, so a larger one must not stay shared.
 const MAX_SHARED_FILE_BYTES: u64 = 4 << 20;
+/// The limit of a compacted patch. It has every patched column for every patched row, so it can be
+/// far larger than the patches that it replaces.
+const MAX_COMPACTED_PATCH_BYTES: u64 = 64 << 20;
 /// A patch is kept if it is this many times as large as all later ones together, and not small.
 const KEPT_SIZE_RATIO: u64 = 2;
 const MIN_KEPT_BYTES: u64 = 64 << 10;
@@ -45,10 +53,17 @@ impl PatchPolicy {
         Self { list_limit, use_counts }
     }
 
+    fn needs_compaction(&self, entry: &SegmentEntry) -> bool {
+        entry.patches.len() >= self.list_limit || self.find_first_wasteful_patch(entry).is_some()
+    }
+
+    fn compute_file_share(&self, patch: &Patch) -> u64 {
+        patch.values.get_file().map_or(0, |file| file.length / self.use_counts[&file.id])
+    }
+
     /// Estimates the bytes that rewriting `patch` takes: its IDs, and its share of its file.
     fn estimate_bytes(&self, patch: &Patch) -> u64 {
-        let share = patch.values.get_file().map(|file| file.length / self.use_counts[&file.id]);
-        share.unwrap_or(0).max(patch.positions.len() * size_of::<i64>() as u64)
+        self.compute_file_share(patch).max(patch.positions.len() * size_of::<i64>() as u64)
     }
 
     /// Returns the index of the first patch that must be rewritten however short the list is: its
@@ -92,14 +107,28 @@ impl PatchPolicy {
 /// Returns the segments of `snapshot` whose patches should be compacted, as one list for each commit.
 pub(super) fn plan_patch_compactions(snapshot: &Snapshot) -> Vec<Vec<FileId>> {
     let policy = PatchPolicy::new(snapshot);
-    let needs_compaction = |entry: &&Arc<SegmentEntry>| {
-        entry.patches.len() >= policy.list_limit
-            || policy.find_first_wasteful_patch(entry).is_some()
-    };
+    let needs_compaction = |entry: &&Arc<SegmentEntry>| policy.needs_compaction(entry);
     divide_into_jobs(snapshot.segments.iter().filter(needs_compaction).map(|entry| {
         let positions = list_positions(entry, policy.count_kept_patches(entry));
         (entry.segment.file.id, positions.serialized_size())
     }))
+}
+
+/// Returns the segments that only a rewrite can rid of their patches: those that the compactions
+/// planned on `previous` have left as they were, and those whose patches outweigh a full segment.
+/// A rewrite holds all patches of a segment in memory.
+pub(super) fn plan_patch_rewrites(previous: &Snapshot, snapshot: &Snapshot) -> Vec<FileId> {
+    let (previous_policy, policy) = (PatchPolicy::new(previous), PatchPolicy::new(snapshot));
+    let needs_rewrite = |entry: &&Arc<SegmentEntry>| {
+        let is_skipped = previous.find_segment(entry.segment.file.id).is_some_and(|previous| {
+            previous_policy.needs_compaction(previous)
+                && policy.needs_compaction(entry)
+                && entry.patches.starts_with(&previous.patches)
+        });
+        let shares = entry.patches.iter().map(|patch| policy.compute_file_share(patch));
+        is_skipped || shares.sum::<u64>() > MAX_SEGMENT_BYTES
+    };
+    snapshot.segments.iter().filter(needs_rewrite).map(|entry| entry.segment.file.id).collect()
 }
 
 /// Each of `segments` comes with the bytes that its compaction adds to a log entry.
@@ -127,6 +156,33 @@ fn list_positions(entry: &SegmentEntry, kept_count: usize) -> RoaringBitmap {
         - &*entry.deleted
 }
 
+/// Returns the ID and `columns` of the rows at `addresses`, ordered by ID, unless they exceed
+/// [`MAX_COMPACTED_PATCH_BYTES`].
+async fn read_patched_values(
+    context: &WriterContext,
+    snapshot: &Snapshot,
+    addresses: &[RowAddress],
+    columns: &[usize],
+) -> Result<Option<RecordBatch>> {
+    let schema = snapshot.schema.clone();
+    let columns = [&[schema.id_column()], columns].concat();
+    let mut reader = SliceReader::new(&*context.row_source, snapshot, addresses, &columns);
+    let (mut slices, mut byte_count) = (Vec::new(), 0);
+    while let Some(slice) = reader.read_slice().await? {
+        byte_count += count_array_bytes(slice.columns())?;
+        if byte_count > MAX_COMPACTED_PATCH_BYTES {
+            return Ok(None);
+        }
+        slices.push(slice);
+    }
+    run_cpu_task(byte_count, move || {
+        let rows = concat_batches(slices[0].schema_ref(), &slices)?;
+        drop(slices);
+        sort_by_id(&schema, &rows).map(Some)
+    })
+    .await
+}
+
 /// One patch with the effect that the patches of `entry` after `kept_count` have on its live rows.
 pub(crate) struct PatchCompaction {
     entry: Arc<SegmentEntry>,
@@ -136,7 +192,8 @@ pub(crate) struct PatchCompaction {
 }
 
 impl PatchCompaction {
-    /// Compacts the patches of those of `segment_ids` that `snapshot` has.
+    /// Compacts the patches of those of `segment_ids` that `snapshot` has. It skips a segment whose
+    /// patch would exceed [`MAX_COMPACTED_PATCH_BYTES`].
     pub async fn write_all(
         context: &WriterContext,
         files: &WriteFiles,
@@ -154,16 +211,11 @@ impl PatchCompaction {
             if !positions.is_empty() {
                 let addresses =
                     Vec::from_iter(RowAddress::list_rows(entry.segment.file.id, &positions));
-                let (schema, read_columns) = (
-                    snapshot.schema.clone(),
-                    [&[snapshot.schema.id_column()], &columns[..]].concat(),
-                );
-                let rows =
-                    context.row_source.take_rows(snapshot, &addresses, &read_columns).await?;
-                let rows = run_cpu_task(count_array_bytes(rows.columns())?, move || {
-                    sort_by_id(&schema, &rows)
-                })
-                .await?;
+                let Some(rows) =
+                    read_patched_values(context, snapshot, &addresses, &columns).await?
+                else {
+                    continue;
+                };
                 patch = Some(Patch::new(
                     positions,
                     columns,

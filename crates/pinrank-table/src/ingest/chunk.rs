@@ -9,7 +9,9 @@ use bytes::Bytes;
 use pinrank_core::{FileRef, Result, TableSchema};
 use pinrank_storage::Upload;
 
+use super::budget::Reservation;
 use super::pack::{TARGET_PACK_BYTES, write_packs, write_references};
+use super::received_batch::MAX_RETAINED_BYTES;
 use crate::segment::{MAX_SEGMENT_ROWS, count_array_bytes, encode_handles, run_cpu_task};
 
 /// Segments consist of whole chunks, so this divides their row limit.
@@ -25,12 +27,17 @@ pub(super) struct Chunk {
     slices: Vec<RecordBatch>,
     row_count: u64,
     byte_count: u64,
+    reservation: Reservation,
+    needs_flush: bool,
 }
 
 /// A chunk in stored form, and the packs that hold its blobs.
 pub(super) struct StoredChunk {
     pub rows: RecordBatch,
     pub packs: Vec<FileRef>,
+    pub reservation: Reservation,
+    /// Whether its segment must be written without waiting for more rows.
+    pub needs_flush: bool,
 }
 
 impl Chunk {
@@ -38,8 +45,19 @@ impl Chunk {
         self.row_count == 0
     }
 
+    /// Returns the chunk, which may be empty, as the one that ends its segment.
+    pub fn with_flush(mut self, schema: &TableSchema) -> Self {
+        self.slices.push(RecordBatch::new_empty(schema.arrow_schema().clone()));
+        Self { needs_flush: true, ..self }
+    }
+
     /// Appends the rows of `batch`, and returns the chunks that became full. `self` keeps the rest.
-    pub fn append_batch(&mut self, schema: &TableSchema, batch: &RecordBatch) -> Result<Vec<Self>> {
+    pub fn append_batch(
+        &mut self,
+        schema: &TableSchema,
+        batch: &RecordBatch,
+        mut reservation: Reservation,
+    ) -> Result<Vec<Self>> {
         let mut full_chunks = Vec::new();
         if batch.num_rows() == 0 {
             return Ok(full_chunks);
@@ -63,6 +81,9 @@ impl Chunk {
                 || self.byte_count + row_bytes > TARGET_PACK_BYTES as u64;
             if is_full && !self.is_empty() {
                 self.slices.push(batch.slice(start, row - start));
+                let unreserved_bytes =
+                    self.byte_count.saturating_sub(self.reservation.count_bytes());
+                self.reservation.add_reservation(reservation.take_bytes(unreserved_bytes));
                 full_chunks.push(mem::take(self));
                 start = row;
             }
@@ -70,16 +91,21 @@ impl Chunk {
             self.byte_count += row_bytes;
         }
         self.slices.push(batch.slice(start, batch.num_rows() - start));
+        self.reservation.add_reservation(reservation);
+        if self.reservation.count_bytes() >= MAX_RETAINED_BYTES {
+            full_chunks.push(mem::take(self));
+        }
         Ok(full_chunks)
     }
 
     /// Uploads the blobs and replaces them by handles. The result shares no buffer with the user's
     /// batches.
     pub async fn store_blobs(
-        self,
+        mut self,
         upload: &Upload,
         schema: &Arc<TableSchema>,
     ) -> Result<StoredChunk> {
+        let (reservation, needs_flush) = (mem::take(&mut self.reservation), self.needs_flush);
         let task_schema = schema.clone();
         let (mut columns, blob_columns) = run_cpu_task(self.byte_count, move || {
             let columns = list_non_blob_columns(&task_schema).map(|index| self.copy_column(index));
@@ -110,7 +136,8 @@ impl Chunk {
             columns.insert(index, encode_handles(handles)?);
         }
         let rows = RecordBatch::try_new(schema.stored_schema().clone(), columns)?;
-        Ok(StoredChunk { rows, packs: [blobs.packs, references.packs].concat() })
+        let packs = [blobs.packs, references.packs].concat();
+        Ok(StoredChunk { rows, packs, reservation, needs_flush })
     }
 
     /// Copies a column into new buffers. The columns of a decoded IPC message share one allocation,

@@ -1,29 +1,51 @@
 //! Reads the batches of a write: converts them, hashes them, and drops the rows of barred IDs.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use arrow::array::{AsArray, BooleanArray, RecordBatch};
 use arrow::compute::filter_record_batch;
-use arrow::datatypes::{DataType, Int64Type};
+use arrow::datatypes::Int64Type;
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt, TryStreamExt};
 use pinrank_core::{Error, Result, TableSchema};
+use tokio::time::sleep;
 
+use super::budget::{Reservation, UploadBudget};
+use super::received_batch::{ReceivedBatch, SliceSize};
 use crate::LoadedBars;
 use crate::fingerprint::Fingerprint;
-use crate::segment::{count_array_bytes, run_cpu_task};
+use crate::segment::run_cpu_task;
+
+/// An upload up to this size never waits for memory.
+const MAX_UNRESERVED_BYTES: u64 = 1 << 20;
+/// How long an upload may keep its rows without progress, while any upload waits for memory.
+const STALL_TIMEOUT: Duration = Duration::from_millis(100);
+
+pub(super) enum InputEvent {
+    /// The next rows, with the columns that they have in the table's types and order.
+    Rows(RecordBatch, Reservation),
+    /// The caller must free all its reservations, without waiting for more rows.
+    Flush,
+}
 
 pub(crate) struct InputReader<'a> {
     pub schema: Arc<TableSchema>,
     bars: Option<LoadedBars>,
     batches: BoxStream<'a, Result<RecordBatch>>,
+    received: Option<ReceivedBatch>,
+    budget: &'a UploadBudget,
+    /// The memory of all rows so far.
+    byte_count: u64,
+    /// Whether memory was reserved since the last [`InputEvent::Flush`].
+    needs_flush: bool,
     /// The columns of the first batch, which all batches have.
     columns: Option<Vec<usize>>,
     /// The IDs of all rows so far, in stream order.
     ids: Vec<i64>,
     barred_ids: Vec<i64>,
     fingerprint: Fingerprint,
-    has_ended: bool,
+    pub(super) has_ended: bool,
 }
 
 /// What is known about the input once all of it is read.
@@ -40,6 +62,7 @@ impl<'a> InputReader<'a> {
     pub fn new(
         schema: Arc<TableSchema>,
         bars: Option<LoadedBars>,
+        budget: &'a UploadBudget,
         batches: impl Stream<Item = Result<RecordBatch>> + Send + 'a,
     ) -> Self {
         let (columns, ids, barred_ids, fingerprint, has_ended) = Default::default();
@@ -47,6 +70,10 @@ impl<'a> InputReader<'a> {
             schema,
             bars,
             batches: batches.boxed(),
+            received: None,
+            budget,
+            byte_count: 0,
+            needs_flush: false,
             columns,
             ids,
             barred_ids,
@@ -55,15 +82,60 @@ impl<'a> InputReader<'a> {
         }
     }
 
-    /// Returns the next batch, with the columns that it has in the table's types and order.
-    pub async fn read_batch(&mut self) -> Result<Option<RecordBatch>> {
-        let Some(batch) = self.batches.try_next().await? else {
+    /// Returns `None` after the last row. With `fills_columns`, the rows are sized for a caller that
+    /// adds nulls in the columns that they lack.
+    pub(super) async fn read_event(&mut self, fills_columns: bool) -> Result<Option<InputEvent>> {
+        let (budget, needs_flush) = (self.budget, self.needs_flush);
+        let stall = async {
+            sleep(STALL_TIMEOUT).await;
+            budget.wait_until_exhausted().await;
+        };
+        let slice = tokio::select! {
+            biased;
+            slice = self.reserve_slice(fills_columns) => slice?,
+            () = stall, if needs_flush => {
+                self.needs_flush = false;
+                return Ok(Some(InputEvent::Flush));
+            }
+        };
+        let Some((batch, size, reservation)) = slice else {
             self.has_ended = true;
             return Ok(None);
         };
+        let rows = self.convert_batch(batch, size.converted_bytes).await?;
+        Ok(Some(InputEvent::Rows(rows, reservation)))
+    }
+
+    /// Waits for the next rows and for their memory. Cancelling it loses no row.
+    async fn reserve_slice(
+        &mut self,
+        fills_columns: bool,
+    ) -> Result<Option<(RecordBatch, SliceSize, Reservation)>> {
+        let received = match &mut self.received {
+            Some(received) => received,
+            None => {
+                let Some(batch) = self.batches.try_next().await? else { return Ok(None) };
+                self.received.insert(ReceivedBatch::new(&self.schema, batch, fills_columns)?)
+            }
+        };
+        let size = (received.measure_next_slice(&self.schema))
+            .map_err(|error| error.with_context(format_args!("row {}", self.ids.len())))?;
+        let mut reservation = Reservation::default();
+        if self.byte_count + size.memory_bytes > MAX_UNRESERVED_BYTES {
+            let is_first = self.byte_count <= MAX_UNRESERVED_BYTES;
+            reservation = self.budget.reserve_bytes(size.memory_bytes, is_first).await?;
+            self.needs_flush = true;
+        }
+        self.byte_count += size.memory_bytes;
+        let slice = received.take_slice(size.row_count);
+        self.received.take_if(|received| received.is_empty());
+        Ok(Some((slice, size, reservation)))
+    }
+
+    async fn convert_batch(&mut self, batch: RecordBatch, byte_count: u64) -> Result<RecordBatch> {
         let (schema, bars, first_row_index) =
             (self.schema.clone(), self.bars.clone(), self.ids.len());
-        let conversion = run_cpu_task(estimate_read_bytes(&schema, &batch)?, move || {
+        let conversion = run_cpu_task(byte_count, move || {
             let rows = schema.normalize_columns(&batch, first_row_index)?;
             let (ids, mut fingerprint) = (get_supplied_ids(&schema, &rows), Fingerprint::default());
             for (field, values) in rows.schema_ref().fields().iter().zip(rows.columns()) {
@@ -80,7 +152,7 @@ impl<'a> InputReader<'a> {
         let ids = get_supplied_ids(&self.schema, &rows);
         self.ids.extend_from_slice(ids);
         if is_allowed.false_count() == 0 {
-            return Ok(Some(rows));
+            return Ok(rows);
         }
         self.barred_ids.extend(
             ids.iter()
@@ -88,7 +160,7 @@ impl<'a> InputReader<'a> {
                 .filter(|(_, is_allowed)| !is_allowed)
                 .map(|(id, _)| id),
         );
-        Ok(Some(filter_record_batch(&rows, &is_allowed)?))
+        Ok(filter_record_batch(&rows, &is_allowed)?)
     }
 
     /// Refuses a repeated ID. Call it after the last batch.
@@ -110,7 +182,7 @@ impl<'a> InputReader<'a> {
 
     /// Reads to the end, and returns the fingerprint. It is how a repeat is recognized.
     pub async fn hash_remaining_rows(mut self) -> Result<Fingerprint> {
-        while self.read_batch().await?.is_some() {}
+        while self.read_event(false).await?.is_some() {}
         Ok(self.fingerprint)
     }
 
@@ -133,15 +205,4 @@ pub(super) fn get_supplied_ids<'a>(schema: &TableSchema, rows: &'a RecordBatch) 
     rows[schema.arrow_schema().field(schema.id_column()).name()]
         .as_primitive::<Int64Type>()
         .values()
-}
-
-/// Estimates the bytes that converting `batch` reads. Binary blobs are left out: they are only
-/// hashed, at the speed of memory.
-fn estimate_read_bytes(schema: &TableSchema, batch: &RecordBatch) -> Result<u64> {
-    let columns = batch.schema_ref().fields().iter().zip(batch.columns()).filter(|(field, _)| {
-        let index = schema.find_column(field.name());
-        !(matches!(field.data_type(), DataType::Binary | DataType::LargeBinary)
-            && index.is_ok_and(|index| schema.blob_columns().contains(&index)))
-    });
-    count_array_bytes(columns.map(|(_, column)| column))
 }

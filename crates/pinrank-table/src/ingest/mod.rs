@@ -3,9 +3,11 @@
 //! Three stages run concurrently: batches are validated and regrouped into chunks, each chunk's
 //! blobs are uploaded as a pack, and the remaining columns are collected into segments.
 
+mod budget;
 mod chunk;
 mod input;
 mod pack;
+mod received_batch;
 #[cfg(test)]
 mod tests;
 mod values;
@@ -21,7 +23,10 @@ use pinrank_core::{Error, ErrorCode, Result, TableSchema};
 use pinrank_storage::Upload;
 use serde::{Deserialize, Serialize};
 
+use self::budget::Reservation;
+pub(crate) use self::budget::UploadBudget;
 use self::chunk::{Chunk, StoredChunk};
+use self::input::InputEvent;
 pub(crate) use self::input::{InputReader, InputSummary};
 pub use self::pack::{PACK_HEADER_BYTES, TARGET_PACK_BYTES, write_packs, write_references};
 pub(crate) use self::values::{StagedValues, stage_values};
@@ -62,10 +67,16 @@ pub(crate) async fn stage_rows(
 /// Discards the chunks once their receiver has failed.
 async fn read_chunks(input: &mut InputReader<'_>, mut chunks: Sender<Chunk>) -> Result<()> {
     let mut chunk = Chunk::default();
-    while let Some(batch) = input.read_batch().await? {
-        for full_chunk in
-            chunk.append_batch(&input.schema, &fill_columns(&input.schema, &batch)?)?
-        {
+    while let Some(event) = input.read_event(true).await? {
+        let full_chunks = match event {
+            InputEvent::Rows(rows, reservation) => chunk.append_batch(
+                &input.schema,
+                &fill_columns(&input.schema, &rows)?,
+                reservation,
+            )?,
+            InputEvent::Flush => vec![mem::take(&mut chunk).with_flush(&input.schema)],
+        };
+        for full_chunk in full_chunks {
             chunks.send(full_chunk).await.ok();
         }
     }
@@ -100,6 +111,9 @@ async fn write_chunks(
     let mut builder = SegmentBuilder::default();
     let mut segments = Vec::new();
     loop {
+        if segment_writes.is_empty() && builder.needs_flush {
+            segment_writes.push_back(mem::take(&mut builder).write_segment(upload, schema));
+        }
         // Half a segment may accumulate while the previous one is written.
         let has_capacity = pack_writes.len() < MAX_CONCURRENT_PACKS
             && (segment_writes.is_empty()
@@ -131,6 +145,9 @@ struct SegmentBuilder {
     chunks: Vec<StoredChunk>,
     row_count: u64,
     byte_count: u64,
+    reservation: Reservation,
+    /// Whether the rows must be written without waiting for more.
+    needs_flush: bool,
 }
 
 impl SegmentBuilder {
@@ -140,14 +157,20 @@ impl SegmentBuilder {
     }
 
     /// Appends `chunk`. If it does not fit, it starts a new segment and the full one is returned.
-    fn append_chunk(&mut self, chunk: StoredChunk) -> Result<Option<Self>> {
+    fn append_chunk(&mut self, mut chunk: StoredChunk) -> Result<Option<Self>> {
         let row_count = chunk.rows.num_rows() as u64;
         let byte_count = count_array_bytes(chunk.rows.columns())?;
         let is_full = self.row_count > 0 && !self.can_append(row_count, byte_count);
         let full_builder = is_full.then(|| mem::take(self));
-        self.chunks.push(chunk);
         self.row_count += row_count;
-        self.byte_count += byte_count;
+        self.needs_flush |= chunk.needs_flush && self.row_count > 0;
+        if row_count > 0 {
+            self.byte_count += byte_count;
+            // The rest was for the blobs and the received messages.
+            self.reservation
+                .add_reservation(mem::take(&mut chunk.reservation).take_bytes(byte_count));
+            self.chunks.push(chunk);
+        }
         Ok(full_builder)
     }
 

@@ -1,9 +1,10 @@
 use std::ops::Range;
+use std::time::Duration;
 
 use arrow::array::{ArrayRef, FixedSizeListArray, Int64Array, LargeBinaryArray};
 use arrow::datatypes::Float32Type;
 use bytes::Bytes;
-use futures::stream;
+use futures::{FutureExt, stream};
 use pinrank_core::ipc::{decode_batch, encode_batch};
 use pinrank_core::{BlobHandle, Metric};
 
@@ -40,7 +41,8 @@ async fn stage_batches(
     upload: &Upload,
     batches: impl IntoIterator<Item = RecordBatch, IntoIter: Send>,
 ) -> Result<Vec<StagedSegment>> {
-    let mut input = InputReader::new(create_schema(), None, stream::iter(batches).map(Ok));
+    let budget = UploadBudget::default();
+    let mut input = InputReader::new(create_schema(), None, &budget, stream::iter(batches).map(Ok));
     let segments = stage_rows(upload, &mut input).await?;
     input.finish().await.and(Ok(segments))
 }
@@ -111,6 +113,83 @@ async fn received_messages_are_released_while_the_stream_continues() {
         let message = encode_batch(&create_batch(id..id + 1, |_| Some(vec![1; 9 << 20]))).unwrap();
         messages.push(message.clone());
         decode_batch(message).unwrap()
+    });
+    assert_eq!(stage_batches(&upload, batches).await.unwrap().len(), 1);
+}
+
+/// Returns 10,000 rows of about 400 KB.
+fn create_narrow_batch(index: i64) -> RecordBatch {
+    create_batch(index * 10_000..(index + 1) * 10_000, |_| None)
+}
+
+#[tokio::test(start_paused = true)]
+async fn idle_upload_writes_its_rows_when_another_waits_for_memory() {
+    let ((_storage, upload), budget) = (begin_upload().await, UploadBudget::new(8 << 20));
+    let (sender, receiver) = futures::channel::mpsc::unbounded();
+    (0..10).for_each(|index| sender.unbounded_send(Ok(create_narrow_batch(index))).unwrap());
+    let mut idle_input = InputReader::new(create_schema(), None, &budget, receiver);
+    let stage_large_row = async {
+        tokio::time::sleep(Duration::from_secs(60)).await;
+        let batches = stream::iter([Ok(create_batch(0..1, |_| Some(vec![1; 9 << 20])))]);
+        let mut input = InputReader::new(create_schema(), None, &budget, batches);
+        assert_eq!(stage_rows(&upload, &mut input).await.unwrap().len(), 1);
+        sender.unbounded_send(Ok(create_narrow_batch(10))).unwrap();
+        sender.close_channel();
+    };
+    let staged = tokio::join!(stage_rows(&upload, &mut idle_input), stage_large_row).0.unwrap();
+    let row_counts = Vec::from_iter(staged.iter().map(|staged| staged.segment.row_count));
+    assert_eq!(row_counts, [100_000, 10_000]);
+    assert!(budget.reserve_bytes(8 << 20, true).now_or_never().is_some());
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_uploads_that_each_exceed_the_budget_keep_every_row() {
+    let ((_storage, upload), budget) = (begin_upload().await, UploadBudget::new(2 << 20));
+    let stage_ids = async |is_merge: bool| {
+        let columns: &[usize] = if is_merge { &[1, 3] } else { &[0, 1, 2, 3] };
+        let batches = (0..30).map(|index| Ok(create_narrow_batch(index).project(columns)?));
+        let mut input = InputReader::new(create_schema(), None, &budget, stream::iter(batches));
+        let ids: Vec<_> = if is_merge {
+            let chunks = stage_values(&upload, &mut input).await.unwrap();
+            chunks.into_iter().map(|chunk| chunk.ids).collect()
+        } else {
+            let segments = stage_rows(&upload, &mut input).await.unwrap();
+            segments.into_iter().map(|segment| segment.ids).collect()
+        };
+        assert!(ids.len() > 1 && ids.concat().into_iter().eq(0..300_000));
+    };
+    futures::future::join_all([false, true, false, true, false].map(stage_ids)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn excess_uploads_are_refused_and_small_ones_do_not_wait() {
+    let ((_storage, upload), budget) = (begin_upload().await, UploadBudget::new(2 << 20));
+    let reservation = budget.reserve_bytes(2 << 20, true).await.unwrap();
+    let stage_blobs = async |blob_bytes: usize| {
+        let batches = stream::iter([Ok(create_batch(0..1, |_| Some(vec![1; blob_bytes])))]);
+        stage_rows(&upload, &mut InputReader::new(create_schema(), None, &budget, batches)).await
+    };
+    let check_other_uploads = async {
+        tokio::time::sleep(Duration::from_secs(60)).await;
+        assert_eq!(stage_blobs(600_000).await.unwrap_err().code, ErrorCode::Overloaded);
+        stage_blobs(100_000).await.unwrap();
+        drop(reservation);
+    };
+    let waiting = futures::future::try_join_all((0..48).map(|_| stage_blobs(600_000)));
+    tokio::join!(waiting, check_other_uploads).0.unwrap();
+}
+
+#[tokio::test]
+async fn small_rows_do_not_retain_many_large_messages() {
+    let (_storage, upload) = begin_upload().await;
+    let mut messages = Vec::<Bytes>::new();
+    let batches = (0..50).map(|id| {
+        messages.retain(|message| !message.is_unique());
+        assert!(messages.len() <= 4 * (MAX_CONCURRENT_PACKS + 2), "{} are held", messages.len());
+        let create_blob = |blob_id| (blob_id == id + 2).then(|| vec![1; 32 << 20]);
+        let message = encode_batch(&create_batch(id..id + 2, create_blob)).unwrap();
+        messages.push(message.clone());
+        decode_batch(message).unwrap().slice(0, 1)
     });
     assert_eq!(stage_batches(&upload, batches).await.unwrap().len(), 1);
 }

@@ -8,7 +8,9 @@ use pinrank_core::{Error, Result, TableSchema};
 use pinrank_storage::Upload;
 use serde::{Deserialize, Serialize};
 
-use super::input::{InputReader, get_supplied_ids};
+use super::budget::Reservation;
+use super::input::{InputEvent, InputReader, get_supplied_ids};
+use super::received_batch::MAX_RETAINED_BYTES;
 use crate::PatchValues;
 use crate::patch::sort_by_id;
 use crate::segment::{MAX_SEGMENT_ROWS, count_array_bytes, run_cpu_task};
@@ -29,33 +31,36 @@ pub(crate) async fn stage_values(
     upload: &Upload,
     input: &mut InputReader<'_>,
 ) -> Result<Vec<StagedValues>> {
-    let (mut chunks, mut batches) = (Vec::new(), Vec::new());
-    let (mut row_count, mut byte_count) = (0, 0);
-    loop {
-        let batch = input.read_batch().await?;
-        if let Some(batch) = &batch {
-            validate_columns(&input.schema, batch)?;
-            row_count += batch.num_rows() as u64;
-            byte_count += count_array_bytes(batch.columns())?;
-            batches.push(batch.clone());
-        }
-        let is_full = row_count >= MAX_SEGMENT_ROWS || byte_count >= TARGET_CHUNK_BYTES;
-        if row_count > 0 && (is_full || batch.is_none()) {
-            let (schema, batches) = (input.schema.clone(), std::mem::take(&mut batches));
-            let sort =
-                move || sort_by_id(&schema, &concat_batches(batches[0].schema_ref(), &batches)?);
-            let rows = run_cpu_task(byte_count, sort).await?;
-            let ids = get_supplied_ids(&input.schema, &rows).into();
-            chunks.push(StagedValues {
-                values: PatchValues::write(rows, async { Ok(upload) }).await?,
-                ids,
-            });
-            (row_count, byte_count) = (0, 0);
-        }
-        if batch.is_none() {
-            return Ok(chunks);
-        }
+    let mut chunks = Vec::new();
+    while !input.has_ended {
+        chunks.extend(stage_chunk(upload, input).await?);
     }
+    Ok(chunks)
+}
+
+/// Returns `None` if `input` ends or needs a flush before it yields a row.
+async fn stage_chunk(upload: &Upload, input: &mut InputReader<'_>) -> Result<Option<StagedValues>> {
+    let (mut batches, mut reservation) = (Vec::new(), Reservation::default());
+    let (mut row_count, mut byte_count) = (0, 0);
+    while row_count < MAX_SEGMENT_ROWS
+        && byte_count < TARGET_CHUNK_BYTES
+        && reservation.count_bytes() < MAX_RETAINED_BYTES
+        && let Some(InputEvent::Rows(batch, batch_reservation)) = input.read_event(false).await?
+    {
+        validate_columns(&input.schema, &batch)?;
+        row_count += batch.num_rows() as u64;
+        byte_count += count_array_bytes(batch.columns())?;
+        batches.push(batch);
+        reservation.add_reservation(batch_reservation);
+    }
+    if row_count == 0 {
+        return Ok(None);
+    }
+    let schema = input.schema.clone();
+    let sort = move || sort_by_id(&schema, &concat_batches(batches[0].schema_ref(), &batches)?);
+    let rows = run_cpu_task(byte_count, sort).await?;
+    let ids = get_supplied_ids(&input.schema, &rows).into();
+    Ok(Some(StagedValues { values: PatchValues::write(rows, async { Ok(upload) }).await?, ids }))
 }
 
 fn validate_columns(schema: &TableSchema, batch: &RecordBatch) -> Result<()> {

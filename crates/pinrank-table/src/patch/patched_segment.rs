@@ -3,11 +3,12 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
+use arrow::array::{ArrayRef, RecordBatch};
+use pinrank_core::decoded_size::{count_decoded_bits, count_null_row_bits, has_fixed_size};
 use pinrank_core::{FileId, Predicate, Result, TableSchema};
 use roaring::RoaringBitmap;
 
-use super::{PatchFiles, PatchList, SegmentValues, apply_patches};
+use super::{PatchFiles, PatchList, SegmentValues, apply_patches, get_patch_column};
 use crate::segment::run_cpu_task;
 use crate::{Segment, gather_columns};
 
@@ -60,6 +61,34 @@ impl PatchedSegment {
         apply_patches(batch, std::slice::from_ref(&self.patches), &rows, columns, locate_rows)
     }
 
+    /// Returns the bytes that [`Self::take_rows`] allocates, the values that patches replace included.
+    pub fn measure_rows(
+        &self,
+        schema: &TableSchema,
+        positions: impl ExactSizeIterator<Item = u32> + Clone,
+        columns: &[usize],
+    ) -> Result<u64> {
+        let fields = schema.stored_schema().fields();
+        let null_row_bits = count_null_row_bits(columns.iter().map(|&column| &fields[column]));
+        let mut bit_count = null_row_bits * positions.len() as u64;
+        for &column in columns.iter().filter(|&&column| !has_fixed_size(fields[column].data_type()))
+        {
+            if let Some(array) = self.segment.columns().get(column) {
+                bit_count += count_value_bits(array, positions.clone());
+            }
+            // Inline values are too short to matter.
+            let mut unpatched = Vec::from_iter(positions.clone());
+            for patch in self.patches.iter().rev().filter(|patch| patch.columns.contains(&column)) {
+                let Some(file) = patch.values.get_file() else { continue };
+                let patched =
+                    unpatched.extract_if(.., |position| patch.positions.contains(*position));
+                let (values, rows) = self.values[&file.id].locate_rows(&Vec::from_iter(patched))?;
+                bit_count += count_value_bits(get_patch_column(&values, &fields[column])?, rows);
+            }
+        }
+        Ok(bit_count / 8)
+    }
+
     /// Returns the rows, deleted ones included, that satisfy `predicate`.
     pub fn find_matches(
         &self,
@@ -76,4 +105,9 @@ impl PatchedSegment {
         matches.extend(selected.map(|(position, _)| position));
         Ok(matches)
     }
+}
+
+fn count_value_bits(array: &ArrayRef, rows: impl IntoIterator<Item = u32>) -> u64 {
+    let rows = rows.into_iter().map(|row| row as usize).filter(|&row| row < array.len());
+    rows.map(|row| count_decoded_bits(array, array.data_type(), row..row + 1)).sum()
 }

@@ -7,8 +7,8 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use arrow::array::{
-    ArrayRef, AsArray, FixedSizeBinaryArray, FixedSizeListArray, Float32Array, RecordBatch,
-    RecordBatchReader,
+    ArrayData, ArrayRef, AsArray, FixedSizeBinaryArray, FixedSizeListArray, Float32Array,
+    RecordBatch, RecordBatchReader,
 };
 use arrow::buffer::MutableBuffer;
 use arrow::compute::concat_batches;
@@ -36,6 +36,9 @@ const FOOTER_KEY: &str = "pinrank.segment";
 
 /// The writer buffers one row group.
 const MAX_ROW_GROUP_BYTES: usize = 16 << 20;
+
+/// Parquet's reader and writer take about 16 bytes for each list item of a batch, even for a boolean.
+const MAX_BATCH_ITEM_COUNT: usize = 4 << 20;
 
 /// The JSON value of [`FOOTER_KEY`] in the file's key-value metadata.
 #[derive(Serialize, Deserialize)]
@@ -107,9 +110,25 @@ fn write_batches(
         let buffer = components.as_primitive::<Float32Type>().values().inner().clone();
         columns[vector_column] =
             Arc::new(FixedSizeBinaryArray::try_new(vector_bytes, buffer, None)?);
-        writer.write(&RecordBatch::try_new(file_schema.clone(), columns)?)?;
+        let item_count = columns.iter().map(|column| count_list_items(&column.to_data())).sum();
+        let batch = RecordBatch::try_new(file_schema.clone(), columns)?;
+        let slice_row_count = count_batch_rows(batch.num_rows(), item_count);
+        for start in (0..batch.num_rows()).step_by(slice_row_count) {
+            writer.write(&batch.slice(start, slice_row_count.min(batch.num_rows() - start)))?;
+        }
     }
     writer.close()
+}
+
+/// Returns the number of values in `array` beyond one for each row and leaf column.
+fn count_list_items(array: &ArrayData) -> usize {
+    let children = array.child_data().iter();
+    children.map(|child| child.len().saturating_sub(array.len()) + count_list_items(child)).sum()
+}
+
+/// Returns how many of `row_count` rows with `item_count` list items to encode or decode at once.
+fn count_batch_rows(row_count: usize, item_count: usize) -> usize {
+    row_count.div_ceil(item_count / MAX_BATCH_ITEM_COUNT + 1).max(1)
 }
 
 /// Checks the format version, and decodes only the footer.
@@ -167,7 +186,11 @@ fn read_columns(
     let vectors = FixedSizeListArray::try_new(item, dimension as i32, Arc::new(components), None)?;
 
     let projection = ProjectionMask::leaves(descriptor, other_leaves);
-    let reader = builder.with_projection(projection).with_batch_size(row_count).build()?;
+    let item_count = (builder.metadata().row_groups().iter().flat_map(|group| group.columns()))
+        .filter(|chunk| chunk.column_descr().max_rep_level() > 0)
+        .fold(0usize, |sum, chunk| sum.saturating_add(chunk.num_values() as usize));
+    let batch_size = count_batch_rows(row_count, item_count);
+    let reader = builder.with_projection(projection).with_batch_size(batch_size).build()?;
     let schema = reader.schema();
     let batches = reader.collect::<Result<Vec<_>, _>>()?;
     let (_, mut columns, _) = concat_batches(&schema, &batches)?.into_parts();

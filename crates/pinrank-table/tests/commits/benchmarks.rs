@@ -146,6 +146,16 @@ impl RowSource for AddressMap {
     async fn take_rows(&self, _: &Snapshot, _: &[RowAddress], _: &[usize]) -> Result<RecordBatch> {
         Err(Error::internal("a takedown reads no row"))
     }
+
+    async fn take_rows_within(
+        &self,
+        _: &Snapshot,
+        _: &[RowAddress],
+        _: &[usize],
+        _: usize,
+    ) -> Result<Option<RecordBatch>> {
+        Err(Error::internal("a takedown reads no row"))
+    }
 }
 
 /// The CPU time of the committing node and of the in-memory catalog. Every segment spans all IDs.

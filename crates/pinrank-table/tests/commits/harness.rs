@@ -473,6 +473,17 @@ impl RowSource for InstrumentedSource {
         self.record_call(&self.taken_row_count, addresses.len()).await?;
         self.inner.take_rows(snapshot, addresses, columns).await
     }
+
+    async fn take_rows_within(
+        &self,
+        snapshot: &Snapshot,
+        addresses: &[RowAddress],
+        columns: &[usize],
+        max_bytes: usize,
+    ) -> Result<Option<RecordBatch>> {
+        self.record_call(&self.taken_row_count, addresses.len()).await?;
+        self.inner.take_rows_within(snapshot, addresses, columns, max_bytes).await
+    }
 }
 
 #[async_trait]

@@ -16,3 +16,4 @@ mod starvation;
 mod table_identity;
 mod takedowns;
 mod upgrades;
+mod write_memory;

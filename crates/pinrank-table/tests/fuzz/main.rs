@@ -8,4 +8,5 @@ mod fuzzer;
 mod messages;
 mod requests;
 mod samples;
+mod segment_memory;
 mod stored_formats;

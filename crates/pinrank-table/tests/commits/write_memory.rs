@@ -1,0 +1,185 @@
+//! Every step of a write is bounded by the decoded size of its rows.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::{
+    ArrayRef, AsArray, BooleanArray, DictionaryArray, FixedSizeListArray, Int32Array, Int64Array,
+    LargeListArray, NullArray, RecordBatch, StringArray,
+};
+use arrow::buffer::OffsetBuffer;
+use arrow::datatypes::{DataType, Field, Float32Type, Int64Type};
+use futures::stream;
+use pinrank_core::api::{Acknowledgment, Retention};
+use pinrank_core::{ErrorCode, Metric, Result, TableSchema};
+use pinrank_table::{LocalRowSource, RowAddress, RowSource};
+use serde_json::{Value, json};
+
+use crate::harness::{Cluster, Node, TABLE, create_command};
+
+const MAX_SEGMENT_BYTES: u64 = 192 << 20;
+/// A null of this type has 256 KiB.
+const WIDE_TYPE: &str = "FixedSizeList(65536 x Float32)";
+
+fn create_batch(ids: Range<i64>, columns: &[(&str, ArrayRef)]) -> RecordBatch {
+    let ids: ArrayRef = Arc::new(Int64Array::from_iter_values(ids));
+    let columns = [("id", ids)].into_iter().chain(columns.to_vec());
+    RecordBatch::try_from_iter_with_nullable(columns.map(|(name, array)| (name, array, true)))
+        .unwrap()
+}
+
+fn create_vector_batch(ids: Range<i64>, columns: &[(&str, ArrayRef)]) -> RecordBatch {
+    let vectors = ids.clone().map(|_| Some([Some(1.0)]));
+    let vectors = FixedSizeListArray::from_iter_primitive::<Float32Type, _, _>(vectors, 1);
+    create_batch(ids, &[&[("vector", Arc::new(vectors) as _)], columns].concat())
+}
+
+/// Returns a dictionary array whose rows in `long_rows` have `byte_count` bytes. Others are empty.
+fn create_texts(row_count: i32, long_rows: Range<i32>, byte_count: usize) -> ArrayRef {
+    let keys = (0..row_count).map(|row| i32::from(long_rows.contains(&row)));
+    let values = Arc::new(StringArray::from(vec![String::new(), "x".repeat(byte_count)]));
+    Arc::new(DictionaryArray::new(Int32Array::from_iter_values(keys), values))
+}
+
+async fn start_with_batch(batch: RecordBatch) -> (Cluster, Node) {
+    let cluster = Cluster::start().await;
+    let node = cluster.add_node(0).await;
+    let schema = TableSchema::new(&batch.schema(), "id", "vector", None, Metric::Dot, &[]).unwrap();
+    let (retention, batches) = (Retention { versions: 1, seconds: 0 }, stream::iter([Ok(batch)]));
+    node.writer.create_table(TABLE, schema.into(), retention, batches, None, None).await.unwrap();
+    (cluster, node)
+}
+
+async fn update_rows(node: &Node, filter: &str, values: Value) -> Result<Acknowledgment> {
+    let update = json!({"table": TABLE, "where": filter, "values": values});
+    node.writer.update(serde_json::from_value(update).unwrap()).await
+}
+
+async fn check_segment_sizes(cluster: &Cluster, expected_row_count: u64) {
+    let head = cluster.get_head().await;
+    assert_eq!(head.summary.row_count, expected_row_count);
+    for entry in &head.segments {
+        let byte_count = entry.segment.memory_bytes;
+        assert!(byte_count <= MAX_SEGMENT_BYTES, "a segment has {byte_count} bytes");
+        for file in entry.patches.list_value_files() {
+            assert!(file.length <= 64 << 20, "a patch file has {} bytes", file.length);
+        }
+    }
+}
+
+/// Returns the ascending IDs of the live rows in which column `name` is not null.
+async fn list_ids_with_value(cluster: &Cluster, name: &str) -> Vec<i64> {
+    let (head, source) = (cluster.get_head().await, LocalRowSource::new(cluster.storage.clone()));
+    let (columns, mut ids) = ([0, head.schema.find_column(name).unwrap()], Vec::new());
+    for entry in &head.segments {
+        let positions = entry.list_live_positions();
+        let addresses = Vec::from_iter(RowAddress::list_rows(entry.segment.file.id, &positions));
+        let rows = source.take_rows(&head, &addresses, &columns).await.unwrap();
+        let indexes = (0..rows.num_rows()).filter(|&row| rows[name].is_valid(row));
+        ids.extend(indexes.map(|row| rows["id"].as_primitive::<Int64Type>().value(row)));
+    }
+    ids.sort();
+    ids
+}
+
+#[tokio::test(start_paused = true)]
+async fn patches_whose_union_is_large_are_compacted_by_a_rewrite() {
+    let (cluster, node) = start_with_batch(create_vector_batch(0..1000, &[])).await;
+    node.add_column("status", "Utf8", None).await.unwrap();
+    node.add_column("wide", WIDE_TYPE, None).await.unwrap();
+    update_rows(&node, "id >= 10", json!({"status": "cleared"})).await.unwrap();
+    for id in 0..64 {
+        let value = if id == 7 { json!(vec![1; 65536]) } else { Value::Null };
+        let update = json!({"table": TABLE, "ids": [id], "values": {"wide": value}});
+        node.writer.update(serde_json::from_value(update).unwrap()).await.unwrap();
+    }
+    let version = node.writer.compact(TABLE, false).await.unwrap();
+    check_segment_sizes(&cluster, 1000).await;
+    assert!(cluster.get_head().await.segments.iter().all(|entry| entry.patches.is_empty()));
+    assert_eq!(list_ids_with_value(&cluster, "status").await, Vec::from_iter(10..1000));
+    assert_eq!(list_ids_with_value(&cluster, "wide").await, [7]);
+    assert_eq!(node.writer.compact(TABLE, false).await, Ok(version));
+}
+
+#[tokio::test(start_paused = true)]
+async fn rewrite_counts_the_constants_of_patches() {
+    let (cluster, node) = start_with_batch(create_vector_batch(0..12_000, &[])).await;
+    for name in (0..40).map(|index| format!("terms{index}")) {
+        node.add_column(&name, "Utf8", None).await.unwrap();
+        update_rows(&node, "id >= 5", json!({name: "x".repeat(480)})).await.unwrap();
+    }
+    node.writer.compact(TABLE, true).await.unwrap();
+    check_segment_sizes(&cluster, 12_000).await;
+    assert_eq!(list_ids_with_value(&cluster, "terms39").await, Vec::from_iter(5..12_000));
+}
+
+#[tokio::test(start_paused = true)]
+async fn update_of_only_the_largest_rows_is_cut_by_their_size() {
+    let create_rows =
+        |ids| create_vector_batch(ids, &[("caption", create_texts(1000, 0..110, 1 << 20))]);
+    let (cluster, node) = start_with_batch(create_rows(0..1000)).await;
+    let batches = stream::iter([Ok(create_rows(1000..2000))]);
+    node.writer.upsert(create_command(None), batches).await.unwrap();
+    let update = update_rows(&node, "caption <> ''", json!({"vector": [2]})).await.unwrap();
+    assert_eq!(update.row_count, 220);
+    check_segment_sizes(&cluster, 2000).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn batch_with_adjacent_large_rows_is_cut_by_their_size() {
+    let captions = create_texts(10_000, 0..200, 1 << 20);
+    let (cluster, _node) =
+        start_with_batch(create_vector_batch(0..10_000, &[("caption", captions)])).await;
+    check_segment_sizes(&cluster, 10_000).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn compaction_of_many_boolean_columns_ends() {
+    let names = Vec::from_iter((0..1000).map(|index| format!("label{index}")));
+    let flags: ArrayRef = Arc::new(BooleanArray::from(vec![false; 50_000]));
+    let columns = Vec::from_iter(names.iter().map(|name| (name.as_str(), flags.clone())));
+    let (cluster, node) = start_with_batch(create_vector_batch(0..50_000, &columns)).await;
+    let batches = stream::iter([Ok(create_vector_batch(50_000..100_000, &columns))]);
+    node.writer.upsert(create_command(None), batches).await.unwrap();
+    let version = node.writer.compact(TABLE, false).await.unwrap();
+    assert_eq!(cluster.get_head().await.segments.len(), 1);
+    assert_eq!(node.writer.compact(TABLE, false).await, Ok(version));
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_large_batch_of_a_merge_becomes_several_patch_files() {
+    let (cluster, node) = start_with_batch(create_vector_batch(0..200_000, &[])).await;
+    node.add_column("terms", "Utf8", None).await.unwrap();
+    let batch = create_batch(0..200_000, &[("terms", create_texts(200_000, 0..200_000, 400))]);
+    node.writer.merge(create_command(None), stream::iter([Ok(batch)])).await.unwrap();
+    check_segment_sizes(&cluster, 200_000).await;
+    assert_eq!(list_ids_with_value(&cluster, "terms").await, Vec::from_iter(0..200_000));
+}
+
+#[tokio::test(start_paused = true)]
+async fn row_above_the_size_limit_is_refused() {
+    let (_cluster, node) = start_with_batch(create_vector_batch(0..1, &[])).await;
+    for name in ["crops", "faces"] {
+        node.add_column(name, &format!("List({WIDE_TYPE})"), None).await.unwrap();
+    }
+    let merge_nulls = |name, item_count| {
+        let item = Arc::new(Field::new_list_field(DataType::Null, true));
+        let offsets = OffsetBuffer::from_lengths([item_count]);
+        let lists = LargeListArray::new(item, offsets, Arc::new(NullArray::new(item_count)), None);
+        let batch = create_batch(0..1, &[(name, Arc::new(lists))]);
+        node.writer.merge(create_command(None), stream::iter([Ok(batch)]))
+    };
+    let check_refusal = |result: Result<Acknowledgment>| {
+        let error = result.unwrap_err();
+        assert_eq!(error.code, ErrorCode::InvalidArgument);
+        assert!(error.message.contains("201326592 bytes"), "{error}");
+    };
+    check_refusal(merge_nulls("crops", 800).await);
+    check_refusal(update_rows(&node, "id = 0", json!({"crops": vec![Value::Null; 800]})).await);
+    merge_nulls("crops", 400).await.unwrap();
+    check_refusal(merge_nulls("faces", 400).await);
+
+    let columns = (0..800).map(|index| json!({"name": format!("wide{index}"), "type": WIDE_TYPE}));
+    let action = json!({"table": TABLE, "columns": Vec::from_iter(columns)});
+    check_refusal(node.writer.add_columns(serde_json::from_value(action).unwrap()).await);
+}
