@@ -15,12 +15,11 @@ use pinrank_storage::Storage;
 use roaring::RoaringBitmap;
 
 use super::matches::RowMatches;
-use super::{RowAddress, RowSource, TableWriter};
+use super::{RowAddress, RowSource, SliceReader, TableWriter};
 use crate::fingerprint::hash_stored_rows;
 use crate::segment::get_ids;
 use crate::{Pin, Snapshot, decode_handles};
 
-const ROWS_PER_READ: usize = 4096;
 const CONCURRENT_COMPARISON_COUNT: usize = 4;
 
 /// What is compared of one row.
@@ -84,15 +83,19 @@ impl RowSet {
         for (&segment_id, positions) in &mut rows.positions {
             let addresses =
                 Vec::from_iter(RowAddress::list_rows(segment_id, &std::mem::take(positions)));
-            for addresses in addresses.chunks(ROWS_PER_READ) {
-                let mut values = Vec::new();
-                if !columns.is_empty() {
-                    let read = writer.context.row_source.take_rows(snapshot, addresses, &columns);
-                    values = read.await?.columns().to_vec();
+            let mut reader =
+                SliceReader::new(&*writer.context.row_source, snapshot, &addresses, &columns);
+            let mut unread = &addresses[..];
+            while !unread.is_empty() {
+                let (mut values, mut row_count) = (Vec::new(), unread.len());
+                if !columns.is_empty()
+                    && let Some(slice) = reader.read_slice().await?
+                {
+                    (_, values, row_count) = slice.into_parts();
                 }
-                let selection =
-                    predicate.evaluate(&predicate.create_batch(&values, addresses.len())?)?;
-                positions.extend(selection.set_indices().map(|index| addresses[index].position));
+                let selection = predicate.evaluate(&predicate.create_batch(&values, row_count)?)?;
+                positions.extend(selection.set_indices().map(|index| unread[index].position));
+                unread = &unread[row_count..];
             }
         }
         Ok(Self { has_filter: true, ..rows })
@@ -134,8 +137,8 @@ impl RowSet {
         }
         let columns = Vec::from_iter(0..schema.stored_schema().fields().len());
         let mut hashes = HashMap::new();
-        for addresses in addresses.chunks(ROWS_PER_READ) {
-            let rows = row_source.take_rows(&self.snapshot, addresses, &columns).await?;
+        let mut reader = SliceReader::new(row_source, &self.snapshot, &addresses, &columns);
+        while let Some(rows) = reader.read_slice().await? {
             let create_digest = |hash| RowDigest { hash, blobs: Vec::new() };
             let mut digests =
                 Vec::from_iter(hash_stored_rows(schema, &rows).into_iter().map(create_digest));

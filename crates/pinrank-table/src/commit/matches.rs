@@ -12,7 +12,7 @@ use roaring::RoaringBitmap;
 
 use super::id_lookup::{RecentSegments, SegmentIds};
 use super::request::Selection;
-use super::{RowAddress, TableWriter};
+use super::{RowAddress, SliceReader, TableWriter};
 use crate::compaction::find_referencing_segments;
 use crate::segment::run_cpu_task;
 use crate::{SegmentEntry, SegmentRef, Snapshot};
@@ -338,10 +338,17 @@ impl RowMatches {
         let Some((_, predicate)) = self.filter.as_ref().filter(|_| !addresses.is_empty()) else {
             return Ok(());
         };
-        let rows =
-            writer.context.row_source.take_rows(snapshot, &addresses, predicate.columns()).await?;
-        let selection = predicate.evaluate(&predicate.expand_projection(&rows)?)?;
-        let mut is_match = selection.iter();
+        let mut reader = SliceReader::new(
+            &*writer.context.row_source,
+            snapshot,
+            &addresses,
+            predicate.columns(),
+        );
+        let mut selection = Vec::new();
+        while let Some(rows) = reader.read_slice().await? {
+            selection.extend(&predicate.evaluate(&predicate.expand_projection(&rows)?)?);
+        }
+        let mut is_match = selection.into_iter();
         for matches in self.segments.values_mut() {
             let stale = std::mem::take(&mut matches.stale);
             matches.found -= &stale;

@@ -45,7 +45,7 @@ async fn start_with_batch(batch: RecordBatch) -> (Cluster, Node) {
     let cluster = Cluster::start().await;
     let node = cluster.add_node(0).await;
     let schema = TableSchema::new(&batch.schema(), "id", "vector", None, Metric::Dot, &[]).unwrap();
-    let (retention, batches) = (Retention { versions: 1, seconds: 0 }, stream::iter([Ok(batch)]));
+    let (retention, batches) = (Retention { versions: 9, seconds: 0 }, stream::iter([Ok(batch)]));
     node.writer.create_table(TABLE, schema.into(), retention, batches, None, None).await.unwrap();
     (cluster, node)
 }
@@ -182,4 +182,22 @@ async fn row_above_the_size_limit_is_refused() {
     let columns = (0..800).map(|index| json!({"name": format!("wide{index}"), "type": WIDE_TYPE}));
     let action = json!({"table": TABLE, "columns": Vec::from_iter(columns)});
     check_refusal(node.writer.add_columns(serde_json::from_value(action).unwrap()).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn conditional_write_compares_every_slice_of_large_rows() {
+    let captions = create_texts(40, 0..40, 1 << 20);
+    let (cluster, node) =
+        start_with_batch(create_vector_batch(0..40, &[("caption", captions)])).await;
+    let base = cluster.get_head().await.id;
+    update_rows(&node, "id < 39", json!({"vector": [1]})).await.unwrap();
+    update_rows(&node, "id = 39", json!({"vector": [2]})).await.unwrap();
+    let delete_rows = |filter: &str| {
+        let (version, table_id) = (base.version, base.table_id);
+        let action =
+            json!({"table": TABLE, "where": filter, "base_version": version, "table_id": table_id});
+        node.writer.delete(serde_json::from_value(action).unwrap())
+    };
+    assert_eq!(delete_rows("id < 40").await.unwrap_err().code, ErrorCode::Conflict);
+    assert_eq!(delete_rows("id < 39").await.unwrap().row_count, 39);
 }

@@ -1,0 +1,22 @@
+# Concurrent uploads exhausted a node's memory
+
+**Found by** an independent model that tested resource limits.
+
+**Symptom.** About 30 open uploads of 200,000 rows took a node past 3.5 GiB.
+
+**Cause.** Each upload buffered up to a whole segment, and nothing bounded their sum. A few buffered rows could also retain a large
+message each.
+
+**Fix.** Each slice of an upload reserves its decoded size from a budget of 768 MiB before it is converted, and returns it when it is
+written. The last slice of a message reserves the message's size, and rows that retain 128 MiB are copied.
+
+A plain semaphore would let idle uploads block all others, and waiting uploads block each other. So an upload that has made no progress
+for 100 ms, while any upload waits, writes what it holds. That needs neither its client nor more memory from the budget. Flushing
+early without waiting would not bound the partial chunks and running writes. A waiting upload holds a message, so their number is
+limited, with `OVERLOADED`. The first 1 MiB of an upload needs no reservation.
+
+**Tests.** `idle_upload_writes_its_rows_when_another_waits_for_memory`, `concurrent_uploads_that_each_exceed_the_budget_keep_every_row`,
+`excess_uploads_are_refused_and_small_ones_do_not_wait`, `small_rows_do_not_retain_many_large_messages`.
+
+**Cost.** With the budget exhausted, uploads wait and write smaller segments, which compaction merges. The IDs of an upload's rows are
+outside the budget, and stay in memory until its commit.
