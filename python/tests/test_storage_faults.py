@@ -183,17 +183,26 @@ def test_refused_node_never_becomes_a_worker(tmp_path):
         assert (len(status["nodes"]), status["state"]) == (1, "healthy")
 
 
+def stop_cluster(cluster):
+    cluster.process.terminate()
+    cluster.process.wait()
+
+
+def restore_catalog(cluster, backup_path):
+    stop_cluster(cluster)
+    shutil.copy(backup_path, cluster.data_directory)
+    refusal = subprocess.run(cluster.command, capture_output=True, text=True, check=False)
+    messages = refusal.stderr + (cluster.data_directory / "node-0.log").read_text()
+    cluster.command.append(re.search(r"--accept-rollback=\d+", messages)[0])
+    cluster.start_processes()
+
+
 @pytest.mark.parametrize("options", [[], ["--store=none", "--replicas=1"]])
 def test_erasure_reaches_the_files_of_a_rolled_back_history(tmp_path, options):
     directory = tmp_path / "cluster"
     with Cluster(directory, *options, node_count=1) as cluster:
-
-        def stop_cluster():
-            cluster.process.terminate()
-            cluster.process.wait()
-
         create_table(cluster.connect_client(), "photos", PHOTOS.slice(1))
-        stop_cluster()
+        stop_cluster(cluster)
         shutil.copy(directory / "catalog.db", tmp_path)
         cluster.start_processes()
         table = cluster.connect_client().open_table("photos")
@@ -201,14 +210,32 @@ def test_erasure_reaches_the_files_of_a_rolled_back_history(tmp_path, options):
         for number in range(300):
             table.create_tag(f"tag{number}")
         table.upsert(PHOTOS.slice(0, 1))
-        stop_cluster()
-
-        shutil.copy(tmp_path / "catalog.db", directory)
-        refusal = subprocess.run(cluster.command, capture_output=True, text=True, check=False)
-        messages = refusal.stderr + (directory / "node-0.log").read_text()
-        cluster.command.append(re.search(r"--accept-rollback=\d+", messages)[0])
-        cluster.start_processes()
+        restore_catalog(cluster, tmp_path / "catalog.db")
         table = cluster.connect_client().open_table("photos")
         table.upsert(PHOTOS.slice(0, 1))
         table.wait_for_erasure(table.erase([PHOTO_ID])["erasure_id"], timeout_seconds=60)
         assert find_files([directory], IMAGE) == []
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=FileExistsError,
+    reason="a restored catalog does not know the nodes that joined after its backup",
+)
+def test_erasure_waits_for_a_stopped_node_that_joined_after_the_backup(tmp_path):
+    directory = tmp_path / "cluster"
+    with Cluster(directory, "--store=none", "--replicas=1", node_count=1) as cluster:
+        stop_cluster(cluster)
+        shutil.copy(directory / "catalog.db", tmp_path)
+        option_index = cluster.command.index("--nodes=1")
+        cluster.command[option_index] = "--nodes=2"
+        cluster.start_processes()
+        cluster.connect_client().drain_node(get_node_id(cluster, 0))
+        create_table(cluster.connect_client(), "photos", PHOTOS)
+        cluster.command[option_index] = "--nodes=1"
+        restore_catalog(cluster, tmp_path / "catalog.db")
+        table = create_table(cluster.connect_client(), "photos", PHOTOS)
+        with suppress(pinrank.DeadlineExceededError):
+            table.wait_for_erasure(table.erase([PHOTO_ID])["erasure_id"], timeout_seconds=120)
+            if paths := find_files([directory], IMAGE):
+                raise FileExistsError(paths)

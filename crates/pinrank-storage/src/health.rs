@@ -70,6 +70,7 @@ pub(crate) async fn run_probes(context: Arc<Context>) {
         tokio::join!(
             repeat_probe(context, STORE_PROBE_INTERVAL, &health.store_error, probe),
             controller::send_damage_reports(context, store),
+            store.advance_generations(&context.catalog),
         );
     };
     let probe = || probe_disk(context.clone());

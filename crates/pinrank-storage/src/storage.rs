@@ -67,6 +67,9 @@ impl PreparedStorage {
             }
             None => false,
         };
+        if let Some(store) = store.as_ref().filter(|_| is_store_unverified) {
+            store.verify_generation(&catalog).await?;
+        }
         let (data_directory, config) = run_blocking(move || {
             let path = &config.data_directory;
             std::fs::create_dir_all(path).map_err(|error| convert_io_error(path, error))?;
@@ -92,22 +95,8 @@ impl PreparedStorage {
 }
 
 impl Storage {
-    /// Prepares and starts the storage of a node that is a member already.
-    pub async fn start(
-        config: StorageConfig,
-        cluster_id: ClusterId,
-        catalog: Catalog,
-        membership: Membership,
-        rpc_client: RpcClient,
-    ) -> Result<Self> {
-        let NodeInfo { id, roles, .. } = *membership.local_node();
-        let prepared =
-            PreparedStorage::open(config, cluster_id, id, roles, catalog, &rpc_client).await?;
-        Self::start_prepared(prepared, membership, rpc_client).await
-    }
-
     /// Starts the probes, and a fetch worker's repair and scrubbing.
-    pub async fn start_prepared(
+    pub async fn start(
         prepared: PreparedStorage,
         membership: Membership,
         rpc_client: RpcClient,

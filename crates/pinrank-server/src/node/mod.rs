@@ -219,7 +219,7 @@ async fn join_cluster(
     let rpc_client = config.create_rpc_client()?;
     let clock = ClusterClock::start(catalog.clone()).await?;
     let membership = Membership::join(catalog.clone(), info).await?;
-    let storage = Storage::start_prepared(storage, membership.clone(), rpc_client.clone()).await?;
+    let storage = Storage::start(storage, membership.clone(), rpc_client.clone()).await?;
     let tables = match membership.local_node().roles {
         Roles { coordinator: false, search: false, .. } => {
             Tables::for_worker(catalog.clone(), storage, clock)

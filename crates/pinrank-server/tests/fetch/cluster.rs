@@ -15,7 +15,7 @@ use pinrank_client::{Client, ClientOptions, Query, ResultStream, StreamOptions, 
 use pinrank_core::{BlobHandle, ClusterId, GroupId, NodeId, Result, TokenId, compute_checksum};
 use pinrank_rpc::testing::{bind_loopback, create_client, get_secret};
 use pinrank_rpc::{Authenticator, ClientTls, Role, Router, RpcServer, ServerTls, Stream};
-use pinrank_storage::{Storage, StorageConfig, StoreLocation};
+use pinrank_storage::{PreparedStorage, Storage, StorageConfig, StoreLocation};
 use rand::rngs::SmallRng;
 use rand::{Rng, RngCore, SeedableRng};
 use tempfile::TempDir;
@@ -248,12 +248,15 @@ async fn start_directory_storage(directory: &Path, catalog: &Catalog) -> Storage
         roles: Roles::ALL,
         search_group: None,
     };
-    let membership = Membership::join(catalog.clone(), node).await.unwrap();
     let store = StoreLocation::Directory(directory.join("store"));
     let config = StorageConfig::new(directory.join("node"), store);
-    Storage::start(config, ClusterId::generate(), catalog.clone(), membership, create_client())
-        .await
-        .unwrap()
+    let (cluster_id, client) = (ClusterId::generate(), create_client());
+    let prepared =
+        PreparedStorage::open(config, cluster_id, node.id, node.roles, catalog.clone(), &client)
+            .await
+            .unwrap();
+    let membership = Membership::join(catalog.clone(), node).await.unwrap();
+    Storage::start(prepared, membership, create_client()).await.unwrap()
 }
 
 /// Stores random blobs and draws the result's rows from them.

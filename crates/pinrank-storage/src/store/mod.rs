@@ -2,6 +2,7 @@
 
 mod damage;
 mod directory;
+mod generation;
 mod identity;
 mod interruption;
 mod keys;
@@ -11,6 +12,7 @@ mod signed_client;
 mod versions;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use directory::StoreDirectory;
@@ -22,6 +24,7 @@ use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, ObjectStoreExt, PutOptions};
 use parking_lot::Mutex;
 use pinrank_core::{Error, FileId, FileRef, GroupId, Result};
+use tokio::sync::Notify;
 
 pub(crate) use self::damage::StoredRange;
 use self::identity::IDENTITY_PATH;
@@ -35,6 +38,8 @@ use crate::worker::WorkQueue;
 use crate::{FileContents, StorageConfig, StoreLocation, UploadKind};
 
 const FILES_PREFIX: &str = "files";
+/// Ends a call to a hung directory. An S3 client has its own timeouts.
+const DIRECTORY_TIMEOUT: Duration = Duration::from_secs(120);
 /// The S3 error codes for refused credentials that have status 400 instead of 401 or 403.
 const TOKEN_ERROR_CODES: [&str; 3] = ["ExpiredToken", "InvalidToken", "TokenRefreshRequired"];
 
@@ -48,6 +53,7 @@ pub(crate) struct Store {
     pub damage_reports: Arc<WorkQueue<StoredRange>>,
     /// The error of the last write to a bucket, if that failed.
     write_error: Arc<Mutex<Option<Error>>>,
+    file_written: Arc<Notify>,
 }
 
 impl Store {
@@ -86,6 +92,7 @@ impl Store {
             versions: None,
             damage_reports: Arc::new(WorkQueue::new()),
             write_error: Arc::default(),
+            file_written: Arc::default(),
         }
     }
 
@@ -99,12 +106,27 @@ impl Store {
         interruption: &InterruptionFlag,
     ) -> Result<()> {
         if let Some(directory) = &self.directory {
-            return directory.write_file(file_id, contents, kind).await;
+            directory.write_file(file_id, contents, kind).await?;
+        } else {
+            let mut options = PutOptions::default();
+            options.extensions.insert(interruption.clone());
+            let outcome = self.objects.put_opts(&get_path(file_id), contents, options).await;
+            self.record_write(outcome.map(drop).map_err(convert_error))?;
         }
-        let mut options = PutOptions::default();
-        options.extensions.insert(interruption.clone());
-        let outcome = self.objects.put_opts(&get_path(file_id), contents, options).await;
-        self.record_write(outcome.map(drop).map_err(convert_error))
+        self.file_written.notify_one();
+        Ok(())
+    }
+
+    /// Runs `call`, which must be one read, write or deletion, and fails if a directory hangs.
+    pub async fn limit_wait<T>(&self, call: impl Future<Output = T>) -> Result<T> {
+        if self.directory.is_none() {
+            return Ok(call.await);
+        }
+        tokio::time::timeout(DIRECTORY_TIMEOUT, call).await.map_err(|_| {
+            Error::unavailable(format!(
+                "no reply of the store's directory within {DIRECTORY_TIMEOUT:?}"
+            ))
+        })
     }
 
     fn record_write(&self, outcome: Result<()>) -> Result<()> {
@@ -131,7 +153,7 @@ impl Store {
     /// Fails for an unmounted directory, in which every file would seem to be absent.
     async fn verify_mount(&self) -> Result<()> {
         match &self.directory {
-            Some(directory) => directory.verify_mount().await,
+            Some(directory) => self.limit_wait(directory.verify_mount()).await?,
             None => Ok(()),
         }
     }
@@ -152,9 +174,8 @@ impl Store {
         }
         let end = offset.saturating_add(length as u64);
         let bytes = self
-            .objects
-            .get_range(&get_path(file_id), offset..end)
-            .await
+            .limit_wait(self.objects.get_range(&get_path(file_id), offset..end))
+            .await?
             .inspect_err(|error| {
                 // Other errors of a bucket are outages, during which verification only delays rounds.
                 if self.directory.is_some() || matches!(error, object_store::Error::NotFound { .. })
@@ -187,16 +208,16 @@ impl Store {
         self.verify_mount().await?;
         let paths = stream::iter(file_ids).map(|file_id| Ok(get_path(file_id)));
         let mut outcomes = self.objects.delete_stream(paths.boxed());
-        while let Some(outcome) = outcomes.next().await {
+        while let Some(outcome) = self.limit_wait(outcomes.next()).await? {
             match outcome {
                 Ok(_) | Err(object_store::Error::NotFound { .. }) => {}
                 Err(error) => return Err(convert_error(error)),
             }
         }
-        match &self.directory {
-            Some(directory) => directory.sync_entries().await.and(directory.verify_mount().await),
-            None => Ok(()),
+        if let Some(directory) = &self.directory {
+            self.limit_wait(directory.sync_entries()).await??;
         }
+        self.verify_mount().await
     }
 
     /// Lists all files. A store records neither groups nor checksums, so those fields are 0.

@@ -65,7 +65,11 @@ impl Store {
     }
 
     pub(super) async fn delete_probe(&self, nonce: u64) -> Result<()> {
-        let path = get_probe_path(nonce);
+        self.delete_object(get_probe_path(nonce)).await
+    }
+
+    /// Deletes an object that is not a file, with its versions.
+    pub(super) async fn delete_object(&self, path: Path) -> Result<()> {
         self.objects.delete(&path).await.map_err(convert_error)?;
         match &self.versions {
             Some(versions) => versions.delete_object_versions(path).await,

@@ -97,7 +97,11 @@ impl Upload {
         let outcome = match &self.context.store {
             Some(store) => {
                 let file = allocate_file(placement::choose_store_group());
-                self.write_to_store(store.clone(), file.id, contents).await.map(|()| file)
+                store
+                    .limit_wait(self.write_to_store(store.clone(), file.id, contents))
+                    .await
+                    .flatten()
+                    .map(|()| file)
             }
             None => {
                 replicate::write_replicas(

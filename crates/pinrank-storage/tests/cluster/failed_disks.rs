@@ -127,6 +127,26 @@ async fn node_that_started_unverified_on_a_copy_of_the_store_writes_nothing() {
     assert!(error.message.contains("a copy"), "{error}");
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn outdated_copy_of_the_store_is_refused_until_the_operator_accepts_it() {
+    let (mut cluster, path) = start_store_cluster().await;
+    let copy = copy_store(&path);
+    cluster.commit_files([10]).await;
+    wait_until(async || cluster.table.0.get("storage/generation").await.unwrap().is_some()).await;
+    let node = &mut cluster.coordinator;
+    node.kill_process().await;
+    node.start_process().await.unwrap();
+    node.kill_process().await;
+
+    node.config.store = copy;
+    let (error, name) = (node.start_process().await.unwrap_err(), "pinrank-generations/1.v1");
+    assert!(error.code == ErrorCode::InvalidArgument && error.message.contains(name), "{error}");
+    let object_path = path.with_extension("copy").join(name);
+    std::fs::create_dir(object_path.parent().unwrap()).unwrap();
+    std::fs::write(object_path, "").unwrap();
+    node.start_process().await.unwrap();
+}
+
 /// A cache on a hung disk: its removals return only once the sender is dropped.
 struct HungCache(Mutex<mpsc::Receiver<()>>);
 

@@ -212,7 +212,7 @@ async fn start_node(
         PreparedStorage::open(config, cluster_id, info.id, info.roles, catalog.clone(), rpc_client)
             .await?;
     let membership = Membership::join(catalog.clone(), info).await?;
-    let storage = Storage::start_prepared(prepared, membership.clone(), create_client()).await?;
+    let storage = Storage::start(prepared, membership.clone(), create_client()).await?;
     let mut router = Router::new();
     storage.add_routes(&mut router);
     let (server, controller) = (start_server_on(listener, router), storage.clone());
