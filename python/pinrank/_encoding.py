@@ -20,7 +20,15 @@ from .records import TableVersion
 RowIds: TypeAlias = Iterable[SupportsIndex]
 Vectors: TypeAlias = npt.ArrayLike
 
-_UNIT_NANOSECONDS = {"day": 86_400 * 10**9, "s": 10**9, "ms": 10**6, "us": 10**3, "ns": 1}
+_UNIT_NANOSECONDS = {
+    "D": 86_400 * 10**9,
+    "h": 3600 * 10**9,
+    "m": 60 * 10**9,
+    "s": 10**9,
+    "ms": 10**6,
+    "us": 10**3,
+    "ns": 1,
+}
 
 
 def convert_argument(value: Any) -> Any:
@@ -65,7 +73,13 @@ def _convert_column_value(value: Any) -> Any:
         case np.datetime64() | np.timedelta64() if np.isnat(value):
             return None
         case np.timedelta64():
-            return _convert_column_value(pa.scalar(value))
+            unit, multiple = np.datetime_data(value.dtype)
+            if unit not in _UNIT_NANOSECONDS:
+                raise InvalidArgumentError(
+                    f"{value!r} has the unit {unit!r}; expected one of {list(_UNIT_NANOSECONDS)}"
+                )
+            count = int(value.astype(np.int64)) * multiple
+            return {"$nanoseconds": str(count * _UNIT_NANOSECONDS[unit])}
         case int():
             # The server may take a larger untagged integer for the shortest digits of a float.
             return value if abs(value) < 2**53 else {"$number": str(int(value))}
@@ -113,7 +127,7 @@ def _convert_arrow_scalar(scalar: pa.Scalar) -> Any:
     if pa.types.is_duration(data_type):
         return {"$nanoseconds": str(scalar.value * _UNIT_NANOSECONDS[data_type.unit])}
     if pa.types.is_timestamp(data_type) or pa.types.is_date(data_type):
-        unit = getattr(data_type, "unit", "day" if pa.types.is_date32(data_type) else "ms")
+        unit = getattr(data_type, "unit", "D" if pa.types.is_date32(data_type) else "ms")
         return {"$temporal": _format_instant(scalar.value * _UNIT_NANOSECONDS[unit])}
     if pa.types.is_time(data_type):
         return {"$temporal": scalar.cast(pa.string()).as_py()}
@@ -126,7 +140,7 @@ def _convert_arrow_scalar(scalar: pa.Scalar) -> Any:
 
 def _format_instant(nanoseconds: int) -> str:
     """Format an instant in any year. The calendar repeats every 400 years, or 146,097 days."""
-    cycle_count, nanoseconds = divmod(nanoseconds, 146_097 * _UNIT_NANOSECONDS["day"])
+    cycle_count, nanoseconds = divmod(nanoseconds, 146_097 * _UNIT_NANOSECONDS["D"])
     seconds, fraction = divmod(nanoseconds, 10**9)
     time = datetime.datetime(1970, 1, 1) + datetime.timedelta(seconds=seconds)
     return f"{time.year + 400 * cycle_count:+05}-{time:%m-%dT%H:%M:%S}.{fraction:09}"

@@ -5,9 +5,11 @@ import datetime
 import numpy as np
 import pandas as pd
 import polars as pl
+import pyarrow as pa
 import pytest
 
 import pinrank
+from support.data import create_rows, create_table
 
 INSTANT = pd.Timestamp(1_234_567_891)
 
@@ -60,3 +62,13 @@ def test_polars_frame_of_objects_is_refused(client, table_name, frame_class):
     rows = {"id": [1], "embedding": [[1.0]], "value": pl.Series([b"pier"], dtype=pl.Object)}
     with pytest.raises(pinrank.InvalidArgumentError, match="'value' has the Polars type Object"):
         client.create_table(table_name, frame_class(rows), vector_column="embedding")
+
+
+@pytest.mark.parametrize(("unit", "seconds"), [("10s", 50), ("200ms", 1), ("m", 300)])
+def test_update_applies_the_unit_of_a_numpy_duration(client, table_name, unit, seconds):
+    rows = create_rows([1], [[1.0]], exposure=pa.array([None], pa.duration("s")))
+    table = create_table(client, table_name, rows)
+    table.update({"exposure": np.timedelta64(5, unit)}, ids=[1])
+    assert table.get([1]).to_arrow()["exposure"][0].value == seconds
+    with pytest.raises(pinrank.InvalidArgumentError, match="unit"):
+        table.update({"exposure": np.timedelta64(5, "M")}, ids=[1])
