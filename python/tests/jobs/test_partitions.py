@@ -27,3 +27,13 @@ def test_an_unpickled_snapshot_renews_the_lease(table):
     time.sleep(3 + 4)
     with copy:
         assert copy.scan().to_arrow().num_rows == 100
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a plan has no more partitions than queries"
+)
+def test_ranks_get_equal_counts_if_the_requested_count_is_a_multiple(table):
+    """Otherwise `DistributedDataParallel` blocks outside `join()`."""
+    with table.pin() as snapshot:
+        partitions = snapshot.plan_search(vector_ids=range(5), partitions=8)
+    assert len(partitions[0::2]) == len(partitions[1::2])
