@@ -4,14 +4,8 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering, fence};
 
-use arrow::array::{
-    Array, ArrayData, AsArray, BinaryViewArray, MutableArrayData, RecordBatch, StringViewArray,
-    StructArray, make_array,
-};
-use arrow::datatypes::DataType;
-use arrow::error::ArrowError;
-use arrow_select::dictionary::garbage_collect_any_dictionary;
-use pinrank_client::{Error, Result, find_batch_end, measure_rows};
+use arrow::array::RecordBatch;
+use pinrank_client::{Error, Result, copy_batch, find_batch_end, measure_rows};
 use pyo3::prelude::*;
 
 /// The size of a write's messages.
@@ -68,40 +62,10 @@ impl SliceCopier {
             }
             let measure_slice = |rows| measure_rows(batch, rows);
             self.row_index = find_batch_end(start..batch.num_rows(), SLICE_BYTES, measure_slice);
-            let rows = StructArray::from(batch.slice(start, self.row_index - start));
-            let copy = copy_array(&rows.into_data()).map_err(|error| {
-                Error::invalid_argument(format!("cannot copy a batch of data: {error}"))
-            })?;
+            let copy = copy_batch(&batch.slice(start, self.row_index - start))?;
             self.cancellation.check_not_set()?;
-            return Ok(Some(StructArray::from(copy).into()));
+            return Ok(Some(copy));
         }
         self.cancellation.check_not_set().map(|()| None)
-    }
-}
-
-/// Returns an equal array that shares no buffer with `data`, and has only the values in use.
-fn copy_array(data: &ArrayData) -> Result<ArrayData, ArrowError> {
-    let mut copy = MutableArrayData::try_new(vec![data], false, data.len())?;
-    copy.try_extend(0, 0, data.len())?;
-    copy_shared_buffers(copy.freeze())
-}
-
-/// `MutableArrayData` shares the values of dictionaries and views with its source.
-fn copy_shared_buffers(data: ArrayData) -> Result<ArrayData, ArrowError> {
-    match data.data_type() {
-        DataType::Utf8View => Ok(StringViewArray::from(data).gc().into_data()),
-        DataType::BinaryView => Ok(BinaryViewArray::from(data).gc().into_data()),
-        DataType::Dictionary(..) => {
-            let array = garbage_collect_any_dictionary(make_array(data).as_any_dictionary())?;
-            let dictionary = array.as_any_dictionary();
-            let values = copy_array(&dictionary.values().to_data())?;
-            Ok(dictionary.with_values(make_array(values)).into_data())
-        }
-        _ if data.child_data().is_empty() => Ok(data),
-        _ => {
-            let children = data.child_data().iter().cloned().map(copy_shared_buffers);
-            let children = children.collect::<Result<_, _>>()?;
-            data.into_builder().child_data(children).build()
-        }
     }
 }

@@ -60,6 +60,8 @@ pub fn measure_array(array: &dyn Array, rows: Range<usize>) -> usize {
         DataType::BinaryView => measure_views(&array.as_binary_view().views()[rows]),
         DataType::List(_) => measure_list::<i32>(array, rows),
         DataType::LargeList(_) => measure_list::<i64>(array, rows),
+        DataType::ListView(_) => measure_list_view::<i32>(array, rows),
+        DataType::LargeListView(_) => measure_list_view::<i64>(array, rows),
         DataType::Map(..) => {
             measure_values(array.as_map().offsets(), Some(array.as_map().entries()), rows)
         }
@@ -97,6 +99,16 @@ fn measure_dictionary(dictionary: &dyn AnyDictionaryArray) -> usize {
 fn measure_list<O: OffsetSizeTrait>(array: &dyn Array, rows: Range<usize>) -> usize {
     let list = array.as_list::<O>();
     measure_values(list.offsets(), Some(list.values()), rows)
+}
+
+fn measure_list_view<O: OffsetSizeTrait>(array: &dyn Array, rows: Range<usize>) -> usize {
+    let list = array.as_list_view::<O>();
+    let measure_row = |row| {
+        let start = list.value_offset(row).as_usize();
+        let elements = start..start + list.value_size(row).as_usize();
+        2 * size_of::<O>() + measure_array(list.values(), elements)
+    };
+    rows.map(measure_row).sum()
 }
 
 /// Measures values that `offsets` delimits in `child`, or else in a byte buffer.

@@ -18,6 +18,7 @@
 
 mod assembler;
 mod backoff;
+mod batch_copy;
 mod batch_size;
 mod client;
 mod fetch;
@@ -26,6 +27,7 @@ mod statistics;
 mod table;
 
 pub use assembler::{ResultStream, StreamOptions};
+pub use batch_copy::copy_batch;
 pub use batch_size::{find_batch_end, measure_array, measure_rows};
 pub use client::{Client, ClientOptions, WriteData};
 pub use fetch::BlobFetcher;

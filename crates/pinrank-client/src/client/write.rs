@@ -30,6 +30,7 @@ use tower::ServiceExt;
 use super::Client;
 use super::failover::CallKind;
 use super::flight::{decode_result, encode_json, generate_request_id, read_result};
+use crate::batch_copy::compact_views;
 use crate::batch_size::{measure_rows, split_batch};
 
 const MESSAGE_BYTES: usize = 1 << 20;
@@ -235,7 +236,7 @@ impl MessageSource {
             .map(Ok)
             .chain(stream::once(async move { self.take_remainder() }).try_flatten())
             .and_then(move |batch| ready(check_columns(batch, &schema)))
-            .map_ok(|batch| stream::iter(split_batch(&batch, MESSAGE_BYTES)).map(Ok))
+            .map_ok(|batch| stream::iter(split_batch(&batch, MESSAGE_BYTES)).map(compact_views))
             .try_flatten()
             .and_then(move |batch| {
                 let parts =

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use arrow::array::{ArrayRef, Int64Array, RecordBatch};
+use arrow::array::{ArrayRef, Int64Array, ListViewArray, RecordBatch, StringViewArray};
+use arrow::datatypes::Field;
 use arrow_flight::flight_service_server::{FlightService, FlightServiceServer};
 use arrow_flight::utils::flight_data_to_batches;
 use arrow_flight::{self as flight, FlightData};
@@ -159,6 +160,22 @@ fn create_stream(batch_count: usize, error: Option<Error>) -> WriteData {
 
 fn create_lost_reply() -> Status {
     Status::unknown("connection reset")
+}
+
+#[tokio::test]
+async fn message_of_a_view_column_has_only_the_values_of_its_rows() {
+    const ROW_COUNT: usize = 8000;
+    let (_cluster, mock, table) = start_cluster().await;
+    // The mock refuses a message above 4 MiB.
+    let captions = std::iter::repeat_n("x".repeat(1000), ROW_COUNT);
+    let captions: ArrayRef = Arc::new(StringViewArray::from_iter_values(captions));
+    let field = Arc::new(Field::new_list_field(captions.data_type().clone(), true));
+    let (offsets, sizes) = ((0..ROW_COUNT as i32).collect(), vec![1; ROW_COUNT].into());
+    let lists = Arc::new(ListViewArray::new(field, offsets, sizes, captions.clone(), None));
+    for column in [captions, lists] {
+        table.upsert(RecordBatch::try_from_iter([("caption", column)]).unwrap()).await.unwrap();
+        assert_eq!(mock.take_calls().pop().unwrap().committed_row_count, Some(ROW_COUNT));
+    }
 }
 
 #[tokio::test]
