@@ -15,3 +15,6 @@ effect.
 `an_action_with_a_lost_reply_does_not_undo_a_later_action`.
 
 **Cost:** A tag or a retention change waits 2 s for a silent etcd member instead of being hedged.
+
+The finder's reproduction recognized the transaction of `set_retention` by its two mentions of the state key. The repeat
+has three, so a corrected copy accepts more. That copy fails without the fix, and passes with it.

@@ -4,6 +4,7 @@ import pytest
 import requests
 
 import pinrank
+from support.data import PHOTOS, create_table
 from support.flight import expect_error
 
 PAGE_ID_COUNT = 50_000
@@ -58,3 +59,12 @@ def test_pages_have_each_id_once_while_bars_change(cluster, stock_client, barred
 def test_invalid_page_token_is_refused(stock_client, table):
     with expect_error("INVALID_ARGUMENT", "page_token"):
         stock_client.call_action("list_takedowns", table=table.name, page_token="2")
+
+
+def test_next_page_does_not_come_from_a_recreated_table(client, stock_client, barred_table):
+    name = barred_table.name
+    page_token = stock_client.call_action("list_takedowns", table=name)["next_page_token"]
+    client.drop_table(name)
+    create_table(client, name, PHOTOS)
+    with expect_error("NOT_FOUND", "was dropped"):
+        stock_client.call_action("list_takedowns", table=name, page_token=page_token)

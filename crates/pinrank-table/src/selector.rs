@@ -20,7 +20,7 @@ impl<'a> TableSelector<'a> {
     }
 
     /// Refuses `actual_id`, the ID of the table that has the name, if another one is selected.
-    pub(crate) fn check_id(self, actual_id: TableId) -> Result<()> {
+    pub fn check_id(self, actual_id: TableId) -> Result<()> {
         match self.table_id {
             Some(table_id) if table_id != actual_id => {
                 Err(create_dropped_error(self.name, table_id))

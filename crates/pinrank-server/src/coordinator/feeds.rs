@@ -10,7 +10,7 @@ use pinrank_core::api::{
 };
 use pinrank_core::blocking::run_blocking;
 use pinrank_core::decoded_size::{check_row_size, count_json_bits};
-use pinrank_core::{Error, Result, TableSchema, convert_value};
+use pinrank_core::{Error, Result, TableId, TableSchema, convert_value};
 use pinrank_table::{Bar, SnapshotSelector, TableSelector};
 use serde_json::{Map, Value};
 
@@ -49,6 +49,10 @@ impl Coordinator {
     ) -> Result<TakedownList> {
         let tables = &self.context.tables;
         let pin = tables.pin_selected_table(table, SnapshotSelector::Latest).await?;
+        let table_id = pin.snapshot().id.table_id;
+        if let Some((expected_id, _)) = action.page_token.as_deref().and_then(parse_page_token) {
+            TableSelector::with_id(table.name, expected_id).check_id(table_id)?;
+        }
         let loaded = tables.load_bars(&pin.snapshot().bars).await?;
         run_blocking(move || {
             let bars = match action.ids {
@@ -60,7 +64,7 @@ impl Coordinator {
                     .collect(),
                 None => loaded.list_bars(),
             };
-            select_page(bars, action.page_token.as_deref())
+            select_page(table_id, bars, action.page_token.as_deref())
         })
         .await
     }
@@ -74,23 +78,27 @@ fn get_page_key<'a>(&(id, bar): &(i64, &'a Bar)) -> PageKey<'a> {
     (Reverse(bar.version), &bar.reason, id)
 }
 
-/// A page token is the key of the page's first ID.
-fn parse_page_token(token: &str) -> Option<PageKey<'_>> {
-    let (version, id, reason) = token.splitn(3, '/').collect_tuple()?;
-    Some((Reverse(version.parse().ok()?), reason, id.parse().ok()?))
+/// A page token is the table's ID and the key of the page's first ID.
+fn parse_page_token(token: &str) -> Option<(TableId, PageKey<'_>)> {
+    let (table_id, version, id, reason) = token.splitn(4, '/').collect_tuple()?;
+    Some((table_id.parse().ok()?, (Reverse(version.parse().ok()?), reason, id.parse().ok()?)))
 }
 
-fn select_page(mut bars: Vec<(i64, &Bar)>, page_token: Option<&str>) -> Result<TakedownList> {
+fn select_page(
+    table_id: TableId,
+    mut bars: Vec<(i64, &Bar)>,
+    page_token: Option<&str>,
+) -> Result<TakedownList> {
     let id_count = bars.len() as u64;
     if let Some(token) = page_token {
-        let first_key = parse_page_token(token).ok_or_else(|| {
+        let (_, first_key) = parse_page_token(token).ok_or_else(|| {
             Error::invalid_argument(format!("page_token '{token:.64}' is not a next_page_token"))
         })?;
         bars.retain(|bar| get_page_key(bar) >= first_key);
     }
     let next_page_token = (bars.len() > MAX_LISTED_IDS).then(|| {
         let (_, (id, bar), _) = bars.select_nth_unstable_by_key(MAX_LISTED_IDS, get_page_key);
-        format!("{}/{id}/{}", bar.version, bar.reason)
+        format!("{table_id}/{}/{id}/{}", bar.version, bar.reason)
     });
     bars.truncate(MAX_LISTED_IDS);
     bars.sort_unstable_by_key(get_page_key);

@@ -50,10 +50,11 @@ impl TableWriter {
             };
             match refusal.await {
                 Ok(None) => return result,
-                Ok(Some(record)) => return record.acknowledge_repeat(request.fingerprint),
+                Ok(Some(record)) => result = record.acknowledge_repeat(request.fingerprint),
                 Err(error) => result = Err(error),
             }
         }
+        let result = request.get_key().make_refusal_final(&self.context.tables, result).await;
         // No transaction can take a taken request ID.
         result.map_err(convert_unfenced_error).map_err(|error| {
             match may_commit_late && error.code != ErrorCode::AlreadyExists {

@@ -4,7 +4,7 @@
 //! write can arrive at any later time. So the refusal is stored as a fence before it is returned,
 //! and the transaction of every attempt compares its fences.
 
-use pinrank_catalog::{Compare, Transaction};
+use pinrank_catalog::{Compare, KeyValue, Transaction};
 use pinrank_core::{Error, ErrorCode, Result, TableId, TableSchema};
 use serde::{Deserialize, Serialize};
 
@@ -51,6 +51,14 @@ impl Refusal {
     /// Returns a refusal that does not depend on column types.
     pub fn new(code: ErrorCode) -> Self {
         Self { code, column_types: None }
+    }
+
+    fn decode(entry: &KeyValue) -> Result<Self> {
+        Ok(match Annotation::decode(entry)? {
+            Some((Annotation::Refusal(refusal), _)) => refusal,
+            // Format version 2 stored a request record, and only for this code.
+            _ => Self::new(ErrorCode::SnapshotExpired),
+        })
     }
 
     /// Returns the error of a later attempt.
@@ -126,12 +134,29 @@ impl Fence {
         tables: &Tables,
         code: ErrorCode,
     ) -> Result<Option<RequestRecord>> {
-        let refusal = Annotation::Refusal(Refusal { code, column_types: self.column_types });
-        let put = self.key.put_annotation(refusal, tables.clock().now_ms());
-        let transaction = Transaction::new([self.request_key.compare_absent()], [put])
-            .with_failure([self.request_key.get_record()]);
-        let result = tables.catalog().transact_idempotent(transaction).await?;
-        result.get_entry(0).map(RequestRecord::decode).transpose()
+        loop {
+            let (mut compares, mut column_types) =
+                (vec![self.request_key.compare_absent()], self.column_types);
+            if column_types.is_some() {
+                compares.push(match self.key.read_entry(tables.catalog()).await? {
+                    // Input that was refused in other types may pass these, so then none passes.
+                    Some(entry) => {
+                        let stored_types = Refusal::decode(&entry)?.column_types;
+                        column_types = column_types.filter(|&types| stored_types == Some(types));
+                        Compare::mod_revision(entry.key, entry.mod_revision)
+                    }
+                    None => self.key.compare_absent(),
+                });
+            }
+            let refusal = Annotation::Refusal(Refusal { code, column_types });
+            let put = self.key.put_annotation(refusal, tables.clock().now_ms());
+            let transaction =
+                Transaction::new(compares, [put]).with_failure([self.request_key.get_record()]);
+            let result = tables.catalog().transact_idempotent(transaction).await?;
+            if result.succeeded || result.get_entry(0).is_some() {
+                return result.get_entry(0).map(RequestRecord::decode).transpose();
+            }
+        }
     }
 }
 
@@ -164,11 +189,7 @@ impl FenceConditions {
                 *compare = fence.key.compare_absent();
                 continue;
             };
-            let refusal = match Annotation::decode(&entry)? {
-                Some((Annotation::Refusal(refusal), _)) => refusal,
-                // Format version 2 stored a request record, and only for this code.
-                _ => Refusal::new(ErrorCode::SnapshotExpired),
-            };
+            let refusal = Refusal::decode(&entry)?;
             if refusal.column_types.is_none() || refusal.column_types != fence.column_types {
                 return Err(refusal.create_error());
             }

@@ -95,9 +95,8 @@ impl TableWriter {
         let upload = tables.storage().begin_upload().await?;
         let pin = self.pin_written_table(&write).await.map_err(convert_unfenced_error)?;
         let (table_id, schema) = (pin.snapshot().id.table_id, pin.snapshot().schema.clone());
-        if let Some(record) =
-            RequestKey::new(table_id, &request_id).read_record(tables.catalog()).await?
-        {
+        let key = RequestKey::new(table_id, &request_id);
+        if let Some(record) = key.read_record(tables.catalog()).await? {
             drop(pin);
             let table = TableSelector::with_id(&write.table, table_id);
             let schema = read_covering_schema(tables, table, record.get_version())
@@ -110,7 +109,9 @@ impl TableWriter {
                 open_batches(schema),
             );
             let rows = reader.hash_remaining_rows().await?;
-            return record.acknowledge_repeat(complete_fingerprint(rows, operation, base_version));
+            let outcome =
+                record.acknowledge_repeat(complete_fingerprint(rows, operation, base_version));
+            return key.make_refusal_final(tables, outcome).await;
         }
         let bars = tables.load_bars(&pin.snapshot().bars).await?;
         drop(pin);
@@ -132,7 +133,8 @@ impl TableWriter {
                 let fingerprint = complete_fingerprint(rows, operation, base_version);
                 let fence = Fence::for_fingerprint(table_id, &request_id, fingerprint);
                 if let Some(record) = fence.store_refusal(tables, error.code).await? {
-                    return record.acknowledge_repeat(fingerprint);
+                    let outcome = record.acknowledge_repeat(fingerprint);
+                    return key.make_refusal_final(tables, outcome).await;
                 }
             }
             if error.code == ErrorCode::InvalidArgument

@@ -11,6 +11,7 @@ use pinrank_core::{CommitId, Error, ErrorCode, Result, TableId, TableSchema};
 use serde::{Deserialize, Serialize};
 
 use super::fence::Refusal;
+use crate::Tables;
 use crate::fingerprint::Fingerprint;
 
 const RECORD_FORMAT_VERSION: u8 = 2;
@@ -20,6 +21,8 @@ const KEY_PREFIX: &str = "requests/";
 const MAX_REQUEST_ID_BYTES: usize = 1024;
 /// The promised hour, plus a margin for the time between writing a record and acknowledging it.
 const RETENTION_MS: u64 = 65 * 60 * 1000;
+/// A younger record lasts for an hour without a renewal.
+const MIN_RENEWAL_AGE_MS: u64 = 60 * 1000;
 const EXPIRY_PAGE_LENGTH: usize = 2048;
 /// A record that lists absent and barred IDs has up to 1 MB.
 const RECORDS_PER_READ: usize = 16;
@@ -217,6 +220,35 @@ impl RequestKey {
     /// Returns the record of the write that was committed under this key, if any.
     pub async fn read_record(&self, catalog: &Catalog) -> Result<Option<RequestRecord>> {
         self.read_entry(catalog).await?.as_ref().map(RequestRecord::decode).transpose()
+    }
+
+    /// Returns `outcome`. If that is `ALREADY_EXISTS`, it first restarts the retention of the record,
+    /// which must refuse every attempt of this write for an hour.
+    pub async fn make_refusal_final(
+        &self,
+        tables: &Tables,
+        outcome: Result<Acknowledgment>,
+    ) -> Result<Acknowledgment> {
+        if !outcome.as_ref().is_err_and(|error| error.code == ErrorCode::AlreadyExists) {
+            return outcome;
+        }
+        while let Some(entry) = self.read_entry(tables.catalog()).await? {
+            let (record, now_ms) = (RequestRecord::decode(&entry)?, tables.clock().now_ms());
+            if now_ms < record.cluster_time_ms + MIN_RENEWAL_AGE_MS {
+                return outcome;
+            }
+            let record = RequestRecord { cluster_time_ms: now_ms, ..record };
+            let put =
+                Operation::put(&self.0, encode_versioned_value(RECORD_FORMAT_VERSION, &record));
+            let transaction =
+                Transaction::new([Compare::mod_revision(&self.0, entry.mod_revision)], [put]);
+            // The renewal is no attempt of the write, so its outcome is not the write's.
+            let renewal = tables.catalog().transact_idempotent(transaction).await;
+            if renewal.map_err(|error| Error::unavailable(error.message))?.succeeded {
+                return outcome;
+            }
+        }
+        Err(Error::unavailable("the request_id expired during the write; repeat the write"))
     }
 
     /// Reads the record and tests `preconditions` atomically: a commit closes the write's upload,

@@ -291,3 +291,32 @@ async fn an_update_to_equal_values_creates_no_version() {
     let version = node.commit(Write::SetLabel(select_ids([1]), 0)).await.version;
     assert_eq!(version, 1, "the update created a version");
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_refusal_of_a_used_request_id_lasts_for_an_hour() {
+    for write in [Write::Delete(select_ids([1])), Write::Upsert(create_rows([1], 1))] {
+        let (cluster, _) = Cluster::start_with_table(&create_rows(0..3, 0)).await;
+        let (node, _router) = cluster.add_coordinator(0).await;
+        node.try_commit(&Write::Delete(select_ids([0])), Some("used")).await.unwrap();
+        let refusal = Some(ErrorCode::AlreadyExists);
+        for (minute_count, expected_code) in [(59, refusal), (59, refusal), (75, None)] {
+            let duration = Duration::from_secs(60 * minute_count);
+            timeout(duration, node.writer.run_maintenance()).await.unwrap_err();
+            let error = node.try_commit(&write, Some("used")).await.err();
+            assert_eq!(error.map(|error| error.code), expected_code, "{write:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_refusal_in_another_column_type_does_not_replace_the_first() {
+    let (_cluster, node) = Cluster::start_with_table(&create_rows(0..3, 0)).await;
+    node.tables.set_retention(TABLE, Some(100), None).await.unwrap();
+    for (data_type, value) in [("Int8", 200), ("UInt8", -1), ("UInt8", 200), ("Int8", -1)] {
+        node.commit(Write::Restore(1)).await;
+        node.add_column("note", data_type, None).await.unwrap();
+        let write = Write::MergeColumn("note".into(), 1, Some(value));
+        let outcome = node.try_commit(&write, Some("refused")).await;
+        assert_eq!(outcome.unwrap_err().code, ErrorCode::InvalidArgument);
+    }
+}
