@@ -1,6 +1,8 @@
 """Writes and filters on a search node that is nearly full."""
 
+import re
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -9,6 +11,10 @@ import pinrank
 from support.cluster import Cluster, wait_until
 
 DIMENSION = 128
+
+
+class MemoryLimitError(Exception):
+    pass
 
 
 def generate_rows(first_id, row_count, seed=0):
@@ -85,3 +91,26 @@ def test_filters_on_many_columns_stay_within_the_budget(client):
     status = get_search_status(client)
     assert status["memory_bytes"] <= status["budget_bytes"] * 1.25
     wait_until(is_within_budget)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=MemoryLimitError, reason="a load holds a whole file and its decoded rows"
+)
+def test_load_of_a_full_segment_stays_within_the_memory_limit(tmp_path):
+    budget_mib = 64
+    with Cluster(tmp_path / "cluster", f"--search-memory={budget_mib}MiB", node_count=2) as cluster:
+        for index, roles in enumerate(["coordinator,fetch", "search"]):
+            cluster.kill_node(index)
+            cluster.nodes[index]["command"].append(f"--roles={roles}")
+            cluster.start_node(index)
+        rows = generate_rows(0, 180_000)
+        captions = [vector[:60].tobytes().hex() for vector in rows["embedding"]]
+        client = pinrank.connect(cluster.urls[0], cluster.token)
+        table = client.create_table(
+            "photos", rows | {"caption": captions}, vector_column="embedding"
+        )
+        assert find_best_id(table, rows["embedding"][7]) == 7
+        status = Path(f"/proc/{cluster.nodes[1]['pid']}/status").read_text()
+        peak_mib = int(re.search(r"VmHWM:\s*(\d+) kB", status)[1]) >> 10
+        if peak_mib > budget_mib * 1.25 + 250:
+            raise MemoryLimitError(f"the search node peaked at {peak_mib} MiB")

@@ -47,6 +47,25 @@ pub fn configure_allocator() {
     std::thread::spawn(purge_excess_memory);
 }
 
+/// Returns free memory to the system if `byte_count` more would exceed the limit. The periodic check
+/// comes too late for an allocation of hundreds of megabytes. It blocks.
+pub fn prepare_allocation(byte_count: u64) {
+    if let Some(&Retention::UpToLimit { limit_bytes }) = RETENTION.get()
+        && let Ok(mut system) = System::new()
+        && get_resident_bytes(&mut system) + byte_count > limit_bytes
+    {
+        purge_free_memory();
+    }
+}
+
+fn purge_free_memory() {
+    // SAFETY: Any thread may call these, repeatedly. Without the first, the second does nothing.
+    unsafe {
+        mi_thread_init();
+        mi_collect(true);
+    }
+}
+
 /// The resident sizes just after purges, which are the memory in use.
 #[derive(Default)]
 struct UsedBytes {
@@ -64,8 +83,6 @@ impl Retention {
 }
 
 fn purge_excess_memory() {
-    // SAFETY: Any thread may call this. Without it, `mi_collect` does nothing.
-    unsafe { mi_thread_init() };
     let Ok(mut system) = System::new() else { return };
     let (mut used, mut purge_time) = (UsedBytes::default(), Instant::now());
     loop {
@@ -74,8 +91,7 @@ fn purge_excess_memory() {
         used.last = resident_bytes.min(used.last);
         let retention = *RETENTION.get().unwrap_or(&Retention::Short { limit_bytes: u64::MAX });
         if retention.is_purge_due(resident_bytes, &used, purge_time.elapsed()) {
-            // SAFETY: Any thread may call this.
-            unsafe { mi_collect(true) };
+            purge_free_memory();
             (used.last, purge_time) = (get_resident_bytes(&mut system), Instant::now());
             used.peak = used.peak.max(used.last);
         }

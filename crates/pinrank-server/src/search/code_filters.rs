@@ -101,14 +101,12 @@ impl SearchService {
         columns: &[Arc<FilterColumn>],
         targets: &[ScanTarget],
     ) -> Result<Option<Vec<EncodedColumns>>> {
-        let (now, mut encodings, mut new_value_count) = (Instant::now(), Vec::new(), 0);
+        let (now, mut encodings) = (Instant::now(), Vec::new());
         let mut encoded = Vec::with_capacity(targets.len());
         for (offset, (segment, target)) in loaded.segments.iter().zip(targets).enumerate() {
             let patches = &loaded.patch_lists[offset];
             let request = CodeRequest { index: &target.index, patches, columns };
             encoded.push(segment.filter_codes.find_columns(request, now).unwrap_or_else(|| {
-                new_value_count +=
-                    segment.filter_codes.count_missing_columns(columns) * segment.row_count();
                 encodings.push(Box::pin(self.encode_columns(
                     loaded,
                     offset,
@@ -118,8 +116,14 @@ impl SearchService {
                 Vec::new()
             }));
         }
-        let _reservation = if new_value_count as u64 > MAX_INLINE_VALUE_COUNT {
-            let Some(reservation) = self.segments.reserve_codes(new_value_count).await else {
+        let count_new_values = || -> usize {
+            (loaded.segments.iter())
+                .map(|item| item.filter_codes.count_missing_columns(columns) * item.row_count())
+                .sum()
+        };
+        let is_large = !encodings.is_empty() && count_new_values() as u64 > MAX_INLINE_VALUE_COUNT;
+        let _reservation = if is_large {
+            let Some(reservation) = self.segments.reserve_codes(count_new_values).await else {
                 return Ok(None);
             };
             Some(reservation)

@@ -48,6 +48,8 @@ pub struct SearchConfig {
     pub prefers_first_group: bool,
     /// The budgets of the node as a coordinator.
     pub routing: RoutingConfig,
+    /// Called with the bytes that a large load or optimization is about to allocate. It may block.
+    pub prepare_allocation: fn(u64),
 }
 
 impl Default for SearchConfig {
@@ -62,6 +64,7 @@ impl Default for SearchConfig {
             optimizes_indexes: true,
             prefers_first_group: false,
             routing: RoutingConfig::default(),
+            prepare_allocation: |_| (),
         }
     }
 }

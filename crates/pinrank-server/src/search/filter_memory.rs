@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pinrank_core::blocking::run_blocking;
+use tokio::time::sleep;
 
 use super::capacity::FILTER_BYTES_PER_ROW;
 use super::loaded_segment::LoadedSegment;
@@ -16,6 +17,7 @@ const MAX_CODE_BYTES: usize = 8;
 const ENCODING_BUDGET_DIVISOR: usize = 8;
 /// The general evaluator's columns and results are evicted like codes that were unused this long.
 const EVALUATOR_IDLE_TIME: Duration = Duration::from_secs(5);
+const RESERVATION_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Memory for codes that are being created.
 pub(super) struct EncodingReservation<'a> {
@@ -30,23 +32,31 @@ impl Drop for EncodingReservation<'_> {
 }
 
 impl SegmentCache {
-    /// Returns `None` if the codes of `value_count` values may not fit beside the scan structures.
+    /// Waits until other encodings leave room for the codes of `count_values()` values, a number that
+    /// those encodings can lower. Returns `None` if they may not fit beside the scan structures.
     pub async fn reserve_codes(
         self: &Arc<Self>,
-        value_count: usize,
+        count_values: impl Fn() -> usize,
     ) -> Option<EncodingReservation<'_>> {
-        if self.count_bytes_above_budget() > 0 {
-            // A cancelled request must not interrupt a move.
-            let cache = self.clone();
-            tokio::spawn(async move { cache.free_excess_memory().await }).await.ok();
-        }
-        let (byte_count, mut state) = (value_count * MAX_CODE_BYTES, self.state.lock());
         let limit_bytes = self.budget_bytes + self.budget_bytes / ENCODING_BUDGET_DIVISOR;
-        if state.count_required_bytes() + state.encoding_bytes + byte_count > limit_bytes {
-            return None;
+        loop {
+            if self.count_bytes_above_budget() > 0 {
+                // A cancelled request must not interrupt a move.
+                let cache = self.clone();
+                tokio::spawn(async move { cache.free_excess_memory().await }).await.ok();
+            }
+            {
+                let byte_count = count_values() * MAX_CODE_BYTES;
+                let mut state = self.state.lock();
+                let free_bytes =
+                    limit_bytes.checked_sub(state.count_required_bytes() + byte_count)?;
+                if state.encoding_bytes <= free_bytes {
+                    state.encoding_bytes += byte_count;
+                    return Some(EncodingReservation { cache: self, byte_count });
+                }
+            }
+            sleep(RESERVATION_POLL_INTERVAL).await;
         }
-        state.encoding_bytes += byte_count;
-        Some(EncodingReservation { cache: self, byte_count })
     }
 
     /// Drops the least recently used filter data until the segments fit in the budget. Each segment

@@ -618,6 +618,26 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn compressible_segments_are_loaded_one_at_a_time() {
+        let (cache, schema) = create_cache();
+        let mut source = create_segment(&schema, 0);
+        source.segment.file.length = 1000;
+        let _permits = acquire_permits(&cache, &source, Urgency::NewRows).await;
+        assert!(acquire_permits(&cache, &source, Urgency::NewRows).now_or_never().is_none());
+    }
+
+    #[tokio::test]
+    async fn large_load_prepares_the_allocator_before_it_reads() {
+        static PREPARED_BYTES: Mutex<u64> = Mutex::new(0);
+        let prepare_allocation = |byte_count| *PREPARED_BYTES.lock() = byte_count;
+        let config = SearchConfig { prepare_allocation, ..SearchConfig::default() };
+        let loader = SegmentLoader::new(Storage::in_memory(Catalog::in_memory()), &config).unwrap();
+        let source = create_segment(&Arc::new(create_schema(Metric::Dot)), 0);
+        assert!(loader.load_segment(&source, &CancellationToken::new()).await.is_err());
+        assert!(*PREPARED_BYTES.lock() >= 2 * SEGMENT_BYTES);
+    }
+
+    #[tokio::test]
     async fn waiting_preload_takes_no_memory_and_ends_with_its_ownership() {
         let (cache, schema) = create_cache();
         let segments = [0, 1, 2].map(|index| create_segment(&schema, index));

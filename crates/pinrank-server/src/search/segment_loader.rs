@@ -24,6 +24,8 @@ use super::{SearchConfig, metrics};
 const LOAD_BUDGET_DIVISOR: usize = 20;
 /// An optimization keeps a segment's vectors in memory, so one runs for each this much of budget.
 const BUDGET_BYTES_PER_OPTIMIZER: usize = 1 << 30;
+/// The allocator's own checks keep up with smaller allocations.
+const MIN_PREPARED_BYTES: u64 = 48 << 20;
 
 /// Returns whether `segment` loads within a few milliseconds.
 pub(super) fn is_quick_to_load(segment: &SegmentRef) -> bool {
@@ -59,6 +61,9 @@ pub(super) struct SegmentLoader {
     bytes_per_permit: u64,
     /// `None` if indexes are not optimized.
     optimizer_permits: Option<Arc<Semaphore>>,
+    /// Whether the budget is too small for a large optimization beside a background load.
+    has_single_optimizer: bool,
+    prepare_allocation: fn(u64),
 }
 
 impl SegmentLoader {
@@ -81,6 +86,8 @@ impl SegmentLoader {
             background_permits: Arc::new(Semaphore::new(permit_count)),
             permit_count: permit_count as u64,
             bytes_per_permit: bytes_per_permit.max(1) as u64,
+            has_single_optimizer: optimizer_count == 1,
+            prepare_allocation: config.prepare_allocation,
             optimizer_permits: config
                 .optimizes_indexes
                 .then(|| Semaphore::new(optimizer_count).into()),
@@ -112,6 +119,12 @@ impl SegmentLoader {
             Some(loaded) => loaded,
             None => {
                 let segment = source.segment;
+                // The decoder's buffers grow by doubling.
+                prepare_memory(
+                    self.prepare_allocation,
+                    segment.file.length + 2 * segment.memory_bytes,
+                )
+                .await;
                 let bytes = match promotion.is_cancelled() {
                     true => self.storage.read_file(&segment.file).await?,
                     false => self.storage.read_file_in_background(&segment.file).await?,
@@ -144,9 +157,8 @@ impl SegmentLoader {
         if is_quick_to_load(segment) {
             return [None, None];
         }
-        let byte_count = segment.file.length.max(segment.memory_bytes);
-        let count = byte_count.div_ceil(self.bytes_per_permit).min(self.permit_count);
-        let acquire = |permits: &Arc<Semaphore>| permits.clone().acquire_many_owned(count as u32);
+        let count = self.count_permits(segment.file.length.max(segment.memory_bytes));
+        let acquire = |permits: &Arc<Semaphore>| permits.clone().acquire_many_owned(count);
         let acquire_background = async {
             let memory_permits = acquire(&self.background_permits).await.ok();
             [memory_permits, Some(self.background_budget.acquire_permit().await)]
@@ -157,16 +169,25 @@ impl SegmentLoader {
         }
     }
 
+    fn count_permits(&self, byte_count: u64) -> u32 {
+        byte_count.div_ceil(self.bytes_per_permit).min(self.permit_count) as u32
+    }
+
     /// Optimizes the index of `segment` in the background, if it is flat or its queries have changed.
     pub fn schedule_optimization(&self, segment: &Arc<LoadedSegment>) {
         let Some(permits) = self.optimizer_permits.clone() else { return };
         if !segment.get_index().needs_optimization() || segment.is_optimizing.send_replace(true) {
             return;
         }
+        let (byte_count, prepare_allocation) = (segment.row_bytes as u64, self.prepare_allocation);
+        let permit_count = u32::from(self.has_single_optimizer) * self.count_permits(byte_count);
+        let memory_permits = self.background_permits.clone().acquire_many_owned(permit_count);
         // A weak reference lets the cache evict the segment meanwhile.
         let (segment, budget) = (Arc::downgrade(segment), self.background_budget.clone());
         tokio::spawn(async move {
-            let _permits = (permits.acquire().await, budget.acquire_permit().await);
+            let _permits =
+                (permits.acquire().await, memory_permits.await, budget.acquire_permit().await);
+            prepare_memory(prepare_allocation, byte_count).await;
             let Some(segment) = segment.upgrade() else { return };
             let optimized = segment.clone();
             if let Err(error) = run_at_low_priority(move || optimized.optimize_index()).await {
@@ -190,6 +211,13 @@ impl SegmentLoader {
             usages.insert(table_id, Arc::downgrade(&usage));
             usage
         })
+    }
+}
+
+/// Calls [`SearchConfig::prepare_allocation`] if `byte_count` is large.
+async fn prepare_memory(prepare_allocation: fn(u64), byte_count: u64) {
+    if byte_count >= MIN_PREPARED_BYTES {
+        tokio::task::spawn_blocking(move || prepare_allocation(byte_count)).await.ok();
     }
 }
 

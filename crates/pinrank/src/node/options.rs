@@ -200,6 +200,7 @@ impl NodeOptions {
             memory_budget_bytes: self
                 .search_memory
                 .map_or(defaults.memory_budget_bytes, |size| size.as_u64() as usize),
+            prepare_allocation: crate::allocator::prepare_allocation,
             prefers_first_group: self.prefer_first_search_group,
             interactive_queue_budget: self
                 .search_queue_ms
