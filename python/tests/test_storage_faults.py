@@ -11,7 +11,7 @@ import pytest
 
 import pinrank
 from support.cluster import BINARY_PATH, Cluster, find_files, wait_until
-from support.data import create_table, generate_photos
+from support.data import create_table, generate_photos, replace_column
 from support.s3 import S3
 
 PHOTOS = generate_photos(20, blob_bytes=20_000)
@@ -135,6 +135,24 @@ def test_bucket_outage_is_reported_until_it_ends(tmp_path, s3):
         s3.throttle_end_time = 0
         wait_until(lambda: not list_causes(client))
         assert read_image(table) == IMAGE
+
+
+@needs_minio
+def test_outage_of_a_referenced_bucket_is_named_by_reads_and_the_status(tmp_path, s3):
+    s3.call("PUT", "/archive/photos/0.jpg", IMAGE)
+    rows = replace_column(PHOTOS.slice(0, 1), "image", ["s3://archive/photos/0.jpg"])
+    option = "--reference-prefix=s3://archive/photos"
+    with Cluster(tmp_path / "cluster", option, node_count=1) as cluster:
+        client = cluster.connect_client()
+        table = client.create_table(
+            "photos", rows, vector_column="embedding", reference_columns=["image"]
+        )
+        s3.throttle_end_time = float("inf")
+        with pytest.raises(pinrank.UnavailableError, match="S3"):
+            read_image(table)
+        wait_until(lambda: list_causes(client) == {"store_unavailable"})
+        s3.throttle_end_time = 0
+        wait_until(lambda: not list_causes(client))
 
 
 @needs_minio

@@ -64,20 +64,30 @@ pub(crate) async fn check_local_health(context: &Context) -> LocalHealth {
 /// Probes the disk and the store, and reports damage in the store to the controller. Never returns.
 pub(crate) async fn run_probes(context: Arc<Context>) {
     let (context, health) = (&context, &context.health);
-    let watch_store = async {
+    let maintain_store = async {
         let Some(store) = &context.store else { return };
-        let probe = || async { verify_shared_store(context).await.and(store.probe_access().await) };
         tokio::join!(
-            repeat_probe(context, STORE_PROBE_INTERVAL, &health.store_error, probe),
             controller::send_damage_reports(context, store),
-            store.advance_generations(&context.catalog),
+            store.advance_generations(&context.catalog)
         );
     };
-    let probe = || probe_disk(context.clone());
     tokio::join!(
-        repeat_probe(context, DISK_PROBE_INTERVAL, &health.disk_error, probe),
-        watch_store
+        repeat_probe(context, DISK_PROBE_INTERVAL, &health.disk_error, || probe_disk(
+            context.clone()
+        )),
+        repeat_probe(context, STORE_PROBE_INTERVAL, &health.store_error, || probe_stores(context)),
+        maintain_store,
     );
+}
+
+async fn probe_stores(context: &Context) -> Result<()> {
+    if let Some(store) = &context.store {
+        let outcome = verify_shared_store(context).await.and(store.probe_access().await);
+        outcome.map_err(|error| {
+            error.with_context(format_args!("--store {}", context.config.store))
+        })?;
+    }
+    context.references.probe_buckets().await
 }
 
 /// Fails if this node's store is a copy of the other nodes'. Nodes that start together cannot find

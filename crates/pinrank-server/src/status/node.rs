@@ -203,7 +203,7 @@ impl NodeMonitor {
             health.store_error.map(|error| {
                 Problem::failing(
                     "store_unavailable",
-                    format!("it cannot use the store: {}", error.message),
+                    format!("it cannot use a store: {}", error.message),
                 )
             }),
         ];

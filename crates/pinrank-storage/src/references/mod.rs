@@ -5,6 +5,7 @@
 
 mod cache;
 mod etag;
+mod outage;
 mod root;
 
 use std::path::Path;
@@ -19,6 +20,7 @@ use pinrank_rpc::Router;
 use serde::{Deserialize, Serialize};
 
 use self::cache::ObjectCache;
+use self::outage::SuspectPrefixes;
 pub use self::root::ObjectRoot;
 use self::root::ObjectVersion;
 use crate::context::{Context, MAX_INLINE_CHECKSUM_BYTES};
@@ -48,6 +50,7 @@ pub(crate) struct References {
     /// The cluster's own objects, which a root may include.
     store_uris: StoreUris,
     cache: Option<Arc<ObjectCache>>,
+    suspect_prefixes: SuspectPrefixes,
 }
 
 impl StorageConfig {
@@ -80,9 +83,14 @@ impl References {
         run_blocking(move || {
             let roots = open_roots(&config)?;
             let cache = ObjectCache::open(&config, is_worker && !roots.is_empty())?.map(Arc::new);
-            Ok(Self { roots, store_uris: StoreUris::new(&config.store), cache })
+            Ok(Self { roots, store_uris: StoreUris::new(&config.store), cache, ..Self::default() })
         })
         .await
+    }
+
+    /// Fails if reads have found a bucket unavailable, and it still is.
+    pub async fn probe_buckets(&self) -> Result<()> {
+        self.suspect_prefixes.probe_buckets(&self.roots).await
     }
 
     pub fn get_cache(&self) -> Option<Weak<dyn FileCache>> {
@@ -209,7 +217,13 @@ async fn read_source(context: &Context, handle: BlobHandle) -> Result<Bytes> {
     // The operator may have withdrawn the prefix since the commit.
     let (root, path) = context.references.find_root(&uri)?;
     metrics::OBJECT_READS.inc();
-    let bytes = root.read_object(path, Some(&version)).await.map_err(|error| match error.code {
+    let References { roots, suspect_prefixes, .. } = &context.references;
+    let read = suspect_prefixes.observe_read(
+        roots,
+        &uri,
+        Box::pin(root.read_object(path, Some(&version))),
+    );
+    let bytes = read.await.map_err(|error| match error.code {
         ErrorCode::NotFound | ErrorCode::Conflict | ErrorCode::InvalidArgument => {
             Error::data_corrupted(format!(
                 "referenced object '{uri}' has changed or vanished since its commit: {}",

@@ -147,6 +147,20 @@ async fn outdated_copy_of_the_store_is_refused_until_the_operator_accepts_it() {
     node.start_process().await.unwrap();
 }
 
+/// A known failure: a write is acknowledged before its generation is recorded.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the copy was accepted")]
+async fn copy_from_just_before_the_last_write_is_refused() {
+    let (mut cluster, path) = start_store_cluster().await;
+    let copy = copy_store(&path);
+    // A file in place of the directory makes sure that the node dies before its next generation.
+    std::fs::write(path.join("pinrank-generations"), "").unwrap();
+    cluster.commit_files([10]).await;
+    cluster.coordinator.kill_process().await;
+    cluster.coordinator.config.store = copy;
+    assert!(cluster.coordinator.start_process().await.is_err(), "the copy was accepted");
+}
+
 /// A cache on a hung disk: its removals return only once the sender is dropped.
 struct HungCache(Mutex<mpsc::Receiver<()>>);
 
