@@ -137,6 +137,14 @@ async fn export_of_format_1_is_imported() {
 }
 
 #[tokio::test]
+async fn export_of_format_1_with_lance_descriptors_is_imported() {
+    let shell = Shell::start().await;
+    shell.write_file("backup.parquet", include_bytes!("../fixtures/export-1-lance.parquet"));
+    shell.run_command("import photos backup.parquet");
+    assert_eq!(shell.read_result("get photos 1")["image"], json!({"position": 0, "size": 3}));
+}
+
+#[tokio::test]
 async fn exports_of_formats_2_and_3_are_imported_with_their_takedowns() {
     let shell = Shell::start().await;
     shell.write_file("second.parquet", include_bytes!("../fixtures/export-2.parquet"));
