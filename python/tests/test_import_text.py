@@ -5,11 +5,12 @@ import datetime
 import json
 import subprocess
 from decimal import Decimal
+from pathlib import Path
 
 import pyarrow as pa
 import pytest
 
-from support.cluster import BINARY_PATH
+from support.cluster import BINARY_PATH, pause_processes, wait_until
 from support.commands import Importer, create_rows
 
 UTC = datetime.timezone.utc
@@ -285,3 +286,25 @@ def test_quotes_and_three_decimals_are_read_as_pandas_writes_them(importer):
         importer.import_rows().to_pylist()
         == create_rows([1], caption=["pier"], fee=[5.0]).to_pylist()
     )
+
+
+def test_feed_that_is_truncated_during_a_merge_is_an_error(importer):
+    rows = create_rows([0], rights=["cleared"])
+    table = importer.client.create_table(importer.table_name, rows, vector_column="embedding")
+    importer.write_text(
+        "feed.csv", "id,rights\n" + "".join(map("{},revoked\n".format, range(2_000_000)))
+    )
+    command, path = [BINARY_PATH, "merge", table.name], importer.directory / "feed.csv"
+    with subprocess.Popen(
+        [*command, path], env=importer.environment, stderr=subprocess.PIPE
+    ) as process:
+
+        def truncate_if_mapped():
+            with pause_processes([process.pid]):
+                is_mapped = str(path) in Path(f"/proc/{process.pid}/maps").read_text()
+                return is_mapped and path.write_text("id,rights\n")
+
+        wait_until(truncate_if_mapped)
+        assert b"the file changed" in process.communicate()[1]
+    assert process.returncode == 1
+    assert table.count_rows(where="rights = 'cleared'") == 1

@@ -1,5 +1,7 @@
 """Reference columns, on MinIO and on a directory."""
 
+import base64
+import hashlib
 import json
 import os
 import re
@@ -194,6 +196,44 @@ def test_damaged_download_is_never_returned_or_cached(archive, bucket, part_leng
     assert damaged_offsets[path] == []
 
 
+CHECK_BYTES = b"123456789"
+CHECKSUMS = {
+    "crc32": "cbf43926",
+    "crc32c": "e3069283",
+    "crc64nvme": "ae8b14860a799888",
+    "sha1": hashlib.sha1(CHECK_BYTES).hexdigest(),
+    "sha256": hashlib.sha256(CHECK_BYTES).hexdigest(),
+}
+WITHOUT_HASH = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="the bucket has no hash of the object"
+)
+
+
+@pytest.mark.parametrize("algorithm", [*CHECKSUMS, pytest.param(None, marks=WITHOUT_HASH)])
+def test_repeated_damage_of_an_encrypted_object_is_detected(archive, algorithm):
+    path, headers = f"/encrypted/{archive.name}", {}
+    if algorithm:
+        checksum = base64.b64encode(bytes.fromhex(CHECKSUMS[algorithm]))
+        headers[f"x-amz-checksum-{algorithm}"] = checksum.decode()
+    archive.s3.call("PUT", path, CHECK_BYTES, extra_headers=headers)
+    table = archive.create_table([f"s3:/{path}"])
+    stock_client = StockClient(archive.cluster.urls[0], archive.cluster.token)
+    archive.s3.damaged_offsets[path] = [0] * 1000
+    with pytest.raises(flight.FlightError, match="did not match"):
+        stock_client.read_rows(table=archive.name, ids=[0], columns=["image"])
+    archive.s3.damaged_offsets[path] = [0, 0]
+    assert read_images(table) == [CHECK_BYTES]
+
+
+def test_object_with_a_non_ascii_header_is_read(archive):
+    path, headers = (
+        f"/archive/photos/{archive.name}",
+        {"content-disposition": 'inline; filename="Köln.jpg"'},
+    )
+    archive.s3.call("PUT", path, b"image", extra_headers=headers)
+    assert read_images(archive.create_table([f"s3:/{path}"])) == [b"image"]
+
+
 def test_versioned_bucket_gives_the_committed_version(archive):
     uris, images = zip(*[archive.put_object("versioned", key) for key in "01"], strict=True)
     table = archive.create_table(uris)
@@ -222,6 +262,7 @@ def test_record_without_a_version_id_reads_the_null_version(archive):
     assert read_images(table) == [image]
 
 
+@pytest.mark.parametrize("archive_cluster", ["none"], indirect=True)
 def test_outage_of_the_null_version_is_not_reported_as_a_change(archive, monkeypatch):
     set_versioning(archive.s3, "Suspended")
     uri, image = archive.put_object("versioned", "0")

@@ -142,7 +142,7 @@ class S3:
         body = f"<CompleteMultipartUpload>{elements}</CompleteMultipartUpload>"
         self.call("POST", path, body.encode(), query)
 
-    def call(self, method, path, body=b"", query=""):
+    def call(self, method, path, body=b"", query="", extra_headers=None):
         """Send a signed request past the proxy, and return the reply's body."""
         timestamp, target = time.strftime("%Y%m%dT%H%M%SZ", time.gmtime()), quote(path)
         body_hash = hashlib.sha256(body).hexdigest()
@@ -151,6 +151,7 @@ class S3:
             "x-amz-content-sha256": body_hash,
             "x-amz-date": timestamp,
         }
+        headers = dict(sorted((headers | (extra_headers or {})).items()))
         names, lines = ";".join(headers), [f"{name}:{value}" for name, value in headers.items()]
         request = "\n".join([method, target, query, *lines, "", names, body_hash])
         scope = f"{timestamp[:8]}/{REGION}/s3/aws4_request"
@@ -162,6 +163,7 @@ class S3:
             f"AWS4-HMAC-SHA256 Credential={ACCESS_KEY}/{scope}, SignedHeaders={names}, "
             f"Signature={signature.hex()}"
         )
+        headers = {name: value.encode() for name, value in headers.items()}
         response, body = send_request(self.port, method, f"{target}?{query}", headers, body)
         assert response.status < 300, body
         return body

@@ -1,10 +1,15 @@
-//! Verifies the downloaded bytes of an S3 object against its ETag. See journal/references.md.
+//! Verifies the downloaded bytes of an S3 object against its ETag or checksum.
+//! See journal/references.md.
 
 use std::ops::RangeInclusive;
 
+use aws_lc_rs::digest::{SHA1_FOR_LEGACY_USE_ONLY, SHA256, digest};
+use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
+use crc_fast::CrcAlgorithm::{Crc32Iscsi, Crc32IsoHdlc, Crc64Nvme};
 use futures::{StreamExt, TryStreamExt, stream};
 use md5::{Digest, Md5};
+use object_store::HeaderMap;
 use object_store::ObjectMeta;
 use object_store::client::HttpResponse;
 use object_store::path::Path;
@@ -47,8 +52,27 @@ impl Md5Etag {
     }
 }
 
+/// Compares `bytes` with the ETag of `object` or, if that is no MD5, with its checksum.
+pub(super) async fn verify_download(
+    client: &SignedClient,
+    object: &ObjectMeta,
+    bytes: &Bytes,
+) -> Result<Verification> {
+    let verification = verify_etag(client, object, bytes).await?;
+    let Verification::Inconclusive = verification else { return Ok(verification) };
+    let Some(reply) = request_headers(client, object, None).await? else { return Ok(verification) };
+    let (is_large, bytes) = (bytes.len() > MAX_INLINE_MD5_BYTES, bytes.clone());
+    let is_match =
+        run_computation(is_large, move || Ok(compare_checksum(reply.headers(), &bytes))).await?;
+    Ok(match is_match {
+        Some(true) => Verification::Match,
+        Some(false) => Verification::Mismatch,
+        None => Verification::Inconclusive,
+    })
+}
+
 /// Compares `bytes` with the ETag of `object`. An intact single-part object costs no request.
-pub(super) async fn verify_etag(
+async fn verify_etag(
     client: &SignedClient,
     object: &ObjectMeta,
     bytes: &Bytes,
@@ -81,6 +105,26 @@ pub(super) async fn verify_etag(
     Ok(match request_headers(client, object, None).await? {
         Some(reply) if has_md5_etag(&reply) => Verification::Mismatch,
         _ => Verification::Inconclusive,
+    })
+}
+
+/// Returns whether `bytes` match the checksum in `headers`, or `None` if none covers the whole object.
+fn compare_checksum(headers: &HeaderMap, bytes: &[u8]) -> Option<bool> {
+    if headers.get("x-amz-checksum-type").is_some_and(|value| value == "COMPOSITE") {
+        return None;
+    }
+    let compute_crc = |algorithm| crc_fast::checksum(algorithm, bytes).to_be_bytes();
+    headers.iter().find_map(|(name, value)| {
+        // A checksum of the parts' checksums may also be marked by a suffix, which is not base64.
+        let expected = BASE64_STANDARD.decode(value).ok()?;
+        Some(match name.as_str().strip_prefix("x-amz-checksum-")? {
+            "crc32" => expected == compute_crc(Crc32IsoHdlc)[4..],
+            "crc32c" => expected == compute_crc(Crc32Iscsi)[4..],
+            "crc64nvme" => expected == compute_crc(Crc64Nvme),
+            "sha1" => expected == digest(&SHA1_FOR_LEGACY_USE_ONLY, bytes).as_ref(),
+            "sha256" => expected == digest(&SHA256, bytes).as_ref(),
+            _ => return None,
+        })
     })
 }
 
@@ -129,7 +173,8 @@ pub(super) async fn send_head_request(
     let part_number = part_number.map(|number| number.to_string());
     let query = [("versionId", version_id), ("partNumber", part_number.as_deref())];
     let query = Vec::from_iter(query.into_iter().filter_map(|(name, value)| Some((name, value?))));
-    let reply = client.send_request(Method::HEAD, key, &query).await?;
+    let headers = [("x-amz-checksum-mode", "ENABLED")];
+    let reply = client.send_request_with_headers(Method::HEAD, key, &query, &headers).await?;
     let status = reply.status();
     if status == 429 || (status.is_server_error() && status != 501) {
         return Err(Error::unavailable(format!("HeadObject returned {status}")));

@@ -15,7 +15,7 @@ use pinrank_core::blocking::run_blocking;
 use pinrank_core::{Error, MAX_BLOB_BYTES, Result};
 use serde::{Deserialize, Serialize};
 
-use super::etag::{Verification, send_head_request, verify_etag};
+use super::etag::{Verification, send_head_request, verify_download};
 use crate::store::{SignedClient, convert_error};
 use crate::{StorageConfig, StoreLocation};
 
@@ -132,7 +132,7 @@ impl ObjectRoot {
     }
 }
 
-/// Returns bytes that match the object's ETag or, if that is no hash of them, another download.
+/// Returns bytes that match the object's ETag or checksum or, without either, another download.
 async fn download_object(
     client: &SignedClient,
     prefix: &str,
@@ -151,10 +151,10 @@ async fn download_object(
                 version.size
             )));
         }
-        match verify_etag(client, &metadata, &bytes).await? {
+        match verify_download(client, &metadata, &bytes).await? {
             Verification::Match => return Ok(bytes),
             Verification::Mismatch => {
-                tracing::warn!(key = %metadata.location, "a download does not match its ETag");
+                tracing::warn!(key = %metadata.location, "a download does not match its ETag or checksum");
             }
             Verification::Inconclusive => {
                 let (hash, bytes) = run_blocking(move || Ok((blake3::hash(&bytes), bytes))).await?;
@@ -166,7 +166,7 @@ async fn download_object(
         }
     }
     Err(Error::data_corrupted(format!(
-        "{MAX_DOWNLOAD_COUNT} downloads did not match its ETag or, if that is no MD5, each other"
+        "{MAX_DOWNLOAD_COUNT} downloads did not match its ETag, its checksum or, without either, each other"
     )))
 }
 

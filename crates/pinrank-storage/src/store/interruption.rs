@@ -48,6 +48,15 @@ impl HttpService for ObservingService {
         if let Some(flag) = flag {
             flag.0.fetch_or(is_interrupted, Ordering::SeqCst);
         }
-        outcome
+        outcome.map(remove_non_ascii_headers)
     }
+}
+
+/// `object_store` refuses a whole reply for such a value, as in a `Content-Disposition` file name.
+fn remove_non_ascii_headers(mut response: HttpResponse) -> HttpResponse {
+    let headers = response.headers().iter().filter(|(_, value)| value.to_str().is_err());
+    for name in Vec::from_iter(headers.map(|(name, _)| name.clone())) {
+        response.headers_mut().remove(name);
+    }
+    response
 }

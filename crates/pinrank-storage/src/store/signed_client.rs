@@ -7,7 +7,7 @@ use object_store::client::{
     HttpClient, HttpConnector, HttpRequest, HttpRequestBody, HttpResponse, ReqwestConnector,
 };
 use object_store::path::Path;
-use object_store::signer::{Method, SignedUrlOptions, Signer};
+use object_store::signer::{HeaderName, HeaderValue, Method, SignedUrlOptions, Signer};
 use object_store::{ClientConfigKey, ClientOptions};
 use pinrank_core::{Error, Result};
 
@@ -51,9 +51,25 @@ impl SignedClient {
         path: &Path,
         query: &[(&str, &str)],
     ) -> Result<HttpResponse> {
-        let options = SignedUrlOptions::new().with_query(query.iter().copied());
-        let url = self.bucket.signed_url_opts(method.clone(), path, SIGNATURE_LIFETIME, &options);
+        self.send_request_with_headers(method, path, query, &[]).await
+    }
+
+    /// The names of `headers` must be in lower case.
+    pub async fn send_request_with_headers(
+        &self,
+        method: Method,
+        path: &Path,
+        query: &[(&str, &str)],
+        headers: &[(&'static str, &'static str)],
+    ) -> Result<HttpResponse> {
+        let mut options = SignedUrlOptions::new().with_query(query.iter().copied());
         let mut request = HttpRequest::new(HttpRequestBody::empty());
+        for &(name, value) in headers {
+            let (name, value) = (HeaderName::from_static(name), HeaderValue::from_static(value));
+            request.headers_mut().insert(&name, value.clone());
+            options = options.with_signed_header(name, value);
+        }
+        let url = self.bucket.signed_url_opts(method.clone(), path, SIGNATURE_LIFETIME, &options);
         *request.uri_mut() =
             url.await.map_err(convert_error)?.as_str().parse().map_err(Error::internal)?;
         *request.method_mut() = method;

@@ -7,6 +7,7 @@ mod ipc;
 mod json;
 mod json_types;
 mod listing;
+mod mapping;
 mod npy;
 mod order;
 mod parquet;
@@ -26,12 +27,9 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
-use arrow::buffer::Buffer;
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, FieldRef, Fields, Int64Type};
-use bytes::Bytes;
 use itertools::Itertools;
-use memmap2::Mmap;
 use pinrank_core::api::TakedownInfo;
 use rayon::prelude::*;
 
@@ -39,6 +37,7 @@ pub use self::ambiguity::TextOptions;
 pub use self::inference::ValueStatistics;
 use self::listing::{ListedFile, list_input_files};
 pub use self::listing::{PartitionColumn, PartitionSource};
+use self::mapping::map_file;
 pub use self::order::{check_numeric_order, check_shard_numbers, split_numbers};
 pub use self::range_index::RangeIndex;
 use self::table_formats::check_no_descriptors;
@@ -504,12 +503,6 @@ fn detect_format(ListedFile { path, listed_path, .. }: &ListedFile) -> Result<Fo
 fn compute_fingerprint(metadata: &std::fs::Metadata, format: Format) -> String {
     let first_id = if let Format::Npy { first_id, .. } = format { first_id } else { 0 };
     format!("{}/{}.{:09}/{first_id}", metadata.len(), metadata.mtime(), metadata.mtime_nsec())
-}
-
-fn map_file(file: &File) -> Result<Buffer> {
-    // SAFETY: the mapping is read-only, and input files must not be modified during an import.
-    let mapping = unsafe { Mmap::map(file)? };
-    Ok(Bytes::from_owner(mapping).into())
 }
 
 /// Fails if `boundary`, the end of one file and the start of another, follows the data that the
