@@ -22,7 +22,13 @@ pub(crate) struct Frame {
     pub payload: Bytes,
 }
 
-impl Frame {
+/// The start of a [`Frame`], which tells its size before it is allocated.
+pub(crate) struct FrameHeader {
+    call_id: u64,
+    lengths: [usize; 2],
+}
+
+impl FrameHeader {
     pub async fn read(reader: &mut (impl AsyncRead + Unpin), max_bytes: usize) -> io::Result<Self> {
         let mut header = [0; HEADER_BYTES];
         reader.read_exact(&mut header).await?;
@@ -30,8 +36,23 @@ impl Frame {
         let call_id = header.get_u64_le();
         let lengths = [header.get_u32_le() as usize, header.get_u32_le() as usize];
         check_frame_length(lengths[0] + lengths[1], max_bytes).map_err(io::Error::other)?;
+        Ok(Self { call_id, lengths })
+    }
+
+    pub fn count_bytes(&self) -> usize {
+        self.lengths.iter().sum()
+    }
+
+    pub async fn read_frame(self, reader: &mut (impl AsyncRead + Unpin)) -> io::Result<Frame> {
+        let Self { call_id, lengths } = self;
         let message = read_bytes(reader, lengths[0]).await?;
-        Ok(Self { call_id, message, payload: read_bytes(reader, lengths[1]).await? })
+        Ok(Frame { call_id, message, payload: read_bytes(reader, lengths[1]).await? })
+    }
+}
+
+impl Frame {
+    pub async fn read(reader: &mut (impl AsyncRead + Unpin), max_bytes: usize) -> io::Result<Self> {
+        FrameHeader::read(reader, max_bytes).await?.read_frame(reader).await
     }
 
     pub async fn write(self, writer: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {

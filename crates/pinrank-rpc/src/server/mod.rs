@@ -18,7 +18,7 @@ use pinrank_core::api::MAX_REQUEST_BYTES;
 use pinrank_core::{Error, Result};
 use tokio::io::{AsyncRead, BufReader};
 use tokio::net::TcpListener;
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
@@ -27,7 +27,9 @@ pub use self::acceptor::Acceptor;
 pub(crate) use self::router::{Ping, ReplyChannel};
 pub use self::router::{ReplySender, Router};
 use crate::codec::{decode_call_header, encode_error};
-use crate::frame::{Frame, IO_BUFFER_BYTES, MAX_FRAME_BYTES, check_frame_length, write_frames};
+use crate::frame::{
+    Frame, FrameHeader, IO_BUFFER_BYTES, MAX_FRAME_BYTES, check_frame_length, write_frames,
+};
 use crate::handshake::{Hello, answer_hello, is_native_stream};
 use crate::trace::RequestTrace;
 use crate::{Authenticator, Role, ServerTls, Stream};
@@ -38,6 +40,14 @@ const REPLY_QUEUE_LENGTH: usize = 64;
 const MAX_CLIENT_CALL_COUNT: usize = 16_384;
 /// A client's frame holds one request, whose vector components take five bytes instead of four.
 const MAX_CLIENT_FRAME_BYTES: usize = MAX_REQUEST_BYTES / 4 * 5 + (4 << 20);
+const MAX_SMALL_FRAME_BYTES: usize = 1 << 20;
+/// Longer than a client waits for its call by default.
+const LARGE_FRAME_TIMEOUT: Duration = Duration::from_secs(65);
+
+/// Bounds the larger frames of all clients, until they are decoded and their handlers count them.
+static LARGE_FRAME_BYTES: Semaphore = Semaphore::const_new(8 * MAX_REQUEST_BYTES);
+
+type FramePermit = Option<SemaphorePermit<'static>>;
 
 /// Serves a [`Router`] on one port.
 pub struct RpcServer {
@@ -109,12 +119,11 @@ impl RpcServer {
         replies: mpsc::Sender<Frame>,
     ) -> io::Result<()> {
         let is_node = self.authenticator.authorize(&token, Role::Node).is_ok();
-        let max_frame_bytes = if is_node { MAX_FRAME_BYTES } else { MAX_CLIENT_FRAME_BYTES };
         let mut reader = BufReader::with_capacity(IO_BUFFER_BYTES, reader);
         // Tasks hold weak references, so that a disconnect aborts all of them.
         let running_calls = Arc::new(Mutex::new(HashMap::<u64, AbortOnDropHandle<()>>::new()));
         loop {
-            let request = Frame::read(&mut reader, max_frame_bytes).await?;
+            let (request, permit) = read_request(&mut reader, is_node).await?;
             let call_id = request.call_id;
             // Held until the task is registered, so that it cannot unregister first.
             let mut calls = running_calls.lock();
@@ -130,9 +139,10 @@ impl RpcServer {
             let (server, token, replies) = (self.clone(), token.clone(), replies.clone());
             let running_calls = Arc::downgrade(&running_calls);
             let task = tokio::spawn(async move {
-                let outcome = AssertUnwindSafe(server.run_call(&token, request, replies.clone()))
-                    .catch_unwind()
-                    .await;
+                let outcome =
+                    AssertUnwindSafe(server.run_call(&token, request, permit, replies.clone()))
+                        .catch_unwind()
+                        .await;
                 let (message, payload) = outcome
                     .unwrap_or_else(|_| Err(Error::internal("the handler panicked")))
                     .unwrap_or_else(|error| (encode_error(error), Bytes::new()));
@@ -149,6 +159,7 @@ impl RpcServer {
         &self,
         token: &str,
         request: Frame,
+        permit: FramePermit,
         frames: mpsc::Sender<Frame>,
     ) -> Result<(Bytes, Bytes)> {
         let (header, body) = decode_call_header(&request.message)?;
@@ -160,13 +171,29 @@ impl RpcServer {
             request.payload,
             ReplyChannel { call_id: request.call_id, frames, caller },
         )?;
-        let (message, payload) = match header.request_id {
+        let request_id = header.request_id;
+        drop((request.message, permit));
+        let (message, payload) = match request_id {
             Some(request_id) => RequestTrace::new(request_id).run_request(method, call).await?,
             None => call.await?,
         };
         check_frame_length(message.len() + payload.len(), MAX_FRAME_BYTES)?;
         Ok((message, payload))
     }
+}
+
+async fn read_request(
+    reader: &mut (impl AsyncRead + Unpin),
+    is_node: bool,
+) -> io::Result<(Frame, FramePermit)> {
+    let max_bytes = if is_node { MAX_FRAME_BYTES } else { MAX_CLIENT_FRAME_BYTES };
+    let header = FrameHeader::read(reader, max_bytes).await?;
+    if is_node || header.count_bytes() <= MAX_SMALL_FRAME_BYTES {
+        return Ok((header.read_frame(reader).await?, None));
+    }
+    let permit = LARGE_FRAME_BYTES.acquire_many(header.count_bytes() as u32).await;
+    let frame = timeout(LARGE_FRAME_TIMEOUT, header.read_frame(reader)).await??;
+    Ok((frame, Some(permit.map_err(io::Error::other)?)))
 }
 
 fn create_unserved_error(name: &str) -> Error {
