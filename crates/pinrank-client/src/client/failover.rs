@@ -31,6 +31,11 @@ const COMMON_RECOVERY_PERIOD: Duration = Duration::from_millis(400);
 /// The reads that have waited through an outage arrive together, and can exceed the coordinators'
 /// limits at an ordinary load. For this long afterwards, a refused read is retried.
 const OUTAGE_BACKLOG_PERIOD: Duration = Duration::from_secs(30);
+/// A maintenance attempt that fails after this long has met a new fault: a silent coordinator is
+/// abandoned sooner. It restarts the retry timeout, which the work itself can outlast.
+const MIN_WORKING_ATTEMPT_DURATION: Duration = Duration::from_secs(3);
+/// Ends a call whose every attempt fails late.
+const MAX_TIMEOUT_RESTART_COUNT: usize = 3;
 
 /// Whether a call may be sent again.
 #[derive(Clone, Copy)]
@@ -165,6 +170,7 @@ impl CoordinatorSet {
         let _pending = is_search.then(|| self.throttle.start_search(Instant::now())).transpose()?;
         let preferred = preferred.and_then(|preferred| self.find_index(preferred));
         self.hedge_budget.record_request();
+        let (attempt_start_time, mut restart_count) = (Mutex::new(Instant::now()), 0);
         let error = loop {
             let targets = &Mutex::new(Vec::new());
             let candidates = std::iter::from_fn(|| {
@@ -175,6 +181,12 @@ impl CoordinatorSet {
             let classify_failure = |index: usize, error: Error, _| {
                 tracing::debug!(%error, address = self.coordinators[index].address, "a call failed");
                 is_outcome_unknown |= error.code == ErrorCode::CommitUnknown;
+                if matches!(kind, CallKind::Maintenance)
+                    && attempt_start_time.lock().elapsed() >= MIN_WORKING_ATTEMPT_DURATION
+                    && restart_count < MAX_TIMEOUT_RESTART_COUNT
+                {
+                    restart_count += usize::from(first_failure_time.take().is_some());
+                }
                 let failure_duration =
                     first_failure_time.get_or_insert_with(Instant::now).elapsed();
                 is_final |= failure_duration >= self.retry_timeout
@@ -199,7 +211,10 @@ impl CoordinatorSet {
                 }
             };
             let wait_until_late = |index, _| self.wait_for_hedge(kind, index, targets);
-            let attempt = |index| self.watch_attempt(kind, index, &attempt);
+            let attempt = |index| {
+                *attempt_start_time.lock() = Instant::now();
+                self.watch_attempt(kind, index, &attempt)
+            };
             let error = match hedge(candidates, wait_until_late, attempt, classify_failure).await {
                 Ok(value) => return Ok(value),
                 Err(error) => error,

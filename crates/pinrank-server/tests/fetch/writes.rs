@@ -14,7 +14,7 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use pinrank_client::{Partition, Table, WriteData};
-use pinrank_core::api::{DropTable, RowSelector};
+use pinrank_core::api::{Compact, DropTable, RowSelector};
 use pinrank_core::{Error, ErrorCode, LeaseId};
 use pinrank_rpc::grpc::convert_to_status;
 use serde_json::{Value, json};
@@ -478,4 +478,16 @@ async fn drain_and_its_cancellation_are_sent_once() {
         assert_eq!(outcome.unwrap_err().code, ErrorCode::CommitUnknown);
         assert_eq!(mock.take_calls().len(), 1);
     }
+}
+
+#[tokio::test]
+async fn long_compaction_is_repeated_after_each_of_two_faults() {
+    let (cluster, mock, _) = start_cluster().await;
+    let mut options = cluster.create_options();
+    options.retry_timeout = Duration::from_secs(1);
+    let client = cluster.connect_with(options).await.unwrap();
+    mock.0.lock().delay = Duration::from_secs(4);
+    mock.0.lock().failures = [create_lost_reply(), create_lost_reply()].into();
+    client.call_action(&Compact { table: "photos".into(), purge: false }).await.unwrap();
+    assert_eq!(mock.take_calls().len(), 3);
 }
