@@ -2,6 +2,7 @@
 
 mod decode;
 mod get;
+mod large_uploads;
 mod messages;
 pub(crate) mod partitions;
 mod put;

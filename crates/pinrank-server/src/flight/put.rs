@@ -21,6 +21,7 @@ use tonic_prost::{ProstEncoder, prost};
 
 use super::create_response;
 use super::decode::{BatchDecoder, create_malformed_error};
+use super::large_uploads::admit_upload;
 use super::messages::receive_messages;
 use crate::coordinator::Coordinator;
 
@@ -35,7 +36,8 @@ pub(super) async fn serve_put(
     let commit = async {
         let header = headers.get(AUTHORIZATION).map(|value| value.as_bytes());
         let caller = authenticator.authorize_header(header, Role::Write)?;
-        let acknowledgment = commit_stream(&coordinator, &caller, body).await?;
+        let acknowledgment =
+            admit_upload(body, |body| commit_stream(&coordinator, &caller, body)).await?;
         let app_metadata = serde_json::to_vec(&acknowledgment).map_err(Error::internal)?.into();
         let results = stream::iter([Ok(PutResult { app_metadata })]);
         let encoder = ProstEncoder::default();
