@@ -10,7 +10,11 @@ dictionaries, untyped nulls and omitted columns. One batch became one patch file
 **Fix.** `decoded_size` computes what JSON values and Arrow rows will take in their columns' types, without converting them. JSON rows
 are converted in batches of 1 MiB, and Arrow batches in slices of 4 MiB.
 
-**Tests.** `wide_nulls_are_converted_in_small_batches`, `one_large_batch_of_a_merge_becomes_several_patch_files`,
+An update of 3 KB can set a list of wide nulls that takes 150 MiB, and 30 of those at once passed 6,000 MiB. So a node executes two
+updates at a time whose values exceed 4 MiB, and the others wait before the conversion.
+
+**Tests.** `only_two_updates_hold_large_values_at_a_time`,
+`wide_nulls_are_converted_in_small_batches`, `one_large_batch_of_a_merge_becomes_several_patch_files`,
 `batch_with_adjacent_large_rows_is_cut_by_their_size`.
 
 **Cost.** Dictionaries and views take one more pass. The nulls are still stored in the merge's temporary files at their full width.

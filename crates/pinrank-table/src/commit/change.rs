@@ -6,6 +6,7 @@ use std::time::Duration;
 use pinrank_catalog::{Compare, Operation};
 use pinrank_core::{Error, Result, TableSchema};
 use pinrank_storage::UploadTicket;
+use tokio::sync::OwnedSemaphorePermit;
 
 use super::admission::STALE_COUNT_TO_EXCLUDE_WRITES;
 use super::barred::BarredIds;
@@ -17,7 +18,7 @@ use super::placement::SegmentPlacement;
 use super::proposal::Proposal;
 use super::request::{MAX_SMALL_WRITE_IDS, WriteClass, WriteRequest};
 use super::restoration::Restoration;
-use super::validation::{extend_schema, is_extension};
+use super::validation::{extend_schema, has_large_values, is_extension};
 use super::value_key::WriteKey;
 use super::{Mutation, TableWriter};
 use crate::compaction::{BarCompaction, PatchCompaction};
@@ -40,6 +41,7 @@ pub(super) struct Change {
     pub fences: FenceConditions,
     /// Set if the write has inline values, or replaces the key.
     key: Option<WriteKey>,
+    large_value_permit: Option<OwnedSemaphorePermit>,
 }
 
 /// The effect of a write apart from that on its rows.
@@ -58,6 +60,19 @@ impl Change {
         writer: &TableWriter,
         request: &Arc<WriteRequest>,
         snapshot: &Arc<Snapshot>,
+    ) -> Result<Self> {
+        let mut permit = None;
+        if has_large_values(&request.mutation, &snapshot.schema) {
+            permit = writer.large_value_permits.clone().acquire_owned().await.ok();
+        }
+        Self::with_permit(writer, request, snapshot, permit).await
+    }
+
+    async fn with_permit(
+        writer: &TableWriter,
+        request: &Arc<WriteRequest>,
+        snapshot: &Arc<Snapshot>,
+        large_value_permit: Option<OwnedSemaphorePermit>,
     ) -> Result<Self> {
         let (context, schema) = (&writer.context, &snapshot.schema);
         let files = WriteFiles::new(context.tables.storage());
@@ -103,6 +118,7 @@ impl Change {
             edit,
             fences,
             key,
+            large_value_permit,
         };
         if let Some(version) = change.request.base_version {
             change.base = Some(Box::pin(change.read_base(version)).await?);
@@ -115,7 +131,9 @@ impl Change {
     /// to what differs from the last snapshot. After an error the change must be dropped.
     pub async fn prepare(&mut self, snapshot: &Arc<Snapshot>) -> Result<()> {
         if self.schema != snapshot.schema {
-            *self = Self::new(&self.writer, &self.request, snapshot).await?;
+            // Waiting for another permit under exclusive admission could deadlock.
+            let permit = self.large_value_permit.take();
+            *self = Self::with_permit(&self.writer, &self.request, snapshot, permit).await?;
             return Ok(());
         }
         self.prepare_rows(snapshot).await

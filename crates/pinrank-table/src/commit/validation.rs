@@ -6,11 +6,26 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Field};
 use pinrank_core::api::{ColumnDefinition, parse_json};
-use pinrank_core::decoded_size::{check_row_size, count_null_row_bits};
+use pinrank_core::decoded_size::{check_row_size, count_json_bits, count_null_row_bits};
 use pinrank_core::{Assignments, Error, Result, TableSchema};
+use serde_json::{Map, Value};
 
+use super::Mutation;
+
+const MAX_SMALL_VALUE_BYTES: u64 = 4 << 20;
 /// Bounds the recursion of Arrow's type parser.
 const MAX_TYPE_BYTES: usize = 1024;
+
+/// Returns whether `mutation` is an update whose values will be large once they are converted.
+pub(super) fn has_large_values(mutation: &Mutation, schema: &TableSchema) -> bool {
+    let Mutation::Update { values_json, .. } = mutation else { return false };
+    // `parse_assignments` reports invalid values.
+    let values: Map<String, Value> = serde_json::from_str(values_json).unwrap_or_default();
+    let sizes = values.iter().filter_map(|(name, value)| {
+        Some(count_json_bits(value, schema.arrow_schema().column_with_name(name)?.1.data_type()))
+    });
+    sizes.sum::<u64>() > 8 * MAX_SMALL_VALUE_BYTES
+}
 
 /// Returns the columns that an update sets, and their values as one row in stored form.
 pub(super) fn parse_assignments(

@@ -60,6 +60,8 @@ pub struct WriterState {
     pub(super) recent_segments: RecentSegments,
     pub(super) pending_segments: SharedValues<TableId, PendingSegments>,
     pub(super) rewrite_permits: Semaphore,
+    /// Held by an update with large values, from before their conversion until its commit.
+    pub(super) large_value_permits: Arc<Semaphore>,
     /// Rotates delegated rewrites over the workers.
     pub(super) next_rewriter_index: AtomicUsize,
 }
@@ -83,6 +85,7 @@ impl TableWriter {
             recent_segments: RecentSegments::default(),
             pending_segments: SharedValues::default(),
             rewrite_permits: Semaphore::new(MAX_LARGE_REWRITES),
+            large_value_permits: Semaphore::new(MAX_LARGE_REWRITES).into(),
             next_rewriter_index: rand::random_range(0..1 << 30).into(),
         }))
     }

@@ -201,3 +201,19 @@ async fn conditional_write_compares_every_slice_of_large_rows() {
     assert_eq!(delete_rows("id < 40").await.unwrap_err().code, ErrorCode::Conflict);
     assert_eq!(delete_rows("id < 39").await.unwrap().row_count, 39);
 }
+
+#[tokio::test(start_paused = true)]
+async fn only_two_updates_hold_large_values_at_a_time() {
+    let (cluster, node) = start_with_batch(create_vector_batch(0..4, &[])).await;
+    node.add_column("crops", &format!("List({WIDE_TYPE})"), None).await.unwrap();
+    let set_nulls = |filter, item_count| {
+        update_rows(&node, filter, json!({"crops": vec![Value::Null; item_count]}))
+    };
+    let first = node.pause_before_commit(set_nulls("id = 0", 17)).await;
+    let second = node.pause_before_commit(set_nulls("id = 1", 17)).await;
+    let mut third = Box::pin(set_nulls("id = 2", 17));
+    tokio::time::timeout(std::time::Duration::from_secs(1), &mut third).await.unwrap_err();
+    set_nulls("id = 3", 1).await.unwrap();
+    tokio::try_join!(first, second, third).unwrap();
+    assert_eq!(list_ids_with_value(&cluster, "crops").await, [0, 1, 2, 3]);
+}
