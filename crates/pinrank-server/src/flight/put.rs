@@ -10,7 +10,7 @@ use axum::extract::State;
 use axum::http::HeaderMap;
 use axum::http::header::AUTHORIZATION;
 use axum::response::Response;
-use futures::{Stream, StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use pinrank_core::api::{Acknowledgment, CommitMarker, MAX_JSON_TREE_BYTES, parse_json_with_field};
 use pinrank_core::{Error, Result};
 use pinrank_rpc::{Authenticator, Caller, Role};
@@ -37,7 +37,7 @@ pub(super) async fn serve_put(
         let header = headers.get(AUTHORIZATION).map(|value| value.as_bytes());
         let caller = authenticator.authorize_header(header, Role::Write)?;
         let acknowledgment =
-            admit_upload(body, |body| commit_stream(&coordinator, &caller, body)).await?;
+            admit_upload(body, |body| commit_stream(&coordinator, &caller, body).boxed()).await?;
         let app_metadata = serde_json::to_vec(&acknowledgment).map_err(Error::internal)?.into();
         let results = stream::iter([Ok(PutResult { app_metadata })]);
         let encoder = ProstEncoder::default();

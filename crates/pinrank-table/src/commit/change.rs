@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use pinrank_catalog::{Compare, Operation};
 use pinrank_core::{Error, Result, TableSchema};
 use pinrank_storage::UploadTicket;
@@ -65,7 +66,7 @@ impl Change {
         if has_large_values(&request.mutation, &snapshot.schema) {
             permit = writer.large_value_permits.clone().acquire_owned().await.ok();
         }
-        Self::with_permit(writer, request, snapshot, permit).await
+        Self::with_permit(writer, request, snapshot, permit).boxed().await
     }
 
     async fn with_permit(
@@ -133,7 +134,8 @@ impl Change {
         if self.schema != snapshot.schema {
             // Waiting for another permit under exclusive admission could deadlock.
             let permit = self.large_value_permit.take();
-            *self = Self::with_permit(&self.writer, &self.request, snapshot, permit).await?;
+            *self =
+                Self::with_permit(&self.writer, &self.request, snapshot, permit).boxed().await?;
             return Ok(());
         }
         self.prepare_rows(snapshot).await

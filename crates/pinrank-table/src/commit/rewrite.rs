@@ -7,7 +7,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, RecordBatch, UInt32Array};
 use arrow::compute::take;
 use arrow::datatypes::Int64Type;
-use futures::TryStreamExt;
+use futures::{FutureExt, TryStreamExt};
 use pinrank_core::decoded_size::check_row_size;
 use pinrank_core::{FileId, FileRef, Result, TableSchema};
 use pinrank_storage::Upload;
@@ -145,7 +145,8 @@ pub(super) async fn rewrite_rows(
     let mut copies = Vec::new();
     for mut rows in group_by_tier(rows, transform) {
         while !rows.is_empty() {
-            copies.push(write_output(writer, upload, snapshot, transform, &mut rows).await?);
+            copies
+                .push(write_output(writer, upload, snapshot, transform, &mut rows).boxed().await?);
         }
     }
     Ok(copies)

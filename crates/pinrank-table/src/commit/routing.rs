@@ -190,7 +190,9 @@ impl TableWriter {
         address: Option<&str>,
         request: &Arc<WriteRequest>,
     ) -> Result<Acknowledgment> {
-        let Some(address) = address else { return Box::pin(self.execute_request(request)).await };
+        let Some(address) = address else {
+            return futures::FutureExt::boxed(self.execute_request(request)).await;
+        };
         record_note(format_args!("forwarded to {address}"));
         let (rpc_client, is_bulk) = (&self.context.rpc_client, has_many_ids(&request.mutation));
         let reply = match is_bulk {
