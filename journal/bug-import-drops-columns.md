@@ -7,8 +7,8 @@ numbered from 0.
 **Cause.** Any file with an export's footer key was exempt from partitions, although pyarrow copies that key. pandas
 saves a range index only as metadata.
 
-**Fix.** Only files that pinrank wrote are exempt. A named range index becomes a column. If its length differs from the
-file's, as after pyarrow has split a table, it is ignored as pyarrow ignores it, or refused if it holds the IDs.
+**Fix.** Only files that pinrank wrote are exempt. IDs in a range index are refused, because
+[its values cannot be trusted](bug-stale-range-index.md).
 
 **Tests.** `test_files_that_are_derived_from_an_export_keep_their_partitions`,
-`test_named_range_index_of_pandas_is_a_column`.
+`test_ids_in_a_range_index_of_pandas_are_not_renumbered`.

@@ -99,19 +99,38 @@ def test_truncated_stream_whose_last_batch_ends_like_the_marker_is_refused(impor
 
 
 @pytest.mark.parametrize("method_name", ["to_parquet", "to_feather"])
-def test_named_range_index_of_pandas_is_a_column(importer, method_name):
+def test_ids_in_a_range_index_of_pandas_are_not_renumbered(importer, method_name):
     np.save(importer.create_path("vectors.npy"), np.array([[1, 7], [1, 5], [1, 3]], np.float32))
     frame = pd.DataFrame({"rights": list("abc")}, pd.RangeIndex(7, 2, -2, name="id"))
     path = importer.write_parquet("rows.parquet", pa.Table.from_pandas(frame).slice(1))
     importer.assert_refused("range index 'id'")
     getattr(frame, method_name)(path)
+    importer.assert_refused("range index 'id'")
+    getattr(frame.reset_index(), method_name)(path)
     rows = importer.import_rows(".", "--chunk-size=1")
     assert rows.to_pylist() == create_rows([3, 5, 7], rights=list("cba")).to_pylist()
-    getattr(frame, method_name)(importer.create_path("copy.parquet"))
-    message = importer.run_command(
-        "merge", importer.table_name, path, "copy.parquet", expected_status=1
-    )
-    assert "is repeated" in message
+
+
+@pytest.mark.parametrize("command", ["import", "merge"])
+@pytest.mark.parametrize("name", ["id", "rank"])
+def test_range_index_of_a_sorted_file_changes_no_row(importer, command, name):
+    rows = create_rows([0, 1, 2], rank=[0, 1, 2], rights=list("cba"))
+    frame = rows.drop_columns(name).to_pandas().set_axis(pd.RangeIndex(3, name=name))
+    frame.to_parquet(importer.create_path("rows.parquet"), index=True)
+    importer.import_rows()
+    importer.write_parquet("rows.parquet", pa.Table.from_pandas(frame).sort_by("rights"))
+    message = importer.run_command(command, importer.table_name, ".", expected_status=1)
+    assert f"range index '{name}'" in message
+    table = importer.client.open_table(importer.table_name)
+    assert table.scan(columns=["*"]).to_arrow().to_pylist() == rows.to_pylist()
+
+
+def test_range_index_that_is_no_column_of_the_table_is_reported(importer):
+    rows = create_rows([0, 1])
+    frame = rows.to_pandas().rename_axis("line")
+    frame.to_parquet(importer.create_path("rows.parquet"))
+    assert "range index 'line'" in importer.run_command("import", importer.table_name, ".")
+    assert importer.import_rows().to_pylist() == rows.to_pylist()
 
 
 def test_values_in_a_footer_are_no_boundary_of_concatenated_files(importer):

@@ -1,9 +1,7 @@
 //! Completes a file's rows with the columns that come from its directory, from .npy files and from
 //! referenced files.
 
-use std::collections::HashMap;
 use std::ops::Range;
-use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -16,9 +14,7 @@ use tokio::runtime::Handle;
 
 use super::blobs::BlobLoader;
 use super::survey::CountedSplit;
-use crate::commands::input::{
-    ColumnHints, Format, InputFile, PartitionColumn, RangeIndex, parse_cell,
-};
+use crate::commands::input::{ColumnHints, Format, InputFile, PartitionColumn, parse_cell};
 
 type Column = (FieldRef, ArrayRef);
 
@@ -30,7 +26,6 @@ pub(super) struct RowAssembler {
     pub matrix_splits: Vec<CountedSplit>,
     /// The ID of the first of those rows, if they have no IDs either.
     pub first_id: Option<i64>,
-    pub range_indexes: HashMap<PathBuf, RangeIndex>,
 }
 
 impl RowAssembler {
@@ -69,11 +64,6 @@ impl RowAssembler {
                 }
                 _ => columns.push((field.clone(), array.clone())),
             }
-        }
-        if let Some(index) = self.range_indexes.get(&source.split.file.path) {
-            let values = (0..batch.num_rows()).map(|row| index.get_value(first_row + row as u64));
-            columns
-                .push(create_column(&index.name, Arc::new(Int64Array::from_iter_values(values))));
         }
         if !self.matrix_splits.is_empty() {
             let start = source.preceding_row_count + first_row;
@@ -118,7 +108,6 @@ impl RowAssembler {
             blob_loader: self.blob_loader.as_ref().map(BlobLoader::create_dry_run),
             matrix_splits: self.matrix_splits.clone(),
             first_id: self.first_id,
-            range_indexes: self.range_indexes.clone(),
         }
     }
 
@@ -132,7 +121,6 @@ impl RowAssembler {
             });
         is_image_path
             || is_pandas_index(file, name)
-            || file.range_index.as_ref().is_some_and(|index| index.name == name)
             || file.partition.iter().any(|column| column.key == name)
             || self.blob_loader.as_ref().is_some_and(|loader| loader.is_path_column(name))
     }

@@ -14,10 +14,10 @@ use tokio::task::{block_in_place, spawn_blocking};
 
 use super::duplicates::{Duplicate, DuplicateFinder};
 use crate::commands::input::{
-    Format, InputFile, Inspection, PartitionColumn, PartitionSource, RangeIndex, Split,
-    SplitSummary, ValueStatistics, check_numeric_order, check_shard_numbers, split_numbers,
+    Format, InputFile, Inspection, PartitionColumn, PartitionSource, Split, SplitSummary,
+    ValueStatistics, check_numeric_order, check_shard_numbers, split_numbers,
 };
-use crate::commands::output::create_progress_bar;
+use crate::commands::output::{create_progress_bar, print_message};
 
 #[derive(Clone)]
 pub(super) struct CountedSplit {
@@ -45,8 +45,6 @@ pub(super) struct Survey {
     pub matrix_splits: Vec<CountedSplit>,
     /// Whether rows get consecutive IDs, because the input has none for them.
     pub has_generated_ids: bool,
-    /// The range index of each file, by path, if it has a value for each row.
-    pub range_indexes: HashMap<PathBuf, RangeIndex>,
 }
 
 impl Survey {
@@ -84,12 +82,12 @@ impl Survey {
             survey.splits.push(CountedSplit { split, rows, preceding_row_count });
             progress_bar.inc(1);
         }
-        survey.range_indexes = survey.list_range_indexes(&inspection.id_column)?;
+        survey.check_range_indexes(&inspection)?;
         let has_matrices = survey.splits.iter().any(|counted| counted.split.file.is_matrix());
         let is_joined = has_matrices && row_counts[0] > 0 && !survey.has_column(matrix_column);
         survey.has_generated_ids =
             has_matrices && !(is_joined && survey.has_column(&inspection.id_column));
-        block_in_place(|| survey.check_ids(&finder, &inspection.id_column, !is_joined))?;
+        block_in_place(|| survey.check_ids(&finder, !is_joined))?;
         if is_joined {
             survey.matrix_splits =
                 survey.splits.extract_if(.., |counted| counted.split.file.is_matrix()).collect();
@@ -131,21 +129,21 @@ impl Survey {
         Ok(())
     }
 
-    fn list_range_indexes(&self, id_column: &str) -> Result<HashMap<PathBuf, RangeIndex>> {
-        let mut indexes = HashMap::new();
-        for CountedSplit { split, rows, .. } in self.group_splits().filter_map(<[_]>::last) {
-            let Some(index) = &split.file.range_index else { continue };
-            if index.has_length(rows.end) || rows.end == 0 {
-                indexes.insert(split.file.path.clone(), index.clone());
-            } else if index.name == id_column {
-                bail!(
-                    "{}: the pandas range index '{id_column}' does not have the file's {} rows; save the IDs as a column",
-                    split.file.path.display(),
-                    rows.end
-                );
-            }
+    /// Fails if the IDs or another declared column are a range index. Any other one is omitted.
+    fn check_range_indexes(&self, inspection: &Inspection) -> Result<()> {
+        let splits = self.splits.iter().filter(|counted| !counted.rows.is_empty());
+        let indexes = splits.filter_map(|CountedSplit { split, .. }| {
+            Some((split.file.range_index.as_ref()?, split.file.path.display()))
+        });
+        for (name, path) in indexes.unique_by(|(name, _)| *name) {
+            let message = format!(
+                "{path}: the pandas range index '{name}' cannot be stored, because the rows do not \
+                 hold its values; save it as a column, with reset_index() or index=True"
+            );
+            ensure!(!inspection.typed_columns.contains_key(name), message);
+            print_message(message);
         }
-        Ok(indexes)
+        Ok(())
     }
 
     fn has_column(&self, name: &str) -> bool {
@@ -153,27 +151,15 @@ impl Survey {
             .iter()
             .flat_map(|text| text.columns.list_members())
             .any(|(key, _)| key == name)
-            || self.range_indexes.values().any(|index| index.name == name)
             || self.splits.iter().any(|counted| counted.split.file.fields.find(name).is_some())
     }
 
-    fn check_ids(
-        &self,
-        finder: &DuplicateFinder,
-        id_column: &str,
-        has_matrix_ids: bool,
-    ) -> Result<()> {
+    fn check_ids(&self, finder: &DuplicateFinder, has_matrix_ids: bool) -> Result<()> {
         for (index, CountedSplit { split, rows, .. }) in (0..).zip(&self.splits) {
-            let ids = match (split.file.format, self.range_indexes.get(&split.file.path)) {
-                (Format::Npy { first_id, .. }, _) if has_matrix_ids => {
-                    rows.clone().map(|row| first_id + row as i64).collect_vec()
-                }
-                (_, Some(range_index)) if range_index.name == id_column => {
-                    rows.clone().map(|row| range_index.get_value(row)).collect()
-                }
-                _ => continue,
-            };
-            finder.add_ids(&ids, index).context("cannot write to TMPDIR")?;
+            if has_matrix_ids && let Format::Npy { first_id, .. } = split.file.format {
+                let ids = rows.clone().map(|row| first_id + row as i64).collect_vec();
+                finder.add_ids(&ids, index).context("cannot write to TMPDIR")?;
+            }
         }
         if let Some(Duplicate { id, split_indexes }) = finder.find_duplicate()? {
             let paths = split_indexes.map(|index| &self.splits[index as usize].split.file.path);

@@ -255,7 +255,6 @@ impl Target {
             blob_loader,
             matrix_splits: survey.matrix_splits.clone(),
             first_id: survey.has_generated_ids.then_some(first_id),
-            range_indexes: survey.range_indexes.clone(),
         })
     }
 

@@ -39,7 +39,6 @@ use self::listing::{ListedFile, list_input_files};
 pub use self::listing::{PartitionColumn, PartitionSource};
 use self::mapping::map_file;
 pub use self::order::{check_numeric_order, check_shard_numbers, split_numbers};
-pub use self::range_index::RangeIndex;
 use self::table_formats::check_no_descriptors;
 pub use self::table_formats::remove_descriptor_marks;
 pub use self::text::parse_cell;
@@ -87,8 +86,8 @@ pub struct InputFile {
     /// The partition keys that are not among `fields`.
     pub partition: Vec<PartitionColumn>,
     pub export: Option<ExportMetadata>,
-    /// Its name is not among `fields`.
-    pub range_index: Option<RangeIndex>,
+    /// The name of a pandas range index, unless it is among `fields`.
+    pub range_index: Option<String>,
     text_options: TextOptions,
 }
 
@@ -100,7 +99,7 @@ struct Layout {
     export: Option<ExportMetadata>,
     /// A file that another program has derived from an export can have `export` too.
     is_original_export: bool,
-    range_index: Option<RangeIndex>,
+    range_index: Option<String>,
 }
 
 #[derive(Clone)]
@@ -166,7 +165,7 @@ pub fn open_splits(
         check_no_descriptors(&fields).with_context(|| path.display().to_string())?;
         // An export is restored as it was, whatever its directory is called.
         partition.retain(|column| !is_original_export && fields.find(&column.key).is_none());
-        let range_index = range_index.filter(|index| fields.find(&index.name).is_none());
+        let range_index = range_index.filter(|name| fields.find(name).is_none());
         let fingerprint = compute_fingerprint(&metadata, format);
         let file = Arc::new(InputFile {
             path,
@@ -202,7 +201,7 @@ fn read_layout(listed: &ListedFile) -> Result<(Format, std::fs::Metadata, Layout
     };
     let batch = batches.and_then(|mut batches| batches.next()).transpose()?;
     let range_index = batch.as_ref().and_then(|batch| {
-        RangeIndex::parse_metadata(batch.schema_ref().metadata().get(range_index::METADATA_KEY)?)
+        range_index::parse_name(batch.schema_ref().metadata().get(range_index::METADATA_KEY)?)
     });
     let fields =
         batch.map(|batch| map_leaf_types(batch.schema_ref().fields(), &mut DataType::clone));
@@ -414,7 +413,8 @@ impl Split {
             Format::Npy { .. } => summary.row_count = range.end - range.start,
             Format::Parquet | Format::IpcFile | Format::IpcStream => {
                 let id_index = match &self.file.range_index {
-                    Some(index) if index.name == inspection.id_column => None,
+                    // The survey refuses such a file unless it is empty.
+                    Some(name) if *name == inspection.id_column => None,
                     _ => inspection.find_id_column(&self.file.fields)?,
                 };
                 for array in self.read_column(id_index.unwrap_or(0))? {

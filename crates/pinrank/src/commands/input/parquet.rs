@@ -16,7 +16,7 @@ use parquet::data_type::Int96Type;
 use parquet::file::metadata::{FooterTail, ParquetMetaData, ParquetMetaDataReader};
 
 use super::parquet_pages::CheckedRowGroups;
-use super::range_index::{self, RangeIndex};
+use super::range_index;
 use super::{
     BATCH_BYTES, Batches, Layout, check_not_concatenated, group_by_size, map_file, map_leaf_types,
 };
@@ -47,7 +47,7 @@ pub(super) fn read_layout(file: File) -> Result<Layout> {
         export: ExportMetadata::decode(footer)?,
         is_original_export: is_original_export(footer),
         range_index: find_entry(footer, range_index::METADATA_KEY)
-            .and_then(RangeIndex::parse_metadata),
+            .and_then(range_index::parse_name),
     })
 }
 
