@@ -197,3 +197,39 @@ def test_omitted_key_does_not_erase_a_value_that_was_written_before_the_resume(i
     assert "--omitted-as-null" in importer.run_command(*command, expected_status=1)
     assert table.delete(where="rights = 'revoked'").row_count == 1
     assert importer.import_rows(*command[2:])["id"].to_pylist() == [1]
+
+
+def test_interrupted_restart_of_rows_without_ids_is_resumed(importer):
+    importer.write_text("rows/paths.csv", "path\n" + "\n".join(f"{row_id}.jpg" for row_id in IDS))
+    np.save(importer.create_path("rows/vectors.npy"), np.ones((len(IDS), 2), np.float32))
+    for row_id in IDS[:-1]:
+        importer.write_text(f"images/{row_id}.jpg", "image")
+    command = ["import", importer.table_name, "rows", *ARGUMENTS[1:]]
+    assert "committed 5 rows" in importer.run_command(*command, expected_status=1)
+    (importer.directory / "images/2.jpg").rename(importer.directory / "images/5.jpg")
+    assert "committed 2 rows" in importer.run_command(*command, "--restart", expected_status=1)
+    importer.write_text("images/2.jpg", "image")
+    assert importer.import_rows(*command[2:])["id"].to_pylist() == IDS
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="the chunk's IDs may be its own rows"
+)
+def test_omitted_key_of_an_unconfirmed_chunk_does_not_erase_a_value(importer, tmp_path):
+    def add_unconfirmed_chunk(events):
+        [start] = [event for event in events if "chunk" in event]
+        chunk = start["chunk"] | {"rows": {"start": 1, "end": 2}, "request_id": importer.table_name}
+        return [*events, start | {"chunk": chunk}]
+
+    rows = create_rows([0, 1], path=["0", "1"]).to_pylist()
+    importer.write_text("rows.json", json.dumps([rows[0] | {"rights": "cleared"}, rows[1]]))
+    importer.write_text("images/0", "image")
+    command = ["import", importer.table_name, "rows.json", *ARGUMENTS[1:]]
+    assert "committed 1 rows" in importer.run_command(*command, expected_status=1)
+    importer.write_text("images/1", "image")
+    rewrite_progress(tmp_path, add_unconfirmed_chunk)
+    table = importer.client.open_table(importer.table_name)
+    table.upsert(create_rows([1], rights=["revoked"]))
+    subprocess.call([BINARY_PATH, *command], env=importer.environment, cwd=importer.directory)
+    if table.count_rows(where="rights = 'revoked'") == 0:
+        pytest.fail("the resumed import erased another writer's value")

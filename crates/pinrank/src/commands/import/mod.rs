@@ -163,6 +163,10 @@ impl ImportCommand {
         let restored_bar_count = restore_takedowns(&client, &table, takedowns).await?;
         if self.restart {
             progress.restart_files(&files)?;
+            // A resume of this run finds the rows of the earlier run, whose records are gone.
+            if replacement_error.is_some() && description.row_count > 0 {
+                progress.allow_replacement(&files)?;
+            }
         }
         let rolled_back_count = progress.remove_rolled_back(&files, &description)?;
         if rolled_back_count > 0 {

@@ -23,7 +23,8 @@ use serde_json::json;
 
 use crate::commands::input::InputFile;
 
-/// Version 1 has no [`Event::Commit`] and no `content_hash`. Both headers have the same length.
+/// Version 1 has no [`Event::Commit`], [`Event::Replace`] or `content_hash`. Both headers have the
+/// same length.
 const FORMAT_VERSION: u32 = 2;
 /// The hour for which a cluster knows a request ID, minus time for retries.
 const REQUEST_ID_LIFETIME: Duration = Duration::from_secs(55 * 60);
@@ -61,6 +62,7 @@ enum Event {
     Finish { path: String, first_row: u64, is_committed: bool, version: Option<u64> },
     Commit { path: String, first_row: u64, commit_id: CommitId },
     Remove { paths: Vec<String> },
+    Replace { fingerprints: HashMap<String, String> },
 }
 
 /// Holds an exclusive lock. Dropping it deletes the file if no chunk is recorded.
@@ -72,6 +74,8 @@ pub(super) struct ProgressFile {
     content_hashes: HashMap<PathBuf, String>,
     /// By input path and first row.
     chunks: Mutex<HashMap<String, BTreeMap<u64, ChunkRecord>>>,
+    /// The fingerprints, by input path, of the files whose rows `--restart` has allowed to replace.
+    replacing_files: Mutex<HashMap<String, String>>,
     /// After a failed write, the file may end with a partial line that nothing may follow.
     has_failed: Mutex<bool>,
 }
@@ -122,6 +126,7 @@ impl ProgressFile {
             shared_fingerprint,
             content_hashes,
             chunks: Mutex::default(),
+            replacing_files: Mutex::default(),
             has_failed: false.into(),
         };
         events.into_iter().for_each(|event| progress.apply_event(event));
@@ -317,6 +322,16 @@ impl ProgressFile {
         self.remove_files(files)
     }
 
+    /// Records that `files` may replace rows until they are removed.
+    pub fn allow_replacement(&self, files: &[Arc<InputFile>]) -> Result<()> {
+        let entries = files.iter().map(|file| (get_key(file), self.get_fingerprint(file)));
+        self.append_event(Event::Replace { fingerprints: entries.collect() })
+    }
+
+    pub fn is_replacement_allowed(&self, file: &InputFile) -> bool {
+        self.replacing_files.lock().get(&get_key(file)) == Some(&self.get_fingerprint(file))
+    }
+
     fn get_fingerprint(&self, file: &InputFile) -> String {
         format!("{}{}", file.fingerprint, self.shared_fingerprint)
     }
@@ -356,7 +371,13 @@ impl ProgressFile {
                     chunk.commit_id = Some(commit_id);
                 }
             }
-            Event::Remove { paths } => paths.iter().for_each(|path| drop(chunks.remove(path))),
+            Event::Remove { paths } => {
+                for path in paths {
+                    chunks.remove(&path);
+                    self.replacing_files.lock().remove(&path);
+                }
+            }
+            Event::Replace { fingerprints } => self.replacing_files.lock().extend(fingerprints),
         }
     }
 }

@@ -207,6 +207,9 @@ impl Uploader {
 
     async fn check_replacement(&self, chunk: &Chunk) -> Result<()> {
         let Some(error) = &self.replacement_error else { return Ok(()) };
+        if self.progress.is_replacement_allowed(&chunk.file) {
+            return Ok(());
+        }
         let table = Table::new(self.client.clone(), &self.description.table);
         ensure!(!chunk.overlaps_table(&table, &self.description.id_column).await?, "{error}");
         Ok(())
