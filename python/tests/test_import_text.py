@@ -308,3 +308,15 @@ def test_feed_that_is_truncated_during_a_merge_is_an_error(importer):
         assert b"the file changed" in process.communicate()[1]
     assert process.returncode == 1
     assert table.count_rows(where="rights = 'cleared'") == 1
+
+
+@pytest.mark.parametrize("offset", ["+02:99", "-0260"])
+def test_offset_with_more_than_59_minutes_is_refused(importer, offset):
+    text = 'id,embedding,time\n1,"[1,2]",2024-01-05T12:00:00'
+    arguments = ["rows.csv", '--column=time=Timestamp(s, "UTC")']
+    importer.write_text("rows.csv", text + offset)
+    assert offset in importer.run_command(
+        "import", importer.table_name, *arguments, expected_status=1
+    )
+    importer.write_text("rows.csv", text + "+02:59")
+    assert str(importer.import_rows(*arguments)["time"][0]) == "2024-01-05 09:01:00+00:00"

@@ -27,6 +27,12 @@ pub(super) fn locate_instant(text: &str) -> Option<KeyPosition> {
         shifted_text = format!("{:04}{rest}", year.rem_euclid(CYCLE_YEARS));
     }
     let time = string_to_datetime(&Utc, &shifted_text).ok()?;
+    // Arrow accepts an offset with up to 99 minutes.
+    if let [.., b'+' | b'-', _, _, b':', b'6'..=b'9', _]
+    | [.., b'+' | b'-', _, b'0'..=b'9', b'6'..=b'9', _] = text.as_bytes()
+    {
+        return None;
+    }
     // Arrow chooses an offset for a local time that a named zone repeats or skips.
     if let Some(colon_index) = shifted_text.rfind(':')
         && let Some(length) = shifted_text[colon_index..].find(char::is_alphabetic)
