@@ -139,3 +139,12 @@ def test_files_that_are_derived_from_an_export_keep_their_partitions(importer):
     assert b"pinrank.export" in rows.schema.metadata
     importer.write_parquet("edited/rights=revoked/0.parquet", rows.drop_columns("rights"))
     assert importer.import_rows("edited")["rights"].to_pylist() == ["revoked"]
+
+
+def test_export_with_the_maximum_job_count_does_not_overload_a_coordinator(tmp_path):
+    with Cluster(tmp_path / "cluster", node_count=1) as cluster:
+        client, rows = cluster.connect_client(), create_rows(range(300_000))
+        client.create_table("photos", rows, vector_column="embedding")
+        importer = Importer(cluster, client, "photos", tmp_path)
+        importer.run_command("export", "photos", "parts", "--jobs=256")
+        assert pq.read_table(importer.directory / "parts").sort_by("id")["id"] == rows["id"]

@@ -50,7 +50,7 @@ pub struct ExportCommand {
     /// Leave out the barred IDs and their reasons, which need the write role
     #[arg(long)]
     omit_takedowns: bool,
-    /// The number of files in a directory to write at a time
+    /// The number of files in a directory to write in parallel, at most 32 at a time
     #[arg(long, value_name = "N", default_value_t = 8, value_parser = value_parser!(u64).range(1..=256))]
     jobs: u64,
 }
@@ -144,15 +144,37 @@ fn rename_without_replacing(source: &Path, destination: &Path) -> Result<()> {
     let outcome = match renameat_with(CWD, source, CWD, destination, RenameFlags::NOREPLACE) {
         // NFS lacks the flag. A link replaces nothing, and a directory only an empty directory.
         Err(Errno::INVAL | Errno::NOSYS) if source.is_dir() => std::fs::rename(source, destination),
-        Err(Errno::INVAL | Errno::NOSYS) => std::fs::hard_link(source, destination),
+        Err(Errno::INVAL | Errno::NOSYS) => std::fs::hard_link(source, destination)
+            .or_else(|_| rename_over_placeholder(source, destination)),
         outcome => outcome.map_err(Into::into),
     };
     outcome.or_else(|error| check_absent(destination).and(Err(error.into())))
 }
 
+/// Reserves `destination` with an empty file, for FUSE mounts that have no hard links either.
+fn rename_over_placeholder(source: &Path, destination: &Path) -> std::io::Result<()> {
+    File::create_new(destination)?;
+    std::fs::rename(source, destination).inspect_err(|_| drop(std::fs::remove_file(destination)))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn rename_over_a_placeholder_replaces_no_file_and_leaves_no_placeholder() -> Result<()> {
+        let directory = tempfile::tempdir()?;
+        let [source, destination] =
+            ["source", "destination"].map(|name| directory.path().join(name));
+        assert!(rename_over_placeholder(&source, &destination).is_err());
+        check_absent(&destination)?;
+        for (text, is_renamed) in [("first", true), ("second", false)] {
+            std::fs::write(&source, text)?;
+            assert_eq!(rename_over_placeholder(&source, &destination).is_ok(), is_renamed);
+            assert_eq!(std::fs::read_to_string(&destination)?, "first");
+        }
+        Ok(())
+    }
 
     #[test]
     fn one_of_concurrent_renames_to_a_destination_succeeds() -> Result<()> {

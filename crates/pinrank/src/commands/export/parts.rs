@@ -10,8 +10,7 @@ use anyhow::{Context, Result, ensure};
 use arrow::array::{ArrayRef, RecordBatch};
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
-use futures::TryStreamExt;
-use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use itertools::Itertools;
 use parquet::arrow::{ArrowSchemaConverter, ArrowWriter};
@@ -30,6 +29,8 @@ use crate::commands::output::create_progress_bar;
 /// Each job buffers one row group.
 const MAX_ROW_GROUP_BYTES: usize = 24 << 20;
 const MIN_ROWS_PER_JOB: u64 = 1000;
+/// A coordinator limits the memory of one token's streams, and refuses further ones.
+const MAX_CONCURRENT_JOBS: usize = 32;
 
 pub(super) struct PartWriter<'a> {
     snapshot: &'a Snapshot,
@@ -62,7 +63,7 @@ impl<'a> PartWriter<'a> {
         let jobs = boundaries
             .tuple_windows()
             .map(|(start, end)| self.write_range(start..end, &overflowing_columns));
-        Ok(try_join_all(jobs).await?.concat())
+        stream::iter(jobs).buffer_unordered(MAX_CONCURRENT_JOBS).try_concat().await
     }
 
     /// Returns the columns with a value in seconds that does not fit its type as milliseconds.
