@@ -14,3 +14,7 @@ their names and a warning.
 
 **Cost.** A table whose only rights column has a name such as `usage_rights_status` gets no green mark. The page
 cannot tell it from `previous_rights_status`.
+
+**Wrong guess.** The first fix ignored every similar name once an exact one existed. An independent model that tested
+it got a green "licensed" from `license_type` beside a revoked `usage_rights_status`. Such a column now makes the weaker
+exact names ambiguous, and can deny the stronger ones.

@@ -247,6 +247,8 @@ def test_exact_rights_column_wins(page, link, client, table_name, other_column, 
         {"rights_status": ["cleared"] * 2, "license_status": ["revoked", None]},
         {"license_status": ["licensed"] * 2, "rights": ["revoked"] * 2},
         {"previous_rights_status": ["licensed"] * 2},
+        {"usage_rights_status": ["revoked", "pending"], "license_type": ["licensed"] * 2},
+        {"usage_rights_status": ["revoked"] * 2, "rights_status": ["cleared"] * 2},
     ],
 )
 def test_ambiguous_rights_never_look_usable(page, link, client, table_name, columns):

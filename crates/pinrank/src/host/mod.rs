@@ -64,7 +64,10 @@ impl HostCommand {
             Self::Start(command) => {
                 let host = command.validate().await.unwrap_or_else(|error| {
                     print_message(format_args!("error: {error:#}"));
-                    std::process::exit(CONFIGURATION_ERROR_STATUS)
+                    // An address may be assigned after the start, so a restart can succeed.
+                    let kind = error.downcast_ref::<std::io::Error>().map(std::io::Error::kind);
+                    let is_transient = kind == Some(std::io::ErrorKind::AddrNotAvailable);
+                    std::process::exit(if is_transient { 1 } else { CONFIGURATION_ERROR_STATUS })
                 });
                 host.run().await
             }

@@ -78,7 +78,12 @@ async fn an_invalid_configuration_is_refused_before_anything_changes() -> Result
         command.env_remove("AWS_ACCESS_KEY_ID").envs(variable).kill_on_drop(true);
         let output = timeout(RECOVERY_TIMEOUT, command.output()).await.context(expected)??;
         let message = String::from_utf8(output.stderr)?;
-        assert!(output.status.code() == Some(2) && message.contains(expected), "{message}");
+        // An address may be assigned later, so systemd must start the host again.
+        let expected_code = if expected.starts_with("cannot listen") { 1 } else { 2 };
+        assert!(
+            output.status.code() == Some(expected_code) && message.contains(expected),
+            "{message}"
+        );
         assert!(!deployment.get_data_directory(0).exists());
     }
     Ok(())

@@ -8,6 +8,7 @@ const VIEW_FIELDS = ["table", "text", "where", "like", "photo"];
 /** Patterns of column names, best first. */
 const RIGHTS_PATTERNS = [/^(rights?|licen[cs](e|ing))(status|state)$/, /^(rights|licen[cs]e)(type)?$/];
 const POSSIBLE_RIGHTS_PATTERN = /(rights?|licen[cs](e|ing))(status|state)$/;
+const CURRENT_RIGHTS_PATTERN = /^(?!copyright|prev|prior|former|old)/;
 const CAPTION_PATTERNS = [/^caption$/, /caption(s|text|en)?$/, /^(image|photo)?(title|description|headline)$/];
 const IMAGE_PATTERNS = [/^(image|photo|picture)$/, /^(image|photo|picture)(bytes|data|file)$/, /(image|photo|picture|thumbnail|preview|jpe?g)$/];
 
@@ -46,12 +47,16 @@ export function chooseColumns({ columns, blob_columns: blobColumns }) {
   const names = columns.map(({ name }) => name).filter((name) => !blobColumns.includes(name));
   const textNames = columns.filter(({ type }) => /^(Large)?Utf8$/.test(type)).map(({ name }) => name);
   const exactRights = findBestNames(names, RIGHTS_PATTERNS);
-  const rights = exactRights.length > 0 ? exactRights : filterNames(names, POSSIBLE_RIGHTS_PATTERN);
+  const possibleRights = filterNames(names, POSSIBLE_RIGHTS_PATTERN);
+  const currentRights = filterNames(possibleRights, CURRENT_RIGHTS_PATTERN);
+  const candidates = [...filterNames(names, RIGHTS_PATTERNS[1]), ...currentRights];
+  // A column such as `license_type` does not outrank one such as `usage_rights_status`.
+  const rights = [filterNames(names, RIGHTS_PATTERNS[0]), candidates].find((list) => list.length > 0) ?? possibleRights;
   return {
     caption: findBestNames(textNames, CAPTION_PATTERNS)[0],
     image: findBestNames(blobColumns, IMAGE_PATTERNS)[0] ?? blobColumns[0],
     rights,
-    secondaryRights: filterNames(names, RIGHTS_PATTERNS[1]).filter((name) => !rights.includes(name)),
+    secondaryRights: candidates.filter((name) => !rights.includes(name)),
     hasExactRights: exactRights.length === 1,
   };
 }

@@ -208,6 +208,20 @@ async fn a_member_whose_database_is_damaged_while_it_runs_is_replaced() -> Resul
     Ok(())
 }
 
+/// A known issue: two members that differ cannot tell which of them is intact.
+#[tokio::test(flavor = "multi_thread")]
+async fn expected_failure_intact_member_keeps_running_beside_a_damaged_and_a_dead_one() -> Result<()>
+{
+    let Some(mut deployment) = Deployment::create(3, None).await? else { return Ok(()) };
+    bootstrap_members(&mut deployment).await?;
+    deployment.kill_hosts(&[1]).await?;
+    deployment.send_etcd_signal(2, Signal::STOP).await?;
+    flip_value_bit(&deployment, 2)?;
+    deployment.send_etcd_signal(2, Signal::CONT).await?;
+    deployment.wait_for_log(0, "stopping etcd member").await;
+    Ok(())
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn the_only_member_does_not_start_with_a_damaged_key() -> Result<()> {
     let Some(mut deployment) = Deployment::create(1, None).await? else { return Ok(()) };
