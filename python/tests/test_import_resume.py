@@ -212,24 +212,31 @@ def test_interrupted_restart_of_rows_without_ids_is_resumed(importer):
     assert importer.import_rows(*command[2:])["id"].to_pylist() == IDS
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="the chunk's IDs may be its own rows"
-)
-def test_omitted_key_of_an_unconfirmed_chunk_does_not_erase_a_value(importer, tmp_path):
-    def add_unconfirmed_chunk(events):
-        [start] = [event for event in events if "chunk" in event]
-        chunk = start["chunk"] | {"rows": {"start": 1, "end": 2}, "request_id": importer.table_name}
-        return [*events, start | {"chunk": chunk}]
+@pytest.mark.parametrize("is_committed", [False, True])
+def test_omitted_key_of_an_unconfirmed_chunk_does_not_erase_a_value(
+    importer, tmp_path, is_committed
+):
+    def create_unconfirmed_chunk(events):
+        start = next(event for event in events if "chunk" in event)
+        chunk = start["chunk"] | {"rows": {"start": 1, "end": 2}, "request_id": "unsent"}
+        return [events[0], start] if is_committed else [*events, start | {"chunk": chunk}]
 
-    rows = create_rows([0, 1], path=["0", "1"]).to_pylist()
-    importer.write_text("rows.json", json.dumps([rows[0] | {"rights": "cleared"}, rows[1]]))
+    rows = create_rows([0, 1, 2], path=list("012")).to_pylist()
+    importer.write_text("rows.json", json.dumps([*rows[:2], rows[2] | {"rights": "cleared"}]))
     importer.write_text("images/0", "image")
     command = ["import", importer.table_name, "rows.json", *ARGUMENTS[1:]]
     assert "committed 1 rows" in importer.run_command(*command, expected_status=1)
-    importer.write_text("images/1", "image")
-    rewrite_progress(tmp_path, add_unconfirmed_chunk)
     table = importer.client.open_table(importer.table_name)
-    table.upsert(create_rows([1], rights=["revoked"]))
-    subprocess.call([BINARY_PATH, *command], env=importer.environment, cwd=importer.directory)
-    if table.count_rows(where="rights = 'revoked'") == 0:
-        pytest.fail("the resumed import erased another writer's value")
+    table.upsert(create_rows([0 if is_committed else 1], rights=["revoked"]))
+    if not is_committed:
+        importer.write_text("images/1", "image")
+    # The second iteration is the resume after a crash that followed the first one's lookup.
+    for _ in range(2):
+        rewrite_progress(tmp_path, create_unconfirmed_chunk)
+        message = importer.run_command(*command, expected_status=1)
+        assert ("committed 1 rows" if is_committed else "committed 0 rows") in message
+    assert table.delete(where="rights = 'revoked'").row_count == 1
+    for name in "12":
+        importer.write_text(f"images/{name}", "image")
+    expected_ids = [1, 2] if is_committed else [0, 1, 2]
+    assert importer.import_rows(*command[2:])["id"].to_pylist() == expected_ids

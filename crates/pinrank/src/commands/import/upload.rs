@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Error, Result, anyhow, bail, ensure};
+use anyhow::{Context, Error, Result, anyhow, bail};
 use futures::{Stream, StreamExt, stream};
 use indicatif::ProgressBar;
 use parking_lot::Mutex;
@@ -182,7 +182,10 @@ impl Uploader {
                 "{location} may have been committed, too long ago for the cluster to recognize a repeat; \
                  --repeat-unconfirmed writes them again, which undoes any later delete or update of them"
             ),
-            Some(record) => record.request_id.clone(),
+            Some(record) => {
+                self.check_replacement(chunk).await?;
+                record.request_id.clone()
+            }
             None => {
                 self.check_replacement(chunk).await?;
                 block_in_place(|| self.progress.start_chunk(file, rows.clone()))?
@@ -207,21 +210,40 @@ impl Uploader {
 
     async fn check_replacement(&self, chunk: &Chunk) -> Result<()> {
         let Some(error) = &self.replacement_error else { return Ok(()) };
-        if self.progress.is_replacement_allowed(&chunk.file) {
+        // Only `--repeat-unconfirmed` sends an expired chunk, and it asks to replace the rows.
+        let is_expired = chunk.unconfirmed.as_ref().is_some_and(|record| record.is_expired());
+        let table = Table::new(self.client.clone(), &self.description.table);
+        if is_expired
+            || self.progress.is_replacement_allowed(&chunk.file)
+            || !chunk.overlaps_table(&table, &self.description.id_column).await?
+        {
             return Ok(());
         }
-        let table = Table::new(self.client.clone(), &self.description.table);
-        ensure!(!chunk.overlaps_table(&table, &self.description.id_column).await?, "{error}");
-        Ok(())
+        if let Some(record) = &chunk.unconfirmed {
+            // An empty write with the chunk's request ID is refused if the chunk has committed, and
+            // its repeat then changes nothing. If it succeeds, the chunk can never commit.
+            let command = self.create_command(record.request_id.clone());
+            let data = WriteData::from_batches(chunk.batches[0].schema(), Vec::new());
+            match self.client.write_rows(command, data).await {
+                Err(error) if error.code == ErrorCode::AlreadyExists => return Ok(()),
+                outcome => outcome?,
+            };
+            block_in_place(|| self.progress.finish_chunk(&chunk.file, chunk.rows.start, None))?;
+        }
+        bail!("{error}")
     }
 
-    async fn send_chunk(&self, chunk: &Chunk, request_id: String) -> pinrank_core::Result<u64> {
-        let command = WriteCommand::Upsert(WriteRows {
+    fn create_command(&self, request_id: String) -> WriteCommand {
+        WriteCommand::Upsert(WriteRows {
             table: self.description.table.clone(),
             request_id: Some(request_id),
             base_version: None,
             table_id: Some(self.description.table_id),
-        });
+        })
+    }
+
+    async fn send_chunk(&self, chunk: &Chunk, request_id: String) -> pinrank_core::Result<u64> {
+        let command = self.create_command(request_id);
         let mut delays = RETRY_DELAYS_MS.into_iter().map(Duration::from_millis);
         loop {
             let data = WriteData::from_batches(chunk.batches[0].schema(), chunk.batches.clone());
