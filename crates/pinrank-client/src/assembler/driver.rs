@@ -267,6 +267,9 @@ impl Driver {
         if stall.duration >= self.options.progress_timeout {
             return Err(create_stall_error(&self.options, &self.session.recorder));
         }
+        if stall.duration >= self.options.progress_timeout / 4 {
+            self.scheduler.prioritize_first_blob();
+        }
         if has_exhausted_replicas
             && stall.duration >= stall.relocation_threshold
             && self.block_call.is_empty()

@@ -92,14 +92,29 @@ impl ResultStream {
         request: ReadRequest,
         options: StreamOptions,
     ) -> Result<Self> {
+        Self::open_with_timeout(service, fetcher, request, options, options.progress_timeout).await
+    }
+
+    /// Like [`Self::open`], for a `service` whose own retries may take `open_timeout`.
+    pub(crate) async fn open_with_timeout(
+        service: Arc<dyn PlanService>,
+        fetcher: BlobFetcher,
+        request: ReadRequest,
+        options: StreamOptions,
+        open_timeout: Duration,
+    ) -> Result<Self> {
         request.validate()?;
         let recorder = Recorder::default();
         let deadline = Deadline { start_time: Instant::now(), timeout_ms: request.timeout_ms };
         let open_read = async |max_unleased_bytes| {
             let open = OpenRead { max_unleased_bytes, ..OpenRead::new(request.clone()) };
-            let outcome = timeout(options.progress_timeout, service.open_read(open)).await;
-            let (header, block) =
-                outcome.map_err(|_| create_stall_error(&options, &recorder))??;
+            let outcome = timeout(open_timeout, service.open_read(open)).await;
+            let (header, block) = outcome.map_err(|_| {
+                create_stall_error(
+                    &StreamOptions { progress_timeout: open_timeout, ..options },
+                    &recorder,
+                )
+            })??;
             let schema = create_result_schema(block.rows.schema_ref(), &header.blob_columns)?;
             Ok::<_, Error>((header, block, schema))
         };

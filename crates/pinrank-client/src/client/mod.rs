@@ -138,7 +138,9 @@ impl Client {
     /// Starts a search, a lookup or a scan. Blobs come directly from the fetch workers.
     pub async fn read_rows(&self, request: ReadRequest) -> Result<ResultStream> {
         let service = Arc::new(RemotePlanService::new(self.clone()));
-        ResultStream::open(service, self.fetcher.clone(), request, self.stream_options).await
+        let (fetcher, options) = (self.fetcher.clone(), self.stream_options);
+        let open_timeout = options.progress_timeout.max(self.settings.1.retry_timeout);
+        ResultStream::open_with_timeout(service, fetcher, request, options, open_timeout).await
     }
 }
 

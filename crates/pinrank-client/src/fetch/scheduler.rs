@@ -46,6 +46,8 @@ pub(crate) struct Scheduler {
     has_exhausted_replicas: bool,
     /// Lets one transfer exceed the capacity, because hedging awaited blobs frees none.
     has_urgent_hedge: bool,
+    /// Beyond this many transfers, only those of earlier blobs start. Each reply raises it by one.
+    congestion_limit: usize,
 }
 
 struct RunningTransfer {
@@ -74,11 +76,19 @@ impl RunningTransfer {
         TransferTiming { byte_count: self.byte_count, age, silence }
     }
 
+    fn list_slots(&self) -> impl Iterator<Item = &BlobSlot> {
+        self.hedged_slots.iter().chain(self.jobs.iter().map(|job| &job.slot))
+    }
+
+    /// Returns the position of its first unfilled slot.
+    fn get_first_position(&self) -> Option<u64> {
+        self.list_slots().filter(|slot| !slot.is_filled()).map(|slot| slot.position).min()
+    }
+
     /// Returns whether other transfers have filled all its slots. They may be its hedges, or, if it
     /// `is_stalled`, the transfers that it was a hedge of.
     fn is_superseded(&self, is_stalled: bool) -> bool {
-        let mut slots = self.hedged_slots.iter().chain(self.jobs.iter().map(|job| &job.slot));
-        (self.is_replaced || is_stalled) && slots.all(|slot| slot.is_filled())
+        (self.is_replaced || is_stalled) && self.list_slots().all(|slot| slot.is_filled())
     }
 }
 
@@ -98,6 +108,7 @@ impl Scheduler {
             retry_time: None,
             has_exhausted_replicas: false,
             has_urgent_hedge: false,
+            congestion_limit: usize::MAX,
         }
     }
 
@@ -136,7 +147,8 @@ impl Scheduler {
     /// worker's later blobs, which is what makes requests large.
     pub fn start_transfers(&mut self, max_position: u64, grant: LeaseGrant) {
         let now = Instant::now();
-        while let Some(worker_index) = self.routes.find_next_worker(max_position, now)
+        while let Some(worker_index) =
+            self.routes.find_next_worker(self.limit_position(max_position), now)
             && (self.has_capacity() || std::mem::take(&mut self.has_urgent_hedge))
         {
             let worker = &self.routes.workers[worker_index];
@@ -146,6 +158,33 @@ impl Scheduler {
                 self.start_transfer(worker_index, grant, now);
             }
         }
+    }
+
+    /// Cancels the transfers that compete with those of the first missing blob. A worker replies only
+    /// after all downloads of a request, so many requests that share a slow bucket deliver nothing.
+    pub fn prioritize_first_blob(&mut self) {
+        let first_position = self.get_first_position();
+        for (_, transfer) in
+            self.transfers.extract_if(|_, transfer| transfer.get_first_position() > first_position)
+        {
+            transfer.task.abort();
+            self.routes.workers[transfer.worker_index].transfer_count -= 1;
+            for job in transfer.jobs.into_iter().filter(|job| !job.slot.is_filled()) {
+                self.routes.queue_job(job);
+            }
+            self.congestion_limit = 1;
+        }
+    }
+
+    fn get_first_position(&self) -> Option<u64> {
+        self.transfers.values().filter_map(RunningTransfer::get_first_position).min()
+    }
+
+    fn limit_position(&self, max_position: u64) -> u64 {
+        if self.transfers.len() < self.congestion_limit {
+            return max_position;
+        }
+        self.get_first_position().map_or(max_position, |position| position.min(max_position))
     }
 
     /// Replaced transfers do not count, or a paused worker would block its own hedges.
@@ -218,10 +257,12 @@ impl Scheduler {
 
     /// Moves the transfer's unfilled jobs to other replicas.
     fn finish_transfer(&mut self, task_id: task::Id, outcome: Result<BlobErrors>) -> Result<()> {
-        let transfer = self.transfers.remove(&task_id).expect("each task has a transfer");
+        // `prioritize_first_blob` removes a transfer before its task ends.
+        let Some(transfer) = self.transfers.remove(&task_id) else { return Ok(()) };
         let (worker, now) = (&mut self.routes.workers[transfer.worker_index], Instant::now());
         let address = worker.address.clone();
         worker.transfer_count -= 1;
+        self.congestion_limit = self.congestion_limit.saturating_add(usize::from(outcome.is_ok()));
         if transfer.is_replaced || outcome.as_ref().is_ok_and(BlobErrors::is_empty) {
             let duration = now - transfer.start_time;
             worker.record_transfer(transfer.byte_count, duration);

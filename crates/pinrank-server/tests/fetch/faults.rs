@@ -13,7 +13,7 @@ use rand::{Rng, SeedableRng};
 use tokio::time::sleep;
 
 use crate::cluster::{Cluster, ClusterConfig, create_search, wait_until};
-use crate::proxy::Condition::{self, Corrupting, Healthy, Killed, Paused};
+use crate::proxy::Condition::{self, Congested, Corrupting, Healthy, Killed, Paused};
 use crate::proxy::Proxy;
 
 fn set_conditions(proxies: &[Proxy], condition: Condition) {
@@ -158,6 +158,36 @@ async fn stream_without_progress_fails_and_names_the_cause() {
         error.message.contains("no progress") && error.message.contains("fetch worker"),
         "{error}"
     );
+}
+
+#[tokio::test]
+async fn stalled_stream_cancels_the_transfers_that_compete_with_its_first_blob() {
+    let config = ClusterConfig {
+        worker_count: 1,
+        replica_count: 1,
+        result_row_count: 90,
+        ..ClusterConfig::default()
+    };
+    let cluster = Cluster::start(config).await;
+    set_conditions(&cluster.workers, Congested);
+    let mut options = cluster.create_options();
+    options.stream.progress_timeout = Duration::from_secs(8);
+    cluster.verify_result(&cluster.connect_with(options).await.unwrap()).await.unwrap();
+}
+
+#[tokio::test]
+async fn open_is_retried_for_a_retry_timeout_above_the_progress_timeout() {
+    let cluster = Cluster::start(ClusterConfig::default()).await;
+    let mut options = cluster.create_options();
+    options.stream.progress_timeout = Duration::from_secs(2);
+    options.retry_timeout = Duration::from_secs(60);
+    let client = cluster.connect_with(options).await.unwrap();
+    set_conditions(&cluster.coordinators, Killed);
+    let end_outage = async {
+        sleep(Duration::from_secs(3)).await;
+        set_conditions(&cluster.coordinators, Healthy);
+    };
+    tokio::join!(create_search(&client).into_future(), end_outage).0.unwrap();
 }
 
 #[tokio::test]

@@ -12,11 +12,13 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
 /// Only blobs arrive in chunks of this size, so headers are never corrupted.
 const MIN_CORRUPTED_CHUNK_BYTES: usize = 8 << 10;
+
+const CONGESTION_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Condition {
@@ -31,6 +33,8 @@ pub enum Condition {
     Killed,
     /// Changes bytes of replies.
     Corrupting,
+    /// Withholds replies while several are pending, like a worker whose requests share a slow bucket.
+    Congested,
 }
 
 /// A first-in, first-out link that the replies of several proxies share.
@@ -63,13 +67,21 @@ struct State {
     link: Option<Arc<Link>>,
     condition: watch::Sender<Condition>,
     reply_bytes: AtomicUsize,
+    /// Each reply that waits under [`Condition::Congested`] holds a clone.
+    pending_replies: Arc<()>,
 }
 
 impl Proxy {
     pub fn start(server_address: String, link: Option<Arc<Link>>) -> Self {
         let (listener, address) = bind_loopback();
         let condition = watch::Sender::new(Condition::Healthy);
-        let state = Arc::new(State { server_address, link, condition, reply_bytes: 0.into() });
+        let state = Arc::new(State {
+            server_address,
+            link,
+            condition,
+            reply_bytes: 0.into(),
+            pending_replies: Arc::default(),
+        });
         let task_state = state.clone();
         let task = tokio::spawn(async move {
             let mut connections = JoinSet::new();
@@ -131,6 +143,13 @@ impl State {
         let condition = self.wait_for_condition(|condition| condition != Condition::Paused).await;
         if condition == Condition::Corrupting && chunk.len() >= MIN_CORRUPTED_CHUNK_BYTES {
             chunk[chunk.len() - 1] ^= 1;
+        }
+        if condition == Condition::Congested && chunk.len() >= MIN_CORRUPTED_CHUNK_BYTES {
+            let pending_replies = self.pending_replies.clone();
+            sleep(CONGESTION_CHECK_INTERVAL).await;
+            while Arc::strong_count(&pending_replies) > 2 {
+                sleep(CONGESTION_CHECK_INTERVAL).await;
+            }
         }
         if let Some(link) = &self.link {
             sleep_until(link.schedule_delivery(chunk.len())).await;
