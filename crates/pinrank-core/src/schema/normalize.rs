@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use arrow::compute::cast;
-use arrow::datatypes::{DataType, Int64Type, Schema};
+use arrow::datatypes::{DataType, Field, Int64Type, Schema};
 
 use super::cast::{ValueError, cast_to_field};
 use super::extension::check_extension_type;
@@ -13,7 +13,17 @@ use super::types::{create_type_error, get_decoded_type};
 use super::validate_names;
 use crate::{Error, MAX_BLOB_BYTES, Result, TableSchema};
 
+/// The field metadata of a result's column that holds records instead of the referenced objects.
+const RECORDS_KEY: &str = "pinrank.records";
+
 impl TableSchema {
+    /// Marks a result's field of reference records, so that no write stores them as blobs.
+    pub fn mark_record_field(field: &Field) -> Field {
+        let mut field = field.clone();
+        field.metadata_mut().insert(RECORDS_KEY.to_owned(), "true".to_owned());
+        field
+    }
+
     /// Converts a user's batch to [`Self::arrow_schema`], or refuses it with `INVALID_ARGUMENT`.
     /// Errors number the rows from `first_row_index`.
     pub fn normalize_batch(
@@ -83,6 +93,16 @@ impl TableSchema {
         if !indexes.contains_key(&self.id_column) {
             let name = self.arrow_schema.field(self.id_column).name();
             return Err(Error::invalid_argument(format!("column '{name}' is missing")));
+        }
+        for &index in self.blob_columns.iter().filter(|&&index| !self.is_reference_column(index)) {
+            let field = indexes.get(&index).map(|&source_index| source.field(source_index));
+            if let Some(field) = field.filter(|field| field.metadata().contains_key(RECORDS_KEY)) {
+                return Err(Error::invalid_argument(format!(
+                    "column '{}' holds the records of references, but the table stores it as blobs; \
+                     read it without `references`",
+                    field.name()
+                )));
+            }
         }
         Ok(indexes)
     }

@@ -136,7 +136,7 @@ impl Cursor {
             (vec![rows.row_count()], RowOrder::Selected(rows))
         };
 
-        let schema = create_schema(&snapshot, &columns, &order, &row_counts);
+        let schema = create_schema(&snapshot, &columns, &order, &row_counts, returns_records);
         let first_column_index = schema.fields().len() - columns.len();
         let blob_columns =
             (first_column_index..).zip(&columns).filter(|(_, column)| is_blob(column));
@@ -300,6 +300,7 @@ fn create_schema(
     columns: &[usize],
     order: &RowOrder,
     row_counts: &[u64],
+    returns_records: bool,
 ) -> SchemaRef {
     let mut fields = match order {
         RowOrder::Ranked(_) => [
@@ -312,7 +313,12 @@ fn create_schema(
         RowOrder::Selected(_) => Vec::new(),
     };
     let table_fields = snapshot.schema.stored_schema().fields();
-    fields.extend(columns.iter().map(|&column| table_fields[column].clone()));
+    fields.extend(columns.iter().map(|&column| {
+        match returns_records && snapshot.schema.is_reference_column(column) {
+            true => Arc::new(TableSchema::mark_record_field(&table_fields[column])),
+            false => table_fields[column].clone(),
+        }
+    }));
     let metadata = HashMap::from([
         ("pinrank.table_id".to_owned(), snapshot.id.table_id.to_string()),
         ("pinrank.version".to_owned(), snapshot.id.version.to_string()),
