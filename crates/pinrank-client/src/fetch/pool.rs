@@ -6,7 +6,6 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::{Bytes, BytesMut};
 use parking_lot::Mutex;
-use rustix::mm::{Advice, madvise};
 
 /// What the pool keeps for the next stream while none is open.
 const RETAINED_BYTES: usize = 64 << 20;
@@ -59,27 +58,10 @@ impl BufferPool {
     fn update_state<T>(&self, change: impl FnOnce(&mut PoolState) -> T) -> T {
         let mut state = self.0.lock();
         let output = change(&mut state);
-        let excess_buffers: Vec<_> = std::iter::from_fn(|| state.pop_excess_buffer()).collect();
+        let _excess_buffers: Vec<_> = std::iter::from_fn(|| state.pop_excess_buffer()).collect();
         drop(state);
-        excess_buffers.into_iter().for_each(|mut buffer| discard_pages(&mut buffer));
         output
     }
-}
-
-/// Returns the whole pages of an idle buffer to the kernel. The allocator would keep them resident,
-/// beyond the budget.
-fn discard_pages(buffer: &mut BytesMut) {
-    /// A multiple of every supported page size.
-    const ALIGNMENT: usize = 64 << 10;
-    let bytes = buffer.spare_capacity_mut();
-    let start = bytes.as_ptr().align_offset(ALIGNMENT).min(bytes.len());
-    let length = (bytes.len() - start) / ALIGNMENT * ALIGNMENT;
-    #[cfg(target_os = "linux")]
-    let advice = Advice::LinuxDontNeed;
-    #[cfg(not(target_os = "linux"))]
-    let advice = Advice::DontNeed;
-    // SAFETY: the range is within `bytes`, which is borrowed exclusively and holds no value.
-    let _ = unsafe { madvise(bytes[start..].as_mut_ptr().cast(), length, advice) };
 }
 
 /// Rounds `length` up to its size class, which wastes at most an eighth.
@@ -205,31 +187,6 @@ mod tests {
         let (pool, buffer) = (BufferPool::default(), BytesMut::with_capacity(1024));
         drop(RecyclableBuffer { pool: pool.clone(), buffer, process_id: std::process::id() + 1 });
         assert_eq!(pool.0.lock().return_count, 0);
-    }
-
-    #[test]
-    #[cfg(all(target_os = "linux", target_arch = "x86_64"))]
-    fn excess_buffer_does_not_stay_resident() {
-        use std::os::unix::fs::FileExt;
-
-        const LENGTH: usize = 1 << 20;
-        // After glibc has unmapped a buffer, it keeps smaller ones in its heap.
-        drop(std::hint::black_box(BytesMut::with_capacity(8 * LENGTH)));
-        let budget = BufferPool::default().add_budget(1);
-        let pagemap = std::fs::File::open("/proc/self/pagemap").unwrap();
-        let (mut buffer, charge) = budget.allocate_buffer(LENGTH);
-        // Keeps the allocator from trimming the end of its heap.
-        let _next_allocation = budget.allocate_buffer(LENGTH);
-        buffer.resize(LENGTH, 1);
-        let page_index = (buffer.as_ptr().addr() + LENGTH / 2) / 4096;
-        let is_resident = || {
-            let mut entry = [0; 8];
-            pagemap.read_exact_at(&mut entry, 8 * page_index as u64).unwrap();
-            u64::from_ne_bytes(entry) >> 63 == 1
-        };
-        assert!(is_resident());
-        drop(charge.freeze_buffer(buffer));
-        assert!(!is_resident());
     }
 
     #[test]
