@@ -19,7 +19,7 @@ _BYTE_TYPES = (*_STRING_TYPES, pa.binary(), pa.large_binary(), pa.binary_view())
 def open_dataset(source: ds.Dataset | ds.Scanner, fill_omitted: bool) -> pa.RecordBatchReader:
     """Like `open_reader`. If a scanner selects columns by name, files may differ in the others."""
     scanner = source if isinstance(source, ds.Scanner) else source.scanner()
-    batches = _scan_fragments(scanner, fill_omitted, _may_have_filter(source))
+    batches = _scan_fragments(source, scanner, fill_omitted)
     return pa.RecordBatchReader.from_batches(scanner.projected_schema, batches)
 
 
@@ -34,8 +34,33 @@ def _may_have_filter(source: ds.Dataset | ds.Scanner) -> bool:
     return False
 
 
+def _find_differing_names(fragment: Any, dataset_types: dict[str, pa.DataType]) -> set[str]:
+    file_types = _get_column_types(fragment.physical_schema)
+    return {name for name in file_types if file_types[name] != dataset_types.get(name)}
+
+
+def _find_explicit_names(
+    source: ds.Dataset | ds.Scanner, first_fragment: Any, dataset_types: dict[str, pa.DataType]
+) -> set[str]:
+    """Return the columns where the schema differs from the first file's, by the caller's choice."""
+    if not (
+        _may_have_filter(source) and ds.get_partition_keys(first_fragment.partition_expression)
+    ):
+        return _find_differing_names(first_fragment, dataset_types)
+    # A filter on a partition key may have skipped the dataset's first file.
+    if isinstance(source, ds.FileSystemDataset):
+        fragment = source.format.make_fragment(source.files[0], source.filesystem)
+        return _find_differing_names(fragment, dataset_types)
+    # A scanner does not expose that file. Assume only that the caller chose the type of vectors.
+    return {
+        name
+        for name, data_type in dataset_types.items()
+        if pa.types.is_fixed_size_list(data_type) and data_type.value_type == pa.float32()
+    }
+
+
 def _scan_fragments(
-    scanner: ds.Scanner, fill_omitted: bool, may_have_filter: bool
+    source: ds.Dataset | ds.Scanner, scanner: ds.Scanner, fill_omitted: bool
 ) -> Iterator[pa.RecordBatch]:
     schema, projected_names = scanner.dataset_schema, scanner.projected_schema.names
     dataset_types = _get_column_types(schema)
@@ -46,14 +71,9 @@ def _scan_fragments(
     for batch, fragment in scanner.scan_batches():
         file_types = _get_column_types(fragment.physical_schema)
         partition_keys = ds.get_partition_keys(fragment.partition_expression)
-        differing_names = {
-            name for name in file_types if file_types[name] != dataset_types.get(name)
-        }
         if explicit_names is None:
-            # Where the schema differs from the first file, the caller has chosen it. A filter on a
-            # partition key may have skipped that file.
-            explicit_names = set() if may_have_filter and partition_keys else differing_names
-        for name in sorted(differing_names - explicit_names):
+            explicit_names = _find_explicit_names(source, fragment, dataset_types)
+        for name in sorted(_find_differing_names(fragment, dataset_types) - explicit_names):
             if name not in dataset_types and projected_names == schema.names:
                 raise _create_file_error(fragment, f"adds column {name!r}")
             if name in input_names and not _is_read_exactly(fragment, name, dataset_types[name]):
@@ -78,7 +98,8 @@ def _create_file_error(fragment: Any, difference: str) -> InvalidArgumentError:
     return InvalidArgumentError(
         f"{getattr(fragment, 'path', 'a fragment')} of data {difference}; every file must have the "
         "same columns. Write each set of columns in its own call, or give the dataset a schema "
-        "that holds them all"
+        "that holds them all. If a partitioned dataset's schema drops or casts a column on "
+        "purpose, pass the dataset or its filter() instead of a scanner"
     )
 
 

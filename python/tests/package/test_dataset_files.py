@@ -97,3 +97,30 @@ def test_text_files_are_parsed_as_the_types_of_the_first(table, tmp_path):
 def test_scanner_without_files_is_stored(store_rows):
     rows = create_rows([0], [[1.0]], value=["pier"])
     assert store_rows(ds.Scanner.from_batches(rows.to_reader()))["value"] == rows["value"]
+
+
+@pytest.mark.parametrize(
+    ("is_scanner", "fields"),
+    [
+        (False, {}),
+        (False, {"value": pa.string()}),
+        (True, {"value": pa.string()}),
+        pytest.param(
+            True,
+            {},
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=pinrank.InvalidArgumentError,
+                reason="a scanner does not expose whether its schema is explicit",
+            ),
+        ),
+    ],
+)
+def test_partitioned_source_may_have_an_explicit_schema(tmp_path, store_rows, is_scanner, fields):
+    rows = pa.table({"id": [0, 1], "embedding": [[0.1]] * 2, "day": [0, 1], "value": ["a", "b"]})
+    pq.write_to_dataset(rows, tmp_path, partition_cols=["day"])
+    types = {"id": pa.int64(), "embedding": pa.list_(pa.float32(), 1), "day": pa.int64(), **fields}
+    feed = ds.dataset(tmp_path, schema=pa.schema(types), partitioning="hive")
+    feed = feed.filter(ds.field("day") == 1)
+    stored_rows = store_rows(feed.scanner() if is_scanner else feed)
+    assert stored_rows.to_pylist() == [{"id": 1, "day": 1, **dict.fromkeys(fields, "b")}]
