@@ -39,7 +39,7 @@ def assign_subclass(value: _Value) -> _Value:
 
 
 def _register_subclass(subclass: _Class) -> _Class:
-    base = subclass.__bases__[-1]
+    base = subclass.__bases__[0]
     for name, member in vars(subclass).items():
         # Ray would never call such a method, and would lose rows without an error.
         if inspect.isfunction(member) and not hasattr(base, name):
@@ -127,8 +127,8 @@ class OrderedDataset(Dataset):
 
 
 @_register_subclass
-class OrderedMaterializedDataset(OrderedDataset, MaterializedDataset[Any]):
-    pass
+class OrderedMaterializedDataset(MaterializedDataset[Any], OrderedDataset):
+    """`OrderedDataset` is last, because its wrappers would hide the other base's overrides."""
 
 
 @_propagate_subclasses

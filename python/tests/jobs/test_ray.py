@@ -194,3 +194,19 @@ def test_the_lease_lives_as_long_as_the_dataset(read_partitions, table):
     assert collect_rows(dataset).num_rows == 100
     del dataset
     wait_until(lambda: gc.collect() >= 0 and not table.list_leases())
+
+
+def test_materialized_dataset_keeps_its_own_methods(read_partitions, table):
+    with table.pin() as snapshot:
+        dataset = read_partitions(snapshot, snapshot.plan_scan(partitions=2))
+        assert dataset.repartition(4).materialize().num_blocks() == 4
+
+
+def test_iterator_can_be_closed(read_partitions, table):
+    with table.pin() as snapshot:
+        dataset = read_partitions(snapshot, snapshot.plan_scan(partitions=2))
+        batches = iter(dataset.iter_batches(batch_size=10))
+        next(batches)
+        batches.close()
+        with pytest.raises(pinrank.InvalidArgumentError, match=r"after close\(\)"):
+            next(batches)
