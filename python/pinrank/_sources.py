@@ -23,6 +23,37 @@ def open_reader(data: ArrowData, *, fill_omitted: bool) -> pa.RecordBatchReader:
     A column that only some rows or files of `data` have is null in the others if `fill_omitted` is
     true. Otherwise it is an error, because that null would erase a stored value.
     """
+    reader = open_source(data, fill_omitted)
+    if not any(map(is_extension_dictionary, reader.schema.types)):
+        return reader
+    batches = map(decode_extension_dictionaries, reader)
+    return pa.RecordBatchReader.from_batches(decode_extension_fields(reader.schema), batches)
+
+
+def is_extension_dictionary(data_type: pa.DataType) -> bool:
+    """Return whether this is a dictionary of an extension type, which arrow-rs cannot represent."""
+    return pa.types.is_dictionary(data_type) and isinstance(
+        data_type.value_type, pa.BaseExtensionType
+    )
+
+
+def decode_extension_fields(schema: pa.Schema) -> pa.Schema:
+    fields = [
+        field.with_type(field.type.value_type) if is_extension_dictionary(field.type) else field
+        for field in schema
+    ]
+    return pa.schema(fields, schema.metadata)
+
+
+def decode_extension_dictionaries(batch: pa.RecordBatch) -> pa.RecordBatch:
+    columns = [
+        column.dictionary_decode() if is_extension_dictionary(column.type) else column
+        for column in batch.columns
+    ]
+    return pa.RecordBatch.from_arrays(columns, schema=decode_extension_fields(batch.schema))
+
+
+def open_source(data: ArrowData, fill_omitted: bool) -> pa.RecordBatchReader:
     if isinstance(data, pa.RecordBatchReader):
         # Exporting it as a C stream would replace the exceptions of its source.
         return data

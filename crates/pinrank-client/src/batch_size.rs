@@ -5,7 +5,9 @@
 
 use std::ops::Range;
 
-use arrow::array::{AnyDictionaryArray, Array, AsArray, OffsetSizeTrait, RecordBatch};
+use arrow::array::{
+    AnyDictionaryArray, Array, AsArray, OffsetSizeTrait, RecordBatch, downcast_run_array,
+};
 use arrow::datatypes::DataType;
 
 /// Returns the end of the longest range from `rows.start` that measures at most `max_bytes`, or
@@ -43,7 +45,7 @@ pub(crate) fn split_batch(batch: &RecordBatch, max_bytes: usize) -> Vec<RecordBa
     slices
 }
 
-/// Returns the bytes of `rows`, without padding, once dictionaries are replaced by their values.
+/// Returns the bytes of `rows`, without padding, once dictionaries and runs are decoded.
 pub fn measure_rows(batch: &RecordBatch, rows: Range<usize>) -> usize {
     batch.columns().iter().map(|column| measure_array(column, rows.clone())).sum()
 }
@@ -75,6 +77,13 @@ pub fn measure_array(array: &dyn Array, rows: Range<usize>) -> usize {
         DataType::Dictionary(..) => {
             measure_dictionary(array.slice(rows.start, rows.len()).as_any_dictionary())
         }
+        DataType::RunEndEncoded(..) => downcast_run_array!(
+            array => rows
+                .map(|row| array.get_physical_index(row))
+                .map(|run| measure_array(array.values(), run..run + 1))
+                .sum(),
+            _ => unreachable!("run ends are 16-, 32- or 64-bit integers")
+        ),
         DataType::FixedSizeBinary(width) => rows.len() * *width as usize,
         DataType::Boolean | DataType::Null => validity_bytes,
         data_type => match data_type.primitive_width() {
@@ -132,7 +141,7 @@ mod tests {
     use std::sync::Arc;
 
     use arrow::array::{
-        ArrayRef, DictionaryArray, Int64Array, ListBuilder, StringArray, StringBuilder,
+        ArrayRef, DictionaryArray, Int64Array, ListBuilder, RunArray, StringArray, StringBuilder,
     };
     use arrow::compute::concat_batches;
     use pinrank_core::ipc::encode_batch;
@@ -144,6 +153,16 @@ mod tests {
         let values = Arc::new(StringArray::from_iter_values(["x".repeat(10_000), "y".into()]));
         let keys = Int64Array::from_iter_values((0..1000).map(|row| i64::from(row >= 100)));
         let column: ArrayRef = Arc::new(DictionaryArray::new(keys, values));
+        let batch = RecordBatch::try_from_iter([("caption", column)]).unwrap();
+        let slices = split_batch(&batch, 405_000);
+        assert_eq!(Vec::from_iter(slices.iter().map(RecordBatch::num_rows)), [40, 40, 920]);
+    }
+
+    #[test]
+    fn run_end_encoded_rows_are_measured_by_their_values() {
+        let values = StringArray::from_iter_values([500_000, 10_000, 1].map(|n| "x".repeat(n)));
+        let runs = RunArray::try_new(&Int64Array::from(vec![1, 101, 1001]), &values).unwrap();
+        let column: ArrayRef = Arc::new(runs.slice(1, 1000));
         let batch = RecordBatch::try_from_iter([("caption", column)]).unwrap();
         let slices = split_batch(&batch, 405_000);
         assert_eq!(Vec::from_iter(slices.iter().map(RecordBatch::num_rows)), [40, 40, 920]);
