@@ -6,16 +6,18 @@ import pinrank
 from support.cluster import Cluster
 from support.data import create_rows, create_table
 
+LOSES_METADATA = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="these rows have no field metadata"
+)
+
 
 @pytest.mark.parametrize(
     "read_rows",
     [
         pinrank.Result.to_arrow,
+        pytest.param(pinrank.Result.to_pandas, marks=LOSES_METADATA),
         pytest.param(
-            pinrank.Result.to_pandas,
-            marks=pytest.mark.xfail(
-                strict=True, raises=pytest.fail.Exception, reason="a frame has no field metadata"
-            ),
+            lambda rows: rows.to_arrow().to_pylist(), marks=LOSES_METADATA, id="to_pylist"
         ),
     ],
 )
