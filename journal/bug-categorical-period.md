@@ -8,6 +8,7 @@
 
 **Fix:** Python decodes a column that is a dictionary of an extension type. Such a dictionary inside a list or struct is
 not decoded.
+The new test also showed that `to_pandas` returned ordinals for a period column with a null. It returns periods.
 
 **Tests:** `test_categorical_period_is_refused_by_an_integer_column`,
 `test_categorical_period_creates_a_column_of_periods`.

@@ -29,7 +29,9 @@ def convert_to_pandas(table: pa.Table) -> Any:
 def _has_exact_default(array: pa.Array, is_nested: bool = False) -> bool:
     data_type = array.type
     if isinstance(array, pa.ExtensionArray):
-        return _has_exact_default(array.storage, is_nested)
+        # Unlike its integer storage, a period has a null: NaT.
+        is_period = not is_nested and data_type.extension_name == "pandas.period"
+        return is_period or _has_exact_default(array.storage, is_nested)
     if pa.types.is_integer(data_type):
         return bool(array.null_count == 0)
     if pa.types.is_floating(data_type):
