@@ -11,4 +11,4 @@ missing blob. Each reply then allows one more.
 
 **Tests:** `stalled_stream_cancels_the_transfers_that_compete_with_its_first_blob`.
 
-**Cost:** The cancelled downloads are repeated.
+**Cost:** The cancelled downloads are repeated. The search above took 512 s, and the bucket sent 154 MB for its 60 MB.
