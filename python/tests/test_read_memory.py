@@ -1,7 +1,9 @@
 """Reads stay within a coordinator's memory, and stalled ones do not keep it from others."""
 
+import http.client
 import json
 import re
+import time
 from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
 
@@ -139,6 +141,20 @@ def test_ended_streams_free_their_memory_without_being_read(cluster, client, lar
         wait_until(lambda: count_admitted_streams(cluster, token["token"], **request) >= min_count)
         with expect_error(code):
             streams[0].read_all()
+
+
+def test_page_is_cut_off_at_its_timeout(cluster, client):
+    rows = create_rows(range(500), generate_vectors(500), caption=["x" * 100_000] * 500)
+    create_table(client, "photos", rows)
+    timeout_seconds, headers = 5, {"authorization": f"Bearer {cluster.token}"}
+    body = json.dumps({"scan": True, "timeout_ms": 1000 * timeout_seconds})
+    with closing(open_connection(cluster)) as connection:
+        connection.request("POST", "/v1/tables/photos/search", body, headers)
+        with connection.getresponse() as response:
+            assert response.status == 200
+            time.sleep(timeout_seconds)
+            with pytest.raises((http.client.IncompleteRead, ConnectionResetError)):
+                response.read()
 
 
 def test_stalled_streams_leave_another_token_an_equal_share(cluster, client, large_photos):

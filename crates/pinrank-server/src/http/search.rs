@@ -8,7 +8,7 @@ use axum::extract::{Path, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use pinrank_core::api::{ReadRequest, parse_json};
 use pinrank_core::{Error, Result, TableId};
 use pinrank_rpc::Caller;
@@ -59,14 +59,14 @@ pub(super) async fn search_table(
     }
     open.request.table = table;
     let timeout_ms = open.request.timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS);
-    match tokio::time::timeout(Duration::from_millis(timeout_ms), read_page(&api, &caller, open))
-        .await
-    {
-        Ok(page) => Ok(page?),
-        Err(_) => {
-            Err(Error::deadline_exceeded(format!("the read exceeded timeout_ms = {timeout_ms}"))
-                .into())
-        }
+    let timeout = tokio::time::sleep(Duration::from_millis(timeout_ms)).map(move |()| {
+        Error::deadline_exceeded(format!("the read exceeded timeout_ms = {timeout_ms}"))
+    });
+    let timeout = timeout.shared();
+    tokio::select! {
+        biased;
+        error = timeout.clone() => Err(error.into()),
+        page = read_page(&api, &caller, open, timeout).boxed() => Ok(page?),
     }
 }
 
@@ -114,8 +114,14 @@ fn encode_page_prefix(request: &ReadRequest, header: &ReadHeader) -> Result<Byte
 }
 
 /// Releases only a lease that it has created and that the client does not get. The lease of a page
-/// token also serves a repeat of this request, and the blob URLs of earlier pages.
-async fn read_page(api: &Api, caller: &Caller, open: OpenRead) -> Result<Response> {
+/// token also serves a repeat of this request, and the blob URLs of earlier pages. The reply is
+/// cut off when `timeout` returns.
+async fn read_page(
+    api: &Api,
+    caller: &Caller,
+    open: OpenRead,
+    timeout: impl Future<Output = Error> + Send + 'static,
+) -> Result<Response> {
     let (coordinator, request) = (&api.coordinator, open.request.clone());
     let policy = LeasePolicy { ttl: PAGE_TTL, is_page: true };
     let (header, first_block, guard) = coordinator.start_read(caller, open, policy).await?;
@@ -138,13 +144,19 @@ async fn read_page(api: &Api, caller: &Caller, open: OpenRead) -> Result<Respons
     }
     api.context.authenticator.confirm_caller(caller)?;
     let token_end = coordinator.wait_for_token_end(caller);
+    let abort = async {
+        tokio::select! {
+            error = token_end => error,
+            error = timeout => error,
+        }
+    };
     let reply = if slice_count <= 1 {
         let json = [&prefix, &first_slice, PAGE_SUFFIX].concat();
-        create_sized_reply(json.into(), reservation, token_end)
+        create_sized_reply(json.into(), reservation, abort)
     } else {
         let suffix = stream::iter([Ok(PAGE_SUFFIX.into())]);
         let parts = stream::iter([Ok(prefix), Ok(first_slice)]).chain(slices).chain(suffix);
-        create_streamed_reply(parts, reservation, token_end)
+        create_streamed_reply(parts, reservation, abort)
     };
     Ok(([(CONTENT_TYPE, JSON_TYPE)], reply).into_response())
 }
