@@ -4,6 +4,7 @@ import json
 
 import numpy as np
 import pyarrow as pa
+import pytest
 import requests
 
 from support.cluster import wait_until
@@ -66,3 +67,18 @@ def test_tickets_and_page_tokens_of_a_large_search_are_accepted(cluster, client,
 
     search |= {"vectors": search["vectors"][:500], "k": 20, "partitions": 5000}
     assert len(stock_client.get_flight_info(table=table_name, **search).endpoints) == 5000
+
+
+class PageTokenSizeError(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=PageTokenSizeError, reason="a page token holds every vector")
+def test_search_with_over_48_mib_of_vectors_can_be_paged(cluster, client, table_name):
+    dimension = 4096
+    create_table(client, table_name, create_rows(range(2), np.eye(2, dimension)))
+    search = {"vectors": [[1] * dimension] * 3100, "k": 1, "columns": [], "limit": 1}
+    response = post_search(cluster, table_name, **search)
+    if response.status_code == 400 and "the request for the next page" in response.text:
+        raise PageTokenSizeError(response.text)
+    assert post_search(cluster, table_name, page_token=response.json()["next_page_token"]).ok

@@ -78,6 +78,14 @@ async fn table_above_the_budget_is_searched_exactly() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "code: Overloaded")]
+async fn table_above_twice_the_budget_is_searched_exactly() {
+    let mut cluster = TestCluster::start().await;
+    let _node = add_node(&mut cluster, 0, 2 << 20).await;
+    TestTable::create_random(&cluster, &[ROW_COUNT; 4]).await.verify_mixed_requests().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn silent_node_does_not_outvote_a_full_one() {
     let mut cluster = TestCluster::start().await;
     let _full_node = add_node(&mut cluster, 0, 8 << 20).await;
