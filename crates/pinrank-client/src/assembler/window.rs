@@ -118,8 +118,16 @@ impl Window {
         self.budget.get_peak_bytes()
     }
 
+    /// A block of one row can have any size, so the number of waiting blocks does not bound them.
     pub fn needs_rows(&self) -> bool {
         self.lookahead.needs_rows()
+            && self.get_waiting_bytes() <= self.buffer_bytes.max(NARROW_WINDOW_BYTES)
+    }
+
+    /// Returns the size of the rows that are not admitted yet, without their blobs.
+    fn get_waiting_bytes(&self) -> usize {
+        let next_bytes = self.next_batch.as_ref().map_or(0, |batch| batch.narrow_bytes);
+        next_bytes + self.lookahead.get_plan_bytes()
     }
 
     /// Returns the memory for batches and kept blobs.
@@ -159,9 +167,7 @@ impl Window {
             self.admitted_batches.push_back(batch);
             self.next_batch = self.prepare_batch();
         }
-        let next_bytes = self.next_batch.as_ref().map_or(0, |batch| batch.narrow_bytes);
-        let plan_bytes = self.narrow_bytes + next_bytes + self.lookahead.get_plan_bytes();
-        self.plan_charge.set_byte_count(plan_bytes);
+        self.plan_charge.set_byte_count(self.narrow_bytes + self.get_waiting_bytes());
         while self.get_next_copied_batch().is_some()
             && self.admitted_batches[self.copying_batch_count].try_start_copies()
         {

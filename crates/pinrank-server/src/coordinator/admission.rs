@@ -19,6 +19,8 @@ const SMALL_READ_LIMITS: Limits = Limits { total_bytes: 1536 << 20, token_bytes:
 const BULK_READ_LIMITS: Limits = Limits { total_bytes: 1280 << 20, token_bytes: 1024 << 20 };
 const MAX_SMALL_READ_BYTES: usize = 4 << 20;
 const MIN_EVICTED_STALL_DURATION: Duration = Duration::from_secs(5);
+/// The owner of the memory that open streams hold beyond the limits of their tokens.
+const EXCESS_TOKEN_ID: TokenId = TokenId([u8::MAX; _]);
 
 /// A read may grow only while all reads, and all reads of its token, stay within these.
 struct Limits {
@@ -79,6 +81,21 @@ impl Reservation {
             state.set_size(id, byte_count);
         }
         Ok(())
+    }
+
+    /// Like [`Self::grow_to`], but puts in `excess` what the token's limit refuses. Otherwise open
+    /// streams that fill that limit, and all reach a larger row, would wait for each other.
+    pub fn grow_with_excess(&self, byte_count: usize, excess: &mut Option<Self>) -> Result<()> {
+        if self.grow_to(byte_count).is_ok() {
+            return Ok(());
+        }
+        let excess_bytes = byte_count.saturating_sub(self.update_entry(|entry| entry.byte_count));
+        if let Some(excess) = excess {
+            return excess.grow_to(excess_bytes);
+        }
+        let reservation = self.0.budget.reserve_bytes(EXCESS_TOKEN_ID, 0)?;
+        reservation.mark_bulk()?;
+        excess.insert(reservation).grow_to(excess_bytes)
     }
 
     /// Keeps a read that is likely to stall out of the headroom, however small it is.
@@ -224,6 +241,26 @@ mod tests {
         assert!(stream.mark_bulk().is_err());
         drop(small_reads);
         assert!(stream.mark_bulk().is_ok());
+    }
+
+    #[test]
+    fn one_open_stream_grows_beyond_the_limit_of_its_token() {
+        let (budget, mut excess) = (MemoryBudget::default(), None);
+        let streams = reserve_all(&budget, 1, 32 << 20);
+        streams[0].grow_with_excess(288 << 20, &mut excess).unwrap();
+        assert!(streams[1].grow_with_excess(33 << 20, &mut None).is_err());
+        assert_eq!(reserve_all(&budget, 1, 1 << 20).len(), 192);
+        drop(excess);
+        streams[1].grow_with_excess(288 << 20, &mut None).unwrap();
+    }
+
+    #[test]
+    #[should_panic(expected = "no open stream can grow")]
+    fn one_open_stream_grows_when_several_tokens_fill_the_budget() {
+        let budget = MemoryBudget::default();
+        let streams = [1, 2].map(|token| reserve_all(&budget, token, 32 << 20)).concat();
+        let can_grow = |stream: &Reservation| stream.grow_with_excess(288 << 20, &mut None).is_ok();
+        assert!(streams.iter().any(can_grow), "no open stream can grow");
     }
 
     #[tokio::test(start_paused = true)]

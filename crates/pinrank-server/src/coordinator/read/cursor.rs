@@ -212,6 +212,7 @@ impl Cursor {
 
     /// Returns `rows`, or at least the first if they are too large for one block.
     pub async fn read_block(&self, rows: BlockRows) -> Result<Reserved<RecordBatch>> {
+        let selected_row_count = rows.count_rows();
         let (mut arrays, reservation) = match rows {
             BlockRows::Ranked(rows) => self.read_ranked_arrays(rows).await?,
             BlockRows::Selected(addresses) => self.take_columns(&addresses, &self.columns).await?,
@@ -231,7 +232,12 @@ impl Cursor {
             (RowOrder::Ranked(_), 1) => MAX_BLOCK_BYTES,
             _ => BLOCK_BYTES,
         };
-        self.block_row_count.store(block_bytes.div_ceil(row_bytes), Ordering::Relaxed);
+        let mut block_row_count = block_bytes.div_ceil(row_bytes);
+        // A block is cut only if larger rows follow it within its own length.
+        if rows.num_rows() < selected_row_count {
+            block_row_count = block_row_count.min(rows.num_rows());
+        }
+        self.block_row_count.store(block_row_count, Ordering::Relaxed);
         Ok((rows, reservation))
     }
 
@@ -254,15 +260,13 @@ impl Cursor {
     /// rows whose memory is reserved, and otherwise their size.
     async fn take_columns(
         &self,
-        addresses: &[RowAddress],
+        mut addresses: &[RowAddress],
         columns: &[usize],
     ) -> Result<Reserved<Vec<ArrayRef>>> {
         let mut max_row_bytes = (2 * self.search.estimate_row_bytes(&self.snapshot, columns))
             .max(self.reserved_block_bytes / addresses.len())
             .min(MAX_BLOCK_BYTES / addresses.len());
         loop {
-            let addresses =
-                &addresses[..(MAX_BLOCK_BYTES / max_row_bytes).clamp(1, addresses.len())];
             let byte_count = addresses.len() * max_row_bytes;
             let reservation = (byte_count > self.reserved_block_bytes)
                 .then(|| self.reservation.reserve_sibling(TAKE_COPY_COUNT * byte_count))
@@ -276,7 +280,15 @@ impl Cursor {
             match observe_phase("take", take).await? {
                 Ok(rows) => return Ok((rows.into_parts().1, reservation)),
                 // The margin bounds the number of attempts.
-                Err(Oversized { row_bytes }) => max_row_bytes = row_bytes + row_bytes / 4,
+                Err(Oversized { row_bytes }) => {
+                    max_row_bytes = row_bytes + (row_bytes / 4).min(MAX_BLOCK_BYTES)
+                }
+            }
+            // `row_bytes` can be the size of one row at any index, so it does not determine how many
+            // of the first rows fit.
+            if addresses.len() > 1 && addresses.len() * max_row_bytes > MAX_BLOCK_BYTES {
+                addresses = &addresses[..addresses.len() / 2];
+                max_row_bytes = max_row_bytes.min(MAX_BLOCK_BYTES / addresses.len());
             }
         }
     }

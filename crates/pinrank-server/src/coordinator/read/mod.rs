@@ -153,6 +153,7 @@ impl Coordinator {
             coordinator: self.clone(),
             caller: caller.clone(),
             reservation: reservation.clone(),
+            excess_reservation: Default::default(),
             buffer_bytes,
             header: Default::default(),
         });

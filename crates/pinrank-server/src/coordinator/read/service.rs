@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock};
 use arrow::array::{AsArray, RecordBatch};
 use async_trait::async_trait;
 use bytes::Bytes;
+use parking_lot::Mutex;
 use pinrank_core::ipc::encode_batch;
 use pinrank_core::{Error, Result};
 use pinrank_rpc::plan::{
@@ -14,7 +15,7 @@ use pinrank_rpc::plan::{
 use pinrank_rpc::{Caller, ReplySender, Request, Router};
 
 use super::catalog_probe::CatalogProbe;
-use super::{STREAM_LEASE_POLICY, count_batch_bytes};
+use super::{MAX_STREAM_BUFFER_BYTES, STREAM_LEASE_POLICY, count_batch_bytes};
 use crate::coordinator::{Coordinator, Reservation};
 use crate::reply::{attach_guard, estimate_reply_bytes};
 
@@ -22,12 +23,16 @@ use crate::reply::{attach_guard, estimate_reply_bytes};
 /// of this many rows.
 const MIN_BUFFERED_BLOCK_COUNT: usize = 5;
 const MIN_BUFFERED_ROW_COUNT: usize = 2;
+/// All but this many of those blocks together fit in [`MAX_STREAM_BUFFER_BYTES`].
+const MAX_LARGE_BLOCK_COUNT: usize = 3;
 
 /// Serves an assembler in this process, which gets a block only once its memory is reserved.
 pub(super) struct CallerService {
     pub coordinator: Arc<Coordinator>,
     pub caller: Caller,
     pub reservation: Reservation,
+    /// What an open stream needs beyond its token's limit.
+    pub excess_reservation: Mutex<Option<Reservation>>,
     /// The assembler's own limit, which only large rows exceed.
     pub buffer_bytes: usize,
     /// That of the first session.
@@ -35,7 +40,7 @@ pub(super) struct CallerService {
 }
 
 impl CallerService {
-    fn reserve_block(&self, header: &ReadHeader, rows: &RecordBatch) -> Result<()> {
+    fn reserve_block(&self, header: &ReadHeader, rows: &RecordBatch, is_open: bool) -> Result<()> {
         let mut blob_sizes = vec![0; rows.num_rows()];
         for &index in &header.blob_columns {
             for (size, bytes) in
@@ -49,12 +54,20 @@ impl CallerService {
         let byte_count = if header.session.is_some() {
             let row_count = (header.range.end - header.range.start) as usize;
             let block_count = row_count.div_ceil(rows.num_rows().max(1));
-            self.buffer_bytes.max(block_bytes * block_count.min(MIN_BUFFERED_BLOCK_COUNT))
+            let plan_bytes = (block_bytes * block_count.min(MIN_BUFFERED_BLOCK_COUNT))
+                .min(block_bytes * MAX_LARGE_BLOCK_COUNT + MAX_STREAM_BUFFER_BYTES);
+            self.buffer_bytes.max(plan_bytes)
                 + blob_sizes.iter().max().unwrap_or(&0) * row_count.min(MIN_BUFFERED_ROW_COUNT)
         } else {
             block_bytes + blob_sizes.iter().sum::<usize>()
         };
-        self.reservation.grow_to(estimate_reply_bytes(byte_count))
+        let byte_count = estimate_reply_bytes(byte_count);
+        match is_open {
+            true => {
+                self.reservation.grow_with_excess(byte_count, &mut self.excess_reservation.lock())
+            }
+            false => self.reservation.grow_to(byte_count),
+        }
     }
 }
 
@@ -63,11 +76,15 @@ impl PlanService for CallerService {
     async fn open_read(&self, open: OpenRead) -> Result<(ReadHeader, PlanBlock)> {
         let (header, block, guard) =
             self.coordinator.start_read(&self.caller, open, STREAM_LEASE_POLICY).await?;
-        let is_new_stream = header.session.is_some() && self.header.set(header.clone()).is_ok();
+        let is_open = self.header.get().is_some();
+        let is_new_stream = header.session.is_some() && !is_open;
         if is_new_stream || header.blob_grant.is_some() {
             self.reservation.mark_bulk()?;
         }
-        self.reserve_block(&header, &block.rows)?;
+        self.reserve_block(&header, &block.rows, is_open)?;
+        if is_new_stream {
+            self.header.get_or_init(|| header.clone());
+        }
         guard.keep_session();
         Ok((header, block))
     }
@@ -75,7 +92,7 @@ impl PlanService for CallerService {
     async fn next_block(&self, request: NextBlock) -> Result<PlanBlock> {
         let header = self.header.get().ok_or_else(|| Error::internal("the read has no session"))?;
         let block = self.coordinator.next_block(request).await?;
-        self.reserve_block(header, &block.rows).map(|()| block)
+        self.reserve_block(header, &block.rows, true).map(|()| block)
     }
 
     async fn keep_read(&self, request: KeepRead) -> Result<LeaseGrant> {

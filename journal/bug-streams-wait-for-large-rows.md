@@ -1,0 +1,26 @@
+# Open Flight streams could not reserve memory for a large row
+
+An independent model that tested the fixes of reads found two cases. Each hung for 60 s and failed with `UNAVAILABLE`.
+
+## Streams that waited for each other
+
+Streams filled the 1 GiB of their token, and all reached a large blob. Each kept its memory while it waited for more.
+
+An open stream may reserve what its token's limit refuses from the limit on all reads, which is 256 MiB higher. That covers one
+stream with the largest blob, so they pass in turn. The excess has a separate owner, so the token's small searches keep their headroom.
+The cost is that other tokens lack that memory until the stream ends, or stalls and is evicted.
+
+Tests: `test_streams_that_fill_the_limit_of_their_token_all_pass_a_large_blob`, `one_open_stream_grows_beyond_the_limit_of_its_token`.
+
+Streams can still wait in vain if several tokens fill the limit on all reads
+(`one_open_stream_grows_when_several_tokens_fill_the_budget`, expected to fail). By reading, they also can if the row is large without its
+blobs, because its take gets no excess, or if the stream with the excess runs for another 60 s, because a reservation never shrinks.
+
+## A stream that waited for itself
+
+After one row with 140 MiB of text, a stream reserved five such blocks. Taking the next large row needed 2.5 more, which exceeded 1 GiB.
+
+The assembler requests no block while the waiting rows exceed its buffer, so it and its consumer hold at most three large blocks.
+The margin of a take is at most 2 MiB a row. Five rows of 192 MiB fit. The cost is less read-ahead for such rows.
+
+Test: `test_flight_stream_returns_several_rows_near_the_size_limit`.
