@@ -20,6 +20,7 @@ node adds an object with the next number and then records it. A restored catalog
 write for each generation. A store that is restored from a backup must be accepted by creating one object.
 
 **Limit:** A node that runs alone accepts a copy that lacks only the last 5 s of writes. Closing that would add a store
-write and a catalog write to every commit.
+write and a catalog write to every commit. It also accepts a copy of a running store whose `files/` was copied before its
+generations, which lacks the writes in between (`copy_with_the_last_generation_and_older_files_is_refused`).
 
 **Wrong guess:** Generations were first rejected because a fresh copy passes them. That only shows that both checks are needed.

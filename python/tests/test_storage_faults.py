@@ -48,6 +48,11 @@ def read_image(table):
     return table.get([PHOTO_ID], columns=["image"]).to_arrow()["image"][0].as_py()
 
 
+def is_image_readable(table):
+    with suppress(pinrank.DataCorruptedError):
+        return read_image(table) == IMAGE
+
+
 def test_failed_disk_is_reported_and_its_drain_finishes(tmp_path):
     with Cluster(tmp_path, "--store=none", "--replicas=2") as cluster:
         client, node_id = cluster.connect_client(), get_node_id(cluster, 2)
@@ -77,6 +82,54 @@ def test_rebuild_avoids_a_read_only_disk(tmp_path):
         client.drain_node(node_id)
         wait_until_replicated(cluster)
         wait_until(lambda: "disk_failed" in list_causes(client))
+
+
+@pytest.mark.skipif(not hasattr(resource, "prlimit"), reason="it needs Linux")
+def test_copies_on_a_failed_disk_count_only_while_they_are_readable(tmp_path):
+    options = ["--store=none", "--replicas=2", "--replace-after-seconds=3600", "--scrub-rate=0"]
+    with Cluster(tmp_path, *options, node_count=2) as cluster:
+        client = cluster.connect_client()
+        cluster.kill_node(1)
+        # The node inherits that SIGXFSZ is ignored, so the limit makes its writes fail.
+        command = cluster.nodes[1]["command"]
+        process = subprocess.Popen(command, stderr=subprocess.DEVNULL, restore_signals=False)
+        cluster.restarted_nodes.append(process)
+        wait_until_replicated(cluster)
+        create_table(client, "photos", PHOTOS)
+        resource.prlimit(process.pid, resource.RLIMIT_FSIZE, (0, 0))
+        wait_until(lambda: "disk_failed" in list_causes(client))
+        wait_until_replicated(cluster)
+        # A link to itself is listed but unreadable, like a file of a lost device.
+        for path in list(Path(cluster.nodes[1]["data_dir"], "files").glob("*.v1")):
+            (tmp_path / "link").symlink_to(path)
+            (tmp_path / "link").rename(path)
+        wait_until(lambda: not client.get_status()["storage"]["is_replicated"])
+
+
+def test_running_node_refuses_an_outdated_copy_of_its_store(tmp_path):
+    with Cluster(tmp_path, node_count=1) as cluster:
+        client, store = cluster.connect_client(retry_timeout=1), tmp_path / "store"
+        exclude_history = shutil.ignore_patterns("pinrank-history*")
+        copy = shutil.copytree(store, tmp_path / "copy", ignore=exclude_history)
+        table = create_table(client, "photos", PHOTOS)
+        wait_until(lambda: list(store.glob("pinrank-generations/*.v1")))
+        table.upsert(generate_photos(20, 100, blob_bytes=20_000))
+        # The second of these checkpoints starts after the generation exists.
+        for number in range(2):
+            history = (store / "pinrank-history").read_text()
+            table.create_tag(f"tag{number}")
+            wait_until(lambda old=history: (store / "pinrank-history").read_text() != old)
+        original = store.rename(tmp_path / "original")
+        copy.rename(store)
+        with pytest.raises(pinrank.UnavailableError, match="outdated copy"):
+            table.upsert(generate_photos(20, 200, blob_bytes=20_000))
+        wait_until(lambda: "store_unavailable" in list_causes(client))
+        assert list(store.glob("files/*")) == []
+        assert not (store / "pinrank-history").exists()
+        store.rename(copy)
+        original.rename(store)
+        table.upsert(generate_photos(20, 200, blob_bytes=20_000))
+        assert read_image(table) == IMAGE
 
 
 def test_drained_worker_does_not_count_as_writable(tmp_path):
@@ -125,6 +178,34 @@ def test_damaged_file_in_the_store_is_reported_until_it_is_restored(tmp_path):
         assert read_image(table) == IMAGE
 
 
+def test_truncated_file_in_the_store_is_reported_until_it_is_restored(tmp_path):
+    with Cluster(tmp_path, node_count=1) as cluster:
+        client = cluster.connect_client(retry_timeout=1)
+        table = create_table(client, "photos", generate_photos(1, blob_bytes=200_000))
+        image = read_image(table)
+        (path,) = find_files([tmp_path / "store"], image)
+        content = path.read_bytes()
+        path.write_bytes(content[: content.index(image) + len(image) // 2])
+        with pytest.raises(pinrank.PinrankError):
+            table.get([PHOTO_ID], columns=["image"], timeout_ms=5000).to_arrow()
+        wait_until(lambda: list_causes(client) == {"store_corruption"})
+        path.write_bytes(content)
+        wait_until(lambda: not list_causes(client))
+
+
+def test_pack_that_is_restored_by_a_rename_is_readable(tmp_path):
+    with Cluster(tmp_path, node_count=1) as cluster:
+        client = cluster.connect_client()
+        table = create_table(client, "photos", PHOTOS)
+        (path,) = find_files([tmp_path / "store"], IMAGE)
+        backup_path = shutil.copy(path, tmp_path / "backup")
+        path.write_bytes(path.read_bytes().replace(IMAGE, bytes(len(IMAGE))))
+        with pytest.raises(pinrank.DataCorruptedError):
+            read_image(table)
+        backup_path.rename(path)
+        wait_until(lambda: is_image_readable(table))
+
+
 @needs_minio
 def test_bucket_outage_is_reported_until_it_ends(tmp_path, s3):
     with Cluster(tmp_path / "cluster", "--store=s3://archive/store", node_count=1) as cluster:
@@ -166,12 +247,7 @@ def test_damaged_download_leaves_the_cache(tmp_path, s3):
         table.get([PHOTO_ID + 1], columns=["image"]).to_arrow()
         wait_until(lambda: find_files([cluster.data_directory], IMAGE[::-1]))
         s3.call("PUT", path, content)
-
-        def is_readable():
-            with suppress(pinrank.DataCorruptedError):
-                return read_image(table) == IMAGE
-
-        wait_until(is_readable)
+        wait_until(lambda: is_image_readable(table))
 
 
 @needs_minio

@@ -62,7 +62,7 @@ pub(crate) async fn check_local_health(context: &Context) -> LocalHealth {
 }
 
 /// Probes the disk and the store, and reports damage in the store to the controller. Never returns.
-pub(crate) async fn run_probes(context: Arc<Context>) {
+pub(crate) async fn run_probes(context: Arc<Context>, is_coordinator: bool) {
     let (context, health) = (&context, &context.health);
     let maintain_store = async {
         let Some(store) = &context.store else { return };
@@ -75,14 +75,18 @@ pub(crate) async fn run_probes(context: Arc<Context>) {
         repeat_probe(context, DISK_PROBE_INTERVAL, &health.disk_error, || probe_disk(
             context.clone()
         )),
-        repeat_probe(context, STORE_PROBE_INTERVAL, &health.store_error, || probe_stores(context)),
+        repeat_probe(context, STORE_PROBE_INTERVAL, &health.store_error, || probe_stores(
+            context,
+            is_coordinator
+        )),
         maintain_store,
     );
 }
 
-async fn probe_stores(context: &Context) -> Result<()> {
+async fn probe_stores(context: &Context, is_coordinator: bool) -> Result<()> {
     if let Some(store) = &context.store {
-        let outcome = verify_shared_store(context).await.and(store.probe_access().await);
+        let outcome =
+            verify_shared_store(context).await.and(store.probe_access(is_coordinator).await);
         outcome.map_err(|error| {
             error.with_context(format_args!("--store {}", context.config.store))
         })?;
@@ -107,7 +111,11 @@ pub(crate) async fn verify_shared_store(context: &Context) -> Result<()> {
 async fn probe_disk(context: Arc<Context>) -> Result<()> {
     run_blocking(move || {
         context.data_directory.as_deref().map_or(Ok(()), OpenDirectory::verify_path)?;
-        context.worker.iter().try_for_each(|worker| worker.disk.probe_writes())
+        match context.worker.iter().try_for_each(|worker| worker.disk.probe_writes()) {
+            // A worker whose cache has no space reads from the store.
+            Err(error) if error.code == ErrorCode::Overloaded && context.store.is_some() => Ok(()),
+            outcome => outcome,
+        }
     })
     .await
 }

@@ -106,6 +106,7 @@ impl Storage {
         let local_node = membership.local_node();
         // A watch of the members on every fetch worker would cost nodes x nodes events.
         let watches_members = local_node.roles.coordinator || local_node.roles.search;
+        let is_coordinator = local_node.roles.coordinator;
         let context = Arc::new(Context {
             config,
             replica_count,
@@ -142,7 +143,7 @@ impl Storage {
             follow_placement.await;
         });
         tasks.spawn(worker::run_worker(context.clone()));
-        tasks.spawn(health::run_probes(context.clone()));
+        tasks.spawn(health::run_probes(context.clone(), is_coordinator));
         tasks.spawn(caches::maintain_record(context.clone()));
         Ok(Self { context, _tasks: Arc::new(tasks) })
     }
@@ -285,6 +286,8 @@ impl Storage {
             worker.schedule_verification(pack);
         }
         if let Some(store) = self.context.store.as_ref().filter(|_| !handle.is_reference()) {
+            // The operator may restore the pack by a rename, which an open descriptor does not follow.
+            store.directory.iter().for_each(|directory| directory.open_files.close_files(&[pack]));
             store.report_damage(pack, offset.into(), vec![(length as usize, checksum)]);
         }
     }

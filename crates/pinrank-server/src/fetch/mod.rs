@@ -162,7 +162,7 @@ impl FetchService {
         }
         let pack = packs[&handle.pack].as_ref().map_err(Error::clone)?;
         match pack.as_file() {
-            Some(file) => Ok(Part::File(file.clone(), handle)),
+            Some(file) => Ok(Part::File(file.clone(), handle, handle)),
             None => pack
                 .read_range(handle.offset.into(), handle.length as usize)
                 .await

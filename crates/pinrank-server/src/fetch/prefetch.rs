@@ -46,7 +46,7 @@ impl Prefetcher {
         // The buffer's first aligned address is not known yet.
         let (mut used_bytes, capacity) = (0, BUFFER_BYTES - ALIGNMENT);
         for (index, part) in parts.iter().enumerate() {
-            let Part::File(file, handle) = part else { continue };
+            let Part::File(file, handle, _) = part else { continue };
             let (offset, length) = (u64::from(handle.offset), u64::from(handle.length));
             let is_cached =
                 (handle.length >= MIN_DIRECT_BYTES).then(|| is_cached(file, offset, length).ok());
@@ -71,7 +71,7 @@ impl Prefetcher {
         let mut contents = self.read_directly(&reads, buffers).unwrap_or_default().into_iter();
         for index in part_indexes {
             let part = &mut parts[index];
-            let Part::File(file, handle) = part else { continue };
+            let Part::File(file, handle, _) = part else { continue };
             let start = handle.offset as usize % ALIGNMENT;
             let end = start + handle.length as usize;
             match contents.next().filter(|bytes| bytes.len() >= end) {

@@ -18,22 +18,23 @@ const MAX_COPY_BYTES: usize = 1 << 20;
 /// Bytes of a reply that have not been sent.
 pub(super) enum Part {
     Memory(Bytes),
-    /// The handle's offset and length shrink to the unsent range.
-    File(Arc<OpenFile>, BlobHandle),
+    /// The first handle's offset and length shrink to the unsent range. The second is the whole blob,
+    /// to which the checksum applies.
+    File(Arc<OpenFile>, BlobHandle, BlobHandle),
 }
 
 impl Part {
     pub fn length(&self) -> usize {
         match self {
             Self::Memory(bytes) => bytes.len(),
-            Self::File(_, handle) => handle.length as usize,
+            Self::File(_, handle, _) => handle.length as usize,
         }
     }
 
     fn advance(&mut self, byte_count: usize) {
         match self {
             Self::Memory(bytes) => bytes.advance(byte_count),
-            Self::File(_, handle) => {
+            Self::File(_, handle, _) => {
                 handle.offset += byte_count as u32;
                 handle.length -= byte_count as u32;
             }
@@ -98,12 +99,12 @@ impl Reply {
         // The parts that were in memory already, each with the length of the copies before it.
         let (mut memory_parts, mut length) = (Vec::new(), 0);
         while let Some(part) = self.parts.front().filter(|_| length < capacity) {
-            let &Part::File(ref file, handle) = part else {
+            let &Part::File(ref file, unsent, handle) = part else {
                 memory_parts.extend(self.parts.pop_front().map(|part| (length, part)));
                 continue;
             };
             let byte_count = part.length().min(capacity - length);
-            file.read_exact_at(&mut buffer.bytes[length..][..byte_count], handle.offset.into())
+            file.read_exact_at(&mut buffer.bytes[length..][..byte_count], unsent.offset.into())
                 .map_err(|cause| io::Error::other(UnreadableBlob { handle, cause }))?;
             self.advance(byte_count);
             length += byte_count;

@@ -162,9 +162,10 @@ mod zero_copy {
                     Part::Memory(_) => {
                         socket.try_write_vectored(&self.reply.list_leading_slices())?
                     }
-                    Part::File(file, handle) => {
-                        socket.try_io(Interest::WRITABLE, || send_range(socket, file, *handle))?
-                    }
+                    Part::File(file, unsent, handle) => socket
+                        .try_io(Interest::WRITABLE, || {
+                            send_range(socket, file, *unsent, *handle)
+                        })?,
                 };
                 self.reply.advance(byte_count);
             }
@@ -172,10 +173,15 @@ mod zero_copy {
         }
     }
 
-    fn send_range(socket: &TcpStream, file: &File, handle: BlobHandle) -> io::Result<usize> {
-        let mut offset = handle.offset.into();
+    fn send_range(
+        socket: &TcpStream,
+        file: &File,
+        unsent: BlobHandle,
+        handle: BlobHandle,
+    ) -> io::Result<usize> {
+        let mut offset = unsent.offset.into();
         let cause =
-            match rustix::fs::sendfile(socket, file, Some(&mut offset), handle.length as usize) {
+            match rustix::fs::sendfile(socket, file, Some(&mut offset), unsent.length as usize) {
                 Ok(0) => io::ErrorKind::UnexpectedEof.into(),
                 Err(Errno::IO) => Errno::IO.into(),
                 outcome => return Ok(outcome?),

@@ -27,7 +27,8 @@ impl Pack {
     }
 
     fn create_part(&self, (offset, length): (u32, u32)) -> Part {
-        Part::File(self.file.clone(), BlobHandle { offset, length, ..BlobHandle::EMPTY })
+        let handle = BlobHandle { offset, length, ..BlobHandle::EMPTY };
+        Part::File(self.file.clone(), handle, handle)
     }
 
     fn get_bytes(&self, (offset, length): (u32, u32)) -> &[u8] {

@@ -1,10 +1,10 @@
-//! Writes whole chunks past the page cache.
+//! Writes whole chunks, and probes reads, past the page cache.
 //!
 //! A disk that holds much more than the machine's memory evicts most new files before they are read,
 //! and caching them costs as much CPU time as receiving them. See journal/bulk-ingest.md.
 
-use std::fs::File;
-use std::io::{self, IoSlice};
+use std::fs::{File, OpenOptions};
+use std::io::{self, ErrorKind, IoSlice};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
@@ -34,7 +34,7 @@ pub(super) struct DirectWriter {
 impl DirectWriter {
     /// Returns `None` if the system or the file system has no direct I/O.
     pub fn open(path: &Path) -> Option<Self> {
-        let file = open_direct_file(path)?;
+        let file = open_direct_file(path, File::options().write(true))?;
         Some(Self { file, buffer: Vec::with_capacity(ALIGNMENT + CHUNK_BYTES) })
     }
 
@@ -48,14 +48,27 @@ impl DirectWriter {
     }
 }
 
+/// Reads the start of the file at `path`, from the device if the file system has direct I/O.
+pub(super) fn read_first_block(path: &Path) -> io::Result<()> {
+    let mut buffer = vec![0; 2 * ALIGNMENT];
+    let padding = buffer.as_ptr().addr().wrapping_neg() % ALIGNMENT;
+    let mut read_block =
+        |file: File| file.read_at(&mut buffer[padding..][..ALIGNMENT], 0).map(drop);
+    match open_direct_file(path, File::options().read(true)).map(&mut read_block) {
+        Some(Ok(())) => Ok(()),
+        Some(Err(error)) if error.kind() != ErrorKind::InvalidInput => Err(error),
+        _ => File::open(path).and_then(read_block),
+    }
+}
+
 #[cfg(target_os = "linux")]
-fn open_direct_file(path: &Path) -> Option<File> {
+fn open_direct_file(path: &Path, options: &mut OpenOptions) -> Option<File> {
     use std::os::unix::fs::OpenOptionsExt;
 
-    File::options().write(true).custom_flags(libc::O_DIRECT).open(path).ok()
+    options.custom_flags(libc::O_DIRECT).open(path).ok()
 }
 
 #[cfg(not(target_os = "linux"))]
-fn open_direct_file(_: &Path) -> Option<File> {
+fn open_direct_file(_: &Path, _: &mut OpenOptions) -> Option<File> {
     None
 }

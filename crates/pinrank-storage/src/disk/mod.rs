@@ -40,6 +40,7 @@ use crate::metrics;
 use crate::upload::OpenUploads;
 
 const FILE_LOCK_COUNT: usize = 256;
+const READ_PROBE_FILE_COUNT: usize = 4;
 const RECENT_TOMBSTONE_COUNT: u64 = 16_384;
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -119,6 +120,24 @@ impl Disk {
     /// Fails unless the disk takes writes.
     pub fn probe_writes(&self) -> Result<()> {
         self.verify_directory().and_then(|()| probe_writes(&self.get_directory().path))
+    }
+
+    /// Fails if no file of a sample is readable. Listings of a lost device still succeed from the
+    /// kernel's caches.
+    pub fn probe_reads(&self) -> Result<()> {
+        let files: Vec<_> = (self.inventory.lock().entries.values())
+            .filter(|entry| !entry.is_damaged && entry.file.length > 0)
+            .map(|entry| entry.file)
+            .take(READ_PROBE_FILE_COUNT)
+            .collect();
+        let mut outcome = Ok(());
+        for path in files.iter().map(|file| self.get_path(file)) {
+            match direct::read_first_block(&path) {
+                Ok(()) => return Ok(()),
+                Err(error) => outcome = Err(convert_io_error(&path, error)),
+            }
+        }
+        outcome
     }
 
     /// Marks the files that the directory no longer has as damaged, and returns their number.

@@ -1,12 +1,19 @@
 //! Writes and in-place reads of a directory store.
 
 use std::fs::File;
+use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use pinrank_core::{Error, FileId, Result};
+use rustix::fs::{Mode, OFlags, mkdirat, openat};
+use rustix::io::Errno;
 
 use super::FILES_PREFIX;
+use super::generation::{
+    GENERATIONS_PREFIX, describe_outdated_copy, get_generation_path, parse_generation,
+};
 use super::identity::IDENTITY_PATH;
 use crate::disk::{
     OpenFile, OpenFiles, ReadThreads, Space, ThreadLimit, WritePurpose, convert_io_error,
@@ -14,11 +21,18 @@ use crate::disk::{
 };
 use crate::{FileContents, UploadKind};
 
+/// A listing that overlaps a change of generation may miss both objects.
+const GENERATION_LISTING_ATTEMPTS: usize = 3;
+
 pub(crate) struct StoreDirectory {
+    root_path: PathBuf,
     path: PathBuf,
     identity_path: PathBuf,
     /// The content of the identity file, once it is known to be the cluster's.
     identity: OnceLock<Vec<u8>>,
+    generations_path: PathBuf,
+    /// The highest generation that the store is known to have had. Only a copy can have a lower one.
+    min_generation: AtomicU64,
     reserved_bytes: u64,
     pub open_files: OpenFiles,
     pub read_threads: ReadThreads,
@@ -32,9 +46,12 @@ impl StoreDirectory {
             create_directory(root).map_err(|error| convert_io_error(root, error))?;
         }
         Ok(Self {
+            root_path: root.to_owned(),
             path: root.join(FILES_PREFIX),
             identity_path: root.join(IDENTITY_PATH),
             identity: OnceLock::new(),
+            generations_path: root.join(GENERATIONS_PREFIX),
+            min_generation: AtomicU64::new(0),
             reserved_bytes,
             open_files: OpenFiles::new(),
             read_threads: ThreadLimit::default(),
@@ -56,6 +73,19 @@ impl StoreDirectory {
         self.read_threads.run_blocking(move || directory.verify_identity()).await
     }
 
+    /// Like [`Self::verify_mount`] with the first identity that a call finds. A new store has none.
+    pub async fn verify_unchanged_mount(self: &Arc<Self>) -> Result<()> {
+        let directory = self.clone();
+        let verify = move || {
+            if directory.identity.get().is_none() {
+                let Ok(identity) = std::fs::read(&directory.identity_path) else { return Ok(()) };
+                directory.identity.get_or_init(|| identity);
+            }
+            directory.verify_identity()
+        };
+        self.read_threads.run_blocking(verify).await
+    }
+
     /// Fails unless the store is mounted and takes writes.
     pub async fn probe_writes(self: &Arc<Self>) -> Result<()> {
         let directory = self.clone();
@@ -67,12 +97,56 @@ impl StoreDirectory {
     /// Unlike the device and inode numbers, the identity file is the same after a remount.
     fn verify_identity(&self) -> Result<()> {
         let cause = match std::fs::read(&self.identity_path) {
-            Ok(identity) if self.identity.get() == Some(&identity) => return Ok(()),
+            Ok(identity) if self.identity.get() == Some(&identity) => {
+                return self.verify_generation();
+            }
             Ok(_) => "it has changed".to_owned(),
             Err(error) => error.to_string(),
         };
         let path = self.identity_path.display();
         Err(Error::unavailable(format!("the store may be unmounted or replaced: {path}: {cause}")))
+    }
+
+    /// Refuses writes and deletions while the store has neither `generation` nor a later one.
+    pub fn require_generation(&self, generation: u64) {
+        self.min_generation.fetch_max(generation, Ordering::SeqCst);
+    }
+
+    /// Creates the object of `generation` durably. It uses a descriptor of the verified root, because
+    /// an unmount could redirect a path to an outdated copy.
+    pub async fn write_generation(self: &Arc<Self>, generation: u64) -> Result<()> {
+        let directory = self.clone();
+        let write = move || {
+            let convert_error = |error| convert_io_error(&directory.generations_path, error);
+            let root = File::open(&directory.root_path).map_err(convert_error)?;
+            directory.verify_identity()?;
+            create_generation(&root, generation).map_err(convert_error)
+        };
+        self.write_threads.run_blocking(write).await
+    }
+
+    /// Fails for an outdated copy, which has the store's identity.
+    fn verify_generation(&self) -> Result<()> {
+        let expected = self.min_generation.load(Ordering::SeqCst);
+        for _ in 0..GENERATION_LISTING_ATTEMPTS {
+            let generation = match self.read_last_generation() {
+                Ok(generation) => generation,
+                Err(error) if expected == 0 || error.kind() == ErrorKind::NotFound => 0,
+                Err(error) => return Err(convert_io_error(&self.generations_path, error)),
+            };
+            if generation >= expected {
+                self.require_generation(generation);
+                return Ok(());
+            }
+        }
+        Err(Error::unavailable(describe_outdated_copy(expected)))
+    }
+
+    fn read_last_generation(&self) -> io::Result<u64> {
+        std::fs::read_dir(&self.generations_path)?.try_fold(0, |last_generation, entry| {
+            let generation = entry?.file_name().to_str().and_then(parse_generation);
+            Ok(generation.unwrap_or(0).max(last_generation))
+        })
     }
 
     /// Writes under the final name, which nothing references before the commit. A crash thus leaves
@@ -129,4 +203,20 @@ impl StoreDirectory {
     fn get_path(&self, file_id: FileId) -> PathBuf {
         self.path.join(file_id.to_string())
     }
+}
+
+fn create_generation(root: &File, generation: u64) -> io::Result<()> {
+    let open_entry = |path: &str, flags: OFlags| {
+        openat(root, path, flags | OFlags::CLOEXEC, Mode::from_raw_mode(0o666)).map(File::from)
+    };
+    match mkdirat(root, GENERATIONS_PREFIX, Mode::from_raw_mode(0o777)) {
+        Ok(()) | Err(Errno::EXIST) => {}
+        Err(error) => return Err(error.into()),
+    }
+    let path = get_generation_path(generation);
+    let mut file = open_entry(path.as_ref(), OFlags::WRONLY | OFlags::CREATE)?;
+    file.write_all(generation.to_string().as_bytes())?;
+    file.sync_all()?;
+    open_entry(GENERATIONS_PREFIX, OFlags::RDONLY)?.sync_all()?;
+    root.sync_all()
 }

@@ -30,11 +30,7 @@ impl Store {
             }
             // A listing that overlaps a change of generation may miss both objects.
             if read_generation(catalog).await?.1 == revision {
-                return Err(Error::invalid_argument(format!(
-                    "--store is an outdated copy of the cluster's store: it lacks {}. If the original \
-                     is lost, create that object to accept the loss of the newer files",
-                    get_generation_path(expected)
-                )));
+                return Err(Error::invalid_argument(describe_outdated_copy(expected)));
             }
         }
     }
@@ -52,12 +48,21 @@ impl Store {
 
     async fn advance_generation(&self, catalog: &Catalog) -> Result<()> {
         let (recorded, revision) = read_generation(catalog).await?;
+        // A new generation in an outdated copy would make the original seem outdated instead.
+        self.directory.iter().for_each(|directory| directory.require_generation(recorded));
         self.verify_mount().await?;
         let old_generations = self.list_generations().await?;
         let generation = old_generations.iter().copied().fold(recorded, u64::max) + 1;
         // Some copying tools omit empty objects.
-        let payload = generation.to_string().into();
-        self.objects.put(&get_generation_path(generation), payload).await.map_err(convert_error)?;
+        if let Some(directory) = &self.directory {
+            directory.write_generation(generation).await?;
+        } else {
+            let payload = generation.to_string().into();
+            self.objects
+                .put(&get_generation_path(generation), payload)
+                .await
+                .map_err(convert_error)?;
+        }
         self.verify_mount().await?;
         let put = Operation::put(GENERATION_KEY, encode_value(&generation));
         let transaction =
@@ -75,7 +80,7 @@ impl Store {
         let objects = self.objects.list(Some(&GENERATIONS_PREFIX.into()));
         let objects: Vec<_> = objects.try_collect().await.map_err(convert_error)?;
         let names = objects.iter().filter_map(|object| object.location.filename());
-        Ok(names.filter_map(|name| name.strip_suffix(FORMAT_SUFFIX)?.parse().ok()).collect())
+        Ok(names.filter_map(parse_generation).collect())
     }
 }
 
@@ -85,6 +90,18 @@ async fn read_generation(catalog: &Catalog) -> Result<(u64, Revision)> {
     entry.map_or(Ok((0, 0)), |entry| Ok((entry.decode()?, entry.mod_revision)))
 }
 
-fn get_generation_path(generation: u64) -> Path {
+pub(super) fn parse_generation(file_name: &str) -> Option<u64> {
+    file_name.strip_suffix(FORMAT_SUFFIX)?.parse().ok()
+}
+
+pub(super) fn describe_outdated_copy(expected_generation: u64) -> String {
+    format!(
+        "--store is an outdated copy of the cluster's store: it lacks {}. If the original is lost, \
+         create that object to accept the loss of the newer files",
+        get_generation_path(expected_generation)
+    )
+}
+
+pub(super) fn get_generation_path(generation: u64) -> Path {
     format!("{GENERATIONS_PREFIX}/{generation}{FORMAT_SUFFIX}").into()
 }

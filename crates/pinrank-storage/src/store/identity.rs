@@ -94,6 +94,9 @@ impl EvidenceStore for Store {
     }
 
     async fn write_evidence(&self, evidence: &Evidence) -> Result<()> {
+        if let Some(directory) = &self.directory {
+            directory.verify_unchanged_mount().await?;
+        }
         let payload = evidence.to_string().into();
         self.objects.put(&EVIDENCE_PATH.into(), payload).await.map(drop).map_err(convert_error)
     }

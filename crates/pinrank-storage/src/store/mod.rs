@@ -24,7 +24,7 @@ use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, ObjectStoreExt, PutOptions};
 use parking_lot::Mutex;
 use pinrank_core::{Error, FileId, FileRef, GroupId, Result};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
 
 pub(crate) use self::damage::StoredRange;
 use self::identity::IDENTITY_PATH;
@@ -40,6 +40,8 @@ use crate::{FileContents, StorageConfig, StoreLocation, UploadKind};
 const FILES_PREFIX: &str = "files";
 /// Ends a call to a hung directory. An S3 client has its own timeouts.
 const DIRECTORY_TIMEOUT: Duration = Duration::from_secs(120);
+/// The buffers of cancelled writes are outside their callers' memory budgets.
+const MAX_CANCELLED_WRITE_BYTES: usize = 64 << 20;
 /// The S3 error codes for refused credentials that have status 400 instead of 401 or 403.
 const TOKEN_ERROR_CODES: [&str; 3] = ["ExpiredToken", "InvalidToken", "TokenRefreshRequired"];
 
@@ -51,9 +53,10 @@ pub(crate) struct Store {
     /// Access to the object versions of an S3 store.
     pub versions: Option<Arc<ObjectVersions>>,
     pub damage_reports: Arc<WorkQueue<StoredRange>>,
-    /// The error of the last write to a bucket, if that failed.
+    /// The error of the last write, if that failed.
     write_error: Arc<Mutex<Option<Error>>>,
     file_written: Arc<Notify>,
+    cancelled_write_permits: Arc<Semaphore>,
 }
 
 impl Store {
@@ -93,6 +96,7 @@ impl Store {
             damage_reports: Arc::new(WorkQueue::new()),
             write_error: Arc::default(),
             file_written: Arc::default(),
+            cancelled_write_permits: Arc::new(Semaphore::new(MAX_CANCELLED_WRITE_BYTES)),
         }
     }
 
@@ -106,7 +110,7 @@ impl Store {
         interruption: &InterruptionFlag,
     ) -> Result<()> {
         if let Some(directory) = &self.directory {
-            directory.write_file(file_id, contents, kind).await?;
+            self.record_write(directory.write_file(file_id, contents, kind).await)?;
         } else {
             let mut options = PutOptions::default();
             options.extensions.insert(interruption.clone());
@@ -115,6 +119,17 @@ impl Store {
         }
         self.file_written.notify_one();
         Ok(())
+    }
+
+    /// Counts the `byte_count` of a cancelled write until this call is dropped. Returns only if the
+    /// write must be aborted, which that of a directory cannot be.
+    pub async fn limit_cancelled_write(&self, byte_count: usize) -> Error {
+        let permit_count = u32::try_from(byte_count).unwrap_or(u32::MAX);
+        let permit = self.cancelled_write_permits.try_acquire_many(permit_count);
+        if permit.is_ok() || self.directory.is_some() {
+            future::pending::<()>().await;
+        }
+        Error::unavailable(format!("cancelled writes exceed {MAX_CANCELLED_WRITE_BYTES} bytes"))
     }
 
     /// Runs `call`, which must be one read, write or deletion, and fails if a directory hangs.
@@ -135,10 +150,14 @@ impl Store {
     }
 
     /// Fails unless the store serves reads and writes. A bucket is written only after a failed write,
-    /// because each write may leave an object version.
-    pub async fn probe_access(&self) -> Result<()> {
+    /// because each write may leave an object version. So is a directory, except by a coordinator,
+    /// because other nodes may mount it read-only.
+    pub async fn probe_access(&self, is_coordinator: bool) -> Result<()> {
         if let Some(directory) = &self.directory {
-            return directory.probe_writes().await;
+            if is_coordinator || self.write_error.lock().is_some() {
+                return self.record_write(directory.probe_writes().await);
+            }
+            return directory.verify_mount().await;
         }
         if self.write_error.lock().is_some() {
             let nonce = rand::random();
@@ -263,6 +282,29 @@ mod tests {
     use pinrank_core::ErrorCode;
 
     use super::*;
+
+    #[tokio::test]
+    async fn unwritable_directory_fails_a_workers_probe_only_after_a_failed_write() {
+        let root = tempfile::tempdir().unwrap();
+        let location = StoreLocation::Directory(root.path().into());
+        let config = StorageConfig::new(Default::default(), location);
+        let store = Store::open(&config).await.unwrap().unwrap();
+        std::fs::write(root.path().join(IDENTITY_PATH), "identity").unwrap();
+        store.directory.as_ref().unwrap().accept_identity().unwrap();
+        // Unlike permissions, this also stops the writes of root.
+        std::fs::remove_dir(root.path().join(FILES_PREFIX)).unwrap();
+        store.probe_access(false).await.unwrap();
+
+        let (contents, interruption) = (Bytes::from("row").into(), InterruptionFlag::default());
+        let write =
+            store.write_file(FileId::generate(), contents, UploadKind::Insert, &interruption);
+        write.await.unwrap_err();
+        store.probe_access(false).await.unwrap_err();
+        std::fs::create_dir(root.path().join(FILES_PREFIX)).unwrap();
+        store.probe_access(false).await.unwrap();
+        std::fs::remove_dir(root.path().join(FILES_PREFIX)).unwrap();
+        store.probe_access(true).await.unwrap_err();
+    }
 
     #[test]
     fn expired_token_is_a_refusal_of_the_credentials() {

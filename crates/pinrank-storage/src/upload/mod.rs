@@ -21,7 +21,7 @@ pub use record::UploadTicket;
 pub(crate) use record::{
     FencedUpload, OpenUploads, UploadListing, close_uploads, get_start_revision,
 };
-use tokio::sync::RwLock;
+use tokio::sync::{RwLock, oneshot};
 
 use self::confirm::ReplicatedFiles;
 use self::replicate::HedgeDelays;
@@ -128,7 +128,8 @@ impl Upload {
     }
 
     /// The write continues if this call is cancelled, because only its end shows that it can create
-    /// no file after the upload's tombstones.
+    /// no file after the upload's tombstones. An S3 request beyond the store's limit on cancelled
+    /// writes is aborted instead, and recorded as interrupted.
     async fn write_to_store(
         &self,
         store: Store,
@@ -137,10 +138,21 @@ impl Upload {
     ) -> Result<()> {
         let has_unrecorded_interruption = self.store_writes.clone().read_owned().await;
         let (catalog, kind) = (self.context.catalog.clone(), self.kind);
+        let (_cancellation_guard, cancellation) = oneshot::channel::<()>();
         let write = tokio::spawn(async move {
             let interruption = InterruptionFlag::default();
-            let outcome = store.write_file(file_id, contents, kind, &interruption).await;
-            if !interruption.is_set() {
+            let byte_count = contents.content_length();
+            let abort = async {
+                let _ = cancellation.await;
+                store.limit_cancelled_write(byte_count).await
+            };
+            let (outcome, is_interrupted) = tokio::select! {
+                outcome = store.write_file(file_id, contents, kind, &interruption) => {
+                    (outcome, interruption.is_set())
+                }
+                error = abort => (Err(error), true),
+            };
+            if !is_interrupted {
                 return outcome;
             }
             let record = InterruptedUpload::create_record(file_id.upload_id());

@@ -37,6 +37,7 @@ pub(super) fn reconcile_disk(
         tracing::error!(file_count, "local files are missing");
         metrics::CORRUPTED_FILES.inc_by(file_count as u64);
     }
+    let is_writable = check_disk(context, worker)?.is_none();
     let expected_ids: HashSet<_> = expected_files.iter().map(|file| file.id).collect();
     let mut local_digests: HashMap<_, _> =
         digests.iter().map(|&(group_id, _)| (group_id, GroupDigest::default())).collect();
@@ -59,7 +60,7 @@ pub(super) fn reconcile_disk(
         missing_files,
         unlisted_files,
         usage: worker.disk.measure_usage()?,
-        is_writable: context.health.disk_error.lock().is_none(),
+        is_writable,
     })
 }
 
@@ -73,8 +74,8 @@ pub(super) fn confirm_files(
     worker.disk.verify_directory()?;
     let (stored_files, missing_files): (Vec<_>, Vec<_>) =
         files.into_iter().partition(|file| worker.disk.confirm_file(file));
-    if !missing_files.is_empty()
-        && let Some(error) = context.health.disk_error.lock().clone()
+    if let Some(error) = check_disk(context, worker)?
+        && !missing_files.is_empty()
     {
         return Err(error);
     }
@@ -85,6 +86,15 @@ pub(super) fn confirm_files(
     }
     worker.repair_queue.prioritize_items(&missing_files);
     Ok(stored_files.iter().map(|file| file.id).collect())
+}
+
+/// Returns why the disk takes no writes. Fails if its replicas are unreadable too, so that none counts.
+fn check_disk(context: &Context, worker: &Worker) -> Result<Option<Error>> {
+    let write_error = context.health.disk_error.lock().clone();
+    if write_error.is_some() && context.store.is_none() {
+        worker.disk.probe_reads()?;
+    }
+    Ok(write_error)
 }
 
 /// Deletes `files`, which the controller has proved unneeded. The proof is void if this worker has

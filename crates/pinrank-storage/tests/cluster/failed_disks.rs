@@ -161,6 +161,21 @@ async fn copy_from_just_before_the_last_write_is_refused() {
     assert!(cluster.coordinator.start_process().await.is_err(), "the copy was accepted");
 }
 
+/// A known failure: a generation does not show whether a copy has the files that preceded it.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the copy was accepted")]
+async fn copy_with_the_last_generation_and_older_files_is_refused() {
+    let (mut cluster, path) = start_store_cluster().await;
+    let copy = copy_store(&path);
+    cluster.commit_files([10]).await;
+    wait_until(async || cluster.table.0.get("storage/generation").await.unwrap().is_some()).await;
+    cluster.coordinator.kill_process().await;
+    let name = "pinrank-generations";
+    std::fs::rename(path.join(name), path.with_extension("copy").join(name)).unwrap();
+    cluster.coordinator.config.store = copy;
+    assert!(cluster.coordinator.start_process().await.is_err(), "the copy was accepted");
+}
+
 /// A cache on a hung disk: its removals return only once the sender is dropped.
 struct HungCache(Mutex<mpsc::Receiver<()>>);
 

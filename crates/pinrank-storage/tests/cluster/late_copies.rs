@@ -22,7 +22,10 @@ struct HeldRequest {
 }
 
 /// Returns a cluster whose requests to `minio` pass a proxy that holds one of them.
-async fn start_cluster(minio: &Minio) -> (Cluster, mpsc::Receiver<HeldRequest>) {
+async fn start_cluster(
+    minio: &Minio,
+    request_timeout: &str,
+) -> (Cluster, mpsc::Receiver<HeldRequest>) {
     let ((listener, address), (sender, receiver)) = (bind_loopback(), mpsc::channel(1));
     let (target, has_held) = (minio.address.clone(), Arc::new(AtomicBool::new(false)));
     tokio::spawn(async move {
@@ -34,7 +37,7 @@ async fn start_cluster(minio: &Minio) -> (Cluster, mpsc::Receiver<HeldRequest>) 
     let cluster = Cluster::start(0, |config, _| {
         minio.configure_store(config);
         config.s3_variables.push(("AWS_ENDPOINT".into(), format!("http://{address}")));
-        config.s3_variables.push(("AWS_TIMEOUT".into(), "10s".into()));
+        config.s3_variables.push(("AWS_TIMEOUT".into(), request_timeout.into()));
     });
     (cluster.await, receiver)
 }
@@ -87,7 +90,7 @@ async fn assert_store_is_emptied(cluster: &Cluster) {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn put_of_a_dropped_upload_is_a_blocker_until_its_object_is_deleted() {
     let Some(minio) = Minio::start().await else { return };
-    let (cluster, mut requests) = start_cluster(&minio).await;
+    let (cluster, mut requests) = start_cluster(&minio, "10s").await;
     let upload = cluster.get_storage().begin_upload().await.unwrap();
     let mut request = tokio::select! {
         outcome = upload.write_file(generate_bytes(FILE_BYTES)) => panic!("{outcome:?}"),
@@ -101,9 +104,26 @@ async fn put_of_a_dropped_upload_is_a_blocker_until_its_object_is_deleted() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn large_cancelled_put_frees_its_buffer_and_is_a_blocker() {
+    let Some(minio) = Minio::start().await else { return };
+    let (cluster, mut requests) = start_cluster(&minio, "1h").await;
+    let upload = cluster.get_storage().begin_upload().await.unwrap();
+    // The proxy stops reading at the end of a repetition.
+    let buffer = Arc::<[u8]>::from(generate_bytes(FILE_BYTES).repeat(70_000));
+    let contents = bytes::Bytes::from_owner(buffer.clone());
+    let _request = tokio::select! {
+        outcome = upload.write_file(contents) => panic!("{outcome:?}"),
+        request = requests.recv() => request.unwrap(),
+    };
+    drop(upload);
+    wait_until(async || Arc::strong_count(&buffer) == 1).await;
+    wait_until(async || cluster.list_blockers().await.concat().contains("AWS_TIMEOUT")).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn unanswered_attempt_of_a_successful_put_is_a_blocker() {
     let Some(minio) = Minio::start().await else { return };
-    let (cluster, mut requests) = start_cluster(&minio).await;
+    let (cluster, mut requests) = start_cluster(&minio, "10s").await;
     let close_connection = async { requests.recv().await.unwrap().bytes };
     let (files, bytes) = tokio::join!(cluster.commit_files([FILE_BYTES]), close_connection);
     cluster.delete_file(files[0]).await;
