@@ -33,7 +33,8 @@ async fn check_leader_failure(signal: Signal) {
         assert_eq!(client.get("key/first").await.unwrap().unwrap().value, "value");
         let revision = retry_until_ok(async || client.put("key/second", "").await).await;
         let events = receive_events(updates, revision).await;
-        assert!(events.iter().map(Event::revision).eq((first_revision + 1..).take(events.len())));
+        let revisions = Vec::from_iter(events.iter().map(Event::revision));
+        assert_eq!(revisions, Vec::from_iter((first_revision + 1..).take(events.len())));
     }))
     .await;
 }

@@ -5,6 +5,7 @@ use std::io::Write;
 use std::net::{Ipv4Addr, TcpListener};
 use std::path::Path;
 use std::process::Stdio;
+use std::sync::atomic::{AtomicU8, Ordering};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -16,6 +17,7 @@ use tokio::process::{Child, Command};
 use tokio::time::{sleep, timeout};
 
 const TEST_TIMEOUT: Duration = Duration::from_secs(30);
+static NEXT_CLUSTER_NUMBER: AtomicU8 = AtomicU8::new(100);
 
 #[track_caller]
 pub fn assert_error<T>(result: Result<T>, expected_code: ErrorCode, expected_text: &str) {
@@ -78,9 +80,17 @@ impl EtcdCluster {
             return None;
         }
         let directory = tempfile::tempdir().unwrap();
-        let listeners = Vec::from_iter(
-            (0..2 * member_count).map(|_| TcpListener::bind("127.0.0.1:0").unwrap()),
-        );
+        // The ports are free until etcd binds them, so only an address of its own keeps other tests'
+        // servers and clients away. The TLS test's certificate names 127.0.0.1.
+        let [.., high, low] = std::process::id().to_be_bytes();
+        let ip = match scheme {
+            "http" => {
+                Ipv4Addr::new(127, high, low, NEXT_CLUSTER_NUMBER.fetch_add(1, Ordering::Relaxed))
+            }
+            _ => Ipv4Addr::LOCALHOST,
+        };
+        let listeners =
+            Vec::from_iter((0..2 * member_count).map(|_| TcpListener::bind((ip, 0)).unwrap()));
         let mut endpoints: Vec<_> =
             listeners.into_iter().map(|socket| socket.local_addr().unwrap().to_string()).collect();
         let peers = endpoints.split_off(member_count);
