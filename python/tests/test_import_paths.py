@@ -139,3 +139,11 @@ def test_values_in_a_footer_are_no_boundary_of_concatenated_files(importer):
     with pa.ipc.new_file(importer.create_path("2.arrow"), rows.schema) as writer:
         writer.write_table(rows.slice(1))
     assert importer.import_rows().to_pylist() == rows.to_pylist()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the index is imported as nulls")
+def test_range_index_that_is_a_column_of_another_file_is_refused(importer):
+    for first_id, index in [(0, pd.RangeIndex(3)), (3, pd.Index([9, 4, 7]))]:
+        frame = create_rows(list(range(first_id, first_id + 3))).to_pandas()
+        frame.set_axis(index.rename("rank")).to_parquet(importer.create_path(f"{first_id}.parquet"))
+    importer.assert_refused("range index 'rank'")

@@ -33,3 +33,11 @@ def test_slices_of_a_run_end_encoded_column_keep_their_values(client, table_name
     rows = {"id": range(len(column)), "embedding": np.ones((len(column), 1)), "caption": column}
     table = client.create_table(table_name, rows, vector_column="embedding")
     assert table.scan().to_arrow()["caption"].to_pylist() == captions[10:].to_pylist()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the ordinal is stored")
+def test_run_end_encoded_period_is_refused_by_an_integer_column(client, table_name):
+    table = create_table(client, table_name, create_rows([0], [[1.0]], year=[2000]))
+    years = pa.RunEndEncodedArray.from_arrays([1], pa.array(pd.Series([pd.Period("2024", "Y")])))
+    with pytest.raises(pinrank.InvalidArgumentError):
+        table.merge(pa.table({"id": [0], "year": years}))
