@@ -16,7 +16,3 @@ an offset for an ambiguous local time.
 `test_nested_point_that_may_separate_thousands_is_refused`, `test_ambiguous_text_for_a_typed_column_is_refused`,
 `test_integer_is_not_rounded_into_a_float_column`, `test_period_is_stored_only_in_a_column_of_its_frequency`,
 `test_local_time_that_a_zone_skips_or_repeats_is_refused`.
-
-**Not changed.** `5.000` in a float column of a comma-separated file, and a caption in its own quotes, have the same
-bytes as pandas' output for 5.0 and for the bare caption. No reader can tell them apart, and a refusal would refuse
-ordinary files: `test_quotes_and_three_decimals_are_read_as_pandas_writes_them`.

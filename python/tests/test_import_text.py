@@ -288,6 +288,39 @@ def test_quotes_and_three_decimals_are_read_as_pandas_writes_them(importer):
     )
 
 
+def write_fees(importer, fees):
+    lines = (f'{row_id},"[1, 1]",{fee}\n' for row_id, fee in enumerate(fees))
+    importer.write_text("rows.csv", "id,embedding,fee\n" + "".join(lines))
+
+
+@pytest.mark.parametrize("fees", [["750", "5.000"], ["1.234", "-12.500", "-80"]])
+def test_three_decimals_beside_an_integer_are_refused_in_a_comma_separated_file(importer, fees):
+    write_fees(importer, fees)
+    importer.assert_refused(f"the point in '{fees[1]}' may be a thousands separator")
+    assert importer.import_rows(".", "--decimal-point")["fee"].to_pylist() == list(map(float, fees))
+    message = importer.run_command("merge", importer.table_name, ".", expected_status=1)
+    assert "thousands separator" in message
+
+
+@pytest.mark.parametrize("fees", [["5", "1.234"], ["0", "5.000"], ["5", "2.500", "0.25"]])
+def test_ordinary_fractions_beside_an_integer_need_no_option(importer, fees):
+    write_fees(importer, fees)
+    assert importer.import_rows()["fee"].to_pylist() == list(map(float, fees))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="standard CSV has these bytes for 5 and pier"
+)
+@pytest.mark.parametrize(("cell", "intended_value"), [("5.000", 5000), ('"pier"', '"pier"')])
+def test_nonstandard_cell_is_stored_as_intended_or_refused(importer, cell, intended_value):
+    write_fees(importer, [cell])
+    command = [BINARY_PATH, "import", importer.table_name, importer.directory]
+    if subprocess.call(command, env=importer.environment) != 1:
+        values = importer.client.open_table(importer.table_name).scan().to_arrow()["fee"]
+        if values.to_pylist() != [intended_value]:
+            pytest.fail(f"{cell} is stored as {values[0]}")
+
+
 def test_feed_that_is_truncated_during_a_merge_is_an_error(importer):
     rows = create_rows([0], rights=["cleared"])
     table = importer.client.create_table(importer.table_name, rows, vector_column="embedding")

@@ -39,6 +39,10 @@ type Example = (usize, String);
 pub(super) struct Ambiguities {
     /// A number whose point may separate thousands.
     grouped_number: Option<Example>,
+    /// Such a number that ends with 0. As a fraction, it comes from a format with three decimals.
+    zero_padded_number: Option<Example>,
+    /// Whether a value, such as 750, shows that the column has no such format.
+    has_short_integer: bool,
     /// Whether a value, such as 2.5, shows that the column's points are decimal points.
     has_decimal_point: bool,
     /// An unquoted cell that starts or ends with whitespace.
@@ -47,9 +51,17 @@ pub(super) struct Ambiguities {
 
 impl Ambiguities {
     pub fn add_value(&mut self, offset: usize, text: &str) {
-        let Some((integer, fraction)) = split_number(text) else { return };
+        let Some((integer, fraction)) = split_number(text) else {
+            let is_short = |value: i16| (1..1000).contains(&value.unsigned_abs());
+            self.has_short_integer |= text.trim().parse().is_ok_and(is_short);
+            return;
+        };
         if is_grouped(integer, fraction) {
-            self.grouped_number.get_or_insert_with(|| (offset, text.trim().to_owned()));
+            let create_example = || (offset, text.trim().to_owned());
+            self.grouped_number.get_or_insert_with(create_example);
+            if fraction.ends_with('0') {
+                self.zero_padded_number.get_or_insert_with(create_example);
+            }
         } else {
             self.has_decimal_point = true;
         }
@@ -62,6 +74,9 @@ impl Ambiguities {
     pub fn merge(&mut self, later: &Self) {
         self.grouped_number = self.grouped_number.take().or_else(|| later.grouped_number.clone());
         self.padded_cell = self.padded_cell.take().or_else(|| later.padded_cell.clone());
+        self.zero_padded_number =
+            self.zero_padded_number.take().or_else(|| later.zero_padded_number.clone());
+        self.has_short_integer |= later.has_short_integer;
         self.has_decimal_point |= later.has_decimal_point;
     }
 
@@ -80,9 +95,12 @@ impl Ambiguities {
             );
             return Some((*offset, error));
         }
-        let (offset, number) = self.grouped_number.as_ref().filter(|_| !options.decimal_point)?;
+        let irregular_number = self.zero_padded_number.as_ref().filter(|_| self.has_short_integer);
+        let (offset, number) =
+            irregular_number.or(self.grouped_number.as_ref()).filter(|_| !options.decimal_point)?;
+        let may_be_grouped = allows_decimal_comma || irregular_number.is_some();
         let is_ambiguous = is_integral(data_type)
-            || data_type.is_numeric() && allows_decimal_comma && !self.has_decimal_point;
+            || data_type.is_numeric() && may_be_grouped && !self.has_decimal_point;
         is_ambiguous.then(|| (*offset, create_number_error(number)))
     }
 }
