@@ -1,6 +1,7 @@
 """The names and the order of input files never give a row another row's vector or a wrong value."""
 
 import io
+from datetime import date, datetime
 
 import numpy as np
 import pandas as pd
@@ -63,6 +64,41 @@ def test_shards_with_different_gaps_in_their_numbers_are_not_joined(importer):
     for name in ["vectors/3.npy", "metadata/rows_8.parquet"]:
         (importer.directory / name).unlink()
     importer.assert_refused("a shard is missing")
+
+
+def write_numbered_shards(importer, matrix_numbers, file_numbers):
+    for index, (matrix_number, number) in enumerate(zip(matrix_numbers, file_numbers, strict=True)):
+        np.save(importer.create_path(f"emb_{matrix_number}.npy"), np.float32([[1, index]]))
+        importer.write_parquet(f"meta_{number}.parquet", pa.table({"id": [index]}))
+
+
+@pytest.mark.parametrize(
+    ("matrix_numbers", "file_numbers"),
+    [
+        ([0, 1, 2], [0, 1, 3]),
+        ([1, 2, 3], [0, 1, 3]),
+        ([0, 2], [0, 1]),
+        ([2, 3, 4], [0, 1, 2]),
+        pytest.param(
+            [1, 2, 3],
+            [0, 1, 2],
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="one side may count from 1"
+            ),
+        ),
+    ],
+)
+def test_shards_are_not_joined_if_a_first_or_last_one_is_missing(
+    importer, matrix_numbers, file_numbers
+):
+    write_numbered_shards(importer, matrix_numbers, file_numbers)
+    importer.assert_refused("a shard is missing")
+
+
+@pytest.mark.parametrize("numbers", [[1, 2, 3], [0, 1000, 1990], [20240130, 20240131, 20240201]])
+def test_shards_that_count_from_1_or_in_rows_or_dates_are_joined(importer, numbers):
+    write_numbered_shards(importer, [0, 1, 2], numbers)
+    assert importer.import_rows().to_pylist() == create_rows([0, 1, 2]).to_pylist()
 
 
 def test_directory_that_encloses_a_feed_does_not_replace_values(importer):
@@ -141,9 +177,56 @@ def test_values_in_a_footer_are_no_boundary_of_concatenated_files(importer):
     assert importer.import_rows().to_pylist() == rows.to_pylist()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the index is imported as nulls")
 def test_range_index_that_is_a_column_of_another_file_is_refused(importer):
     for first_id, index in [(0, pd.RangeIndex(3)), (3, pd.Index([9, 4, 7]))]:
         frame = create_rows(list(range(first_id, first_id + 3))).to_pandas()
         frame.set_axis(index.rename("rank")).to_parquet(importer.create_path(f"{first_id}.parquet"))
     importer.assert_refused("range index 'rank'")
+
+
+def test_null_partition_of_duckdb_is_null_in_a_numeric_column(importer):
+    for row_id, value in enumerate(["2024", "NULL"]):
+        importer.write_parquet(f"year={value}/rows.parquet", create_rows([row_id]))
+    assert importer.import_rows()["year"].to_pylist() == [2024, None]
+
+
+@pytest.mark.parametrize(
+    ("value", "expected"), [("__HIVE_DEFAULT_PARTITION__", None), ("%4EULL", "NULL")]
+)
+def test_null_partition_of_duckdb_is_refused_in_a_text_column(importer, value, expected):
+    path = importer.write_parquet("rights=NULL/rows.parquet", create_rows([0]))
+    importer.assert_refused(f"rights={value}")
+    path.parent.rename(importer.directory / f"rights={value}")
+    assert importer.import_rows()["rights"].to_pylist() == [expected]
+
+
+def test_null_partition_of_a_column_that_the_table_lacks_is_ignored(importer):
+    importer.import_rows(importer.write_parquet("rows.parquet", create_rows([0])))
+    importer.write_parquet("rights=NULL/rows.parquet", create_rows([1]))
+    assert importer.import_rows().to_pylist() == create_rows([0, 1]).to_pylist()
+
+
+@pytest.mark.parametrize(
+    ("value", "entries", "is_shifted"),
+    [
+        (date(1582, 10, 14), {"legacyDateTime": ""}, True),
+        ([{"label": "a", "day": date(1500, 3, 11)}], {"version": "2.4.8"}, True),
+        (datetime(1500, 3, 11), {"version": "3.0.3"}, True),
+        (datetime(1850, 1, 1), {"legacyINT96": "", "timeZone": "Europe/Prague"}, True),
+        (datetime(1900, 1, 1), {"legacyINT96": "", "timeZone": "Europe/Prague"}, False),
+        (datetime(1850, 1, 1), {"legacyINT96": "", "timeZone": "Etc/UTC"}, False),
+        (date(1582, 10, 15), {"legacyDateTime": "", "timeZone": "Europe/Prague"}, False),
+        (date(1500, 3, 11), {"legacyINT96": ""}, False),
+    ],
+)
+def test_value_that_the_legacy_calendar_of_spark_shifts_is_refused(
+    importer, value, entries, is_shifted
+):
+    entries = {"version": "3.5.1"} | entries
+    metadata = {f"org.apache.spark.{name}": text for name, text in entries.items()}
+    rows = create_rows([0, 1], created=[None, value]).replace_schema_metadata(metadata)
+    importer.write_parquet("rows.parquet", rows, use_deprecated_int96_timestamps=True)
+    if is_shifted:
+        importer.assert_refused("column 'created' has values before 1900 in Spark's legacy")
+    else:
+        assert importer.import_rows()["created"].to_pylist() == [None, value]

@@ -129,18 +129,24 @@ impl Survey {
         Ok(())
     }
 
-    /// Fails if the IDs or another declared column are a range index. Any other one is omitted.
+    /// Fails if a range index is a declared column or one of another file. Any other is omitted.
     fn check_range_indexes(&self, inspection: &Inspection) -> Result<()> {
         let splits = self.splits.iter().filter(|counted| !counted.rows.is_empty());
         let indexes = splits.filter_map(|CountedSplit { split, .. }| {
             Some((split.file.range_index.as_ref()?, split.file.path.display()))
         });
         for (name, path) in indexes.unique_by(|(name, _)| *name) {
+            let is_partition = self.text_columns.list_members().any(|(key, _)| key == name);
             let message = format!(
                 "{path}: the pandas range index '{name}' cannot be stored, because the rows do not \
                  hold its values; save it as a column, with reset_index() or index=True"
             );
-            ensure!(!inspection.typed_columns.contains_key(name), message);
+            ensure!(
+                !inspection.typed_columns.contains_key(name)
+                    && !is_partition
+                    && !self.has_column(name),
+                message
+            );
             print_message(message);
         }
         Ok(())
@@ -219,10 +225,11 @@ impl Survey {
         Ok(())
     }
 
-    /// Fails if a value of a text file or a partition has two readings in its type among `text_fields`.
-    pub fn check_unambiguous(&self, text_fields: &Fields) -> Result<()> {
+    /// Fails if a value of a text file has two readings in its type among `text_fields`, or that of a
+    /// partition among `stored_fields`.
+    pub fn check_unambiguous(&self, text_fields: &Fields, stored_fields: &Fields) -> Result<()> {
         for file in self.list_files() {
-            file.check_partition(text_fields).map_err(|error| file.locate_error(error))?;
+            file.check_partition(stored_fields).map_err(|error| file.locate_error(error))?;
         }
         self.text_files.iter().try_for_each(|TextFile { file, columns, .. }| {
             file.check_unambiguous(columns, text_fields).map_err(|error| file.locate_error(error))

@@ -236,7 +236,8 @@ impl Target {
             _ => field.clone(),
         };
         let text_fields: Fields = text_fields.iter().map(type_vector).collect();
-        survey.check_unambiguous(&text_fields)?;
+        let table_fields = self.existing.as_ref().map(|(_, schema)| schema.arrow_schema().fields());
+        survey.check_unambiguous(&text_fields, table_fields.unwrap_or(&text_fields))?;
         let json_files = survey.text_files.iter().filter(|text| text.file.format != Format::Csv);
         let json_fields = json_files
             .map(|TextFile { file, columns, .. }| {

@@ -17,7 +17,7 @@ pub(super) const BINARY_EXTENSIONS: &[&str] =
     &["parquet", "pq", "arrow", "arrows", "feather", "ipc", "npy"];
 pub(super) const CSV_EXTENSIONS: &[&str] = &["csv", "tsv"];
 const JSON_EXTENSIONS: &[&str] = &["jsonl", "ndjson", "json"];
-const NULL_PARTITION_VALUE: &str = "__HIVE_DEFAULT_PARTITION__";
+pub(super) const NULL_PARTITION_VALUE: &str = "__HIVE_DEFAULT_PARTITION__";
 const MAX_PRINTED_PATH_COUNT: usize = 5;
 
 /// The column that a directory named `KEY=VALUE` gives to the files below it.
@@ -25,6 +25,8 @@ const MAX_PRINTED_PATH_COUNT: usize = 5;
 pub struct PartitionColumn {
     pub key: String,
     pub value: Option<String>,
+    /// Whether `value` is null because the directory says `NULL`, which a text column could hold too.
+    pub(super) may_be_text: bool,
     pub source: PartitionSource,
 }
 
@@ -126,8 +128,11 @@ fn parse_partition(root: &Path, path: &Path) -> Result<Vec<PartitionColumn>> {
         };
         match name.and_then(|name| name.split_once('=')).filter(|(key, _)| !key.is_empty()) {
             Some((key, value)) => {
-                let value = (value != NULL_PARTITION_VALUE).then(|| decode(value)).transpose()?;
-                partition.push(PartitionColumn { key: decode(key)?, value, source });
+                let may_be_text = value == "NULL";
+                let value = (value != NULL_PARTITION_VALUE && !may_be_text)
+                    .then(|| decode(value))
+                    .transpose()?;
+                partition.push(PartitionColumn { key: decode(key)?, value, may_be_text, source });
             }
             None if source == PartitionSource::Subdirectory => {}
             None => break,

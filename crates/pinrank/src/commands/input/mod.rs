@@ -13,6 +13,7 @@ mod order;
 mod parquet;
 mod parquet_pages;
 mod range_index;
+mod spark_calendar;
 mod table_formats;
 mod text;
 mod types;
@@ -35,7 +36,7 @@ use rayon::prelude::*;
 
 pub use self::ambiguity::TextOptions;
 pub use self::inference::ValueStatistics;
-use self::listing::{ListedFile, list_input_files};
+use self::listing::{ListedFile, NULL_PARTITION_VALUE, list_input_files};
 pub use self::listing::{PartitionColumn, PartitionSource};
 use self::mapping::map_file;
 pub use self::order::{check_numeric_order, check_shard_numbers, split_numbers};
@@ -276,8 +277,14 @@ impl InputFile {
 
     /// Fails if the value of a partition has two readings in its type among `fields`.
     pub fn check_partition(&self, fields: &Fields) -> Result<()> {
-        for PartitionColumn { key, value, .. } in &self.partition {
-            if let Some((value, (_, field))) = value.as_ref().zip(fields.find(key)) {
+        for PartitionColumn { key, value, may_be_text, .. } in &self.partition {
+            let Some((_, field)) = fields.find(key) else { continue };
+            ensure!(
+                !(*may_be_text && field.data_type().is_string()),
+                "the directory '{key}=NULL' may stand for null, as DuckDB 1.1 writes it, or for text; \
+                 rename it to '{key}={NULL_PARTITION_VALUE}' for null, or to '{key}=%4EULL' for text"
+            );
+            if let Some(value) = value {
                 ambiguity::check_integer_text(value, field.data_type(), self.text_options)
                     .with_context(|| format!("partition '{key}'"))?;
             }

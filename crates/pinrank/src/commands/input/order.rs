@@ -38,13 +38,8 @@ pub fn check_shard_numbers(matrices: &[PathBuf], files: &[PathBuf]) -> Result<()
     else {
         return Ok(());
     };
-    // One side may count from 1, or in rows, but then the sides share at most one end.
-    let is_same_range = matrix_numbers.first() == file_numbers.first()
-        && matrix_numbers.last() == file_numbers.last();
-    if is_same_range
-        && matrices.len() == files.len()
-        && let Some(index) =
-            (0..files.len()).find(|&index| matrix_numbers[index] != file_numbers[index])
+    if matrices.len() == files.len()
+        && let Some(index) = find_mismatched_shard(&matrix_numbers, &file_numbers)
     {
         bail!(
             "{} would be joined with {}, which has another number; a shard is missing",
@@ -53,6 +48,23 @@ pub fn check_shard_numbers(matrices: &[PathBuf], files: &[PathBuf]) -> Result<()
         );
     }
     Ok(())
+}
+
+/// One side may count from 1. It may also count in rows or dates, and then is not compared.
+fn find_mismatched_shard(left: &[u128], right: &[u128]) -> Option<usize> {
+    let counts_shards = |numbers: &[u128]| {
+        numbers.is_sorted_by(|first, second| first < second)
+            && numbers.windows(2).any(|pair| pair[1] - pair[0] <= 2)
+    };
+    let is_same_range = left.first() == right.first() && left.last() == right.last();
+    let do_ranges_overlap = left.first() <= right.last() && right.first() <= left.last();
+    if !(is_same_range || do_ranges_overlap && counts_shards(left) && counts_shards(right)) {
+        return None;
+    }
+    (0..left.len()).find(|&index| {
+        left[index].abs_diff(right[index]) > 1
+            || left[index].cmp(&right[index]) != left[0].cmp(&right[0])
+    })
 }
 
 /// Returns the first number in each of `paths` that is not equal in all of them.

@@ -17,6 +17,7 @@ use parquet::file::metadata::{FooterTail, ParquetMetaData, ParquetMetaDataReader
 
 use super::parquet_pages::CheckedRowGroups;
 use super::range_index;
+use super::spark_calendar::SparkCalendar;
 use super::{
     BATCH_BYTES, Batches, Layout, check_not_concatenated, group_by_size, map_file, map_leaf_types,
 };
@@ -143,6 +144,8 @@ pub(super) fn read_batches(
 ) -> Result<Batches> {
     let metadata = Arc::new(ParquetMetaDataReader::new().parse_and_finish(&file)?);
     let schema = metadata.file_metadata().schema_descr_ptr();
+    let calendar =
+        SparkCalendar::from_footer(metadata.file_metadata()).filter(|_| column_index.is_none());
     let is_export = is_written_by_export(metadata.file_metadata());
     let row_groups = CheckedRowGroups {
         file: file.into(),
@@ -177,6 +180,9 @@ pub(super) fn read_batches(
             batch.num_rows() > 0 || row_count == expected_count,
             "the file is corrupt: row groups that declare {expected_count} rows have {row_count}"
         );
+        if let Some(calendar) = &calendar {
+            calendar.check_batch(&batch)?;
+        }
         if is_export && column_index.is_none() {
             restore_date64(batch, &view_fields)
         } else {
