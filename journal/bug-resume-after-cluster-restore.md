@@ -5,14 +5,20 @@ repeated an import. It exited with 0, with 11 of 200 rows.
 
 **Cause.** Only `restore_version` was considered. A restored directory keeps its table IDs and its history ID.
 
-**Fix.** Each chunk records its commit ID. At the start and at the end, the import stops if a chunk's version is above
-the head or has another commit ID. If the newest chunk's version has expired, the table must have one of its rows. The
-records are kept, because they may be true for the cluster of which this one is a copy.
+**Fix.** The cluster [keeps the request record of each chunk](bug-expired-chunk-repeat.md) until the import has finished.
+The chunk's transaction writes it, so a copy has both or neither. At its start and at its end, the import stops if a
+committed chunk has no record. The progress file is kept, because it may be true for the cluster of which this one is a copy.
 
-**Tests.** `test_chunks_that_a_restore_of_the_cluster_lost_are_not_skipped`.
+I first compared commit IDs, which expire with their versions, and then looked for a row of the newest chunk. That
+accepted other writers' rows, and refused a resume after the chunk was deleted. Comparing values cannot tell a loss from
+a later update either.
 
-**Open.** If other writers pass the lost versions, those expire, and the table has an ID of the newest chunk anyway, the
-table is the same as if the chunks had been committed and then overwritten. Stopping whenever versions have expired
-would refuse every late resume. `test_lost_chunks_are_not_skipped_if_their_ids_exist_and_their_versions_expired` is
-expected to fail. **Cost.** One more request and one more sync for each chunk. A resume also stops if the whole newest
-chunk was deleted and its version has expired.
+**Tests.** `test_chunks_that_a_restore_of_the_cluster_lost_are_not_skipped`,
+`test_lost_chunks_are_not_skipped_if_their_ids_exist_and_their_versions_expired`,
+`test_deleted_chunks_whose_versions_have_expired_are_skipped`.
+
+**Cost.** Each check takes one catalog read for every 16 chunks.
+
+**Open.** The chunks of an earlier release have neither a record nor a commit ID. They are refused if their version is
+above the head, or if it has expired and the table has no row of the newest one. Otherwise a loss leaves the same table as
+a later overwrite: `test_lost_chunks_of_format_1_are_not_skipped_if_their_versions_were_reused` is expected to fail.

@@ -1,6 +1,7 @@
 """Every table has an export that other programs read, and that an import restores."""
 
 import json
+import shutil
 import subprocess
 
 import pyarrow as pa
@@ -74,7 +75,8 @@ def test_unconfirmed_chunk_with_a_vanished_object_is_applied_once(
         assert subprocess.call(command, **options) == 1
         header, start = progress_path.read_text().splitlines(keepends=True)[:2]
         progress_path.write_text(
-            header + (start if is_committed else start.replace('"import-', '"'))
+            header
+            + (start if is_committed else start.replace("pinrank-import/", "pinrank-import/0"))
         )
         importer.client.open_table("restored").delete(range(20))
         (tmp_path / "objects/0").unlink()
@@ -148,3 +150,30 @@ def test_export_with_the_maximum_job_count_does_not_overload_a_coordinator(tmp_p
         importer = Importer(cluster, client, "photos", tmp_path)
         importer.run_command("export", "photos", "parts", "--jobs=256")
         assert pq.read_table(importer.directory / "parts").sort_by("id")["id"] == rows["id"]
+
+
+def test_large_barred_id_is_printed_as_a_string(importer):
+    row_id = 2**53 + 1
+    path = importer.write_parquet("rows.parquet", create_rows([row_id]))
+    importer.import_rows()
+    importer.client.open_table(importer.table_name).take_down([row_id])
+    command = [BINARY_PATH, "import", importer.table_name, path, "--json"]
+    summary = json.loads(subprocess.check_output(command, env=importer.environment))
+    assert summary["barred_ids"] == [str(row_id)]
+
+
+@pytest.mark.skipif(shutil.which("strace") is None, reason="strace is not on PATH")
+@pytest.mark.parametrize(
+    ("name", "system_calls"),
+    [("backup", "renameat2"), ("a.parquet", "renameat2"), ("a.parquet", "renameat2,linkat")],
+)
+def test_export_needs_neither_rename_noreplace_nor_hard_links(importer, name, system_calls):
+    rows, destination = create_rows([1]), importer.directory / name
+    importer.client.create_table(importer.table_name, rows, vector_column="embedding")
+    command = ["strace", "-f", f"--trace={system_calls}", f"--inject={system_calls}:error=EINVAL"]
+    command += [BINARY_PATH, "export", importer.table_name, destination]
+    process = subprocess.run(command, env=importer.environment, capture_output=True, text=True)
+    assert process.returncode == 0, process.stderr
+    assert process.stderr.count("INJECTED") == len(system_calls.split(","))
+    assert pq.read_table(destination).to_pylist() == rows.to_pylist()
+    assert list(importer.directory.iterdir()) == [destination]

@@ -2,9 +2,11 @@
 
 import json
 import os
+import re
 import shutil
 import subprocess
 from contextlib import contextmanager
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -38,6 +40,16 @@ def rewrite_progress(tmp_path, convert_events):
     [path] = tmp_path.glob("state/pinrank/imports/*")
     events = convert_events(list(map(json.loads, path.read_text().splitlines())))
     path.write_text("".join(json.dumps(event, separators=(",", ":")) + "\n" for event in events))
+
+
+def convert_to_format_1(events):
+    """The cluster has no record of the new request IDs, as if they had expired."""
+    yield events[0] | {"format_version": 1}
+    for event in events[1:]:
+        if chunk := event.get("chunk"):
+            del chunk["content_hash"]
+            chunk["request_id"] = chunk["request_id"].replace("pinrank-import/", "import-")
+        yield event
 
 
 def assert_restart_is_needed(importer, expected_message):
@@ -99,11 +111,31 @@ def test_chunks_that_a_restore_of_the_cluster_lost_are_not_skipped(
         assert_restart_is_needed(importer, "restore of the cluster")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="the table keeps no evidence of the loss"
-)
+@pytest.mark.parametrize("write_count", [0, 20])
+def test_lost_chunks_of_format_1_are_not_skipped(tmp_path, write_count):
+    with restore_cluster_during_import(tmp_path) as (importer, table):
+        rewrite_progress(tmp_path, convert_to_format_1)
+        for index in range(write_count):
+            table.upsert(create_rows([-1 - index]))
+        expire_versions(importer)
+        assert_restart_is_needed(importer, "restore of the cluster")
+
+
 def test_lost_chunks_are_not_skipped_if_their_ids_exist_and_their_versions_expired(tmp_path):
     with restore_cluster_during_import(tmp_path) as (importer, table):
+        for row_id in IDS * 3:
+            table.upsert(create_rows([row_id]))
+        expire_versions(importer)
+        assert_restart_is_needed(importer, "restore of the cluster")
+        assert table.count_rows(where="image IS NOT NULL") == len(IDS)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="an earlier release left no evidence"
+)
+def test_lost_chunks_of_format_1_are_not_skipped_if_their_versions_were_reused(tmp_path):
+    with restore_cluster_during_import(tmp_path) as (importer, table):
+        rewrite_progress(tmp_path, convert_to_format_1)
         for index in range(20):
             table.upsert(create_rows([index]))
         expire_versions(importer)
@@ -120,22 +152,41 @@ def test_chunks_whose_versions_have_expired_are_skipped(importer):
 
 
 @pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="request IDs expire after an hour"
+    strict=True, raises=pytest.fail.Exception, reason="its request ID expires after an hour"
 )
-def test_repeat_of_an_expired_chunk_does_not_revive_a_deleted_row(importer, tmp_path):
+def test_repeat_of_an_expired_chunk_of_format_1_does_not_revive_a_deleted_row(importer, tmp_path):
     def expire_chunks(events):
         yield events[0]
         for event in filter(lambda event: "chunk" in event, events):
-            event["chunk"] |= {
-                "start_seconds": 0,
-                "request_id": event["chunk"]["request_id"] + "-unknown",
-            }
+            event["chunk"]["start_seconds"] = 0
             yield event
 
     interrupt_import(importer).delete([0])
+    rewrite_progress(tmp_path, convert_to_format_1)
     rewrite_progress(tmp_path, expire_chunks)
     if importer.import_rows(*ARGUMENTS, "--repeat-unconfirmed")["id"].to_pylist() == IDS:
         pytest.fail("the deleted row exists again")
+
+
+def test_deleted_chunks_whose_versions_have_expired_are_skipped(importer):
+    interrupt_import(importer).delete(IDS)
+    expire_versions(importer)
+    assert importer.import_rows(*ARGUMENTS)["id"].to_pylist() == IDS[-1:]
+
+
+def test_finished_import_releases_only_its_own_request_records(tmp_path):
+    with Cluster(tmp_path / "cluster", node_count=1) as cluster:
+        importer = Importer(cluster, cluster.connect_client(), "photos", tmp_path)
+
+        def count_released_records():
+            data = b"".join(map(Path.read_bytes, cluster.data_directory.rglob("catalog.db*")))
+            return len(set(re.findall(rb"releases/tables/\w+/imports/[0-9a-f]{64}", data)))
+
+        interrupt_import(importer)
+        importer.import_rows(importer.write_parquet("other.parquet", create_rows([-1])))
+        wait_until(lambda: count_released_records() == 1)
+        importer.import_rows(*ARGUMENTS, "--restart")
+        wait_until(lambda: count_released_records() == 1 + len(IDS[:-1]) + len(IDS))
 
 
 def test_import_that_cannot_print_its_result_keeps_its_progress(importer):
@@ -151,15 +202,8 @@ def test_import_that_cannot_print_its_result_keeps_its_progress(importer):
 
 
 def test_progress_file_of_format_1_is_resumed(importer, tmp_path):
-    def convert_events(events):
-        yield events[0] | {"format_version": 1}
-        for event in events[1:]:
-            event.get("chunk", {}).pop("content_hash", None)
-            if event["event"] != "commit":
-                yield event
-
     interrupt_import(importer).delete([0])
-    rewrite_progress(tmp_path, convert_events)
+    rewrite_progress(tmp_path, convert_to_format_1)
     assert importer.import_rows(*ARGUMENTS)["id"].to_pylist() == IDS[1:]
 
 

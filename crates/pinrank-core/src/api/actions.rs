@@ -12,6 +12,11 @@ use super::erasure::{ErasureList, ErasureStatus};
 use super::results::*;
 use crate::{Error, LeaseId, Metric, NodeId, Result, TableId, TokenId};
 
+/// The record of a request ID with this prefix lasts until an hour after [`ReleaseImportRecords`].
+pub const IMPORT_REQUEST_ID_PREFIX: &str = "pinrank-import/";
+/// The most `request_ids` of one [`ListImportRecords`] or [`ReleaseImportRecords`].
+pub const MAX_LISTED_REQUEST_IDS: usize = 1024;
+
 /// What a token may do. Each role includes those before it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -286,6 +291,22 @@ define_actions! {
         /// The table's name.
         pub table: String,
     } -> VersionList;
+
+    /// Lists the chunks of an import that the table has committed.
+    "list_import_records", Write, Idempotent: ListImportRecords {
+        /// The table's name.
+        pub table: String,
+        /// The request IDs of the chunks.
+        pub request_ids: Vec<String>,
+    } -> ImportRecordList;
+
+    /// Lets the request records of an import's chunks expire in an hour.
+    "release_import_records", Write, Idempotent: ReleaseImportRecords {
+        /// The table's name.
+        pub table: String,
+        /// The request IDs of the chunks.
+        pub request_ids: Vec<String>,
+    } -> Empty;
 
     /// Drops a table with all its versions.
     "drop_table", Admin, AtMostOnce: DropTable {

@@ -204,6 +204,7 @@ macro_rules! define_list {
     };
 }
 
+define_list!(ImportRecordList, request_ids: String);
 define_list!(LeaseList, leases: LeaseInfo);
 define_list!(TableList, tables: String);
 define_list!(TagList, tags: TagInfo);

@@ -84,6 +84,8 @@ impl Coordinator {
             DescribeTable(action) in table => self.describe_table(table, action).await,
             ListTables(_, caller) => self.list_tables(caller).await,
             ListVersions(action) => Ok(VersionList { versions: tables.list_versions(&action.table).await? }),
+            ListImportRecords(action) in table => Ok(ImportRecordList { request_ids: tables.list_import_records(table, action.request_ids).await? }),
+            ReleaseImportRecords(action) in table => tables.release_import_records(table, &action.request_ids).await.map(|()| Empty {}),
             DropTable(action) in table => tables.drop_table_if(table, action.drop_tags).await.map(|_| Empty {}),
             SetRetention(action) in table => tables.set_retention(table, action.versions, action.seconds).await,
 

@@ -15,6 +15,7 @@ use super::request_log::{RequestId, RequestKey, mark_outcome_unknown};
 use super::writer::complete_fingerprint;
 use super::{Mutation, TableWriter};
 use crate::TableSelector;
+use crate::fingerprint::Fingerprint;
 use crate::ingest::{InputReader, InputSummary, stage_rows, stage_values};
 
 #[derive(Clone, Copy, PartialEq)]
@@ -88,6 +89,15 @@ impl TableWriter {
         let (tables, base_version) = (&self.context.tables, write.base_version);
         let request_id = RequestId::new(write.request_id.clone())?;
         let operation = if kind == InputKind::Merge { "merge" } else { "upsert" };
+        // An import's record can outlast an erasure. Its key has only a hash of the random request
+        // ID, without which its fingerprint confirms no guess of the values.
+        let salt = request_id.is_from_import().then(|| request_id.clone());
+        let add_parameters = |mut fingerprint: Fingerprint| {
+            if let Some(salt) = &salt {
+                fingerprint.add_parameter("request_id", salt);
+            }
+            complete_fingerprint(fingerprint, operation, base_version)
+        };
         // The upload precedes the read of the bars, so that an erasure waits for every write that
         // has not seen its takedown.
         // The acknowledgment may be that of a concurrent repeat with another upload. So this upload
@@ -109,8 +119,7 @@ impl TableWriter {
                 open_batches(schema),
             );
             let rows = reader.hash_remaining_rows().await?;
-            let outcome =
-                record.acknowledge_repeat(complete_fingerprint(rows, operation, base_version));
+            let outcome = record.acknowledge_repeat(add_parameters(rows));
             return key.make_refusal_final(tables, outcome).await;
         }
         let bars = tables.load_bars(&pin.snapshot().bars).await?;
@@ -130,7 +139,7 @@ impl TableWriter {
             if error.code == ErrorCode::InvalidArgument
                 && let Some(rows) = reader.get_complete_fingerprint()
             {
-                let fingerprint = complete_fingerprint(rows, operation, base_version);
+                let fingerprint = add_parameters(rows);
                 let fence = Fence::for_fingerprint(table_id, &request_id, fingerprint);
                 if let Some(record) = fence.store_refusal(tables, error.code).await? {
                     let outcome = record.acknowledge_repeat(fingerprint);
@@ -162,7 +171,7 @@ impl TableWriter {
             table_name: write.table,
             table_id,
             request_id,
-            fingerprint: complete_fingerprint(fingerprint, operation, base_version),
+            fingerprint: add_parameters(fingerprint),
             base_version,
             mutation,
         })

@@ -22,6 +22,7 @@ mod draft;
 mod execution;
 mod fence;
 mod id_lookup;
+mod import_records;
 mod input;
 mod maintenance;
 mod matches;

@@ -6,18 +6,21 @@ use pinrank_catalog::{
     Catalog, Compare, KeyRange, KeyValue, MAX_TRANSACTION_OPERATIONS, Operation, RangeQuery,
     Revision, Transaction, decode_versioned_value, encode_versioned_value,
 };
-use pinrank_core::api::Acknowledgment;
+use pinrank_core::api::{Acknowledgment, IMPORT_REQUEST_ID_PREFIX};
 use pinrank_core::{CommitId, Error, ErrorCode, Result, TableId, TableSchema};
 use serde::{Deserialize, Serialize};
 
 use super::fence::Refusal;
 use crate::Tables;
 use crate::fingerprint::Fingerprint;
+use crate::keys::TableKeys;
 
 const RECORD_FORMAT_VERSION: u8 = 2;
 /// Annotations share the key prefix of records, so the two never have the same format version.
 const ANNOTATION_FORMAT_VERSION: u8 = 3;
 const KEY_PREFIX: &str = "requests/";
+/// Followed by the key of an import's record, which expires with this annotation.
+const RELEASE_PREFIX: &str = "requests/releases/";
 const MAX_REQUEST_ID_BYTES: usize = 1024;
 /// The promised hour, plus a margin for the time between writing a record and acknowledging it.
 const RETENTION_MS: u64 = 65 * 60 * 1000;
@@ -25,7 +28,7 @@ const RETENTION_MS: u64 = 65 * 60 * 1000;
 const MIN_RENEWAL_AGE_MS: u64 = 60 * 1000;
 const EXPIRY_PAGE_LENGTH: usize = 2048;
 /// A record that lists absent and barred IDs has up to 1 MB.
-const RECORDS_PER_READ: usize = 16;
+pub(super) const RECORDS_PER_READ: usize = 16;
 
 /// Identifies a write among the writes to one table.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -42,6 +45,10 @@ impl RequestId {
             )));
         }
         Ok(Self(text))
+    }
+
+    pub fn is_from_import(&self) -> bool {
+        self.0.starts_with(IMPORT_REQUEST_ID_PREFIX)
     }
 }
 
@@ -104,6 +111,7 @@ impl RequestRecord {
 pub(super) enum Annotation {
     Refusal(Refusal),
     ReplacedSchema(Arc<TableSchema>),
+    Release,
 }
 
 impl Annotation {
@@ -133,8 +141,19 @@ pub(super) enum RequestState {
 }
 
 impl RequestKey {
+    /// The record of an import is among its table's keys, which do not expire.
     pub fn new(table_id: TableId, request_id: &RequestId) -> Self {
+        if request_id.is_from_import() {
+            let hash = blake3::hash(request_id.0.as_bytes());
+            return Self(format!("{}imports/{hash}", TableKeys(table_id).table_prefix()));
+        }
         Self(format!("{KEY_PREFIX}{table_id}/{}", request_id.0))
+    }
+
+    /// Returns the operation that starts the expiry of an import's record.
+    pub fn put_release(&self, cluster_time_ms: u64) -> Operation {
+        Self(format!("{RELEASE_PREFIX}{}", self.0))
+            .put_annotation(Annotation::Release, cluster_time_ms)
     }
 
     /// The key includes `fingerprint`, so `request_id` stays free for a corrected request.
@@ -306,11 +325,13 @@ pub(super) async fn delete_expired_records(catalog: &Catalog, now_ms: u64) -> Re
                 }
             }
         }
-        for entries in expired.chunks(MAX_TRANSACTION_OPERATIONS) {
+        for entries in expired.chunks(MAX_TRANSACTION_OPERATIONS / 2) {
             // A delayed deletion must not remove the record of a later write with the same ID.
             let compares =
                 entries.iter().map(|(key, revision)| Compare::mod_revision(key, *revision));
-            let deletions = entries.iter().map(|(key, _)| Operation::delete(key));
+            let keys = entries.iter().map(|(key, _)| key.as_str());
+            let released_keys = keys.clone().filter_map(|key| key.strip_prefix(RELEASE_PREFIX));
+            let deletions = Vec::from_iter(keys.chain(released_keys).map(Operation::delete));
             let transaction = Transaction::new(compares, deletions);
             catalog.transact(transaction).await?;
         }

@@ -6,6 +6,7 @@ mod compaction;
 mod feeds;
 mod forwarding;
 mod harness;
+mod import_records;
 mod model;
 mod outcomes;
 mod races;

@@ -2,6 +2,8 @@
 
 use std::fs::read_to_string;
 
+use pinrank_catalog::{Catalog, Credential, EmbeddedServer, encode_value};
+use pinrank_core::api::IMPORT_REQUEST_ID_PREFIX;
 use serde_json::Value;
 
 use crate::harness::{Shell, create_photo, wait_until};
@@ -40,6 +42,15 @@ fn remove_acknowledgments(shell: &Shell, age_seconds: u64) {
         text += &format!("{event}\n");
     }
     std::fs::write(path, text + r#"{"event":"fini"#).unwrap();
+}
+
+/// Gives the chunks request IDs of an earlier release, and returns those.
+fn convert_request_ids(shell: &Shell) -> Vec<String> {
+    let path = &shell.list_directory("state/pinrank/imports")[0];
+    let text = read_to_string(path).unwrap().replace(IMPORT_REQUEST_ID_PREFIX, "import-");
+    std::fs::write(path, &text).unwrap();
+    let events = text.lines().filter_map(|line| line.parse::<Value>().ok());
+    events.filter_map(|event| Some(event["chunk"]["request_id"].as_str()?.to_owned())).collect()
 }
 
 #[tokio::test]
@@ -95,12 +106,57 @@ async fn unconfirmed_chunk_with_changed_contents_needs_a_restart() {
 }
 
 #[tokio::test]
-async fn expired_unconfirmed_chunks_need_an_option() {
+async fn unconfirmed_chunks_are_not_applied_twice_on_the_next_day() {
+    for option in ["", " --repeat-unconfirmed"] {
+        let shell = start_interrupted_import().await;
+        remove_acknowledgments(&shell, 24 * 3600);
+        shell.run_command(&format!("{IMPORT}{option}"));
+        assert_takedowns_remain(&shell);
+    }
+}
+
+#[tokio::test]
+async fn expired_unconfirmed_chunks_of_an_earlier_release_need_an_option() {
     let shell = start_interrupted_import().await;
     remove_acknowledgments(&shell, 3600);
+    convert_request_ids(&shell);
     shell.assert_failure(IMPORT, "--repeat-unconfirmed");
     shell.run_command(&format!("{IMPORT} --repeat-unconfirmed"));
     assert_eq!(shell.read_ids("get photos 0 9"), [0, 9]);
+}
+
+#[tokio::test]
+async fn unconfirmed_chunks_with_request_records_of_format_1_are_not_applied_twice() {
+    let mut shell = Shell::start().await;
+    let mut photos = Vec::from_iter((0..3).map(create_photo));
+    // An omitted key makes the resume test whether the table's rows are its own.
+    photos[2]["rights"] = "cleared".into();
+    shell.write_json_lines("photos.jsonl", photos.into_iter());
+    (0..2).for_each(|id| shell.write_file(&format!("images/{id}.jpg"), [id; 1000]));
+    shell.assert_failure(&format!("{IMPORT} --chunk-size 1500"), "row 2: cannot read '2.jpg'");
+    shell.write_file("images/2.jpg", "image");
+    shell.run_command("delete photos --ids 1");
+    remove_acknowledgments(&shell, 0);
+    let [request_id] = &convert_request_ids(&shell)[..] else { panic!("expected one chunk") };
+    let description = shell.read_result("table describe photos");
+    shell.cluster.take().unwrap().stop().await.unwrap();
+
+    let (path, address) = (shell.get_path("data/catalog.db"), "127.0.0.1:0".parse().unwrap());
+    let credential = Credential { user: "user".into(), password: "password".into() };
+    let server = EmbeddedServer::start(&path, address, credential).await.unwrap();
+    let catalog = Catalog::connect(server.get_client_config()).await.unwrap();
+    let key = format!("requests/{}/{request_id}", description["table_id"].as_str().unwrap());
+    let (version, sequence, row_count, cluster_time_ms) = (2_u64, 0_u32, 2_u64, 0_u64);
+    catalog
+        .put(&key, encode_value(&(version, sequence, row_count, cluster_time_ms)))
+        .await
+        .unwrap();
+    drop(catalog);
+    server.stop().await;
+
+    let shell = shell.start_cluster(1, &[]).await;
+    shell.run_command(IMPORT);
+    assert_eq!(shell.read_ids("get photos 0 1 2"), [0, 2]);
 }
 
 #[tokio::test]

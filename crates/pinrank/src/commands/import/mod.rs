@@ -10,6 +10,7 @@ mod columns;
 mod duplicates;
 mod merge;
 mod progress;
+mod request_records;
 mod schema;
 mod survey;
 mod takedowns;
@@ -33,6 +34,7 @@ use self::blobs::{BlobLoader, BlobOptions};
 use self::chunks::{ChunkReader, RowConverter};
 pub use self::merge::MergeCommand;
 use self::progress::ProgressFile;
+use self::request_records::{check_committed_chunks, release_records};
 use self::schema::{check_files, list_file_schemas};
 use self::survey::Survey;
 use self::takedowns::{read_takedowns, restore_takedowns};
@@ -74,7 +76,7 @@ pub struct ImportCommand {
     /// Write all rows again instead of resuming
     #[arg(long)]
     restart: bool,
-    /// Write chunks again even if the cluster no longer knows whether they were committed
+    /// Write the chunks that an earlier release left unconfirmed, even if they may have been committed
     #[arg(long)]
     repeat_unconfirmed: bool,
     #[command(flatten)]
@@ -141,7 +143,7 @@ impl ImportCommand {
             progress.check_not_moved(&files)?;
             if is_resumed {
                 versions = client.call_action(&list_versions).await?.versions;
-                progress.check_history(&files, &versions)?;
+                check_committed_chunks(&client, &description, &progress, &files).await?;
             }
         }
         let fields = converter.schema.arrow_schema().fields();
@@ -209,8 +211,7 @@ impl ImportCommand {
             "table '{}' was dropped during the import",
             self.table
         );
-        let versions = uploader.client.call_action(&list_versions).await?.versions;
-        uploader.progress.check_history(&files, &versions)?;
+        check_committed_chunks(&uploader.client, &latest, &uploader.progress, &files).await?;
         let rolled_back_count = uploader.progress.remove_rolled_back(&files, &latest)?;
         ensure!(
             rolled_back_count == 0,
@@ -234,7 +235,10 @@ impl ImportCommand {
         // A command that fails is repeated, so its chunks must stay recorded.
         match print_result(&summary, options.is_json) {
             Err(error) if !error.is::<OutputClosed>() => Err(error),
-            _ => uploader.progress.remove_files(&files),
+            _ => {
+                release_records(&uploader.client, &self.table, &uploader.progress, &files).await;
+                uploader.progress.remove_files(&files)
+            }
         }
     }
 

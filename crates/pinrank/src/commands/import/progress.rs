@@ -2,7 +2,8 @@
 //!
 //! A chunk's rows and request ID are durable before it is sent, and its outcome is appended
 //! afterwards. A later run skips committed chunks and repeats the others with the same request ID,
-//! so no row is written twice, which would undo a takedown that happened in between.
+//! so no row is written twice, which would undo a takedown that happened in between. The cluster
+//! keeps the record of each request ID until the import has finished.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fs::{File, TryLockError};
@@ -16,17 +17,17 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Context, Result, bail, ensure};
 use itertools::Itertools;
 use parking_lot::Mutex;
-use pinrank_core::api::{TableDescription, VersionInfo};
+use pinrank_core::api::{IMPORT_REQUEST_ID_PREFIX, TableDescription, VersionInfo};
 use pinrank_core::{CommitId, TableId};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use crate::commands::input::InputFile;
 
-/// Version 1 has no [`Event::Commit`], [`Event::Replace`] or `content_hash`. Both headers have the
-/// same length.
+/// Version 1 has no [`Event::Replace`], `content_hash` or [`IMPORT_REQUEST_ID_PREFIX`]. Both headers
+/// have the same length.
 const FORMAT_VERSION: u32 = 2;
-/// The hour for which a cluster knows a request ID, minus time for retries.
+/// The hour for which a cluster knows a request ID of format version 1, minus time for retries.
 const REQUEST_ID_LIFETIME: Duration = Duration::from_secs(55 * 60);
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -43,15 +44,18 @@ pub(super) struct ChunkRecord {
     /// The version that committed the chunk. Release 0.1.0 did not record it.
     #[serde(skip)]
     version: Option<u64>,
-    /// The commit that created `version`, unless the import stopped before it could ask for it.
-    #[serde(skip)]
-    commit_id: Option<CommitId>,
 }
 
 impl ChunkRecord {
+    /// Returns whether the cluster keeps the record of `request_id` until the import releases it.
+    fn has_durable_record(&self) -> bool {
+        self.request_id.starts_with(IMPORT_REQUEST_ID_PREFIX)
+    }
+
     /// Returns whether the cluster may have discarded `request_id`.
     pub fn is_expired(&self) -> bool {
-        get_unix_seconds().abs_diff(self.start_seconds) > REQUEST_ID_LIFETIME.as_secs()
+        !self.has_durable_record()
+            && get_unix_seconds().abs_diff(self.start_seconds) > REQUEST_ID_LIFETIME.as_secs()
     }
 }
 
@@ -60,7 +64,6 @@ impl ChunkRecord {
 enum Event {
     Start { path: String, chunk: ChunkRecord },
     Finish { path: String, first_row: u64, is_committed: bool, version: Option<u64> },
-    Commit { path: String, first_row: u64, commit_id: CommitId },
     Remove { paths: Vec<String> },
     Replace { fingerprints: HashMap<String, String> },
 }
@@ -76,6 +79,8 @@ pub(super) struct ProgressFile {
     chunks: Mutex<HashMap<String, BTreeMap<u64, ChunkRecord>>>,
     /// The fingerprints, by input path, of the files whose rows `--restart` has allowed to replace.
     replacing_files: Mutex<HashMap<String, String>>,
+    /// The request ID of every chunk with a durable record, including those that were removed.
+    request_ids: Mutex<HashSet<String>>,
     /// After a failed write, the file may end with a partial line that nothing may follow.
     has_failed: Mutex<bool>,
 }
@@ -127,6 +132,7 @@ impl ProgressFile {
             content_hashes,
             chunks: Mutex::default(),
             replacing_files: Mutex::default(),
+            request_ids: Mutex::default(),
             has_failed: false.into(),
         };
         events.into_iter().for_each(|event| progress.apply_event(event));
@@ -164,7 +170,7 @@ impl ProgressFile {
 
     /// Records that `rows` are about to be sent, and returns their request ID.
     pub fn start_chunk(&self, file: &InputFile, rows: Range<u64>) -> Result<String> {
-        let request_id = format!("import-{}", CommitId::generate());
+        let request_id = format!("{IMPORT_REQUEST_ID_PREFIX}{}", CommitId::generate());
         let chunk = ChunkRecord {
             fingerprint: self.get_fingerprint(file),
             content_hash: Some(self.content_hashes[&file.path].clone()),
@@ -173,7 +179,6 @@ impl ProgressFile {
             start_seconds: get_unix_seconds(),
             is_committed: false,
             version: None,
-            commit_id: None,
         };
         self.append_event(Event::Start { path: get_key(file), chunk }).and(Ok(request_id))
     }
@@ -193,60 +198,72 @@ impl ProgressFile {
         })
     }
 
-    /// Records the commit that created the version of a committed chunk.
-    pub fn record_commit(
+    /// Returns the committed chunks of `files`.
+    fn list_committed_chunks<'a>(
         &self,
-        file: &InputFile,
-        first_row: u64,
-        commit_id: CommitId,
-    ) -> Result<()> {
-        self.append_event(Event::Commit { path: get_key(file), first_row, commit_id })
+        files: &'a [Arc<InputFile>],
+    ) -> Vec<(&'a Arc<InputFile>, ChunkRecord)> {
+        let chunks = self.chunks.lock();
+        let records = files.iter().flat_map(|file| {
+            let chunks = chunks.get(&get_key(file)).into_iter().flat_map(BTreeMap::values);
+            chunks.filter(|chunk| chunk.is_committed).map(move |chunk| (file, chunk.clone()))
+        });
+        records.collect()
     }
 
-    /// Fails if the table's retained `versions` show that a committed chunk is not in its history.
-    /// The records stay, because they may be true for the cluster of which this one is a copy.
-    pub fn check_history(&self, files: &[Arc<InputFile>], versions: &[VersionInfo]) -> Result<()> {
-        let commit_ids =
-            BTreeMap::from_iter(versions.iter().map(|info| (info.version, info.commit_id)));
-        let chunks = self.chunks.lock();
-        for file in files {
-            for chunk in chunks.get(&get_key(file)).into_iter().flat_map(BTreeMap::values) {
-                let Some(version) = chunk.version else { continue };
-                let is_replaced = (chunk.commit_id.zip(commit_ids.get(&version)))
-                    .is_some_and(|(recorded, &actual)| recorded != actual);
-                ensure!(
-                    !is_replaced && commit_ids.range(version..).next().is_some(),
-                    "{}: rows {} to {} were committed as version {version}, but the table lacks that \
-                     commit, as after a restore of the cluster from a copy; --restart writes all rows again",
-                    file.path.display(),
-                    chunk.rows.start,
-                    chunk.rows.end - 1
-                );
+    /// Returns the request IDs of the chunks of `files` for which the cluster must have a record.
+    pub fn list_committed_request_ids(&self, files: &[Arc<InputFile>]) -> Vec<String> {
+        let chunks = self.list_committed_chunks(files).into_iter().map(|(_, chunk)| chunk);
+        chunks.filter(ChunkRecord::has_durable_record).map(|chunk| chunk.request_id).collect()
+    }
+
+    /// Returns the request IDs whose records no import needs once that of `files` has finished.
+    pub fn list_releasable_request_ids(&self, files: &[Arc<InputFile>]) -> Vec<String> {
+        let keys: HashSet<_> = files.iter().map(|file| get_key(file)).collect();
+        let mut request_ids = self.request_ids.lock().clone();
+        for (_, chunks) in self.chunks.lock().iter().filter(|(key, _)| !keys.contains(*key)) {
+            for chunk in chunks.values() {
+                request_ids.remove(&chunk.request_id);
             }
+        }
+        request_ids.into_iter().collect()
+    }
+
+    /// Fails if the table's `recorded_request_ids` or its `head_version` show that it lacks a committed
+    /// chunk. The chunks stay, because they may be true for the cluster of which this one is a copy.
+    pub fn check_history(
+        &self,
+        files: &[Arc<InputFile>],
+        recorded_request_ids: &HashSet<String>,
+        head_version: u64,
+    ) -> Result<()> {
+        for (file, chunk) in self.list_committed_chunks(files) {
+            let Some(version) = chunk.version else { continue };
+            let lacks_record =
+                chunk.has_durable_record() && !recorded_request_ids.contains(&chunk.request_id);
+            ensure!(
+                !lacks_record && version <= head_version,
+                "{}: rows {} to {} were committed as version {version}, but the table lacks that \
+                 commit, as after a restore of the cluster from a copy; --restart writes all rows again",
+                file.path.display(),
+                chunk.rows.start,
+                chunk.rows.end - 1
+            );
         }
         Ok(())
     }
 
-    /// Returns the committed chunk of `files` with the highest version, unless that is in `versions`.
+    /// Returns the committed chunk of `files` with the highest version, unless it has a durable record
+    /// or that version is in `versions`.
     pub fn find_unverified_chunk(
         &self,
         files: &[Arc<InputFile>],
         versions: &[VersionInfo],
     ) -> Option<(Arc<InputFile>, Range<u64>)> {
-        let chunks = self.chunks.lock();
-        let records = files.iter().flat_map(|file| {
-            chunks
-                .get(&get_key(file))
-                .into_iter()
-                .flat_map(BTreeMap::values)
-                .map(move |chunk| (file, chunk))
-        });
-        let (file, chunk) = records.max_by_key(|(_, chunk)| chunk.version)?;
-        let version = chunk.version?;
-        versions
-            .iter()
-            .all(|info| info.version != version)
-            .then(|| (file.clone(), chunk.rows.clone()))
+        let (file, chunk) =
+            self.list_committed_chunks(files).into_iter().max_by_key(|(_, chunk)| chunk.version)?;
+        let version = chunk.version.filter(|_| !chunk.has_durable_record())?;
+        versions.iter().all(|info| info.version != version).then(|| (file.clone(), chunk.rows))
     }
 
     /// Fails if chunks of one of `files` seem to be recorded under another path. They cannot be
@@ -358,17 +375,15 @@ impl ProgressFile {
         let mut chunks = self.chunks.lock();
         match event {
             Event::Start { path, chunk } => {
+                if chunk.has_durable_record() {
+                    self.request_ids.lock().insert(chunk.request_id.clone());
+                }
                 drop(chunks.entry(path).or_default().insert(chunk.rows.start, chunk))
             }
             Event::Finish { path, first_row, is_committed, version } => {
                 let chunks = chunks.entry(path).or_default();
                 if let Some(chunk) = chunks.remove(&first_row).filter(|_| is_committed) {
                     chunks.insert(first_row, ChunkRecord { is_committed, version, ..chunk });
-                }
-            }
-            Event::Commit { path, first_row, commit_id } => {
-                if let Some(chunk) = chunks.entry(path).or_default().get_mut(&first_row) {
-                    chunk.commit_id = Some(commit_id);
                 }
             }
             Event::Remove { paths } => {

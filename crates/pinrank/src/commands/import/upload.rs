@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use pinrank_client::{Client, Table, WriteData};
 use pinrank_core::ErrorCode;
 use pinrank_core::api::MAX_LISTED_IDS;
-use pinrank_core::api::{DescribeTable, TableDescription, WriteCommand, WriteRows};
+use pinrank_core::api::{TableDescription, WriteCommand, WriteRows};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::task::{block_in_place, spawn_blocking};
 use tokio::time::sleep;
@@ -155,19 +155,11 @@ impl Uploader {
     }
 
     async fn commit_chunk(&self, chunk: &mut Chunk) -> Result<()> {
-        let mut version = self.write_chunk(chunk).await?;
+        let version = self.write_chunk(chunk).await?;
         // A repeat is acknowledged with the earlier run's commit, even if a restore has undone it.
         if version <= self.description.version && self.description.is_rolled_back(version) {
             chunk.unconfirmed = None;
-            version = self.write_chunk(chunk).await?;
-        }
-        // The chunk is committed even if this fails, as it does if the version has expired.
-        let action =
-            DescribeTable { table: self.description.table.clone(), version: Some(version) };
-        if let Ok(TableDescription { commit_id, .. }) = self.client.call_action(&action).await {
-            block_in_place(|| {
-                self.progress.record_commit(&chunk.file, chunk.rows.start, commit_id)
-            })?;
+            self.write_chunk(chunk).await?;
         }
         self.progress_bar.inc(chunk.rows.end - chunk.rows.start);
         Ok(())
@@ -226,6 +218,8 @@ impl Uploader {
             let data = WriteData::from_batches(chunk.batches[0].schema(), Vec::new());
             match self.client.write_rows(command, data).await {
                 Err(error) if error.code == ErrorCode::AlreadyExists => return Ok(()),
+                // A record of release 0.1.0 answers any repeat with the chunk's acknowledgment.
+                Ok(repeat) if repeat.row_count + repeat.barred_count > 0 => return Ok(()),
                 outcome => outcome?,
             };
             block_in_place(|| self.progress.finish_chunk(&chunk.file, chunk.rows.start, None))?;
