@@ -159,7 +159,8 @@ def test_unmounted_store_is_reported_and_gets_no_directory(tmp_path):
         assert subprocess.run(cluster.nodes[1]["command"], timeout=60, check=False).returncode
         assert not (store / "files").exists()
         wait_until(lambda: "store_unavailable" in list_causes(client))
-        shutil.copytree(original, store, dirs_exist_ok=True)
+        store.rename(tmp_path / "mount_point")
+        original.rename(store)
         wait_until(lambda: list_causes(client) == {"node_down"})
 
 
@@ -311,25 +312,76 @@ def test_erasure_reaches_the_files_of_a_rolled_back_history(tmp_path, options):
         assert find_files([directory], IMAGE) == []
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=FileExistsError,
-    reason="a restored catalog does not know the nodes that joined after its backup",
-)
-def test_erasure_waits_for_a_stopped_node_that_joined_after_the_backup(tmp_path):
+def wait_for_blocker(table, erasure_id, text):
+    def has_blocker():
+        erasure = table.describe_erasure(erasure_id)
+        assert erasure["state"] != "finished"
+        return any(text in blocker for blocker in erasure["blockers"])
+
+    wait_until(has_blocker)
+
+
+@pytest.mark.parametrize("options", [[], ["--store=none", "--replicas=1"]])
+@pytest.mark.parametrize("is_destroyed", [False, True])
+def test_erasure_waits_for_a_stopped_node_that_joined_after_the_backup(
+    tmp_path, options, is_destroyed
+):
     directory = tmp_path / "cluster"
-    with Cluster(directory, "--store=none", "--replicas=1", node_count=1) as cluster:
+    with Cluster(directory, *options, node_count=1) as cluster:
         stop_cluster(cluster)
         shutil.copy(directory / "catalog.db", tmp_path)
         option_index = cluster.command.index("--nodes=1")
         cluster.command[option_index] = "--nodes=2"
         cluster.start_processes()
+        node_id = get_node_id(cluster, 1)
         cluster.connect_client().drain_node(get_node_id(cluster, 0))
         create_table(cluster.connect_client(), "photos", PHOTOS)
         cluster.command[option_index] = "--nodes=1"
         restore_catalog(cluster, tmp_path / "catalog.db")
         table = create_table(cluster.connect_client(), "photos", PHOTOS)
-        with suppress(pinrank.DeadlineExceededError):
-            table.wait_for_erasure(table.erase([PHOTO_ID])["erasure_id"], timeout_seconds=120)
-            if paths := find_files([directory], IMAGE):
-                raise FileExistsError(paths)
+        erasure_id = table.erase([PHOTO_ID])["erasure_id"]
+        wait_for_blocker(table, erasure_id, node_id)
+        if is_destroyed:
+            shutil.rmtree(directory / "node-1")
+            cluster.connect_client().drain_node(node_id)
+        else:
+            stop_cluster(cluster)
+            cluster.command[option_index] = "--nodes=2"
+            cluster.start_processes()
+        table = cluster.connect_client().open_table("photos")
+        table.wait_for_erasure(erasure_id, timeout_seconds=60)
+        assert find_files([directory], IMAGE) == []
+
+
+def test_worker_that_was_removed_before_the_backup_blocks_no_erasure(tmp_path):
+    directory = tmp_path / "cluster"
+    with Cluster(directory, "--store=none", "--replicas=1", node_count=1) as cluster:
+        client = cluster.connect_client()
+        command = [
+            re.sub(r"^(--(?:listen|http)\S*=.*):\d+$", r"\1:0", argument).replace(
+                "node-0", "worker"
+            )
+            for argument in cluster.nodes[0]["command"]
+            if not argument.startswith("--roles")
+        ]
+        worker = subprocess.Popen([*command, "--roles=fetch"])
+        cluster.restarted_nodes.append(worker)
+        wait_until(lambda: len(client.get_status()["nodes"]) == 2)
+        (node_id,) = {node["id"] for node in client.get_status()["nodes"]} - {
+            get_node_id(cluster, 0)
+        }
+        table = create_table(client, "photos", PHOTOS)
+        client.drain_node(node_id)
+        wait_until_replicated(cluster)
+        table.wait_for_erasure(table.erase([PHOTO_ID + 1])["erasure_id"], timeout_seconds=60)
+        worker.terminate()
+        worker.wait()
+        client.remove_node(node_id)
+        stop_cluster(cluster)
+        shutil.copy(directory / "catalog.db", tmp_path)
+        cluster.start_processes()
+        cluster.connect_client().open_table("photos").upsert(generate_photos(1, 100))
+        restore_catalog(cluster, tmp_path / "catalog.db")
+        table = cluster.connect_client().open_table("photos")
+        table.wait_for_erasure(table.erase([PHOTO_ID])["erasure_id"], timeout_seconds=60)
+        assert find_files([directory], IMAGE) == []

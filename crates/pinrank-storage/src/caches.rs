@@ -24,7 +24,7 @@ use crate::pending::PendingDeletion;
 use crate::protocol::{ListCachedFiles, RemoveCachedFiles};
 use crate::worker::check_node_id;
 
-const DISK_CACHES_PREFIX: &str = "storage/caches/";
+pub(crate) const DISK_CACHES_PREFIX: &str = "storage/caches/";
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Data that a node has derived from immutable files. Its methods may block.
@@ -135,12 +135,17 @@ async fn restore_deleted_record(context: &Context) -> Result<()> {
 
 async fn record_disk_cache(context: &Context, has_files: bool) -> Result<()> {
     let node = OfflineNode { node_id: context.node_id, address: context.address.clone() };
-    let mut operations = vec![Operation::put(get_key(node.node_id), encode_value(&node))];
+    let mut operations = vec![create_record(node)];
     // The disk may be older than deletions that the controller considers complete.
     if has_files {
-        operations.push(PendingDeletion::Caches.create_record(&describe_cause(node.node_id)));
+        operations.push(PendingDeletion::Caches.create_record(&describe_cause(context.node_id)));
     }
     context.catalog.transact_idempotent(Transaction::new([], operations)).await.map(drop)
+}
+
+/// Returns the operation that records a cache on the disk of `node`.
+pub(crate) fn create_record(node: OfflineNode) -> Operation {
+    Operation::put(get_key(node.node_id), encode_value(&node))
 }
 
 /// Records that the disk of `node_id` is destroyed, and returns whether it had a cache.

@@ -56,6 +56,7 @@ pub(crate) struct Context {
     pub catalog: Catalog,
     pub rpc_client: RpcClient,
     pub node_id: NodeId,
+    pub is_coordinator: bool,
     pub address: String,
     /// The live nodes, sorted by ID. Empty on a node with only the fetch role, which uses the
     /// addresses in the placement map instead.

@@ -62,7 +62,7 @@ pub(crate) async fn check_local_health(context: &Context) -> LocalHealth {
 }
 
 /// Probes the disk and the store, and reports damage in the store to the controller. Never returns.
-pub(crate) async fn run_probes(context: Arc<Context>, is_coordinator: bool) {
+pub(crate) async fn run_probes(context: Arc<Context>) {
     let (context, health) = (&context, &context.health);
     let maintain_store = async {
         let Some(store) = &context.store else { return };
@@ -75,18 +75,16 @@ pub(crate) async fn run_probes(context: Arc<Context>, is_coordinator: bool) {
         repeat_probe(context, DISK_PROBE_INTERVAL, &health.disk_error, || probe_disk(
             context.clone()
         )),
-        repeat_probe(context, STORE_PROBE_INTERVAL, &health.store_error, || probe_stores(
-            context,
-            is_coordinator
-        )),
+        repeat_probe(context, STORE_PROBE_INTERVAL, &health.store_error, || probe_stores(context)),
         maintain_store,
     );
 }
 
-async fn probe_stores(context: &Context, is_coordinator: bool) -> Result<()> {
+async fn probe_stores(context: &Context) -> Result<()> {
     if let Some(store) = &context.store {
-        let outcome =
-            verify_shared_store(context).await.and(store.probe_access(is_coordinator).await);
+        let outcome = verify_shared_store(context)
+            .await
+            .and(store.probe_access(context.is_coordinator).await);
         outcome.map_err(|error| {
             error.with_context(format_args!("--store {}", context.config.store))
         })?;

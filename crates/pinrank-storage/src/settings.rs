@@ -21,7 +21,7 @@ enum StoreKind {
 #[derive(Serialize, Deserialize)]
 struct Settings {
     store_kind: StoreKind,
-    /// The first node's `--store`, for error messages. Nodes may mount a directory elsewhere.
+    /// The first node's `--store`. Nodes may mount a directory elsewhere.
     store_location: String,
     store_id: Option<u64>,
     replica_count: usize,
@@ -82,6 +82,12 @@ pub(crate) async fn apply_settings(
         directory.accept_identity()?;
     }
     Ok((store, replica_count))
+}
+
+/// Returns the `--store` that the cluster was created with.
+pub(crate) async fn read_initial_location(catalog: &Catalog) -> Result<Option<String>> {
+    let entry = catalog.get(SETTINGS_KEY).await?;
+    entry.map(|entry| Ok(entry.decode::<Settings>()?.store_location)).transpose()
 }
 
 /// Records `settings` unless another node was first, and returns what is recorded.

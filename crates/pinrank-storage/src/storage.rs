@@ -92,6 +92,18 @@ impl PreparedStorage {
             references,
         })
     }
+
+    /// Refuses a moved or copied store that lacks live files. `open_live_files` receives a storage
+    /// that serves only reads of the store.
+    pub async fn verify_store<L: LiveFiles>(
+        &self,
+        open_live_files: impl FnOnce(Storage) -> L,
+    ) -> Result<()> {
+        let Self { store: Some(store), catalog, config, .. } = self else { return Ok(()) };
+        let live_files = open_live_files(Storage::from_store(catalog.clone(), store.clone()));
+        let live_files = self.is_store_unverified.then_some(&live_files as _);
+        store.activate_copy(catalog, &config.store, live_files).await
+    }
 }
 
 impl Storage {
@@ -106,12 +118,12 @@ impl Storage {
         let local_node = membership.local_node();
         // A watch of the members on every fetch worker would cost nodes x nodes events.
         let watches_members = local_node.roles.coordinator || local_node.roles.search;
-        let is_coordinator = local_node.roles.coordinator;
         let context = Arc::new(Context {
             config,
             replica_count,
             rpc_client,
             node_id: local_node.id,
+            is_coordinator: local_node.roles.coordinator,
             address: local_node.address.clone(),
             nodes: if watches_members {
                 membership.subscribe()
@@ -143,13 +155,18 @@ impl Storage {
             follow_placement.await;
         });
         tasks.spawn(worker::run_worker(context.clone()));
-        tasks.spawn(health::run_probes(context.clone(), is_coordinator));
+        tasks.spawn(health::run_probes(context.clone()));
         tasks.spawn(caches::maintain_record(context.clone()));
         Ok(Self { context, _tasks: Arc::new(tasks) })
     }
 
     /// Returns a storage for tests, with a store in memory and no workers. Clones share the files.
     pub fn in_memory(catalog: Catalog) -> Self {
+        Self::from_store(catalog, Store::in_memory())
+    }
+
+    /// Returns a storage that is no member of the cluster, and has no disk and no background task.
+    fn from_store(catalog: Catalog, store: Store) -> Self {
         let node = NodeInfo {
             id: NodeId::generate(),
             address: String::new(),
@@ -163,12 +180,13 @@ impl Storage {
             replica_count: 1,
             rpc_client: pinrank_rpc::testing::create_client(),
             node_id: node.id,
+            is_coordinator: true,
             address: String::new(),
             nodes: watch::channel(Arc::new(vec![node])).1,
             worker_view: None,
             placement: Placement::new(catalog.clone()),
             catalog,
-            store: Some(Store::in_memory()),
+            store: Some(store),
             worker: None,
             references: References::default(),
             caches: Default::default(),
@@ -182,7 +200,7 @@ impl Storage {
     }
 
     /// Has the files of abandoned histories deleted, once for each `history_id`. After an accepted
-    /// rollback of the catalog, call it before the node serves.
+    /// rollback of the catalog, call it before the node serves or runs maintenance.
     pub async fn record_rollback(&self, history_id: u64) -> Result<()> {
         controller::record_rollback(&self.context, history_id).await
     }
@@ -203,7 +221,10 @@ impl Storage {
     /// Runs the controller whenever this node is elected. Never returns. Every node with the
     /// coordinator role must run it; on other nodes it does nothing.
     pub async fn run_maintenance(&self, live_files: Arc<dyn LiveFiles>) {
-        controller::run_when_elected(&self.context, live_files).await;
+        tokio::join!(
+            controller::run_when_elected(&self.context, live_files),
+            controller::record_known_disks(&self.context)
+        );
     }
 
     /// Registers an upload, with one catalog transaction. Only coordinators upload.

@@ -24,7 +24,7 @@ use crate::{DeletionReport, OfflineNode, caches, controller};
 pub(crate) const FILES_PER_TOMBSTONE: usize = 4096;
 const TOMBSTONES_PER_TRANSACTION: usize = 8;
 const TOMBSTONES_PREFIX: &str = "storage/tombstones/";
-const MARKERS_PREFIX: &str = "storage/unconfirmed/";
+pub(crate) const MARKERS_PREFIX: &str = "storage/unconfirmed/";
 const DELETE_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(crate) fn create_tombstones(files: &[FileRef]) -> Vec<Operation> {
@@ -131,6 +131,10 @@ pub(crate) fn get_marker_key(node_id: NodeId) -> String {
     format!("{MARKERS_PREFIX}{node_id}")
 }
 
+pub(crate) fn create_marker(node: OfflineNode) -> Operation {
+    Operation::put(get_marker_key(node.node_id), encode_value(&node))
+}
+
 /// `map` is the map that `workers` came from: the latest one may no longer have their addresses.
 pub(crate) async fn write_markers(
     context: &Context,
@@ -141,13 +145,13 @@ pub(crate) async fn write_markers(
         return Ok(());
     }
 
-    let create_marker = |node_id| {
+    let describe_worker = |node_id| {
         let recorded_address = map.workers.get(&node_id).map(|worker| worker.address.clone());
         let address = context.get_address(node_id).or(recorded_address).unwrap_or_default();
-        Operation::put(get_marker_key(node_id), encode_value(&OfflineNode { node_id, address }))
+        OfflineNode { node_id, address }
     };
     let workers = workers.into_iter().filter(|&worker| !is_discarded(context, map, worker));
-    let operations: Vec<_> = workers.map(create_marker).collect();
+    let operations: Vec<_> = workers.map(describe_worker).map(create_marker).collect();
     run_operations(&context.catalog, &operations, MAX_TRANSACTION_OPERATIONS).await
 }
 
@@ -179,7 +183,7 @@ pub(crate) async fn list_unconfirmed_nodes(context: &Context) -> Result<Vec<Offl
     Ok(markers.into_iter().map(|marker| marker.node).collect())
 }
 
-async fn run_operations(
+pub(crate) async fn run_operations(
     catalog: &Catalog,
     operations: &[Operation],
     batch_size: usize,

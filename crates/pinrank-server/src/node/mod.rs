@@ -218,6 +218,7 @@ async fn join_cluster(
 ) -> Result<NodeContext> {
     let rpc_client = config.create_rpc_client()?;
     let clock = ClusterClock::start(catalog.clone()).await?;
+    storage.verify_store(|files| Tables::new(catalog.clone(), files, clock.clone())).await?;
     let membership = Membership::join(catalog.clone(), info).await?;
     let storage = Storage::start(storage, membership.clone(), rpc_client.clone()).await?;
     let tables = match membership.local_node().roles {

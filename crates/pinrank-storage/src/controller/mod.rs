@@ -6,6 +6,7 @@
 
 mod fencing;
 mod foreign_files;
+mod known_disks;
 mod live_index;
 mod orphans;
 mod rollback;
@@ -27,6 +28,7 @@ use pinrank_rpc::Router;
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
+pub(crate) use self::known_disks::record_known_disks;
 pub(crate) use self::rollback::record_rollback;
 use self::store_damage::StoreDamage;
 pub(crate) use self::store_damage::send_damage_reports;

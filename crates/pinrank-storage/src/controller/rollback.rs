@@ -1,33 +1,55 @@
 //! Starts the deletion of the files that a rolled-back catalog does not know.
 
-use pinrank_catalog::{Catalog, Operation, Transaction, encode_value};
+use pinrank_catalog::{Catalog, MAX_TRANSACTION_OPERATIONS, Operation, Transaction, encode_value};
 use pinrank_core::Result;
 
+use super::known_disks::{KnownDisks, NodeAddresses, list_eligible_workers};
 use crate::context::Context;
 use crate::pending::PendingDeletion;
-use crate::tombstone;
+use crate::{OfflineNode, caches, tombstone};
 
 /// Has the ID of the catalog's history, once a rollback has been accepted.
 const HISTORY_KEY: &str = "storage/history";
 
+/// The first node of a history records the disks of the restored catalog. Each node with a file of
+/// an abandoned history adds the disks in that file.
 pub(crate) async fn record_rollback(context: &Context, history_id: u64) -> Result<()> {
-    let entry = context.catalog.get(HISTORY_KEY).await?;
-    if entry.map(|entry| entry.decode()).transpose()? == Some(history_id) {
+    let is_first_node = read_history_id(&context.catalog).await? != Some(history_id);
+    let known_disks = KnownDisks::read(context).await?;
+    let abandoned_disks = known_disks.filter(|disks| disks.history_id != Some(history_id));
+    if !is_first_node && abandoned_disks.is_none() {
         return Ok(());
     }
-    // The abandoned history may have put any file on any worker.
-    let map = context.placement.refresh_map().await?;
-    tombstone::write_markers(context, &map, map.workers.keys().copied().collect()).await?;
+    let (mut disks, map) =
+        (abandoned_disks.unwrap_or_default(), context.placement.refresh_map().await?);
+    if is_first_node {
+        // The abandoned history may have put any file on any of them.
+        disks.workers.extend(list_eligible_workers(context, &map));
+    }
+    let select_nodes = |addresses: NodeAddresses| {
+        let nodes =
+            addresses.into_iter().map(|(node_id, address)| OfflineNode { node_id, address });
+        nodes.filter(|node| !tombstone::is_discarded(context, &map, node.node_id))
+    };
+    let mut records = Vec::from_iter(select_nodes(disks.caches).map(caches::create_record));
+    if context.config.store.has_worker_copies() {
+        records.extend(select_nodes(disks.workers).map(tombstone::create_marker));
+    }
+    tombstone::run_operations(&context.catalog, &records, MAX_TRANSACTION_OPERATIONS).await?;
+
     let cause =
         "the files that were written after the restored catalog's backup are not deleted yet";
     let mut kinds = vec![PendingDeletion::Orphans, PendingDeletion::Caches];
     kinds.extend(context.get_bucket_versions().map(|_| PendingDeletion::Versions));
     let records = kinds.into_iter().map(|kind| kind.create_record(cause));
     let operations = records.chain([Operation::put(HISTORY_KEY, encode_value(&history_id))]);
-    context.catalog.transact_idempotent(Transaction::new([], operations)).await.map(drop)
+    context.catalog.transact_idempotent(Transaction::new([], operations)).await?;
+    // A full disk must not keep the node from starting. The next start then repeats this call.
+    let _ = KnownDisks { history_id: Some(history_id), ..Default::default() }.write(context).await;
+    Ok(())
 }
 
-/// Returns whether a rollback has ever been accepted.
-pub(super) async fn has_rollback(catalog: &Catalog) -> Result<bool> {
-    Ok(catalog.get(HISTORY_KEY).await?.is_some())
+/// Returns `None` if no rollback has ever been accepted.
+pub(super) async fn read_history_id(catalog: &Catalog) -> Result<Option<u64>> {
+    catalog.get(HISTORY_KEY).await?.map(|entry| entry.decode()).transpose()
 }

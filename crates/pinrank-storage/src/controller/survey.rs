@@ -55,7 +55,7 @@ impl Survey {
         index: &mut Arc<LiveIndex>,
         repair_sources: &RepairSources,
     ) -> Result<Self> {
-        let has_rollback = rollback::has_rollback(&context.catalog).await?;
+        let has_rollback = rollback::read_history_id(&context.catalog).await?.is_some();
         let initial_epoch = context.placement.get_map().epoch;
         let uploads = UploadListing::read(&context.catalog).await?;
         let drained_epoch =

@@ -1,16 +1,18 @@
 //! Writes and in-place reads of a directory store.
 
 use std::fs::File;
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
 
+use parking_lot::Mutex;
 use pinrank_core::{Error, FileId, Result};
 use rustix::fs::{Mode, OFlags, mkdirat, openat};
 use rustix::io::Errno;
 
 use super::FILES_PREFIX;
+use super::fingerprint::Fingerprint;
 use super::generation::{
     GENERATIONS_PREFIX, describe_outdated_copy, get_generation_path, parse_generation,
 };
@@ -24,12 +26,25 @@ use crate::{FileContents, UploadKind};
 /// A listing that overlaps a change of generation may miss both objects.
 const GENERATION_LISTING_ATTEMPTS: usize = 3;
 
+struct IdentityFile {
+    content: Vec<u8>,
+    fingerprint: Fingerprint,
+}
+
+impl IdentityFile {
+    fn read(path: &Path) -> io::Result<Self> {
+        let (mut file, mut content) = (File::open(path)?, Vec::new());
+        file.read_to_end(&mut content)?;
+        Ok(Self { content, fingerprint: Fingerprint::from_file(&file.metadata()?) })
+    }
+}
+
 pub(crate) struct StoreDirectory {
     root_path: PathBuf,
     path: PathBuf,
     identity_path: PathBuf,
-    /// The content of the identity file, once it is known to be the cluster's.
-    identity: OnceLock<Vec<u8>>,
+    /// The identity file as it was last seen, once it is known to be the cluster's.
+    identity: Mutex<Option<IdentityFile>>,
     generations_path: PathBuf,
     /// The highest generation that the store is known to have had. Only a copy can have a lower one.
     min_generation: AtomicU64,
@@ -49,7 +64,7 @@ impl StoreDirectory {
             root_path: root.to_owned(),
             path: root.join(FILES_PREFIX),
             identity_path: root.join(IDENTITY_PATH),
-            identity: OnceLock::new(),
+            identity: Mutex::default(),
             generations_path: root.join(GENERATIONS_PREFIX),
             min_generation: AtomicU64::new(0),
             reserved_bytes,
@@ -61,10 +76,15 @@ impl StoreDirectory {
 
     /// Prepares a store whose identity the caller has verified for writes and deletions. Blocks.
     pub fn accept_identity(&self) -> Result<()> {
-        let identity = std::fs::read(&self.identity_path);
+        let identity = IdentityFile::read(&self.identity_path);
         let identity = identity.map_err(|error| convert_io_error(&self.identity_path, error))?;
-        self.identity.get_or_init(|| identity);
+        self.identity.lock().get_or_insert(identity);
         create_directory(&self.path).map_err(|error| convert_io_error(&self.path, error))
+    }
+
+    /// Returns `None` before [`Self::accept_identity`].
+    pub(super) fn get_fingerprint(&self) -> Option<Fingerprint> {
+        self.identity.lock().as_ref().map(|identity| identity.fingerprint)
     }
 
     /// Fails while the path does not lead to the cluster's store.
@@ -77,9 +97,11 @@ impl StoreDirectory {
     pub async fn verify_unchanged_mount(self: &Arc<Self>) -> Result<()> {
         let directory = self.clone();
         let verify = move || {
-            if directory.identity.get().is_none() {
-                let Ok(identity) = std::fs::read(&directory.identity_path) else { return Ok(()) };
-                directory.identity.get_or_init(|| identity);
+            if directory.identity.lock().is_none() {
+                let Ok(identity) = IdentityFile::read(&directory.identity_path) else {
+                    return Ok(());
+                };
+                directory.identity.lock().get_or_insert(identity);
             }
             directory.verify_identity()
         };
@@ -94,17 +116,29 @@ impl StoreDirectory {
         self.write_threads.run_blocking(probe).await
     }
 
-    /// Unlike the device and inode numbers, the identity file is the same after a remount.
+    /// Unlike the device number, the identity file is the same after a remount. Even a complete copy
+    /// fails, because the original would miss the writes and deletions.
     fn verify_identity(&self) -> Result<()> {
-        let cause = match std::fs::read(&self.identity_path) {
-            Ok(identity) if self.identity.get() == Some(&identity) => {
-                return self.verify_generation();
-            }
-            Ok(_) => "it has changed".to_owned(),
-            Err(error) => error.to_string(),
+        let create_error = |cause: &str| {
+            let path = self.identity_path.display();
+            Error::unavailable(format!("the store may be unmounted or replaced: {path}: {cause}"))
         };
-        let path = self.identity_path.display();
-        Err(Error::unavailable(format!("the store may be unmounted or replaced: {path}: {cause}")))
+        let actual = IdentityFile::read(&self.identity_path);
+        let actual = actual.map_err(|error| create_error(&error.to_string()))?;
+        if self.identity.lock().as_ref().is_none_or(|expected| expected.content != actual.content) {
+            return Err(create_error("it has changed"));
+        }
+        self.verify_generation()?;
+        match &mut *self.identity.lock() {
+            Some(expected) if expected.fingerprint.is_same_object(&actual.fingerprint) => {
+                *expected = actual;
+                Ok(())
+            }
+            _ => Err(create_error(
+                "it is a copy of the file that this node started with; mount the original, or \
+                 stop all nodes and start them on the copy",
+            )),
+        }
     }
 
     /// Refuses writes and deletions while the store has neither `generation` nor a later one.

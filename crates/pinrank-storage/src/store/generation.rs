@@ -2,8 +2,10 @@
 //!
 //! After writing files, a node adds an object with a higher generation number, and only then records
 //! that number in the catalog. A store without that generation or a later one therefore lacks files.
-//! Each generation has its own name, so that a late write cannot replace a newer one.
+//! Each generation has its own name, so that a late write cannot replace a newer one. Only the
+//! operator creates an empty one, which accepts the loss of the files that the store lacks.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::TryStreamExt;
@@ -25,7 +27,7 @@ impl Store {
     pub async fn verify_generation(&self, catalog: &Catalog) -> Result<()> {
         loop {
             let (expected, revision) = read_generation(catalog).await?;
-            if self.list_generations().await?.into_iter().max().unwrap_or(0) >= expected {
+            if self.list_generations().await?.into_keys().max().unwrap_or(0) >= expected {
                 return Ok(());
             }
             // A listing that overlaps a change of generation may miss both objects.
@@ -52,7 +54,7 @@ impl Store {
         self.directory.iter().for_each(|directory| directory.require_generation(recorded));
         self.verify_mount().await?;
         let old_generations = self.list_generations().await?;
-        let generation = old_generations.iter().copied().fold(recorded, u64::max) + 1;
+        let generation = old_generations.keys().copied().fold(recorded, u64::max) + 1;
         // Some copying tools omit empty objects.
         if let Some(directory) = &self.directory {
             directory.write_generation(generation).await?;
@@ -68,7 +70,7 @@ impl Store {
         let transaction =
             Transaction::new([Compare::mod_revision(GENERATION_KEY, revision)], [put]);
         if catalog.transact_idempotent(transaction).await?.succeeded {
-            for old_generation in old_generations {
+            for old_generation in old_generations.into_keys() {
                 // The next generation deletes one that remains.
                 let _ = self.delete_object(get_generation_path(old_generation)).await;
             }
@@ -76,11 +78,20 @@ impl Store {
         Ok(())
     }
 
-    async fn list_generations(&self) -> Result<Vec<u64>> {
+    /// Returns the store's last generation, and whether the operator has created it.
+    pub(super) async fn read_acceptance(&self) -> Result<(u64, bool)> {
+        let last_generation = self.list_generations().await?.pop_last();
+        Ok(last_generation.map_or((0, false), |(generation, length)| (generation, length == 0)))
+    }
+
+    /// Returns the length of each generation's object.
+    async fn list_generations(&self) -> Result<BTreeMap<u64, u64>> {
         let objects = self.objects.list(Some(&GENERATIONS_PREFIX.into()));
         let objects: Vec<_> = objects.try_collect().await.map_err(convert_error)?;
-        let names = objects.iter().filter_map(|object| object.location.filename());
-        Ok(names.filter_map(parse_generation).collect())
+        let generations = objects.iter().filter_map(|object| {
+            Some((parse_generation(object.location.filename()?)?, object.size))
+        });
+        Ok(generations.collect())
     }
 }
 
@@ -97,7 +108,7 @@ pub(super) fn parse_generation(file_name: &str) -> Option<u64> {
 pub(super) fn describe_outdated_copy(expected_generation: u64) -> String {
     format!(
         "--store is an outdated copy of the cluster's store: it lacks {}. If the original is lost, \
-         create that object to accept the loss of the newer files",
+         create that object, empty, to accept the loss of the newer files",
         get_generation_path(expected_generation)
     )
 }

@@ -1,16 +1,18 @@
 //! Detects the attempts of an S3 request that the server may still carry out after the call.
 //!
-//! The client repeats such an attempt by itself, so even a successful call may have left one.
+//! The client repeats such an attempt by itself, so even a successful call may have left one. This
+//! layer also sees the headers of a reply, which `object_store` does not return.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use async_trait::async_trait;
-use object_store::ClientOptions;
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
     ReqwestConnector,
 };
+use object_store::{ClientOptions, HeaderMap};
+use parking_lot::Mutex;
 
 /// A request extension that is set once an attempt has been sent and the store has not answered it.
 #[derive(Clone, Default)]
@@ -22,7 +24,17 @@ impl InterruptionFlag {
     }
 }
 
-/// Creates clients that set the [`InterruptionFlag`] of their requests.
+/// A request extension that receives the headers of the last reply.
+#[derive(Clone, Default)]
+pub(crate) struct ReplyHeaders(Arc<Mutex<HeaderMap>>);
+
+impl ReplyHeaders {
+    pub fn take_headers(&self) -> HeaderMap {
+        std::mem::take(&mut self.0.lock())
+    }
+}
+
+/// Creates clients that set the [`InterruptionFlag`] and the [`ReplyHeaders`] of their requests.
 #[derive(Debug)]
 pub(super) struct ObservingConnector;
 
@@ -39,7 +51,11 @@ struct ObservingService(HttpClient);
 impl HttpService for ObservingService {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let flag = request.extensions().get::<InterruptionFlag>().cloned();
+        let headers = request.extensions().get::<ReplyHeaders>().cloned();
         let outcome = self.0.execute(request).await;
+        if let (Some(headers), Ok(response)) = (headers, &outcome) {
+            headers.0.lock().clone_from(response.headers());
+        }
         let is_interrupted = match &outcome {
             // A gateway sends these when it has no reply of the store.
             Ok(response) => matches!(response.status().as_u16(), 502 | 504),

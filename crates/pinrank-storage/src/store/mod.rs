@@ -2,10 +2,12 @@
 
 mod damage;
 mod directory;
+mod fingerprint;
 mod generation;
 mod identity;
 mod interruption;
 mod keys;
+mod relocation;
 mod s3;
 mod sharing;
 mod signed_client;
@@ -28,7 +30,7 @@ use tokio::sync::{Notify, Semaphore};
 
 pub(crate) use self::damage::StoredRange;
 use self::identity::IDENTITY_PATH;
-pub(crate) use self::interruption::InterruptionFlag;
+pub(crate) use self::interruption::{InterruptionFlag, ReplyHeaders};
 pub(crate) use self::keys::StoreUris;
 use self::keys::find_key_prefix;
 pub(crate) use self::sharing::StoreComparison;
@@ -124,12 +126,24 @@ impl Store {
     /// Counts the `byte_count` of a cancelled write until this call is dropped. Returns only if the
     /// write must be aborted, which that of a directory cannot be.
     pub async fn limit_cancelled_write(&self, byte_count: usize) -> Error {
-        let permit_count = u32::try_from(byte_count).unwrap_or(u32::MAX);
-        let permit = self.cancelled_write_permits.try_acquire_many(permit_count);
-        if permit.is_ok() || self.directory.is_some() {
+        let permits = &self.cancelled_write_permits;
+        let permit = if self.directory.is_some() {
+            permits.acquire_many(byte_count.min(MAX_CANCELLED_WRITE_BYTES) as u32).await.ok()
+        } else {
+            permits.try_acquire_many(u32::try_from(byte_count).unwrap_or(u32::MAX)).ok()
+        };
+        if permit.is_some() {
             future::pending::<()>().await;
         }
         Error::unavailable(format!("cancelled writes exceed {MAX_CANCELLED_WRITE_BYTES} bytes"))
+    }
+
+    /// Waits while the cancelled writes of a directory are at their limit. A write that is cancelled
+    /// during this call frees its buffer.
+    pub async fn admit_write(&self) {
+        if self.directory.is_some() {
+            drop(self.cancelled_write_permits.acquire().await);
+        }
     }
 
     /// Runs `call`, which must be one read, write or deletion, and fails if a directory hangs.

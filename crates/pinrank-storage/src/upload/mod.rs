@@ -136,6 +136,7 @@ impl Upload {
         file_id: FileId,
         contents: FileContents,
     ) -> Result<()> {
+        store.admit_write().await;
         let has_unrecorded_interruption = self.store_writes.clone().read_owned().await;
         let (catalog, kind) = (self.context.catalog.clone(), self.kind);
         let (_cancellation_guard, cancellation) = oneshot::channel::<()>();

@@ -9,8 +9,14 @@ use crate::minio::{ACCESS_KEY, Minio, SECRET_KEY};
 
 impl Minio {
     pub async fn enable_versioning(&self) {
-        let body = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>";
-        self.send_request(Method::PUT, "?versioning=", &[], body).await;
+        self.set_versioning("Enabled").await;
+    }
+
+    /// `status` is `Enabled` or `Suspended`.
+    pub async fn set_versioning(&self, status: &str) {
+        let body =
+            format!("<VersioningConfiguration><Status>{status}</Status></VersioningConfiguration>");
+        self.send_request(Method::PUT, "?versioning=", &[], &body).await;
     }
 
     /// Replaces the empty bucket with a versioned one that supports legal holds.

@@ -150,6 +150,44 @@ async fn versioned_bucket_loses_the_versions_of_dead_files_only() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn suspended_bucket_loses_the_versions_of_dead_files() {
+    let Some(minio) = Minio::start().await else { return };
+    let cluster = Cluster::start(0, |config, _| minio.configure_store(config)).await;
+    let mut files = cluster.commit_files([1000]).await;
+    for status in ["Enabled", "Suspended"] {
+        minio.set_versioning(status).await;
+        files.extend(cluster.commit_files([1000]).await);
+    }
+    for file in files {
+        assert!(minio.list_versions().await.contains(&file.id.to_string()));
+        cluster.delete_file(file).await;
+        assert_eq!(cluster.list_blockers().await, [""; 0]);
+        assert!(!minio.list_versions().await.contains(&file.id.to_string()));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn sweep_reaches_the_versions_after_the_first_page() {
+    let Some(minio) = Minio::start().await else { return };
+    let mut cluster = Cluster::start(0, |config, _| minio.configure_store(config)).await;
+    minio.enable_versioning().await;
+    let commits = (0..13).map(|_| cluster.commit_files([1; 77]));
+    let mut files = futures::future::join_all(commits).await.concat();
+    files.sort_by_key(|file| file.id.to_string());
+    cluster.coordinator.kill_process().await;
+    // A page has 1,000 entries, so it ends between the first file's delete marker and its version.
+    for file in &files[999..] {
+        minio.delete_object(&format!("archive/files/{}", file.id)).await;
+        let removal = Operation::delete(format!("live/{}", file.id));
+        cluster.table.0.transact(Transaction::new([], [removal])).await.unwrap();
+    }
+    cluster.coordinator.start_process().await.unwrap();
+    let count_versions =
+        async || minio.list_versions().await.matches("<Key>archive/files/").count();
+    wait_until(async || count_versions().await == 999).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn version_that_cannot_be_deleted_is_a_blocker() {
     let Some(minio) = Minio::start().await else { return };
     minio.create_locking_bucket().await;

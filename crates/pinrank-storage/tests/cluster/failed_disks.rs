@@ -1,12 +1,16 @@
 //! Directories that are replaced, emptied or copied while their nodes run.
 
+use std::fs::File;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use pinrank_core::{ErrorCode, FileId, Result};
 use pinrank_storage::{CacheKind, FileCache, StoreLocation};
+use tokio::time::timeout;
 
 use crate::harness::{Cluster, generate_bytes, wait_until};
 
@@ -147,9 +151,8 @@ async fn outdated_copy_of_the_store_is_refused_until_the_operator_accepts_it() {
     node.start_process().await.unwrap();
 }
 
-/// A known failure: a write is acknowledged before its generation is recorded.
+/// A write is acknowledged before its generation is recorded.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the copy was accepted")]
 async fn copy_from_just_before_the_last_write_is_refused() {
     let (mut cluster, path) = start_store_cluster().await;
     let copy = copy_store(&path);
@@ -161,9 +164,8 @@ async fn copy_from_just_before_the_last_write_is_refused() {
     assert!(cluster.coordinator.start_process().await.is_err(), "the copy was accepted");
 }
 
-/// A known failure: a generation does not show whether a copy has the files that preceded it.
+/// A generation does not show whether a copy has the files that preceded it.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the copy was accepted")]
 async fn copy_with_the_last_generation_and_older_files_is_refused() {
     let (mut cluster, path) = start_store_cluster().await;
     let copy = copy_store(&path);
@@ -174,6 +176,65 @@ async fn copy_with_the_last_generation_and_older_files_is_refused() {
     std::fs::rename(path.join(name), path.with_extension("copy").join(name)).unwrap();
     cluster.coordinator.config.store = copy;
     assert!(cluster.coordinator.start_process().await.is_err(), "the copy was accepted");
+}
+
+/// Replaces a file with a FIFO, so that opening it blocks until this is dropped.
+struct HungFile(PathBuf);
+
+impl HungFile {
+    fn new(path: PathBuf) -> Self {
+        let fifo_path = path.with_extension("fifo");
+        assert!(Command::new("mkfifo").arg(&fifo_path).status().unwrap().success());
+        std::fs::hard_link(&path, path.with_extension("original")).unwrap();
+        std::fs::rename(fifo_path, &path).unwrap();
+        Self(path)
+    }
+}
+
+impl Drop for HungFile {
+    fn drop(&mut self) {
+        let _writer = File::options().read(true).write(true).open(&self.0).unwrap();
+        std::fs::rename(self.0.with_extension("original"), &self.0).unwrap();
+        // A thread that has resolved the path needs a writer when it opens the FIFO.
+        std::thread::sleep(Duration::from_millis(500));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn hung_local_read_is_hedged_to_another_replica() {
+    let cluster = Cluster::start_replicated(2, 2).await;
+    let file = cluster.commit_files([10]).await[0];
+    let _hung_file = HungFile::new(cluster.workers[0].find_path(file.id).unwrap());
+    let read = timeout(Duration::from_secs(60), cluster.workers[0].get_storage().read_file(&file));
+    assert_eq!(read.await.expect("the read hangs").unwrap(), generate_bytes(10));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn hung_directory_keeps_a_bounded_number_of_cancelled_writes() {
+    let (cluster, path) = start_store_cluster().await;
+    let upload = cluster.get_storage().begin_upload().await.unwrap();
+    let hung_file = HungFile::new(path.join("pinrank-store.json"));
+    let buffer = Arc::<[u8]>::from(vec![0; 24 << 20]);
+    // On one thread, the task of each write sees its cancellation before the next write starts.
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build();
+    let (runtime, shared_buffer) = (runtime.unwrap(), buffer.clone());
+    let cancel_writes = runtime.spawn(async move {
+        for _ in 0..20 {
+            let write = upload.write_file(Bytes::from_owner(shared_buffer.clone()));
+            timeout(Duration::from_millis(10), write).await.expect_err("the write ended");
+            tokio::task::yield_now().await;
+        }
+    });
+    cancel_writes.await.unwrap();
+    let retained_count = Arc::strong_count(&buffer) - 1;
+    drop(hung_file);
+    wait_until(async || Arc::strong_count(&buffer) == 1).await;
+    let files = cluster.commit_files([10]).await;
+    wait_until(async || cluster.list_blockers().await.is_empty()).await;
+    runtime.shutdown_background();
+    assert_eq!(retained_count, 3, "the third write exceeds the limit of 64 MiB");
+    assert_eq!(cluster.get_storage().list_stored_files().await.unwrap(), [files[0].id]);
 }
 
 /// A cache on a hung disk: its removals return only once the sender is dropped.
@@ -198,7 +259,7 @@ async fn hung_cache_on_the_controller_stops_neither_deletion_nor_repair() {
     let cache: Arc<dyn FileCache> = Arc::new(HungCache(Mutex::new(receiver)));
     let storage = cluster.get_storage().clone();
     storage.register_cache(Arc::downgrade(&cache), CacheKind::Disk).await.unwrap();
-    let deletion = tokio::time::timeout(Duration::from_secs(60), cluster.delete_file(files[0]));
+    let deletion = timeout(Duration::from_secs(60), cluster.delete_file(files[0]));
     deletion.await.expect("the deletion hangs");
 
     cluster.workers[1].kill_process().await;

@@ -211,6 +211,7 @@ async fn start_node(
     let prepared =
         PreparedStorage::open(config, cluster_id, info.id, info.roles, catalog.clone(), rpc_client)
             .await?;
+    prepared.verify_store(|storage| TableReader(FileTable(catalog.clone()), storage)).await?;
     let membership = Membership::join(catalog.clone(), info).await?;
     let storage = Storage::start(prepared, membership.clone(), create_client()).await?;
     let mut router = Router::new();

@@ -1,0 +1,100 @@
+//! Requires that a store which was moved or copied has every live file.
+//!
+//! The catalog records which copy is in use, so only the first start on another copy pays for a
+//! listing, and the loss of a file from the copy in use does not keep a node from starting.
+
+use std::collections::{BTreeSet, HashMap};
+
+use object_store::ObjectStoreExt;
+use pinrank_catalog::{Catalog, Operation, Transaction, encode_value};
+use pinrank_core::{Error, FileId, Result};
+use serde::{Deserialize, Serialize};
+
+use super::fingerprint::Fingerprint;
+use super::generation::get_generation_path;
+use super::identity::IDENTITY_PATH;
+use super::{Store, convert_error};
+use crate::{LiveFiles, StoreLocation, settings};
+
+const ACTIVE_COPY_KEY: &str = "storage/active-copy";
+
+/// The copy of the store that the cluster uses.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct ActiveCopy {
+    fingerprint: Fingerprint,
+    /// The values of `--store` that lead to it. A snapshot of a volume has the same fingerprint.
+    locations: BTreeSet<String>,
+}
+
+impl Store {
+    /// Records this store as the copy in use. If another one is recorded, it fails with
+    /// `INVALID_ARGUMENT` unless this one has all `live_files`. Pass `None` for a store that a
+    /// running node has confirmed.
+    pub async fn activate_copy(
+        &self,
+        catalog: &Catalog,
+        location: &StoreLocation,
+        live_files: Option<&dyn LiveFiles>,
+    ) -> Result<()> {
+        // A node records its copy before it consumes the acceptance, so this read must be first.
+        let (generation, is_loss_accepted) = self.read_acceptance().await?;
+        let entry = catalog.get(ACTIVE_COPY_KEY).await?;
+        let recorded = entry.map(|entry| entry.decode::<ActiveCopy>()).transpose()?;
+        let fingerprint = self.read_fingerprint().await?;
+        let mut locations = match &recorded {
+            Some(copy) if copy.fingerprint.is_same_object(&fingerprint) => copy.locations.clone(),
+            Some(_) => BTreeSet::new(),
+            None => BTreeSet::from_iter(settings::read_initial_location(catalog).await?),
+        };
+        let is_new_location = locations.insert(location.to_string());
+        if let Some(live_files) = live_files.filter(|_| is_new_location && !is_loss_accepted) {
+            tracing::info!(%location, "the store has moved; comparing it with the live files");
+            self.verify_files(live_files, generation).await?;
+        }
+        let copy = ActiveCopy { fingerprint, locations };
+        if recorded.as_ref() != Some(&copy) {
+            let put = Operation::put(ACTIVE_COPY_KEY, encode_value(&copy));
+            catalog.transact_idempotent(Transaction::new([], [put])).await?;
+        }
+        if is_loss_accepted {
+            // The next generation replaces the acceptance, which must not cover later copies.
+            self.file_written.notify_one();
+        }
+        Ok(())
+    }
+
+    async fn read_fingerprint(&self) -> Result<Fingerprint> {
+        if let Some(fingerprint) = self.directory.as_ref().and_then(|root| root.get_fingerprint()) {
+            return Ok(fingerprint);
+        }
+        let object = self.objects.head(&IDENTITY_PATH.into()).await.map_err(convert_error)?;
+        Ok(Fingerprint::from_object(&object))
+    }
+
+    async fn verify_files(&self, live_files: &dyn LiveFiles, generation: u64) -> Result<()> {
+        let mut file_ids = self.find_missing_files(live_files).await?;
+        if !file_ids.is_empty() {
+            // Another node may have collected them between the two listings.
+            file_ids = &file_ids & &self.find_missing_files(live_files).await?;
+        }
+        let Some(file_id) = file_ids.first() else { return Ok(()) };
+        Err(Error::invalid_argument(format!(
+            "--store is an incomplete copy of the cluster's store: {} live files, such as \
+             {file_id}, are missing, truncated or unreadable. Copy the original again while all \
+             nodes are stopped. If it is lost or lacks them too, create the empty object {} to \
+             accept their loss",
+            file_ids.len(),
+            get_generation_path(generation + 1)
+        )))
+    }
+
+    async fn find_missing_files(&self, live_files: &dyn LiveFiles) -> Result<BTreeSet<FileId>> {
+        let listing = live_files.list_live_files().await?;
+        let stored_files = self.list_files().await?.into_iter();
+        let lengths: HashMap<_, _> = stored_files.map(|file| (file.id, file.length)).collect();
+        let files = listing.file_lists.iter().flat_map(|files| files.iter());
+        let missing_files = files.filter(|file| lengths.get(&file.id) != Some(&file.length));
+        let unreadable_ids = listing.unreadable_files.iter().map(|file| file.file_id);
+        Ok(missing_files.map(|file| file.id).chain(unreadable_ids).collect())
+    }
+}

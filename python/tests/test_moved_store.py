@@ -1,0 +1,120 @@
+"""Nodes that start on a copy of their store, or find one at its path."""
+
+import re
+import shutil
+import subprocess
+
+import pytest
+
+import pinrank
+from support.cluster import Cluster, find_files, wait_until
+from support.data import create_table, generate_photos
+from support.s3 import S3
+
+PHOTOS = generate_photos(20, blob_bytes=20_000)
+IMAGE = PHOTOS["image"][0].as_py()
+
+
+def read_images(cluster):
+    rows = cluster.connect_client().open_table("photos").scan(columns=["image"]).to_arrow()
+    return rows.sort_by("id")["image"].to_pylist()
+
+
+def replace_with_copy(store, original_name):
+    original = store.rename(store.with_name(original_name))
+    shutil.copytree(original, store)
+    return original
+
+
+def get_acceptance_path(cluster):
+    """Return the object that a refused start of `cluster` names."""
+    log_path = cluster.data_directory / "node-0.log"
+    log_path.unlink()
+    refusal = subprocess.run(
+        cluster.command, capture_output=True, text=True, timeout=60, check=False
+    )
+    assert refusal.returncode
+    pattern = r"incomplete copy.*: 1 live files.* (pinrank-generations/\S+)"
+    return re.search(pattern, refusal.stderr + log_path.read_text())[1]
+
+
+@pytest.mark.parametrize("is_truncated", [False, True])
+def test_copy_is_refused_until_it_has_every_live_file(tmp_path, is_truncated):
+    with Cluster(tmp_path, node_count=1) as cluster:
+        create_table(cluster.connect_client(), "photos", PHOTOS)
+        cluster.kill_processes()
+        original = replace_with_copy(tmp_path / "store", "original")
+        (path,) = find_files([tmp_path / "store"], IMAGE)
+        path.unlink()
+        if is_truncated:
+            path.write_bytes(IMAGE)
+        get_acceptance_path(cluster)
+        shutil.copy(original / "files" / path.name, path)
+        cluster.start_processes()
+        assert read_images(cluster) == PHOTOS["image"].to_pylist()
+
+
+def test_lost_file_needs_an_acceptance_only_after_a_move(tmp_path):
+    with Cluster(tmp_path, node_count=1) as cluster:
+        store = tmp_path / "store"
+        create_table(cluster.connect_client(), "photos", PHOTOS)
+        cluster.kill_processes()
+        find_files([store], IMAGE)[0].unlink()
+        (store / "pinrank-store.json").chmod(0o600)
+        cluster.start_processes()
+        cluster.kill_processes()
+        replace_with_copy(store, "original")
+        acceptance_path = store / get_acceptance_path(cluster)
+        acceptance_path.parent.mkdir(exist_ok=True)
+        acceptance_path.touch()
+        cluster.start_processes()
+        wait_until(lambda: not acceptance_path.exists())
+        cluster.kill_processes()
+        cluster.start_processes()
+        cluster.kill_processes()
+        replace_with_copy(store, "first_copy")
+        get_acceptance_path(cluster)
+
+
+def test_running_node_refuses_a_complete_copy(tmp_path):
+    with Cluster(tmp_path, node_count=1) as cluster:
+        store = tmp_path / "store"
+        create_table(cluster.connect_client(), "photos", PHOTOS.slice(1))
+        cluster.kill_processes()
+        former_store = replace_with_copy(store, "former")
+        cluster.start_processes()
+        table = cluster.connect_client(retry_timeout=1).open_table("photos")
+        unmounted_store = store.rename(tmp_path / "unmounted")
+        former_store.rename(store)
+        with pytest.raises(pinrank.UnavailableError, match="a copy of the file"):
+            table.upsert(PHOTOS)
+        assert find_files([store], IMAGE) == []
+        store.rename(former_store)
+        unmounted_store.rename(store)
+        (store / "pinrank-store.json").chmod(0o600)
+        table.upsert(PHOTOS)
+        assert read_images(cluster) == PHOTOS["image"].to_pylist()
+
+
+@pytest.mark.skipif(not shutil.which("minio"), reason="minio is not on PATH")
+def test_copy_of_a_bucket_is_refused_until_it_has_every_live_file(tmp_path, monkeypatch):
+    with S3(tmp_path) as s3:
+        for name, value in s3.get_environment().items():
+            monkeypatch.setenv(name, value)
+        for bucket in ["original", "copy"]:
+            s3.call("PUT", f"/{bucket}")
+        with Cluster(tmp_path / "cluster", "--store=s3://original", node_count=1) as cluster:
+            create_table(cluster.connect_client(), "photos", PHOTOS)
+            cluster.kill_processes()
+            keys = re.findall("<Key>(.*?)</Key>", s3.call("GET", "/original").decode())
+            objects = {
+                key: s3.call("GET", f"/original/{key}") for key in keys if "probe" not in key
+            }
+            (pack_key,) = [key for key, content in objects.items() if IMAGE in content]
+            for key in objects.keys() - {pack_key}:
+                s3.call("PUT", f"/copy/{key}", objects[key])
+            cluster.command[cluster.command.index("--store=s3://original")] = "--store=s3://copy"
+            get_acceptance_path(cluster)
+            s3.call("PUT", f"/copy/{pack_key}", objects[pack_key])
+            cluster.start_processes()
+            assert read_images(cluster) == PHOTOS["image"].to_pylist()
