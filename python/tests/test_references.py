@@ -186,8 +186,7 @@ def test_damaged_download_is_never_returned_or_cached(archive, bucket, part_leng
         image = b"".join(parts)
     table = archive.create_table([uri])
 
-    # The ETag of an encrypted object is no MD5, so only a difference between replies is detected.
-    damaged_offsets[path] = list(range(1000)) if bucket == "encrypted" else [0] * 1000
+    damaged_offsets[path] = [0] * 1000
     with pytest.raises(pinrank.DataCorruptedError, match="did not match") as failure:
         read_images(table)
     assert uri in str(failure.value)
@@ -204,12 +203,9 @@ CHECKSUMS = {
     "sha1": hashlib.sha1(CHECK_BYTES).hexdigest(),
     "sha256": hashlib.sha256(CHECK_BYTES).hexdigest(),
 }
-WITHOUT_HASH = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="the bucket has no hash of the object"
-)
 
 
-@pytest.mark.parametrize("algorithm", [*CHECKSUMS, pytest.param(None, marks=WITHOUT_HASH)])
+@pytest.mark.parametrize("algorithm", [*CHECKSUMS, None])
 def test_repeated_damage_of_an_encrypted_object_is_detected(archive, algorithm):
     path, headers = f"/encrypted/{archive.name}", {}
     if algorithm:
@@ -218,11 +214,32 @@ def test_repeated_damage_of_an_encrypted_object_is_detected(archive, algorithm):
     archive.s3.call("PUT", path, CHECK_BYTES, extra_headers=headers)
     table = archive.create_table([f"s3:/{path}"])
     stock_client = StockClient(archive.cluster.urls[0], archive.cluster.token)
+    download_count = sum(request[:2] == ("GET", path) for request in archive.s3.requests)
+    assert download_count == (0 if algorithm else 2)
     archive.s3.damaged_offsets[path] = [0] * 1000
     with pytest.raises(flight.FlightError, match="did not match"):
         stock_client.read_rows(table=archive.name, ids=[0], columns=["image"])
     archive.s3.damaged_offsets[path] = [0, 0]
     assert read_images(table) == [CHECK_BYTES]
+
+
+def test_damaged_download_of_a_commit_is_not_recorded(archive):
+    uri, image = archive.put_object("encrypted", "0")
+    archive.s3.damaged_offsets[uri.removeprefix("s3:/")] = [0, 1]
+    assert read_images(archive.create_table([uri])) == [image]
+
+
+def test_written_record_keeps_or_gains_its_hash(archive):
+    uri, image = archive.put_object("encrypted", "0")
+    table = archive.create_table([uri])
+    (record,) = read_images(table, references=True)
+    fields = json.loads(record)
+    del fields["blake3"]
+    table.upsert(create_rows([1, 2], image=[record.decode(), json.dumps(fields)]))
+    assert read_images(table, references=True) == [record] * 3
+    assert read_images(table) == [image] * 3
+    with pytest.raises(pinrank.InvalidArgumentError, match="BLAKE3"):
+        table.upsert(create_rows([3], image=[json.dumps(fields | {"blake3": "0" * 64})]))
 
 
 def test_object_with_a_non_ascii_header_is_read(archive):

@@ -52,6 +52,23 @@ impl Md5Etag {
     }
 }
 
+/// Returns whether the server has a hash with which [`verify_download`] can compare the bytes of
+/// `object`. `headers` are those of its reply. An unencrypted single-part object costs no request.
+pub(super) async fn has_server_hash(
+    client: &SignedClient,
+    object: &ObjectMeta,
+    headers: &HeaderMap,
+) -> Result<bool> {
+    let etag = object.e_tag.as_deref().and_then(Md5Etag::parse);
+    let has_md5 = match etag.filter(|_| has_md5_etag(headers)).map(|etag| etag.part_count) {
+        Some(Some(part_count)) => request_part_lengths(client, object, part_count).await?.is_some(),
+        Some(None) => true,
+        None => false,
+    };
+    let has_checksum = |reply: HttpResponse| compare_checksum(reply.headers(), &[]).is_some();
+    Ok(has_md5 || request_headers(client, object, None).await?.is_some_and(has_checksum))
+}
+
 /// Compares `bytes` with the ETag of `object` or, if that is no MD5, with its checksum.
 pub(super) async fn verify_download(
     client: &SignedClient,
@@ -82,20 +99,10 @@ async fn verify_etag(
     };
     let mut part_lengths = None;
     if let Some(part_count) = etag.part_count {
-        let replies = stream::iter(1..=part_count).map(|number| async move {
-            let reply = request_headers(client, object, Some(number)).await?;
-            Ok::<_, Error>(
-                reply.and_then(|reply| get_header(&reply, "content-length")?.parse().ok()),
-            )
-        });
-        let lengths: Vec<Option<u32>> =
-            replies.buffered(CONCURRENT_REQUEST_COUNT).try_collect().await?;
-        // A server that refuses or ignores `partNumber` gives no lengths with this sum.
-        let lengths = Vec::from_iter(lengths.into_iter().flatten().map(|length| length as usize));
-        if lengths.len() != part_count as usize || lengths.iter().sum::<usize>() != bytes.len() {
+        part_lengths = request_part_lengths(client, object, part_count).await?;
+        if part_lengths.is_none() {
             return Ok(Verification::Inconclusive);
         }
-        part_lengths = Some(lengths);
     }
     let (is_large, bytes) = (bytes.len() > MAX_INLINE_MD5_BYTES, bytes.clone());
     let digest = run_computation(is_large, move || Ok(compute_digest(bytes, part_lengths))).await?;
@@ -103,9 +110,29 @@ async fn verify_etag(
         return Ok(Verification::Match);
     }
     Ok(match request_headers(client, object, None).await? {
-        Some(reply) if has_md5_etag(&reply) => Verification::Mismatch,
+        Some(reply) if has_md5_etag(reply.headers()) => Verification::Mismatch,
         _ => Verification::Inconclusive,
     })
+}
+
+async fn request_part_lengths(
+    client: &SignedClient,
+    object: &ObjectMeta,
+    part_count: u32,
+) -> Result<Option<Vec<usize>>> {
+    let replies = stream::iter(1..=part_count).map(|number| async move {
+        let reply = request_headers(client, object, Some(number)).await?;
+        Ok::<_, Error>(
+            reply.and_then(|reply| get_header(reply.headers(), "content-length")?.parse().ok()),
+        )
+    });
+    let lengths: Vec<Option<u32>> =
+        replies.buffered(CONCURRENT_REQUEST_COUNT).try_collect().await?;
+    // A server that refuses or ignores `partNumber` gives no lengths with this sum.
+    let lengths = Vec::from_iter(lengths.into_iter().flatten().map(|length| length as usize));
+    let is_complete =
+        lengths.len() == part_count as usize && lengths.iter().sum::<usize>() as u64 == object.size;
+    Ok(is_complete.then_some(lengths))
 }
 
 /// Returns whether `bytes` match the checksum in `headers`, or `None` if none covers the whole object.
@@ -143,13 +170,14 @@ fn compute_digest(mut bytes: Bytes, part_lengths: Option<Vec<usize>>) -> u128 {
 
 /// Encrypted objects and those in directory buckets have ETags that only look like an MD5. The
 /// exception is Amazon's default encryption.
-fn has_md5_etag(reply: &HttpResponse) -> bool {
-    let is_encryption_transparent = match get_header(reply, "x-amz-server-side-encryption") {
+fn has_md5_etag(headers: &HeaderMap) -> bool {
+    let is_encryption_transparent = match get_header(headers, "x-amz-server-side-encryption") {
         None => true,
-        Some("AES256") => get_header(reply, "server") == Some("AmazonS3"),
+        Some("AES256") => get_header(headers, "server") == Some("AmazonS3"),
         Some(_) => false,
     };
-    is_encryption_transparent && get_header(reply, "x-amz-storage-class") != Some("EXPRESS_ONEZONE")
+    is_encryption_transparent
+        && get_header(headers, "x-amz-storage-class") != Some("EXPRESS_ONEZONE")
 }
 
 /// Returns `None` if the server refuses the request, as it does for a customer-provided key, or if
@@ -160,7 +188,7 @@ async fn request_headers(
     part_number: Option<u32>,
 ) -> Result<Option<HttpResponse>> {
     let reply = send_head_request(client, &object.location, object.version.as_deref(), part_number);
-    Ok(reply.await?.filter(|reply| get_header(reply, "etag") == object.e_tag.as_deref()))
+    Ok(reply.await?.filter(|reply| get_header(reply.headers(), "etag") == object.e_tag.as_deref()))
 }
 
 /// Returns `None` if the server refuses the request, and an error if a repeat may succeed.
@@ -182,8 +210,8 @@ pub(super) async fn send_head_request(
     Ok(status.is_success().then_some(reply))
 }
 
-fn get_header<'a>(reply: &'a HttpResponse, name: &str) -> Option<&'a str> {
-    reply.headers().get(name)?.to_str().ok()
+fn get_header<'a>(headers: &'a HeaderMap, name: &str) -> Option<&'a str> {
+    headers.get(name)?.to_str().ok()
 }
 
 #[cfg(test)]

@@ -8,15 +8,16 @@ use std::path::PathBuf;
 
 use bytes::Bytes;
 use cap_std::fs::{Dir, OpenOptions, OpenOptionsExt};
+use futures::TryStreamExt;
 use object_store::aws::AmazonS3;
 use object_store::path::Path as ObjectPath;
-use object_store::{GetOptions, GetResult, ObjectStore};
+use object_store::{GetOptions, GetResult, HeaderMap, ObjectStore};
 use pinrank_core::blocking::run_blocking;
 use pinrank_core::{Error, MAX_BLOB_BYTES, Result};
 use serde::{Deserialize, Serialize};
 
-use super::etag::{Verification, send_head_request, verify_download};
-use crate::store::{SignedClient, convert_error};
+use super::etag::{Verification, has_server_hash, send_head_request, verify_download};
+use crate::store::{ReplyHeaders, SignedClient, convert_error};
 use crate::{StorageConfig, StoreLocation};
 
 const MAX_DOWNLOAD_COUNT: usize = 4;
@@ -30,11 +31,20 @@ pub(super) struct ObjectVersion {
     /// The version ID in a versioned bucket, which stays readable after an overwrite.
     #[serde(skip_serializing_if = "Option::is_none")]
     version: Option<String>,
+    /// The hash of an S3 object for which the server has neither an MD5 nor a checksum.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    blake3: Option<String>,
+}
+
+struct ObjectReply {
+    version: ObjectVersion,
+    object: GetResult,
+    headers: HeaderMap,
 }
 
 impl ObjectVersion {
     fn from_hash(size: u64, hash: blake3::Hash) -> Self {
-        Self { size, etag: format!("blake3:{hash}"), version: None }
+        Self { size, etag: format!("blake3:{hash}"), version: None, blake3: None }
     }
 
     fn check_against(&self, expected: Option<&Self>) -> Result<()> {
@@ -86,7 +96,8 @@ impl ObjectRoot {
         self.read_object(path, None).await
     }
 
-    /// Returns the version of the object at `path`. Of an S3 object, it reads no bytes.
+    /// Returns the version of the object at `path`. It downloads an S3 object only if the server has
+    /// no hash of it.
     pub(super) async fn read_version(
         &self,
         path: &str,
@@ -105,7 +116,15 @@ impl ObjectRoot {
                 version.check_against(expected).map(|()| version)
             }
             Source::S3 { client, prefix } => {
-                Ok(request_object(client, prefix, path, expected, true).await?.0)
+                let ObjectReply { mut version, object, headers } =
+                    request_object(client, prefix, path, expected, true).await?;
+                if expected.is_some_and(|expected| expected.blake3.is_some())
+                    || !has_server_hash(client, &object.meta, &headers).await?
+                {
+                    version.blake3 = expected.and_then(|expected| expected.blake3.clone());
+                    version.blake3 = Some(hash_object(client, prefix, path, &version).await?);
+                }
+                Ok(version)
             }
         }
     }
@@ -132,7 +151,51 @@ impl ObjectRoot {
     }
 }
 
-/// Returns bytes that match the object's ETag or checksum or, without either, another download.
+/// Returns the hash of a download that matches the hash of `version` or, without one, another
+/// download. A hash of damaged bytes would make the object unreadable.
+async fn hash_object(
+    client: &SignedClient,
+    prefix: &str,
+    path: &str,
+    version: &ObjectVersion,
+) -> Result<String> {
+    let mut hashes = Vec::new();
+    for _ in 0..MAX_DOWNLOAD_COUNT {
+        let reply = request_object(client, prefix, path, Some(version), false).await?;
+        let (mut chunks, mut hasher) = (reply.object.into_stream(), blake3::Hasher::new());
+        while let Some(chunk) = chunks.try_next().await.map_err(convert_object_error)? {
+            hasher.update(&chunk);
+        }
+        check_reply_length(hasher.count(), version)?;
+        let hash = hasher.finalize().to_string();
+        match &version.blake3 {
+            Some(expected) if *expected == hash => return Ok(hash),
+            _ if !hashes.contains(&hash) => hashes.push(hash),
+            Some(expected) => {
+                return Err(Error::conflict(format!(
+                    "it has BLAKE3 hash {hash}, but the record has {expected}"
+                )));
+            }
+            None => return Ok(hash),
+        }
+    }
+    Err(Error::unavailable(format!("no two of {MAX_DOWNLOAD_COUNT} downloads were equal")))
+}
+
+fn check_reply_length(length: u64, version: &ObjectVersion) -> Result<()> {
+    if length != version.size {
+        let size = version.size;
+        return Err(Error::unavailable(format!("the reply has {length} bytes instead of {size}")));
+    }
+    Ok(())
+}
+
+async fn compute_hash(bytes: Bytes) -> Result<String> {
+    run_blocking(move || Ok(blake3::hash(&bytes).to_string())).await
+}
+
+/// Returns bytes that match the recorded hash, the object's ETag or checksum or, without any of
+/// them, another download.
 async fn download_object(
     client: &SignedClient,
     prefix: &str,
@@ -141,23 +204,23 @@ async fn download_object(
 ) -> Result<Bytes> {
     let mut unconfirmed_hashes = Vec::new();
     for _ in 0..MAX_DOWNLOAD_COUNT {
-        let (version, object) = request_object(client, prefix, path, expected, false).await?;
+        let ObjectReply { version, object, .. } =
+            request_object(client, prefix, path, expected, false).await?;
         let metadata = object.meta.clone();
         let bytes = object.bytes().await.map_err(convert_object_error)?;
-        if bytes.len() as u64 != version.size {
-            return Err(Error::unavailable(format!(
-                "the reply has {} bytes instead of {}",
-                bytes.len(),
-                version.size
-            )));
-        }
-        match verify_download(client, &metadata, &bytes).await? {
+        check_reply_length(bytes.len() as u64, &version)?;
+        let verification = match expected.and_then(|expected| expected.blake3.as_ref()) {
+            Some(hash) if *hash == compute_hash(bytes.clone()).await? => Verification::Match,
+            Some(_) => Verification::Mismatch,
+            None => verify_download(client, &metadata, &bytes).await?,
+        };
+        match verification {
             Verification::Match => return Ok(bytes),
             Verification::Mismatch => {
                 tracing::warn!(key = %metadata.location, "a download does not match its ETag or checksum");
             }
             Verification::Inconclusive => {
-                let (hash, bytes) = run_blocking(move || Ok((blake3::hash(&bytes), bytes))).await?;
+                let hash = compute_hash(bytes.clone()).await?;
                 if unconfirmed_hashes.contains(&hash) {
                     return Ok(bytes);
                 }
@@ -197,7 +260,7 @@ async fn request_object(
     path: &str,
     expected: Option<&ObjectVersion>,
     is_head: bool,
-) -> Result<(ObjectVersion, GetResult)> {
+) -> Result<ObjectReply> {
     let key = ObjectPath::parse(format!("{prefix}/{path}")).map_err(Error::invalid_argument)?;
     let recorded_id = expected.and_then(|expected| expected.version.as_deref());
     let outcome = request_version(&client.bucket, &key, recorded_id, expected, is_head).await;
@@ -228,17 +291,23 @@ async fn request_version(
     version_id: Option<&str>,
     expected: Option<&ObjectVersion>,
     is_head: bool,
-) -> Result<(ObjectVersion, GetResult)> {
+) -> Result<ObjectReply> {
     let version = version_id.map(str::to_owned);
-    let options = GetOptions { version, head: is_head, ..GetOptions::default() };
+    let mut options = GetOptions { version, head: is_head, ..GetOptions::default() };
+    let headers = ReplyHeaders::default();
+    options.extensions.insert(headers.clone());
     let object = bucket.get_opts(key, options).await.map_err(convert_object_error)?;
     let etag = object.meta.e_tag.clone();
     let etag = etag.ok_or_else(|| Error::invalid_argument("the server reports no ETag"))?;
-    let version =
-        ObjectVersion { size: object.meta.size, etag, version: object.meta.version.clone() };
+    let version = ObjectVersion {
+        size: object.meta.size,
+        etag,
+        version: object.meta.version.clone(),
+        blake3: None,
+    };
     version.check_against(expected)?;
     check_size(version.size)?;
-    Ok((version, object))
+    Ok(ObjectReply { version, object, headers: headers.take_headers() })
 }
 
 fn convert_object_error(error: object_store::Error) -> Error {
