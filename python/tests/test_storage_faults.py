@@ -8,6 +8,7 @@ from contextlib import suppress
 from pathlib import Path
 
 import pytest
+import requests
 
 import pinrank
 from support.cluster import BINARY_PATH, Cluster, find_files, wait_until
@@ -262,6 +263,36 @@ def test_restart_with_a_lower_cache_size_shrinks_the_cache(tmp_path, s3):
         cluster.command[cluster.command.index(options[1])] = "--cache-size=100KiB"
         cluster.start_processes()
         wait_until(lambda: not find_files([directory], IMAGE))
+
+
+@needs_minio
+@pytest.mark.skipif(not shutil.which("strace"), reason="strace is not on PATH")
+def test_full_cache_disk_has_not_failed(tmp_path, s3):
+    with Cluster(tmp_path / "cluster", "--store=s3://archive/store", node_count=2) as cluster:
+        client, trace_path = cluster.connect_client(), tmp_path / "trace"
+        cluster.kill_node(1)
+        trace_path.touch()
+        # With -D, the node and not its tracer is the child, which the cluster kills.
+        tracer = ["strace", "-Dfqq", f"--output={trace_path}", "--trace=pwritev"]
+        command = [*tracer, "--inject=pwritev:error=ENOSPC", *cluster.nodes[1]["command"]]
+        cluster.restarted_nodes.append(subprocess.Popen(command))
+        # The second probe starts after the result of the first is recorded.
+        wait_until(lambda: trace_path.read_text().count("INJECTED") >= 2)
+        wait_until(lambda: not list_causes(client))
+
+
+def test_failed_fetch_is_counted(tmp_path):
+    with Cluster(tmp_path, node_count=1) as cluster:
+        table = create_table(cluster.connect_client(retry_timeout=1), "photos", PHOTOS)
+        find_files([tmp_path / "store"], IMAGE)[0].unlink()
+
+        def has_failed_request():
+            with pytest.raises(pinrank.PinrankError):
+                table.get([PHOTO_ID], columns=["image"], timeout_ms=1000).to_arrow()
+            metrics = requests.get(f"{cluster.nodes[0]['http']}/metrics", timeout=60).text
+            return re.search(r"pinrank_fetch_failed_requests_total [1-9]", metrics)
+
+        wait_until(has_failed_request)
 
 
 def test_refused_node_never_becomes_a_worker(tmp_path):

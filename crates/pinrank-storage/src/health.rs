@@ -11,7 +11,7 @@ use pinrank_core::{Error, ErrorCode, Result};
 use tokio::time::{sleep, timeout};
 
 use crate::context::Context;
-use crate::disk::{OpenDirectory, Space, ThreadLimit};
+use crate::disk::{LastRefusal, OpenDirectory, Space, ThreadLimit};
 use crate::store::StoreComparison;
 use crate::{StoreLocation, controller, metrics};
 
@@ -166,8 +166,15 @@ async fn check_space(context: &Context) -> Result<()> {
         }
         _ => return Ok(()),
     };
-    if available_bytes > MIN_AVAILABLE_BYTES.min(used_bytes / 20) {
+    let directory = context.store.as_ref().and_then(|store| store.directory.as_ref());
+    let refused_bytes = (directory.map(|directory| &directory.last_refusal))
+        .or(context.worker.as_ref().map(|worker| &worker.disk.last_refusal))
+        .map_or(0, LastRefusal::get_length);
+    let mut message = format!("its disk has {available_bytes} bytes left for new rows");
+    if refused_bytes > available_bytes {
+        message += &format!(", and has refused a file of {refused_bytes}");
+    } else if available_bytes > MIN_AVAILABLE_BYTES.min(used_bytes / 20) {
         return Ok(());
     }
-    Err(Error::overloaded(format!("its disk has {available_bytes} bytes left for new rows")))
+    Err(Error::overloaded(message))
 }

@@ -93,6 +93,9 @@ impl FetchService {
                 }
                 Err(refusal) => (Err(refusal), Vec::new(), None),
             };
+            if reply.is_err() || parts.iter().any(Result::is_err) {
+                metrics::FAILED_REQUESTS.inc();
+            }
             let header = Part::Memory(encode_frame(request_id, &reply).await?);
             let byte_count: usize = parts.iter().flatten().map(Part::length).sum();
             let parts = std::iter::once(header).chain(parts.into_iter().flatten());

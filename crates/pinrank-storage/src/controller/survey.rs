@@ -20,6 +20,8 @@ use crate::upload::{UploadListing, get_start_revision};
 use crate::{ReplicationStatus, UnreadableFile, WorkerStatus};
 
 const RECONCILE_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A worker lists its directory in each call.
+const RECONCILE_TIMEOUT_PER_FILE: Duration = Duration::from_micros(20);
 const MAX_UNAVAILABLE_FILE_IDS: usize = 16;
 
 pub(super) struct Survey {
@@ -357,12 +359,15 @@ async fn reconcile_worker(
     mut request: Reconcile,
     live_files: &LiveIndex,
 ) -> Result<ReconcileReport> {
-    let report = context.call_node(address, &request, RECONCILE_TIMEOUT).await?;
+    let groups = request.digests.iter().map(|(group_id, _)| &live_files.groups[group_id]);
+    let file_count: usize = groups.map(|group| group.files.len()).sum();
+    let timeout = RECONCILE_TIMEOUT + RECONCILE_TIMEOUT_PER_FILE * file_count as u32;
+    let report = context.call_node(address, &request, timeout).await?;
     if report.differing_groups.is_empty() {
         return Ok(report);
     }
     request.digests.retain(|(group_id, _)| !report.differing_groups.contains(group_id));
     let groups = report.differing_groups.iter().filter_map(|id| live_files.groups.get(id));
     request.files = groups.flat_map(|group| &group.files).copied().collect();
-    context.call_node(address, &request, RECONCILE_TIMEOUT).await
+    context.call_node(address, &request, timeout).await
 }

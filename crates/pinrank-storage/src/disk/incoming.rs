@@ -27,11 +27,9 @@ impl Reservation {
     fn acquire(disk: &Arc<Disk>, length: u64, purpose: WritePurpose) -> Result<Self> {
         let file_system = Space::measure(&disk.data_directory.path)?;
         let mut inventory = disk.inventory.lock();
-        disk.limit_space(file_system, &inventory).check_write(
-            length,
-            purpose,
-            disk.reserved_bytes,
-        )?;
+        disk.limit_space(file_system, &inventory)
+            .check_write(length, purpose, disk.reserved_bytes)
+            .inspect_err(|_| disk.last_refusal.record_file(length, purpose))?;
         inventory.incoming_bytes += length;
         Ok(Self { disk: disk.clone(), length, partial_path: None })
     }

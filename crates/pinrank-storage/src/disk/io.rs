@@ -92,6 +92,9 @@ pub enum UploadKind {
     /// Copies of stored rows. Small files, such as those of a takedown, may use five eighths of
     /// the reserve: more than repair, which could otherwise leave them no space.
     Rewrite,
+    /// The copies of a purge, which must precede the deletion of their sources. Large files may use
+    /// half of the reserve, and small ones as much as those of a rewrite.
+    Purge,
     /// Log entries, checkpoints and lists of garbage, which deletion and collection need in order
     /// to free space. They may use three quarters of the reserve.
     Metadata,
@@ -131,8 +134,12 @@ impl Space {
     ) -> Result<()> {
         let excluded_eighths = match purpose {
             WritePurpose::Upload(UploadKind::Metadata) => 2,
-            WritePurpose::Upload(UploadKind::Rewrite) if length <= SMALL_FILE_BYTES => 3,
-            WritePurpose::Repair => 4,
+            WritePurpose::Upload(UploadKind::Rewrite | UploadKind::Purge)
+                if length <= SMALL_FILE_BYTES =>
+            {
+                3
+            }
+            WritePurpose::Upload(UploadKind::Purge) | WritePurpose::Repair => 4,
             WritePurpose::Upload(_) | WritePurpose::Cache => 8,
         };
         let reserved_bytes = self.cap_reserve(reserved_bytes) * excluded_eighths / 8;

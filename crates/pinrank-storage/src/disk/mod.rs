@@ -6,6 +6,7 @@ mod incoming;
 mod inventory;
 mod io;
 mod open_files;
+mod refusal;
 #[cfg(test)]
 mod tests;
 mod thread_limit;
@@ -32,6 +33,7 @@ pub use open_files::OpenFile;
 pub(crate) use open_files::OpenFiles;
 use parking_lot::{Mutex, MutexGuard};
 use pinrank_core::{Error, FileId, FileRef, Result};
+pub(crate) use refusal::LastRefusal;
 use serde::{Deserialize, Serialize};
 pub(crate) use thread_limit::{ReadThreads, ThreadLimit};
 use tokio::time::Instant;
@@ -58,6 +60,7 @@ pub(crate) struct Disk {
     /// Unset while a disk that was full at the start has no `directory`.
     open_directory: OnceLock<OpenDirectory>,
     pub read_threads: ReadThreads,
+    pub last_refusal: LastRefusal,
     capacity_bytes: u64,
     reserved_bytes: u64,
     /// While the disk holds more, large replicas are written past the page cache.
@@ -87,6 +90,7 @@ impl Disk {
             directory,
             open_directory,
             read_threads: ReadThreads::default(),
+            last_refusal: LastRefusal::default(),
             capacity_bytes,
             reserved_bytes,
             max_cached_bytes: direct::compute_max_cached_bytes(),

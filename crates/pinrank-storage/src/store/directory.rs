@@ -18,8 +18,8 @@ use super::generation::{
 };
 use super::identity::IDENTITY_PATH;
 use crate::disk::{
-    OpenFile, OpenFiles, ReadThreads, Space, ThreadLimit, WritePurpose, convert_io_error,
-    create_directory, probe_writes, sync_directory, write_chunks,
+    LastRefusal, OpenFile, OpenFiles, ReadThreads, Space, ThreadLimit, WritePurpose,
+    convert_io_error, create_directory, probe_writes, sync_directory, write_chunks,
 };
 use crate::{FileContents, UploadKind};
 
@@ -49,6 +49,7 @@ pub(crate) struct StoreDirectory {
     /// The highest generation that the store is known to have had. Only a copy can have a lower one.
     min_generation: AtomicU64,
     reserved_bytes: u64,
+    pub last_refusal: LastRefusal,
     pub open_files: OpenFiles,
     pub read_threads: ReadThreads,
     write_threads: ThreadLimit<128>,
@@ -68,6 +69,7 @@ impl StoreDirectory {
             generations_path: root.join(GENERATIONS_PREFIX),
             min_generation: AtomicU64::new(0),
             reserved_bytes,
+            last_refusal: LastRefusal::default(),
             open_files: OpenFiles::new(),
             read_threads: ThreadLimit::default(),
             write_threads: ThreadLimit::default(),
@@ -195,11 +197,11 @@ impl StoreDirectory {
         self.write_threads
             .run_blocking(move || {
                 directory.verify_identity()?;
-                Space::measure(&directory.path)?.check_write(
-                    contents.content_length() as u64,
-                    WritePurpose::Upload(kind),
-                    directory.reserved_bytes,
-                )?;
+                let (length, purpose) =
+                    (contents.content_length() as u64, WritePurpose::Upload(kind));
+                Space::measure(&directory.path)?
+                    .check_write(length, purpose, directory.reserved_bytes)
+                    .inspect_err(|_| directory.last_refusal.record_file(length, purpose))?;
                 let path = directory.get_path(file_id);
                 let outcome = File::create_new(&path).and_then(|file| {
                     write_chunks(&file, 0, contents.as_ref())?;

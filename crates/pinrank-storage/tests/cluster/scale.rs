@@ -99,3 +99,29 @@ async fn measure_round_with_six_million_packs() {
         status.is_replicated
     );
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "it creates a million files, and must run alone"]
+async fn worker_with_a_million_files_answers_a_round() {
+    let mut cluster = Cluster::start_replicated(1, 1).await;
+    cluster.coordinator.kill_process().await;
+    cluster.workers[0].kill_process().await;
+    let (mut rng, directory) =
+        (StdRng::seed_from_u64(0), &cluster.workers[0].config.data_directory);
+    // ext4 allows 65,000 links to one file.
+    let create_packs = |group: u32| {
+        let empty_path = directory.join(group.to_string());
+        std::fs::write(&empty_path, []).unwrap();
+        let create_pack = |_| {
+            let id = FileId(rng.random());
+            let path = directory.join(format!("files/{id}-{group}-0-00000000.v1"));
+            std::fs::hard_link(&empty_path, path).unwrap();
+            FileRef { id, group: GroupId(group), length: 0, checksum: 0 }
+        };
+        (0..62_500).map(create_pack).collect()
+    };
+    *SYNTHETIC_LISTS.lock() = (0..16).map(create_packs).collect();
+    cluster.workers[0].start_process().await.unwrap();
+    cluster.coordinator.start_process().await.unwrap();
+    cluster.wait_for_status(|status| status.file_count == 1_000_000 && status.was_replicated).await;
+}

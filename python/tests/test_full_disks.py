@@ -1,0 +1,24 @@
+"""The state of a cluster whose disks are full, and the ways to free them."""
+
+import pytest
+
+import pinrank
+from support.cluster import Cluster, wait_until
+from support.data import create_table, generate_photos
+
+OPTIONS = ["--store=none", "--replicas=1", "--disk-capacity=20MiB"]
+
+
+def test_refused_insert_is_failing_until_it_fits(tmp_path):
+    photos = generate_photos(1, blob_bytes=10 << 20)
+    with Cluster(tmp_path, *OPTIONS, node_count=1) as cluster:
+        client = cluster.connect_client()
+        create_table(client, "first", photos)
+        with pytest.raises(pinrank.OverloadedError, match="full"):
+            create_table(cluster.connect_client(retry_timeout=1), "second", photos)
+        status = client.get_status()
+        assert status["state"] == "failing"
+        assert "disk_full" in {problem["cause"] for problem in status["problems"]}
+        client.drop_table("first")
+        wait_until(lambda: client.get_status()["state"] == "healthy")
+        create_table(client, "second", photos)
