@@ -9,7 +9,7 @@
 **Fix:** A cache's probe ignores a lack of space. A node without the coordinator role probes a directory store by writing only after
 one of its writes has failed.
 
-**Test:** `unwritable_directory_fails_a_workers_probe_only_after_a_failed_write`. The full cache was checked on a small tmpfs, and has
-no test, because that needs a mount.
+**Test:** `unwritable_directory_fails_a_workers_probe_only_after_a_failed_write`, and `test_full_cache_disk_has_not_failed`, in
+which `strace` injects `ENOSPC`.
 
 **Cost:** A worker's unwritable mount is reported only after its first failed write.

@@ -12,4 +12,4 @@ limit on its threads, which timed-out calls keep. An old round, or one that coun
 `replicas_unknown`.
 
 **Test:** `hung_cache_on_the_controller_stops_neither_deletion_nor_repair`,
-`only_an_old_stale_comparison_leaves_the_replicas_unknown`. No test blocks a local read.
+`only_an_old_stale_comparison_leaves_the_replicas_unknown`, `hung_local_read_is_hedged_to_another_replica`.

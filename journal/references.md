@@ -43,7 +43,8 @@ checksum from the damaged bytes, served them and cached them.
 A multipart ETag is the MD5 of the parts' MD5s. Guessing the part size could confirm an object but never refute it, so the worker asks
 for each part's length with `HEAD ?partNumber`. The ETag of an encrypted object only looks like an MD5, so after a mismatch one more
 `HEAD` reads the encryption headers. This was tested on MinIO, with plain, versioned and SSE-KMS buckets; the rules for Amazon's default
-encryption and directory buckets have not run against Amazon S3.
+encryption and directory buckets have not run against Amazon S3. Two equal downloads later
+[proved too weak](bug-repeated-download-damage.md), so an object that the server cannot verify is hashed at its commit after all.
 
 ## The cache
 

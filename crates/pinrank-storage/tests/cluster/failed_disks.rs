@@ -214,15 +214,15 @@ async fn hung_directory_keeps_a_bounded_number_of_cancelled_writes() {
     let (cluster, path) = start_store_cluster().await;
     let upload = cluster.get_storage().begin_upload().await.unwrap();
     let hung_file = HungFile::new(path.join("pinrank-store.json"));
-    let buffer = Arc::<[u8]>::from(vec![0; 24 << 20]);
+    let buffer = Arc::<[u8]>::from(vec![0; 1 << 20]);
     // On one thread, the task of each write sees its cancellation before the next write starts.
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build();
     let (runtime, shared_buffer) = (runtime.unwrap(), buffer.clone());
     let cancel_writes = runtime.spawn(async move {
-        for _ in 0..20 {
+        for _ in 0..200 {
             let write = upload.write_file(Bytes::from_owner(shared_buffer.clone()));
-            timeout(Duration::from_millis(10), write).await.expect_err("the write ended");
+            timeout(Duration::from_millis(1), write).await.expect_err("the write ended");
             tokio::task::yield_now().await;
         }
     });
@@ -233,7 +233,7 @@ async fn hung_directory_keeps_a_bounded_number_of_cancelled_writes() {
     let files = cluster.commit_files([10]).await;
     wait_until(async || cluster.list_blockers().await.is_empty()).await;
     runtime.shutdown_background();
-    assert_eq!(retained_count, 3, "the third write exceeds the limit of 64 MiB");
+    assert!((64..70).contains(&retained_count), "cancelled writes kept {retained_count} MiB");
     assert_eq!(cluster.get_storage().list_stored_files().await.unwrap(), [files[0].id]);
 }
 
