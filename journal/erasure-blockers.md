@@ -59,5 +59,5 @@ My first design deleted every version behind a delete marker during `gc`. If som
 destroys its only copy. Versions are therefore deleted only for tombstones and for proved orphans. The controller's store sweep does
 the latter, which also removes the versions that release 0.1.0 left.
 
-The tests run on MinIO, with versioning and with a legal hold. They do not cover a missing permission, suspended versioning, a
-listing of several pages, or Amazon S3 itself. Restoring the removal of a displaced worker's marker fails its test.
+The tests run on MinIO, with enabled and suspended versioning, a listing of two pages and a legal hold. They do not cover a missing
+permission or Amazon S3 itself. Restoring the removal of a displaced worker's marker fails its test.
