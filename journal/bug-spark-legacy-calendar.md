@@ -10,5 +10,5 @@ a zone other than UTC. A conversion would need the zone tables of the writer's J
 
 **Test.** `test_value_that_the_legacy_calendar_of_spark_shifts_is_refused`.
 
-**Limit.** A file that names no Spark version is read as Parquet defines it, and so are timestamps from 1582 on in a file that
-names no zone. Refusing those would refuse the exact values of every writer in UTC.
+**Open.** A file that names no Spark version is read as Parquet defines it, and so are timestamps from 1582 on in a file that
+names no zone. Refusing those would refuse the exact values of every writer in UTC. That case of the test is expected to fail.

@@ -217,6 +217,14 @@ def test_null_partition_of_a_column_that_the_table_lacks_is_ignored(importer):
         (datetime(1850, 1, 1), {"legacyINT96": "", "timeZone": "Etc/UTC"}, False),
         (date(1582, 10, 15), {"legacyDateTime": "", "timeZone": "Europe/Prague"}, False),
         (date(1500, 3, 11), {"legacyINT96": ""}, False),
+        pytest.param(
+            datetime(1849, 12, 31, 23),
+            {"version": "2.4.8"},
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the file does not name its local zone"
+            ),
+        ),
     ],
 )
 def test_value_that_the_legacy_calendar_of_spark_shifts_is_refused(
