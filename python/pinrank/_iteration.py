@@ -10,9 +10,13 @@ _Item = TypeVar("_Item")
 
 
 class _ClosableChain(itertools.chain[_Item]):
-    """A chain with the `close` method of the generator that it replaces."""
+    """A chain with a `close` method, and the attributes of the iterator that it replaces."""
 
     close: Callable[[], None]
+    source: object = None
+
+    def __getattr__(self, name: str) -> object:
+        return getattr(self.source, name)
 
 
 def guard_iteration(items: Iterable[_Item]) -> Iterator[_Item]:
@@ -44,5 +48,5 @@ def guard_iteration(items: Iterable[_Item]) -> Iterator[_Item]:
     guards = [iter(raise_error, None)]
     generator = generate_items()
     iterator = _ClosableChain(generator, itertools.chain.from_iterable(guards))
-    iterator.close = generator.close
+    iterator.close, iterator.source = generator.close, items
     return iterator
