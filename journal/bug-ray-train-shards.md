@@ -14,7 +14,7 @@ splitter keeps the order and gives the leftover rows to the first shards. Ray's 
 
 **Tests:** `test_default_shards_have_every_row_in_order`, `test_trainer_gets_every_row_in_order`.
 
-**Cost:** Shards can differ by one row, and so by one batch. The subclasses use Ray's private names; the import fails if
+**Cost:** Shards can differ by one row, but [not by a batch](bug-ray-shard-batch-counts.md). The subclasses use Ray's private names; the import fails if
 a method that they override is missing.
 
 | Option | Rejected by reading, because |

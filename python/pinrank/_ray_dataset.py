@@ -8,16 +8,25 @@ import copy
 import dataclasses
 import functools
 import inspect
+import itertools
 from collections.abc import Callable, Iterator
 from typing import Any, TypeVar
 
+import ray
 from ray.data import DataContext, DataIterator
-from ray.data._internal.execution.interfaces import RefBundle
+from ray.data._internal.block_batching.interfaces import Batch, BatchMetadata
+from ray.data._internal.block_batching.iter_batches import BatchIterator
+from ray.data._internal.delegating_block_builder import DelegatingBlockBuilder
+from ray.data._internal.execution.interfaces import BlockEntry, RefBundle
 from ray.data._internal.execution.operators.output_splitter import OutputSplitter
 from ray.data._internal.execution.streaming_executor import StreamingExecutor
 from ray.data._internal.iterator.iterator_impl import DataIteratorImpl
 from ray.data._internal.iterator.stream_split_iterator import StreamSplitDataIterator
+from ray.data._internal.logical.interfaces import LogicalPlan
+from ray.data._internal.logical.operators import InputData
 from ray.data._internal.util import create_streaming_split_dataset
+from ray.data.block import BlockMetadata
+from ray.data.checkpoint.iterator import CheckpointingBatchIterator
 from ray.data.dataset import Dataset, MaterializedDataset
 from ray.data.grouped_data import GroupedData
 from ray.data.iterator import _IterableFromIterator
@@ -78,6 +87,63 @@ class OrderedContext(DataContext):
         super().__setattr__(name, value)
 
 
+class ExtraRowMetadata(BlockMetadata):
+    """Marks the block of the row that Ray would drop from an equal shard."""
+
+
+def _mark_extra_row(bundle: RefBundle) -> RefBundle:
+    """Mark the block of a bundle that has one row."""
+    (block,) = (block for block in bundle.blocks if block.metadata.num_rows)
+    block = BlockEntry(block.ref, ExtraRowMetadata(**vars(block.metadata)))
+    return dataclasses.replace(bundle, blocks=(block,), slices=None)
+
+
+@_register_subclass
+class ShardBatchIterator(BatchIterator):
+    """Appends a shard's extra row to its last batch.
+
+    A worker that had one more batch than the others would block in its collective operations.
+    """
+
+    _extra_block: BlockEntry | None = None
+
+    def _pipeline(self, ref_bundles: Iterator[RefBundle]) -> Iterator[Any]:
+        def remove_extra_row() -> Iterator[RefBundle]:
+            pending_blocks: list[BlockEntry] = []
+            for bundle in ref_bundles:
+                # A marked block that is not the last, as in a union of shards, keeps its position.
+                blocks, pending_blocks = [*pending_blocks, *bundle.blocks], []
+                if blocks and isinstance(blocks[-1].metadata, ExtraRowMetadata):
+                    pending_blocks = [blocks.pop()]
+                if blocks:
+                    yield dataclasses.replace(bundle, blocks=tuple(blocks), slices=None)
+            self._extra_block = pending_blocks[0] if pending_blocks else None
+
+        return super()._pipeline(remove_extra_row())
+
+    def _blocks_to_batches(self, blocks: Iterator[Any]) -> Iterator[Batch]:
+        last_batch = None
+        for batch in super()._blocks_to_batches(blocks):
+            if last_batch:
+                yield last_batch
+            last_batch = batch
+        if self._extra_block and not self._drop_last:
+            builder = DelegatingBlockBuilder()  # type: ignore[no-untyped-call]
+            if last_batch:
+                builder.add_block(last_batch.data)
+            builder.add_block(ray.get(self._extra_block.ref))  # type: ignore[call-overload]
+            metadata = last_batch.metadata if last_batch else BatchMetadata(batch_idx=0)
+            metadata.num_rows += 1
+            last_batch = Batch(metadata, builder.build())
+        if last_batch:
+            yield last_batch
+
+
+@_register_subclass
+class CheckpointingShardBatchIterator(CheckpointingBatchIterator, ShardBatchIterator):
+    """`ShardBatchIterator` is last, so that a checkpoint records the extra row."""
+
+
 @_register_subclass
 class OrderedSplitter(OutputSplitter):
     """Keeps each shard in order. Equal shards differ by at most one row, and none is dropped."""
@@ -93,15 +159,23 @@ class OrderedSplitter(OutputSplitter):
 
     def _split_from_buffer(self, nrow: int) -> list[RefBundle]:
         """Return the last `nrow` rows of the next shard, and one of those that Ray would drop."""
+
+        def take_rows(row_count: int) -> list[RefBundle]:
+            bundle_count = len(self._buffer)
+            bundles = OutputSplitter._split_from_buffer(self, row_count)
+            # Ray appends the remainder of a split bundle. Move the later bundles behind it.
+            for _ in range(bundle_count - len(bundles)):
+                self._buffer.add(self._buffer.get_next())
+            return bundles
+
         if self._finished_count == 0:
             row_count = sum(self._num_output) + self._buffer.num_rows()
             self._extra_row_count = row_count % len(self._num_output)
-        bundle_count = len(self._buffer)
-        bundles = super()._split_from_buffer(nrow + (self._finished_count < self._extra_row_count))
+        bundles = take_rows(nrow)
+        if self._finished_count < self._extra_row_count:
+            bundles += take_rows(1)
+            bundles[-1] = _mark_extra_row(bundles[-1])
         self._finished_count += 1
-        # Ray appends the remainder of a split bundle. Move the bundles that follow it behind it.
-        for _ in range(bundle_count - len(bundles)):
-            self._buffer.add(self._buffer.get_next())
         return bundles
 
 
@@ -122,6 +196,23 @@ class OrderedDataset(Dataset):
         )
         return [*StreamSplitDataIterator.create(assign_subclass(dataset), n, locality_hints)]
 
+    def split(
+        self, n: int, *, equal: bool = False, locality_hints: list[Any] | None = None
+    ) -> list[MaterializedDataset[Any]]:
+        # Ray would reorder the blocks for `locality_hints`.
+        if not equal or n <= 0:
+            return list(super().split(n))
+        dataset = self.materialize()
+        row_count, extra_row_count = divmod(dataset.count(), n)
+        sizes = [size for index in range(n) for size in (row_count, int(index < extra_row_count))]
+        parts = dataset.split_at_indices(list(itertools.accumulate(sizes[:-1])))
+        shards: list[MaterializedDataset[Any]] = parts[::2]
+        for index, shard in enumerate(shards[:extra_row_count]):
+            bundles = [shard._execute(), _mark_extra_row(parts[2 * index + 1]._execute())]
+            plan = LogicalPlan(InputData(input_data=bundles), shard.context)
+            shards[index] = MaterializedDataset(plan, shard.context, shard._raw_stats())
+        return shards
+
     def _create_executor(self) -> StreamingExecutor:
         return assign_subclass(super()._create_executor())
 
@@ -140,13 +231,18 @@ class OrderedGroupedData(GroupedData):
 @_propagate_subclasses
 @_register_subclass
 class GuardedDataIterator(DataIteratorImpl):
-    pass
+    def _create_batch_iterator(self, *arguments: Any, **options: Any) -> BatchIterator:
+        batches = super()._create_batch_iterator(*arguments, **options)
+        may_be_shard = isinstance(self._base_dataset, MaterializedDataset)
+        return assign_subclass(batches) if may_be_shard and batches._batch_size else batches
 
 
 @_propagate_subclasses
 @_register_subclass
 class GuardedShardIterator(StreamSplitDataIterator):
-    pass
+    def _create_batch_iterator(self, *arguments: Any, **options: Any) -> BatchIterator:
+        batches = super()._create_batch_iterator(*arguments, **options)
+        return assign_subclass(batches) if batches._batch_size else batches
 
 
 @_register_subclass

@@ -7,6 +7,8 @@ import os
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from datetime import timedelta
+from itertools import chain
 
 import pyarrow as pa
 import pytest
@@ -135,6 +137,65 @@ def test_trainer_gets_every_row_in_order(read_partitions, table, tmp_path):
             datasets={"train": read_partitions(snapshot, partitions).select_columns(["id"])},
         ).fit()
     check_shards([json.loads(path.read_text()) for path in tmp_path.glob("*.json")], range(99))
+
+
+def test_distributed_training_finishes_without_join(read_partitions, table, tmp_path):
+    torch = pytest.importorskip("torch")
+    import ray
+    from ray.train import DataConfig
+
+    @ray.remote(num_cpus=0, max_calls=1, max_retries=0)
+    def train_on_shard(rank, shard):
+        os.environ["GLOO_SOCKET_IFNAME"] = "lo"
+        torch.distributed.init_process_group(
+            "gloo", f"file://{tmp_path}/store", timedelta(minutes=2), world_size=2, rank=rank
+        )
+        model, ids = torch.nn.parallel.DistributedDataParallel(torch.nn.Linear(1, 1)), []
+        for batch in shard.iter_batches(batch_size=7):
+            model(torch.ones(len(batch["id"]), 1)).sum().backward()
+            ids += batch["id"].tolist()
+        torch.distributed.barrier()
+        torch.distributed.destroy_process_group()
+        return ids
+
+    with table.pin() as snapshot:
+        dataset = read_partitions(snapshot, snapshot.plan_scan(where="id < 99", partitions=7))
+        workers = DataConfig().configure({"train": dataset}, 2, None, None)
+        tasks = [train_on_shard.remote(rank, workers[rank]["train"]) for rank in range(2)]
+        check_shards(ray.get(tasks), range(99))
+
+
+@pytest.mark.parametrize("method_name", ["split", "streaming_split"])
+def test_equal_shards_have_equal_batch_counts(read_partitions, table, method_name):
+    def read_batches(**options):
+        def read_shard_batches(shard):
+            return [batch["id"].tolist() for batch in shard.iter_batches(**options)]
+
+        return list(executor.map(read_shard_batches, shards))
+
+    with table.pin() as snapshot, ThreadPoolExecutor(3) as executor:
+        dataset = read_partitions(snapshot, snapshot.plan_scan(partitions=7))
+        shards = getattr(dataset, method_name)(3, equal=True)
+        for batch_size, batch_count in [(1, 33), (11, 3), (10, 4)]:
+            shard_batches = read_batches(batch_size=batch_size)
+            assert list(map(len, shard_batches)) == [batch_count] * 3
+            check_shards([list(chain(*batches)) for batches in shard_batches], range(100))
+        for batches in read_batches(batch_size=17, drop_last=True):
+            assert list(map(len, batches)) == [17]
+
+
+@pytest.mark.parametrize("equal", [False, True])
+def test_split_with_locality_hints_keeps_the_order(read_partitions, table, equal):
+    import ray
+
+    @ray.remote(num_cpus=0)
+    class Consumer:
+        pass
+
+    with table.pin() as snapshot:
+        dataset = read_partitions(snapshot, snapshot.plan_scan(where="id < 99", partitions=6))
+        shards = dataset.split(2, equal=equal, locality_hints=[Consumer.remote() for _ in range(2)])
+        assert list(chain(*map(read_shard, shards))) == list(range(99))
 
 
 @pytest.mark.parametrize(
