@@ -66,8 +66,9 @@ def open_plan(client, arguments, plan_path):
     queries_digest = hashlib.sha256(arguments.queries.read_bytes()).digest()
     search = (arguments.table, queries_digest, arguments.k, arguments.where)
     if plan_path.exists():
-        planned_search, lease, partitions = pickle.loads(plan_path.read_bytes())
-        if search != planned_search:
+        # A plan of release 0.1.0 does not record its search.
+        *planned_search, lease, partitions = pickle.loads(plan_path.read_bytes())
+        if planned_search not in ([], [search]):
             raise SystemExit(
                 f"{plan_path.parent} holds an interrupted job with another table, queries, "
                 "--k or --where"

@@ -1,6 +1,7 @@
 """Runs the programs in examples/ and benchmarks/ as a user would."""
 
 import os
+import pickle
 import re
 import signal
 import subprocess
@@ -97,6 +98,18 @@ def test_killed_batch_job_resumes_on_its_snapshot(client, table_name, large_phot
     rows = pa.concat_tables(map(pq.read_table, sorted(output_directory.glob("*.parquet"))))
     assert_rows_equal(rows, search_rows(large_photos, queries, 1000))
     assert table.list_leases() == []
+
+
+def test_batch_job_resumes_a_plan_of_release_0_1_0(table, tmp_path):
+    queries = generate_vectors(2)
+    np.save(tmp_path / "q.npy", queries)
+    command = create_command("examples/batch_job.py", table.name, tmp_path / "q.npy", tmp_path)
+    with table.pin() as snapshot:
+        plan = (snapshot.lease, snapshot.plan_search(queries, k=1000, partitions=2))
+        (tmp_path / "_plan.pickle").write_bytes(pickle.dumps(plan))
+        table.delete(where="id >= 0")
+        output = subprocess.check_output(command, text=True)
+    assert output == "wrote 200 of the 200 rows from version 1\n"
 
 
 def has_ended(process):
