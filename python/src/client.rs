@@ -19,6 +19,10 @@ use crate::runtime::{ProcessLocal, block_on};
 use crate::snapshot::Snapshot;
 use crate::write::{write_batches, write_rows};
 
+/// The part of `buffer_bytes` that is left for what a stream does not count: the consumer's current
+/// batches, the transport's buffers and the threads' stacks.
+const MAX_RESERVED_BYTES: usize = 48 << 20;
+
 /// Wraps [`pinrank_client::Client`].
 #[pyclass(frozen, module = "pinrank._native")]
 pub struct Client(ProcessLocal<pinrank_client::Client>);
@@ -41,7 +45,8 @@ impl Client {
             options.retry_timeout = Duration::try_from_secs_f64(seconds)
                 .map_err(|error| reject_argument(py, "retry_timeout", error))?;
         }
-        options.stream.buffer_bytes = buffer_bytes.unwrap_or(options.stream.buffer_bytes);
+        let buffer_bytes = buffer_bytes.unwrap_or(options.stream.buffer_bytes);
+        options.stream.buffer_bytes = buffer_bytes - MAX_RESERVED_BYTES.min(buffer_bytes / 4);
         let client = block_on(py, async {
             options.tls = tls_ca.map(|path| ClientTls::load(Some(&path))).transpose()?;
             match is_lazy {

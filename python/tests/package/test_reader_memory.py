@@ -4,8 +4,6 @@ import os
 import subprocess
 import sys
 
-import pytest
-
 from support.data import create_table, generate_photos
 
 BUFFER_BYTES = 128 << 20
@@ -24,7 +22,6 @@ print(max(process.memory_info().rss for _ in result) - initial_bytes)
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the allocator keeps freed buffers")
 def test_search_with_repeated_blobs_stays_within_buffer_bytes(cluster, client, table_name):
     create_table(client, table_name, generate_photos(3000, blob_bytes=64 << 10))
     growth_bytes = subprocess.check_output(

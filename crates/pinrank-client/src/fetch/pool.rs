@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::{Bytes, BytesMut};
 use parking_lot::Mutex;
+use rustix::mm::{Advice, madvise};
 
 /// What the pool keeps for the next stream while none is open.
 const RETAINED_BYTES: usize = 64 << 20;
@@ -58,9 +59,28 @@ impl BufferPool {
     fn update_state<T>(&self, change: impl FnOnce(&mut PoolState) -> T) -> T {
         let mut state = self.0.lock();
         let output = change(&mut state);
-        let _excess_buffers: Vec<_> = std::iter::from_fn(|| state.pop_excess_buffer()).collect();
+        let excess_buffers: Vec<_> = std::iter::from_fn(|| state.pop_excess_buffer()).collect();
         drop(state);
+        excess_buffers.into_iter().for_each(discard_pages);
         output
+    }
+}
+
+/// Frees `buffer`, and returns its whole pages to the kernel. The allocator would keep them
+/// resident for buffers of the same size, beyond the budget.
+fn discard_pages(mut buffer: BytesMut) {
+    // SAFETY: `sysconf` has no preconditions.
+    let page_bytes = unsafe { libc::sysconf(libc::_SC_PAGESIZE) } as usize;
+    let bytes = buffer.spare_capacity_mut();
+    let start = bytes.as_ptr().align_offset(page_bytes).min(bytes.len());
+    let length = (bytes.len() - start) / page_bytes * page_bytes;
+    #[cfg(target_os = "linux")]
+    let advice = Advice::LinuxDontNeed;
+    #[cfg(not(target_os = "linux"))]
+    let advice = Advice::DontNeed;
+    if length > 0 {
+        // SAFETY: the range is within `bytes`, which is borrowed exclusively and holds no value.
+        let _ = unsafe { madvise(bytes[start..].as_mut_ptr().cast(), length, advice) };
     }
 }
 
