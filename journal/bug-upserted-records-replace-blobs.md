@@ -6,10 +6,13 @@
 
 **Cause:** Records and objects have the same Arrow type.
 
-**Fix:** A result marks its fields of records in their metadata, and a blob column refuses such a field. Recognizing
-records by content was rejected, because a backup of a table that holds such bytes could not be restored. Rows that lose
-the metadata, as in pandas, are still accepted.
+**Fix:** A result marks its fields of records in their metadata, and a blob column refuses such a field. pandas and
+dictionaries lose that mark, so the coordinator also refuses a blob that is a record byte for byte, as a commit encodes it.
+That was first rejected, because the backup of a table that already holds such bytes could not be restored. A writer
+can now state `pinrank.records=false`, and `import` does so for the blob columns of an export.
 
-**Tests:** `test_records_are_refused_by_a_blob_column`, an expected failure for pandas.
+**Tests:** `test_records_are_refused_by_a_blob_column`, `test_blobs_that_only_resemble_records_are_stored`,
+`test_import_accepts_a_record_as_a_blob_only_from_an_export`.
 
-**Cost:** None.
+**Cost:** A blob that is compact JSON with exactly the keys `uri`, `size`, `etag` and perhaps `version`, in that order,
+needs the mark.

@@ -1,24 +1,23 @@
 """The records of a reference column never replace the photos of a blob column."""
 
+import json
+
 import pytest
 
 import pinrank
 from support.cluster import Cluster
+from support.commands import Importer
 from support.data import create_rows, create_table
 
-LOSES_METADATA = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="these rows have no field metadata"
-)
+RECORD = b'{"uri":"s3://photos/1.jpg","size":5,"etag":"\\"a1\\"","version":"7"}'
 
 
 @pytest.mark.parametrize(
     "read_rows",
     [
         pinrank.Result.to_arrow,
-        pytest.param(pinrank.Result.to_pandas, marks=LOSES_METADATA),
-        pytest.param(
-            lambda rows: rows.to_arrow().to_pylist(), marks=LOSES_METADATA, id="to_pylist"
-        ),
+        pinrank.Result.to_pandas,
+        pytest.param(lambda rows: rows.to_arrow().to_pylist(), id="to_pylist"),
     ],
 )
 def test_records_are_refused_by_a_blob_column(tmp_path, read_rows):
@@ -39,3 +38,25 @@ def test_records_are_refused_by_a_blob_column(tmp_path, read_rows):
         with pytest.raises(pinrank.InvalidArgumentError, match="'image' holds the records"):
             target.upsert(records)
         assert target.scan(columns=["image"]).to_arrow()["image"].to_pylist() == [b"photo"]
+
+
+def test_blobs_that_only_resemble_records_are_stored(client, table_name):
+    blobs = [json.dumps(json.loads(RECORD)).encode(), RECORD[:-1] + b',"a":1}', RECORD[:-1], None]
+    table = create_table(client, table_name, create_rows(range(4), [[1.0]] * 4, image=blobs))
+    assert table.scan(columns=["image"]).to_arrow()["image"].to_pylist() == blobs
+
+
+def test_import_accepts_a_record_as_a_blob_only_from_an_export(
+    cluster, client, table_name, tmp_path
+):
+    importer = Importer(cluster, client, table_name, tmp_path)
+    rows = create_rows([1], [[1.0]], image=[RECORD])
+    field = rows.field("image").with_metadata({"pinrank.records": "false"})
+    create_table(client, table_name, rows.set_column(2, field, rows["image"]))
+    path = importer.write_parquet("rows.parquet", rows)
+    message = importer.run_command("import", table_name, path, expected_status=1)
+    assert "'image' holds the records" in message
+
+    importer.run_command("export", table_name, "backup.parquet")
+    client.drop_table(table_name)
+    assert importer.import_rows("backup.parquet")["image"].to_pylist() == [RECORD]

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use arrow::compute::cast;
-use arrow::datatypes::{DataType, Field, Int64Type, Schema};
+use arrow::datatypes::{DataType, Field, FieldRef, Int64Type, Schema};
 
 use super::cast::{ValueError, cast_to_field};
 use super::extension::check_extension_type;
@@ -14,6 +14,7 @@ use super::validate_names;
 use crate::{Error, MAX_BLOB_BYTES, Result, TableSchema};
 
 /// The field metadata of a result's column that holds records instead of the referenced objects.
+/// A writer sets it to `false` for blobs that may equal records.
 const RECORDS_KEY: &str = "pinrank.records";
 
 impl TableSchema {
@@ -22,6 +23,45 @@ impl TableSchema {
         let mut field = field.clone();
         field.metadata_mut().insert(RECORDS_KEY.to_owned(), "true".to_owned());
         field
+    }
+
+    /// Marks the blob columns of `rows`, so that a write stores even a blob that equals a record.
+    pub fn mark_blob_fields(&self, rows: RecordBatch) -> Result<RecordBatch> {
+        let fields = rows.schema_ref().fields().iter().map(|field| {
+            let mut field = Field::clone(field);
+            if self.stores_blob_bytes(field.name()) {
+                field.metadata_mut().insert(RECORDS_KEY.to_owned(), "false".to_owned());
+            }
+            field
+        });
+        let schema = Schema::new(Vec::from_iter(fields));
+        Ok(RecordBatch::try_new(schema.into(), rows.into_parts().1)?)
+    }
+
+    /// Refuses the blobs of `rows` that are records which have lost their mark, as in pandas.
+    /// `rows` are normalized from a batch with the schema `source`.
+    pub fn check_no_records(
+        &self,
+        source: &Schema,
+        rows: &RecordBatch,
+        is_record: fn(&[u8]) -> bool,
+    ) -> Result<()> {
+        let has_records = |field: &&FieldRef| {
+            self.stores_blob_bytes(field.name())
+                && !field.metadata().contains_key(RECORDS_KEY)
+                && rows[field.name().as_str()].as_binary::<i64>().iter().flatten().any(is_record)
+        };
+        source
+            .fields()
+            .iter()
+            .find(has_records)
+            .map_or(Ok(()), |field| Err(create_records_error(field)))
+    }
+
+    fn stores_blob_bytes(&self, name: &str) -> bool {
+        self.blob_columns.iter().any(|&index| {
+            self.arrow_schema.field(index).name() == name && !self.is_reference_column(index)
+        })
     }
 
     /// Converts a user's batch to [`Self::arrow_schema`], or refuses it with `INVALID_ARGUMENT`.
@@ -94,14 +134,10 @@ impl TableSchema {
             let name = self.arrow_schema.field(self.id_column).name();
             return Err(Error::invalid_argument(format!("column '{name}' is missing")));
         }
-        for &index in self.blob_columns.iter().filter(|&&index| !self.is_reference_column(index)) {
-            let field = indexes.get(&index).map(|&source_index| source.field(source_index));
-            if let Some(field) = field.filter(|field| field.metadata().contains_key(RECORDS_KEY)) {
-                return Err(Error::invalid_argument(format!(
-                    "column '{}' holds the records of references, but the table stores it as blobs; \
-                     read it without `references`",
-                    field.name()
-                )));
+        for field in source.fields() {
+            let is_marked = field.metadata().get(RECORDS_KEY).is_some_and(|mark| mark != "false");
+            if is_marked && self.stores_blob_bytes(field.name()) {
+                return Err(create_records_error(field));
             }
         }
         Ok(indexes)
@@ -142,4 +178,12 @@ impl TableSchema {
         let name = self.arrow_schema.field(column).name();
         Error::invalid_argument(format!("{row}column '{name}': {}", error.reason))
     }
+}
+
+fn create_records_error(field: &Field) -> Error {
+    Error::invalid_argument(format!(
+        "column '{}' holds the records of references, but the table stores it as blobs; read it \
+         without `references`. To store the records' text, set the field's metadata {RECORDS_KEY}=false",
+        field.name()
+    ))
 }

@@ -42,6 +42,15 @@ struct Record {
     version: ObjectVersion,
 }
 
+/// Returns whether `bytes` are a record, exactly as a commit encodes it.
+pub fn is_reference_record(bytes: &[u8]) -> bool {
+    bytes.len() <= BlobHandle::MAX_RECORD_BYTES
+        && bytes.starts_with(br#"{"uri":"#)
+        && serde_json::from_slice::<Record>(bytes)
+            .and_then(|record| serde_json::to_vec(&record))
+            .is_ok_and(|record| record == bytes)
+}
+
 /// The objects that this node may read, and its cache of them.
 #[derive(Default)]
 pub(crate) struct References {

@@ -9,6 +9,7 @@ use arrow::datatypes::Int64Type;
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt, TryStreamExt};
 use pinrank_core::{Error, Result, TableSchema};
+use pinrank_storage::is_reference_record;
 use tokio::time::sleep;
 
 use super::budget::{Reservation, UploadBudget};
@@ -137,6 +138,7 @@ impl<'a> InputReader<'a> {
             (self.schema.clone(), self.bars.clone(), self.ids.len());
         let conversion = run_cpu_task(byte_count, move || {
             let rows = schema.normalize_columns(&batch, first_row_index)?;
+            schema.check_no_records(batch.schema_ref(), &rows, is_reference_record)?;
             let (ids, mut fingerprint) = (get_supplied_ids(&schema, &rows), Fingerprint::default());
             for (field, values) in rows.schema_ref().fields().iter().zip(rows.columns()) {
                 fingerprint.add_column(field.name(), ids, values);

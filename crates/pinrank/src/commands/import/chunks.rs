@@ -91,7 +91,10 @@ impl RowConverter {
         let fields = batch.schema_ref().fields().iter();
         let batch =
             batch.project(&fields.positions(|field| is_stored(field.name())).collect_vec())?;
-        Ok(self.schema.normalize_columns(&batch, first_row as usize)?)
+        let rows = self.schema.normalize_columns(&batch, first_row as usize)?;
+        // An export states which of its columns hold records, and must restore any blob.
+        let is_export = source.split.file.export.is_some();
+        Ok(if is_export { self.schema.mark_blob_fields(rows)? } else { rows })
     }
 }
 
