@@ -6,8 +6,7 @@
 
 **Cause:** arrow-rs keeps no field for a dictionary's values, so their extension type was lost before it was checked.
 
-**Fix:** Python decodes a column that is a dictionary of an extension type. Such a dictionary inside a list or struct is
-not decoded.
+**Fix:** The Python binding [keeps that extension type](bug-encoded-period-ordinal.md).
 The new test also showed that `to_pandas` returned ordinals for a period column with a null. It returns periods.
 
 **Tests:** `test_categorical_period_is_refused_by_an_integer_column`,

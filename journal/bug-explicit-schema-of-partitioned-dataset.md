@@ -16,3 +16,8 @@ schema.
 
 **Cost:** One more file footer is read. A partitioned scanner rounds float64 values in any column that its schema has as
 a fixed-size list of float32.
+
+**No safe fix exists for the scanner.** Let `feed/a/day=0` lack a column that `feed/b/day=1` has. A scanner of `feed` with the
+default schema and the filter `day = 1` drops it by accident, and one of `feed/b` with an explicit schema on purpose. In
+pyarrow 27 both had equal schemas, metadata, counts, batches, fragments and partition expressions, which is all that a scanner
+exposes. Listing the partitions beside a scanned file does not tell them apart either.

@@ -16,5 +16,6 @@ numbers and durations, and `$binary` for strings.
 **Tests.** `test_rare_values_round_trip_through_javascript`, `test_struct_field_with_a_reserved_name_is_returned`,
 `test_tagged_value_of_another_kind_is_refused`.
 
-I first escaped the reserved key, but `serde_json` compares it after unescaping. **Open.** An update of a struct whose
-first field has that name is still refused.
+I first escaped the reserved key, but `serde_json` compares it after unescaping. An update of a struct whose
+first field has that name was still refused, so the Python binding and the coordinator escape the key, for `RawValue`, and build
+the objects of an update themselves (`test_struct_field_with_a_reserved_name_is_updated`).

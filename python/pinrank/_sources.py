@@ -23,37 +23,6 @@ def open_reader(data: ArrowData, *, fill_omitted: bool) -> pa.RecordBatchReader:
     A column that only some rows or files of `data` have is null in the others if `fill_omitted` is
     true. Otherwise it is an error, because that null would erase a stored value.
     """
-    reader = open_source(data, fill_omitted)
-    if not any(map(is_extension_dictionary, reader.schema.types)):
-        return reader
-    batches = map(decode_extension_dictionaries, reader)
-    return pa.RecordBatchReader.from_batches(decode_extension_fields(reader.schema), batches)
-
-
-def is_extension_dictionary(data_type: pa.DataType) -> bool:
-    """Return whether this is a dictionary of an extension type, which arrow-rs cannot represent."""
-    return pa.types.is_dictionary(data_type) and isinstance(
-        data_type.value_type, pa.BaseExtensionType
-    )
-
-
-def decode_extension_fields(schema: pa.Schema) -> pa.Schema:
-    fields = [
-        field.with_type(field.type.value_type) if is_extension_dictionary(field.type) else field
-        for field in schema
-    ]
-    return pa.schema(fields, schema.metadata)
-
-
-def decode_extension_dictionaries(batch: pa.RecordBatch) -> pa.RecordBatch:
-    columns = [
-        column.dictionary_decode() if is_extension_dictionary(column.type) else column
-        for column in batch.columns
-    ]
-    return pa.RecordBatch.from_arrays(columns, schema=decode_extension_fields(batch.schema))
-
-
-def open_source(data: ArrowData, fill_omitted: bool) -> pa.RecordBatchReader:
     if isinstance(data, pa.RecordBatchReader):
         # Exporting it as a C stream would replace the exceptions of its source.
         return data
@@ -87,10 +56,15 @@ def open_source(data: ArrowData, fill_omitted: bool) -> pa.RecordBatchReader:
                 raise InvalidArgumentError(
                     f"column {name!r} has the Polars type Object; convert it to the values' type"
                 )
+        if isinstance(data, polars.LazyFrame):
+            # Its C stream would replace the exceptions of the query.
+            frames = iter(data.collect_batches())
+            first_frames = list(itertools.islice(frames, 1)) or [data.clear().collect()]
+            return open_iterable(itertools.chain(first_frames, frames), fill_omitted)
     if hasattr(data, "__arrow_c_stream__"):
         return pa.RecordBatchReader.from_stream(data)
-    # These belong to Lance and pyarrow scanners, their datasets, and a Polars LazyFrame.
-    for method_name in ("to_reader", "scanner", "collect_batches"):
+    # These belong to Lance and pyarrow scanners, and their datasets.
+    for method_name in ("to_reader", "scanner"):
         if hasattr(data, method_name):
             return open_reader(getattr(data, method_name)(), fill_omitted=fill_omitted)
     if isinstance(data, Iterable) and not isinstance(data, str | bytes):

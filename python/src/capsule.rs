@@ -4,12 +4,14 @@ use std::ffi::CStr;
 use std::sync::Arc;
 
 use arrow::array::{Array, RecordBatch, RecordBatchOptions, StructArray};
-use arrow::datatypes::{Schema, SchemaRef};
-use arrow::ffi::{FFI_ArrowArray, FFI_ArrowSchema, from_ffi};
+use arrow::datatypes::{DataType, Field, FieldRef, Fields, Schema, SchemaRef};
+use arrow::error::ArrowError;
+use arrow::ffi::{FFI_ArrowArray, FFI_ArrowSchema, from_ffi_and_data_type};
 use pyo3::prelude::*;
 use pyo3::types::PyCapsule;
 
 use crate::error::{create_exception, reject_argument};
+use crate::json::encode_json;
 
 const SCHEMA_CAPSULE_NAME: &CStr = c"arrow_schema";
 const ARRAY_CAPSULE_NAME: &CStr = c"arrow_array";
@@ -43,7 +45,7 @@ impl ExportedBatch {
 /// Imports an object that has `__arrow_c_schema__`.
 pub fn import_schema(object: &Bound<'_, PyAny>) -> PyResult<SchemaRef> {
     let capsule: Capsule = object.call_method0("__arrow_c_schema__")?.cast_into()?;
-    let schema = Schema::try_from(borrow_schema(&capsule)?);
+    let schema = convert_schema(borrow_schema(&capsule)?);
     schema.map(Arc::new).map_err(|error| reject_argument(object.py(), "schema", error))
 }
 
@@ -51,7 +53,14 @@ pub fn import_schema(object: &Bound<'_, PyAny>) -> PyResult<SchemaRef> {
 #[pyfunction]
 pub fn list_column_types(schema: &Bound<'_, PyAny>) -> PyResult<Vec<(String, String)>> {
     let fields = import_schema(schema)?.fields().clone();
-    Ok(fields.iter().map(|field| (field.name().clone(), field.data_type().to_string())).collect())
+    Ok(fields.iter().map(|field| (field.name().clone(), format_type(field))).collect())
+}
+
+fn format_type(field: &Field) -> String {
+    let storage_type = field.data_type().to_string();
+    let Some(name) = field.extension_type_name() else { return storage_type };
+    let arguments = [name, field.extension_type_metadata().unwrap_or_default(), &storage_type];
+    format!("Extension({})", arguments.map(|argument| encode_json(&argument)).join(", "))
 }
 
 /// Imports a `pyarrow.RecordBatch`.
@@ -60,14 +69,48 @@ pub fn import_batch(object: &Bound<'_, PyAny>) -> PyResult<RecordBatch> {
         object.call_method0("__arrow_c_array__")?.extract()?;
     let schema = borrow_schema(&schema_capsule)?;
     let array = array_capsule.pointer_checked(Some(ARRAY_CAPSULE_NAME))?.cast().as_ptr();
-    let batch = Schema::try_from(schema).and_then(|batch_schema| {
+    let batch = convert_schema(schema).and_then(|batch_schema| {
+        let data_type = DataType::Struct(batch_schema.fields().clone());
         // SAFETY: a capsule with this name holds a valid `ArrowArray`, which `schema` describes.
         // `from_raw` marks it as released, so the capsule does not release it again.
-        let rows = StructArray::from(unsafe { from_ffi(FFI_ArrowArray::from_raw(array), schema) }?);
+        let data = unsafe { from_ffi_and_data_type(FFI_ArrowArray::from_raw(array), data_type) }?;
+        let rows = StructArray::from(data);
         let options = RecordBatchOptions::new().with_row_count(Some(rows.len()));
         RecordBatch::try_new_with_options(batch_schema.into(), rows.into_parts().1, &options)
     });
     batch.map_err(|error| reject_argument(object.py(), "record batch", error))
+}
+
+fn convert_schema(source: &FFI_ArrowSchema) -> Result<Schema, ArrowError> {
+    let Schema { metadata, .. } = Schema::try_from(source)?;
+    Ok(Schema { fields: convert_children(source)?, metadata })
+}
+
+fn convert_children(source: &FFI_ArrowSchema) -> Result<Fields, ArrowError> {
+    source.children().map(convert_field).collect()
+}
+
+/// Moves the extension type of a dictionary's values to its field, as IPC does. Arrow would drop it.
+fn convert_field(source: &FFI_ArrowSchema) -> Result<FieldRef, ArrowError> {
+    let mut field = Field::try_from(source)?.with_data_type(convert_type(source)?);
+    if let Some(values) = source.dictionary() {
+        field.metadata_mut().extend(values.metadata()?);
+    }
+    Ok(field.into())
+}
+
+fn convert_type(source: &FFI_ArrowSchema) -> Result<DataType, ArrowError> {
+    use DataType::*;
+    let mut data_type = DataType::try_from(source)?;
+    match (&mut data_type, source.dictionary()) {
+        (Dictionary(_, value_type), Some(values)) => **value_type = convert_type(values)?,
+        (Struct(fields), _) => *fields = convert_children(source)?,
+        (RunEndEncoded(_, values), _) => *values = convert_field(source.child(1))?,
+        (List(item) | LargeList(item) | ListView(item) | LargeListView(item), _)
+        | (FixedSizeList(item, _) | Map(item, _), _) => *item = convert_field(source.child(0))?,
+        _ => {}
+    }
+    Ok(data_type)
 }
 
 fn borrow_schema<'a>(capsule: &'a Capsule<'_>) -> PyResult<&'a FFI_ArrowSchema> {

@@ -319,13 +319,13 @@ def test_struct_field_with_a_reserved_name_is_returned(client, table_name, post_
     assert post_json(f"/v1/tables/{table_name}/search", ids=[0])["rows"][0]["value"] == value
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pinrank.InvalidArgumentError, reason="serde_json reserves the key"
-)
-def test_struct_field_with_a_reserved_name_is_updated(client, table_name):
+def test_struct_field_with_a_reserved_name_is_updated(client, stock_client, table_name):
     table = create_table(client, table_name, create_rows([0], [[1, 1]], value=[{RESERVED_KEY: 1}]))
     table.update({"value": {RESERVED_KEY: 2}}, ids=[0])
     assert table.get([0]).to_arrow()["value"].to_pylist() == [{RESERVED_KEY: 2}]
+    values = {"value": {RESERVED_KEY: "3"}}
+    stock_client.call_action("update", table=table_name, ids=[0], values=values)
+    assert table.get([0]).to_arrow()["value"].to_pylist() == [{RESERVED_KEY: 3}]
 
 
 @pytest.mark.parametrize(

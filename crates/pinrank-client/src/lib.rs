@@ -31,7 +31,9 @@ pub use batch_copy::copy_batch;
 pub use batch_size::{find_batch_end, measure_array, measure_rows};
 pub use client::{Client, ClientOptions, WriteData};
 pub use fetch::BlobFetcher;
-pub use pinrank_core::{Error, ErrorCode, LeaseId, Metric, Result, SnapshotId, api};
+pub use pinrank_core::{
+    Error, ErrorCode, LeaseId, Metric, Result, SnapshotId, api, parse_json_value,
+};
 pub use pinrank_rpc::ClientTls;
 pub use statistics::StreamStatistics;
 pub use table::{Partition, PinOptions, Query, Reader, Snapshot, Table};

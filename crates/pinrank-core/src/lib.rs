@@ -25,10 +25,10 @@ pub use huge_pages::advise_huge_pages;
 pub use id::{
     ClusterId, CommitId, CursorId, LeaseId, NodeId, SnapshotId, TableId, TokenId, UploadId,
 };
-pub use json::{JsonRowWriter, convert_value, format_values, parse_exact_json};
+pub use json::{JsonRowWriter, convert_value, format_values, parse_exact_json, parse_json_value};
 pub use predicate::{
     ColumnKeys, EvaluationCache, KeyColumn, KeyCondition, KeyDictionary, KeyLease, KeyPage,
     KeyPredicate, Predicate,
 };
-pub use schema::{MAX_DIMENSION, TableSchema};
+pub use schema::{MAX_DIMENSION, TableSchema, copy_pandas_type};
 pub use score::{Metric, compare_ranks, compute_cosine, compute_score};

@@ -1,5 +1,7 @@
 """A dictionary or run-end encoded column is written like its decoded values."""
 
+from functools import partial
+
 import numpy as np
 import pandas as pd
 import pyarrow as pa
@@ -7,6 +9,7 @@ import pyarrow.compute as pc
 import pytest
 
 import pinrank
+from support.commands import Importer
 from support.data import create_rows, create_table
 
 YEARS = pd.Series([pd.Period("2024", "Y"), None]).astype("category")
@@ -35,9 +38,61 @@ def test_slices_of_a_run_end_encoded_column_keep_their_values(client, table_name
     assert table.scan().to_arrow()["caption"].to_pylist() == captions[10:].to_pylist()
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the ordinal is stored")
-def test_run_end_encoded_period_is_refused_by_an_integer_column(client, table_name):
-    table = create_table(client, table_name, create_rows([0], [[1.0]], year=[2000]))
-    years = pa.RunEndEncodedArray.from_arrays([1], pa.array(pd.Series([pd.Period("2024", "Y")])))
-    with pytest.raises(pinrank.InvalidArgumentError):
-        table.merge(pa.table({"id": [0], "year": years}))
+PERIODS = pa.array(pd.Series([pd.Period("2024", "Y")]))
+ENCODED_PERIODS = pytest.mark.parametrize(
+    "periods",
+    [pa.DictionaryArray.from_arrays([0], PERIODS), pa.RunEndEncodedArray.from_arrays([1], PERIODS)],
+    ids=["dictionary", "run_ends"],
+)
+
+
+@pytest.fixture(params=["python", "flight", "import"])
+def write_rows(request, cluster, client, stock_client, table_name, tmp_path):
+    """A function that creates the table or upserts into it. It returns the error of a refusal."""
+
+    def import_rows(rows, is_refused=False):
+        importer = Importer(cluster, client, table_name, tmp_path)
+        with pa.ipc.new_file(importer.create_path("rows.arrow"), rows.schema) as writer:
+            writer.write_table(rows)
+        return importer.run_command("import", table_name, ".", expected_status=int(is_refused))
+
+    def send_rows(rows, is_refused=False):
+        is_stock = request.param == "flight"
+        if not is_refused:
+            writer = stock_client if is_stock else client
+            return writer.create_table(table_name, rows, id_column="id", vector_column="embedding")
+        table = client.open_table(table_name)
+        upsert_rows = partial(stock_client.upsert_rows, table_name) if is_stock else table.upsert
+        with pytest.raises((pinrank.InvalidArgumentError, pa.ArrowInvalid)) as failure:
+            upsert_rows(rows)
+        return str(failure.value)
+
+    return import_rows if request.param == "import" else send_rows
+
+
+@ENCODED_PERIODS
+@pytest.mark.parametrize(
+    "nest_values",
+    [
+        lambda values: values,
+        lambda values: pa.ListArray.from_arrays([0, 1], values),
+        lambda values: pa.StructArray.from_arrays([values], ["year"]),
+        lambda values: pa.MapArray.from_arrays([0, 1], ["year"], values),
+        lambda values: pa.RunEndEncodedArray.from_arrays(
+            [1], pa.FixedSizeListArray.from_arrays(values, 1)
+        ),
+    ],
+    ids=["column", "list", "struct", "map", "encoded_list"],
+)
+def test_encoded_period_is_refused_by_an_integer_column(
+    client, table_name, write_rows, periods, nest_values
+):
+    create_table(client, table_name, create_rows([0], [[1.0]], year=nest_values(pa.array([2000]))))
+    rows = create_rows([0], [[1.0]], year=nest_values(periods))
+    assert "pandas.period" in write_rows(rows, is_refused=True)
+
+
+@ENCODED_PERIODS
+def test_encoded_period_creates_a_column_of_periods(client, table_name, write_rows, periods):
+    write_rows(create_rows([0], [[1.0]], year=periods))
+    assert client.open_table(table_name).scan().to_arrow()["year"] == pa.chunked_array([PERIODS])

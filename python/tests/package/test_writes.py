@@ -193,3 +193,14 @@ def test_series_whose_labels_are_in_different_orders_are_refused(table):
         table.merge({"id": feed["id"], "caption": feed["caption"].sort_values()})
     table.merge({"id": feed["id"], "caption": feed["caption"].set_axis(["a", "b"])})
     assert table.get([0, 1]).to_arrow()["caption"].to_pylist() == ["pier", "dock"]
+
+
+def test_exception_of_a_lazy_frame_keeps_its_class(table):
+    def reject_rows(_):
+        raise KeyError("no such agency")
+
+    rows = pl.LazyFrame({"id": [0], "caption": ["changed"]})
+    with pytest.raises(KeyError, match="no such agency"):
+        table.merge(rows.map_batches(reject_rows))
+    table.merge(rows.filter(pl.col("id") < 0))
+    assert table.count_rows(where="caption = 'changed'") == 0

@@ -12,6 +12,7 @@ use serde_json::value::RawValue;
 use serde_json::{Map, Value};
 
 use super::{MAX_K, MAX_QUERY_COUNT, MAX_REQUEST_BYTES};
+use crate::json::escape_reserved_key;
 use crate::schema::MAX_COLUMN_COUNT;
 use crate::{Error, Result, parse_exact_json};
 
@@ -32,19 +33,22 @@ pub fn parse_json_with_limit<T: DeserializeOwned>(
     parse_json_with_seed(subject, bytes, max_bytes, std::marker::PhantomData)
 }
 
-pub(super) fn parse_json_with_seed<'de, S: de::DeserializeSeed<'de>>(
+pub(super) fn parse_json_with_seed<T, S: for<'de> de::DeserializeSeed<'de, Value = T>>(
     subject: &str,
-    bytes: &'de [u8],
+    bytes: &[u8],
     max_bytes: usize,
     seed: S,
-) -> Result<S::Value> {
+) -> Result<T> {
     if bytes.len() > max_bytes {
         return Err(Error::invalid_argument(format!(
             "{subject} has {} bytes; the limit is {max_bytes}",
             bytes.len()
         )));
     }
-    let mut parser = serde_json::Deserializer::from_slice(bytes);
+    // The parser reports invalid UTF-8.
+    let text = str::from_utf8(bytes).map(escape_reserved_key);
+    let mut parser =
+        serde_json::Deserializer::from_slice(text.as_deref().map_or(bytes, str::as_bytes));
     // The parser's message can quote the input, and an error must fit in a gRPC header.
     seed.deserialize(&mut parser)
         .and_then(|value| parser.end().map(|()| value))

@@ -10,7 +10,6 @@ use arrow::buffer::OffsetBuffer;
 use arrow::compute::{cast, concat};
 use arrow::datatypes::{DataType, Field, FieldRef, Fields, TimeUnit};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use serde::Deserialize;
 use serde_json::{Map, Value};
 
 use super::tag::{Tag, is_float_digits, split_tagged_value};
@@ -214,7 +213,13 @@ fn convert_map(value: &Value, entries: &FieldRef) -> Result<Option<ArrayRef>> {
         Value::Object(members) => {
             Some(members.iter().map(|(key, value)| (key.as_str().into(), value.clone())).unzip())
         }
-        _ => Vec::<(Value, Value)>::deserialize(value).ok().map(|pairs| pairs.into_iter().unzip()),
+        _ => value.as_array().and_then(|pairs| {
+            let split_pair = |pair: &Value| match pair.as_array()?.as_slice() {
+                [key, value] => Some((key.clone(), value.clone())),
+                _ => None,
+            };
+            pairs.iter().map(split_pair).collect()
+        }),
     };
     let (Some((keys, values)), DataType::Struct(fields)) = (pairs, entries.data_type()) else {
         return Ok(None);

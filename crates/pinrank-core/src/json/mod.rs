@@ -7,4 +7,5 @@ mod tag;
 
 pub use self::input::convert_value;
 pub use self::output::{JsonRowWriter, format_values};
-pub use self::tag::parse_exact_json;
+pub(crate) use self::tag::escape_reserved_key;
+pub use self::tag::{parse_exact_json, parse_json_value};

@@ -29,7 +29,7 @@ use crate::{Error, Result};
 /// The largest integer that no other integer shares a `float64` with.
 const MAX_SAFE_INTEGER: u128 = (1 << f64::MANTISSA_DIGITS) - 1;
 /// `serde_json` refuses or misreads an object that starts with this key.
-const RESERVED_KEY: &str = "$serde_json::private::RawValue";
+pub(super) const RESERVED_KEY: &str = "$serde_json::private::RawValue";
 
 /// Writes the rows of a result as JSON objects, framed as `F` says.
 pub struct JsonRowWriter<F: JsonFormat>(Writer<Vec<u8>, F>);

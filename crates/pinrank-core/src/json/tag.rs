@@ -3,11 +3,13 @@
 //! A plain JSON string means whatever its column needs. So a client that encoded bytes or NaN as
 //! a plain string would store that encoding in a string column, instead of getting an error.
 
+use std::borrow::Cow;
 use std::collections::HashMap;
 
 use serde_json::value::RawValue;
 use serde_json::{Map, Value, json};
 
+use super::output::RESERVED_KEY;
 use crate::api::{MAX_JSON_TREE_BYTES, parse_json_with_limit};
 use crate::{Error, Result};
 
@@ -53,38 +55,50 @@ pub(super) fn is_float_digits(text: &str) -> bool {
 
 /// Parses `text`, which `subject` names. A number that a [`Value`] may round is tagged instead.
 pub fn parse_exact_json(subject: &str, text: &str) -> Result<Value> {
-    let mut value = parse_json_with_limit(subject, text.as_bytes(), MAX_JSON_TREE_BYTES)?;
-    tag_rounded_numbers(&mut value, text.trim(), 0).map_err(Error::invalid_argument)?;
-    Ok(value)
+    let json: Box<RawValue> = parse_json_with_limit(subject, text.as_bytes(), MAX_JSON_TREE_BYTES)?;
+    parse_value(json.get(), 0, true)
+        .map_err(|error| Error::invalid_argument(format!("{subject}: {error}")))
 }
 
-fn tag_rounded_numbers(value: &mut Value, text: &str, depth: usize) -> serde_json::Result<()> {
-    match value {
-        _ if depth > MAX_VALUE_DEPTH => {}
-        Value::Array(items) => {
-            for (item, json) in items.iter_mut().zip(serde_json::from_str::<Vec<&RawValue>>(text)?)
-            {
-                tag_rounded_numbers(item, json.get(), depth + 1)?;
-            }
-        }
-        Value::Object(members) => {
-            for (key, json) in serde_json::from_str::<HashMap<String, &RawValue>>(text)? {
-                if let Some(member) = members.get_mut(&key) {
-                    tag_rounded_numbers(member, json.get(), depth + 1)?;
-                }
-            }
-        }
-        Value::Number(number) if number.is_f64() => {
-            let is_zero = text.trim_start_matches(['-', '0', '.']).starts_with(['e', 'E'])
-                || text.trim_start_matches(['-', '0', '.']).is_empty();
-            let is_short_and_normal =
-                text.len() <= f64::DIGITS as usize && number.as_f64().is_some_and(f64::is_normal);
-            if !is_zero && !is_short_and_normal && number.to_string() != text {
-                let tag = if is_float_digits(text) { "$float_digits" } else { "$number" };
-                *value = json!({tag: text});
-            }
-        }
-        _ => {}
+/// Parses `text`, whatever its keys are. [`Value`]'s own parser reserves one.
+pub fn parse_json_value(text: &str) -> serde_json::Result<Value> {
+    parse_value(escape_reserved_key(text).trim_ascii_start(), 0, false)
+}
+
+/// Returns equal JSON that a [`RawValue`] accepts.
+pub(crate) fn escape_reserved_key(text: &str) -> Cow<'_, str> {
+    if !text.contains(RESERVED_KEY) {
+        return text.into();
     }
-    Ok(())
+    text.replace(&format!("\"{RESERVED_KEY}"), &format!("\"\\u0024{}", &RESERVED_KEY[1..])).into()
+}
+
+fn parse_value(text: &str, depth: usize, tags_numbers: bool) -> serde_json::Result<Value> {
+    let parse_child = |json: &RawValue| parse_value(json.get(), depth + 1, tags_numbers);
+    if depth > MAX_VALUE_DEPTH {
+        serde_json::from_str(text)
+    } else if text.starts_with('[') {
+        serde_json::from_str::<Vec<&RawValue>>(text)?.into_iter().map(parse_child).collect()
+    } else if text.starts_with('{') {
+        let mut members = Vec::from_iter(serde_json::from_str::<HashMap<String, &RawValue>>(text)?);
+        // Each value is a slice of `text`, so this restores their order.
+        members.sort_unstable_by_key(|(_, json)| json.get().as_ptr());
+        members.into_iter().map(|(key, json)| Ok((key, parse_child(json)?))).collect()
+    } else {
+        let value = serde_json::from_str(text)?;
+        Ok(if tags_numbers { tag_rounded_number(value, text) } else { value })
+    }
+}
+
+fn tag_rounded_number(value: Value, text: &str) -> Value {
+    let Some(number) = value.as_number().filter(|number| number.is_f64()) else { return value };
+    let is_zero = text.trim_start_matches(['-', '0', '.']).starts_with(['e', 'E'])
+        || text.trim_start_matches(['-', '0', '.']).is_empty();
+    let is_short_and_normal =
+        text.len() <= f64::DIGITS as usize && number.as_f64().is_some_and(f64::is_normal);
+    if is_zero || is_short_and_normal || number.to_string() == text {
+        return value;
+    }
+    let tag = if is_float_digits(text) { "$float_digits" } else { "$number" };
+    json!({tag: text})
 }

@@ -4,7 +4,7 @@ use arrow::datatypes::{DataType, Field};
 use serde_json::Value;
 
 use super::cast::ValueError;
-use super::types::get_list_item;
+use super::types::{get_decoded_type, get_list_item};
 
 /// Fails if the storage of `source` would stand for other values in the column `target`.
 pub(super) fn check_extension_type(
@@ -16,8 +16,7 @@ pub(super) fn check_extension_type(
             Some((target_name, target_parameters)) if target_name == name => {
                 parameters == target_parameters
             }
-            // A period's storage counts periods since 1970, and an interval's omits which end is closed.
-            _ => !name.starts_with("pandas."),
+            _ => !is_pandas_type(name),
         };
         if !is_compatible {
             let reason = format!(
@@ -28,7 +27,7 @@ pub(super) fn check_extension_type(
         }
     }
     // A table keeps no extension type of a nested field.
-    let children = match source.data_type() {
+    let children = match get_decoded_type(source.data_type()) {
         DataType::Struct(fields) => &fields[..],
         DataType::Map(entries, _) => std::slice::from_ref(entries),
         data_type => get_list_item(data_type).map(std::slice::from_ref).unwrap_or_default(),
@@ -36,8 +35,33 @@ pub(super) fn check_extension_type(
     children.iter().try_for_each(|child| check_extension_type(child, None))
 }
 
+/// Returns `field` with the pandas extension type of the values of `source`, if they have one.
+pub fn copy_pandas_type(source: &Field, mut field: Field) -> Field {
+    let source = get_value_field(source);
+    if source.extension_type_name().is_some_and(is_pandas_type) {
+        field.set_metadata(source.metadata().clone());
+    }
+    field
+}
+
+/// A period's storage counts periods since 1970, and an interval's omits which end is closed.
+fn is_pandas_type(name: &str) -> bool {
+    name.starts_with("pandas.")
+}
+
+/// Returns the field that has the values' extension type. That of a dictionary is its own.
+fn get_value_field(field: &Field) -> &Field {
+    match field.data_type() {
+        DataType::RunEndEncoded(_, values) if field.extension_type_name().is_none() => {
+            get_value_field(values)
+        }
+        _ => field,
+    }
+}
+
 /// Parameters in JSON are parsed, because writers differ in their spacing.
 fn get_extension_type(field: &Field) -> Option<(&str, Value)> {
+    let field = get_value_field(field);
     let parameters = field.extension_type_metadata().unwrap_or_default();
     Some((field.extension_type_name()?, parameters.parse().unwrap_or_else(|_| parameters.into())))
 }

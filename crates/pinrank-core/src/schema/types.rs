@@ -6,6 +6,7 @@ use std::sync::Arc;
 use arrow::array::timezone::Tz;
 use arrow::datatypes::{DataType, Field, FieldRef, Fields, TimeUnit};
 
+use super::copy_pandas_type;
 use crate::{Error, MAX_DIMENSION, Result};
 
 const MAX_TYPE_DEPTH: usize = 16;
@@ -121,7 +122,7 @@ pub(super) fn create_narrow_field(field: &Field) -> Result<Field> {
     if &data_type == field.data_type() {
         return Ok(field.clone());
     }
-    Ok(Field::new(field.name(), data_type, field.is_nullable()))
+    Ok(copy_pandas_type(field, Field::new(field.name(), data_type, field.is_nullable())))
 }
 
 /// The position of a type inside its column's type.

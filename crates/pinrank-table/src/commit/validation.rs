@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Field};
-use pinrank_core::api::{ColumnDefinition, parse_json};
+use pinrank_core::api::ColumnDefinition;
 use pinrank_core::decoded_size::{check_row_size, count_json_bits, count_null_row_bits};
-use pinrank_core::{Assignments, Error, Result, TableSchema};
+use pinrank_core::{Assignments, Error, Result, TableSchema, parse_json_value};
 use serde_json::{Map, Value};
 
 use super::Mutation;
@@ -20,7 +20,7 @@ const MAX_TYPE_BYTES: usize = 1024;
 pub(super) fn has_large_values(mutation: &Mutation, schema: &TableSchema) -> bool {
     let Mutation::Update { values_json, .. } = mutation else { return false };
     // `parse_assignments` reports invalid values.
-    let values: Map<String, Value> = serde_json::from_str(values_json).unwrap_or_default();
+    let values = parse_values(values_json).unwrap_or_default();
     let sizes = values.iter().filter_map(|(name, value)| {
         Some(count_json_bits(value, schema.arrow_schema().column_with_name(name)?.1.data_type()))
     });
@@ -32,10 +32,17 @@ pub(super) fn parse_assignments(
     values_json: &str,
     schema: &TableSchema,
 ) -> Result<(Vec<usize>, RecordBatch)> {
-    let assignments = Assignments::parse(&parse_json("values", values_json.as_bytes())?, schema)?;
+    let assignments = Assignments::parse(&parse_values(values_json)?, schema)?;
     let (columns, arrays): (Vec<_>, Vec<_>) = assignments.values().iter().cloned().unzip();
     let row = RecordBatch::try_new(schema.stored_schema().project(&columns)?.into(), arrays)?;
     Ok((columns, row))
+}
+
+fn parse_values(values_json: &str) -> Result<Map<String, Value>> {
+    match parse_json_value(values_json).map_err(Error::invalid_argument)? {
+        Value::Object(values) => Ok(values),
+        _ => Err(Error::invalid_argument("values must be a map from column names to values")),
+    }
 }
 
 /// Returns the schema after `add_columns`.
@@ -61,9 +68,20 @@ fn parse_field(column: &ColumnDefinition) -> Result<Field> {
     if column.data_type.len() > MAX_TYPE_BYTES {
         return Err(create_error(format!("the text is longer than {MAX_TYPE_BYTES} bytes")));
     }
-    let data_type =
-        DataType::from_str(&column.data_type).map_err(|error| create_error(error.to_string()))?;
-    Ok(Field::new(&column.name, data_type, true))
+    let create_field = |text: &str| {
+        let data_type =
+            DataType::from_str(text).map_err(|error| create_error(error.to_string()))?;
+        Ok(Field::new(&column.name, data_type, true))
+    };
+    let text = column.data_type.strip_prefix("Extension(").and_then(|text| text.strip_suffix(')'));
+    let Some(arguments) = text else { return create_field(&column.data_type) };
+    let [name, metadata, storage_type]: [String; 3] =
+        serde_json::from_str(&format!("[{arguments}]"))
+            .map_err(|error| create_error(error.to_string()))?;
+    Ok(create_field(&storage_type)?.with_metadata([
+        ("ARROW:extension:name".to_owned(), name),
+        ("ARROW:extension:metadata".to_owned(), metadata),
+    ]))
 }
 
 /// Returns whether `schema` starts with all columns of `base`.

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, FieldRef, Fields};
+use pinrank_core::copy_pandas_type;
 
 /// Replaces each type that is not nested, in depth-first order. Dictionaries are decoded first.
 pub fn map_leaf_types(fields: &Fields, map: &mut dyn FnMut(&DataType) -> DataType) -> Fields {
@@ -10,7 +11,8 @@ pub fn map_leaf_types(fields: &Fields, map: &mut dyn FnMut(&DataType) -> DataTyp
 }
 
 fn map_field(field: &Field, map: &mut dyn FnMut(&DataType) -> DataType) -> FieldRef {
-    Arc::new(field.clone().with_data_type(map_type(field.data_type(), map)))
+    let data_type = map_type(field.data_type(), map);
+    Arc::new(copy_pandas_type(field, field.clone().with_data_type(data_type)))
 }
 
 fn map_type(data_type: &DataType, map: &mut dyn FnMut(&DataType) -> DataType) -> DataType {
