@@ -17,5 +17,5 @@ numbers and durations, and `$binary` for strings.
 `test_tagged_value_of_another_kind_is_refused`.
 
 I first escaped the reserved key, but `serde_json` compares it after unescaping. An update of a struct whose
-first field has that name was still refused, so the Python binding and the coordinator escape the key, for `RawValue`, and build
+first field has that name was still refused, so the Python binding and the coordinator rename the key, for `RawValue`, and build
 the objects of an update themselves (`test_struct_field_with_a_reserved_name_is_updated`).

@@ -76,7 +76,9 @@ def _scan_fragments(
         for name in sorted(_find_differing_names(fragment, dataset_types) - explicit_names):
             if name not in dataset_types and projected_names == schema.names:
                 raise _create_file_error(fragment, f"adds column {name!r}")
-            if name in input_names and not _is_read_exactly(fragment, name, dataset_types[name]):
+            if name in input_names and not _is_read_exactly(
+                fragment, name, dataset_types[name], fill_omitted
+            ):
                 difference = f"has column {name!r} as {file_types[name]}, not {dataset_types[name]}"
                 raise _create_file_error(fragment, difference)
         omitted_names = (
@@ -115,16 +117,16 @@ def _has_filled_column(batch: pa.RecordBatch, fragment: Any) -> bool:
     )
 
 
-def _is_read_exactly(fragment: Any, name: str, target: pa.DataType) -> bool:
+def _is_read_exactly(fragment: Any, name: str, target: pa.DataType, fill_omitted: bool) -> bool:
     # Text is parsed as the dataset's type, whatever type the file alone would suggest.
     return (
         isinstance(getattr(fragment, "format", None), ds.CsvFileFormat | ds.JsonFileFormat)
-        or _is_exact_cast(fragment.physical_schema.field(name).type, target)
+        or _is_exact_cast(fragment.physical_schema.field(name).type, target, fill_omitted)
         or not fragment.count_rows(filter=ds.field(name).is_valid())
     )
 
 
-def _is_exact_cast(source: pa.DataType, target: pa.DataType) -> bool:
+def _is_exact_cast(source: pa.DataType, target: pa.DataType, fill_omitted: bool) -> bool:
     """Return whether pyarrow's safe cast keeps each value or fails."""
     types = pa.types
     source, target = (
@@ -134,12 +136,12 @@ def _is_exact_cast(source: pa.DataType, target: pa.DataType) -> bool:
         return True
     if types.is_struct(source) and types.is_struct(target):
         fields = _get_column_types(target)
-        return all(
-            field.name in fields and _is_exact_cast(field.type, fields[field.name])
+        return (fill_omitted or source.num_fields == len(fields)) and all(
+            field.name in fields and _is_exact_cast(field.type, fields[field.name], fill_omitted)
             for field in source
         )
     if types.is_nested(source) and types.is_nested(target):
-        return _is_exact_cast(source.field(0).type, target.field(0).type)
+        return _is_exact_cast(source.field(0).type, target.field(0).type, fill_omitted)
     if types.is_floating(source) and types.is_floating(target):
         return bool(source.bit_width <= target.bit_width)
     if types.is_timestamp(source) and types.is_timestamp(target):

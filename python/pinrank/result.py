@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import json
 from collections.abc import Iterator
-from functools import cached_property
 from typing import Any
 
 import pyarrow as pa
@@ -30,11 +29,16 @@ class Result:
         # Its one entry is the consumer that has read the first batch. Any other would miss rows.
         self._consumers: dict[str, object] = {}
         self._is_exhausted = False
+        # Before Python 3.12, `cached_property` has a lock that a forked child can inherit locked.
+        self._schema: pa.Schema | None = None
+        self._row_counts: list[int] | None = None
 
-    @cached_property
+    @property
     def schema(self) -> pa.Schema:
         """The schema of every batch."""
-        return pa.record_batch(self._stream.create_empty_batch()).schema
+        if self._schema is None:
+            self._schema = pa.record_batch(self._stream.create_empty_batch()).schema
+        return self._schema
 
     @property
     def table_id(self) -> str:
@@ -46,10 +50,12 @@ class Result:
         """The version that every row comes from."""
         return TableVersion(int(self.schema.metadata[b"pinrank.version"]), self.table_id)
 
-    @cached_property
+    @property
     def row_counts(self) -> list[int]:
         """The row count of each query in the whole result, whatever `offset` and `limit` are."""
-        return list(json.loads(self.schema.metadata[b"pinrank.row_counts"]))
+        if self._row_counts is None:
+            self._row_counts = list(json.loads(self.schema.metadata[b"pinrank.row_counts"]))
+        return self._row_counts
 
     def __iter__(self) -> Iterator[pa.RecordBatch]:
         """Start the iteration, or continue it after `next`, `break` or an interrupt."""

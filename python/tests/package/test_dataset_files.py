@@ -87,6 +87,17 @@ def test_explicit_schema_may_drop_or_cast_a_column(create_feed, store_rows, fiel
     assert rows.to_pylist()[1] == {"id": 1, **dict.fromkeys(fields, DAY)}
 
 
+@pytest.mark.parametrize("is_list", [False, True])
+def test_file_without_a_struct_field_erases_no_value(
+    create_feed, store_rows, client, table_name, is_list
+):
+    rights = [{"holder": "a", "is_revoked": True}, {"holder": "b"}]
+    feed = create_feed(*([[value] if is_list else value] for value in rights))
+    assert store_rows(feed).num_rows == 2
+    with pytest.raises(pinrank.InvalidArgumentError, match=r"day=1.* has column 'value' as"):
+        client.open_table(table_name).merge(feed)
+
+
 def test_text_files_are_parsed_as_the_types_of_the_first(table, tmp_path):
     (tmp_path / "0.csv").write_text("id,caption\n0,pier\n")
     (tmp_path / "1.csv").write_text("id,caption\n1,007\n")

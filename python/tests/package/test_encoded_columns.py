@@ -96,3 +96,15 @@ def test_encoded_period_is_refused_by_an_integer_column(
 def test_encoded_period_creates_a_column_of_periods(client, table_name, write_rows, periods):
     write_rows(create_rows([0], [[1.0]], year=periods))
     assert client.open_table(table_name).scan().to_arrow()["year"] == pa.chunked_array([PERIODS])
+
+
+@pytest.mark.parametrize("first_value", [2000, pd.Period("2024-06", "M")])
+def test_later_item_with_another_period_type_is_refused(client, table_name, first_value):
+    first_rows, rows = (
+        create_rows([row_id], [[1.0]], date=pa.array(pd.Series([value])))
+        for row_id, value in enumerate([first_value, pd.Period("2024-06-01", "D")])
+    )
+    table = create_table(client, table_name, first_rows)
+    for items in ([first_rows, rows], iter([first_rows, rows])):
+        with pytest.raises(pinrank.InvalidArgumentError, match=r"pandas\.period"):
+            table.upsert(items)

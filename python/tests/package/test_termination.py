@@ -7,6 +7,7 @@ import pickle
 import resource
 import signal
 import threading
+import types
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
@@ -136,3 +137,28 @@ def search_with_few_descriptors(table, search_count):
 
 def test_asynchronous_searches_share_their_descriptors(table):
     assert run_in_process(search_with_few_descriptors, table, 200) == 2 * 200 * 5
+
+
+@pytest.mark.parametrize("property_name", ["schema", "row_counts"])
+def test_child_that_is_forked_during_a_property_call_can_call_it(table, property_name):
+    def read_property():
+        getattr(table.scan(), property_name)
+
+    def create_batch_after_fork():
+        has_entered.set()
+        has_forked.wait()
+        return stream.create_empty_batch()
+
+    result, has_entered, has_forked = table.scan(), threading.Event(), threading.Event()
+    stream = result._stream
+    result._stream = types.SimpleNamespace(create_empty_batch=create_batch_after_fork)
+    thread = threading.Thread(target=getattr, args=(result, property_name))
+    child = multiprocessing.get_context("fork").Process(target=read_property)
+    thread.start()
+    has_entered.wait()
+    child.start()
+    has_forked.set()
+    thread.join()
+    child.join(60)
+    child.kill()
+    assert child.exitcode == 0

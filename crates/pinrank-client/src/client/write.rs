@@ -19,7 +19,7 @@ use http_body::Frame;
 use http_body_util::StreamBody;
 use parking_lot::Mutex;
 use pinrank_core::api::{Acknowledgment, CommitMarker, WriteCommand};
-use pinrank_core::{CommitId, Error, ErrorCode, Result};
+use pinrank_core::{CommitId, Error, ErrorCode, Result, get_pandas_type};
 use pinrank_rpc::flight::{BatchEncoder, frame_message};
 use tonic::body::Body;
 use tonic::codegen::http;
@@ -251,11 +251,11 @@ impl MessageSource {
 /// IPC messages carry no column names or types, so a mismatch would be decoded as other values.
 fn check_columns(batch: RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
     let list_columns = |schema: &SchemaRef| -> Vec<_> {
-        schema
+        let columns = schema
             .fields()
             .iter()
-            .map(|field| (field.name().clone(), field.data_type().clone()))
-            .collect()
+            .map(|field| (field.name().clone(), field.data_type().clone(), get_pandas_type(field)));
+        columns.collect()
     };
     let (actual, expected) = (list_columns(batch.schema_ref()), list_columns(schema));
     if actual != expected {

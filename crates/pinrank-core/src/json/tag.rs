@@ -65,12 +65,19 @@ pub fn parse_json_value(text: &str) -> serde_json::Result<Value> {
     parse_value(escape_reserved_key(text).trim_ascii_start(), 0, false)
 }
 
-/// Returns equal JSON that a [`RawValue`] accepts.
+/// Appends a NUL to the reserved key, which a [`RawValue`] refuses. [`parse_value`] removes it.
 pub(crate) fn escape_reserved_key(text: &str) -> Cow<'_, str> {
     if !text.contains(RESERVED_KEY) {
         return text.into();
     }
-    text.replace(&format!("\"{RESERVED_KEY}"), &format!("\"\\u0024{}", &RESERVED_KEY[1..])).into()
+    text.replace(&format!(r#"{RESERVED_KEY}":"#), &format!(r#"{RESERVED_KEY}\u0000":"#)).into()
+}
+
+fn unescape_reserved_key(mut key: String) -> String {
+    if key.strip_suffix('\0').is_some_and(|key| key.ends_with(RESERVED_KEY)) {
+        key.pop();
+    }
+    key
 }
 
 fn parse_value(text: &str, depth: usize, tags_numbers: bool) -> serde_json::Result<Value> {
@@ -83,7 +90,10 @@ fn parse_value(text: &str, depth: usize, tags_numbers: bool) -> serde_json::Resu
         let mut members = Vec::from_iter(serde_json::from_str::<HashMap<String, &RawValue>>(text)?);
         // Each value is a slice of `text`, so this restores their order.
         members.sort_unstable_by_key(|(_, json)| json.get().as_ptr());
-        members.into_iter().map(|(key, json)| Ok((key, parse_child(json)?))).collect()
+        members
+            .into_iter()
+            .map(|(key, json)| Ok((unescape_reserved_key(key), parse_child(json)?)))
+            .collect()
     } else {
         let value = serde_json::from_str(text)?;
         Ok(if tags_numbers { tag_rounded_number(value, text) } else { value })

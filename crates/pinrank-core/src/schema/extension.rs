@@ -44,6 +44,12 @@ pub fn copy_pandas_type(source: &Field, mut field: Field) -> Field {
     field
 }
 
+/// Returns the name and the parameters of the values' pandas extension type, if they have one.
+pub fn get_pandas_type(field: &Field) -> Option<(String, Value)> {
+    let (name, parameters) = get_extension_type(field)?;
+    is_pandas_type(name).then(|| (name.to_owned(), parameters))
+}
+
 /// A period's storage counts periods since 1970, and an interval's omits which end is closed.
 fn is_pandas_type(name: &str) -> bool {
     name.starts_with("pandas.")

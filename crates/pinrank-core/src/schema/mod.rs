@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::cast::{cast_losslessly, convert_to_large_list};
 use self::encoding::EncodedSchema;
-pub use self::extension::copy_pandas_type;
+pub use self::extension::{copy_pandas_type, get_pandas_type};
 pub(crate) use self::scalar_cast::convert_temporal_keys;
 use self::types::{
     REFERENCE_KEY, create_blob_field, create_id_field, create_narrow_field, create_reference_field,
