@@ -139,8 +139,9 @@ def test_a_table_whose_files_are_lost_is_failing(tmp_path):
         for path in (cluster.data_directory / "store/files").iterdir():
             path.unlink()
         cluster.start_node(0)
-        wait_for_causes(cluster, "failing", {"table_unreadable"})
-        wait_until(lambda: get_path(cluster, "/readyz").text == "failing: table_unreadable\n")
+        wait_for_causes(cluster, "failing", {"store_corruption", "table_unreadable"})
+        expected_text = "failing: store_corruption, table_unreadable\n"
+        wait_until(lambda: get_path(cluster, "/readyz").text == expected_text)
         cluster.connect_client().drop_table("photos")
         wait_for_causes(cluster, "healthy", set())
 

@@ -9,6 +9,7 @@ import pyarrow as pa
 import pytest
 from pyarrow import flight
 
+from support.cluster import wait_until
 from support.data import PHOTOS, QUERIES, create_rows, generate_photos, generate_vectors, get_ids
 from support.flight import StockClient, create_descriptor, expect_error
 from support.oracle import assert_rows_equal, search_rows
@@ -132,7 +133,11 @@ def test_bad_request_is_refused_and_leaves_no_lease(stock_client, search, fields
     for call in (stock_client.read_rows, stock_client.get_flight_info):
         with expect_error(code, fragment):
             call(**search | fields)
-    assert stock_client.call_action("list_leases", table=search["table"]) == {"leases": []}
+    # The release follows the reply. A lease that was not released would outlast the timeout.
+    wait_until(
+        lambda: not stock_client.call_action("list_leases", table=search["table"])["leases"],
+        timeout=20,
+    )
 
 
 @pytest.mark.parametrize("ticket", [b"", b"\xff", b"{", b"7", b"[" * 100_000], ids=len)
