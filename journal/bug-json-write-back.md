@@ -9,7 +9,7 @@ accept temporal values that the parser refused. `serde_json` reserves a key. `$s
 
 **Fix.** An untagged integer with a double's shortest digits is that double; beyond 64 bits it travels as the internal
 tag `$float_digits`, which stays exact for decimals. Python tags integers from 2^53 on, so those are never rounded.
-Temporal text is accepted in the form in which it is returned; refusing the values at write time would strand existing
+Accepting that temporal text [was undone](bug-invalid-time-accepted.md); refusing the values at write time would strand existing
 backups. A map with the reserved key is written as pairs, and a page is not parsed again. `$string` is refused for
 numbers and durations, and `$binary` for strings.
 

@@ -10,6 +10,7 @@ from pathlib import Path
 import pyarrow as pa
 import pytest
 
+import pinrank
 from support.cluster import BINARY_PATH, pause_processes, wait_until
 from support.commands import Importer, create_rows
 
@@ -353,3 +354,20 @@ def test_offset_with_more_than_59_minutes_is_refused(importer, offset):
     )
     importer.write_text("rows.csv", text + "+02:59")
     assert str(importer.import_rows(*arguments)["time"][0]) == "2024-01-05 09:01:00+00:00"
+
+
+@pytest.mark.parametrize(
+    ("data_type", "text"),
+    [
+        (pa.time64("us"), "25:00:00"),
+        (pa.time32("s"), "-01:00:00"),
+        (pa.date64(), "2024-05-01T12:00:00"),
+    ],
+)
+def test_text_of_an_invalid_time_or_date_is_refused(importer, data_type, text):
+    rows = create_rows([0], embargo=pa.nulls(1, data_type))
+    table = importer.client.create_table(importer.table_name, rows, vector_column="embedding")
+    importer.write_text("feed.csv", f"id,embargo\n0,{text}\n")
+    assert text in importer.run_command("merge", table.name, "feed.csv", expected_status=1)
+    with pytest.raises(pinrank.InvalidArgumentError, match=text):
+        table.update({"embargo": text}, ids=[0])

@@ -288,6 +288,9 @@ def convert_like_javascript(value):
 
 
 RESERVED_KEY = "$serde_json::private::RawValue"
+INVALID_TIME_FAILURE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="its text is refused like a typing error"
+)
 
 
 @pytest.mark.parametrize(
@@ -295,9 +298,11 @@ RESERVED_KEY = "$serde_json::private::RawValue"
     [
         pa.array([1700000000123456789.0, -1.2345678901234567e19, 9.876543210987654e20]),
         pa.array([1e17, 1e20], pa.float32()),
-        pa.array([1_714_566_600_001, -1], pa.date64()),
-        pa.array([86_400, -1, 2**31 - 1], pa.time32("s")),
-        pa.array([86_400 * 10**9 + 1, -(2**63)], pa.time64("ns")),
+        pytest.param(pa.array([1_714_566_600_001, -1], pa.date64()), marks=INVALID_TIME_FAILURE),
+        pytest.param(pa.array([86_400, -1, 2**31 - 1], pa.time32("s")), marks=INVALID_TIME_FAILURE),
+        pytest.param(
+            pa.array([86_400 * 10**9 + 1, -(2**63)], pa.time64("ns")), marks=INVALID_TIME_FAILURE
+        ),
         pa.array([[(RESERVED_KEY, "1")]], pa.map_(pa.string(), pa.string())),
     ],
     ids=lambda values: str(values.type),

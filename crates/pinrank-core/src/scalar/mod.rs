@@ -77,6 +77,7 @@ impl KeyPosition {
                     self.floor.unsigned_abs() < 10_u128.pow((*precision).into())
                 }
                 Float16 | Float32 | Float64 => is_float_key(self.floor, data_type),
+                Date64 if self.floor % i128::from(DAY_MILLISECONDS) != 0 => false,
                 _ if data_type.is_unsigned_integer() => self.floor >> bit_count == 0,
                 _ => matches!(self.floor >> (bit_count - 1), -1 | 0),
             }

@@ -46,18 +46,8 @@ pub(super) fn locate_instant(text: &str) -> Option<KeyPosition> {
     Some(add_fraction(start, time.nanosecond().into(), text))
 }
 
-/// Locates a time among the nanoseconds since midnight. A column can hold times outside the day.
+/// Locates a time of day among the nanoseconds since midnight.
 pub(super) fn locate_time_of_day(text: &str) -> Option<KeyPosition> {
-    locate_time_within_day(text).or_else(|| {
-        let (hours, rest) = text.trim_start_matches('-').split_once(':')?;
-        let magnitude = i128::from(hours.parse::<u64>().ok()?) * HOUR_NANOSECONDS
-            + locate_time_within_day(&format!("00:{rest}"))?.floor;
-        let nanoseconds = if text.starts_with('-') { -magnitude } else { magnitude };
-        (format_time_of_day(nanoseconds) == text).then(|| KeyPosition::from_key(nanoseconds))
-    })
-}
-
-fn locate_time_within_day(text: &str) -> Option<KeyPosition> {
     let nanoseconds = i128::from(string_to_time_nanoseconds(text).ok()?);
     let is_leap_second = text.split(':').nth(2).is_some_and(|seconds| seconds.starts_with("60"));
     let start =
