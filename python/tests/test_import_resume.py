@@ -47,7 +47,7 @@ def convert_to_format_1(events):
     yield events[0] | {"format_version": 1}
     for event in events[1:]:
         if chunk := event.get("chunk"):
-            del chunk["content_hash"]
+            del chunk["content_hash"], chunk["value_options"]
             chunk["request_id"] = chunk["request_id"].replace("pinrank-import/", "import-")
         yield event
 
@@ -284,3 +284,22 @@ def test_omitted_key_of_an_unconfirmed_chunk_does_not_erase_a_value(
         importer.write_text(f"images/{name}", "image")
     expected_ids = [1, 2] if is_committed else [0, 1, 2]
     assert importer.import_rows(*command[2:])["id"].to_pylist() == expected_ids
+
+
+@pytest.mark.parametrize(
+    "options", [["--blob-root=originals"], ["--blob-root=images", "--whitespace=keep"]]
+)
+def test_resume_with_options_that_give_other_values_is_refused(importer, options):
+    table = interrupt_import(importer)
+    shutil.copytree(importer.directory / "images", importer.directory / "originals")
+    arguments = [*ARGUMENTS[:2], *options]
+    message = importer.run_command("import", table.name, *arguments, expected_status=1)
+    assert "with the options" in message
+    assert table.count_rows() == len(IDS) - 1
+    assert importer.import_rows(*arguments, "--restart")["id"].to_pylist() == IDS
+
+
+def test_resume_accepts_another_path_to_the_same_blob_root(importer):
+    interrupt_import(importer).delete([0])
+    rows = importer.import_rows(*ARGUMENTS[:2], "--blob-root=../input/images/")
+    assert rows["id"].to_pylist() == IDS[1:]

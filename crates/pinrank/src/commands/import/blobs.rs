@@ -30,6 +30,22 @@ pub(super) struct BlobOptions {
     blob_root: Option<StoreLocation>,
 }
 
+impl BlobOptions {
+    /// Returns the options as arguments, in a form that does not depend on the working directory.
+    pub fn list_arguments(&self) -> Result<Vec<String>> {
+        let root = match &self.blob_root {
+            Some(StoreLocation::Directory(path)) => path.canonicalize()?.display().to_string(),
+            Some(location) => location.to_string(),
+            None => return Ok(Vec::new()),
+        };
+        let references =
+            self.references.iter().map(|BlobReference { blob_column, path_column }| {
+                format!("--blob-from={blob_column}={path_column}")
+            });
+        Ok(references.sorted().chain([format!("--blob-root={root}")]).collect())
+    }
+}
+
 #[derive(Clone)]
 pub(super) struct BlobReference {
     pub blob_column: String,

@@ -129,11 +129,15 @@ impl ImportCommand {
                 create_state_directory("imports")?.join(format!("{}.jsonl", description.table_id))
             }
         };
+        let mut value_options = self.blob_options.list_arguments()?;
+        value_options
+            .extend(self.text_options.keeps_whitespace().then(|| "--whitespace=keep".into()));
         let progress = ProgressFile::open(
             &progress_path,
             description.table_id,
             survey.compute_join_fingerprint(),
             content_hashes,
+            value_options.join(" "),
         )
         .with_context(|| format!("progress file {}", progress_path.display()))?;
         let list_versions = ListVersions { table: self.table.clone() };

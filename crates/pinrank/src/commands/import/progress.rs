@@ -24,8 +24,8 @@ use serde_json::json;
 
 use crate::commands::input::InputFile;
 
-/// Version 1 has no [`Event::Replace`], `content_hash` or [`IMPORT_REQUEST_ID_PREFIX`]. Both headers
-/// have the same length.
+/// Version 1 has no [`Event::Replace`], `content_hash`, `value_options` or
+/// [`IMPORT_REQUEST_ID_PREFIX`]. Both headers have the same length.
 const FORMAT_VERSION: u32 = 2;
 /// The hour for which a cluster knows a request ID of format version 1, minus time for retries.
 const REQUEST_ID_LIFETIME: Duration = Duration::from_secs(55 * 60);
@@ -35,6 +35,7 @@ pub(super) struct ChunkRecord {
     fingerprint: String,
     /// A file can be replaced without a change of its size or time.
     content_hash: Option<String>,
+    value_options: Option<String>,
     pub rows: Range<u64>,
     pub request_id: String,
     /// The Unix time at which the chunk was first sent.
@@ -75,6 +76,8 @@ pub(super) struct ProgressFile {
     /// Appended to each file's fingerprint. It covers the other files on which its rows depend.
     shared_fingerprint: String,
     content_hashes: HashMap<PathBuf, String>,
+    /// The command's options that determine the values of rows.
+    value_options: String,
     /// By input path and first row.
     chunks: Mutex<HashMap<String, BTreeMap<u64, ChunkRecord>>>,
     /// The fingerprints, by input path, of the files whose rows `--restart` has allowed to replace.
@@ -91,6 +94,7 @@ impl ProgressFile {
         table_id: TableId,
         shared_fingerprint: String,
         content_hashes: HashMap<PathBuf, String>,
+        value_options: String,
     ) -> Result<Self> {
         let path = std::path::absolute(path)?;
         let mut file = File::options().read(true).append(true).create(true).open(&path)?;
@@ -130,6 +134,7 @@ impl ProgressFile {
             _locked_file: file,
             shared_fingerprint,
             content_hashes,
+            value_options,
             chunks: Mutex::default(),
             replacing_files: Mutex::default(),
             request_ids: Mutex::default(),
@@ -148,7 +153,7 @@ impl ProgressFile {
         self.chunks.lock().get(&get_key(file))?.range(rows).next().map(|(_, chunk)| chunk.clone())
     }
 
-    /// Fails if one of `files` has changed since a chunk of it was sent.
+    /// Fails if one of `files` or `value_options` has changed since a chunk of it was sent.
     pub fn count_committed_rows(&self, files: &[Arc<InputFile>]) -> Result<u64> {
         let (chunks, mut row_count) = (self.chunks.lock(), 0);
         for file in files {
@@ -162,6 +167,15 @@ impl ProgressFile {
                     "{}, its vectors or its first ID changed since an unfinished import; --restart writes all rows again",
                     file.path.display()
                 );
+                if let Some(options) = &chunk.value_options {
+                    ensure!(
+                        *options == self.value_options,
+                        "an unfinished import read {} with the options [{options}], not [{}]; resume \
+                         it with those, or pass --restart to write all rows again",
+                        file.path.display(),
+                        self.value_options
+                    );
+                }
                 row_count += if chunk.is_committed { chunk.rows.end - chunk.rows.start } else { 0 };
             }
         }
@@ -174,6 +188,7 @@ impl ProgressFile {
         let chunk = ChunkRecord {
             fingerprint: self.get_fingerprint(file),
             content_hash: Some(self.content_hashes[&file.path].clone()),
+            value_options: Some(self.value_options.clone()),
             rows,
             request_id: request_id.clone(),
             start_seconds: get_unix_seconds(),

@@ -25,6 +25,13 @@ pub struct TextOptions {
     pub(super) multiline_cells: bool,
 }
 
+impl TextOptions {
+    /// The other options decide only whether a file is accepted, not its values.
+    pub fn keeps_whitespace(self) -> bool {
+        self.whitespace == Some(Whitespace::Keep)
+    }
+}
+
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
 pub(super) enum Whitespace {
     Trim,
