@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::Write;
-use std::net::TcpListener;
+use std::net::{TcpListener, UdpSocket};
 use std::path::PathBuf;
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU16, Ordering};
@@ -31,6 +31,7 @@ pub struct Deployment {
     directory: TempDir,
     member_count: usize,
     ports: Vec<u16>,
+    _port_locks: Vec<Vec<UdpSocket>>,
     /// Each process leads its own process group.
     hosts: Vec<Option<Child>>,
     storage: StorageConfig,
@@ -61,7 +62,7 @@ impl Deployment {
             }
         }
         let (directory, host_count) = (tempfile::tempdir()?, member_count.max(HOST_COUNT));
-        let ports = Vec::from_iter((0..host_count).map(|_| find_free_ports()));
+        let (ports, _port_locks): (Vec<_>, _) = (0..host_count).map(|_| find_free_ports()).unzip();
         let format_host = |(index, port)| {
             format!(
                 "{HOST}:{port} coordinator,search,fetch{}\n",
@@ -75,7 +76,7 @@ impl Deployment {
         let mut storage = StorageConfig::new(PathBuf::new(), "none".parse()?);
         minio.inspect(|minio| minio.configure_store(&mut storage));
         let hosts = (0..host_count).map(|_| None).collect();
-        let deployment = Self { directory, member_count, ports, hosts, storage };
+        let deployment = Self { directory, member_count, ports, _port_locks, hosts, storage };
         run_command(deployment.create_command("create-credentials").args(["hosts", "credentials"]))
             .await?;
         Ok(Some(deployment))
@@ -270,14 +271,17 @@ fn are_ports_free(first_port: u16) -> bool {
 }
 
 /// Stays above the ports of `cluster up --port 0` and below the ephemeral range, so that nothing
-/// takes the ports of a stopped host.
-fn find_free_ports() -> u16 {
+/// takes the ports of a stopped host. The UDP sockets reserve them against other test processes.
+fn find_free_ports() -> (u16, Vec<UdpSocket>) {
     static NEXT_PORT: LazyLock<AtomicU16> =
         LazyLock::new(|| rand::random_range(32_000..32_600).into());
     loop {
         let first_port = NEXT_PORT.fetch_add(PORTS_PER_HOST, Ordering::Relaxed);
-        if are_ports_free(first_port) {
-            return first_port;
+        let ports = first_port..first_port + PORTS_PER_HOST;
+        if let Ok(locks) = ports.map(|port| UdpSocket::bind((HOST, port))).collect()
+            && are_ports_free(first_port)
+        {
+            return (first_port, locks);
         }
     }
 }
