@@ -201,16 +201,26 @@ async fn one_of_three_etcd_members_rejoins_during_the_alarm_nospace() -> Result<
     Ok(())
 }
 
-/// An expected failure, for a known issue. `should_panic` would fail where the test is skipped.
 #[tokio::test(flavor = "multi_thread")]
-async fn expected_failure_one_of_five_etcd_members_rejoins_during_the_alarm_nospace() -> Result<()>
-{
+async fn five_etcd_members_rejoin_one_at_a_time_during_the_alarm_nospace() -> Result<()> {
     let Some(mut deployment) = Deployment::create(5, None).await? else { return Ok(()) };
     deployment.start_voters(&[0, 1, 2, 3, 4], &["--bootstrap"]).await?;
-    let error = rejoin_during_nospace_alarm(&mut deployment).await.expect_err("the issue is fixed");
-    assert!(error.to_string().contains("database space exceeded"), "{error}");
-    deployment.run_etcdctl(&["alarm", "disarm"]).await?;
-    deployment.wait_for_log(0, "is a voter").await;
+    rejoin_during_nospace_alarm(&mut deployment).await?;
+
+    // Host 1 dies just after it has reserved its removal.
+    let statuses = deployment.run_etcdctl(&["endpoint", "status"]).await?;
+    let member_id = statuses.lines().nth(1).unwrap().split(", ").nth(1).unwrap();
+    deployment.run_etcdctl(&["role", "add", &format!("replaced-member-{member_id}")]).await?;
+    deployment.kill_hosts(&[1, 2]).await?;
+    deployment.start_host(2, &["--only=etcd"])?;
+    deployment.wait_for_log(2, "has rejoined etcd").await;
+    deployment.start_voters(&[1], &[]).await?;
+    deployment.wait_for_log(2, "is a voter").await;
+
+    deployment.kill_hosts(&[3, 4]).await?;
+    deployment.start_voters(&[3, 4], &[]).await?;
+    assert_eq!(deployment.run_etcdctl(&["role", "list"]).await?, "");
+    assert!(deployment.run_etcdctl(&["alarm", "list"]).await?.contains("NOSPACE"));
     Ok(())
 }
 

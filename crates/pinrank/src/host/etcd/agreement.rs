@@ -32,6 +32,9 @@ pub struct DatabaseSummary {
     pub catalog_id: Option<CatalogId>,
     /// A digest of the overlap with each other database that the host has seen a report of.
     pub digests: Vec<(RevisionRange, u64)>,
+    /// Whether any record is damaged, judging by this database alone.
+    #[serde(default)]
+    pub has_damaged_record: bool,
 }
 
 impl RevisionRange {
@@ -77,6 +80,21 @@ pub fn check_disk_agreement(reports: &BTreeMap<PeerUrl, Report>) -> Result<(), B
     } else {
         Err(Blocker::DifferentDatabases(differing_pairs))
     }
+}
+
+/// Returns whether the database of `url` has a damaged record, and differs from one that has none.
+/// It then counts as a lost disk.
+pub fn is_proven_damaged(url: &str, reports: &BTreeMap<PeerUrl, Report>) -> bool {
+    let Err(Blocker::DifferentDatabases(pairs)) = check_disk_agreement(reports) else {
+        return false;
+    };
+    let is_damaged = |url: &str| {
+        reports[url].database.as_ref().is_some_and(|database| database.has_damaged_record)
+    };
+    is_damaged(url)
+        && pairs.iter().any(|(first, second)| {
+            (first == url || second == url) && is_damaged(first) != is_damaged(second)
+        })
 }
 
 /// Succeeds if the disk of `report` may be an earlier state of the running cluster.

@@ -62,6 +62,18 @@ struct MemberAddResponse {
 }
 
 #[derive(Message)]
+struct RoleRequest {
+    #[prost(string, tag = "1")]
+    name: String,
+}
+
+#[derive(Message)]
+struct RoleListResponse {
+    #[prost(string, repeated, tag = "2")]
+    names: Vec<String>,
+}
+
+#[derive(Message)]
 pub struct ResponseHeader {
     #[prost(uint64, tag = "1")]
     cluster_id: u64,
@@ -150,6 +162,20 @@ impl EtcdClient {
     /// Fails until the learner has caught up.
     pub async fn promote_learner(&self, id: u64) -> Result<()> {
         self.call("/etcdserverpb.Cluster/MemberPromote", MemberRequest { id }).await
+    }
+
+    /// The call passes through the log, so it is linearizable.
+    pub async fn list_roles(&self) -> Result<Vec<String>> {
+        let reply: RoleListResponse = self.call("/etcdserverpb.Auth/RoleList", ()).await?;
+        Ok(reply.names)
+    }
+
+    pub async fn add_role(&self, name: String) -> Result<()> {
+        self.call("/etcdserverpb.Auth/RoleAdd", RoleRequest { name }).await
+    }
+
+    pub async fn delete_role(&self, name: String) -> Result<()> {
+        self.call("/etcdserverpb.Auth/RoleDelete", RoleRequest { name }).await
     }
 
     pub async fn get_status(&self) -> Result<MemberStatus> {

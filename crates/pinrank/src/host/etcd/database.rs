@@ -49,6 +49,8 @@ pub struct Database {
     catalog_id: Option<CatalogId>,
     /// The keys whose newest record is damaged, judging by this database alone.
     pub damaged_keys: BTreeSet<Vec<u8>>,
+    /// Unlike `damaged_keys`, this covers superseded records too.
+    has_damaged_record: bool,
 }
 
 impl Database {
@@ -97,6 +99,7 @@ impl Database {
                 false => has_checksum_mismatch(&String::from_utf8_lossy(&key), &value),
             };
             if is_damaged {
+                database.has_damaged_record = true;
                 database.damaged_keys.insert(key.clone());
             } else {
                 database.damaged_keys.remove(&key);
@@ -121,7 +124,8 @@ impl Database {
         let range = RevisionRange { first, last };
         let overlaps = other_ranges.filter_map(|other_range| range.intersect(other_range));
         let digests = overlaps.map(|overlap| (overlap, self.compute_digest(overlap))).collect();
-        DatabaseSummary { range, catalog_id: self.catalog_id, digests }
+        let Self { catalog_id, has_damaged_record, .. } = *self;
+        DatabaseSummary { range, catalog_id, digests, has_damaged_record }
     }
 
     /// Covers the keys at `range.first` and every later change up to `range.last`. A compaction up

@@ -10,6 +10,7 @@ mod host_list;
 mod monitor;
 mod peer_port;
 mod peer_sockets;
+mod reservation;
 mod startup;
 #[cfg(test)]
 mod tests;
@@ -47,8 +48,6 @@ const REJOIN_TIMEOUT: Duration = Duration::from_secs(60);
 const LOG_REPEAT_INTERVAL: Duration = Duration::from_secs(30);
 /// A disk is suspect after this many consecutive starts in which etcd failed before it voted.
 const MAX_FAILED_STARTS: u32 = 3;
-/// Holds the ID of the only member that may be removed, in hexadecimal.
-const RESERVATION_KEY: &str = "deploy/replaced-member";
 
 pub struct Supervisor {
     member: LocalMember,

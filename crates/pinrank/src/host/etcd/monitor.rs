@@ -11,15 +11,15 @@ use std::time::Duration;
 use anyhow::Result;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use pinrank_catalog::{Compare, Operation, Transaction};
 use tokio::task::{block_in_place, spawn_blocking};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::client::EtcdClient;
 use super::decision::is_recovery_needed;
+use super::reservation::Reservations;
 use super::startup::Launch;
 use super::verification::HashMismatch;
-use super::{LocalMember, POLL_INTERVAL, RESERVATION_KEY, parse_member_id};
+use super::{LocalMember, POLL_INTERVAL};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// A comparison reads every database, so the next one waits for this multiple of its duration.
@@ -75,29 +75,45 @@ impl LocalMember {
         }
     }
 
-    /// Returns once the database of a running voter differs from another's, unless a quorum confirms
-    /// it. Checksums do not reveal a lost key or a damaged revision.
+    /// Returns once the database of a running voter differs from another's, and a restart can
+    /// resolve that. Checksums do not reveal a lost key or a damaged revision.
     pub(super) async fn wait_for_database_mismatch(&self) -> &'static str {
         let mut interval = MIN_COMPARISON_INTERVAL;
         loop {
             sleep(interval).await;
             let start_time = Instant::now();
-            // The second comparison excludes an effect of a concurrent compaction.
-            if self.has_unconfirmed_database().await && self.has_unconfirmed_database().await {
-                return "its database differs from another member's";
-            }
+            let mismatch = self.find_hash_mismatch().await;
             let scaled_interval = start_time.elapsed() * COMPARISON_INTERVAL_FACTOR;
             interval = scaled_interval.clamp(MIN_COMPARISON_INTERVAL, MAX_COMPARISON_INTERVAL);
+            let Some(mismatch) = mismatch else { continue };
+            interval = MIN_COMPARISON_INTERVAL.max(start_time.elapsed());
+            // The second comparison excludes an effect of a concurrent compaction.
+            if self.is_stop_required(&mismatch).await
+                && let Some(mismatch) = self.find_hash_mismatch().await
+                && self.is_stop_required(&mismatch).await
+            {
+                return "its database differs from another member's";
+            }
         }
     }
 
-    async fn has_unconfirmed_database(&self) -> bool {
-        let outcome = self.verify_databases(&self.local_client, true).await;
-        let Err(Ok(mismatch)) = outcome.map_err(anyhow::Error::downcast::<HashMismatch>) else {
-            return false;
-        };
-        tracing::error!("{mismatch}");
-        !mismatch.is_local_hash_confirmed
+    async fn find_hash_mismatch(&self) -> Option<HashMismatch> {
+        let error = self.verify_databases(&self.local_client, true).await.err()?;
+        error.downcast::<HashMismatch>().ok().inspect(|mismatch| tracing::error!("{mismatch}"))
+    }
+
+    async fn is_stop_required(&self, mismatch: &HashMismatch) -> bool {
+        if let Some(hash) = mismatch.quorum_hash {
+            return mismatch.hashes[&self.peer_url] != hash;
+        }
+        // A recovery needs the logs of the remaining hosts. Until those return, the members keep
+        // serving, and nodes refuse the replies on which they differ.
+        let hosts = self.get_hosts();
+        let urls =
+            Vec::from_iter(hosts.urls.iter().filter(|url| !mismatch.hashes.contains_key(*url)));
+        let reports = self.peer_port.collect_reports(urls.iter().copied()).await.reports;
+        let log_count = reports.values().filter(|report| report.log.is_some()).count();
+        log_count == urls.len() || mismatch.have_revisions_diverged
     }
 
     /// Handles a member that answers no linearizable read, and returns a cause to stop it.
@@ -152,16 +168,11 @@ impl LocalMember {
 
     /// A recovery can resume a member that had reserved its removal, which blocks other rejoins.
     async fn release_reservation(&self, member_id: Option<u64>) -> Result<()> {
-        let catalog = self.local_client.connect_catalog().await?;
-        let reservation = catalog.get(RESERVATION_KEY).await?;
-        if let Some(entry) = reservation.filter(|entry| parse_member_id(&entry.value) == member_id)
-        {
-            let compare = Compare::mod_revision(RESERVATION_KEY, entry.mod_revision);
-            catalog
-                .transact(Transaction::new([compare], [Operation::delete(RESERVATION_KEY)]))
-                .await?;
+        let reservations = Reservations::read(&self.local_client).await?;
+        if let Some(id) = member_id {
+            reservations.release_member(id).await?;
         }
-        Ok(())
+        reservations.delete_obsolete_roles().await
     }
 
     /// Every request waits for the leader's disk, and etcd keeps a leader that sends heartbeats.

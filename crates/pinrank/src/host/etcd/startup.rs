@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use itertools::Itertools;
-use pinrank_catalog::{Compare, Operation, Transaction};
 use tokio::sync::watch;
 use tokio::task::block_in_place;
 use tokio::time::{sleep, timeout};
 
+use super::agreement::is_proven_damaged;
 use super::client::EtcdClient;
 use super::config::InitialCluster;
 use super::database::Database;
@@ -19,14 +19,13 @@ use super::decision::{
     decide_rejoin, decide_start, list_voters,
 };
 use super::peer_port::PeerPort;
-use super::{LocalMember, POLL_INTERVAL, RESERVATION_KEY, parse_member_id, wal};
+use super::reservation::Reservations;
+use super::{LocalMember, POLL_INTERVAL, wal};
 
 /// How long a host keeps serving its report for the other members of an accepted plan.
 const PLAN_ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long an emptied member waits until the resumed members have opened their databases.
 const RESUME_TIMEOUT: Duration = Duration::from_secs(120);
-/// With fewer members, two that are stopped leave no quorum that could remove either.
-const MIN_MEMBERS_FOR_OVERLAPPING_REJOINS: usize = 5;
 
 /// How to start etcd.
 pub(super) struct Launch {
@@ -156,7 +155,7 @@ impl LocalMember {
     async fn wait_for_permission(
         &self,
         report: &watch::Sender<Report>,
-        database: Option<Database>,
+        mut database: Option<Database>,
     ) -> Permission {
         loop {
             let hosts = self.get_hosts();
@@ -170,6 +169,16 @@ impl LocalMember {
                 report.send_modify(|report| report.database = Some(summary));
             }
             survey.reports.insert(self.peer_url.clone(), report.borrow().clone());
+            if quorum.is_none() && is_proven_damaged(&self.peer_url, &survey.reports) {
+                tracing::warn!(
+                    "ignoring the etcd log and database: it has a damaged record, and differs from \
+                     a database that has none"
+                );
+                database = None;
+                let nonce = rand::random();
+                report.send_replace(Report { nonce, is_damaged: true, ..Report::default() });
+                continue;
+            }
             let decision = decide_start(Observation {
                 local_url: &self.peer_url,
                 host_urls: &hosts.urls,
@@ -210,14 +219,30 @@ impl LocalMember {
     /// Replaces this host's member with a learner, and returns the new membership. Returns `None`
     /// if it is another host's turn.
     async fn register_learner(&self, client: &EtcdClient) -> Result<Option<Vec<Member>>> {
-        let catalog = client.connect_catalog().await?;
         let mut is_verified = false;
         loop {
-            let reservation = catalog.get(RESERVATION_KEY).await?;
-            let reserved_id = reservation.as_ref().and_then(|entry| parse_member_id(&entry.value));
+            let reservations = Reservations::read(client).await?;
             let members = client.list_members().await?;
-            match decide_rejoin(&self.peer_url, &self.get_hosts().urls, &members, reserved_id) {
+            let find_reserved_id = |is_local: bool| {
+                let is_match = |member: &&Member| {
+                    reservations.contains(member.id)
+                        && (member.peer_url == self.peer_url) == is_local
+                };
+                members.iter().find(is_match).map(|member| member.id)
+            };
+            let (local_id, other_id) = (find_reserved_id(true), find_reserved_id(false));
+            let decide_step =
+                |id| decide_rejoin(&self.peer_url, &self.get_hosts().urls, &members, id);
+            // This host's reservation counts only while no other host is in its way.
+            let step = match decide_step(other_id) {
+                RejoinStep::Reserve(_) => decide_step(local_id),
+                step => step,
+            };
+            match step {
                 RejoinStep::WaitFor(url) => {
+                    if let Some(id) = local_id {
+                        reservations.release_member(id).await?;
+                    }
                     self.log_progress(format!("waiting until {url} has rejoined etcd"));
                     return Ok(None);
                 }
@@ -227,19 +252,7 @@ impl LocalMember {
                     is_verified = true;
                     self.is_rejoining.store(true, Ordering::Relaxed);
                 }
-                // etcd refuses the reservation during this alarm.
-                RejoinStep::Reserve(id)
-                    if members.len() < MIN_MEMBERS_FOR_OVERLAPPING_REJOINS
-                        && client.has_nospace_alarm().await? =>
-                {
-                    client.remove_member(id).await?
-                }
-                RejoinStep::Reserve(id) => {
-                    let revision = reservation.map_or(0, |entry| entry.mod_revision);
-                    let compare = Compare::mod_revision(RESERVATION_KEY, revision);
-                    let put = Operation::put(RESERVATION_KEY, format!("{id:x}"));
-                    catalog.transact(Transaction::new([compare], [put])).await?;
-                }
+                RejoinStep::Reserve(id) => reservations.reserve_member(id).await?,
                 RejoinStep::Remove(id) => client.remove_member(id).await?,
                 RejoinStep::AddLearner => {
                     self.log_progress("rejoining etcd as a learner".to_owned());

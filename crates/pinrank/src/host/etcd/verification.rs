@@ -1,5 +1,7 @@
 //! Compares the databases of running members, by the hashes that etcd computes from their disks.
 
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -18,9 +20,12 @@ const MISMATCH_DELAY: Duration = Duration::from_secs(2);
 #[derive(Debug)]
 pub(super) struct HashMismatch {
     revision: u64,
-    hashes: Vec<(PeerUrl, u32)>,
-    /// Whether a quorum of the voters has the hash of this host's member.
-    pub is_local_hash_confirmed: bool,
+    pub hashes: BTreeMap<PeerUrl, u32>,
+    /// The hash that a quorum of the voters has.
+    pub quorum_hash: Option<u32>,
+    /// Whether a linearizable read has returned a lower revision than an earlier one. The members
+    /// have then applied a transaction differently.
+    pub have_revisions_diverged: bool,
 }
 
 impl LocalMember {
@@ -33,9 +38,11 @@ impl LocalMember {
     ) -> Result<()> {
         let revision = client.check_quorum().await?.revision;
         let (members, hosts) = (client.list_members().await?, self.get_hosts());
+        let have_revisions_diverged = AtomicBool::new(false);
         // The short timeout of the read excludes a member that is paused or partitioned.
         let other_requests = hosts.other_hosts.iter().map(async |(url, client)| {
-            client.check_quorum().await.ok()?;
+            let is_lower = client.check_quorum().await.ok()?.revision < revision;
+            have_revisions_diverged.fetch_or(is_lower, Ordering::Relaxed);
             Some((url, self.peer_port.get_hash(url, revision).await.ok()?))
         });
         let local_request = async {
@@ -52,17 +59,17 @@ impl LocalMember {
             "the members are being compacted"
         );
         if !hashes.iter().map(|(_, hash)| hash.hash).all_equal() {
-            let get_hash = |url: &PeerUrl| {
-                hashes.iter().find(|(other_url, _)| *other_url == url).map(|(_, hash)| hash.hash)
-            };
-            let is_local_hash_confirmed = get_hash(&self.peer_url).is_some_and(|hash| {
-                let voters =
-                    list_voters(&members).filter(|voter| get_hash(&voter.peer_url) == Some(hash));
-                voters.count() >= get_quorum_size(&members)
-            });
-            let hashes = hashes.iter().map(|(url, hash)| (url.to_string(), hash.hash)).collect();
+            let hashes =
+                BTreeMap::from_iter(hashes.iter().map(|(url, hash)| (url.to_string(), hash.hash)));
+            let voter_hashes =
+                list_voters(&members).filter_map(|voter| hashes.get(&voter.peer_url));
+            let quorum_hash = (voter_hashes.copied().counts().into_iter())
+                .find_map(|(hash, count)| (count >= get_quorum_size(&members)).then_some(hash));
+            let have_revisions_diverged = have_revisions_diverged.load(Ordering::Relaxed);
             sleep(MISMATCH_DELAY).await;
-            return Err(HashMismatch { revision, hashes, is_local_hash_confirmed }.into());
+            return Err(
+                HashMismatch { revision, hashes, quorum_hash, have_revisions_diverged }.into()
+            );
         }
         let has_hash = |url: &PeerUrl| hashes.iter().any(|(other_url, _)| *other_url == url);
         let voter_count = list_voters(&members).filter(|voter| has_hash(&voter.peer_url)).count();

@@ -208,17 +208,31 @@ async fn a_member_whose_database_is_damaged_while_it_runs_is_replaced() -> Resul
     Ok(())
 }
 
-/// A known issue: two members that differ cannot tell which of them is intact.
 #[tokio::test(flavor = "multi_thread")]
-async fn expected_failure_intact_member_keeps_running_beside_a_damaged_and_a_dead_one() -> Result<()>
+async fn etcd_serves_with_a_damaged_and_a_dead_member_and_recovers_when_that_returns() -> Result<()>
 {
     let Some(mut deployment) = Deployment::create(3, None).await? else { return Ok(()) };
     bootstrap_members(&mut deployment).await?;
     deployment.kill_hosts(&[1]).await?;
+    // Only this copy of `VALUE` has a checksum, and the dead member lacks it.
+    let catalog = deployment.connect_catalog().await?;
+    for value in [VALUE, "the-second-value", "the-third-value"] {
+        wait_until(async || catalog.put("test/checked", value).await.is_ok()).await;
+        wait_until(async || !find_offsets(&deployment, 2, value).is_empty()).await;
+    }
     deployment.send_etcd_signal(2, Signal::STOP).await?;
     flip_value_bit(&deployment, 2)?;
     deployment.send_etcd_signal(2, Signal::CONT).await?;
-    deployment.wait_for_log(0, "stopping etcd member").await;
+    let has_stopped = || deployment.read_log(0).contains("stopping etcd member");
+    let count_comparisons = || deployment.read_log(0).matches("differ at revision").count();
+    wait_until(async || has_stopped() || count_comparisons() >= 2).await;
+    assert!(!has_stopped(), "the intact member has stopped");
+    assert_eq!(catalog.get("test/checked").await?.unwrap().value, "the-third-value");
+
+    deployment.start_voters(&[1], &[]).await?;
+    deployment.wait_for_etcd_health().await;
+    wait_for_text(&deployment, VALUE).await;
+    wait_for_text(&deployment, "the-third-value").await;
     Ok(())
 }
 

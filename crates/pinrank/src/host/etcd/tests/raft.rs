@@ -75,7 +75,8 @@ impl Disk {
             (overlap, last_entry.map_or(0, |entry| entry.serial ^ self.damage))
         };
         let overlaps = other_ranges.iter().filter_map(|other_range| range.intersect(*other_range));
-        DatabaseSummary { range, catalog_id: None, digests: overlaps.map(compute_digest).collect() }
+        let digests = overlaps.map(compute_digest).collect();
+        DatabaseSummary { range, catalog_id: None, digests, has_damaged_record: false }
     }
 
     pub fn summarize(&self) -> LogSummary {

@@ -158,6 +158,7 @@ fn databases_that_disagree_wait_for_an_operator() {
         range: RevisionRange { first, last },
         catalog_id: Some(CatalogId { revision: 2, hash: id_hash }),
         digests: Vec::from_iter(digest.map(|digest| (overlap, digest))),
+        has_damaged_record: false,
     };
     let mismatch = "Wait(DifferentDatabases([(a, b)]))";
     for (database, quorum, expected) in [
