@@ -6,8 +6,8 @@ use async_trait::async_trait;
 use pinrank_core::Error;
 
 use crate::{
-    CatalogLeaseId, KeyRange, RangeQuery, RangeResult, Revision, Transaction, TransactionResult,
-    WatchStream,
+    CatalogLeaseId, KeyRange, Operation, RangeQuery, RangeResult, Revision, Transaction,
+    TransactionResult, WatchStream,
 };
 
 #[async_trait]
@@ -17,6 +17,13 @@ pub(crate) trait Backend: Send + Sync {
 
     /// Opens a watch. The stream ends on any failure, and may stall.
     async fn watch(&self, range: &KeyRange, from_revision: Revision) -> CallResult<WatchStream>;
+
+    /// Runs `queries`, whose revisions another endpoint has reached. The result of a query without a
+    /// revision may be stale.
+    async fn read_history(&self, queries: &[RangeQuery]) -> CallResult<Vec<RangeResult>> {
+        let reads = Transaction::new([], queries.iter().cloned().map(Operation::Get));
+        Ok(self.call(&Request::Transact(reads)).await?.into_transaction().reads)
+    }
 
     /// Returns the number of connections so far. Each may have reached another server.
     fn get_connection_count(&self) -> u64 {

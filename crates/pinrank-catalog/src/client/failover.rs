@@ -74,6 +74,8 @@ pub(super) struct Endpoint {
     pub(super) success_count: AtomicUsize,
     /// The backend's connection count when the guard last held on this endpoint.
     pub(super) verified_connection_count: AtomicU64,
+    /// Whether confirmations skip this endpoint.
+    pub(super) is_unresponsive: Arc<AtomicBool>,
 }
 
 impl Endpoint {
@@ -83,6 +85,7 @@ impl Endpoint {
             backend,
             success_count: AtomicUsize::new(0),
             verified_connection_count: AtomicU64::new(0),
+            is_unresponsive: Arc::default(),
         }
     }
 
@@ -106,6 +109,8 @@ pub(super) struct EndpointPool {
     pub(super) endpoints: Vec<Endpoint>,
     /// The endpoint that calls try first. It starts at random, which spreads the clients.
     preferred_index: AtomicUsize,
+    /// The endpoint that confirmations try first.
+    pub(super) confirming_index: AtomicUsize,
     /// The duration of the successful attempts of reads.
     read_latency: Mutex<LatencyEstimate>,
     /// Whether the last read was answered through the log.
@@ -115,11 +120,12 @@ pub(super) struct EndpointPool {
 
 impl EndpointPool {
     pub(super) fn new(owner: Weak<Shared>, endpoints: Vec<Endpoint>, mut random: StdRng) -> Self {
-        let preferred_index = AtomicUsize::new(random.random_range(0..endpoints.len()));
+        let preferred_index = random.random_range(0..endpoints.len());
         Self {
             owner,
             endpoints,
-            preferred_index,
+            preferred_index: AtomicUsize::new(preferred_index),
+            confirming_index: AtomicUsize::new(preferred_index),
             read_latency: Mutex::new(LatencyEstimate::with_mean(Duration::ZERO)),
             are_reads_blocked: AtomicBool::new(false),
             random: Mutex::new(random),
@@ -128,6 +134,10 @@ impl EndpointPool {
 
     pub(super) fn get_preferred_index(&self) -> usize {
         self.preferred_index.load(Ordering::Relaxed)
+    }
+
+    pub(super) fn get_min_hedge_delay(&self) -> Duration {
+        self.read_latency.lock().get_mean().unwrap_or_default() * HEDGE_LATENCY_FACTOR
     }
 
     /// Draws a duration from `minimum..=maximum`.
@@ -160,14 +170,16 @@ impl EndpointPool {
             let endpoint = &self.endpoints[index];
             let response =
                 catalog.call_with_guard(endpoint, request, policy.attempt_timeout).await?;
+            if endpoint_count > 1 {
+                Box::pin(self.confirm_response(index, request, &response)).await?;
+            }
             if request.is_read() {
                 self.read_latency.lock().record_sample(start_time.elapsed());
             }
             self.replace_preferred(first_index, index);
             Ok(response)
         };
-        let min_delay =
-            self.read_latency.lock().get_mean().unwrap_or_default() * HEDGE_LATENCY_FACTOR;
+        let min_delay = self.get_min_hedge_delay();
         let wait_until_late = |(index, start_time): (usize, Instant), _| async move {
             let Some(hedge_delay) = policy.hedge_delay else { return std::future::pending().await };
             sleep_until(start_time + hedge_delay.max(min_delay)).await;

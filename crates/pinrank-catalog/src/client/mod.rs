@@ -2,6 +2,7 @@
 
 mod alarms;
 mod checksum;
+mod confirmation;
 mod evidence_requests;
 mod failover;
 mod guard;
@@ -47,7 +48,8 @@ const PROBE_KEY: &str = "cluster/probe";
 /// Every read is linearizable. Calls that are safe to repeat are hedged across the endpoints and
 /// retried for 5 s before they fail with `UNAVAILABLE`. Once a reply shows that the catalog was
 /// rolled back, every call fails. Every value is stored with a checksum, and a read is
-/// `DATA_CORRUPTED` if no endpoint has its values intact.
+/// `DATA_CORRUPTED` if no endpoint has its values intact. A second endpoint, if one answers,
+/// confirms which keys a reply has and lacks.
 #[derive(Clone)]
 pub struct Catalog {
     shared: Arc<Shared>,
@@ -209,6 +211,9 @@ impl Catalog {
         if transaction.success.is_empty() && transaction.failure.is_empty() {
             // etcd evaluates a transaction without operations on one member's possibly stale state.
             transaction.failure.push(Operation::Get(create_probe_query()));
+        }
+        if self.shared.pool.endpoints.len() > 1 {
+            confirmation::add_outcome_reads(&mut transaction);
         }
         let policy = if transaction.is_read_only() { Policy::POINT_READ } else { write_policy };
         let writes_data = transaction.success.iter().any(is_data_write);

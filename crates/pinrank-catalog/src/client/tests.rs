@@ -220,19 +220,80 @@ async fn value_that_is_damaged_on_every_member_is_never_returned() {
     assert_eq!(client.watch("key", 2).collect::<Vec<_>>().await, [WatchUpdate::Compacted]);
 }
 
-/// A known issue: until the members' hashes are compared, a lost key looks like an absent one.
+/// Returns a client of three members, of which the first has lost `key`.
+async fn create_client_with_lost_key(seed: u64) -> (Catalog, Vec<FaultInjector>) {
+    let (mut endpoints, mut injectors) = (Vec::new(), Vec::new());
+    for key in ["jey", "key", "key"] {
+        let (member, injector) = Catalog::in_memory().with_faults(seed, FaultConfig::default());
+        member.put(key, "value").await.unwrap();
+        endpoints.push(Endpoint::new("test", member.shared.pool.endpoints[0].backend.clone()));
+        injectors.push(injector);
+    }
+    (Catalog::new(endpoints, CatalogConfig::DEFAULT_MEMBER_TTL, seed), injectors)
+}
+
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the key was reported as absent")]
 async fn key_that_one_member_has_lost_is_read_from_another() {
     for seed in 0..8 {
-        let mut endpoints = Vec::new();
-        for key in ["jey", "key", "key"] {
-            let member = Catalog::in_memory();
-            member.put(key, "value").await.unwrap();
-            endpoints.push(Endpoint::new("test", member.shared.pool.endpoints[0].backend.clone()));
+        let create_client = async || create_client_with_lost_key(seed).await.0;
+        let entry = create_client().await.get("key").await.unwrap();
+        assert!(entry.is_some(), "the key was reported as absent");
+        let count = RangeQuery::new(KeyRange::prefix("k")).with_limit(0);
+        assert_eq!(create_client().await.read_range(count).await.unwrap().key_count, 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn compare_with_a_lost_key_is_not_reported() {
+    for seed in 0..8 {
+        for (compare, expected) in
+            [(Compare::absent("key"), false), (Compare::mod_revision("key", 2), true)]
+        {
+            for operation in [None, Some(Operation::put("other", ""))] {
+                let (client, _) = create_client_with_lost_key(seed).await;
+                match client.transact(Transaction::new([compare.clone()], operation)).await {
+                    Ok(result) => assert_eq!(result.succeeded, expected),
+                    Err(error) => assert_eq!(error.code, ErrorCode::CommitUnknown),
+                }
+            }
         }
-        let client = Catalog::new(endpoints, CatalogConfig::DEFAULT_MEMBER_TTL, seed);
-        assert!(client.get("key").await.unwrap().is_some(), "the key was reported as absent");
+    }
+}
+
+async fn check_lost_key_during_partition(unreachable_count: usize) {
+    for seed in 0..8 {
+        let (client, injectors) = create_client_with_lost_key(seed).await;
+        injectors[1..=unreachable_count].iter().for_each(|injector| injector.set_partitioned(true));
+        assert_ne!(client.get("key").await, Ok(None), "the key was reported as absent");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_key_is_not_reported_as_absent_while_one_intact_member_answers() {
+    check_lost_key_during_partition(1).await;
+}
+
+/// A known issue: a node that reaches only one member trusts it.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the key was reported as absent")]
+async fn lost_key_is_not_reported_as_absent_while_no_intact_member_answers() {
+    check_lost_key_during_partition(2).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn unreachable_members_delay_only_the_first_read_and_confirm_again_later() {
+    for seed in 0..8 {
+        let (client, injectors) = create_client_with_lost_key(seed).await;
+        injectors[1..].iter().for_each(|injector| injector.set_partitioned(true));
+        let start_time = Instant::now();
+        for _ in 0..10 {
+            client.get("other").await.unwrap();
+        }
+        // The clock is simulated.
+        assert!(start_time.elapsed() < Duration::from_secs(2));
+        injectors[1..].iter().for_each(|injector| injector.set_partitioned(false));
+        sleep(Duration::from_secs(2)).await;
+        assert!(client.get("key").await.unwrap().is_some());
     }
 }
 

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use pinrank_core::{Error, Result};
 use pinrank_rpc::connect_socket;
 use prost::Message;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tonic::client::Grpc;
 use tonic::codegen::http::uri::PathAndQuery;
 use tonic::metadata::AsciiMetadataValue;
@@ -25,7 +25,10 @@ use super::socket::CoalescingSocket;
 use super::status::AUTHENTICATION_DISABLED;
 use super::{CatalogConfig, Credential, check_etcd_version, wire};
 use crate::backend::{Backend, CallError, CallResult, Request, Response};
-use crate::{CatalogLeaseId, KeyRange, Revision, WatchStream, WatchUpdate};
+use crate::{
+    CatalogLeaseId, KeyRange, Operation, RangeQuery, RangeResult, Revision, Transaction,
+    TransactionResult, WatchStream, WatchUpdate,
+};
 
 /// Below the attempt timeout, so that a write to an unreachable host is known not to be applied.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -33,6 +36,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(6);
 const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(4);
 const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(60);
+const APPLY_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_RESPONSE_BYTES: usize = i32::MAX as usize;
 
 /// Empty if etcd has authentication disabled.
@@ -239,6 +243,41 @@ impl Backend for EtcdBackend {
             Some((receive_update(&mut responses).await?, responses))
         });
         Ok(updates.boxed())
+    }
+
+    async fn read_history(&self, queries: &[RangeQuery]) -> CallResult<Vec<RangeResult>> {
+        let reads = &Transaction::new([], queries.iter().cloned().map(Operation::Get));
+        let send_reads = |serializable| async move {
+            // etcd logs an error for each cancelled transaction, but not for a cancelled range.
+            if let [query] = queries {
+                let message = wire::RangeRequest { serializable, ..query.into() };
+                let reply = self.send_authenticated(wire::RANGE_PATH, message).await;
+                return reply.map(|reply: wire::RangeResponse| vec![RangeResult::from(reply)]);
+            }
+            let mut message = wire::TxnRequest::from(reads);
+            for request in &mut message.success {
+                if let Some(wire::Operation::Range(range)) = &mut request.operation {
+                    range.serializable = serializable;
+                }
+            }
+            let reply: wire::TxnResponse = self.send_authenticated(wire::TXN_PATH, message).await?;
+            Ok(TransactionResult::from(reply).reads)
+        };
+        let mut result = send_reads(true).await;
+        let poll_until_applied = async move {
+            while result == Err(CallError::FutureRevision) {
+                sleep(APPLY_POLL_INTERVAL).await;
+                result = send_reads(true).await;
+            }
+            result
+        };
+        // Only a linearizable read distinguishes a lagging member from one that has diverged, but a
+        // leader change can block it for seconds.
+        tokio::select! {
+            biased;
+            result = poll_until_applied => result,
+            result = send_reads(false) => result,
+        }
     }
 
     fn get_connection_count(&self) -> u64 {

@@ -58,6 +58,7 @@ impl From<&RangeQuery> for wire::RangeRequest {
             limit: query.limit.and_then(|limit| limit.try_into().ok()).unwrap_or(0),
             // etcd reads revision 0 as the latest. Revision 1 is the empty catalog.
             revision: query.revision.map_or(0, |revision| revision.max(1)),
+            serializable: false,
             keys_only: query.keys_only,
             count_only: query.limit == Some(0),
         }

@@ -39,6 +39,48 @@ async fn check_leader_failure(signal: Signal) {
     .await;
 }
 
+/// etcd builds its index of keys when it starts, so a record with a damaged key is then lost.
+#[tokio::test]
+async fn a_member_that_has_lost_records_is_outvoted() {
+    let Some(mut cluster) = EtcdCluster::start(3, "http", &[]) else { return };
+    let catalog = cluster.connect_client().await;
+    let path = cluster.directory.path().join("m0.etcd/member/snap/db");
+    let find_offsets = |bytes: &[u8], text: &str| {
+        Vec::from_iter(
+            (0..bytes.len()).filter(|&offset| bytes[offset..].starts_with(text.as_bytes())),
+        )
+    };
+    // A later transaction in the file shows that the earlier ones are complete.
+    for (key, value) in
+        [("key/head", "stale"), ("key/head", "lost-1"), ("key/bar", "lost-2"), ("end", "later")]
+    {
+        retry_until_ok(async || catalog.put(key, value).await).await;
+        let find_value =
+            async || find_offsets(&std::fs::read(&path).unwrap(), value).pop().ok_or(());
+        retry_until_ok(find_value).await;
+    }
+    cluster.kill_member(0).await;
+    let mut bytes = std::fs::read(&path).unwrap();
+    for value_offset in find_offsets(&bytes, "lost-") {
+        let key_offset = find_offsets(&bytes[..value_offset], "key/").pop().unwrap();
+        bytes[key_offset] ^= 1;
+    }
+    std::fs::write(&path, bytes).unwrap();
+    cluster.restart_member(0).await;
+    let endpoints = cluster.config.endpoints[..1].to_vec();
+    let config = CatalogConfig { endpoints, ..cluster.config.clone() };
+    let damaged_member = retry_until_ok(async || Catalog::connect(config.clone()).await).await;
+    assert_eq!(damaged_member.get("key/bar").await, Ok(None));
+
+    // Some of these clients prefer each member.
+    for _ in 0..16 {
+        let head = cluster.connect_client().await.get("key/head").await.unwrap();
+        assert_eq!(head.unwrap().value, "lost-1");
+        assert!(cluster.connect_client().await.get("key/bar").await.unwrap().is_some());
+        assert_eq!(cluster.connect_client().await.list("key/").await.unwrap().entries.len(), 2);
+    }
+}
+
 #[tokio::test]
 async fn authenticates_and_replaces_an_invalid_token() {
     let Some(mut cluster) = EtcdCluster::start(1, "http", &[]) else { return };

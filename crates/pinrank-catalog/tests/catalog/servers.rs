@@ -65,7 +65,7 @@ pub async fn start_embedded(path: &Path, port: u16) -> Result<EmbeddedServer> {
 pub struct EtcdCluster {
     pub config: CatalogConfig,
     members: Vec<(Command, Child)>,
-    _directory: TempDir,
+    pub directory: TempDir,
 }
 
 impl EtcdCluster {
@@ -121,7 +121,7 @@ impl EtcdCluster {
             tls: None,
             member_ttl: CatalogConfig::DEFAULT_MEMBER_TTL,
         };
-        Some(Self { config, members, _directory: directory })
+        Some(Self { config, members, directory })
     }
 
     pub async fn connect_client(&self) -> Catalog {
@@ -151,9 +151,13 @@ impl EtcdCluster {
         kill_process(process_id, signal).unwrap();
     }
 
+    pub async fn kill_member(&mut self, member_index: usize) {
+        self.members[member_index].1.kill().await.unwrap();
+    }
+
     pub async fn restart_member(&mut self, member_index: usize) {
+        self.kill_member(member_index).await;
         let (command, child) = &mut self.members[member_index];
-        child.kill().await.unwrap();
         *child = command.spawn().unwrap();
     }
 }
