@@ -34,6 +34,18 @@ pub(crate) trait Backend: Send + Sync {
     async fn list_alarms(&self) -> CallResult<Vec<String>> {
         Ok(Vec::new())
     }
+
+    /// Returns `None` for an endpoint without a Raft log.
+    async fn get_log_position(&self) -> CallResult<Option<LogPosition>> {
+        Ok(None)
+    }
+}
+
+/// A member's revision, and the index up to which its Raft log was committed just afterwards.
+#[derive(Clone, Copy)]
+pub(crate) struct LogPosition {
+    pub(crate) revision: Revision,
+    pub(crate) index: i64,
 }
 
 #[derive(Clone, Debug)]

@@ -19,8 +19,8 @@ mod model;
 pub use client::{Catalog, decode_stored_value, has_checksum_mismatch};
 pub use cluster::{
     ClusterClock, Evidence, EvidenceStore, ExpiryTimer, JoinOptions, Membership, Mirror,
-    MirrorEntry, MirrorState, NodeIdentity, NodeInfo, PeerClient, Roles, open_data_directory,
-    run_timer_expiry,
+    MirrorEntry, MirrorState, NODE_PREFIX, NodeIdentity, NodeInfo, PeerClient, Roles,
+    open_data_directory, run_timer_expiry,
 };
 pub use embedded::EmbeddedServer;
 pub use etcd::{CatalogConfig, CatalogTls, Credential, check_etcd_version};

@@ -80,7 +80,8 @@ impl Catalog {
             self.report_mismatch(error.clone());
             return Err(CallError::Damaged(error));
         }
-        if !result.succeeded {
+        let convert_error = |error: Error| CallError::Unknown(error.message);
+        if !result.succeeded || self.is_restored(endpoint, limit).await.map_err(convert_error)? {
             return Err(CallError::Damaged(self.report_failed_guard()));
         }
         endpoint.verified_connection_count.fetch_max(connection_count, Ordering::AcqRel);

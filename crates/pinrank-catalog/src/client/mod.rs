@@ -7,6 +7,7 @@ mod evidence_requests;
 mod failover;
 mod guard;
 mod lease;
+mod log_offset;
 mod logged_read;
 mod members;
 mod metrics;
@@ -31,6 +32,7 @@ pub(crate) use self::evidence_requests::EvidenceRequest;
 pub(crate) use self::failover::ATTEMPT_TIMEOUT;
 use self::failover::{Endpoint, EndpointPool, Policy, classify_failure};
 use self::guard::Guard;
+pub(crate) use self::log_offset::LogOffset;
 use crate::backend::{Request, Response};
 use crate::etcd::EtcdBackend;
 use crate::local::LocalBackend;
@@ -62,6 +64,7 @@ struct Shared {
     /// Set when the catalog turns out to be replaced or rolled back.
     mismatch: SetOnce<Error>,
     guard: Mutex<Option<Guard>>,
+    log_offset: SetOnce<LogOffset>,
     /// Notified when this handle has changed a key outside `cluster/`.
     data_written: Notify,
     evidence_requests: Mutex<Option<mpsc::Sender<EvidenceRequest>>>,
@@ -113,6 +116,7 @@ impl Catalog {
             highest_revision: AtomicI64::new(0),
             mismatch: SetOnce::new(),
             guard: Mutex::default(),
+            log_offset: SetOnce::new(),
             data_written: Notify::new(),
             evidence_requests: Mutex::default(),
         });

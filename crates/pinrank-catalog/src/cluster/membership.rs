@@ -15,6 +15,8 @@ use crate::{
     Catalog, CatalogConfig, Compare, KeyRange, Operation, RangeQuery, Transaction, encode_value,
 };
 
+/// Followed by the ID of each node that has run and has not been removed. Holds its [`NodeInfo`].
+pub const NODE_PREFIX: &str = "cluster/nodes/";
 /// The interval doubles after each check, because a delayed write becomes ever less likely.
 const MIN_RECORD_CHECK_INTERVAL: Duration = Duration::from_secs(20);
 const MAX_RECORD_CHECK_INTERVAL: Duration = Duration::from_secs(320);

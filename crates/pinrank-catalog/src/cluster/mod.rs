@@ -15,7 +15,7 @@ pub use clock::ClusterClock;
 pub use identity::{
     Evidence, EvidenceStore, JoinOptions, NodeIdentity, PeerClient, open_data_directory,
 };
-pub use membership::{Membership, NodeInfo, Roles};
+pub use membership::{Membership, NODE_PREFIX, NodeInfo, Roles};
 pub use mirror::{Mirror, MirrorEntry, MirrorState};
 pub use timer::{ExpiryTimer, run_timer_expiry};
 use tokio_util::task::AbortOnDropHandle;

@@ -24,7 +24,7 @@ use tonic_prost::ProstCodec;
 use super::socket::CoalescingSocket;
 use super::status::AUTHENTICATION_DISABLED;
 use super::{CatalogConfig, Credential, check_etcd_version, wire};
-use crate::backend::{Backend, CallError, CallResult, Request, Response};
+use crate::backend::{Backend, CallError, CallResult, LogPosition, Request, Response};
 use crate::{
     CatalogLeaseId, KeyRange, Operation, RangeQuery, RangeResult, Revision, Transaction,
     TransactionResult, WatchStream, WatchUpdate,
@@ -119,16 +119,16 @@ impl EtcdBackend {
         }
     }
 
-    /// Reads the endpoint's status, refuses an unsupported release, and returns the status's errors.
-    async fn check_status(&self) -> CallResult<Vec<String>> {
+    /// Reads the endpoint's status, and refuses an unsupported release.
+    async fn check_status(&self) -> CallResult<Option<wire::StatusResponse>> {
         let token = self.get_token().await?;
         let reply = self.send_unary(wire::STATUS_PATH, create_request((), token.clone())).await;
         let outcome = match reply {
-            Ok(wire::StatusResponse { version, errors }) => {
-                check_etcd_version(&version).map(|()| errors)
+            Ok(status @ wire::StatusResponse { .. }) => {
+                check_etcd_version(&status.version).map(|()| Some(status))
             }
             // The embedded server has no status.
-            Err(status) if status.code() == Code::Unimplemented => Ok(Vec::new()),
+            Err(status) if status.code() == Code::Unimplemented => Ok(None),
             Err(status) if status.code() == Code::PermissionDenied => {
                 return Err(CallError::Rejected(Error::permission_denied(
                     "the catalog user may not read etcd's version; grant it the role root",
@@ -285,10 +285,15 @@ impl Backend for EtcdBackend {
     }
 
     async fn list_alarms(&self) -> CallResult<Vec<String>> {
-        let errors = self.check_status().await?;
+        let errors = self.check_status().await?.unwrap_or_default().errors;
         let alarms = errors.iter().filter_map(|error| error.split_once("alarm:"));
         let names = BTreeSet::from_iter(alarms.map(|(_, name)| name.trim().to_owned()));
         Ok(names.into_iter().collect())
+    }
+
+    async fn get_log_position(&self) -> CallResult<Option<LogPosition>> {
+        let Some(status) = self.check_status().await? else { return Ok(None) };
+        Ok(Some(LogPosition { revision: status.header.revision, index: status.commit_index }))
     }
 }
 

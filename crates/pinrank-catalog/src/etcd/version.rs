@@ -53,7 +53,7 @@ mod tests {
         let service = service_fn(move |request: http::Request<Body>| async move {
             let version = if request.uri().path() == wire::STATUS_PATH { version } else { "" };
             let handler = service_fn(move |_: tonic::Request<()>| async move {
-                let status = wire::StatusResponse { version: version.into(), errors: Vec::new() };
+                let status = wire::StatusResponse { version: version.into(), ..Default::default() };
                 Ok::<_, Status>(Response::new(status))
             });
             Ok::<_, Infallible>(Grpc::new(ProstCodec::default()).unary(handler, request).await)

@@ -27,8 +27,12 @@ pub struct ResponseHeader {
 
 #[derive(Clone, PartialEq, Message)]
 pub struct StatusResponse {
+    #[prost(message, required, tag = "1")]
+    pub header: ResponseHeader,
     #[prost(string, tag = "2")]
     pub version: String,
+    #[prost(int64, tag = "5")]
+    pub commit_index: i64,
     /// The alarms, and whether the member has no leader.
     #[prost(string, repeated, tag = "8")]
     pub errors: Vec<String>,

@@ -2,12 +2,12 @@
 
 use std::collections::HashSet;
 
-use pinrank_catalog::{Catalog, Compare, NodeInfo, Operation, Transaction, encode_value};
+use pinrank_catalog::{
+    Catalog, Compare, NODE_PREFIX, NodeInfo, Operation, Transaction, encode_value,
+};
 use pinrank_core::{Error, NodeId, Result};
 
 use crate::context::NodeContext;
-
-const NODE_PREFIX: &str = "cluster/nodes/";
 
 /// Call it after `node` has become a member, so that it never appears to be down.
 pub(crate) async fn register_node(catalog: &Catalog, node: &NodeInfo) -> Result<()> {

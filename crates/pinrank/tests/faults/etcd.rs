@@ -3,6 +3,7 @@
 mod connections;
 mod disks;
 mod membership;
+mod restores;
 
 use std::fs;
 use std::os::unix::fs::FileExt;

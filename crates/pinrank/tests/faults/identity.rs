@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use pinrank_bench::ClusterHarness;
-use pinrank_client::api::RowSelector;
+use pinrank_client::api::{PinSnapshot, PinnedSnapshot, ReleaseLease, RowSelector};
+use pinrank_client::{Client, Table};
 use tokio::process::Command;
 use tokio::time::timeout;
 
@@ -145,17 +146,48 @@ async fn a_local_cluster_has_a_valid_token_after_its_secret_is_replaced() -> Res
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_rollback_of_only_the_last_acknowledged_write_is_detected() -> Result<()> {
+    check_rollback_detection(async |_, table, _| {
+        Ok(table.delete(RowSelector::Ids(vec![7])).await.map(drop)?)
+    })
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rollback_of_only_a_pin_is_detected() -> Result<()> {
+    check_rollback_detection(async |client, table, _| pin_table(client, table).await.map(drop))
+        .await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rollback_of_only_the_release_of_a_lease_is_detected() -> Result<()> {
+    check_rollback_detection(async |client, _, snapshot| {
+        Ok(client.call_action(&ReleaseLease { lease: snapshot.lease }).await.map(drop)?)
+    })
+    .await
+}
+
+async fn pin_table(client: &Client, table: &Table) -> Result<PinnedSnapshot> {
+    let table = table.name().to_owned();
+    let pin = PinSnapshot { table, version: None, tag: None, ttl_seconds: None };
+    Ok(client.call_action(&pin).await?)
+}
+
+async fn check_rollback_detection(
+    change_state: impl AsyncFn(&Client, &Table, PinnedSnapshot) -> Result<()>,
+) -> Result<()> {
     let directory = tempfile::tempdir()?;
     let store_option = &format!("--store={}", directory.path().join("store").display());
     let mut cluster = start_with_options(directory.path(), &[store_option]).await?;
-    let table = load_photos(&cluster.connect().await?).await?;
+    let client = cluster.connect().await?;
+    let table = load_photos(&client).await?;
+    let snapshot = pin_table(&client, &table).await?;
     table.delete(RowSelector::Ids(vec![6])).await?;
     let paths = ["catalog.db", "catalog.db-wal"].map(|name| directory.path().join(name));
     let read_files = || paths.each_ref().map(|path| fs::read(path).unwrap());
     // Two equal reads show that no checkpoint of SQLite has run between the two files.
     let mut backup = read_files();
     while std::mem::replace(&mut backup, read_files()) != backup {}
-    table.delete(RowSelector::Ids(vec![7])).await?;
+    change_state(&client, &table, snapshot).await?;
     cluster.kill_node(0).await?;
     cluster.stop().await?;
 

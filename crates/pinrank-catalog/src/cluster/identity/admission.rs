@@ -8,6 +8,7 @@ use pinrank_core::{Error, NodeId, Result, compute_checksum};
 
 use super::JoinOptions;
 use super::evidence::{Checkpoint, ClusterState, Evidence, WitnessRecord};
+use super::restore::{RESTORE_PREFIX, confirm_restore, detect_restore};
 use super::verifier::{
     CatalogView, STATE_KEY, Verifier, WITNESS_PREFIX, check_no_rollback, format_witness_key,
 };
@@ -93,8 +94,13 @@ impl Admission<'_> {
     }
 
     /// Verifies the catalog against `local_evidence` and the store. Without either, a running node
-    /// must supply evidence, because the nodes that are down might disprove the catalog.
-    pub async fn check_history(&self, local_evidence: Option<&Evidence>) -> Result<()> {
+    /// must supply evidence, because the nodes that are down might disprove the catalog. After the
+    /// restore `restore_id`, every node must have verified it.
+    pub async fn check_history(
+        &self,
+        local_evidence: Option<&Evidence>,
+        restore_id: Option<u64>,
+    ) -> Result<()> {
         let mut is_verified = false;
         if let Some(evidence) = local_evidence {
             let view = self.verifier.verify_evidence(evidence, "its data directory").await?;
@@ -106,7 +112,13 @@ impl Admission<'_> {
             if let Some(evidence) = evidence.filter(|evidence| self.is_same_cluster(evidence)) {
                 self.verifier.verify_evidence(&evidence, "the store").await?;
             }
-            return Ok(());
+            is_verified = true;
+        }
+        if let Some(restore_id) = restore_id {
+            if self.options.accepted_rollback_id == Some(restore_id) {
+                return self.accept_unproven_rollback(restore_id).await;
+            }
+            confirm_restore(&self.verifier.catalog, restore_id, self.node_id).await?;
         }
         if is_verified { Ok(()) } else { self.check_history_with_peer().await }
     }
@@ -145,12 +157,7 @@ impl Admission<'_> {
         let rollback_id =
             u64::from(compute_checksum(&witness.value)) << 32 ^ witness.mod_revision as u64;
         if self.options.accepted_rollback_id == Some(rollback_id) {
-            let view = self.verifier.read_view(self.node_id).await?;
-            check_no_rollback(&view.state)?;
-            if view.state.history_id != rollback_id {
-                self.accept_rollback(rollback_id, view).await?;
-            }
-            return Ok(());
+            return self.accept_unproven_rollback(rollback_id).await;
         }
         for delay in PEER_RETRY_DELAYS_MS.map(Duration::from_millis) {
             if let Some((evidence, address)) = self.fetch_peer_evidence().await? {
@@ -187,10 +194,23 @@ impl Admission<'_> {
         Ok(None)
     }
 
+    /// Accepts a catalog that no evidence has disproved.
+    async fn accept_unproven_rollback(&self, rollback_id: u64) -> Result<()> {
+        let view = self.verifier.read_view(self.node_id).await?;
+        check_no_rollback(&view.state)?;
+        if view.state.history_id != rollback_id {
+            self.accept_rollback(rollback_id, view).await?;
+        }
+        Ok(())
+    }
+
     async fn accept_rollback(&self, rollback_id: u64, mut view: CatalogView) -> Result<()> {
         tracing::warn!(rollback_id, "accepting the catalog's present contents");
         view.state.start_history(rollback_id);
-        self.verifier.write_state(&view, [Operation::delete_prefix(WITNESS_PREFIX)]).await
+        // The acceptance also covers a restore that no node has recorded yet.
+        detect_restore(&self.verifier.catalog).await?;
+        let deletions = [WITNESS_PREFIX, RESTORE_PREFIX].map(Operation::delete_prefix);
+        self.verifier.write_state(&view, deletions).await
     }
 
     fn is_same_cluster(&self, evidence: &Evidence) -> bool {

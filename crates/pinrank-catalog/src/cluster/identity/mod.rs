@@ -2,6 +2,7 @@
 
 mod admission;
 mod evidence;
+mod restore;
 #[cfg(test)]
 mod simulation;
 mod stored;
@@ -157,7 +158,11 @@ async fn open_identity(
     // A copy of a running node, or a node with another secret, must not record a rollback.
     admission.check_not_running().await?;
     admission.check_state().await?;
-    admission.check_history(local_evidence.as_ref()).await?;
+    let (log_offset, restore_id) = restore::detect_restore(&verifier.catalog).await?;
+    admission.check_history(local_evidence.as_ref(), restore_id).await?;
+    if let Some(log_offset) = log_offset {
+        catalog.require_log_offset(log_offset);
+    }
     if stored.is_none() {
         let path = path.clone();
         let write =

@@ -14,6 +14,7 @@ use tokio::time::{sleep, timeout};
 
 use super::EvidenceStore;
 use super::evidence::{ClusterState, Evidence, WitnessRecord};
+use super::restore::{RESTORE_ID_KEY, detect_restore};
 use super::stored::write_evidence;
 use super::verifier::{CLUSTER_ID_KEY, STATE_KEY, Verifier, format_witness_key};
 use crate::client::EvidenceRequest;
@@ -63,6 +64,7 @@ impl Witness {
             Compare::value(STATE_KEY, encode_value(&self.state)),
             Compare::value(&key, encode_value(&self.record)),
             Compare::new(key, CompareOperator::Greater, preceding_revision),
+            Compare::absent(RESTORE_ID_KEY),
         ]
     }
 
@@ -210,6 +212,9 @@ impl Witness {
                 return error;
             }
         };
+        if let Ok((_, Some(_))) = detect_restore(&verifier.catalog).await {
+            return Error::conflict("the catalog was restored from a snapshot; restart this node");
+        }
         verifier.check_secret(&view.state).err().unwrap_or_else(|| {
             Error::conflict(if view.is_void(&evidence) {
                 format!("rollback {} was accepted; restart this node", view.state.history_id)
