@@ -12,7 +12,7 @@ use rusqlite::{Connection, ErrorCode, Row, params};
 
 use super::state_checksum::StateChecksum;
 use crate::local::{Change, DurableState, PendingCommit};
-use crate::{CatalogLeaseId, Event, KeyValue, decode_stored_value};
+use crate::{CatalogLeaseId, Event, KeyValue, Revision, decode_stored_value};
 
 const FORMAT_VERSION: i64 = 2;
 
@@ -54,9 +54,11 @@ impl Database {
     /// stays unchanged.
     pub(super) fn open(path: &Path) -> Result<(Self, DurableState)> {
         create_private_file(path).map_err(Error::invalid_argument)?;
+        // A new file has no table, and a crash during a checkpoint can leave it unreadable alone.
+        let file_revision = read_revision_without_log(path).unwrap_or(0);
         let connection = Connection::open(path).map_err(convert_error)?;
         let mut database = Self { connection, checksum: StateChecksum::default() };
-        let state = database.load_state().map_err(|error| match error.code {
+        let state = database.load_state(file_revision).map_err(|error| match error.code {
             pinrank_core::ErrorCode::DataCorrupted => Error::data_corrupted(format!(
                 "{}; if you have replaced the file with a backup, delete '{}-wal', and otherwise \
                  restore a backup",
@@ -90,7 +92,7 @@ impl Database {
     }
 
     /// Creates or migrates the tables, in a transaction that commits only if the state is intact.
-    fn load_state(&mut self) -> Result<DurableState> {
+    fn load_state(&mut self, file_revision: Revision) -> Result<DurableState> {
         // Closing the connection would otherwise copy a foreign write-ahead log into the file.
         self.set_checkpoint_on_close(false)?;
         let version = self.initialize_schema().map_err(convert_error)?;
@@ -105,6 +107,13 @@ impl Database {
             return Err(Error::data_corrupted(outcome.replace('\n', " ")));
         }
         let state = self.read_state().map_err(convert_error)?;
+        // The pages of an older log can form a whole earlier state, with a valid checksum.
+        if state.revision < file_revision {
+            return Err(Error::data_corrupted(format!(
+                "it is at revision {file_revision}, but its write-ahead log ends at revision {}",
+                state.revision
+            )));
+        }
         self.checksum = StateChecksum::new(&state);
         let checksum = self.checksum.compute_value(state.revision);
         if version == 1 {
@@ -172,6 +181,14 @@ impl Database {
     ) -> rusqlite::Result<Vec<T>> {
         self.connection.prepare(sql)?.query_map([], decode_row)?.collect()
     }
+}
+
+/// SQLite ignores the write-ahead log of a file that is opened as immutable.
+fn read_revision_without_log(path: &Path) -> rusqlite::Result<Revision> {
+    let bytes = path.as_os_str().as_encoded_bytes().iter();
+    let encoded_path = String::from_iter(bytes.map(|byte| format!("%{byte:02x}")));
+    let connection = Connection::open(format!("file:{encoded_path}?immutable=1&mode=ro"))?;
+    connection.query_row("SELECT revision FROM counters", [], |row| row.get(0))
 }
 
 /// The values' own checksums are all that a file of format version 1 has.

@@ -122,3 +122,24 @@ async fn backup_with_a_later_write_ahead_log_is_refused_and_stays_intact() {
         assert_eq!(list_file(&path).await.unwrap(), expected);
     }
 }
+
+#[tokio::test]
+async fn file_with_an_earlier_write_ahead_log_is_refused_and_stays_intact() {
+    let directory = tempfile::Builder::new().prefix("a ?#%20\u{e9}").tempdir().unwrap();
+    let [path, log_path] = ["catalog.db", "catalog.db-wal"].map(|name| directory.path().join(name));
+    let server = start_embedded(&path, 0).await.unwrap();
+    let catalog = Catalog::connect(server.get_client_config()).await.unwrap();
+    catalog.put("heads/photos", "version 1").await.unwrap();
+    let earlier_log = fs::read(&log_path).unwrap();
+    catalog.put("heads/photos", "version 2").await.unwrap();
+    let (expected, current_log) = (catalog.list("").await.unwrap(), fs::read(&log_path).unwrap());
+    server.stop().await;
+
+    fs::write(&log_path, earlier_log).unwrap();
+    assert_error(list_file(&path).await, ErrorCode::DataCorrupted, "catalog.db-wal");
+    fs::remove_file(&log_path).unwrap();
+    assert_eq!(list_file(&path).await.unwrap(), expected);
+    // A crash just after a checkpoint leaves this log.
+    fs::write(&log_path, current_log).unwrap();
+    assert_eq!(list_file(&path).await.unwrap(), expected);
+}
