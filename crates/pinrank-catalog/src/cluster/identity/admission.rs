@@ -130,6 +130,10 @@ impl Admission<'_> {
             let view = self.verifier.read_view(self.node_id).await?;
             self.verifier.check_secret(&view.state)?;
             check_no_rollback(&view.state)?;
+            if view.is_state_outdated {
+                self.verifier.write_state(&view, []).await?;
+                continue;
+            }
             let record = WitnessRecord::create_successor(view.witness.as_ref());
             let compares = [
                 Compare::mod_revision(STATE_KEY, view.state_revision),

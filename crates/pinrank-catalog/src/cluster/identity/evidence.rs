@@ -8,13 +8,16 @@
 
 use std::fmt;
 
-use pinrank_core::{ClusterId, NodeId, compute_checksum};
+use bytes::Bytes;
+use pinrank_core::{ClusterId, NodeId, Result, compute_checksum};
 use serde::{Deserialize, Serialize};
 
-use crate::Revision;
+use crate::{KeyValue, Revision, decode_versioned_value, encode_versioned_value};
 
 /// The history ID until an operator first accepts a rollback.
 pub(super) const INITIAL_HISTORY_ID: u64 = 0;
+/// It has the layout of version 1, and excludes the nodes before protocol 3, which refuse it.
+pub(super) const STATE_FORMAT_VERSION: u8 = 2;
 /// The number of a node's earlier processes that its witness record lists.
 const MAX_EARLIER_PROCESS_COUNT: usize = 32;
 
@@ -132,6 +135,18 @@ impl ClusterState {
             history_id: INITIAL_HISTORY_ID,
             abandoned_history_ids: Vec::new(),
             rollback: None,
+        }
+    }
+
+    pub fn encode(&self) -> Bytes {
+        encode_versioned_value(STATE_FORMAT_VERSION, self)
+    }
+
+    pub fn decode(entry: &KeyValue) -> Result<Self> {
+        match entry.value.first() {
+            Some(1) => entry.decode(),
+            _ => decode_versioned_value(STATE_FORMAT_VERSION, &entry.value)
+                .map_err(|error| error.with_context(format_args!("catalog key '{}'", entry.key))),
         }
     }
 

@@ -280,7 +280,8 @@ async fn a_node_without_evidence_stops_when_another_disproves_the_catalog() {
     assert_eq!(parse_rollback_id(&cluster.wait_for_exit(1).await), rollback_id);
 }
 
-/// A known issue: only the node that is down has the evidence.
+/// A known issue: a copy of the catalog's files shows no restore, and only the node that is down has
+/// the evidence.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "node 1 served a backup")]
 async fn a_node_that_was_down_since_before_a_backup_does_not_serve_it() {
@@ -436,4 +437,21 @@ async fn a_directory_of_release_0_1_0_keeps_its_identity_and_its_revision() {
         let node_id = cluster.map_node(index, |node| node.identity.node_id);
         assert_eq!(node_id, outcome.ok().map(|()| identity.node_id));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_first_start_after_an_upgrade_excludes_earlier_releases() {
+    use super::evidence::ClusterState;
+    use super::verifier::STATE_KEY;
+
+    let cluster = Cluster::new(false);
+    let catalog = cluster.connect().0;
+    let old_state = encode_value(&ClusterState::new("first".into()));
+    catalog.put(STATE_KEY, old_state).await.unwrap();
+    cluster.start_node(0).await.unwrap();
+    sleep(Duration::from_secs(11)).await;
+    assert_eq!(cluster.read_value(0).await, Some(0));
+    // This is how those releases read the state.
+    let outcome = catalog.get(STATE_KEY).await.unwrap().unwrap().decode::<ClusterState>();
+    assert!(outcome.is_err_and(|error| error.message.contains("format version 2")));
 }

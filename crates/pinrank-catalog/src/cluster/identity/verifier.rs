@@ -2,8 +2,8 @@
 
 use pinrank_core::{ClusterId, Error, NodeId, Result};
 
-use super::evidence::{ClusterState, Evidence, Rollback, WitnessRecord};
-use crate::{Catalog, Compare, KeyValue, Operation, Revision, Transaction, encode_value};
+use super::evidence::{ClusterState, Evidence, Rollback, STATE_FORMAT_VERSION, WitnessRecord};
+use crate::{Catalog, Compare, KeyValue, Operation, Revision, Transaction};
 
 pub(super) const CLUSTER_ID_KEY: &str = "cluster/id";
 pub(super) const STATE_KEY: &str = "cluster/state";
@@ -19,6 +19,8 @@ pub(super) struct CatalogView {
     pub state: ClusterState,
     /// The `mod_revision` of `state`, or 0 if the catalog has none yet.
     pub state_revision: Revision,
+    /// Whether `state` is stored in an earlier format version.
+    pub is_state_outdated: bool,
     /// The node's witness record and its `mod_revision`.
     pub witness: Option<(WitnessRecord, Revision)>,
 }
@@ -71,10 +73,22 @@ impl Verifier {
             .with_failure([Operation::delete(WITNESS_PREFIX)]);
         let result = self.catalog.transact_idempotent(read).await?;
         check_cluster_id(result.get_entry(0).map(KeyValue::decode).transpose()?, self.cluster_id)?;
-        let (state, state_revision) = decode_entry(result.get_entry(1))?
-            .unwrap_or_else(|| (ClusterState::new(self.secret_fingerprint.clone()), 0));
+        let (state, state_revision, is_state_outdated) = match result.get_entry(1) {
+            Some(entry) => (
+                ClusterState::decode(entry)?,
+                entry.mod_revision,
+                !entry.value.starts_with(&[STATE_FORMAT_VERSION]),
+            ),
+            None => (ClusterState::new(self.secret_fingerprint.clone()), 0, false),
+        };
         let witness = decode_entry(result.get_entry(2))?;
-        Ok(CatalogView { revision: result.revision, state, state_revision, witness })
+        Ok(CatalogView {
+            revision: result.revision,
+            state,
+            state_revision,
+            is_state_outdated,
+            witness,
+        })
     }
 
     /// Fails if `evidence` or any earlier evidence disproves the catalog, and then ensures that the
@@ -100,7 +114,7 @@ impl Verifier {
         operations: impl IntoIterator<Item = Operation>,
     ) -> Result<()> {
         let compare = Compare::mod_revision(STATE_KEY, view.state_revision);
-        let put = Operation::put(STATE_KEY, encode_value(&view.state));
+        let put = Operation::put(STATE_KEY, view.state.encode());
         let transaction = Transaction::new([compare], operations.into_iter().chain([put]));
         self.catalog.transact_idempotent(transaction).await.map(drop)
     }

@@ -61,7 +61,7 @@ impl Witness {
         let preceding_revision = CompareTarget::ModRevision(checkpoint.revision - 1);
         vec![
             Compare::value(CLUSTER_ID_KEY, encode_value(&cluster_id)),
-            Compare::value(STATE_KEY, encode_value(&self.state)),
+            Compare::value(STATE_KEY, self.state.encode()),
             Compare::value(&key, encode_value(&self.record)),
             Compare::new(key, CompareOperator::Greater, preceding_revision),
             Compare::absent(RESTORE_ID_KEY),
