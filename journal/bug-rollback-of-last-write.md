@@ -14,7 +14,5 @@ Concurrent acknowledgments share one, outside the table's commit queue.
 `requested_evidence_covers_the_last_write_of_another_node`.
 
 **Cost and alternatives:** Each acknowledgment waits for one more catalog write and a directory sync. After 2 s it is sent anyway,
-because the commit is durable and a stalled disk must not stop takedowns. One case remains, as the expected failure
-`a_node_that_was_down_since_before_a_backup_does_not_serve_it`: while every node with newer evidence is down, another node sees
-exactly what it would see if they were lost and the catalog were current. Refusing would stop every cluster that has lost a
-coordinator.
+because the commit is durable and a stalled disk must not stop takedowns. A node
+[without such evidence](bug-restored-snapshot-is-served.md) needs another check.

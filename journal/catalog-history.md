@@ -76,6 +76,5 @@ With everything in place, the 24 seeds and the five scripted cases pass in 2 s.
 
 ## Limits
 
-- Evidence trails a write by about a second. A rollback of only that second is missed if every process that saw it is killed too.
-- Without a store, a node that has been down since before the backup cannot disprove it, and serves it
-  until a better informed node starts. Files on the other nodes' disks are safe, because those nodes never serve.
+This design missed [a rollback of only the last second](bug-rollback-of-last-write.md), and let
+[a node that had been down since before the backup](bug-restored-snapshot-is-served.md) serve it.
