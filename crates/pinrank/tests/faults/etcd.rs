@@ -173,6 +173,31 @@ async fn check_recovery_during_rejoin(damage_disk: fn(&Path) -> Result<()>) -> R
     check_recorded_history(recorder).await
 }
 
+/// etcd syncs its database after each change of the membership that it replays, so a slow disk
+/// exposes every earlier membership to the supervisors.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_recovery_is_not_restarted_while_members_replay_earlier_memberships() -> Result<()> {
+    let Some(mut deployment) = Deployment::create(3, None).await? else { return Ok(()) };
+    deployment.start_voters(&[0, 1, 2], &["--bootstrap"]).await?;
+    replace_with_learner(&mut deployment, 0).await?;
+    deployment.kill_hosts(&[1, 2]).await?;
+    fs::remove_dir_all(deployment.get_data_directory(1))?;
+    let mut process_ids = Vec::new();
+    for index in [2, 1, 0] {
+        deployment.start_host(index, &["--only=etcd"])?;
+        process_ids.extend(deployment.list_process_ids(index, "pinrank").await?);
+    }
+    let has_restarted = || {
+        let logs = deployment.read_log(1) + &deployment.read_log(2);
+        logs.contains("etcd exited") || logs.contains("stopping etcd member")
+    };
+    let recovery =
+        wait_until(async || has_restarted() || deployment.read_log(1).contains("is a voter"));
+    delay_syncs_during(&process_ids, Duration::from_millis(100), recovery).await?;
+    assert!(!has_restarted());
+    Ok(())
+}
+
 /// The membership then comes from a snapshot, which etcd takes every 10,000 entries, and the log
 /// spans two files of 64 MB.
 #[tokio::test(flavor = "multi_thread")]

@@ -351,6 +351,11 @@ fn list_logs(reports: &BTreeMap<PeerUrl, Report>) -> impl Iterator<Item = (&Peer
     reports.iter().filter_map(|(url, report)| Some((url, report.log.as_ref()?)))
 }
 
+pub fn is_same_membership(members: &[Member], other_members: &[Member]) -> bool {
+    members.len() == other_members.len()
+        && members.iter().all(|member| other_members.contains(member))
+}
+
 pub fn list_voters(members: &[Member]) -> impl Iterator<Item = &Member> + Clone {
     members.iter().filter(|member| !member.is_learner)
 }

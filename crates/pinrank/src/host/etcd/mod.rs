@@ -42,6 +42,9 @@ use super::tls::MutualTls;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const RESTART_DELAY: Duration = Duration::from_secs(1);
+/// A starting etcd reports each earlier membership while it replays its log. After this time, an
+/// unexpected membership counts as a later one.
+const REPLAY_TIMEOUT: Duration = Duration::from_secs(20);
 const STOP_TIMEOUT: Duration = Duration::from_secs(15);
 /// How long a host whose node has failed keeps running to complete a rejoin.
 const REJOIN_TIMEOUT: Duration = Duration::from_secs(60);

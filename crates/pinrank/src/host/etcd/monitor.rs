@@ -15,11 +15,11 @@ use tokio::task::{block_in_place, spawn_blocking};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::client::EtcdClient;
-use super::decision::is_recovery_needed;
+use super::decision::{is_recovery_needed, is_same_membership};
 use super::reservation::Reservations;
 use super::startup::Launch;
 use super::verification::HashMismatch;
-use super::{LocalMember, POLL_INTERVAL};
+use super::{LocalMember, POLL_INTERVAL, REPLAY_TIMEOUT};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// A comparison reads every database, so the next one waits for this multiple of its duration.
@@ -38,13 +38,14 @@ impl LocalMember {
         launch: &Launch,
         process_id: u32,
     ) -> &'static str {
-        let mut is_verified = false;
+        let (mut is_verified, start_time) = (false, Instant::now());
         loop {
             let has_voted = self.has_voted.load(Ordering::Relaxed);
             sleep(if is_verified { CHECK_INTERVAL } else { POLL_INTERVAL }).await;
             if self.local_client.check_quorum().await.is_err() {
                 self.set_peer_timeouts(process_id);
-                match self.check_membership(launch).await {
+                let may_be_replaying = !has_voted && start_time.elapsed() < REPLAY_TIMEOUT;
+                match self.check_membership(launch, may_be_replaying).await {
                     Some(cause) => return cause,
                     None => continue,
                 }
@@ -117,9 +118,13 @@ impl LocalMember {
     }
 
     /// Handles a member that answers no linearizable read, and returns a cause to stop it.
-    async fn check_membership(&self, launch: &Launch) -> Option<&'static str> {
+    async fn check_membership(
+        &self,
+        launch: &Launch,
+        may_be_replaying: bool,
+    ) -> Option<&'static str> {
         let Some((client, _)) = self.find_quorum().await else {
-            let is_needed = self.check_recovery_need(launch).await;
+            let is_needed = self.check_recovery_need(launch, may_be_replaying).await;
             return is_needed.then_some("too few voters are running for a quorum");
         };
         let members = client.list_members().await.ok()?;
@@ -142,7 +147,7 @@ impl LocalMember {
         client.promote_learner(member_id).await
     }
 
-    async fn check_recovery_need(&self, launch: &Launch) -> bool {
+    async fn check_recovery_need(&self, launch: &Launch, may_be_replaying: bool) -> bool {
         let hosts = self.get_hosts();
         let (mut members, survey) = tokio::join!(
             self.peer_port.list_members(&self.peer_url),
@@ -151,11 +156,12 @@ impl LocalMember {
         if !survey.failures.is_empty() {
             self.log_progress(format!("etcd has no quorum: {}", survey.failures.join("; ")));
         }
+        if may_be_replaying && let Some(url) = &launch.newest_url {
+            return is_recovery_needed(url, launch.newest_members.as_deref(), &survey.reports);
+        }
         // The local membership may be outdated until this member votes or a leader changes it.
         let has_changed = members.as_ref().is_ok_and(|members| {
-            let is_subset = members.iter().all(|member| launch.members.contains(member));
-            let is_equal = is_subset && members.len() == launch.members.len();
-            !is_equal && !members.is_empty()
+            !members.is_empty() && !is_same_membership(members, &launch.members)
         });
         let is_outdated = !has_changed && !self.has_voted.load(Ordering::Relaxed);
         let newest_url = launch.newest_url.as_ref().filter(|_| is_outdated);

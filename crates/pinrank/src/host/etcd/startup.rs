@@ -1,5 +1,6 @@
 //! Carries out the start decision while the member is stopped.
 
+use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -8,7 +9,7 @@ use anyhow::{Context, Result};
 use itertools::Itertools;
 use tokio::sync::watch;
 use tokio::task::block_in_place;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::agreement::is_proven_damaged;
 use super::client::EtcdClient;
@@ -16,11 +17,11 @@ use super::config::InitialCluster;
 use super::database::Database;
 use super::decision::{
     LogSummary, Member, Observation, PeerUrl, RecoveryPlan, RejoinStep, Report, StartDecision,
-    decide_rejoin, decide_start, list_voters,
+    decide_rejoin, decide_start, is_same_membership, list_voters,
 };
 use super::peer_port::PeerPort;
 use super::reservation::Reservations;
-use super::{LocalMember, POLL_INTERVAL, wal};
+use super::{LocalMember, POLL_INTERVAL, REPLAY_TIMEOUT, wal};
 
 /// How long a host keeps serving its report for the other members of an accepted plan.
 const PLAN_ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -36,13 +37,16 @@ pub(super) struct Launch {
     pub newest_url: Option<PeerUrl>,
     /// The membership with which etcd starts.
     pub members: Vec<Member>,
+    /// In a recovery, the membership of the newest log.
+    pub newest_members: Option<Vec<Member>>,
 }
 
 /// The start that the other members have allowed.
 enum Permission {
     /// This membership includes the new learner.
     Learner(Vec<Member>),
-    Recovery(RecoveryPlan),
+    /// The plan, and the membership in the log of each host that has one.
+    Recovery(RecoveryPlan, BTreeMap<PeerUrl, Vec<Member>>),
 }
 
 impl LocalMember {
@@ -66,12 +70,15 @@ impl LocalMember {
         };
         drop(listener);
 
-        let newest_url = match &permission {
-            Permission::Recovery(plan) => plan.resumed_members.first().cloned(),
-            _ => None,
+        let (newest_url, newest_members) = match &permission {
+            Permission::Recovery(plan, memberships) => {
+                let url = plan.resumed_members.first();
+                url.map(|url| (url.clone(), memberships[url].clone())).unzip()
+            }
+            _ => (None, None),
         };
         let members = match permission {
-            Permission::Recovery(plan) if plan.is_bootstrap() => {
+            Permission::Recovery(plan, _) if plan.is_bootstrap() => {
                 tracing::info!("starting a member of a new etcd cluster");
                 self.set_data_aside()?;
                 return Ok(Launch {
@@ -81,11 +88,12 @@ impl LocalMember {
                     },
                     member_id: None,
                     newest_url,
+                    newest_members,
                     members: Vec::new(),
                 });
             }
             Permission::Learner(members) => members,
-            Permission::Recovery(plan) if plan.resumed_members.contains(&self.peer_url) => {
+            Permission::Recovery(plan, _) if plan.resumed_members.contains(&self.peer_url) => {
                 tracing::info!(
                     "recovering etcd from the log in {}",
                     self.config.directory.display()
@@ -95,12 +103,15 @@ impl LocalMember {
                     initial_cluster,
                     member_id,
                     newest_url,
+                    newest_members,
                     members: stored_members,
                 });
             }
-            Permission::Recovery(plan) => {
+            Permission::Recovery(plan, memberships) => {
                 tracing::info!("recovering etcd with an empty log");
-                let members = timeout(RESUME_TIMEOUT, self.wait_for_resumed_members(&plan)).await;
+                let members =
+                    timeout(RESUME_TIMEOUT, self.wait_for_resumed_members(&plan, &memberships))
+                        .await;
                 members.context("the other members of the recovery did not start")??
             }
         };
@@ -112,6 +123,7 @@ impl LocalMember {
             initial_cluster: InitialCluster::Existing(urls),
             member_id,
             newest_url,
+            newest_members,
             members,
         })
     }
@@ -204,7 +216,10 @@ impl LocalMember {
                 StartDecision::Recover(plan) => {
                     report.send_modify(|report| report.is_starting = true);
                     let _ = timeout(PLAN_ANNOUNCEMENT_TIMEOUT, self.announce_plan(&plan)).await;
-                    return Permission::Recovery(plan);
+                    let reports = survey.reports.into_iter();
+                    let memberships =
+                        reports.filter_map(|(url, report)| Some((url, report.log?.members)));
+                    return Permission::Recovery(plan, memberships.collect());
                 }
                 StartDecision::Wait(blocker) => {
                     let causes =
@@ -280,12 +295,19 @@ impl LocalMember {
     }
 
     /// Returns the membership that etcd will compare with its flags: that of the first URL.
-    async fn wait_for_resumed_members(&self, plan: &RecoveryPlan) -> Result<Vec<Member>> {
+    async fn wait_for_resumed_members(
+        &self,
+        plan: &RecoveryPlan,
+        memberships: &BTreeMap<PeerUrl, Vec<Member>>,
+    ) -> Result<Vec<Member>> {
         let url = plan.resumed_members.iter().min().expect("a plan resumes a member");
+        let replay_deadline = Instant::now() + REPLAY_TIMEOUT;
         loop {
             if let Ok(members) = self.peer_port.list_members(url).await {
                 let expected_id = plan.emptied_members[&self.peer_url];
-                if members.iter().any(|member| member.id == expected_id) {
+                let has_replayed = is_same_membership(&members, &memberships[url])
+                    || Instant::now() >= replay_deadline;
+                if has_replayed && members.iter().any(|member| member.id == expected_id) {
                     return Ok(members);
                 }
             }
