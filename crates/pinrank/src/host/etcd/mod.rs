@@ -63,7 +63,8 @@ struct LocalMember {
     config: MemberConfig,
     peer_url: PeerUrl,
     hosts: Mutex<Arc<HostList>>,
-    lost_urls: Vec<PeerUrl>,
+    /// The hosts that the operator has declared lost, and that have not voted since.
+    lost_urls: Mutex<Vec<PeerUrl>>,
     local_client: EtcdClient,
     peer_port: PeerPort,
     /// Whether the current etcd process has answered a linearizable read.
@@ -85,7 +86,7 @@ impl Supervisor {
         let member = LocalMember {
             peer_url: format_url(&config.address),
             hosts: Mutex::new(Arc::new(HostList::new(&config, addresses)?)),
-            lost_urls: config.lost_members.iter().map(format_url).collect(),
+            lost_urls: Mutex::new(config.lost_members.iter().map(format_url).collect()),
             local_client: EtcdClient::new(&config.address, config.credentials.as_ref())?,
             peer_port: PeerPort::new(tls)?,
             has_voted: AtomicBool::new(false),

@@ -191,10 +191,11 @@ impl LocalMember {
                 report.send_replace(Report { nonce, is_damaged: true, ..Report::default() });
                 continue;
             }
+            let lost_urls = self.lost_urls.lock().clone();
             let decision = decide_start(Observation {
                 local_url: &self.peer_url,
                 host_urls: &hosts.urls,
-                lost_urls: &self.lost_urls,
+                lost_urls: &lost_urls,
                 quorum: quorum.as_ref().map(|(_, state)| *state),
                 reports: &survey.reports,
             });

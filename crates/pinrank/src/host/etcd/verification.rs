@@ -43,6 +43,9 @@ impl LocalMember {
         let other_requests = hosts.other_hosts.iter().map(async |(url, client)| {
             let is_lower = client.check_quorum().await.ok()?.revision < revision;
             have_revisions_diverged.fetch_or(is_lower, Ordering::Relaxed);
+            for url in self.lost_urls.lock().extract_if(.., |lost_url| lost_url == url) {
+                tracing::info!("{url} has returned, so --lost-host has ended for it");
+            }
             Some((url, self.peer_port.get_hash(url, revision).await.ok()?))
         });
         let local_request = async {

@@ -111,3 +111,25 @@ async fn a_host_whose_node_fails_completes_its_rejoin() -> Result<()> {
     .await;
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lost_host_that_has_returned_is_needed_for_the_next_recovery() -> Result<()> {
+    let Some(mut deployment) = Deployment::create(3, None).await? else { return Ok(()) };
+    deployment.start_voters(&[0, 1, 2], &["--bootstrap"]).await?;
+    // Each of these hosts compares its database with host 2's before it logs that it votes.
+    let option = format!("--lost-host={}", deployment.get_endpoint(2, 0));
+    for index in [0, 1] {
+        deployment.kill_hosts(&[index]).await?;
+        deployment.start_voters(&[index], &[&option]).await?;
+    }
+    deployment.kill_hosts(&[2]).await?;
+    let log_length = deployment.read_log(0).len();
+    for index in [0, 1] {
+        deployment.send_etcd_signal(index, Signal::KILL).await?;
+    }
+    let expected = format!("needs the log of https://{};", deployment.get_endpoint(2, 3));
+    let has_logged = |text: &str| deployment.read_log(0)[log_length..].contains(text);
+    wait_until(async || has_logged(&expected) || has_logged("will restore")).await;
+    assert!(!has_logged("will restore"), "the recovery ignores host 2");
+    Ok(())
+}
