@@ -188,9 +188,10 @@ impl Coordinator {
     }
 }
 
-/// Returns whether `A` acknowledges a change whose loss in a rollback would not fail explicitly.
+/// Returns whether `A` acknowledges a change of the catalog, other than the renewal of a lease.
 fn is_state_change<A: Action>() -> bool {
-    A::RETRY_SAFETY != RetrySafety::Idempotent || A::NAME == RevokeToken::NAME
+    A::RETRY_SAFETY != RetrySafety::Idempotent
+        || [RevokeToken::NAME, PinSnapshot::NAME, ReleaseLease::NAME].contains(&A::NAME)
 }
 
 fn describe_column(field: &Field) -> ColumnDefinition {
