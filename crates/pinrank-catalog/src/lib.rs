@@ -18,8 +18,8 @@ mod model;
 
 pub use client::{Catalog, decode_stored_value, has_checksum_mismatch};
 pub use cluster::{
-    ClusterClock, Evidence, EvidenceStore, ExpiryTimer, JoinOptions, Membership, Mirror,
-    MirrorEntry, MirrorState, NODE_PREFIX, NodeIdentity, NodeInfo, PeerClient, Roles,
+    CallerVerifier, ClusterClock, Evidence, EvidenceStore, ExpiryTimer, JoinOptions, Membership,
+    Mirror, MirrorEntry, MirrorState, NODE_PREFIX, NodeIdentity, NodeInfo, PeerClient, Roles,
     open_data_directory, run_timer_expiry,
 };
 pub use embedded::EmbeddedServer;

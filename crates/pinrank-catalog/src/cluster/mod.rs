@@ -13,7 +13,8 @@ use std::sync::Arc;
 
 pub use clock::ClusterClock;
 pub use identity::{
-    Evidence, EvidenceStore, JoinOptions, NodeIdentity, PeerClient, open_data_directory,
+    CallerVerifier, Evidence, EvidenceStore, JoinOptions, NodeIdentity, PeerClient,
+    open_data_directory,
 };
 pub use membership::{Membership, NODE_PREFIX, NodeInfo, Roles};
 pub use mirror::{Mirror, MirrorEntry, MirrorState};

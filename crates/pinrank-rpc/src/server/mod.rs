@@ -86,9 +86,10 @@ impl RpcServer {
         let handshake = answer_hello(&mut stream, |hello| self.authorize_hello(hello));
         let hello = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
         if let Some(service) = &hello.service {
-            let (_, handler) = &self.router.services[service.as_str()];
+            let (role, handler) = &self.router.services[service.as_str()];
             let caller =
                 self.authenticator.authorize(&hello.token, Role::Read).map_err(io::Error::other)?;
+            self.router.check_caller(service, *role, &caller).await.map_err(io::Error::other)?;
             let token_end =
                 self.authenticator.wait_for_token_end(caller.token_id, caller.limits.expires_at());
             return tokio::select! {
@@ -165,11 +166,12 @@ impl RpcServer {
         let (header, body) = decode_call_header(&request.message)?;
         let (method, (role, handler)) = (self.router.methods.get_key_value(&*header.method))
             .ok_or_else(|| create_unserved_error(&header.method))?;
-        let caller = Some(self.authenticator.authorize(token, *role)?);
+        let caller = self.authenticator.authorize(token, *role)?;
+        self.router.check_caller(method, *role, &caller).await?;
         let call = handler(
             body,
             request.payload,
-            ReplyChannel { call_id: request.call_id, frames, caller },
+            ReplyChannel { call_id: request.call_id, frames, caller: Some(caller) },
         )?;
         let request_id = header.request_id;
         drop((request.message, permit));

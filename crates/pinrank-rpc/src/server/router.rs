@@ -6,7 +6,7 @@ use std::marker::PhantomData;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryFutureExt};
-use pinrank_core::{Error, Result};
+use pinrank_core::{Error, Result, TokenId};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
@@ -18,6 +18,7 @@ use crate::{Caller, Request, Role, Stream};
 pub(super) type ReplyFuture = BoxFuture<'static, Result<(Bytes, Bytes)>>;
 type CallHandler = Box<dyn Fn(&[u8], Bytes, ReplyChannel) -> Result<ReplyFuture> + Send + Sync>;
 type StreamHandler = Box<dyn Fn(Stream) -> BoxFuture<'static, ()> + Send + Sync>;
+type NodeCheck = Box<dyn Fn(&str, TokenId) -> BoxFuture<'static, Result<()>> + Send + Sync>;
 
 /// A liveness probe, which every router answers.
 #[derive(Serialize, Deserialize)]
@@ -65,6 +66,7 @@ impl<R: Request> ReplySender<R> {
 pub struct Router {
     pub(super) methods: HashMap<&'static str, (Role, CallHandler)>,
     pub(super) services: HashMap<&'static str, (Role, StreamHandler)>,
+    node_check: Option<NodeCheck>,
 }
 
 impl Default for Router {
@@ -76,7 +78,8 @@ impl Default for Router {
 impl Router {
     /// Creates a router that answers only liveness probes.
     pub fn new() -> Self {
-        let mut router = Self { methods: HashMap::new(), services: HashMap::new() };
+        let mut router =
+            Self { methods: HashMap::new(), services: HashMap::new(), node_check: None };
         router.set_health_check(|| async { Ok(()) });
         router
     }
@@ -89,6 +92,29 @@ impl Router {
     ) {
         self.methods.remove(Ping::METHOD);
         self.add(move |Ping {}| check_health().map(|health| Ok(PingReply { fault: health.err() })));
+    }
+
+    /// Makes each remote call that requires [`Role::Node`] pass `check_node` first, which gets the
+    /// name of the method or service and the caller's token ID.
+    pub fn set_node_check<F: Future<Output = Result<()>> + Send + 'static>(
+        &mut self,
+        check_node: impl Fn(&str, TokenId) -> F + Send + Sync + 'static,
+    ) {
+        self.node_check = Some(Box::new(move |name, token_id| check_node(name, token_id).boxed()));
+    }
+
+    pub(super) async fn check_caller(
+        &self,
+        name: &str,
+        required_role: Role,
+        caller: &Caller,
+    ) -> Result<()> {
+        match &self.node_check {
+            Some(check_node) if required_role == Role::Node => {
+                check_node(name, caller.token_id).await
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Adds the handler of `R`. Each call runs in its own task, which is aborted at any `await`

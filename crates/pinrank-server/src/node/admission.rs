@@ -4,12 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use pinrank_catalog::{Evidence, JoinOptions, NodeIdentity, PeerClient};
-use pinrank_core::Result;
+use pinrank_catalog::{CallerVerifier, Catalog, Evidence, JoinOptions, NodeIdentity, PeerClient};
+use pinrank_core::{Result, TokenId};
 use pinrank_rpc::{Request, Router, RpcClient, Secret};
 use serde::{Deserialize, Serialize};
 
 use super::NodeConfig;
+use crate::status::NODE_STATUS_METHOD;
 
 const PEER_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -37,12 +38,19 @@ pub(super) async fn create_join_options(config: &NodeConfig) -> Result<JoinOptio
         secret_fingerprint: format_fingerprint(&config.secret),
         replacement_fingerprint: config.replacement_fingerprint.clone(),
         accepted_rollback_id: config.accepted_rollback_id,
-        peers: Arc::new(Peers(config.create_rpc_client()?)),
+        peers: Arc::new(Peers(config.create_rpc_client(TokenId::generate())?)),
         store: config.storage.open_evidence_store().await?,
     })
 }
 
-pub(super) fn add_routes(router: &mut Router, identity: &NodeIdentity) {
+pub(super) fn add_routes(router: &mut Router, identity: &NodeIdentity, catalog: Catalog) {
+    let verifier = CallerVerifier::new(catalog);
+    router.set_node_check(move |name, token_id| {
+        // These change nothing. Their callers are a node before its admission, and `cluster up`.
+        let is_exempt = [GetEvidence::METHOD, NODE_STATUS_METHOD].contains(&name);
+        let verifier = verifier.clone();
+        async move { if is_exempt { Ok(()) } else { verifier.verify_caller(token_id).await } }
+    });
     let get_evidence = identity.get_evidence_source();
     router.add(move |GetEvidence| std::future::ready(Ok(get_evidence())));
 }

@@ -99,9 +99,9 @@ impl NodeConfig {
     }
 
     /// Creates a client for calls to other nodes.
-    pub(super) fn create_rpc_client(&self) -> Result<RpcClient> {
+    pub(super) fn create_rpc_client(&self, token_id: TokenId) -> Result<RpcClient> {
         let tls = self.tls.as_ref().map(|paths| ClientTls::load(paths.authority.as_deref()));
-        let token = self.secret.create_token(Role::Node, TokenId::generate());
+        let token = self.secret.create_token(Role::Node, token_id);
         Ok(RpcClient::new(token, tls.transpose()?))
     }
 

@@ -12,7 +12,7 @@ use std::time::Duration;
 use pinrank_catalog::{
     Catalog, ClusterClock, Membership, NodeIdentity, NodeInfo, Roles, open_data_directory,
 };
-use pinrank_core::{ClusterId, Error, Result};
+use pinrank_core::{Error, Result};
 use pinrank_rpc::{Authenticator, Router, RpcServer, ServerTls, bind_listener};
 use pinrank_storage::{PreparedStorage, Storage};
 use pinrank_table::Tables;
@@ -70,7 +70,7 @@ impl Node {
             identity.node_id,
             config.roles,
             catalog.clone(),
-            &config.create_rpc_client()?,
+            &config.create_rpc_client(identity.get_token_id())?,
         )
         .await?;
         let (listener, address) = bind_port(config, config.listen_address)?;
@@ -82,8 +82,7 @@ impl Node {
             roles: config.roles,
             search_group: config.search_group,
         };
-        let context =
-            Arc::new(join_cluster(config, &catalog, identity.cluster_id, info, storage).await?);
+        let context = Arc::new(join_cluster(config, &catalog, &identity, info, storage).await?);
         let NodeContext { authenticator, membership, tables, .. } = &*context;
         let storage = tables.storage();
         if let Some(history_id) = identity.get_history_id() {
@@ -102,7 +101,7 @@ impl Node {
             .spawn(revocations::follow_revocations(catalog, authenticator.clone()).await?);
         background_tasks.spawn(run_maintenance(tables.clone()));
         storage.add_routes(&mut router);
-        admission::add_routes(&mut router, &identity);
+        admission::add_routes(&mut router, &identity, tables.catalog().clone());
         if config.roles.fetch {
             let (secret, clock) = (authenticator.secret().clone(), tables.clock().clone());
             fetch::add_routes(&mut router, storage.clone(), secret, clock);
@@ -212,11 +211,11 @@ fn bind_port(config: &NodeConfig, address: SocketAddr) -> Result<(TcpListener, S
 async fn join_cluster(
     config: &NodeConfig,
     catalog: &Catalog,
-    cluster_id: ClusterId,
+    identity: &NodeIdentity,
     info: NodeInfo,
     storage: PreparedStorage,
 ) -> Result<NodeContext> {
-    let rpc_client = config.create_rpc_client()?;
+    let rpc_client = config.create_rpc_client(identity.get_token_id())?;
     let clock = ClusterClock::start(catalog.clone()).await?;
     storage.verify_store(|files| Tables::new(catalog.clone(), files, clock.clone())).await?;
     let membership = Membership::join(catalog.clone(), info).await?;
@@ -229,7 +228,13 @@ async fn join_cluster(
     };
     tables.register_caches().await?;
     let authenticator = Authenticator::new(config.secret.clone());
-    Ok(NodeContext { cluster_id, authenticator, membership, rpc_client, tables })
+    Ok(NodeContext {
+        cluster_id: identity.cluster_id,
+        authenticator,
+        membership,
+        rpc_client,
+        tables,
+    })
 }
 
 async fn run_maintenance(tables: Tables) {

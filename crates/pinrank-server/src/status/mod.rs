@@ -25,6 +25,7 @@ use self::problems::{Problem, State, find_problems};
 pub(crate) use self::registry::{drain_node, register_node, remove_node};
 use crate::context::NodeContext;
 
+pub(crate) const NODE_STATUS_METHOD: &str = <GetNodeStatus as pinrank_rpc::Request>::METHOD;
 /// Holds the [`Summary`] of the last evaluation.
 const SUMMARY_KEY: &str = "cluster/summary";
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);

@@ -8,6 +8,8 @@ use anyhow::{Context, Result};
 use pinrank_bench::ClusterHarness;
 use pinrank_client::api::{PinSnapshot, PinnedSnapshot, ReleaseLease, RowSelector};
 use pinrank_client::{Client, Table};
+use pinrank_core::TokenId;
+use pinrank_rpc::{Request, Role, RpcClient, Secret};
 use tokio::process::Command;
 use tokio::time::timeout;
 
@@ -229,5 +231,26 @@ async fn a_local_cluster_uses_the_given_catalog() -> Result<()> {
     let status =
         joined.connect().await?.call_action(&pinrank_client::api::GetClusterStatus {}).await?;
     assert_eq!(status["nodes"].as_array().map(Vec::len), Some(2));
+    Ok(())
+}
+
+/// A node of a copy of the cluster has the secret, and no record in this catalog.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_process_of_another_catalog_cannot_command_a_node() -> Result<()> {
+    #[derive(serde::Serialize, serde::Deserialize)]
+    struct DeleteFiles {}
+
+    impl Request for DeleteFiles {
+        const METHOD: &'static str = "storage.delete_files";
+        type Response = ();
+    }
+
+    let directory = tempfile::tempdir()?;
+    let cluster = start_cluster(directory.path(), 1).await?;
+    let secret = Secret::from_text(&fs::read_to_string(directory.path().join("secret"))?)?;
+    let client = RpcClient::new(secret.create_token(Role::Node, TokenId([1; 8])), None);
+    let address = cluster.manifest().nodes[0].flight.trim_start_matches("grpc://");
+    let error = client.call(address, &DeleteFiles {}, RECOVERY_TIMEOUT).await.unwrap_err();
+    assert!(error.message.contains("not in this node's catalog"), "{error}");
     Ok(())
 }

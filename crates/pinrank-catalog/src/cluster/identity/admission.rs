@@ -6,17 +6,19 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use pinrank_core::{Error, NodeId, Result, compute_checksum};
 
-use super::JoinOptions;
 use super::evidence::{Checkpoint, ClusterState, Evidence, WitnessRecord};
 use super::restore::{RESTORE_PREFIX, confirm_restore, detect_restore};
 use super::verifier::{
     CatalogView, STATE_KEY, Verifier, WITNESS_PREFIX, check_no_rollback, format_witness_key,
 };
+use super::{EvidenceStore, JoinOptions};
 use crate::cluster::member_view::{MEMBER_PREFIX, MemberRecord};
-use crate::{Compare, KeyRange, Operation, RangeQuery, Transaction, encode_value};
+use crate::{Compare, KeyRange, Membership, Operation, RangeQuery, Transaction, encode_value};
 
 /// Followed by the fingerprint of each secret that has been replaced.
 const RETIRED_SECRET_PREFIX: &str = "cluster/retired-secrets/";
+/// Holds the store's evidence at the acceptance of a rollback, until a coordinator has replaced that.
+pub(super) const ACCEPTED_STORE_KEY: &str = "cluster/accepted-store";
 /// The number of members that a node without evidence asks at the same time.
 const PEER_SAMPLE_SIZE: usize = 8;
 /// The delays between the attempts to reach a member. In a new cluster, the first node needs a
@@ -107,10 +109,8 @@ impl Admission<'_> {
             is_verified = !view.is_void(evidence);
         }
         if let Some(store) = &self.options.store {
-            // The storage layer refuses the store of another cluster.
-            let evidence = store.read_evidence().await?;
-            if let Some(evidence) = evidence.filter(|evidence| self.is_same_cluster(evidence)) {
-                self.verifier.verify_evidence(&evidence, "the store").await?;
+            if let Some(rollback_id) = self.check_store(&**store).await? {
+                return self.accept_unproven_rollback(rollback_id).await;
             }
             is_verified = true;
         }
@@ -120,7 +120,69 @@ impl Admission<'_> {
             }
             confirm_restore(&self.verifier.catalog, restore_id, self.node_id).await?;
         }
-        if is_verified { Ok(()) } else { self.check_history_with_peer().await }
+        if !is_verified {
+            self.check_history_with_peer().await?;
+        } else if self.options.store.is_none() {
+            // The directory may have been copied together with the catalog.
+            self.verify_peer_evidence().await?;
+        }
+        Ok(())
+    }
+
+    /// Refuses a store that has another history. Returns the ID by which the operator has accepted it.
+    async fn check_store(&self, store: &dyn EvidenceStore) -> Result<Option<u64>> {
+        let Self { verifier, options, .. } = self;
+        let mut rollback_id = 0;
+        // An acceptance between the reads of one pass does not affect the next.
+        for _ in 0..2 {
+            let accepted_entry = verifier.catalog.get(ACCEPTED_STORE_KEY).await?;
+            // The storage layer refuses the store of another cluster.
+            let evidence = store.read_evidence().await?;
+            let Some(evidence) = evidence.filter(|evidence| self.is_same_cluster(evidence)) else {
+                return Ok(None);
+            };
+            let view = verifier.read_view(evidence.node_id).await?;
+            if view.find_contradiction(&evidence).is_some() {
+                self.check_no_running_coordinator().await?;
+                verifier.verify_evidence(&evidence, "the store").await?;
+            }
+            let text = evidence.to_string();
+            let is_accepted =
+                accepted_entry.is_some_and(|entry| entry.value == encode_value(&text));
+            if is_accepted || !view.is_void(&evidence) {
+                return Ok(None);
+            }
+            rollback_id =
+                evidence.checkpoint.process_id ^ u64::from(compute_checksum(text.as_bytes()));
+        }
+        if options.accepted_rollback_id == Some(rollback_id) {
+            return Ok(Some(rollback_id));
+        }
+        Err(Error::invalid_argument(format!(
+            "--store has a history that this catalog has abandoned, and is not the copy on which that \
+             was accepted; another cluster may be using it. Correct the option, or, to delete the \
+             files that this catalog lacks, start one node with --accept-rollback={rollback_id}"
+        )))
+    }
+
+    /// A running coordinator verifies the cluster's store by itself, so a node with a copy of it
+    /// must not record a rollback.
+    async fn check_no_running_coordinator(&self) -> Result<()> {
+        let members = Membership::list_members(&self.verifier.catalog).await?;
+        for node in members.iter().filter(|node| node.roles.coordinator) {
+            let reply = self.options.peers.get_evidence(&node.address).await;
+            let Some(evidence) = reply.ok().filter(|evidence| evidence.node_id == node.id) else {
+                continue;
+            };
+            let view = self.verifier.read_view(node.id).await?;
+            if !view.is_void(&evidence) && view.find_contradiction(&evidence).is_none() {
+                return Err(Error::invalid_argument(format!(
+                    "--store has another history than the store of the node at {}; one of the two is a copy",
+                    node.address
+                )));
+            }
+        }
+        Ok(())
     }
 
     /// Writes this process's first checkpoint, which stops any other process with its node ID.
@@ -164,9 +226,8 @@ impl Admission<'_> {
             return self.accept_unproven_rollback(rollback_id).await;
         }
         for delay in PEER_RETRY_DELAYS_MS.map(Duration::from_millis) {
-            if let Some((evidence, address)) = self.fetch_peer_evidence().await? {
-                let source = format!("the node at {address}");
-                return self.verifier.verify_evidence(&evidence, &source).await.map(drop);
+            if self.verify_peer_evidence().await? {
+                return Ok(());
             }
             catalog.sleep_with_jitter(delay).await;
         }
@@ -177,8 +238,8 @@ impl Admission<'_> {
         )))
     }
 
-    /// Returns the first reply of a sample of the members, with its address.
-    async fn fetch_peer_evidence(&self) -> Result<Option<(Evidence, String)>> {
+    /// Verifies the first reply of a sample of the members. Returns whether there was one.
+    async fn verify_peer_evidence(&self) -> Result<bool> {
         // The members that follow this node's random ID, and the first ones in case there are none.
         let all_members = KeyRange::prefix(MEMBER_PREFIX);
         let start = KeyRange::key(format!("{MEMBER_PREFIX}{}", self.node_id)).end;
@@ -187,15 +248,20 @@ impl Admission<'_> {
         let result = self.verifier.catalog.transact(Transaction::new([], reads)).await?;
         let mut replies = FuturesUnordered::new();
         for entry in result.reads.iter().flat_map(|read| &read.entries).take(PEER_SAMPLE_SIZE) {
-            let address = entry.decode::<MemberRecord>()?.node.address;
+            let MemberRecord { node, has_left, .. } = entry.decode()?;
+            let address = node.address;
+            if has_left || address == self.options.address {
+                continue;
+            }
             replies.push(async move { (self.options.peers.get_evidence(&address).await, address) });
         }
         while let Some((reply, address)) = replies.next().await {
             if let Some(evidence) = reply.ok().filter(|evidence| self.is_same_cluster(evidence)) {
-                return Ok(Some((evidence, address)));
+                let source = format!("the node at {address}");
+                return self.verifier.verify_evidence(&evidence, &source).await.map(|_| true);
             }
         }
-        Ok(None)
+        Ok(false)
     }
 
     /// Accepts a catalog that no evidence has disproved.
@@ -213,8 +279,17 @@ impl Admission<'_> {
         view.state.start_history(rollback_id);
         // The acceptance also covers a restore that no node has recorded yet.
         detect_restore(&self.verifier.catalog).await?;
-        let deletions = [WITNESS_PREFIX, RESTORE_PREFIX].map(Operation::delete_prefix);
-        self.verifier.write_state(&view, deletions).await
+        // The listed members may still be running, on the original of this catalog.
+        let deletions =
+            [WITNESS_PREFIX, RESTORE_PREFIX, MEMBER_PREFIX].map(Operation::delete_prefix);
+        let mut operations = Vec::from(deletions);
+        if let Some(store) = &self.options.store
+            && let Some(evidence) = store.read_evidence().await?
+        {
+            operations
+                .push(Operation::put(ACCEPTED_STORE_KEY, encode_value(&evidence.to_string())));
+        }
+        self.verifier.write_state(&view, operations).await
     }
 
     fn is_same_cluster(&self, evidence: &Evidence) -> bool {

@@ -1,6 +1,7 @@
 //! Binds a data directory to one cluster, one history of its catalog and one running process.
 
 mod admission;
+mod callers;
 mod evidence;
 mod restore;
 #[cfg(test)]
@@ -17,10 +18,11 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use parking_lot::Mutex;
 use pinrank_core::blocking::run_blocking;
-use pinrank_core::{ClusterId, Error, NodeId, Result};
+use pinrank_core::{ClusterId, Error, NodeId, Result, TokenId};
 use tokio::sync::SetOnce;
 
-use self::admission::Admission;
+use self::admission::{ACCEPTED_STORE_KEY, Admission};
+pub use self::callers::CallerVerifier;
 pub use self::evidence::Evidence;
 use self::evidence::{Checkpoint, INITIAL_HISTORY_ID};
 use self::stored::{StoredIdentity, read_evidence, read_identity, write_identity};
@@ -92,6 +94,11 @@ impl NodeIdentity {
         Some(self.witness.state.history_id).filter(|&id| id != INITIAL_HISTORY_ID)
     }
 
+    /// Returns the ID for this process's node token, which a [`CallerVerifier`] accepts.
+    pub fn get_token_id(&self) -> TokenId {
+        callers::create_token_id(self.node_id, self.witness.record.process_id)
+    }
+
     /// Returns a function that reports what this node has observed of the catalog.
     pub fn get_evidence_source(&self) -> impl Fn() -> Evidence + Send + Sync + use<> {
         let witness = self.witness.clone();
@@ -105,6 +112,11 @@ impl NodeIdentity {
         // A full store must not keep a node from deleting files.
         if let Err(error) = self.write_checkpoint().await {
             tracing::warn!(%error, "cannot write the first checkpoint to the store");
+        } else if self.get_history_id().is_some() {
+            let deletion = Transaction::new([], [Operation::delete(ACCEPTED_STORE_KEY)]);
+            if let Err(error) = self.witness.catalog.transact_idempotent(deletion).await {
+                tracing::warn!(%error, "cannot record that the store has the accepted history");
+            }
         }
     }
 

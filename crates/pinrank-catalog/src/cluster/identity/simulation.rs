@@ -455,3 +455,64 @@ async fn the_first_start_after_an_upgrade_excludes_earlier_releases() {
     let outcome = catalog.get(STATE_KEY).await.unwrap().unwrap().decode::<ClusterState>();
     assert!(outcome.is_err_and(|error| error.message.contains("format version 2")));
 }
+
+/// Returns a cluster on a copy of the catalog of `original`, which reaches the nodes of `original`.
+async fn copy_cluster(original: &Cluster) -> Cluster {
+    let mut copy = Cluster::new(original.options.store.is_some());
+    copy.options.peers = original.environment.clone();
+    *copy.environment.stored_evidence.lock() = *original.environment.stored_evidence.lock();
+    let mut backup = original.create_backup().await;
+    // The copy has the member records too.
+    backup.entries.iter_mut().for_each(|entry| entry.lease = None);
+    copy.restore_backup(&backup, 0).await;
+    copy
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_of_the_catalog_and_a_directory_does_not_join_the_original_members() {
+    let original = Cluster::new(false);
+    for index in 0..2 {
+        original.start_node(index).await.unwrap();
+    }
+    original.kill_node(1).await;
+    let mut copy = copy_cluster(&original).await;
+    fs::rename(original.get_path(1), copy.get_path(1)).unwrap();
+    original.write_value(0, 1).await;
+    sleep(Duration::from_secs(2)).await;
+    let error = copy.start_node(1).await.unwrap_err();
+    copy.options.accepted_rollback_id = Some(parse_rollback_id(&error));
+    copy.start_node(1).await.unwrap();
+    assert_eq!(Membership::list_members(&copy.connect().0).await.unwrap().len(), 1);
+    assert_eq!(original.read_value(0).await, Some(1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_with_its_own_store_and_its_original_refuse_each_others_store() {
+    let mut original = Cluster::new(true);
+    original.start_node(0).await.unwrap();
+    let mut copy = copy_cluster(&original).await;
+    original.write_value(0, 1).await;
+    sleep(Duration::from_secs(2)).await;
+    original.kill_node(0).await;
+    *copy.environment.stored_evidence.lock() = *original.environment.stored_evidence.lock();
+    let error = copy.start_node(1).await.unwrap_err();
+    copy.options.accepted_rollback_id = Some(parse_rollback_id(&error));
+    copy.start_node(1).await.unwrap();
+    copy.kill_node(1).await;
+
+    copy.options.store = original.options.store.clone();
+    let error = copy.start_node(1).await.unwrap_err();
+    assert!(error.message.contains("has abandoned"), "{error}");
+
+    original.start_node(0).await.unwrap();
+    original.options.store = Some(copy.environment.clone());
+    let error = original.start_node(2).await.unwrap_err();
+    assert!(error.message.contains("one of the two is a copy"), "{error}");
+    sleep(OUTAGE).await;
+    assert_eq!(original.read_value(0).await, Some(1));
+
+    original.kill_node(0).await;
+    let error = copy.start_node(1).await.unwrap_err();
+    copy.options.accepted_rollback_id = Some(parse_rollback_id(&error));
+    copy.start_node(1).await.unwrap();
+}

@@ -27,7 +27,7 @@ pub(super) struct CatalogView {
 
 impl CatalogView {
     /// Returns why this view, which was read after `evidence` was taken, cannot continue it.
-    fn find_contradiction(&self, evidence: &Evidence) -> Option<String> {
+    pub fn find_contradiction(&self, evidence: &Evidence) -> Option<String> {
         let Evidence { node_id, checkpoint, highest_revision, .. } = *evidence;
         if self.is_void(evidence) {
             None
