@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures::StreamExt;
-use pinrank_catalog::{KeyRange, RangeQuery};
+use pinrank_catalog::{Catalog, KeyRange, RangeQuery};
 use pinrank_client::api::PinSnapshot;
 use rustix::process::Signal;
 use tokio::process::Command;
@@ -173,27 +173,29 @@ async fn check_recovery_during_rejoin(damage_disk: fn(&Path) -> Result<()>) -> R
     check_recorded_history(recorder).await
 }
 
-/// etcd syncs its database after each change of the membership that it replays, so a slow disk
-/// exposes every earlier membership to the supervisors.
+async fn write_large_values(catalog: &Catalog, key_count: usize) {
+    let keys = futures::stream::iter(0..key_count).map(|index| format!("test/{index}"));
+    let writes = keys.for_each_concurrent(256, |key| async move {
+        wait_until(async || catalog.put(&key, vec![1; 6500]).await.is_ok()).await
+    });
+    writes.await;
+}
+
+/// The writes lengthen the replay of the first membership, and are too few for a snapshot.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_recovery_is_not_restarted_while_members_replay_earlier_memberships() -> Result<()> {
     let Some(mut deployment) = Deployment::create(3, None).await? else { return Ok(()) };
     deployment.start_voters(&[0, 1, 2], &["--bootstrap"]).await?;
+    write_large_values(&deployment.connect_catalog().await?, 8000).await;
     replace_with_learner(&mut deployment, 0).await?;
     deployment.kill_hosts(&[1, 2]).await?;
     fs::remove_dir_all(deployment.get_data_directory(1))?;
-    let mut process_ids = Vec::new();
-    for index in [2, 1, 0] {
-        deployment.start_host(index, &["--only=etcd"])?;
-        process_ids.extend(deployment.list_process_ids(index, "pinrank").await?);
-    }
+    (0..3).try_for_each(|index| deployment.start_host(index, &["--only=etcd"]))?;
     let has_restarted = || {
         let logs = deployment.read_log(1) + &deployment.read_log(2);
         logs.contains("etcd exited") || logs.contains("stopping etcd member")
     };
-    let recovery =
-        wait_until(async || has_restarted() || deployment.read_log(1).contains("is a voter"));
-    delay_syncs_during(&process_ids, Duration::from_millis(100), recovery).await?;
+    wait_until(async || has_restarted() || deployment.read_log(1).contains("is a voter")).await;
     assert!(!has_restarted());
     Ok(())
 }
@@ -205,12 +207,7 @@ async fn etcd_recovers_from_a_power_loss_after_a_snapshot() -> Result<()> {
     let Some(mut deployment) = Deployment::start(None).await? else { return Ok(()) };
     back_up_host(&deployment, 2)?;
     let catalog = deployment.connect_catalog().await?;
-    let keys = futures::stream::iter(0..11_000).map(|index| format!("test/{index}"));
-    let writes = keys.for_each_concurrent(256, |key| {
-        let catalog = &catalog;
-        async move { wait_until(async || catalog.put(&key, vec![1; 6500]).await.is_ok()).await }
-    });
-    writes.await;
+    write_large_values(&catalog, 11_000).await;
     restart_with_empty_disk(&mut deployment, 0).await?;
     deployment.wait_for_host(0).await;
     let snapshots = list_files(&deployment.get_data_directory(0).join("etcd/member/snap"));

@@ -122,6 +122,8 @@ async fn a_lost_host_that_has_returned_is_needed_for_the_next_recovery() -> Resu
         deployment.kill_hosts(&[index]).await?;
         deployment.start_voters(&[index], &[&option]).await?;
     }
+    // A later entry makes the logs record that the last promotion is committed.
+    wait_until(async || deployment.run_etcdctl(&["del", "key"]).await.is_ok()).await;
     deployment.kill_hosts(&[2]).await?;
     let log_length = deployment.read_log(0).len();
     for index in [0, 1] {
