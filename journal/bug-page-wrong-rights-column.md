@@ -18,3 +18,7 @@ cannot tell it from `previous_rights_status`.
 **Wrong guess.** The first fix ignored every similar name once an exact one existed. An independent model that tested
 it got a green "licensed" from `license_type` beside a revoked `usage_rights_status`. Such a column now makes the weaker
 exact names ambiguous, and can deny the stronger ones.
+The second fix ignored every name that starts with `prev` or `prior`, so a revoked `preview_rights_status` could not
+deny a photo. The model that wrote it noticed that on rereading. Those prefixes now count only as whole words.
+It also let a similar column deny only with a listed word. An independent model that tested the page got a green card
+beside `suspended`. Any status that is neither empty nor cleared now contradicts.

@@ -249,6 +249,9 @@ def test_exact_rights_column_wins(page, link, client, table_name, other_column, 
         {"previous_rights_status": ["licensed"] * 2},
         {"usage_rights_status": ["revoked", "pending"], "license_type": ["licensed"] * 2},
         {"usage_rights_status": ["revoked"] * 2, "rights_status": ["cleared"] * 2},
+        {"usage_rights_status": ["suspended", "do not use"], "rights_status": ["cleared"] * 2},
+        {"preview_rights_status": ["revoked"] * 2, "rights_status": ["cleared"] * 2},
+        {"priority_license_status": ["revoked"] * 2, "license": ["licensed"] * 2},
     ],
 )
 def test_ambiguous_rights_never_look_usable(page, link, client, table_name, columns):

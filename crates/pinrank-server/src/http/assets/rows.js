@@ -1,6 +1,6 @@
 // Renders rows. Table data reaches the document only as text nodes, so it is never parsed as markup.
 
-import { chooseColumns, createLink, getSearchedId, getView } from "./view.js";
+import { chooseColumns, createLink, getSearchedId, getView, isRightsStatus } from "./view.js";
 
 /** Only these exact values are shown as usable. Any unknown value is shown as a warning. */
 const CLEARED_PATTERN = /^(cleared|approved|licen[cs]ed)$/i;
@@ -36,9 +36,15 @@ function isDenied(value) {
   return DENIED_PATTERN.test(words) || NOT_CLEARED_PATTERN.test(words);
 }
 
+/** A status contradicts unless it is empty or cleared. A column such as `license_type` has other values. */
+function isContradiction(name, value) {
+  const text = formatText(value ?? "").trim();
+  return isRightsStatus(name) ? text !== "" && !CLEARED_PATTERN.test(text) : isDenied(text);
+}
+
 /** Returns the text and the class of a card's rights. */
 function describeRights(row, { rights, secondaryRights, hasExactRights }) {
-  const names = [...rights, ...secondaryRights.filter((name) => isDenied(row[name]))];
+  const names = [...rights, ...secondaryRights.filter((name) => isContradiction(name, row[name]))];
   const warning = names.some((name) => isDenied(row[name])) ? "denied" : "unknown";
   if (!hasExactRights || names.length > 1) {
     return [names.map((name) => `${name}: ${formatText(row[name])}`).join(", "), warning];

@@ -8,7 +8,7 @@ const VIEW_FIELDS = ["table", "text", "where", "like", "photo"];
 /** Patterns of column names, best first. */
 const RIGHTS_PATTERNS = [/^(rights?|licen[cs](e|ing))(status|state)$/, /^(rights|licen[cs]e)(type)?$/];
 const POSSIBLE_RIGHTS_PATTERN = /(rights?|licen[cs](e|ing))(status|state)$/;
-const CURRENT_RIGHTS_PATTERN = /^(?!copyright|prev|prior|former|old)/;
+const CURRENT_RIGHTS_PATTERN = /^(?!copyright|previous|(prev|prior|former|old)(right|licen))/;
 const CAPTION_PATTERNS = [/^caption$/, /caption(s|text|en)?$/, /^(image|photo)?(title|description|headline)$/];
 const IMAGE_PATTERNS = [/^(image|photo|picture)$/, /^(image|photo|picture)(bytes|data|file)$/, /(image|photo|picture|thumbnail|preview|jpe?g)$/];
 
@@ -32,6 +32,10 @@ export function getSearchedId({ text }) {
 /** Returns the `names` that match `pattern`, apart from case and separators. */
 function filterNames(names, pattern) {
   return names.filter((name) => pattern.test(name.toLowerCase().replace(/[\s_.-]/g, "")));
+}
+
+export function isRightsStatus(name) {
+  return filterNames([name], POSSIBLE_RIGHTS_PATTERN).length > 0;
 }
 
 /** Returns the `names` that match the first of `patterns` that matches any. */
