@@ -100,13 +100,14 @@ async fn restart_does_not_extend_a_lease_past_its_maximum_age() -> Result<()> {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the lease outlived its TTL")]
 async fn restart_does_not_extend_a_lease_past_its_ttl() {
     let mut cluster = Cluster::start(HEAD_ONLY).await.unwrap();
     let lease = lease_head(&cluster.node, Duration::from_secs(40)).await.unwrap();
     sleep_seconds(25).await;
     cluster = Cluster::open(cluster.node.catalog().clone()).await.unwrap();
-    sleep_seconds(19).await;
+    sleep_seconds(14).await;
+    cluster.node.check_lease(lease).await.unwrap();
+    sleep_seconds(5).await;
     assert!(cluster.node.check_lease(lease).await.is_err(), "the lease outlived its TTL");
 }
 

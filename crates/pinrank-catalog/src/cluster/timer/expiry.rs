@@ -9,8 +9,13 @@ use tokio::time::{Instant, sleep};
 
 use super::{SUSPENSION_SUFFIX, TIMER_PREFIX, TimerValue};
 use crate::cluster::clock::{CLOCK_KEY, MAX_PUBLISH_GAP};
-use crate::{Catalog, ClusterClock, Compare, Mirror, Revision, Transaction};
+use crate::{Catalog, ClusterClock, Compare, Mirror, Revision, Transaction, encode_value};
 
+/// The remaining milliseconds of running timers, by the revision of their last restart. A node that
+/// takes over continues from them. An outdated value only delays an expiry.
+const CHECKPOINT_KEY: &str = "cluster/timer-checkpoint";
+const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_CHECKPOINT_TIMER_COUNT: usize = 1024;
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// A longer time between two successful checks is an outage. An etcd election takes 1 s or more.
 const MAX_CHECK_GAP: Duration = Duration::from_millis(800);
@@ -27,8 +32,9 @@ const CONCURRENT_EXPIRY_COUNT: usize = 64;
 ///
 /// A few nodes should run it. Each watches the timers, and reads four times a second while one runs.
 pub async fn run_timer_expiry(catalog: Catalog, clock: ClusterClock) {
-    let (timers, start_time_ms) = loop {
-        match tokio::try_join!(Mirror::start(catalog.clone(), TIMER_PREFIX), clock.read_time_ms()) {
+    let (timers, start_time_ms, checkpoint) = loop {
+        let timers = Mirror::start(catalog.clone(), TIMER_PREFIX);
+        match tokio::try_join!(timers, clock.read_time_ms(), read_checkpoint(&catalog)) {
             Ok(start) => break start,
             Err(error) => tracing::warn!(%error, "cannot list the lease timers"),
         }
@@ -40,6 +46,8 @@ pub async fn run_timer_expiry(catalog: Catalog, clock: ClusterClock) {
         timers,
         first_revision,
         start_time_ms,
+        checkpoint,
+        checkpoint_time: Instant::now(),
         deadlines: HashMap::new(),
         clock_write: None,
     };
@@ -56,6 +64,11 @@ pub async fn run_timer_expiry(catalog: Catalog, clock: ClusterClock) {
     }
 }
 
+async fn read_checkpoint(catalog: &Catalog) -> Result<HashMap<Revision, u64>> {
+    let Some(entry) = catalog.get(CHECKPOINT_KEY).await? else { return Ok(HashMap::new()) };
+    Ok(HashMap::from_iter(entry.decode::<Vec<(Revision, u64)>>()?))
+}
+
 struct Expiry {
     catalog: Catalog,
     timers: Mirror<TimerValue>,
@@ -63,6 +76,10 @@ struct Expiry {
     first_revision: Revision,
     /// The cluster time at `first_revision`.
     start_time_ms: u64,
+    /// The value of [`CHECKPOINT_KEY`] when this node started.
+    checkpoint: HashMap<Revision, u64>,
+    /// When this node last stored one.
+    checkpoint_time: Instant,
     /// Absent while no timer runs.
     clock_write: Option<ClockWrite>,
     /// The deadline of each running timer, by its ID and the revision of its last restart.
@@ -97,7 +114,25 @@ impl Expiry {
         stream::iter(transactions)
             .map(Ok)
             .try_for_each_concurrent(CONCURRENT_EXPIRY_COUNT, end_timer)
-            .await
+            .await?;
+        self.store_checkpoint().await
+    }
+
+    /// Stores the remaining times of the timers that expire first, if a checkpoint is due.
+    async fn store_checkpoint(&mut self) -> Result<()> {
+        let now = Instant::now();
+        if self.deadlines.is_empty() || now < self.checkpoint_time + CHECKPOINT_INTERVAL {
+            return Ok(());
+        }
+        let mut checkpoint =
+            Vec::from_iter((self.deadlines.iter()).map(|(&(_, revision), &deadline)| {
+                (revision, (deadline - now).as_millis() as u64)
+            }));
+        checkpoint.sort_unstable_by_key(|&(_, remaining_ms)| remaining_ms);
+        checkpoint.truncate(MAX_CHECKPOINT_TIMER_COUNT);
+        self.catalog.put(CHECKPOINT_KEY, encode_value(&checkpoint)).await?;
+        self.checkpoint_time = Instant::now();
+        Ok(())
     }
 
     /// Follows the stored timers, and returns a transaction for each one that has expired.
@@ -123,7 +158,8 @@ impl Expiry {
         transactions
     }
 
-    /// Without the cluster clock, a TTL longer than the nodes' uptime would never pass.
+    /// A timer that the checkpoint lacks follows the cluster clock. Otherwise a TTL longer than the
+    /// nodes' uptime might never pass.
     fn estimate_remaining_time(
         &self,
         ttl: Duration,
@@ -132,6 +168,9 @@ impl Expiry {
     ) -> Duration {
         if restart_revision > self.first_revision {
             return ttl;
+        }
+        if let Some(&remaining_ms) = self.checkpoint.get(&restart_revision) {
+            return Duration::from_millis(remaining_ms).max(RECOVERY_PERIOD);
         }
         let age = Duration::from_millis(self.start_time_ms.saturating_sub(restarted_at_ms));
         ttl.min(ttl.saturating_sub(age) + CLOCK_TOLERANCE)
