@@ -8,19 +8,34 @@ use rmpv::Value;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::net::TcpListener;
+use tokio::sync::mpsc::WeakSender;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::codec::{decode_message, encode_call, encode_message};
 use crate::frame::Frame;
 use crate::handshake::{Hello, encode_hello, read_welcome};
 use crate::server::Ping;
-use crate::{Authenticator, Request, Role, Router, RpcClient, RpcServer, Secret, bind_listener};
+use crate::{
+    Authenticator, Request, Role, Router, RpcClient, RpcServer, Secret, Stream, bind_listener,
+};
 
 /// A running server. Dropping it closes its listener and its connections.
 pub struct TestServer {
     /// The server's `host:port`.
     pub address: String,
-    _task: AbortOnDropHandle<()>,
+    task: AbortOnDropHandle<()>,
+    /// Its sender lives until the listener and all connections are closed.
+    grpc_connections: WeakSender<Stream>,
+}
+
+impl TestServer {
+    /// Returns once the server can answer no call. After a drop, its tasks can still run briefly.
+    pub async fn stop(self) {
+        drop(self.task);
+        while self.grpc_connections.strong_count() > 0 {
+            tokio::task::yield_now().await;
+        }
+    }
 }
 
 /// Returns the random secret that all test servers of this process share.
@@ -52,7 +67,9 @@ pub fn start_server_on(listener: TcpListener, router: Router) -> TestServer {
     let (grpc_connections, _) = tokio::sync::mpsc::channel(1);
     let authenticator = Authenticator::new(get_secret());
     let server = RpcServer { router, authenticator, tls: None, grpc_connections };
-    TestServer { address, _task: AbortOnDropHandle::new(tokio::spawn(server.serve(listener))) }
+    let grpc_connections = server.grpc_connections.downgrade();
+    let task = AbortOnDropHandle::new(tokio::spawn(server.serve(listener)));
+    TestServer { address, task, grpc_connections }
 }
 
 /// Makes `socket` discard every packet that it receives, as a firewall that has lost its state does.

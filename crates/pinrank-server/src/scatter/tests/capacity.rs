@@ -92,7 +92,7 @@ async fn silent_node_does_not_outvote_a_full_one() {
     let mut silent_node = add_node(&mut cluster, 1, 8 << 20).await;
     let table = TestTable::create_random(&cluster, &[ROW_COUNT]).await;
     let shard = ShardId::default();
-    silent_node.server = None;
+    silent_node.stop_server().await;
     let error = check_write(&cluster, &table, &[], (shard, 20 << 20)).await.unwrap_err();
     assert_eq!(error.code, ErrorCode::Unavailable, "{error}");
     check_write(&cluster, &table, &[], (shard, 1 << 20)).await.unwrap();
@@ -105,7 +105,7 @@ async fn silent_node_has_the_capacity_that_it_last_reported() {
     let table = TestTable::create_random(&cluster, &[ROW_COUNT]).await;
     let shard = ShardId::default();
     check_write(&cluster, &table, &[], (shard, 1 << 20)).await.unwrap();
-    node.server = None;
+    node.stop_server().await;
     let error = check_write(&cluster, &table, &[], (shard, 20 << 20)).await.unwrap_err();
     assert!(error.message.contains("would need"), "{error}");
     check_write(&cluster, &table, &[], (shard, 1 << 20)).await.unwrap();

@@ -31,8 +31,14 @@ pub const TEST_TIMEOUT: Duration = Duration::from_secs(25);
 pub struct TestNode {
     pub search: SearchNode,
     pub membership: Membership,
-    /// Dropping it kills the node without removing it from the membership.
-    pub server: Option<TestServer>,
+    server: Option<TestServer>,
+}
+
+impl TestNode {
+    /// Kills the node without removing it from the membership.
+    pub async fn stop_server(&mut self) {
+        self.server.take().expect("the node is running").stop().await;
+    }
 }
 
 pub struct TestCluster {

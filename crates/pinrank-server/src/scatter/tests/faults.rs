@@ -56,7 +56,7 @@ async fn dead_silent_stalled_and_loading_groups_are_avoided() {
     let mut table = TestTable::create_random(&cluster, &[200; 12]).await;
     let mut killed_nodes = cluster.add_nodes(2, Some(1)).await;
     table.verify_mixed_requests().await;
-    killed_nodes[0].server = None;
+    killed_nodes[0].stop_server().await;
     let (_silent_listener, silent_address) = bind_loopback();
     for _ in 0..3 {
         cluster.add_mock_address(2, &silent_address).await;
@@ -81,7 +81,9 @@ async fn one_live_node_serves_the_segments_of_unreachable_owners() {
     let (_silent_listener, silent_address) = bind_loopback();
     cluster.add_mock_address(0, &silent_address).await;
     let mut table = TestTable::create_random(&cluster, &[100; 30]).await;
-    nodes[1..].iter_mut().for_each(|node| node.server = None);
+    for node in &mut nodes[1..] {
+        node.stop_server().await;
+    }
     table.verify_mixed_requests().await;
 }
 
@@ -90,7 +92,9 @@ async fn request_fails_explicitly_when_no_node_can_serve_it() {
     let mut cluster = TestCluster::start().await;
     let mut nodes = cluster.add_nodes(2, Some(0)).await;
     let request = TestTable::create_random(&cluster, &[10; 5]).await.create_request(1, 5, 100);
-    nodes.iter_mut().for_each(|node| node.server = None);
+    for node in &mut nodes {
+        node.stop_server().await;
+    }
     assert_eq!(
         cluster.search.rank(request.clone()).await.unwrap_err().code,
         ErrorCode::Unavailable
@@ -109,7 +113,9 @@ async fn coordinator_that_reaches_no_node_does_not_wait_for_a_substitute() {
     let mut cluster = TestCluster::start().await;
     let mut nodes = cluster.add_nodes(3, Some(0)).await;
     let request = TestTable::create_random(&cluster, &[10]).await.create_request(1, 5, 100);
-    nodes.iter_mut().for_each(|node| node.server = None);
+    for node in &mut nodes {
+        node.stop_server().await;
+    }
     assert_eq!(cluster.search.rank(request).await.unwrap_err().code, ErrorCode::Unavailable);
     // The wait ends early only if the nodes that do not own the shard are pinged too.
     for node in &cluster.search.state.routes.get_routes().unwrap().nodes {
@@ -196,7 +202,7 @@ async fn no_request_fails_while_nodes_are_replaced_and_commits_land() {
     };
     let replacements = async {
         while !is_finished.load(Ordering::Relaxed) {
-            nodes[0].server = None;
+            nodes[0].stop_server().await;
             sleep(Duration::from_millis(20)).await;
             nodes.remove(0).membership.leave().await.unwrap();
             nodes.extend(cluster.add_nodes(1, None).await);

@@ -51,7 +51,7 @@ async fn recovering_node_is_asked_only_if_no_other_replica_can_serve() {
     }
     assert!(part_count.swap(0, Ordering::Relaxed) < 10);
 
-    node.server = None;
+    node.stop_server().await;
     cluster.search.rank(request).await.unwrap();
     assert!(part_count.load(Ordering::Relaxed) > 0);
     cluster.mock_reports.lock().values_mut().for_each(|report| report.is_recovering = false);
