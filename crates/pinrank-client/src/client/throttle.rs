@@ -14,6 +14,9 @@ use tokio::time::Instant;
 
 /// The limit has doubled this long after the last refusal.
 const DOUBLING_TIME: Duration = Duration::from_millis(400);
+/// A lower limit grows as fast as this one. An overload can leave a client far less than its share,
+/// which must not cause refusals once the overload has ended.
+const MIN_GROWTH_BASE: usize = 32;
 /// A refusal sets the limit below the pending searches by one in this many.
 const DECREASE_DIVISOR: usize = 8;
 
@@ -29,8 +32,8 @@ impl SearchThrottle {
     pub fn start_search(&self, now: Instant) -> Result<PendingCall<'_>> {
         let last_refusal = self.last_refusal.lock();
         let limit = last_refusal.map_or(usize::MAX, |(time, count)| {
-            let growth_factor = 1.0 + (now - time).div_duration_f64(DOUBLING_TIME).powi(2);
-            (count as f64 * growth_factor) as usize
+            let growth_factor = (now - time).div_duration_f64(DOUBLING_TIME).powi(2);
+            count + (count.max(MIN_GROWTH_BASE) as f64 * growth_factor) as usize
         });
         match self.pending_count.load(Ordering::Relaxed) {
             pending_count if pending_count < limit => Ok(PendingCall::new(&self.pending_count)),
@@ -170,6 +173,17 @@ mod tests {
         assert!(outcome.answer_count >= 3 * CAPACITY * 9 / 10, "{outcome:?}");
         assert!(outcome.message_count <= outcome.answer_count * 3 / 2, "{outcome:?}");
         assert_eq!(model.send_searches(CAPACITY / 3, 1).await.refusal_count, 0);
+    }
+
+    #[test]
+    fn low_limit_recovers_within_the_doubling_time() {
+        let (throttle, now) = (SearchThrottle::default(), Instant::now());
+        let refused_search = throttle.start_search(now).unwrap();
+        throttle.record_refusal(now);
+        assert!(throttle.start_search(now).is_err());
+        drop(refused_search);
+        let searches = std::iter::from_fn(|| throttle.start_search(now + DOUBLING_TIME).ok());
+        assert!(Vec::from_iter(searches).len() > PERMIT_COUNT);
     }
 
     #[tokio::test(start_paused = true)]
