@@ -234,14 +234,18 @@ async fn loading_node_is_passed_over_at_once() {
     // Every request prefers the mock, and none is hedged.
     let config = SearchConfig { prefers_first_group: true, ..create_config() };
     let (catalog, membership) = (cluster.tables.catalog().clone(), cluster.membership.clone());
-    cluster.search = SearchCluster::new(catalog, membership, create_client(), &config);
+    let client = create_client();
+    cluster.search = SearchCluster::new(catalog, membership, client.clone(), &config);
     let part_count = Arc::new(AtomicUsize::new(0));
     let (mut router, counter) = (Router::new(), part_count.clone());
     add_mock_route(&mut router, move |part: Part<RankRows>| {
         counter.fetch_add(usize::from(!part.waits_for_loads), Ordering::Relaxed);
         async { Err(Refusal::Loading(Vec::new())) }
     });
-    cluster.add_mock_node(0, router).await;
+    // Behind a socket, the mock could be late with a ping, and be passed over for that reason.
+    let (router, (_listener, address)) = (Arc::new(router), bind_loopback());
+    client.set_local_router(&address, &router);
+    cluster.add_mock_address(0, &address).await;
     let node = cluster.add_node(Some(1), create_config()).await;
     let mut table = TestTable::create_random(&cluster, &[100]).await;
     let request = table.create_request(1, 5, 100);
