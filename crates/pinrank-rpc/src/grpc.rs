@@ -9,6 +9,8 @@ pub const HTTP2_FRAME_BYTES: u32 = 1 << 20;
 pub const HTTP2_STREAM_WINDOW_BYTES: u32 = 8 << 20;
 /// The window of a connection, which is large so that stalled streams do not block the others.
 pub const HTTP2_CONNECTION_WINDOW_BYTES: u32 = 1 << 30;
+/// With this header, empty `PutResult` messages precede the acknowledgment while bytes are arriving.
+pub const PROGRESS_HEADER: &str = "pinrank-progress";
 /// Stock clients reject headers above 8 KiB, and percent-encoding can triple a message.
 const MAX_STATUS_MESSAGE_BYTES: usize = 2000;
 

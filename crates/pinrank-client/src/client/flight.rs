@@ -6,6 +6,7 @@ use std::time::Duration;
 use arrow::datatypes::{Schema, SchemaRef};
 use arrow_flight::flight_service_client::FlightServiceClient;
 use arrow_flight::{Empty, FlightDescriptor};
+use futures::{Stream, TryStreamExt};
 use pinrank_core::api::{
     Action, PinSnapshot, PinnedSnapshot, ReadRequest, ReleaseLease, RetrySafety, get_retry_safety,
 };
@@ -15,7 +16,7 @@ use pinrank_rpc::load::ResolveTable;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tonic::transport::Channel;
-use tonic::{Response, Status, Streaming};
+use tonic::{Response, Status};
 
 use super::Client;
 use super::abandonment::{Call, await_with_cleanup};
@@ -195,11 +196,13 @@ pub(super) fn encode_json(value: &impl Serialize) -> Result<Vec<u8>> {
 }
 
 /// Reads the one message of a reply.
-pub(super) async fn read_result<T>(response: Response<Streaming<T>>) -> Result<T, Status> {
+pub(super) async fn read_result<T>(
+    response: Response<impl Stream<Item = Result<T, Status>> + Unpin>,
+) -> Result<T, Status> {
     let mut messages = response.into_inner();
-    let result = messages.message().await?.ok_or_else(|| Status::unknown("the reply is empty"))?;
+    let result = messages.try_next().await?.ok_or_else(|| Status::unknown("the reply is empty"))?;
     // Dropping the stream before its trailers would reset it, and HTTP/2 peers limit resets.
-    let _ = messages.trailers().await;
+    let _ = messages.try_next().await;
     Ok(result)
 }
 

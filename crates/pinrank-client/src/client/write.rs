@@ -21,6 +21,7 @@ use parking_lot::Mutex;
 use pinrank_core::api::{Acknowledgment, CommitMarker, WriteCommand};
 use pinrank_core::{CommitId, Error, ErrorCode, Result, get_pandas_type};
 use pinrank_rpc::flight::{BatchEncoder, frame_message};
+use pinrank_rpc::grpc::PROGRESS_HEADER;
 use tonic::body::Body;
 use tonic::codegen::http;
 use tonic::transport::Channel;
@@ -177,12 +178,17 @@ impl Client {
 /// boxed, because the compiler cannot prove the unboxed one to be `Send`.
 fn send_body(
     channel: Channel,
-    request: Request<stream::Empty<FlightData>>,
+    mut request: Request<stream::Empty<FlightData>>,
     mut body: Body,
 ) -> BoxFuture<'static, Result<PutResult, Status>> {
     let replace_body = move |request: http::Request<Body>| request.map(|_| mem::take(&mut body));
     let mut flight = FlightServiceClient::new(channel.map_request(replace_body));
-    Box::pin(async move { read_result(flight.do_put(request).await?).await })
+    request.metadata_mut().insert(PROGRESS_HEADER, 1.into());
+    Box::pin(async move {
+        let results = flight.do_put(request).await?;
+        let is_acknowledgment = |result: &PutResult| ready(!result.app_metadata.is_empty());
+        read_result(results.map(|results| results.try_filter(is_acknowledgment))).await
+    })
 }
 
 /// Produces the messages of each attempt of one write.

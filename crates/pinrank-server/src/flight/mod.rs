@@ -5,6 +5,7 @@ mod get;
 mod large_uploads;
 mod messages;
 pub(crate) mod partitions;
+mod progress;
 mod put;
 mod service;
 
@@ -36,6 +37,7 @@ use tonic::transport::Server;
 use tonic::transport::server::Connected;
 use tonic::{Code, Status};
 
+use self::progress::ReadCounter;
 use self::service::Service;
 use crate::coordinator::Coordinator;
 use crate::reply::attach_guard;
@@ -76,8 +78,8 @@ pub(crate) async fn serve_flight(
         }),
     };
     let routes = routes.layer(from_fn_with_state(guard_state, guard_call));
-    let connections =
-        ReceiverStream::new(connections).map(|stream| io::Result::Ok(Connection(stream)));
+    let connections = ReceiverStream::new(connections)
+        .map(|stream| io::Result::Ok(Connection(stream, ReadCounter::default())));
     let outcome = Server::builder()
         .max_frame_size(grpc::HTTP2_FRAME_BYTES)
         .initial_stream_window_size(grpc::HTTP2_STREAM_WINDOW_BYTES)
@@ -156,12 +158,14 @@ fn create_response(body: Result<Body>) -> Response {
 }
 
 /// Implements tonic's [`Connected`] for a foreign type.
-struct Connection(Stream);
+struct Connection(Stream, ReadCounter);
 
 impl Connected for Connection {
-    type ConnectInfo = ();
+    type ConnectInfo = ReadCounter;
 
-    fn connect_info(&self) {}
+    fn connect_info(&self) -> ReadCounter {
+        self.1.clone()
+    }
 }
 
 impl AsyncRead for Connection {
@@ -170,7 +174,7 @@ impl AsyncRead for Connection {
         context: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_read(context, buffer)
+        Pin::new(&mut self.0).poll_read(context, buffer).map_ok(|()| self.1.count_read())
     }
 }
 

@@ -6,14 +6,14 @@ use std::time::Duration;
 
 use arrow_flight::{FlightData, PutResult};
 use axum::body::Body;
-use axum::extract::State;
+use axum::extract::{Extension, State};
 use axum::http::HeaderMap;
 use axum::http::header::AUTHORIZATION;
 use axum::response::Response;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use pinrank_core::api::{Acknowledgment, CommitMarker, MAX_JSON_TREE_BYTES, parse_json_with_field};
 use pinrank_core::{Error, Result};
-use pinrank_rpc::{Authenticator, Caller, Role};
+use pinrank_rpc::{Authenticator, Caller, Role, grpc};
 use prost::Message;
 use tokio::time::timeout;
 use tonic::codec::EncodeBody;
@@ -23,6 +23,7 @@ use super::create_response;
 use super::decode::{BatchDecoder, create_malformed_error};
 use super::large_uploads::admit_upload;
 use super::messages::receive_messages;
+use super::progress::ReadCounter;
 use crate::coordinator::Coordinator;
 
 /// Ends the call of a client that waits for the acknowledgment without closing its side of the stream.
@@ -30,20 +31,36 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub(super) async fn serve_put(
     State((coordinator, authenticator)): State<(Arc<Coordinator>, Authenticator)>,
+    Extension(reads): Extension<ReadCounter>,
     headers: HeaderMap,
     body: Body,
 ) -> Response {
-    let commit = async {
+    let reports_progress = headers.contains_key(grpc::PROGRESS_HEADER);
+    let commit = async move {
         let header = headers.get(AUTHORIZATION).map(|value| value.as_bytes());
         let caller = authenticator.authorize_header(header, Role::Write)?;
         let acknowledgment =
             admit_upload(body, |body| commit_stream(&coordinator, &caller, body).boxed()).await?;
         let app_metadata = serde_json::to_vec(&acknowledgment).map_err(Error::internal)?.into();
-        let results = stream::iter([Ok(PutResult { app_metadata })]);
-        let encoder = ProstEncoder::default();
-        Ok(Body::new(EncodeBody::new_server(encoder, results, None, Default::default(), None)))
+        Ok(PutResult { app_metadata })
     };
-    create_response(commit.await)
+    let results = stream::unfold(Some((commit.boxed(), reads)), move |state| async move {
+        let (mut commit, reads) = state?;
+        Some(tokio::select! {
+            result = &mut commit => (result, None),
+            () = reads.wait_for_progress(), if reports_progress => {
+                (Ok(PutResult::default()), Some((commit, reads)))
+            }
+        })
+    });
+    // An error that precedes every message is sent in the response's headers.
+    let mut results = results.boxed();
+    create_response(results.try_next().await.map(|first_result| {
+        let results = stream::iter(first_result.map(Ok)).chain(results);
+        let (encoder, results) =
+            (ProstEncoder::default(), results.map_err(grpc::convert_to_status));
+        Body::new(EncodeBody::new_server(encoder, results, None, Default::default(), None))
+    }))
 }
 
 async fn commit_stream(
