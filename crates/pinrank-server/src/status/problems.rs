@@ -1,6 +1,6 @@
 //! What can be wrong with a cluster, and how serious each cause is.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::fmt;
 
 use pinrank_catalog::NodeInfo;
@@ -71,6 +71,11 @@ pub(super) fn find_problems(
             })),
         }
     }
+    if !has_search_group_with_memory(members) {
+        for problem in problems.iter_mut().filter(|problem| is_search_memory_full(problem)) {
+            problem.state = State::Failing;
+        }
+    }
     // A node that was replaced or removed is not expected back, so nothing else would name it.
     let is_unlisted = |blocker: &&OfflineNode| {
         let mut listed = members.iter().map(|(node, _)| *node).chain(down_nodes);
@@ -87,6 +92,24 @@ pub(super) fn find_problems(
     problems.extend(find_storage_problems(members, storage));
     problems.sort_by_key(|problem| std::cmp::Reverse(problem.state));
     problems
+}
+
+fn is_search_memory_full(problem: &Problem) -> bool {
+    problem.cause == "search_memory_full"
+}
+
+/// Without a group whose nodes all hold their shares, upserts are refused and searches can be.
+fn has_search_group_with_memory(members: &[MemberReport]) -> bool {
+    let mut groups = HashMap::<_, (usize, usize)>::new();
+    for (node, report) in members.iter().filter(|(node, _)| node.roles.search) {
+        let (node_count, full_count) = groups.entry(node.search_group).or_default();
+        *node_count += 1;
+        *full_count += usize::from(report.is_none_or(|all| all.iter().any(is_search_memory_full)));
+    }
+    groups.into_iter().any(|(group, (node_count, full_count))| {
+        // Nodes without a group number form at least two groups, if there are two.
+        full_count < if group.is_some() { 1 } else { node_count.min(2) }
+    })
 }
 
 fn find_missing_roles(members: &[MemberReport], storage: &StorageStatus) -> Vec<Problem> {
@@ -197,6 +220,16 @@ mod tests {
         let members = Vec::from_iter(reports.iter().map(|report| (&node, *report)));
         let problems = find_problems(&members, &[], &[], &storage);
         problems.iter().map(|problem| format!("{} {}", problem.state, problem.cause)).collect()
+    }
+
+    #[test]
+    fn full_search_memory_is_failing_unless_another_group_has_memory() {
+        let full_memory = [Problem::degraded("search_memory_full", "")];
+        let (healthy, full) = (Some(&[][..]), Some(&full_memory[..]));
+        let list_causes = |reports| list_causes(reports, Some(ReplicationStatus::default()));
+        let reports = [healthy, full, full];
+        assert_eq!(list_causes(&reports[..2]), ["degraded search_memory_full"]);
+        assert_eq!(list_causes(&reports[1..]), ["failing search_memory_full"; 2]);
     }
 
     #[test]
