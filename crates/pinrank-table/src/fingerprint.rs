@@ -45,6 +45,12 @@ impl AddAssign for Fingerprint {
     }
 }
 
+/// Returns random bytes for a file with values. etcd's own files keep its CRC-32C after an erasure,
+/// and 32 adjacent random bits make that independent of the values.
+pub(crate) fn generate_file_salt() -> [u8; 4] {
+    rand::random()
+}
+
 /// Hashes each of `rows`, which have all columns of `schema` in stored form. A row keeps its hash
 /// when its blobs move, and when a column is added.
 pub(crate) fn hash_stored_rows(schema: &TableSchema, rows: &RecordBatch) -> Vec<u64> {

@@ -4,13 +4,14 @@ use bytes::Bytes;
 use pinrank_core::{BlobHandle, FileRef, Result, compute_checksum};
 use pinrank_storage::{FileContents, FileContentsBuilder, Upload};
 
+use crate::fingerprint::generate_file_salt;
 use crate::segment::run_cpu_task;
 
-/// A magic number, then format version 1 as a little-endian `u32`.
-const PACK_HEADER: &[u8] = b"PRPK\x01\0\0\0";
+/// A magic number and format version 2. A salt follows.
+const PACK_PREFIX: [u8; 4] = *b"PRP\x02";
 
-/// The length of a pack minus the lengths of its blobs. There is no padding.
-pub const PACK_HEADER_BYTES: u64 = PACK_HEADER.len() as u64;
+/// The length of a pack minus the lengths of its blobs, in every format version.
+pub const PACK_HEADER_BYTES: u64 = 8;
 
 /// The amount of blobs that a streaming writer collects for each call of [`write_packs`].
 pub const TARGET_PACK_BYTES: usize = 32 << 20;
@@ -56,7 +57,7 @@ async fn write_packs_up_to(
         let members = Vec::from_iter(blobs.drain(..blob_count));
         let encode = move || Ok(encode_pack(members));
         let (contents, mut handles) = run_cpu_task(pack_bytes as u64, encode).await?;
-        if pack_bytes > PACK_HEADER.len() {
+        if pack_bytes > PACK_HEADER_BYTES as usize {
             let pack = upload.write_file(contents).await?;
             for handle in handles.iter_mut().filter(|handle| handle.length > 0) {
                 (handle.pack, handle.group) = (pack.id, pack.group);
@@ -70,7 +71,7 @@ async fn write_packs_up_to(
 
 /// Returns how many of `blobs` the first pack holds, and that pack's length.
 fn measure_first_pack(blobs: &[Bytes], max_pack_bytes: usize) -> (usize, usize) {
-    let mut pack_bytes = PACK_HEADER.len();
+    let mut pack_bytes = PACK_HEADER_BYTES as usize;
     for (index, blob) in blobs.iter().enumerate() {
         if index > 0 && pack_bytes + blob.len() > max_pack_bytes {
             return (index, pack_bytes);
@@ -83,7 +84,7 @@ fn measure_first_pack(blobs: &[Bytes], max_pack_bytes: usize) -> (usize, usize) 
 /// Returns a pack and its handles, which still lack the pack's ID and group.
 fn encode_pack(blobs: Vec<Bytes>) -> (FileContents, Vec<BlobHandle>) {
     let mut pack = FileContentsBuilder::new();
-    pack.push(Bytes::from_static(PACK_HEADER));
+    pack.extend_from_slice([PACK_PREFIX, generate_file_salt()].as_flattened());
     let handles = Vec::from_iter(blobs.into_iter().map(|blob| {
         if blob.is_empty() {
             return BlobHandle::EMPTY;

@@ -14,17 +14,21 @@ use moka::future::Cache;
 use moka::policy::EvictionPolicy;
 use pinrank_core::ipc::{decode_batch, encode_batch};
 use pinrank_core::{Error, FileId, FileRef, Result, TableSchema};
-use pinrank_storage::{Storage, Upload};
+use pinrank_storage::{FileContentsBuilder, Storage, Upload};
 use serde::{Deserialize, Serialize};
 
 use super::encryption::{ValueKey, ValueKeyCache};
 use super::file_cache::DecodedFileCache;
+use crate::fingerprint::generate_file_salt;
 use crate::segment::{count_array_bytes, run_cpu_task};
 
 /// A magic number, then format version 1 as a little-endian `u32`. An Arrow IPC stream follows.
 const HEADER: &[u8] = b"PRPV\x01\0\0\0";
-/// Enough for a few short values. A takedown then writes no file, and no search waits for one.
-const MAX_INLINE_BYTES: usize = 2048;
+/// Format version 2, which files have. A salt follows, and then the stream at an aligned offset.
+const SALTED_HEADER: &[u8] = b"PRPV\x02\0\0\0";
+const SALTED_STREAM_OFFSET: usize = 16;
+/// What an inline log entry has room for. A small update then writes no file, and no search waits for one.
+const MAX_INLINE_BYTES: usize = crate::log::MAX_INLINE_BYTES / 4 * 3;
 /// Every node and every checkpoint holds all inline values, so only a label or a number may be
 /// inline: 16 bytes of text, with its offsets.
 const MAX_INLINE_VALUE_BYTES: u64 = 24;
@@ -54,19 +58,29 @@ impl PatchValues {
         batch: RecordBatch,
         get_upload: impl Future<Output = Result<&Upload>>,
     ) -> Result<Self> {
-        let is_short =
-            |column| count_array_bytes([column]).is_ok_and(|bytes| bytes <= MAX_INLINE_VALUE_BYTES);
+        let is_short = |column: &ArrayRef| {
+            column.null_count() > 0
+                || count_array_bytes([column]).is_ok_and(|bytes| bytes <= MAX_INLINE_VALUE_BYTES)
+        };
         let may_be_inline = batch.num_rows() <= 1 && batch.columns().iter().all(is_short);
         let bytes = encode_values(batch).await?;
         if may_be_inline && bytes.len() <= MAX_INLINE_BYTES {
             return Ok(Self::Inline(bytes));
         }
-        Ok(Self::File(get_upload.await?.write_file(bytes).await?))
+        Self::upload_values(&bytes, get_upload.await?).await
     }
 
     /// Encodes `batch` into a file, whatever its size.
     pub async fn write_file(batch: RecordBatch, upload: &Upload) -> Result<Self> {
-        Ok(Self::File(upload.write_file(encode_values(batch).await?).await?))
+        Self::upload_values(&encode_values(batch).await?, upload).await
+    }
+
+    async fn upload_values(encoded: &Bytes, upload: &Upload) -> Result<Self> {
+        let mut file = FileContentsBuilder::new();
+        file.extend_from_slice(&[SALTED_HEADER, &generate_file_salt()].concat());
+        file.extend_from_slice(&[0; SALTED_STREAM_OFFSET][file.content_length()..]);
+        file.push(encoded.slice(HEADER.len()..));
+        Ok(Self::File(upload.write_file(file.freeze()).await?))
     }
 
     /// Returns the values in the form that a log entry may hold. Inline ones need a `key`.
@@ -171,10 +185,16 @@ async fn encode_values(batch: RecordBatch) -> Result<Bytes> {
 }
 
 fn decode_values(bytes: Bytes) -> Result<RecordBatch> {
-    if !bytes.starts_with(HEADER) {
-        return Err(Error::data_corrupted("the header is not that of a patch of format version 1"));
-    }
-    decode_batch(bytes.slice(HEADER.len()..)).map_err(|error| Error::data_corrupted(error.message))
+    let offset = match bytes.get(..HEADER.len()) {
+        Some(HEADER) => HEADER.len(),
+        Some(SALTED_HEADER) if bytes.len() >= SALTED_STREAM_OFFSET => SALTED_STREAM_OFFSET,
+        _ => {
+            return Err(Error::data_corrupted(
+                "the header is not that of a patch of format version 1 or 2",
+            ));
+        }
+    };
+    decode_batch(bytes.slice(offset..)).map_err(|error| Error::data_corrupted(error.message))
 }
 
 /// Returns `columns` of `values`: one value for each of `ids`, or one for all of them.

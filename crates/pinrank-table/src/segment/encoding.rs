@@ -72,6 +72,8 @@ fn build_properties(schema: &TableSchema, footer: String) -> WriterProperties {
     let metadata = vec![
         KeyValue::new(FORMAT_VERSION_KEY.to_owned(), FORMAT_VERSION.to_owned()),
         KeyValue::new(FOOTER_KEY.to_owned(), footer),
+        // Like `generate_file_salt`, as text.
+        KeyValue::new("pinrank.salt".to_owned(), format!("{:032x}", rand::random::<u128>())),
     ];
     // A segment is always read whole, so statistics would have no reader.
     let mut builder = WriterProperties::builder()

@@ -182,7 +182,7 @@ async fn killed_export_leaves_no_destination() {
     import_source(&shell);
     // Without the packs, the export retries its reads until it is killed.
     for path in shell.list_directory("data/store/files") {
-        if std::fs::read(&path).unwrap().starts_with(b"PRPK") {
+        if std::fs::read(&path).unwrap().starts_with(b"PRP\x02") {
             std::fs::remove_file(path).unwrap();
         }
     }
