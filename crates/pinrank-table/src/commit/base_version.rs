@@ -101,6 +101,11 @@ impl RowSet {
         Ok(Self { has_filter: true, ..rows })
     }
 
+    /// Returns whether both sets have the same rows, at the same addresses and with the same patches.
+    pub fn is_identical(&self, other: &Self) -> bool {
+        self.list_changed_rows(other).chain(other.list_changed_rows(self)).next().is_none()
+    }
+
     /// Iterates over the rows that `other` lacks at the same address, or has with other patches.
     fn list_changed_rows(&self, other: &Self) -> impl Iterator<Item = (FileId, RoaringBitmap)> {
         let column_count = self
@@ -179,9 +184,7 @@ impl BaseVersion {
                 .bars
                 .list_changes_since(&self.verified.snapshot.bars)
                 .is_some_and(|changes| changes.iter().all(|change| change.bar.is_some()));
-        let mut changed_rows =
-            rows.list_changed_rows(&self.verified).chain(self.verified.list_changed_rows(rows));
-        keeps_bars && changed_rows.next().is_none()
+        keeps_bars && rows.is_identical(&self.verified)
     }
 
     /// Fails with `CONFLICT` unless `rows`, which are committed, equal those of the base.

@@ -6,12 +6,13 @@ use std::time::Duration;
 use futures::FutureExt;
 use pinrank_catalog::{Compare, Operation};
 use pinrank_core::{Error, Result, TableSchema};
-use pinrank_storage::UploadTicket;
+use pinrank_storage::{UploadKind, UploadTicket};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::admission::STALE_COUNT_TO_EXCLUDE_WRITES;
 use super::barred::BarredIds;
 use super::base_version::{BaseVersion, RowSet};
+use super::equal_values::find_equal_rows;
 use super::fence::FenceConditions;
 use super::matches::RowMatches;
 use super::part::{Part, WriteFiles};
@@ -38,6 +39,9 @@ pub(super) struct Change {
     placement: SegmentPlacement,
     barred: BarredIds,
     base: Option<BaseVersion>,
+    /// The rows of an update or a merge, while they are known to have its values already.
+    equal_rows: Option<RowSet>,
+    has_compared_values: bool,
     edit: TableEdit,
     pub fences: FenceConditions,
     /// Set if the write has inline values, or replaces the key.
@@ -76,7 +80,11 @@ impl Change {
         large_value_permit: Option<OwnedSemaphorePermit>,
     ) -> Result<Self> {
         let (context, schema) = (&writer.context, &snapshot.schema);
-        let files = WriteFiles::new(context.tables.storage());
+        let kind = match *request.mutation {
+            Mutation::Compact { is_purge: true, .. } => UploadKind::Purge,
+            _ => UploadKind::Rewrite,
+        };
+        let files = WriteFiles::new(context.tables.storage(), kind);
         let parts = Part::create_all(&request.mutation, schema, &files).await?;
         let edit = match &*request.mutation {
             Mutation::AddColumns { columns } => TableEdit::Schema(extend_schema(schema, columns)?),
@@ -116,6 +124,8 @@ impl Change {
             placement,
             barred: BarredIds::new(id_lists),
             base: None,
+            equal_rows: None,
+            has_compared_values: false,
             edit,
             fences,
             key,
@@ -174,8 +184,16 @@ impl Change {
             Box::pin(base.verify_rows(self.list_rows(snapshot), &*context.row_source)).await?;
             self.base = Some(base);
         }
-        for part in &mut self.parts {
-            Box::pin(part.prepare_copies(writer, &self.files, snapshot)).await?;
+        self.equal_rows = self.equal_rows.take().filter(|rows| self.has_rows(rows, snapshot));
+        if matches!(*self.request.mutation, Mutation::Update { .. } | Mutation::Merge(_))
+            && !std::mem::replace(&mut self.has_compared_values, true)
+        {
+            self.equal_rows = find_equal_rows(context, snapshot, &self.parts).boxed().await;
+        }
+        if self.equal_rows.is_none() {
+            for part in &mut self.parts {
+                Box::pin(part.prepare_copies(writer, &self.files, snapshot)).await?;
+            }
         }
         if let Mutation::Restore { version } = *self.request.mutation {
             let pin = match &self.edit {
@@ -193,14 +211,16 @@ impl Change {
     /// and must be prepared again.
     pub fn rebase(&mut self, snapshot: &Arc<Snapshot>) -> bool {
         let recent = &self.writer.recent_segments;
-        self.schema == snapshot.schema
+        let has_matches = self.schema == snapshot.schema
             && self.has_usable_key(snapshot)
             && self.barred.rebase(&snapshot.bars)
             && self.find_lifted_id().is_none()
-            && self
-                .parts
-                .iter_mut()
-                .all(|part| part.matches.rebase(snapshot, recent) && part.has_copies())
+            && self.parts.iter_mut().all(|part| part.matches.rebase(snapshot, recent));
+        if !has_matches {
+            return false;
+        }
+        self.equal_rows = self.equal_rows.take().filter(|rows| self.has_rows(rows, snapshot));
+        (self.equal_rows.is_some() || self.parts.iter().all(Part::has_copies))
             && self.base.as_ref().is_none_or(|base| base.is_verified(&self.list_rows(snapshot)))
             && !matches!(&self.edit, TableEdit::Restore(restoration) if !Arc::ptr_eq(&restoration.bars, &snapshot.bars))
     }
@@ -229,9 +249,14 @@ impl Change {
         }
         let barred_ids = Vec::from_iter(self.barred.ids.iter().copied());
         let value_key = self.key.as_ref().map(|key| &key.key);
-        self.parts.iter().for_each(|part| part.propose(&barred_ids, value_key, &mut proposal));
+        for part in &self.parts {
+            match self.equal_rows {
+                Some(_) => part.propose_no_change(&mut proposal),
+                None => part.propose(&barred_ids, value_key, &mut proposal),
+            }
+        }
         if let Some(key) = &self.key {
-            let has_rows = proposal.acknowledgment.row_count > 0;
+            let has_rows = proposal.acknowledgment.row_count > 0 && self.equal_rows.is_none();
             key.propose(has_rows || matches!(mutation, Mutation::ReplaceValueKey), &mut proposal);
         }
         let Proposal { entry, acknowledgment, auxiliary_files, .. } = &mut proposal;
@@ -418,6 +443,11 @@ impl Change {
             matches.prepare(&snapshot, &self.writer).await?;
         }
         Ok(BaseVersion::new(pin, self.collect_rows(&snapshot, all_matches.iter())))
+    }
+
+    /// Returns whether `rows` are the write's rows in `snapshot`, for which its matches are complete.
+    fn has_rows(&self, rows: &RowSet, snapshot: &Arc<Snapshot>) -> bool {
+        rows.is_identical(&self.list_rows(snapshot))
     }
 
     fn list_rows(&self, snapshot: &Arc<Snapshot>) -> RowSet {

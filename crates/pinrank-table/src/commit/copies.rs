@@ -17,10 +17,10 @@ use crate::{Patch, Snapshot};
 /// A row that is deleted, replaced or patched after being copied costs no I/O: the commit marks its
 /// copy as deleted, or gives the copy the same patch.
 pub(super) struct RowCopies {
-    transform: Transform,
+    pub transform: Transform,
     segments: Vec<CopiedSegment>,
     /// Files that the commit will not reference.
-    discarded_files: Vec<FileRef>,
+    pub discarded_files: Vec<FileRef>,
 }
 
 impl RowCopies {

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use pinrank_catalog::{NodeInfo, Roles};
 use pinrank_core::{Error, FileId, FileRef, Result, SnapshotId};
 use pinrank_rpc::{ReplySender, Request, Router};
-use pinrank_storage::UploadTicket;
+use pinrank_storage::{UploadKind, UploadTicket};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
@@ -40,6 +40,7 @@ struct RewriteRows {
     rows: Positions,
     /// The packs whose blobs move.
     packs: BTreeSet<FileId>,
+    kind: UploadKind,
 }
 
 impl Request for RewriteRows {
@@ -79,8 +80,10 @@ impl TableWriter {
     ) -> Result<T> {
         let tables = &self.context.tables;
         let snapshot = tables.get_snapshot(request.snapshot).await?;
-        let (rows, upload) =
-            (resolve_rows(&snapshot, request.rows)?, WriteFiles::new(tables.storage()));
+        let (rows, upload) = (
+            resolve_rows(&snapshot, request.rows)?,
+            WriteFiles::new(tables.storage(), request.kind),
+        );
         let (upload, transform) =
             (upload.get_upload().await?, Transform::MoveBlobs { packs: request.packs });
         let copies = rewrite_rows(&self, upload, &snapshot, &transform, rows).await?;
@@ -119,8 +122,12 @@ impl TableWriter {
         }
         let worker =
             &workers[self.next_rewriter_index.fetch_add(1, Ordering::Relaxed) % workers.len()];
-        let request =
-            RewriteRows { snapshot: snapshot.id, rows: list_positions(rows), packs: packs.clone() };
+        let request = RewriteRows {
+            snapshot: snapshot.id,
+            rows: list_positions(rows),
+            packs: packs.clone(),
+            kind: files.kind,
+        };
         match self.call_rewriter(&worker.address, snapshot, request).await {
             Ok((upload, copies)) => {
                 metrics::DELEGATED_REWRITES.inc();

@@ -19,6 +19,7 @@ mod copies;
 mod creation;
 mod delegation;
 mod draft;
+mod equal_values;
 mod execution;
 mod fence;
 mod id_lookup;

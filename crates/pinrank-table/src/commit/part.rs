@@ -13,10 +13,11 @@ use super::delegation::DelegatedUpload;
 use super::id_lookup::SegmentIds;
 use super::matches::RowMatches;
 use super::proposal::Proposal;
+use super::request::MAX_SMALL_WRITE_IDS;
 use super::rewrite::{Transform, ValueSource};
 use super::validation::{check_staged_schema, parse_assignments};
 use super::{Mutation, TableWriter};
-use crate::patch::{ValueKey, is_patchable};
+use crate::patch::{ValueKey, has_blob_column, is_patchable};
 use crate::segment::run_cpu_task;
 use crate::{Patch, PatchValues, SegmentRef, Snapshot};
 
@@ -29,21 +30,23 @@ const MAX_WIDE_PATCH_BYTES: u64 = 1 << 20;
 /// upload begins on demand.
 pub(crate) struct WriteFiles {
     storage: Storage,
+    pub kind: UploadKind,
     upload: OnceCell<Upload>,
     delegated_uploads: Mutex<Vec<DelegatedUpload>>,
 }
 
 impl WriteFiles {
-    pub fn new(storage: &Storage) -> Self {
+    pub fn new(storage: &Storage, kind: UploadKind) -> Self {
         Self {
             storage: storage.clone(),
+            kind,
             upload: OnceCell::new(),
             delegated_uploads: Mutex::default(),
         }
     }
 
     pub async fn get_upload(&self) -> Result<&Upload> {
-        let begin = async || Ok(self.storage.begin_upload().await?.with_kind(UploadKind::Rewrite));
+        let begin = async || Ok(self.storage.begin_upload().await?.with_kind(self.kind));
         self.upload.get_or_try_init(begin).await
     }
 
@@ -163,7 +166,7 @@ impl Part {
             Mutation::TakeDown { ids, .. } => {
                 add_part(RowMatches::select_ids(ids.clone()), Effect::Delete, None)
             }
-            Mutation::Compact { segments, packs } => {
+            Mutation::Compact { segments, packs, .. } => {
                 let copies = RowCopies::new(Transform::MoveBlobs { packs: packs.clone() });
                 let matches = match segments {
                     Some(segments) => RowMatches::select_segments(segments.clone()),
@@ -179,6 +182,20 @@ impl Part {
     /// Returns whether [`Self::propose`] needs a key.
     pub fn has_inline_values(&self) -> bool {
         matches!(self.effect, Effect::Patch { values: PatchValues::Inline(_), .. })
+    }
+
+    /// Returns the columns that the part sets in its rows, and their values.
+    pub fn get_assignment(&self) -> Option<(&[usize], ValueSource)> {
+        match &self.effect {
+            Effect::Patch { columns, values } => {
+                let row_count = self.matches.get_ids().len().max(1);
+                Some((columns, ValueSource::Chunk(values.clone(), row_count)))
+            }
+            Effect::Replace(RowCopies {
+                transform: Transform::Assign { columns, source }, ..
+            }) => Some((columns, source.clone())),
+            _ => None,
+        }
     }
 
     /// Returns whether another write of the part's rows can make it stale.
@@ -205,11 +222,30 @@ impl Part {
         files: &WriteFiles,
         snapshot: &Snapshot,
     ) -> Result<()> {
+        // Only a rewrite of its segment compacts a patch of a blob column, so only a small write adds one.
+        if let Effect::Patch { columns, values } = &self.effect
+            && has_blob_column(&snapshot.schema, columns)
+            && self.matches.count_rows() > MAX_SMALL_WRITE_IDS as u64
+        {
+            let row = writer.context.tables.patch_files().read_values(values).await?;
+            let (columns, source) = (columns.clone(), ValueSource::Constant(row));
+            let mut copies = RowCopies::new(Transform::Assign { columns, source });
+            copies.discarded_files.extend(values.get_file());
+            self.effect = Effect::Replace(copies);
+        }
         match &mut self.effect {
             Effect::Replace(copies) | Effect::Compact(copies) => {
                 copies.prepare(writer, files, snapshot, &self.matches).await
             }
             _ => Ok(()),
+        }
+    }
+
+    /// Like [`Self::propose`], for rows that have the part's values already.
+    pub fn propose_no_change(&self, proposal: &mut Proposal) {
+        proposal.acknowledgment.row_count += self.matches.count_rows();
+        if let Effect::Patch { values, .. } = &self.effect {
+            proposal.auxiliary_files.extend(values.get_file());
         }
     }
 

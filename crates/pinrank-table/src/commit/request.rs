@@ -105,6 +105,7 @@ pub(crate) enum Mutation {
         /// `None` selects the segments that reference `packs` when the write commits.
         segments: Option<BTreeSet<FileId>>,
         packs: BTreeSet<FileId>,
+        is_purge: bool,
     },
     /// Replaces the patches of each of `segments` by one.
     CompactPatches {

@@ -39,7 +39,8 @@ pub(super) enum Transform {
     MoveBlobs { packs: BTreeSet<FileId> },
 }
 
-/// The new values of copied rows.
+/// The new values of rows.
+#[derive(Clone)]
 pub(super) enum ValueSource {
     /// One row, for all IDs.
     Constant(RecordBatch),
@@ -77,7 +78,7 @@ impl ValueSource {
     }
 
     /// Returns the values in the form of [`PatchValues`].
-    async fn read_values(
+    pub async fn read_values(
         &self,
         context: &WriterContext,
         schema: &Arc<TableSchema>,

@@ -63,7 +63,8 @@ impl TableWriter {
         let newest = self.context.tables.get_head(table.name).await?;
         for segment_id in patches::plan_patch_rewrites(&head, &newest) {
             let (segments, packs) = (Some([segment_id].into()), BTreeSet::new());
-            self.commit_mutation(table, Mutation::Compact { segments, packs }).await?;
+            self.commit_mutation(table, Mutation::Compact { segments, packs, is_purge: false })
+                .await?;
         }
         Ok(())
     }
@@ -92,8 +93,12 @@ impl TableWriter {
             let segments = pin.snapshot().list_segments();
             let referencing = find_referencing_segments(tables.storage(), segments, &packs).await?;
             let round_policy = if round == 0 { policy } else { Policy::SparsePacks };
-            let jobs = round_policy.plan_jobs(&pin.snapshot().segments, |segment_id| {
+            let snapshot = pin.snapshot();
+            let jobs = round_policy.plan_jobs(&snapshot.segments, |segment_id| {
                 referencing.contains_key(&segment_id)
+                    || snapshot.find_segment(segment_id).is_some_and(|entry| {
+                        round_policy.drops_cleared_blobs(entry, snapshot.schema.blob_columns())
+                    })
             });
             // Each job pins for itself, so that replaced files can be collected between jobs.
             drop(pin);
@@ -106,7 +111,9 @@ impl TableWriter {
                     .copied()
                     .collect();
                 let segments = names_segments.then_some(segments);
-                self.commit_mutation(table, Mutation::Compact { segments, packs }).map_ok(drop)
+                let is_purge = policy == Policy::Purge;
+                self.commit_mutation(table, Mutation::Compact { segments, packs, is_purge })
+                    .map_ok(drop)
             };
             // Concurrent jobs that select by packs could rewrite the same segments.
             let job_count = if names_segments { self.count_concurrent_jobs() } else { 1 };

@@ -16,5 +16,6 @@ mod simulation;
 mod starvation;
 mod table_identity;
 mod takedowns;
+mod updates;
 mod upgrades;
 mod write_memory;

@@ -8,8 +8,7 @@ use arrow::array::{LargeBinaryArray, RecordBatch};
 use crc_fast::{CrcAlgorithm, checksum};
 use futures::stream;
 use pinrank_catalog::FaultConfig;
-use pinrank_core::api::Retention;
-use pinrank_core::{ErrorCode, Metric, TableSchema};
+use pinrank_core::ErrorCode;
 use serde_json::json;
 use tokio::time::{sleep, timeout};
 
@@ -245,29 +244,6 @@ async fn request_ids_expire_without_a_read_of_the_newest_records() {
     }
 }
 
-/// A known issue: a blob column has no patches, and inline values are limited to a few columns.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the update wrote a file")]
-async fn an_update_that_clears_a_blob_needs_no_fetch_worker() {
-    let rows = create_batch(&create_rows(0..3, 0));
-    let fields = rows.schema_ref().fields().iter().map(|field| field.name());
-    let columns = fields.zip(rows.columns()).map(|(name, array)| (name, array.clone(), true));
-    let rows = RecordBatch::try_from_iter_with_nullable(columns).unwrap();
-    let schema =
-        TableSchema::new(&rows.schema(), "id", "vector", None, Metric::Dot, &["image".into()]);
-    let (cluster, retention) = (Cluster::start().await, Retention { versions: 1, seconds: 0 });
-    let (writer, batches) = (cluster.add_node(0).await.writer, stream::iter([Ok(rows)]));
-    writer
-        .create_table(TABLE, schema.unwrap().into(), retention, batches, None, None)
-        .await
-        .unwrap();
-    let file_count = cluster.storage.list_stored_files().await.unwrap().len();
-    let update = json!({"table": TABLE, "ids": [1], "values": {"image": null}}).to_string();
-    writer.update(serde_json::from_str(&update).unwrap()).await.unwrap();
-    let new_file_count = cluster.storage.list_stored_files().await.unwrap().len();
-    assert_eq!(new_file_count, file_count, "the update wrote a file");
-}
-
 /// A known issue: the hash in a request record has no key, so it outlives an erasure.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the record confirms a guess")]
@@ -281,15 +257,6 @@ async fn a_request_record_does_not_confirm_a_guess_of_its_values() {
     // The hash is the record's last field.
     let (original, guess) = (read_record().await, read_record().await);
     assert_ne!(original.last_chunk::<8>(), guess.last_chunk(), "the record confirms a guess");
-}
-
-/// A known issue: an update does not read the values that it replaces.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the update created a version")]
-async fn an_update_to_equal_values_creates_no_version() {
-    let (_cluster, node) = Cluster::start_with_table(&create_rows(0..3, 0)).await;
-    let version = node.commit(Write::SetLabel(select_ids([1]), 0)).await.version;
-    assert_eq!(version, 1, "the update created a version");
 }
 
 #[tokio::test(start_paused = true)]

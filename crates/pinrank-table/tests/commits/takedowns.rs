@@ -41,6 +41,8 @@ async fn a_takedown_costs_one_lookup_and_one_transaction() {
         let [catalog_call_count, read_count, file_count] = count_work().await;
         let command = WriteRows { table_id, ..create_command(None) };
         assert_eq!(node_with_route.send_command(command, &takedown).await.unwrap().row_count, 2);
+        // An update also reads the value that it replaces in its first row.
+        let read_count = read_count + usize::from(matches!(takedown, Write::SetLabel(..)));
         assert_eq!(count_work().await, [catalog_call_count + 1, read_count + 1, file_count]);
     }
     // Without a `table_id`, one more read resolves the name.

@@ -10,12 +10,14 @@ use arrow::array::{
 use arrow::buffer::OffsetBuffer;
 use arrow::datatypes::{DataType, Field, Float32Type, Int64Type};
 use futures::stream;
+use pinrank_catalog::Transaction;
 use pinrank_core::api::{Acknowledgment, Retention};
 use pinrank_core::{ErrorCode, Metric, Result, TableSchema};
-use pinrank_table::{LocalRowSource, RowAddress, RowSource};
+use pinrank_table::{LocalRowSource, LogEntry, RowAddress, RowSource, write_segment};
 use serde_json::{Value, json};
 
-use crate::harness::{Cluster, Node, TABLE, create_command};
+use crate::harness::{Cluster, Node, TABLE, create_command, select_ids};
+use crate::model::Write;
 
 const MAX_SEGMENT_BYTES: u64 = 192 << 20;
 /// A null of this type has 256 KiB.
@@ -86,11 +88,13 @@ async fn list_ids_with_value(cluster: &Cluster, name: &str) -> Vec<i64> {
 async fn patches_whose_union_is_large_are_compacted_by_a_rewrite() {
     let (cluster, node) = start_with_batch(create_vector_batch(0..1000, &[])).await;
     node.add_column("status", "Utf8", None).await.unwrap();
+    node.add_column("flag", "Boolean", None).await.unwrap();
     node.add_column("wide", WIDE_TYPE, None).await.unwrap();
     update_rows(&node, "id >= 10", json!({"status": "cleared"})).await.unwrap();
     for id in 0..64 {
         let value = if id == 7 { json!(vec![1; 65536]) } else { Value::Null };
-        let update = json!({"table": TABLE, "ids": [id], "values": {"wide": value}});
+        // `flag` makes each update a change.
+        let update = json!({"table": TABLE, "ids": [id], "values": {"wide": value, "flag": true}});
         node.writer.update(serde_json::from_value(update).unwrap()).await.unwrap();
     }
     let version = node.writer.compact(TABLE, false).await.unwrap();
@@ -154,6 +158,31 @@ async fn one_large_batch_of_a_merge_becomes_several_patch_files() {
     node.writer.merge(create_command(None), stream::iter([Ok(batch)])).await.unwrap();
     check_segment_sizes(&cluster, 200_000).await;
     assert_eq!(list_ids_with_value(&cluster, "terms").await, Vec::from_iter(0..200_000));
+}
+
+/// Earlier releases accepted such rows.
+#[tokio::test(start_paused = true)]
+async fn stored_row_above_the_segment_limit_is_rewritten_alone() {
+    let create_rows = |ids, texts: Vec<String>| {
+        create_vector_batch(ids, &[("text", Arc::new(StringArray::from(texts)))])
+    };
+    let (cluster, node) = start_with_batch(create_rows(0..0, Vec::new())).await;
+    let texts = [1, 1, MAX_SEGMENT_BYTES as usize + 1, 1].map(|length| "x".repeat(length));
+    let (head, upload) = (cluster.get_head().await, cluster.storage.begin_upload().await.unwrap());
+    let rows = head.schema.normalize_columns(&create_rows(0..4, texts.into()), 0).unwrap();
+    let added_segments = vec![write_segment(&upload, &head.schema, vec![rows], &[]).await.unwrap()];
+    let entry = LogEntry { added_segments, ..LogEntry::new("upsert") };
+    let append = cluster.tables.prepare_append(TABLE, &head, entry).await.unwrap();
+    let operations = [append.operations(), upload.create_ticket().operations()].concat();
+    cluster.catalog.transact(Transaction::new(append.compares(), operations)).await.unwrap();
+    upload.mark_committed();
+
+    node.commit(Write::Delete(select_ids([0]))).await;
+    node.writer.compact(TABLE, true).await.unwrap();
+    let segments = cluster.get_head().await.list_segments();
+    let mut id_ranges = Vec::from_iter(segments.iter().map(|item| (item.min_id, item.max_id)));
+    id_ranges.sort();
+    assert_eq!(id_ranges, [(1, 1), (2, 2), (3, 3)]);
 }
 
 #[tokio::test(start_paused = true)]
