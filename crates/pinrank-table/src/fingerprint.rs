@@ -24,6 +24,20 @@ const NULL_HASH: u64 = 0;
 pub(crate) struct Fingerprint(pub u64);
 
 impl Fingerprint {
+    /// Hashes whole rows, whose types must be [hashable](is_hashable) but need not be a table's.
+    pub fn from_rows(rows: &RecordBatch) -> Self {
+        let mut row_hashes = vec![Self::default(); rows.num_rows()];
+        for (field, values) in rows.schema_ref().fields().iter().zip(rows.columns()) {
+            let name_hash = hash_bytes(field.name());
+            for (row_hash, value_hash) in row_hashes.iter_mut().zip(hash_values(values)) {
+                *row_hash += Self(hash_bytes([name_hash, value_hash].to_byte_slice()));
+            }
+        }
+        Self(
+            row_hashes.iter().map(|row| hash_bytes(row.0.to_le_bytes())).fold(0, u64::wrapping_add),
+        )
+    }
+
     /// Adds the request parameter `name`.
     pub fn add_parameter(&mut self, name: &str, value: &impl Serialize) {
         let bytes = postcard::to_extend(&("parameter", name, value), Vec::new());
@@ -83,12 +97,26 @@ fn hash_bytes(bytes: impl AsRef<[u8]>) -> u64 {
     }
 }
 
+/// Returns whether [`hash_values`] accepts `data_type`, as it does every type that a table stores.
+pub(crate) fn is_hashable(data_type: &DataType) -> bool {
+    use DataType::*;
+    match data_type {
+        Null | Boolean | Utf8 | LargeUtf8 | Binary | LargeBinary | FixedSizeBinary(_) => true,
+        List(item) | LargeList(item) | FixedSizeList(item, _) | Map(item, _) => {
+            is_hashable(item.data_type())
+        }
+        Struct(fields) => fields.iter().all(|field| is_hashable(field.data_type())),
+        _ => data_type.is_primitive(),
+    }
+}
+
 /// Hashes each value of `array`, whatever its offset and whatever its null slots contain.
 fn hash_values(array: &dyn Array) -> Vec<u64> {
     fn hash_each<T: AsRef<[u8]>>(values: impl IntoIterator<Item = Option<T>>) -> Vec<u64> {
         values.into_iter().map(|value| value.map_or(NULL_HASH, hash_bytes)).collect()
     }
     let mut hashes = match array.data_type() {
+        DataType::Null => vec![NULL_HASH; array.len()],
         DataType::Boolean => hash_each(array.as_boolean().iter().map(|bit| Some([bit? as u8]))),
         DataType::Utf8 => hash_each(array.as_string::<i32>()),
         DataType::LargeUtf8 => hash_each(array.as_string::<i64>()),

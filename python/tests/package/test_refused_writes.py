@@ -1,4 +1,4 @@
-"""Valid writes that are refused. Each is a known issue in the README."""
+"""A refusal is final for its write, and leaves the request ID to a corrected one."""
 
 import pyarrow as pa
 import pytest
@@ -7,9 +7,6 @@ import pinrank
 from support.data import create_rows, create_table, generate_vectors
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pinrank.InvalidArgumentError, reason="the fence covers all column types"
-)
 def test_corrected_write_reuses_its_request_id_after_two_refusals(client, table_name):
     table = create_table(client, table_name, create_rows([0], generate_vectors(1)))
 
@@ -22,3 +19,19 @@ def test_corrected_write_reuses_its_request_id_after_two_refusals(client, table_
     with pytest.raises(pinrank.InvalidArgumentError, match="rating"):
         upsert_value(300)
     assert upsert_value(3).row_count == 1
+
+
+def test_refused_rows_stay_refused_in_any_order_and_batches(client, table_name):
+    table = create_table(client, table_name, create_rows([0], generate_vectors(1)))
+
+    def merge_values(ids, ratings, batch_row_count):
+        batches = pa.table({"id": ids, "rating": ratings}).to_batches(batch_row_count)
+        return table.merge(pa.Table.from_batches(batches), request_id="a")
+
+    with pytest.raises(pinrank.InvalidArgumentError, match="rating"):
+        merge_values([0, 1], [3, 4], 1)
+    table.add_columns({"rating": pa.int8()})
+    for ratings in [4, 3], pa.array([4, 3], pa.int8()):
+        with pytest.raises(pinrank.InvalidArgumentError, match="another attempt"):
+            merge_values([1, 0], ratings, 2)
+    assert merge_values([0, 1], [3, 5], 1).row_count == 1

@@ -62,6 +62,7 @@ impl Coordinator {
             tables: context.tables.clone(),
             membership: context.membership.clone(),
             rpc_client: context.rpc_client.clone(),
+            secret: context.authenticator.secret().clone(),
             row_source: Arc::new(search.clone()),
             preloader: Arc::new(search.clone()),
         });

@@ -111,7 +111,7 @@ impl Change {
             Mutation::LiftTakedown { ids } => id_lists.push(ids.clone()),
             _ => {}
         }
-        let fences = FenceConditions::new(request);
+        let fences = FenceConditions::new(&writer.fingerprint_key, request);
         let placement =
             SegmentPlacement::new(writer.pending_segments.get_or_create(request.table_id));
         let (writer, request, schema) = (writer.clone(), request.clone(), schema.clone());

@@ -11,6 +11,7 @@ use pinrank_core::{CommitId, Error, ErrorCode, Result, TableSchema};
 use super::Readiness;
 use super::execution::MAX_CONFIRMATION_AGE;
 use super::fence::{Refusal, convert_unfenced_error};
+use super::fingerprint_key::FingerprintKey;
 use super::placement::SegmentPlacement;
 use super::request_log::{Annotation, RequestId, RequestKey, RequestRecord, mark_outcome_unknown};
 use super::validation::check_null_row_size;
@@ -35,6 +36,7 @@ impl TableWriter {
     ) -> Result<Acknowledgment> {
         let records = CreationRecords {
             tables: &self.context.tables,
+            fingerprint_key: &self.fingerprint_key,
             name,
             request_id: RequestId::new(request_id)?,
             call_key: RequestKey::new_creation(name, call_id.unwrap_or_else(CommitId::generate)),
@@ -50,7 +52,7 @@ impl TableWriter {
         retention: Retention,
         batches: impl Stream<Item = Result<RecordBatch>> + Send,
     ) -> Result<Acknowledgment> {
-        let CreationRecords { tables, name, request_id, call_key } = records;
+        let CreationRecords { tables, fingerprint_key, name, request_id, call_key } = records;
         check_null_row_size(&schema)?;
         let mut fingerprint = hash_definition(&schema);
         let mut input = InputReader::new(schema.clone(), None, tables.upload_budget(), batches);
@@ -68,6 +70,11 @@ impl TableWriter {
             (staged, _) => staged?,
         };
         fingerprint += input.finish().await?.fingerprint;
+        let (catalog, scope) = (tables.catalog(), records.format_scope());
+        let check = fingerprint_key.check_inherited_fences(catalog, scope, request_id, fingerprint);
+        if let Err(error) = check.await {
+            return records.store_refusal(error, fingerprint).await;
+        }
         let _timer = metrics::COMMIT_SECONDS.with_label_values(&["create"]).start_timer();
         let mut entry = LogEntry {
             schema: Some(schema),
@@ -97,8 +104,9 @@ impl TableWriter {
             ..Acknowledgment::default()
         };
         let now_ms = tables.clock().now_ms();
-        let puts = [&RequestKey::new(table_id, request_id), call_key]
-            .map(|key| key.put_record(&acknowledgment, fingerprint, now_ms));
+        let puts = [&RequestKey::new(table_id, request_id), call_key].map(|key| {
+            key.put_record(&acknowledgment, fingerprint_key.sign_fingerprint(fingerprint), now_ms)
+        });
         let compares =
             [&records.get_fence_key(fingerprint), call_key].map(RequestKey::compare_absent);
         let ticket = upload.create_ticket();
@@ -123,6 +131,7 @@ impl TableWriter {
 /// What the catalog stores about one create.
 struct CreationRecords<'a> {
     tables: &'a Tables,
+    fingerprint_key: &'a FingerprintKey,
     name: &'a str,
     request_id: RequestId,
     call_key: RequestKey,
@@ -132,7 +141,7 @@ impl CreationRecords<'_> {
     /// Returns the record of the call, or else that of the request ID in table `name`. Without
     /// either, it returns `None` if there is no such table, and otherwise `ALREADY_EXISTS`.
     async fn find_creation(&self) -> Result<Option<RequestRecord>> {
-        let Self { tables, name, request_id, call_key } = self;
+        let Self { tables, name, request_id, call_key, .. } = self;
         let head = match tables.read_head(name).await {
             Err(error) if error.code == ErrorCode::NotFound => None,
             result => Some(result?),
@@ -152,7 +161,9 @@ impl CreationRecords<'_> {
         record: RequestRecord,
         fingerprint: Fingerprint,
     ) -> Result<Acknowledgment> {
-        let (acknowledgment, tables) = (record.acknowledge_repeat(fingerprint)?, self.tables);
+        let (acknowledgment, tables) =
+            (record.acknowledge_repeat(self.fingerprint_key, fingerprint)?, self.tables);
+        let fingerprint = self.fingerprint_key.sign_fingerprint(fingerprint);
         let put = self.call_key.put_record(&acknowledgment, fingerprint, tables.clock().now_ms());
         let transaction = Transaction::new([self.call_key.compare_absent()], [put]);
         tables.catalog().transact_idempotent(transaction).await.map_err(mark_outcome_unknown)?;
@@ -197,7 +208,11 @@ impl CreationRecords<'_> {
     }
 
     fn get_fence_key(&self, fingerprint: Fingerprint) -> RequestKey {
-        RequestKey::new_creation_fence(self.name, &self.request_id, fingerprint)
+        self.fingerprint_key.format_fence_key(&self.format_scope(), &self.request_id, fingerprint)
+    }
+
+    fn format_scope(&self) -> String {
+        format!("create:{}", self.name)
     }
 }
 

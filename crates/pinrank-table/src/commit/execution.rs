@@ -13,7 +13,7 @@ use tokio::time::sleep;
 
 use super::admission::Permit;
 use super::change::Change;
-use super::fence::{Fence, convert_unfenced_error, needs_fence};
+use super::fence::{Fence, convert_unfenced_error, depends_on_state, needs_fence};
 use super::queue::Outcome;
 use super::request::WriteRequest;
 use super::request_log::{RequestState, mark_outcome_unknown};
@@ -40,7 +40,7 @@ impl TableWriter {
         let mut result = self.commit_or_refuse(request, &mut may_commit_late).await;
         if let Err(error) = &result
             && needs_fence(error)
-            && let Some(fence) = Fence::for_request(request)
+            && let Some(fence) = Fence::for_request(&self.fingerprint_key, request)
         {
             let tables = &self.context.tables;
             // The records and fences under `table_id` are this write's only while it has the name.
@@ -50,7 +50,9 @@ impl TableWriter {
             };
             match refusal.await {
                 Ok(None) => return result,
-                Ok(Some(record)) => result = record.acknowledge_repeat(request.fingerprint),
+                Ok(Some(record)) => {
+                    result = record.acknowledge_repeat(&self.fingerprint_key, request.fingerprint)
+                }
                 Err(error) => result = Err(error),
             }
         }
@@ -98,7 +100,7 @@ impl TableWriter {
                     }
                 }
                 Ok(Some(record)) = find_record, if request.mutation.count_ids().is_none() => {
-                    return record.acknowledge_repeat(request.fingerprint);
+                    return record.acknowledge_repeat(&self.fingerprint_key, request.fingerprint);
                 }
             }
         }
@@ -110,7 +112,7 @@ impl TableWriter {
             .await;
             let pin = pin?;
             if let Some(record) = record? {
-                return record.acknowledge_repeat(request.fingerprint);
+                return record.acknowledge_repeat(&self.fingerprint_key, request.fingerprint);
             }
             let error =
                 match Box::pin(self.retry_until_committed(request, &pin, may_commit_late)).await {
@@ -119,7 +121,7 @@ impl TableWriter {
                 };
             // Another execution of the request may have caused the refusal by committing.
             if let Some(record) = key.read_record(tables.catalog()).await? {
-                return record.acknowledge_repeat(request.fingerprint);
+                return record.acknowledge_repeat(&self.fingerprint_key, request.fingerprint);
             }
             // A node that was paused may have lost its lease, and with it the files that it read.
             if !pin.confirm().await.is_err_and(|error| error.code == ErrorCode::LeaseLost) {
@@ -137,6 +139,12 @@ impl TableWriter {
     ) -> Result<Acknowledgment> {
         let (tables, first_snapshot) = (&self.context.tables, pin.snapshot());
         record_note(request.mutation.describe_rows());
+        if depends_on_state(request) {
+            let WriteRequest { table_id, request_id, fingerprint, .. } = &**request;
+            let (key, catalog) = (&self.fingerprint_key, tables.catalog());
+            key.check_inherited_fences(catalog, table_id.to_string(), request_id, *fingerprint)
+                .await?;
+        }
         let admission = self.admissions.get_or_create(request.table_id);
         let mut change =
             Box::new(measure_phase("prepare", Change::new(self, request, first_snapshot)).await?);
@@ -170,7 +178,9 @@ impl TableWriter {
             permit = permit.keep_exclusion();
             match outcome {
                 Outcome::Committed(acknowledgment) => return Ok(acknowledgment),
-                Outcome::Recorded(record) => return record.acknowledge_repeat(request.fingerprint),
+                Outcome::Recorded(record) => {
+                    return record.acknowledge_repeat(&self.fingerprint_key, request.fingerprint);
+                }
                 Outcome::Stale => {
                     metrics::count_retry("stale");
                     stale_count += 1;
@@ -206,7 +216,7 @@ impl TableWriter {
         }
         match request.get_key().read_state(self.context.tables.catalog(), compares).await? {
             RequestState::Recorded(record) => {
-                record.acknowledge_repeat(request.fingerprint).map(Some)
+                record.acknowledge_repeat(&self.fingerprint_key, request.fingerprint).map(Some)
             }
             RequestState::Pending => Ok(None),
             RequestState::Refused => Err(Error::unavailable(

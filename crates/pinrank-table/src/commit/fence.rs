@@ -9,10 +9,15 @@ use pinrank_core::{Error, ErrorCode, Result, TableId, TableSchema};
 use serde::{Deserialize, Serialize};
 
 use super::Mutation;
+use super::fingerprint_key::{FingerprintKey, KeyedFingerprint};
 use super::request::{Input, Selection, WriteRequest};
 use super::request_log::{Annotation, RequestId, RequestKey, RequestRecord};
+use super::unconverted_rows::UnconvertedRows;
 use crate::Tables;
 use crate::fingerprint::Fingerprint;
+
+/// Bounds the size of the fence of one request ID's input.
+const MAX_HASHED_REFUSAL_COUNT: usize = 64;
 
 /// Returns whether `error` is a verdict on the write. Other errors describe only one attempt.
 pub(super) fn needs_fence(error: &Error) -> bool {
@@ -26,7 +31,7 @@ pub(super) fn is_final_refusal(request: &WriteRequest, error: &Error) -> bool {
     match error.code {
         ErrorCode::AlreadyExists => true,
         ErrorCode::NotFound => false,
-        _ => needs_fence(error) && Fence::for_request(request).is_some(),
+        _ => needs_fence(error) && depends_on_state(request),
     }
 }
 
@@ -43,7 +48,7 @@ pub(super) fn convert_unfenced_error(error: Error) -> Error {
 #[derive(Serialize, Deserialize)]
 pub(super) struct Refusal {
     code: ErrorCode,
-    /// See [`Fence::column_types`].
+    /// Set by earlier releases, in place of [`InputRefusal::column_types`].
     column_types: Option<Fingerprint>,
 }
 
@@ -53,7 +58,7 @@ impl Refusal {
         Self { code, column_types: None }
     }
 
-    fn decode(entry: &KeyValue) -> Result<Self> {
+    pub fn decode(entry: &KeyValue) -> Result<Self> {
         Ok(match Annotation::decode(entry)? {
             Some((Annotation::Refusal(refusal), _)) => refusal,
             // Format version 2 stored a request record, and only for this code.
@@ -69,51 +74,85 @@ impl Refusal {
     }
 }
 
+/// Input that the table's columns refused, or that is compared with such input.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) struct InputRefusal {
+    /// The types that the table gave the input's columns.
+    column_types: Option<Fingerprint>,
+    /// The types and the values of its [`UnconvertedRows`].
+    rows: Option<(Fingerprint, KeyedFingerprint)>,
+}
+
+impl InputRefusal {
+    fn decode_all(entry: &KeyValue) -> Result<Vec<Self>> {
+        Ok(match Annotation::decode(entry)? {
+            Some((Annotation::InputRefusals(refusals), _)) => refusals,
+            _ => vec![Self { column_types: Refusal::decode(entry)?.column_types, rows: None }],
+        })
+    }
+
+    /// Returns whether this input, which has passed its conversion, is certainly not the `refused`
+    /// one. Conversion to equal types has an equal outcome.
+    fn corrects(&self, refused: &Self) -> bool {
+        self.column_types == refused.column_types
+            || self.rows.zip(refused.rows).is_some_and(|((types, values), refused)| {
+                types == refused.0 && values.is_equal(refused.1) == Some(false)
+            })
+    }
+}
+
+/// Returns whether any state of the table refuses `request`.
+pub(super) fn depends_on_state(request: &WriteRequest) -> bool {
+    let is_unconditional = matches!(
+        *request.mutation,
+        Mutation::Delete { selection: Selection { filter: None, .. } }
+            | Mutation::TakeDown { .. }
+            | Mutation::LiftTakedown { .. }
+            | Mutation::Compact { .. }
+            | Mutation::CompactPatches { .. }
+            | Mutation::CompactBars
+            | Mutation::ReplaceValueKey
+    );
+    !is_unconditional || request.base_version.is_some()
+}
+
 /// Identifies some of the writes with one request ID. The others may still use that ID.
 pub(super) struct Fence {
     request_key: RequestKey,
     key: RequestKey,
-    /// The types that the table gave the input's columns. Conversion to equal types has an equal
-    /// outcome, so input that passes it is a corrected write, which the fence lets through.
-    column_types: Option<Fingerprint>,
+    /// Set if `key` identifies the write only by its column names.
+    input: Option<InputRefusal>,
 }
 
 impl Fence {
     /// Identifies the write with `request`'s fingerprint. It is `None` if no state refuses it.
-    pub fn for_request(request: &WriteRequest) -> Option<Self> {
-        let is_unconditional = matches!(
-            *request.mutation,
-            Mutation::Delete { selection: Selection { filter: None, .. } }
-                | Mutation::TakeDown { .. }
-                | Mutation::LiftTakedown { .. }
-                | Mutation::Compact { .. }
-                | Mutation::CompactPatches { .. }
-                | Mutation::CompactBars
-                | Mutation::ReplaceValueKey
-        );
-        (!is_unconditional || request.base_version.is_some()).then(|| {
-            Self::for_fingerprint(request.table_id, &request.request_id, request.fingerprint)
+    pub fn for_request(key: &FingerprintKey, request: &WriteRequest) -> Option<Self> {
+        depends_on_state(request).then(|| {
+            Self::for_fingerprint(key, request.table_id, &request.request_id, request.fingerprint)
         })
     }
 
     pub fn for_fingerprint(
+        key: &FingerprintKey,
         table_id: TableId,
         request_id: &RequestId,
         fingerprint: Fingerprint,
     ) -> Self {
         Self {
             request_key: RequestKey::new(table_id, request_id),
-            key: RequestKey::new_fence(table_id, request_id, fingerprint),
-            column_types: None,
+            key: key.format_fence_key(&table_id.to_string(), request_id, fingerprint),
+            input: None,
         }
     }
 
     /// Identifies input by its `column_names`, since rows that `schema` refuses have no fingerprint.
     pub fn for_input<'a>(
+        key: &FingerprintKey,
         table_id: TableId,
         request_id: &RequestId,
         schema: &TableSchema,
         column_names: impl Iterator<Item = &'a String>,
+        rows: Option<UnconvertedRows>,
     ) -> Self {
         let (mut names, mut types) = (Fingerprint::default(), Fingerprint::default());
         for name in column_names {
@@ -124,7 +163,10 @@ impl Fence {
         Self {
             request_key: RequestKey::new(table_id, request_id),
             key: RequestKey::new_fence(table_id, request_id, names),
-            column_types: Some(types),
+            input: Some(InputRefusal {
+                column_types: Some(types),
+                rows: rows.map(|rows| (rows.types, key.sign_fingerprint(rows.values))),
+            }),
         }
     }
 
@@ -135,20 +177,21 @@ impl Fence {
         code: ErrorCode,
     ) -> Result<Option<RequestRecord>> {
         loop {
-            let (mut compares, mut column_types) =
-                (vec![self.request_key.compare_absent()], self.column_types);
-            if column_types.is_some() {
-                compares.push(match self.key.read_entry(tables.catalog()).await? {
-                    // Input that was refused in other types may pass these, so then none passes.
-                    Some(entry) => {
-                        let stored_types = Refusal::decode(&entry)?.column_types;
-                        column_types = column_types.filter(|&types| stored_types == Some(types));
-                        Compare::mod_revision(entry.key, entry.mod_revision)
-                    }
+            let mut compares = vec![self.request_key.compare_absent()];
+            let mut refusal = Annotation::Refusal(Refusal::new(code));
+            if let Some(mut input) = self.input {
+                let entry = self.key.read_entry(tables.catalog()).await?;
+                let mut refusals =
+                    entry.as_ref().map_or(Ok(Vec::new()), InputRefusal::decode_all)?;
+                input.rows.take_if(|_| refusals.len() >= MAX_HASHED_REFUSAL_COUNT);
+                refusals.retain(|refusal| *refusal != input);
+                refusals.push(input);
+                refusal = Annotation::InputRefusals(refusals);
+                compares.push(match entry {
+                    Some(entry) => Compare::mod_revision(entry.key, entry.mod_revision),
                     None => self.key.compare_absent(),
                 });
             }
-            let refusal = Annotation::Refusal(Refusal { code, column_types });
             let put = self.key.put_annotation(refusal, tables.clock().now_ms());
             let transaction =
                 Transaction::new(compares, [put]).with_failure([self.request_key.get_record()]);
@@ -165,16 +208,23 @@ pub(super) struct FenceConditions(Vec<(Compare, Fence)>);
 
 impl FenceConditions {
     /// Assumes that no fence is stored, so that a write reads none unless its transaction fails.
-    pub fn new(request: &WriteRequest) -> Self {
+    pub fn new(key: &FingerprintKey, request: &WriteRequest) -> Self {
         let input_fence = match &*request.mutation {
-            Mutation::Upsert(Input { schema, columns, .. })
-            | Mutation::Merge(Input { schema, columns, .. }) => {
+            Mutation::Upsert(Input { schema, columns, unconverted_rows, .. })
+            | Mutation::Merge(Input { schema, columns, unconverted_rows, .. }) => {
                 let names = columns.iter().map(|&index| schema.arrow_schema().field(index).name());
-                Some(Fence::for_input(request.table_id, &request.request_id, schema, names))
+                Some(Fence::for_input(
+                    key,
+                    request.table_id,
+                    &request.request_id,
+                    schema,
+                    names,
+                    *unconverted_rows,
+                ))
             }
             _ => None,
         };
-        let fences = Fence::for_request(request).into_iter().chain(input_fence);
+        let fences = Fence::for_request(key, request).into_iter().chain(input_fence);
         Self(fences.map(|fence| (fence.key.compare_absent(), fence)).collect())
     }
 
@@ -189,9 +239,11 @@ impl FenceConditions {
                 *compare = fence.key.compare_absent();
                 continue;
             };
-            let refusal = Refusal::decode(&entry)?;
-            if refusal.column_types.is_none() || refusal.column_types != fence.column_types {
-                return Err(refusal.create_error());
+            let Some(input) = &fence.input else {
+                return Err(Refusal::decode(&entry)?.create_error());
+            };
+            if !InputRefusal::decode_all(&entry)?.iter().all(|refusal| input.corrects(refusal)) {
+                return Err(Refusal::new(ErrorCode::InvalidArgument).create_error());
             }
             *compare = Compare::mod_revision(entry.key, entry.mod_revision);
         }

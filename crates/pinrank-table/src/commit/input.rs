@@ -1,5 +1,6 @@
 //! Converts and uploads the rows of an upsert or a merge, on the node that receives them.
 
+use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 
 use arrow::array::RecordBatch;
@@ -12,6 +13,7 @@ use super::fence::{Fence, convert_unfenced_error};
 use super::replaced_schemas::read_covering_schema;
 use super::request::{Input, WriteRequest};
 use super::request_log::{RequestId, RequestKey, mark_outcome_unknown};
+use super::unconverted_rows::InputHasher;
 use super::writer::complete_fingerprint;
 use super::{Mutation, TableWriter};
 use crate::TableSelector;
@@ -119,17 +121,15 @@ impl TableWriter {
                 open_batches(schema),
             );
             let rows = reader.hash_remaining_rows().await?;
-            let outcome = record.acknowledge_repeat(add_parameters(rows));
+            let outcome = record.acknowledge_repeat(&self.fingerprint_key, add_parameters(rows));
             return key.make_refusal_final(tables, outcome).await;
         }
         let bars = tables.load_bars(&pin.snapshot().bars).await?;
         drop(pin);
-        let mut reader = InputReader::new(
-            schema.clone(),
-            Some(bars),
-            tables.upload_budget(),
-            open_batches(schema.clone()),
-        );
+        let hasher = InputHasher::default();
+        let mut batches = pin!(hasher.hash_batches(open_batches(schema.clone())));
+        let mut reader =
+            InputReader::new(schema.clone(), Some(bars), tables.upload_budget(), &mut batches);
         let (mut segments, mut values) = Default::default();
         let staging = match kind {
             InputKind::Upsert => stage_rows(&upload, &mut reader).await.map(|all| segments = all),
@@ -140,16 +140,25 @@ impl TableWriter {
                 && let Some(rows) = reader.get_complete_fingerprint()
             {
                 let fingerprint = add_parameters(rows);
-                let fence = Fence::for_fingerprint(table_id, &request_id, fingerprint);
+                let fence = Fence::for_fingerprint(
+                    &self.fingerprint_key,
+                    table_id,
+                    &request_id,
+                    fingerprint,
+                );
                 if let Some(record) = fence.store_refusal(tables, error.code).await? {
-                    let outcome = record.acknowledge_repeat(fingerprint);
+                    let outcome = record.acknowledge_repeat(&self.fingerprint_key, fingerprint);
                     return key.make_refusal_final(tables, outcome).await;
                 }
             }
             if error.code == ErrorCode::InvalidArgument
                 && let Some(names) = column_names.get()
             {
-                let fence = Fence::for_input(table_id, &request_id, &schema, names.iter());
+                drop(reader);
+                hasher.read_remainder(batches).await;
+                let (key, rows) = (&self.fingerprint_key, hasher.get_hash());
+                let fence =
+                    Fence::for_input(key, table_id, &request_id, &schema, names.iter(), rows);
                 // The rows are consumed, so only a repeat can compare them with a new record.
                 if fence.store_refusal(tables, error.code).await?.is_some() {
                     return Err(mark_outcome_unknown(error));
@@ -158,14 +167,24 @@ impl TableWriter {
             return Err(convert_unfenced_error(error));
         }
         let InputSummary { columns, barred_ids, fingerprint } = reader.finish().await?;
-        let ticket = upload.create_ticket();
+        let (ticket, unconverted_rows) = (upload.create_ticket(), hasher.get_hash());
         let mutation = Arc::new(match kind {
-            InputKind::Upsert => {
-                Mutation::Upsert(Input { schema, columns, chunks: segments, barred_ids, ticket })
-            }
-            InputKind::Merge => {
-                Mutation::Merge(Input { schema, columns, chunks: values, barred_ids, ticket })
-            }
+            InputKind::Upsert => Mutation::Upsert(Input {
+                schema,
+                columns,
+                chunks: segments,
+                barred_ids,
+                ticket,
+                unconverted_rows,
+            }),
+            InputKind::Merge => Mutation::Merge(Input {
+                schema,
+                columns,
+                chunks: values,
+                barred_ids,
+                ticket,
+                unconverted_rows,
+            }),
         });
         self.route_request(WriteRequest {
             table_name: write.table,

@@ -36,7 +36,9 @@ impl TableWriter {
     /// request IDs. Never returns. Every coordinator runs it.
     pub async fn run_maintenance(&self) {
         let tables = &self.context.tables;
+        let fences = self.fingerprint_key.load_inherited_fences(tables.catalog());
         tokio::join!(
+            async { log_failure("listing fences", None, fences.await) },
             self.supervise_tables(),
             self.run_erasures(),
             self.repeat_cluster_task("expiring erasures", ERASURE_EXPIRY_INTERVAL, || tables

@@ -9,6 +9,7 @@ use pinrank_storage::UploadTicket;
 use serde::{Deserialize, Serialize};
 
 use super::request_log::{RequestId, RequestKey};
+use super::unconverted_rows::UnconvertedRows;
 use crate::TableSelector;
 use crate::fingerprint::Fingerprint;
 use crate::ingest::{StagedSegment, StagedValues};
@@ -74,6 +75,7 @@ pub(crate) struct Input<T> {
     /// The IDs whose rows were not uploaded because they were barred, ascending.
     pub barred_ids: Arc<[i64]>,
     pub ticket: UploadTicket,
+    pub unconverted_rows: Option<UnconvertedRows>,
 }
 
 /// What a write does to the version that it is applied to.

@@ -10,15 +10,17 @@ use pinrank_core::api::{Acknowledgment, IMPORT_REQUEST_ID_PREFIX};
 use pinrank_core::{CommitId, Error, ErrorCode, Result, TableId, TableSchema};
 use serde::{Deserialize, Serialize};
 
-use super::fence::Refusal;
+use super::fence::{InputRefusal, Refusal};
+use super::fingerprint_key::{FingerprintKey, KeyedFingerprint};
 use crate::Tables;
 use crate::fingerprint::Fingerprint;
 use crate::keys::TableKeys;
 
-const RECORD_FORMAT_VERSION: u8 = 2;
+const RECORD_FORMAT_VERSION: u8 = 4;
 /// Annotations share the key prefix of records, so the two never have the same format version.
 const ANNOTATION_FORMAT_VERSION: u8 = 3;
 const KEY_PREFIX: &str = "requests/";
+pub(super) const FENCE_PREFIX: &str = "requests/fences/";
 /// Followed by the key of an import's record, which expires with this annotation.
 const RELEASE_PREFIX: &str = "requests/releases/";
 const MAX_REQUEST_ID_BYTES: usize = 1024;
@@ -32,7 +34,7 @@ pub(super) const RECORDS_PER_READ: usize = 16;
 
 /// Identifies a write among the writes to one table.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub(super) struct RequestId(String);
+pub(super) struct RequestId(pub String);
 
 impl RequestId {
     /// Validates the caller's `request_id`, or generates one if there is none.
@@ -59,21 +61,36 @@ type StoredAcknowledgment = ((u64, u32, u64), [(u64, Vec<i64>); 2]);
 pub(super) struct RequestRecord {
     acknowledgment: StoredAcknowledgment,
     cluster_time_ms: u64,
-    /// Absent in format version 1, whose records accept any repeat.
-    fingerprint: Option<Fingerprint>,
+    identity: WriteIdentity,
+}
+
+/// What a record knows about its write. Format version 2 has only the first two variants.
+#[derive(Serialize, Deserialize)]
+enum WriteIdentity {
+    /// Format version 1 has no fingerprint.
+    Unknown,
+    Unkeyed(Fingerprint),
+    Keyed(KeyedFingerprint),
+    /// Like `Unknown`, but an import generated the request ID at random, so no other write has it.
+    ImportChunk,
 }
 
 impl RequestRecord {
     pub fn decode(entry: &KeyValue) -> Result<Self> {
         if entry.value.starts_with(&[1]) {
             let (position, cluster_time_ms) = entry.decode()?;
+            let chunk_id = entry.key.rsplit_once("/import-").map(|(_, id)| id.parse::<CommitId>());
             return Ok(Self {
                 acknowledgment: (position, Default::default()),
                 cluster_time_ms,
-                fingerprint: None,
+                identity: match chunk_id {
+                    Some(Ok(_)) => WriteIdentity::ImportChunk,
+                    _ => WriteIdentity::Unknown,
+                },
             });
         }
-        decode_versioned_value(RECORD_FORMAT_VERSION, &entry.value)
+        let format_version = if entry.value.starts_with(&[2]) { 2 } else { RECORD_FORMAT_VERSION };
+        decode_versioned_value(format_version, &entry.value)
             .map_err(|error| error.with_context(format_args!("catalog key '{}'", entry.key)))
     }
 
@@ -82,8 +99,26 @@ impl RequestRecord {
     }
 
     /// Returns the acknowledgment if the write with `fingerprint` is the recorded one.
-    pub fn acknowledge_repeat(self, fingerprint: Fingerprint) -> Result<Acknowledgment> {
-        if self.fingerprint.is_some_and(|recorded| recorded != fingerprint) {
+    pub fn acknowledge_repeat(
+        self,
+        key: &FingerprintKey,
+        fingerprint: Fingerprint,
+    ) -> Result<Acknowledgment> {
+        let is_repeat = match self.identity {
+            WriteIdentity::Unknown => None,
+            WriteIdentity::Unkeyed(recorded) => Some(recorded == fingerprint),
+            WriteIdentity::Keyed(recorded) => recorded.is_equal(key.sign_fingerprint(fingerprint)),
+            WriteIdentity::ImportChunk => Some(true),
+        };
+        let is_repeat = is_repeat.ok_or_else(|| {
+            Error::commit_unknown(format!(
+                "a write with this request_id was acknowledged at version {}, by release 0.1.0 or \
+                 under another secret, and cannot be compared with this one; if this is its repeat, \
+                 it is committed, and otherwise it was not applied and needs a new request_id",
+                self.get_version()
+            ))
+        })?;
+        if !is_repeat {
             return Err(Error::already_exists(format!(
                 "the request_id belongs to a different write, which was acknowledged at version {}; \
                  this write was not applied and needs a new request_id",
@@ -112,6 +147,7 @@ pub(super) enum Annotation {
     Refusal(Refusal),
     ReplacedSchema(Arc<TableSchema>),
     Release,
+    InputRefusals(Vec<InputRefusal>),
 }
 
 impl Annotation {
@@ -128,7 +164,7 @@ impl Annotation {
 
 /// The catalog key of a write's record, or of an annotation.
 #[derive(Clone, PartialEq, Eq, Hash)]
-pub(super) struct RequestKey(String);
+pub(super) struct RequestKey(pub String);
 
 /// The state of a write, at one catalog revision.
 pub(super) enum RequestState {
@@ -156,24 +192,14 @@ impl RequestKey {
             .put_annotation(Annotation::Release, cluster_time_ms)
     }
 
-    /// The key includes `fingerprint`, so `request_id` stays free for a corrected request.
-    pub fn new_fence(table_id: TableId, request_id: &RequestId, fingerprint: Fingerprint) -> Self {
-        Self(format!("{KEY_PREFIX}fences/{table_id}/{:016x}/{}", fingerprint.0, request_id.0))
+    /// The key of the refusals of input with `column_names`.
+    pub fn new_fence(table_id: TableId, request_id: &RequestId, column_names: Fingerprint) -> Self {
+        Self(format!("{FENCE_PREFIX}{table_id}/{:016x}/{}", column_names.0, request_id.0))
     }
 
     /// The key of one client call that creates a table. Unlike a request ID, it outlives a drop.
     pub fn new_creation(table_name: &str, call_id: CommitId) -> Self {
         Self(format!("{KEY_PREFIX}creations/{table_name}/{call_id}"))
-    }
-
-    /// Like [`Self::new_fence`], for a table that has no ID yet.
-    pub fn new_creation_fence(
-        table_name: &str,
-        request_id: &RequestId,
-        fingerprint: Fingerprint,
-    ) -> Self {
-        let (fingerprint, request_id) = (fingerprint.0, &request_id.0);
-        Self(format!("{KEY_PREFIX}creation-fences/{table_name}/{fingerprint:016x}/{request_id}"))
     }
 
     /// The key of the schema that a restore replaced after `version`. Keys sort by version.
@@ -210,7 +236,7 @@ impl RequestKey {
     pub fn put_record(
         &self,
         acknowledgment: &Acknowledgment,
-        fingerprint: Fingerprint,
+        fingerprint: KeyedFingerprint,
         cluster_time_ms: u64,
     ) -> Operation {
         let Acknowledgment {
@@ -226,8 +252,11 @@ impl RequestKey {
             (version, sequence, row_count),
             [(absent_count, absent_ids), (barred_count, barred_ids)],
         );
-        let record =
-            RequestRecord { acknowledgment, cluster_time_ms, fingerprint: Some(fingerprint) };
+        let record = RequestRecord {
+            acknowledgment,
+            cluster_time_ms,
+            identity: WriteIdentity::Keyed(fingerprint),
+        };
         Operation::put(&self.0, encode_versioned_value(RECORD_FORMAT_VERSION, &record))
     }
 

@@ -9,12 +9,13 @@ use pinrank_core::api::{
     Acknowledgment, AddColumns, Delete, LiftTakedown, RestoreVersion, TakeDown, Update, WriteRows,
 };
 use pinrank_core::{Error, ErrorCode, Result, TableId};
-use pinrank_rpc::RpcClient;
+use pinrank_rpc::{RpcClient, Secret};
 use serde_json::Value;
 use tokio::sync::{Mutex, Semaphore};
 
 use super::admission::{SharedValues, TableAdmission};
 use super::change::Change;
+use super::fingerprint_key::FingerprintKey;
 use super::id_lookup::RecentSegments;
 use super::placement::PendingSegments;
 use super::queue::CommitQueues;
@@ -37,6 +38,8 @@ pub struct WriterContext {
     pub membership: Membership,
     /// Forwards writes to that coordinator.
     pub rpc_client: RpcClient,
+    /// Keys the hashes of writes that the catalog stores.
+    pub secret: Secret,
     /// Finds and reads the rows that writes affect.
     pub row_source: Arc<dyn RowSource>,
     /// Loads new segments before they are published.
@@ -53,6 +56,7 @@ pub struct TableWriter(Arc<WriterState>);
 /// What the clones of a [`TableWriter`] share.
 pub struct WriterState {
     pub(crate) context: WriterContext,
+    pub(super) fingerprint_key: FingerprintKey,
     pub(super) queues: CommitQueues,
     pub(super) admissions: SharedValues<TableId, TableAdmission>,
     /// Held while a request executes on this node.
@@ -78,6 +82,7 @@ impl TableWriter {
     /// Creates a writer, without I/O.
     pub fn new(context: WriterContext) -> Self {
         Self(Arc::new(WriterState {
+            fingerprint_key: FingerprintKey::new(context.secret.clone()),
             context,
             queues: CommitQueues::default(),
             admissions: SharedValues::default(),
@@ -176,7 +181,8 @@ impl TableWriter {
         let table_id = tables.read_selected_head(table).await?.table_id;
         let key = RequestKey::new(table_id, &RequestId::new(write.request_id)?);
         let record = key.read_record(tables.catalog()).await?;
-        Ok(record.and_then(|record| record.acknowledge_repeat(fingerprint).ok()))
+        Ok(record
+            .and_then(|record| record.acknowledge_repeat(&self.fingerprint_key, fingerprint).ok()))
     }
 
     /// Lets barred IDs have rows again, unless the table's ID is not `table_id`. It restores no row.

@@ -87,11 +87,18 @@ impl TableWriter {
         let mut packs = BTreeSet::new();
         for round in 0..MAX_ROUND_COUNT {
             let pin = tables.pin_selected_table(table, SnapshotSelector::Latest).await?;
-            if round == 0 {
-                packs = find_sparse_packs(&self.context, pin.snapshot(), policy).await?;
-            }
-            let segments = pin.snapshot().list_segments();
-            let referencing = find_referencing_segments(tables.storage(), segments, &packs).await?;
+            let search = async {
+                if round == 0 {
+                    packs = find_sparse_packs(&self.context, pin.snapshot(), policy).await?;
+                }
+                let segments = pin.snapshot().list_segments();
+                find_referencing_segments(tables.storage(), segments, &packs).await
+            };
+            let referencing = match search.await {
+                // A pin does not protect the files of a dropped table.
+                Err(error) => return tables.read_selected_head(table).await.and(Err(error)),
+                Ok(referencing) => referencing,
+            };
             let round_policy = if round == 0 { policy } else { Policy::SparsePacks };
             let snapshot = pin.snapshot();
             let jobs = round_policy.plan_jobs(&snapshot.segments, |segment_id| {

@@ -202,6 +202,7 @@ async fn measure_takedowns_by_segment_count() {
             tables: node.tables.clone(),
             membership: Membership::join(cluster.catalog.clone(), info).await.unwrap(),
             rpc_client: pinrank_rpc::testing::create_client(),
+            secret: pinrank_rpc::testing::get_secret(),
             row_source: Arc::new(AddressMap(addresses)),
             preloader: node.source.clone(),
         });

@@ -22,7 +22,7 @@ use pinrank_core::api::{
 use pinrank_core::{
     BlobHandle, Error, ErrorCode, FileId, FileRef, Metric, NodeId, Result, TableId, TableSchema,
 };
-use pinrank_rpc::{Router, RpcClient};
+use pinrank_rpc::{Router, RpcClient, Secret};
 use pinrank_storage::{LiveFiles, Storage};
 use pinrank_table::{
     LocalRowSource, Preloader, Readiness, RowAddress, RowSource, SegmentRef, Snapshot, TableWriter,
@@ -44,6 +44,8 @@ pub struct Cluster {
     pub storage: Storage,
     /// Reads without injected faults.
     pub tables: Tables,
+    /// The secret of the nodes that are added.
+    pub secret: Secret,
 }
 
 impl Cluster {
@@ -51,7 +53,12 @@ impl Cluster {
         let catalog = Catalog::in_memory();
         let storage = Storage::in_memory(catalog.clone());
         let clock = ClusterClock::start(catalog.clone()).await.unwrap();
-        Self { tables: Tables::new(catalog.clone(), storage.clone(), clock), catalog, storage }
+        Self {
+            tables: Tables::new(catalog.clone(), storage.clone(), clock),
+            catalog,
+            storage,
+            secret: pinrank_rpc::testing::get_secret(),
+        }
     }
 
     /// Starts a cluster and one node, and creates the table with `rows`.
@@ -95,6 +102,7 @@ impl Cluster {
             tables: tables.clone(),
             membership: Membership::join(self.catalog.clone(), info).await.unwrap(),
             rpc_client: rpc_client.clone(),
+            secret: self.secret.clone(),
             row_source: source.clone(),
             preloader: source.clone(),
         });

@@ -244,18 +244,18 @@ async fn request_ids_expire_without_a_read_of_the_newest_records() {
     }
 }
 
-/// A known issue: the hash in a request record has no key, so it outlives an erasure.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the record confirms a guess")]
 async fn a_request_record_does_not_confirm_a_guess_of_its_values() {
-    let read_record = async || {
-        let (cluster, node) = Cluster::start_with_table(&create_rows(0..3, 0)).await;
+    let read_record = async |secret: &str| {
+        let (mut cluster, _) = Cluster::start_with_table(&create_rows(0..3, 0)).await;
+        cluster.secret = pinrank_rpc::Secret::from_text(&secret.repeat(64)).unwrap();
+        let node = cluster.add_node(0).await;
         node.try_commit(&Write::SetLabel(select_ids([1]), 7), Some("edit")).await.unwrap();
         let key = format!("requests/{}/edit", cluster.get_head().await.id.table_id);
         cluster.catalog.get(&key).await.unwrap().unwrap().value
     };
     // The hash is the record's last field.
-    let (original, guess) = (read_record().await, read_record().await);
+    let (original, guess) = (read_record("a").await, read_record("b").await);
     assert_ne!(original.last_chunk::<8>(), guess.last_chunk(), "the record confirms a guess");
 }
 
@@ -285,5 +285,17 @@ async fn a_refusal_in_another_column_type_does_not_replace_the_first() {
         let write = Write::MergeColumn("note".into(), 1, Some(value));
         let outcome = node.try_commit(&write, Some("refused")).await;
         assert_eq!(outcome.unwrap_err().code, ErrorCode::InvalidArgument);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_checksum_of_a_file_does_not_confirm_a_guess_of_its_values() {
+    let (rows, mut checksums) = (create_rows(0..3, 0), std::collections::HashSet::new());
+    for _ in ["original", "guess"] {
+        let (cluster, node) = Cluster::start_with_table(&rows).await;
+        node.commit(Write::MergeLabels([(0, 1), (1, 2)].into())).await;
+        for file in cluster.list_live_files().await {
+            assert!(checksums.insert(file.checksum), "{file:?}");
+        }
     }
 }

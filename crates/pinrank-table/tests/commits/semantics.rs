@@ -155,19 +155,6 @@ async fn a_repeat_may_order_and_batch_its_rows_and_columns_differently() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_request_record_of_format_version_1_accepts_its_repeat() {
-    let (cluster, node) = Cluster::start_with_table(&create_rows(0..3, 0)).await;
-    let key = format!("requests/{}/old", cluster.get_head().await.id.table_id);
-    // The format version, the acknowledgment's three fields, and the cluster time.
-    cluster.catalog.put(&key, vec![1, 7, 2, 3, 100]).await.unwrap();
-    for write in [Write::Delete(select_ids([1])), Write::Upsert(create_rows([1], 1))] {
-        let repeat = node.try_commit(&write, Some("old")).await.unwrap();
-        assert_eq!((repeat.version, repeat.sequence, repeat.row_count), (7, 2, 3));
-    }
-    assert_eq!(cluster.get_head().await.id.version, 1);
-}
-
-#[tokio::test(start_paused = true)]
 async fn concurrent_repeats_apply_once() {
     let (cluster, node) = Cluster::start_with_table(&Rows::new()).await;
     let nodes = [node.clone(), node, cluster.add_node(0).await];

@@ -1,6 +1,6 @@
 //! Catalog records of earlier releases that outlive an upgrade. The clock is paused.
 
-use pinrank_catalog::encode_value;
+use pinrank_catalog::{encode_value, encode_versioned_value};
 use pinrank_core::ErrorCode;
 use pinrank_core::api::{Erase, ErasureState, ErasureStatus};
 
@@ -63,14 +63,66 @@ async fn a_repeat_finds_an_unmarked_erasure_but_not_a_plain_takedown() {
     }
 }
 
-/// A known issue: a request record of format version 1 says nothing about its write.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "another write was acknowledged as a repeat")]
-async fn a_request_id_of_format_version_1_refuses_another_write() {
+async fn a_request_id_of_format_version_1_acknowledges_and_applies_no_write() {
     let (cluster, node) = Cluster::start_with_table(&create_rows(0..3, 0)).await;
-    let key = format!("requests/{}/step-1", cluster.get_head().await.id.table_id);
-    let record = ((1u64, 0u32, 3u64), cluster.tables.clock().now_ms());
-    cluster.catalog.put(&key, encode_value(&record)).await.unwrap();
-    let outcome = node.try_commit(&Write::Delete(select_ids([1])), Some("step-1")).await;
-    assert!(outcome.is_err(), "another write was acknowledged as a repeat");
+    let key = format!("requests/{}/old", cluster.get_head().await.id.table_id);
+    // The format version, the acknowledgment's three fields, and the cluster time.
+    cluster.catalog.put(&key, vec![1, 7, 2, 3, 100]).await.unwrap();
+    for write in [Write::Delete(select_ids([1])), Write::Upsert(create_rows([1], 1))] {
+        let error = node.try_commit(&write, Some("old")).await.unwrap_err();
+        assert_eq!(error.code, ErrorCode::CommitUnknown);
+        assert!(error.message.contains("acknowledged at version 7"), "{error}");
+    }
+    assert_eq!(cluster.get_head().await.id.version, 1);
+}
+
+/// Returns the unkeyed fingerprint of a restore of `version`.
+fn hash_restore(version: u64) -> u64 {
+    let parameters = [
+        postcard::to_stdvec(&("parameter", "version", version)),
+        postcard::to_stdvec(&("parameter", "operation", "restore", None::<u64>)),
+    ];
+    let hashes = parameters.map(|bytes| twox_hash::XxHash3_64::oneshot(&bytes.unwrap()));
+    hashes[0].wrapping_add(hashes[1])
+}
+
+#[tokio::test(start_paused = true)]
+async fn records_and_fences_with_unkeyed_fingerprints_hold() {
+    let (cluster, _) = Cluster::start_with_table(&create_rows(0..3, 0)).await;
+    let (table_id, now_ms) =
+        (cluster.get_head().await.id.table_id, cluster.tables.clock().now_ms());
+    let record = ([7u64, 0, 3, 0, 0, 0, 0], now_ms, Some(hash_restore(1)));
+    let key = format!("requests/{table_id}/old");
+    cluster.catalog.put(&key, encode_versioned_value(2, &record)).await.unwrap();
+    let fence = (0u8, ErrorCode::SnapshotExpired, None::<u64>, now_ms);
+    let key = format!("requests/fences/{table_id}/{:016x}/a/b", hash_restore(1));
+    cluster.catalog.put(&key, encode_versioned_value(3, &fence)).await.unwrap();
+
+    let (node, update) = (cluster.add_node(0).await, Write::SetLabel(select_ids([1]), 1));
+    for (write, request_id, expected) in [
+        (&Write::Restore(1), "old", Ok(7)),
+        (&update, "old", Err(ErrorCode::AlreadyExists)),
+        (&Write::Restore(1), "a/b", Err(ErrorCode::SnapshotExpired)),
+        (&update, "a/b", Ok(2)),
+    ] {
+        let outcome = node.try_commit(write, Some(request_id)).await;
+        assert_eq!(outcome.map(|commit| commit.version).map_err(|error| error.code), expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_earlier_write_commits_after_the_secret_is_replaced() {
+    let (mut cluster, node) = Cluster::start_with_table(&create_rows(0..3, 0)).await;
+    let update = Write::SetLabel(select_ids([1]), 1);
+    let refusal = node.try_commit(&Write::Restore(2), Some("a/b")).await.unwrap_err();
+    node.try_commit(&update, Some("old")).await.unwrap();
+    for secret in ["a", "b", "c", "d"] {
+        cluster.secret = pinrank_rpc::Secret::from_text(&secret.repeat(64)).unwrap();
+        let node = cluster.add_node(0).await;
+        let outcome = node.try_commit(&Write::Restore(2), Some("a/b")).await;
+        assert_eq!(outcome.unwrap_err().code, refusal.code);
+        let outcome = node.try_commit(&update, Some("old")).await;
+        assert_eq!(outcome.unwrap_err().code, ErrorCode::CommitUnknown);
+    }
 }

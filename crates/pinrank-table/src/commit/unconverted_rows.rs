@@ -1,0 +1,84 @@
+//! Hashes the rows of a write as the client sent them. Unlike its fingerprint, that needs no schema
+//! which accepts them, so it tells a corrected write from a refused one after the columns have changed.
+
+use std::time::Duration;
+
+use arrow::array::RecordBatch;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use pinrank_core::Result;
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use crate::fingerprint::{Fingerprint, is_hashable};
+use crate::segment::{count_array_bytes, run_cpu_task};
+
+/// Bound the time for which the rest of a refused write delays its error.
+const MAX_HASHED_BYTES: u64 = 32 << 20;
+const REMAINDER_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Equal values have equal hashes only in equal types.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct UnconvertedRows {
+    pub types: Fingerprint,
+    pub values: Fingerprint,
+}
+
+#[derive(Default)]
+pub(super) struct InputHasher(Mutex<HasherState>);
+
+#[derive(Clone, Copy, Default)]
+struct HasherState {
+    rows: UnconvertedRows,
+    byte_count: u64,
+    has_skipped_rows: bool,
+    has_ended: bool,
+}
+
+impl InputHasher {
+    /// Returns `batches`, which are hashed as they are read.
+    pub fn hash_batches(
+        &self,
+        batches: impl Stream<Item = Result<RecordBatch>> + Send,
+    ) -> impl Stream<Item = Result<RecordBatch>> + Send {
+        stream::try_unfold(Box::pin(batches), move |mut batches| async move {
+            let Some(batch) = batches.try_next().await? else {
+                self.0.lock().has_ended = true;
+                return Ok(None);
+            };
+            self.add_batch(batch.clone()).await?;
+            Ok(Some((batch, batches)))
+        })
+        .fuse()
+    }
+
+    /// Reads the rest of the result of [`Self::hash_batches`], while the hash can be completed.
+    pub async fn read_remainder(&self, mut batches: impl Stream + Unpin) {
+        let is_hashing = || !self.0.lock().has_skipped_rows;
+        let read = async { while is_hashing() && batches.next().await.is_some() {} };
+        timeout(REMAINDER_TIMEOUT, read).await.ok();
+    }
+
+    /// Returns the hash if it covers every row.
+    pub fn get_hash(&self) -> Option<UnconvertedRows> {
+        let state = self.0.lock();
+        (state.has_ended && !state.has_skipped_rows).then_some(state.rows)
+    }
+
+    async fn add_batch(&self, batch: RecordBatch) -> Result<()> {
+        let (mut state, byte_count) = (*self.0.lock(), count_array_bytes(batch.columns())?);
+        state.byte_count += byte_count;
+        state.has_skipped_rows |= state.byte_count > MAX_HASHED_BYTES
+            || !batch.columns().iter().all(|column| is_hashable(column.data_type()));
+        if !state.has_skipped_rows {
+            state.rows.types = Fingerprint::default();
+            for field in batch.schema_ref().fields() {
+                state.rows.types.add_parameter(field.name(), &field.data_type().to_string());
+            }
+            state.rows.values +=
+                run_cpu_task(byte_count, move || Ok(Fingerprint::from_rows(&batch))).await?;
+        }
+        *self.0.lock() = state;
+        Ok(())
+    }
+}
