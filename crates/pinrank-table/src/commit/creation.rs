@@ -38,6 +38,7 @@ impl TableWriter {
             tables: &self.context.tables,
             fingerprint_key: &self.fingerprint_key,
             name,
+            nullability: hash_nullability(&schema),
             request_id: RequestId::new(request_id)?,
             call_key: RequestKey::new_creation(name, call_id.unwrap_or_else(CommitId::generate)),
         };
@@ -52,9 +53,10 @@ impl TableWriter {
         retention: Retention,
         batches: impl Stream<Item = Result<RecordBatch>> + Send,
     ) -> Result<Acknowledgment> {
-        let CreationRecords { tables, fingerprint_key, name, request_id, call_key } = records;
+        let CreationRecords { tables, fingerprint_key, name, request_id, call_key, .. } = records;
         check_null_row_size(&schema)?;
         let mut fingerprint = hash_definition(&schema);
+        fingerprint += records.nullability;
         let mut input = InputReader::new(schema.clone(), None, tables.upload_budget(), batches);
         if let Some(record) = records.find_creation().await? {
             fingerprint += input.hash_remaining_rows().await?;
@@ -133,6 +135,8 @@ struct CreationRecords<'a> {
     tables: &'a Tables,
     fingerprint_key: &'a FingerprintKey,
     name: &'a str,
+    /// The part of the fingerprint that the unkeyed ones of earlier releases lack.
+    nullability: Fingerprint,
     request_id: RequestId,
     call_key: RequestKey,
 }
@@ -161,8 +165,12 @@ impl CreationRecords<'_> {
         record: RequestRecord,
         fingerprint: Fingerprint,
     ) -> Result<Acknowledgment> {
+        let compared = match record.has_unkeyed_fingerprint() {
+            true => Fingerprint(fingerprint.0.wrapping_sub(self.nullability.0)),
+            false => fingerprint,
+        };
         let (acknowledgment, tables) =
-            (record.acknowledge_repeat(self.fingerprint_key, fingerprint)?, self.tables);
+            (record.acknowledge_repeat(self.fingerprint_key, compared)?, self.tables);
         let fingerprint = self.fingerprint_key.sign_fingerprint(fingerprint);
         let put = self.call_key.put_record(&acknowledgment, fingerprint, tables.clock().now_ms());
         let transaction = Transaction::new([self.call_key.compare_absent()], [put]);
@@ -216,7 +224,15 @@ impl CreationRecords<'_> {
     }
 }
 
-/// Hashes what `create_table` declares.
+fn hash_nullability(schema: &TableSchema) -> Fingerprint {
+    let mut fingerprint = Fingerprint::default();
+    for field in schema.arrow_schema().fields() {
+        fingerprint.add_parameter("nullable", &(field.name(), field.is_nullable()));
+    }
+    fingerprint
+}
+
+/// Hashes the rest of what `create_table` declares.
 fn hash_definition(schema: &TableSchema) -> Fingerprint {
     let mut fingerprint = Fingerprint::default();
     fingerprint.add_parameter("metric", &schema.metric());

@@ -89,7 +89,7 @@ impl FingerprintKey {
 
     async fn list_inherited_fences(&self, catalog: &Catalog) -> Result<InheritedFences> {
         let keyed = KeyRange::prefix(KEYED_FENCE_PREFIX);
-        let own = KeyRange::prefix(&self.format_fence_prefix());
+        let own = KeyRange::prefix(self.format_fence_prefix());
         let ranges = [
             KeyRange::prefix(FENCE_PREFIX),
             KeyRange { start: keyed.start, end: own.start },

@@ -54,6 +54,6 @@ pub(super) async fn read_covering_schema(
             })?;
             pin.snapshot().schema.clone()
         }
-        Some((Annotation::Release, _)) | None => head.schema.clone(),
+        _ => head.schema.clone(),
     })
 }

@@ -94,6 +94,10 @@ impl RequestRecord {
             .map_err(|error| error.with_context(format_args!("catalog key '{}'", entry.key)))
     }
 
+    pub fn has_unkeyed_fingerprint(&self) -> bool {
+        matches!(self.identity, WriteIdentity::Unkeyed(_))
+    }
+
     pub fn get_version(&self) -> u64 {
         self.acknowledgment.0.0
     }

@@ -128,3 +128,13 @@ async fn repeated_feeds_of_a_column_become_one_patch() {
     assert_eq!(node.writer.compact(TABLE, false).await, Ok(version));
     assert!(cluster.read_head_rows().await.values().all(|row| row.label == 16));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_purge_of_a_table_that_is_dropped_meanwhile_reports_the_drop() {
+    let (cluster, node) = Cluster::start_with_table(&create_rows(0..3, 0)).await;
+    node.commit(Write::Delete(select_ids([1]))).await;
+    let purge = node.pause_in_rebase(node.writer.compact(TABLE, true)).await;
+    cluster.tables.drop_table(TABLE).await.unwrap();
+    node.source.failure_interval.store(1, std::sync::atomic::Ordering::Relaxed);
+    assert_eq!(purge.await.unwrap_err().code, pinrank_core::ErrorCode::NotFound);
+}

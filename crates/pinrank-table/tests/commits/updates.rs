@@ -6,7 +6,7 @@ use std::time::Duration;
 use arrow::array::{AsArray, RecordBatch};
 use futures::stream;
 use pinrank_core::api::{Acknowledgment, Retention};
-use pinrank_core::{BlobHandle, Metric, TableSchema};
+use pinrank_core::{BlobHandle, ErrorCode, Metric, TableSchema};
 use pinrank_table::{LocalRowSource, RowAddress, RowSource};
 use serde_json::{Map, Value, json};
 use tokio::time::timeout;
@@ -24,7 +24,10 @@ async fn start_with_nullable_columns(rows: &Rows) -> (Cluster, Node) {
     let (cluster, retention) = (Cluster::start().await, Retention { versions: 1, seconds: 0 });
     let (node, batches) = (cluster.add_node(0).await, stream::iter([Ok(rows)]));
     let schema = schema.unwrap().into();
-    node.writer.create_table(TABLE, schema, retention, batches, None, None).await.unwrap();
+    node.writer
+        .create_table(TABLE, schema, retention, batches, Some("create".into()), None)
+        .await
+        .unwrap();
     (cluster, node)
 }
 
@@ -172,4 +175,12 @@ async fn a_small_update_does_not_wait_for_a_stalled_comparison() {
     let update = node.commit(Write::SetLabel(select_ids([1]), 1));
     timeout(Duration::from_secs(1), update).await.unwrap();
     assert_eq!(cluster.read_head_rows().await[&1].label, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_create_with_another_nullability_is_no_repeat() {
+    let rows = create_rows(0..3, 0);
+    let (_cluster, node) = start_with_nullable_columns(&rows).await;
+    let outcome = node.create_table(&rows, Some("create")).await;
+    assert_eq!(outcome.unwrap_err().code, ErrorCode::AlreadyExists);
 }
