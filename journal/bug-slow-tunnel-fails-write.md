@@ -1,13 +1,14 @@
-# A write through a slow tunnel fails while its bytes flow (open)
+# A write through a slow tunnel failed while its bytes flowed
 
 **Found by** an independent model that tested the fixes of commits.
 
 **Symptom.** A 5 MB upsert through a proxy of 60 kB/s got `COMMIT_UNKNOWN` after 80 s. The previous build committed it.
 
-**Cause,** by reading. The HTTP/2 ping that detects a dead connection waits behind the rows for longer than `retry_timeout`.
+**Cause.** The HTTP/2 ping that detects a dead connection waited behind the rows for longer than `retry_timeout`.
 
-**Why the ping stays.** Without it, a takedown behind a proxy can hang without an error while the photo stays live.
+**Fix.** On request, the node sends an empty `PutResult` for every 2 s in which the connection has received bytes. hyper sends no ping while it receives
+frames. The node counts socket reads, because one frame of 1 MiB takes 17 s at that rate. A channel without pings was rejected: a write behind a proxy could hang.
 
-**Not tried.** Counting the bytes that the server has received as progress, or a channel without pings for large writes.
+**Tests.** `test_tunnels.py`: a slow write, a refusal after progress, and a connection that dies beyond a proxy, which only the pings detect.
 
-**Test.** `test_write_through_a_slow_tunnel_commits`, an expected failure.
+**Cost and limits.** Actions get no progress messages, so a JSON action that takes over 40 s to send still needs a longer `retry_timeout`.

@@ -62,8 +62,8 @@ The encryption is deterministic. With random nonces a checkpoint would hold up t
 remains visible after the key is gone is each value's length, and which values under that key were equal. The first version built SIV from
 BLAKE3's keyed hash and extended output. The TLS library's AES-GCM-SIV has the same property and needs no review of ours, so it replaced that.
 
-Not closed: a request record holds an unkeyed 64-bit fingerprint of its write, which confirms a guess of the write's values. It must
-stay comparable for an hour, across a replacement of the key, so the table's key cannot protect it.
+A request record's fingerprint must stay comparable for an hour, across a replacement of the key, so the table's key cannot protect it.
+[The cluster's secret does](bug-hashes-confirm-erased-values.md).
 
 ## Restores
 

@@ -156,8 +156,8 @@ def test_short_values_reach_the_catalog_only_under_a_key_that_is_erased(private_
     # The compaction of these 64 patches leaves one row, with the caption of its upsert.
     table.update({"caption": "deleted"}, ids=[1])
     table.delete([1])
-    for _ in range(63):
-        version = table.update({"agency_id": 5}, ids=[0]).version
+    for agency_id in range(10, 73):
+        version = table.update({"agency_id": agency_id}, ids=[0]).version
     wait_until(lambda: table.describe()["version"] > version)
     table.update({"caption": names[1].decode()}, ids=[2])
     table.merge([{"id": 3, "caption": names[2].decode()}])
