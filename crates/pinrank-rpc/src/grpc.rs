@@ -11,6 +11,9 @@ pub const HTTP2_STREAM_WINDOW_BYTES: u32 = 8 << 20;
 pub const HTTP2_CONNECTION_WINDOW_BYTES: u32 = 1 << 30;
 /// With this header, empty `PutResult` messages precede the acknowledgment while bytes are arriving.
 pub const PROGRESS_HEADER: &str = "pinrank-progress";
+/// Marks a `COMMIT_UNKNOWN` that no repeat resolves.
+pub const INCOMPARABLE_WRITE_TEXT: &str =
+    "cannot be compared, because it is from release 0.1.0 or another secret";
 /// Stock clients reject headers above 8 KiB, and percent-encoding can triple a message.
 const MAX_STATUS_MESSAGE_BYTES: usize = 2000;
 

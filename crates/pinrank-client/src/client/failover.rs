@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use pinrank_core::{Error, ErrorCode, Result};
+use pinrank_rpc::grpc::INCOMPARABLE_WRITE_TEXT;
 use pinrank_rpc::plan::is_capacity_error;
 use pinrank_rpc::policy::HedgeBudget;
 use pinrank_rpc::{Recovery, hedge};
@@ -191,6 +192,7 @@ impl CoordinatorSet {
                     first_failure_time.get_or_insert_with(Instant::now).elapsed();
                 is_final |= failure_duration >= self.retry_timeout
                     || !error.is_retryable()
+                    || error.message.contains(INCOMPARABLE_WRITE_TEXT)
                     || !kind.can_repeat(is_outcome_unknown);
                 if error.code == ErrorCode::Overloaded {
                     (overload_error, refusal_count) = (Some(error.clone()), refusal_count + 1);

@@ -72,6 +72,8 @@ pub(super) struct Part {
     effect: Effect,
     /// The segment that an upsert adds. Its IDs are those of `matches`.
     staged: Option<(SegmentRef, Arc<SegmentIds>)>,
+    /// The values of an update.
+    constants: Option<ValueSource>,
 }
 
 /// What becomes of the matched rows.
@@ -94,20 +96,17 @@ impl Part {
         schema: &TableSchema,
         files: &WriteFiles,
     ) -> Result<Vec<Self>> {
+        // The rows of a predicate are counted in `prepare_copies`.
         let can_patch = |columns: &[usize], source: &ValueSource| {
-            let (row_bytes, row_count) = (
-                source.estimate_row_bytes(),
-                mutation.count_ids().map_or(u64::MAX, |count| count as u64),
-            );
-            columns.iter().all(|&column| is_patchable(schema, column))
-                && (row_bytes <= MAX_PATCH_ROW_BYTES
-                    || row_bytes.saturating_mul(row_count) <= MAX_WIDE_PATCH_BYTES)
+            mutation.count_ids().unwrap_or(0).max(1) as u64
+                <= count_patchable_rows(schema, columns, source)
         };
         let replace = |columns, source| {
             Effect::Replace(RowCopies::new(Transform::Assign { columns, source }))
         };
         let mut parts = Vec::new();
-        let mut add_part = |matches, effect, staged| parts.push(Self { matches, effect, staged });
+        let mut add_part =
+            |matches, effect, staged| parts.push(Self { matches, effect, staged, constants: None });
         match &**mutation {
             Mutation::Upsert(input) => {
                 check_staged_schema(&input.schema, schema)?;
@@ -151,6 +150,7 @@ impl Part {
                 let matches = RowMatches::select_rows(selection, schema)?;
                 let (columns, row) = parse_assignments(values_json, schema)?;
                 let source = ValueSource::Constant(row.clone());
+                let constants = Some(source.clone());
                 let effect = match can_patch(&columns, &source) {
                     true => Effect::Patch {
                         columns,
@@ -158,7 +158,7 @@ impl Part {
                     },
                     false => replace(columns, source),
                 };
-                add_part(matches, effect, None);
+                parts.push(Self { matches, effect, staged: None, constants });
             }
             Mutation::Delete { selection } => {
                 add_part(RowMatches::select_rows(selection, schema)?, Effect::Delete, None)
@@ -222,13 +222,11 @@ impl Part {
         files: &WriteFiles,
         snapshot: &Snapshot,
     ) -> Result<()> {
-        // Only a rewrite of its segment compacts a patch of a blob column, so only a small write adds one.
         if let Effect::Patch { columns, values } = &self.effect
-            && has_blob_column(&snapshot.schema, columns)
-            && self.matches.count_rows() > MAX_SMALL_WRITE_IDS as u64
+            && let Some(source) = &self.constants
+            && self.matches.count_rows() > count_patchable_rows(&snapshot.schema, columns, source)
         {
-            let row = writer.context.tables.patch_files().read_values(values).await?;
-            let (columns, source) = (columns.clone(), ValueSource::Constant(row));
+            let (columns, source) = (columns.clone(), source.clone());
             let mut copies = RowCopies::new(Transform::Assign { columns, source });
             copies.discarded_files.extend(values.get_file());
             self.effect = Effect::Replace(copies);
@@ -281,5 +279,19 @@ impl Part {
             unused.extend(rows.filter(|&(_, has_copy)| has_copy).map(|(position, _)| position));
         }
         proposal.delete_rows(segment.file.id, unused.into_iter().collect());
+    }
+}
+
+/// Returns the number of rows in which a write may set `columns` by a patch.
+fn count_patchable_rows(schema: &TableSchema, columns: &[usize], source: &ValueSource) -> u64 {
+    let row_count = match source.estimate_row_bytes() {
+        _ if !columns.iter().all(|&column| is_patchable(schema, column)) => 0,
+        0..=MAX_PATCH_ROW_BYTES => u64::MAX,
+        row_bytes => MAX_WIDE_PATCH_BYTES / row_bytes,
+    };
+    // Only a rewrite of its segment compacts a patch of a blob column, so only a small write adds one.
+    match has_blob_column(schema, columns) {
+        true => row_count.min(MAX_SMALL_WRITE_IDS as u64),
+        false => row_count,
     }
 }

@@ -8,6 +8,7 @@ use pinrank_catalog::{
 };
 use pinrank_core::api::{Acknowledgment, IMPORT_REQUEST_ID_PREFIX};
 use pinrank_core::{CommitId, Error, ErrorCode, Result, TableId, TableSchema};
+use pinrank_rpc::grpc::INCOMPARABLE_WRITE_TEXT;
 use serde::{Deserialize, Serialize};
 
 use super::fence::{InputRefusal, Refusal};
@@ -116,9 +117,9 @@ impl RequestRecord {
         };
         let is_repeat = is_repeat.ok_or_else(|| {
             Error::commit_unknown(format!(
-                "a write with this request_id was acknowledged at version {}, by release 0.1.0 or \
-                 under another secret, and cannot be compared with this one; if this is its repeat, \
-                 it is committed, and otherwise it was not applied and needs a new request_id",
+                "a write with this request_id was acknowledged at version {}, and \
+                 {INCOMPARABLE_WRITE_TEXT}; if this is its repeat, it is committed, and otherwise \
+                 it was not applied and needs a new request_id",
                 self.get_version()
             ))
         })?;

@@ -27,7 +27,7 @@ async fn a_takedown_costs_one_lookup_and_one_transaction() {
     let node_with_route = cluster.add_node(0).await;
     node_with_route.route_to(&router);
     drop(node);
-    node_with_route.commit(Write::Delete(select_ids([99]))).await;
+    node_with_route.commit(Write::SetLabel(select_ids([99]), 9)).await;
     sleep(Duration::from_millis(10)).await;
     let count_work = async || {
         let catalog_call_count =

@@ -180,9 +180,10 @@ async fn stored_row_above_the_segment_limit_is_rewritten_alone() {
     node.commit(Write::Delete(select_ids([0]))).await;
     node.writer.compact(TABLE, true).await.unwrap();
     let segments = cluster.get_head().await.list_segments();
-    let mut id_ranges = Vec::from_iter(segments.iter().map(|item| (item.min_id, item.max_id)));
-    id_ranges.sort();
-    assert_eq!(id_ranges, [(1, 1), (2, 2), (3, 3)]);
+    assert_eq!(list_ids_with_value(&cluster, "text").await, [1, 2, 3]);
+    assert!(
+        segments.iter().all(|item| item.memory_bytes <= MAX_SEGMENT_BYTES || item.row_count == 1)
+    );
 }
 
 #[tokio::test(start_paused = true)]

@@ -89,17 +89,22 @@ fn check_history(shell: &Shell, has_takedown: bool) {
     let leases = shell.read_result("lease list photos");
     let lease = leases["leases"][0]["lease"].as_str().unwrap();
     check_rows(shell, &format!("--lease {lease}"), &[7, 6, 4, 3, 1, 0], false);
-    assert_eq!(shell.read_result(DELETE)["row_count"], 2, "the first acknowledgment is repeated");
+    match has_takedown {
+        true => assert_eq!(shell.read_result(DELETE)["row_count"], 2, "the first acknowledgment"),
+        // A request record of format 1 cannot tell a repeat from another write.
+        false => shell.assert_failure(DELETE, "was acknowledged at version"),
+    }
     assert_eq!(shell.read_result("token list")["tokens"][0]["name"], "editors");
 
     // A table of format 1 or 2 gets its value key from the first update that changes a row.
-    let update = |id| {
-        shell.read_result(&format!("update photos --ids {id} --set credit=agency"))["version"]
+    let update = |id, credit| {
+        shell.read_result(&format!("update photos --ids {id} --set credit={credit}"))["version"]
             .clone()
     };
     let version = shell.read_result("delete photos --ids 6")["version"].clone();
-    assert_eq!(update(6), version);
-    assert_ne!(update(4), version);
+    assert_eq!(update(6, "agency"), version);
+    assert_ne!(update(4, "other"), version);
+    update(4, "agency");
     check_rows(shell, "", &[8, 7, 4, 3, 1, 0], true);
     shell.run_command("table set-retention photos --versions 1 --seconds 0");
     shell.run_command("compact photos --purge");
