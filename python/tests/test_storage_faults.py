@@ -343,6 +343,33 @@ def test_erasure_reaches_the_files_of_a_rolled_back_history(tmp_path, options):
         assert find_files([directory], IMAGE) == []
 
 
+def test_erasure_reaches_newer_files_under_a_restored_backup_of_the_store(tmp_path):
+    directory, backup = tmp_path / "cluster", tmp_path / "backup"
+    with Cluster(directory, node_count=1) as cluster:
+        create_table(cluster.connect_client(), "photos", PHOTOS.slice(1))
+        stop_cluster(cluster)
+        shutil.copytree(directory, backup)
+        generations = set(directory.glob("store/pinrank-generations/*"))
+        cluster.start_processes()
+        table = cluster.connect_client().open_table("photos")
+        # The restored catalog must not reach the revision of the photo's upload during the test.
+        for number in range(300):
+            table.create_tag(f"tag{number}")
+        table.upsert(PHOTOS.slice(0, 1))
+        wait_until(lambda: set(directory.glob("store/pinrank-generations/*")) - generations)
+        stop_cluster(cluster)
+        abandoned = directory.rename(tmp_path / "abandoned")
+        shutil.copytree(abandoned / "store", directory / "store")
+        shutil.copytree(backup, directory, dirs_exist_ok=True)
+        cluster.start_processes()
+        table = cluster.connect_client().open_table("photos")
+        table.upsert(PHOTOS.slice(0, 1))
+        table.wait_for_erasure(table.erase([PHOTO_ID])["erasure_id"], timeout_seconds=60)
+        assert find_files([directory], IMAGE) == []
+        images = table.scan(columns=["image"]).to_arrow().sort_by("id")["image"]
+        assert images.to_pylist() == PHOTOS["image"][1:].to_pylist()
+
+
 def wait_for_blocker(table, erasure_id, text):
     def has_blocker():
         erasure = table.describe_erasure(erasure_id)

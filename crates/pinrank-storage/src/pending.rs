@@ -19,6 +19,8 @@ const UPLOAD_POLL_INTERVAL: Duration = Duration::from_millis(50);
 pub(crate) enum PendingDeletion {
     /// Files have become garbage whose IDs are unknown. The controller finds them as orphans.
     Orphans,
+    /// The store may have files of an abandoned history, although no rollback was seen.
+    NewerFiles,
     /// A versioned bucket may keep noncurrent versions of deleted files.
     Versions,
     /// A node's caches may keep data of deleted files.
@@ -51,6 +53,7 @@ impl PendingDeletion {
     fn get_key(self) -> &'static str {
         match self {
             Self::Orphans => "storage/pending/orphans",
+            Self::NewerFiles => "storage/pending/newer-files",
             Self::Versions => "storage/pending/versions",
             Self::Caches => "storage/pending/caches",
         }
@@ -167,7 +170,7 @@ fn describe_online_node(node: &OfflineNode, unreadable_file: Option<&UnreadableF
 
 async fn list_pending_causes(context: &Context) -> Result<Vec<String>> {
     let (catalog, mut causes) = (&context.catalog, Vec::new());
-    for kind in [PendingDeletion::Orphans, PendingDeletion::Versions] {
+    for kind in [PendingDeletion::Orphans, PendingDeletion::NewerFiles, PendingDeletion::Versions] {
         causes.extend(kind.read_record(catalog).await?.map(|record| record.cause));
     }
     if let Some(record) = PendingDeletion::Caches.read_record(catalog).await? {

@@ -102,7 +102,11 @@ impl PreparedStorage {
         let Self { store: Some(store), catalog, config, .. } = self else { return Ok(()) };
         let live_files = open_live_files(Storage::from_store(catalog.clone(), store.clone()));
         let live_files = self.is_store_unverified.then_some(&live_files as _);
-        store.activate_copy(catalog, &config.store, live_files).await
+        store.activate_copy(catalog, &config.store, live_files).await?;
+        if self.is_store_unverified {
+            store.record_newer_files(catalog).await?;
+        }
+        Ok(())
     }
 }
 

@@ -25,7 +25,8 @@ pub(super) struct DeletionRequests {
     markers: Vec<Marker>,
     /// The marked nodes that run without the fetch role, and so have no files.
     former_workers: HashSet<NodeId>,
-    orphans: Option<PendingRecord>,
+    /// The records that a search for orphans resolves.
+    orphans: Vec<PendingRecord>,
     versions: Option<PendingRecord>,
     caches: Option<PendingRecord>,
 }
@@ -33,12 +34,14 @@ pub(super) struct DeletionRequests {
 impl DeletionRequests {
     pub async fn read(context: &Context) -> Result<Self> {
         let catalog = &context.catalog;
-        let (markers, orphans, versions, caches) = tokio::try_join!(
+        let (markers, orphans, newer_files, versions, caches) = tokio::try_join!(
             tombstone::list_markers(catalog),
             PendingDeletion::Orphans.read_record(catalog),
+            PendingDeletion::NewerFiles.read_record(catalog),
             PendingDeletion::Versions.read_record(catalog),
             PendingDeletion::Caches.read_record(catalog),
         )?;
+        let orphans = orphans.into_iter().chain(newer_files).collect();
         let former_workers = find_former_workers(context, &markers).await;
         Ok(Self { markers, former_workers, orphans, versions, caches })
     }
@@ -101,8 +104,8 @@ impl OrphanCollector {
     ) -> Result<()> {
         let is_periodic = Instant::now() >= self.next_store_sweep;
         let select_orphan_ids = |file_ids| survey.select_orphan_ids(context, file_ids);
-        delete_found_orphans(context, survey, is_periodic || requests.orphans.is_some()).await?;
-        if let Some(record) = &requests.orphans {
+        delete_found_orphans(context, survey, is_periodic || !requests.orphans.is_empty()).await?;
+        for record in &requests.orphans {
             tombstone::write_markers(context, &survey.map, list_silent_workers(context, survey))
                 .await?;
             self.remove_record(context, survey, record.key, record.revision).await?;

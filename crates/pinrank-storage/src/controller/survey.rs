@@ -14,6 +14,7 @@ use super::foreign_files::{self, RepairSources};
 use super::live_index::LiveIndex;
 use super::{LiveFileListing, LiveFiles, rollback};
 use crate::context::{Context, FAN_OUT_CONCURRENCY};
+use crate::pending::PendingDeletion;
 use crate::placement::{Epoch, Group, PlacementMap};
 use crate::protocol::{Reconcile, ReconcileReport};
 use crate::upload::{UploadListing, get_start_revision};
@@ -57,7 +58,8 @@ impl Survey {
         index: &mut Arc<LiveIndex>,
         repair_sources: &RepairSources,
     ) -> Result<Self> {
-        let has_rollback = rollback::read_history_id(&context.catalog).await?.is_some();
+        let has_rollback = rollback::read_history_id(&context.catalog).await?.is_some()
+            || PendingDeletion::NewerFiles.read_record(&context.catalog).await?.is_some();
         let initial_epoch = context.placement.get_map().epoch;
         let uploads = UploadListing::read(&context.catalog).await?;
         let drained_epoch =

@@ -15,6 +15,7 @@ use pinrank_catalog::{Catalog, Compare, Operation, Revision, Transaction, encode
 use pinrank_core::{Error, Result};
 
 use super::{Store, convert_error};
+use crate::pending::PendingDeletion;
 
 const GENERATION_KEY: &str = "storage/generation";
 pub(super) const GENERATIONS_PREFIX: &str = "pinrank-generations";
@@ -35,6 +36,19 @@ impl Store {
                 return Err(Error::invalid_argument(describe_outdated_copy(expected)));
             }
         }
+    }
+
+    /// Records a pending deletion if a backup may have been copied over a newer state of the store,
+    /// which leaves the catalog's generation beside a later one.
+    pub async fn record_newer_files(&self, catalog: &Catalog) -> Result<()> {
+        let generations = self.list_generations().await?;
+        let (recorded, _) = read_generation(catalog).await?;
+        let has_recorded = recorded == 0 || generations.contains_key(&recorded);
+        if !has_recorded || generations.keys().all(|&generation| generation <= recorded) {
+            return Ok(());
+        }
+        let cause = "files from after a restored backup of the store may not be deleted yet";
+        PendingDeletion::NewerFiles.write_record(catalog, cause).await
     }
 
     /// Starts a generation after this node's writes. Never returns.
