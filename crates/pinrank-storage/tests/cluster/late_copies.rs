@@ -111,11 +111,15 @@ async fn large_cancelled_put_frees_its_buffer_and_is_a_blocker() {
     // The proxy stops reading at the end of a repetition.
     let buffer = Arc::<[u8]>::from(generate_bytes(FILE_BYTES).repeat(70_000));
     let contents = bytes::Bytes::from_owner(buffer.clone());
-    let _request = tokio::select! {
+    let mut request = tokio::select! {
         outcome = upload.write_file(contents) => panic!("{outcome:?}"),
         request = requests.recv() => request.unwrap(),
     };
     drop(upload);
+    // A connection with unread bytes would time out, and the retry would free the buffer.
+    tokio::spawn(
+        async move { tokio::io::copy(&mut request.connection, &mut tokio::io::sink()).await },
+    );
     wait_until(async || Arc::strong_count(&buffer) == 1).await;
     wait_until(async || cluster.list_blockers().await.concat().contains("AWS_TIMEOUT")).await;
 }
