@@ -229,6 +229,17 @@ def test_damaged_download_of_a_commit_is_not_recorded(archive):
     assert read_images(archive.create_table([uri])) == [image]
 
 
+def test_throttled_request_for_a_checksum_does_not_repeat_the_write(archive):
+    uri, image = archive.put_object("encrypted", "0")
+    path = uri.removeprefix("s3:/")
+    # Only that request has its signature in the query.
+    archive.s3.throttle_from("HEAD", f"{path}?")
+    table = archive.create_table([uri])
+    assert archive.s3.throttled_request is None
+    assert sum(request[:2] == ("HEAD", path) for request in archive.s3.requests) == 1
+    assert read_images(table) == [image]
+
+
 def test_written_record_keeps_or_gains_its_hash(archive):
     uri, image = archive.put_object("encrypted", "0")
     table = archive.create_table([uri])

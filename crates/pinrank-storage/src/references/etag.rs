@@ -204,7 +204,7 @@ pub(super) async fn send_head_request(
     let headers = [("x-amz-checksum-mode", "ENABLED")];
     let reply = client.send_request_with_headers(Method::HEAD, key, &query, &headers).await?;
     let status = reply.status();
-    if status == 429 || (status.is_server_error() && status != 501) {
+    if SignedClient::is_transient_failure(&reply) {
         return Err(Error::unavailable(format!("HeadObject returned {status}")));
     }
     Ok(status.is_success().then_some(reply))

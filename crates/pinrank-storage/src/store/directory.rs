@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use pinrank_core::{Error, FileId, Result};
-use rustix::fs::{Mode, OFlags, mkdirat, openat};
+use rustix::fs::{AtFlags, Dir, Mode, OFlags, mkdirat, openat, statat, unlinkat};
 use rustix::io::Errno;
 
 use super::FILES_PREFIX;
@@ -19,7 +19,7 @@ use super::generation::{
 use super::identity::IDENTITY_PATH;
 use crate::disk::{
     LastRefusal, OpenFile, OpenFiles, ReadThreads, Space, ThreadLimit, WritePurpose,
-    convert_io_error, create_directory, probe_writes, sync_directory, write_chunks,
+    convert_io_error, create_directory, probe_writes, write_chunks,
 };
 use crate::{FileContents, UploadKind};
 
@@ -32,10 +32,13 @@ struct IdentityFile {
 }
 
 impl IdentityFile {
-    fn read(path: &Path) -> io::Result<Self> {
-        let (mut file, mut content) = (File::open(path)?, Vec::new());
+    /// Also returns the descriptor of the root in which the file was found.
+    fn read(root_path: &Path) -> io::Result<(Self, File)> {
+        let root = File::open(root_path)?;
+        let (mut file, mut content) =
+            (open_entry(&root, IDENTITY_PATH, OFlags::RDONLY)?, Vec::new());
         file.read_to_end(&mut content)?;
-        Ok(Self { content, fingerprint: Fingerprint::from_file(&file.metadata()?) })
+        Ok((Self { content, fingerprint: Fingerprint::from_file(&file.metadata()?) }, root))
     }
 }
 
@@ -78,8 +81,9 @@ impl StoreDirectory {
 
     /// Prepares a store whose identity the caller has verified for writes and deletions. Blocks.
     pub fn accept_identity(&self) -> Result<()> {
-        let identity = IdentityFile::read(&self.identity_path);
-        let identity = identity.map_err(|error| convert_io_error(&self.identity_path, error))?;
+        let identity = IdentityFile::read(&self.root_path);
+        let (identity, _) =
+            identity.map_err(|error| convert_io_error(&self.identity_path, error))?;
         self.identity.lock().get_or_insert(identity);
         create_directory(&self.path).map_err(|error| convert_io_error(&self.path, error))
     }
@@ -100,7 +104,7 @@ impl StoreDirectory {
         let directory = self.clone();
         let verify = move || {
             if directory.identity.lock().is_none() {
-                let Ok(identity) = IdentityFile::read(&directory.identity_path) else {
+                let Ok((identity, _)) = IdentityFile::read(&directory.root_path) else {
                     return Ok(());
                 };
                 directory.identity.lock().get_or_insert(identity);
@@ -118,15 +122,26 @@ impl StoreDirectory {
         self.write_threads.run_blocking(probe).await
     }
 
+    fn verify_identity(&self) -> Result<()> {
+        self.open_root().map(drop)
+    }
+
+    fn open_files_directory(&self) -> Result<File> {
+        open_entry(&self.open_root()?, FILES_PREFIX, OFlags::RDONLY)
+            .map_err(|error| convert_io_error(&self.path, error))
+    }
+
+    /// Returns a descriptor of the verified root. An unmount could redirect a path at any time.
+    ///
     /// Unlike the device number, the identity file is the same after a remount. Even a complete copy
     /// fails, because the original would miss the writes and deletions.
-    fn verify_identity(&self) -> Result<()> {
+    fn open_root(&self) -> Result<File> {
         let create_error = |cause: &str| {
             let path = self.identity_path.display();
             Error::unavailable(format!("the store may be unmounted or replaced: {path}: {cause}"))
         };
-        let actual = IdentityFile::read(&self.identity_path);
-        let actual = actual.map_err(|error| create_error(&error.to_string()))?;
+        let actual = IdentityFile::read(&self.root_path);
+        let (actual, root) = actual.map_err(|error| create_error(&error.to_string()))?;
         if self.identity.lock().as_ref().is_none_or(|expected| expected.content != actual.content) {
             return Err(create_error("it has changed"));
         }
@@ -134,7 +149,7 @@ impl StoreDirectory {
         match &mut *self.identity.lock() {
             Some(expected) if expected.fingerprint.is_same_object(&actual.fingerprint) => {
                 *expected = actual;
-                Ok(())
+                Ok(root)
             }
             _ => Err(create_error(
                 "it is a copy of the file that this node started with; mount the original, or \
@@ -148,15 +163,12 @@ impl StoreDirectory {
         self.min_generation.fetch_max(generation, Ordering::SeqCst);
     }
 
-    /// Creates the object of `generation` durably. It uses a descriptor of the verified root, because
-    /// an unmount could redirect a path to an outdated copy.
+    /// Creates the object of `generation` durably.
     pub async fn write_generation(self: &Arc<Self>, generation: u64) -> Result<()> {
         let directory = self.clone();
         let write = move || {
             let convert_error = |error| convert_io_error(&directory.generations_path, error);
-            let root = File::open(&directory.root_path).map_err(convert_error)?;
-            directory.verify_identity()?;
-            create_generation(&root, generation).map_err(convert_error)
+            create_generation(&directory.open_root()?, generation).map_err(convert_error)
         };
         self.write_threads.run_blocking(write).await
     }
@@ -196,17 +208,18 @@ impl StoreDirectory {
         let directory = self.clone();
         self.write_threads
             .run_blocking(move || {
-                directory.verify_identity()?;
+                let files = directory.open_files_directory()?;
                 let (length, purpose) =
                     (contents.content_length() as u64, WritePurpose::Upload(kind));
                 Space::measure(&directory.path)?
                     .check_write(length, purpose, directory.reserved_bytes)
                     .inspect_err(|_| directory.last_refusal.record_file(length, purpose))?;
                 let path = directory.get_path(file_id);
-                let outcome = File::create_new(&path).and_then(|file| {
+                let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL;
+                let outcome = open_entry(&files, &file_id.to_string(), flags).and_then(|file| {
                     write_chunks(&file, 0, contents.as_ref())?;
                     file.sync_all()?;
-                    sync_directory(&directory.path)
+                    files.sync_all()
                 });
                 outcome.map_err(|error| convert_io_error(&path, error))?;
                 directory.verify_identity()
@@ -226,14 +239,24 @@ impl StoreDirectory {
             .await
     }
 
-    /// Makes deletions durable.
-    pub async fn sync_entries(&self) -> Result<()> {
-        let path = self.path.clone();
-        self.write_threads
-            .run_blocking(move || {
-                sync_directory(&path).map_err(|error| convert_io_error(&path, error))
-            })
-            .await
+    /// Deletes the files durably. Succeeds for those that do not exist.
+    pub async fn delete_files(self: &Arc<Self>, file_ids: Vec<FileId>) -> Result<()> {
+        let directory = self.clone();
+        let delete = move || {
+            delete_entries(&directory.open_files_directory()?, &file_ids)
+                .map_err(|error| convert_io_error(&directory.path, error))
+        };
+        self.write_threads.run_blocking(delete).await
+    }
+
+    /// Returns the ID and the length of each file.
+    pub async fn list_files(self: &Arc<Self>) -> Result<Vec<(FileId, u64)>> {
+        let directory = self.clone();
+        let list = move || {
+            list_entries(&directory.open_files_directory()?)
+                .map_err(|error| convert_io_error(&directory.path, error))
+        };
+        self.read_threads.run_blocking(list).await
     }
 
     fn get_path(&self, file_id: FileId) -> PathBuf {
@@ -241,18 +264,42 @@ impl StoreDirectory {
     }
 }
 
+fn open_entry(directory: &File, path: &str, flags: OFlags) -> io::Result<File> {
+    Ok(openat(directory, path, flags | OFlags::CLOEXEC, Mode::from_raw_mode(0o666))?.into())
+}
+
+fn delete_entries(directory: &File, file_ids: &[FileId]) -> io::Result<()> {
+    for file_id in file_ids {
+        match unlinkat(directory, file_id.to_string(), AtFlags::empty()) {
+            Err(Errno::NOENT) => {}
+            outcome => outcome?,
+        }
+    }
+    directory.sync_all()
+}
+
+fn list_entries(directory: &File) -> io::Result<Vec<(FileId, u64)>> {
+    let mut files = Vec::new();
+    for entry in Dir::read_from(directory)? {
+        let entry = entry?;
+        let Ok(file_id) = entry.file_name().to_string_lossy().parse() else { continue };
+        match statat(directory, entry.file_name(), AtFlags::empty()) {
+            Err(Errno::NOENT) => {}
+            status => files.push((file_id, status?.st_size as u64)),
+        }
+    }
+    Ok(files)
+}
+
 fn create_generation(root: &File, generation: u64) -> io::Result<()> {
-    let open_entry = |path: &str, flags: OFlags| {
-        openat(root, path, flags | OFlags::CLOEXEC, Mode::from_raw_mode(0o666)).map(File::from)
-    };
     match mkdirat(root, GENERATIONS_PREFIX, Mode::from_raw_mode(0o777)) {
         Ok(()) | Err(Errno::EXIST) => {}
         Err(error) => return Err(error.into()),
     }
     let path = get_generation_path(generation);
-    let mut file = open_entry(path.as_ref(), OFlags::WRONLY | OFlags::CREATE)?;
+    let mut file = open_entry(root, path.as_ref(), OFlags::WRONLY | OFlags::CREATE)?;
     file.write_all(generation.to_string().as_bytes())?;
     file.sync_all()?;
-    open_entry(GENERATIONS_PREFIX, OFlags::RDONLY)?.sync_all()?;
+    open_entry(root, GENERATIONS_PREFIX, OFlags::RDONLY)?.sync_all()?;
     root.sync_all()
 }

@@ -42,6 +42,9 @@ use crate::{FileContents, StorageConfig, StoreLocation, UploadKind};
 const FILES_PREFIX: &str = "files";
 /// Ends a call to a hung directory. An S3 client has its own timeouts.
 const DIRECTORY_TIMEOUT: Duration = Duration::from_secs(120);
+/// The files of a directory that one thread deletes, within [`DIRECTORY_TIMEOUT`].
+const DELETION_BATCH_LENGTH: usize = 256;
+const CONCURRENT_DELETION_COUNT: usize = 10;
 /// The buffers of cancelled writes are outside their callers' memory budgets.
 const MAX_CANCELLED_WRITE_BYTES: usize = 64 << 20;
 /// The S3 error codes for refused credentials that have status 400 instead of 401 or 403.
@@ -238,38 +241,37 @@ impl Store {
 
     /// Succeeds for files that do not exist.
     pub async fn delete_files(&self, file_ids: Vec<FileId>) -> Result<()> {
-        self.verify_mount().await?;
+        if let Some(directory) = &self.directory {
+            let batches = stream::iter(file_ids).chunks(DELETION_BATCH_LENGTH);
+            let deletions = batches
+                .map(|batch| async move { self.limit_wait(directory.delete_files(batch)).await? });
+            return deletions.buffer_unordered(CONCURRENT_DELETION_COUNT).try_collect().await;
+        }
         let paths = stream::iter(file_ids).map(|file_id| Ok(get_path(file_id)));
         let mut outcomes = self.objects.delete_stream(paths.boxed());
-        while let Some(outcome) = self.limit_wait(outcomes.next()).await? {
+        while let Some(outcome) = outcomes.next().await {
             match outcome {
                 Ok(_) | Err(object_store::Error::NotFound { .. }) => {}
                 Err(error) => return Err(convert_error(error)),
             }
         }
-        if let Some(directory) = &self.directory {
-            self.limit_wait(directory.sync_entries()).await??;
-        }
-        self.verify_mount().await
+        Ok(())
     }
 
     /// Lists all files. A store records neither groups nor checksums, so those fields are 0.
     pub async fn list_files(&self) -> Result<Vec<FileRef>> {
-        self.verify_mount().await?;
-        let files =
-            self.objects.list(Some(&FILES_PREFIX.into())).map_err(convert_error).try_filter_map(
-                |object| {
-                    let file_id = object.location.filename().and_then(|name| name.parse().ok());
-                    future::ok(file_id.map(|id| FileRef {
-                        id,
-                        group: GroupId(0),
-                        length: object.size,
-                        checksum: 0,
-                    }))
-                },
-            );
-        let files = files.try_collect().await?;
-        self.verify_mount().await.map(|()| files)
+        let create_file = |(id, length)| FileRef { id, group: GroupId(0), length, checksum: 0 };
+        if let Some(directory) = &self.directory {
+            // The listing has no timeout, because its duration grows with the store.
+            self.verify_mount().await?;
+            return Ok(directory.list_files().await?.into_iter().map(create_file).collect());
+        }
+        let objects = self.objects.list(Some(&FILES_PREFIX.into())).map_err(convert_error);
+        let files = objects.try_filter_map(|object| {
+            let file_id = object.location.filename().and_then(|name| name.parse().ok());
+            future::ok(file_id.map(|id| create_file((id, object.size))))
+        });
+        files.try_collect().await
     }
 }
 

@@ -13,7 +13,7 @@ use crate::StorageConfig;
 const RETRY_TIMEOUT: Duration = Duration::from_secs(40);
 /// Only [`RETRY_TIMEOUT`] ends the retries, because throttling lasts for seconds.
 const MAX_RETRY_COUNT: usize = 1000;
-const MAX_BACKOFF: Duration = Duration::from_secs(2);
+pub(super) const MAX_BACKOFF: Duration = Duration::from_secs(2);
 
 /// Iterates over the recognized S3 settings of `config`.
 pub(super) fn parse_settings(

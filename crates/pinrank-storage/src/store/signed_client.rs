@@ -10,12 +10,16 @@ use object_store::path::Path;
 use object_store::signer::{HeaderName, HeaderValue, Method, SignedUrlOptions, Signer};
 use object_store::{ClientConfigKey, ClientOptions};
 use pinrank_core::{Error, Result};
+use tokio::time::{Instant, sleep};
 
 use super::convert_error;
-use super::s3::{create_bucket_client, parse_settings};
+use super::s3::{MAX_BACKOFF, create_bucket_client, parse_settings};
 use crate::StorageConfig;
 
 const SIGNATURE_LIFETIME: Duration = Duration::from_secs(900);
+/// Shorter than that of other requests, because one of these may follow their failure.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
+const INITIAL_BACKOFF: Duration = Duration::from_millis(100);
 
 pub(crate) struct SignedClient {
     /// The client for all other requests.
@@ -44,7 +48,7 @@ impl SignedClient {
         })
     }
 
-    /// Sends one request without a body, and returns the reply whatever its status.
+    /// Sends an idempotent request without a body, and returns the last reply whatever its status.
     pub async fn send_request(
         &self,
         method: Method,
@@ -73,6 +77,21 @@ impl SignedClient {
         *request.uri_mut() =
             url.await.map_err(convert_error)?.as_str().parse().map_err(Error::internal)?;
         *request.method_mut() = method;
-        self.http_client.execute(request).await.map_err(Error::unavailable)
+        let (deadline, mut backoff) = (Instant::now() + RETRY_TIMEOUT, INITIAL_BACKOFF);
+        loop {
+            let outcome = self.http_client.execute(request.clone()).await;
+            if outcome.as_ref().is_ok_and(|reply| !Self::is_transient_failure(reply))
+                || Instant::now() >= deadline
+            {
+                return outcome.map_err(Error::unavailable);
+            }
+            sleep(backoff.mul_f64(rand::random_range(0.5..1.0))).await;
+            backoff = MAX_BACKOFF.min(backoff * 2);
+        }
+    }
+
+    pub fn is_transient_failure(reply: &HttpResponse) -> bool {
+        let status = reply.status();
+        status == 429 || (status.is_server_error() && status != 501)
     }
 }

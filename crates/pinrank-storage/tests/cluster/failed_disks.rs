@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use pinrank_core::{ErrorCode, FileId, Result};
+use pinrank_catalog::Transaction;
+use pinrank_core::{ErrorCode, FileId, FileRef, GroupId, Result, UploadId};
 use pinrank_storage::{CacheKind, FileCache, StoreLocation};
 use tokio::time::timeout;
 
@@ -100,6 +101,32 @@ async fn unmounted_store_takes_no_file_and_confirms_no_deletion() {
     wait_until(async || cluster.list_blockers().await.is_empty()).await;
     assert_eq!(storage.list_stored_files().await.unwrap(), []);
     cluster.assert_readable(&cluster.commit_files([30]).await).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn remount_during_a_deletion_leaves_no_file() {
+    let (cluster, path) = start_store_cluster().await;
+    // The catalog never reaches the revision of this upload, so no sweep deletes its files.
+    let files = Vec::from_iter((0..4000).map(|index| {
+        let id = FileId::new(UploadId([u8::MAX; 12]), index);
+        std::fs::write(path.join(format!("files/{id}")), []).unwrap();
+        FileRef { id, group: GroupId(0), length: 0, checksum: 0 }
+    }));
+    let first_path = path.join(format!("files/{}", files[0].id));
+    let remount = std::thread::spawn(move || {
+        while first_path.exists() {}
+        std::fs::rename(&path, path.with_extension("unmounted")).unwrap();
+        std::thread::sleep(Duration::from_millis(2));
+        std::fs::rename(path.with_extension("unmounted"), &path).unwrap();
+    });
+    let tombstones = cluster.get_storage().create_tombstones(&files);
+    cluster.table.0.transact(Transaction::new([], tombstones)).await.unwrap();
+    // The controller applies them. A second deletion would hide the files that the first misses.
+    let catalog = &cluster.table.0;
+    wait_until(async || catalog.list("storage/tombstones/").await.unwrap().entries.is_empty())
+        .await;
+    remount.join().unwrap();
+    assert_eq!(cluster.get_storage().list_stored_files().await.unwrap().len(), 0);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
