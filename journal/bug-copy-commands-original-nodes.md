@@ -18,3 +18,6 @@ listed member for its evidence.
 **Cost and alternatives:** The first call between two processes waits for a catalog read, and fails during an outage of the catalog.
 A start waits up to 1 s if no listed member answers. Comparing history IDs would need no read, but a copy that was never accepted has
 the original's.
+
+The first reproductions expected the copy to exit or to start. It [waits](bug-restored-snapshot-is-served.md) instead, so they were
+corrected to pass the option that it logs.
