@@ -1,13 +1,11 @@
-# `add_columns` dropped extension types
+# An added column loses its extension type (open)
 
-**Found by:** An independent model that tested the clients.
+**Found by** an independent model that tested tables, as a lead.
 
-**Symptom:** An added `uuid` column returned bytes, a `bool8` column integers, and a period column refused periods.
+**Symptom.** After `add_columns({"asset": pa.uuid()})`, the column reads as 16-byte binary. No value changes.
 
-**Cause:** The action takes each type as text, and Arrow's notation has only the storage type.
+**Cause.** The action has only each column's name and type as text, and an extension type is field metadata.
 
-**Fix:** The action also accepts `Extension("name", "metadata", "storage type")`, which Python sends.
+**Not tried.** A metadata field in the action, which must leave the fingerprints of earlier requests unchanged.
 
-**Tests:** `test_added_column_keeps_its_extension_type`.
-
-**Cost:** None. Columns that were added earlier keep their storage type.
+**Test.** `test_added_column_keeps_its_extension_type`, an expected failure.

@@ -106,9 +106,8 @@ impl TableWriter {
             ..Acknowledgment::default()
         };
         let now_ms = tables.clock().now_ms();
-        let puts = [&RequestKey::new(table_id, request_id), call_key].map(|key| {
-            key.put_record(&acknowledgment, fingerprint_key.sign_fingerprint(fingerprint), now_ms)
-        });
+        let puts = [&RequestKey::new(table_id, request_id), call_key]
+            .map(|key| key.put_record(&acknowledgment, fingerprint_key, fingerprint, now_ms));
         let compares =
             [&records.get_fence_key(fingerprint), call_key].map(RequestKey::compare_absent);
         let ticket = upload.create_ticket();
@@ -171,8 +170,12 @@ impl CreationRecords<'_> {
         };
         let (acknowledgment, tables) =
             (record.acknowledge_repeat(self.fingerprint_key, compared)?, self.tables);
-        let fingerprint = self.fingerprint_key.sign_fingerprint(fingerprint);
-        let put = self.call_key.put_record(&acknowledgment, fingerprint, tables.clock().now_ms());
+        let put = self.call_key.put_record(
+            &acknowledgment,
+            self.fingerprint_key,
+            fingerprint,
+            tables.clock().now_ms(),
+        );
         let transaction = Transaction::new([self.call_key.compare_absent()], [put]);
         tables.catalog().transact_idempotent(transaction).await.map_err(mark_outcome_unknown)?;
         Ok(acknowledgment)

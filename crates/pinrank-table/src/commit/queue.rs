@@ -313,7 +313,8 @@ impl TableQueue {
             transaction.compares.push(key.compare_absent());
             transaction.success.push(key.put_record(
                 acknowledgment,
-                self.writer.fingerprint_key.sign_fingerprint(fingerprint),
+                &self.writer.fingerprint_key,
+                fingerprint,
                 tables.clock().now_ms(),
             ));
             transaction.failure.push(key.get_record());

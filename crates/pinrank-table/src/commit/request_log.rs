@@ -241,7 +241,8 @@ impl RequestKey {
     pub fn put_record(
         &self,
         acknowledgment: &Acknowledgment,
-        fingerprint: KeyedFingerprint,
+        key: &FingerprintKey,
+        fingerprint: Fingerprint,
         cluster_time_ms: u64,
     ) -> Operation {
         let Acknowledgment {
@@ -260,7 +261,11 @@ impl RequestKey {
         let record = RequestRecord {
             acknowledgment,
             cluster_time_ms,
-            identity: WriteIdentity::Keyed(fingerprint),
+            // An import's record must outlast the secret. Its random request ID salts it instead.
+            identity: match self.0.starts_with(KEY_PREFIX) {
+                true => WriteIdentity::Keyed(key.sign_fingerprint(fingerprint)),
+                false => WriteIdentity::Unkeyed(fingerprint),
+            },
         };
         Operation::put(&self.0, encode_versioned_value(RECORD_FORMAT_VERSION, &record))
     }

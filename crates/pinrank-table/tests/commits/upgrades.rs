@@ -117,11 +117,14 @@ async fn no_earlier_write_commits_after_the_secret_is_replaced() {
     let update = Write::SetLabel(select_ids([1]), 1);
     let refusal = node.try_commit(&Write::Restore(2), Some("a/b")).await.unwrap_err();
     node.try_commit(&update, Some("old")).await.unwrap();
+    let (chunk, chunk_id) = (Write::Upsert(create_rows([5], 0)), Some("pinrank-import/chunk"));
+    let acknowledgment = node.try_commit(&chunk, chunk_id).await.unwrap();
     for secret in ["a", "b", "c", "d"] {
         cluster.secret = pinrank_rpc::Secret::from_text(&secret.repeat(64)).unwrap();
         let node = cluster.add_node(0).await;
         let outcome = node.try_commit(&Write::Restore(2), Some("a/b")).await;
         assert_eq!(outcome.unwrap_err().code, refusal.code);
+        assert_eq!(node.try_commit(&chunk, chunk_id).await.unwrap(), acknowledgment);
         let outcome = node.try_commit(&update, Some("old")).await;
         assert_eq!(outcome.unwrap_err().code, ErrorCode::CommitUnknown);
     }
