@@ -76,6 +76,24 @@ def test_lost_file_needs_an_acceptance_only_after_a_move(tmp_path):
         get_acceptance_path(cluster)
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="a write is acknowledged before its generation is recorded",
+)
+def test_volume_snapshot_from_just_before_the_last_write_is_refused(tmp_path):
+    with Cluster(tmp_path, node_count=1) as cluster:
+        # A file in place of the directory makes sure that the node dies before its next generation.
+        generations_path = tmp_path / "store/pinrank-generations"
+        generations_path.touch()
+        create_table(cluster.connect_client(), "photos", PHOTOS)
+        cluster.kill_processes()
+        for path in [generations_path, *tmp_path.glob("store/files/*")]:
+            path.unlink()
+        with pytest.raises(FileNotFoundError, match=r"cluster\.json"):
+            cluster.start_processes()
+
+
 def test_running_node_refuses_a_complete_copy(tmp_path):
     with Cluster(tmp_path, node_count=1) as cluster:
         store = tmp_path / "store"

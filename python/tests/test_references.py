@@ -229,6 +229,17 @@ def test_damaged_download_of_a_commit_is_not_recorded(archive):
     assert read_images(archive.create_table([uri])) == [image]
 
 
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="no intact download was ever seen"
+)
+def test_damage_that_repeats_from_the_commit_on_is_detected(archive):
+    uri, _ = archive.put_object("encrypted", "0")
+    archive.s3.damaged_offsets[uri.removeprefix("s3:/")] = [0] * 1000
+    table = archive.create_table([uri])
+    with pytest.raises(pinrank.DataCorruptedError):
+        read_images(table)
+
+
 def test_throttled_request_for_a_checksum_does_not_repeat_the_write(archive):
     uri, image = archive.put_object("encrypted", "0")
     path = uri.removeprefix("s3:/")

@@ -5,6 +5,7 @@ import resource
 import shutil
 import subprocess
 from contextlib import suppress
+from itertools import product
 from pathlib import Path
 
 import pytest
@@ -373,16 +374,27 @@ def test_erasure_reaches_newer_files_under_a_restored_backup_of_the_store(tmp_pa
 def wait_for_blocker(table, erasure_id, text):
     def has_blocker():
         erasure = table.describe_erasure(erasure_id)
-        assert erasure["state"] != "finished"
+        if erasure["state"] == "finished":
+            pytest.fail(f"the erasure finished without a blocker that names {text}")
         return any(text in blocker for blocker in erasure["blockers"])
 
     wait_until(has_blocker)
 
 
-@pytest.mark.parametrize("options", [[], ["--store=none", "--replicas=1"]])
-@pytest.mark.parametrize("is_destroyed", [False, True])
+WITHOUT_KNOWN_DISKS = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="only coordinators' disks list later nodes"
+)
+
+
+@pytest.mark.parametrize(
+    ("options", "lost_directory"),
+    [
+        *product([[], ["--store=none", "--replicas=1"]], [None, "node-1"]),
+        pytest.param([], "node-0", marks=WITHOUT_KNOWN_DISKS),
+    ],
+)
 def test_erasure_waits_for_a_stopped_node_that_joined_after_the_backup(
-    tmp_path, options, is_destroyed
+    tmp_path, options, lost_directory
 ):
     directory = tmp_path / "cluster"
     with Cluster(directory, *options, node_count=1) as cluster:
@@ -391,15 +403,20 @@ def test_erasure_waits_for_a_stopped_node_that_joined_after_the_backup(
         option_index = cluster.command.index("--nodes=1")
         cluster.command[option_index] = "--nodes=2"
         cluster.start_processes()
-        node_id = get_node_id(cluster, 1)
-        cluster.connect_client().drain_node(get_node_id(cluster, 0))
+        first_node_id, node_id = get_node_id(cluster, 0), get_node_id(cluster, 1)
+        cluster.connect_client().drain_node(first_node_id)
         create_table(cluster.connect_client(), "photos", PHOTOS)
         cluster.command[option_index] = "--nodes=1"
+        if lost_directory == "node-0":
+            stop_cluster(cluster)
+            shutil.rmtree(directory / "node-0")
         restore_catalog(cluster, tmp_path / "catalog.db")
         table = create_table(cluster.connect_client(), "photos", PHOTOS)
+        if lost_directory == "node-0":
+            cluster.connect_client().drain_node(first_node_id)
         erasure_id = table.erase([PHOTO_ID])["erasure_id"]
         wait_for_blocker(table, erasure_id, node_id)
-        if is_destroyed:
+        if lost_directory == "node-1":
             shutil.rmtree(directory / "node-1")
             cluster.connect_client().drain_node(node_id)
         else:
