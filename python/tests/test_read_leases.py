@@ -4,12 +4,12 @@ import json
 
 import numpy as np
 import pyarrow as pa
-import pytest
 import requests
+from pyarrow import flight
 
 from support.cluster import wait_until
 from support.data import QUERIES, create_rows, create_table, generate_vectors
-from support.flight import StockClient
+from support.flight import StockClient, expect_error
 from support.http import post_search
 
 
@@ -69,16 +69,28 @@ def test_tickets_and_page_tokens_of_a_large_search_are_accepted(cluster, client,
     assert len(stock_client.get_flight_info(table=table_name, **search).endpoints) == 5000
 
 
-class PageTokenSizeError(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=PageTokenSizeError, reason="a page token holds every vector")
 def test_search_with_over_48_mib_of_vectors_can_be_paged(cluster, client, table_name):
     dimension = 4096
     create_table(client, table_name, create_rows(range(2), np.eye(2, dimension)))
-    search = {"vectors": [[1] * dimension] * 3100, "k": 1, "columns": [], "limit": 1}
-    response = post_search(cluster, table_name, **search)
-    if response.status_code == 400 and "the request for the next page" in response.text:
-        raise PageTokenSizeError(response.text)
-    assert post_search(cluster, table_name, page_token=response.json()["next_page_token"]).ok
+    vectors = [[1] * dimension] * 3099 + [[-1e-7, 0.123456789] + [0] * (dimension - 2)]
+    search = {"k": 2, "columns": []}
+    expected = post_search(cluster, table_name, vectors=vectors[-1:], **search).json()["rows"]
+    page = post_search(cluster, table_name, vectors=vectors, **search, limit=6198).json()
+    rows = post_search(cluster, table_name, page_token=page["next_page_token"]).json()["rows"]
+    assert rows == [row | {"_query_index": 3099} for row in expected]
+
+
+def test_truncated_tickets_and_page_tokens_are_refused(cluster, client, stock_client, table_name):
+    create_table(client, table_name, create_rows(range(3), np.eye(3)))
+    search = {"vectors": np.eye(3).tolist(), "k": 3}
+    [endpoint] = stock_client.get_flight_info(table=table_name, **search).endpoints
+    ticket = endpoint.ticket.ticket
+    for length in range(len(ticket)):
+        with expect_error("INVALID_ARGUMENT"):
+            stock_client.read_ticket(flight.Ticket(ticket[:length]))
+    assert len(stock_client.read_ticket(flight.Ticket(json.dumps(json.loads(ticket))))) == 9
+
+    token = post_search(cluster, table_name, **search, limit=1).json()["next_page_token"]
+    for length in range(len(token)):
+        assert post_search(cluster, table_name, page_token=token[:length]).status_code == 400
+    assert post_search(cluster, table_name, page_token=token).json()["row_counts"] == [3, 3, 3]

@@ -1,28 +1,85 @@
 //! The form of the requests that the server hands out, as Flight tickets and HTTP page tokens.
 //!
-//! It is JSON without `vectors`. Those follow after a zero byte, as their dimension and then their
-//! components, in four little-endian bytes each. As JSON they could be longer than the client's own.
+//! Both are text that ends with the request's JSON object, so a truncated one is invalid. As JSON
+//! numbers their vectors could be longer than the client's own. So they form one URL-safe string,
+//! in which each is the base64 of its little-endian components, or a list of decimals.
 
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use bytes::Bytes;
-use pinrank_core::api::{MAX_QUERY_COUNT, MAX_REQUEST_BYTES};
+use itertools::Itertools;
+use pinrank_core::api::{
+    MAX_QUERY_COUNT, MAX_REQUEST_BYTES, ReadRequest, parse_json, parse_json_with_field,
+};
+use pinrank_core::blocking::run_computation;
 use pinrank_core::{Error, Result};
+use pinrank_rpc::plan::OpenRead;
 use serde::Serialize;
 
-type Vectors = Option<Vec<Vec<f32>>>;
+const VECTOR_SEPARATOR: &str = "~";
+const COMPONENT_SEPARATOR: &str = "_";
+const DECIMAL_PREFIX: &str = ".";
+/// The base64 of more components could exceed the size limit. They fit in the client's request only
+/// as short decimals.
+const MAX_BASE64_VECTOR_BYTES: usize = MAX_REQUEST_BYTES / 3 * 2;
+/// Larger inputs are converted on a blocking thread.
+const MAX_INLINE_BYTES: usize = 128 << 10;
+/// Room for the JSON around a page token in its request.
+const TOKEN_ENVELOPE_BYTES: usize = 1024;
 
-/// Encodes `request` and the `vectors` that were taken from it, which have equal lengths.
-pub(crate) fn encode_ticket(request: &impl Serialize, vectors: Vectors) -> Result<Vec<u8>> {
-    let mut bytes = serde_json::to_vec(request).map_err(Error::internal)?;
-    if let Some(vectors) = vectors {
-        bytes.push(0);
-        bytes.extend((vectors.first().map_or(0, Vec::len) as u32).to_le_bytes());
-        bytes.extend(vectors.iter().flatten().flat_map(|value| value.to_le_bytes()));
-    }
-    Ok(bytes)
+#[derive(Serialize)]
+struct Ticket {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    encoded_vectors: Option<String>,
+    #[serde(flatten)]
+    request: ReadRequest,
+}
+
+pub(crate) async fn encode_ticket(mut request: ReadRequest) -> Result<Vec<u8>> {
+    let encoded_vectors = take_encoded_vectors(&mut request).await?;
+    let json = serde_json::to_vec(&Ticket { encoded_vectors, request }).map_err(Error::internal)?;
+    check_ticket_size("a ticket", json.len())?;
+    Ok(json)
+}
+
+/// Parses the output of [`encode_ticket`], or a client's own request.
+pub(crate) async fn parse_ticket(json: Bytes) -> Result<ReadRequest> {
+    run_computation(json.len() > MAX_INLINE_BYTES, move || {
+        let (mut request, vectors): (ReadRequest, Option<String>) =
+            parse_json_with_field("request", &json, MAX_REQUEST_BYTES, "encoded_vectors")?;
+        if let Some(vectors) = vectors {
+            request.vectors = Some(decode_vectors("encoded_vectors", &vectors)?);
+        }
+        Ok(request)
+    })
+    .await
+}
+
+pub(crate) async fn encode_page_token(mut open: OpenRead) -> Result<String> {
+    let vectors = take_encoded_vectors(&mut open.request).await?;
+    let mut token = vectors.map_or_else(String::new, |vectors| vectors + VECTOR_SEPARATOR);
+    let json = serde_json::to_vec(&open).map_err(Error::internal)?;
+    BASE64_URL_SAFE_NO_PAD.encode_string(json, &mut token);
+    check_ticket_size("the request for the next page", token.len() + TOKEN_ENVELOPE_BYTES)?;
+    Ok(token)
+}
+
+pub(crate) async fn parse_page_token(token: String) -> Result<OpenRead> {
+    run_computation(token.len() > MAX_INLINE_BYTES, move || {
+        let (vectors, request) = token.rsplit_once(VECTOR_SEPARATOR).unzip();
+        let json = BASE64_URL_SAFE_NO_PAD
+            .decode(request.unwrap_or(&token))
+            .map_err(|error| Error::invalid_argument(format!("page_token: {error}")))?;
+        let mut open: OpenRead = parse_json("page_token", &json)?;
+        if let Some(vectors) = vectors {
+            open.request.vectors = Some(decode_vectors("page_token", vectors)?);
+        }
+        Ok(open)
+    })
+    .await
 }
 
 /// Refuses to hand out a request of `byte_count` bytes that the server would not accept.
-pub(crate) fn check_ticket_size(subject: &str, byte_count: usize) -> Result<()> {
+fn check_ticket_size(subject: &str, byte_count: usize) -> Result<()> {
     if byte_count > MAX_REQUEST_BYTES {
         return Err(Error::invalid_argument(format!(
             "{subject} would have {byte_count} bytes, but the limit of a request is \
@@ -32,17 +89,39 @@ pub(crate) fn check_ticket_size(subject: &str, byte_count: usize) -> Result<()> 
     Ok(())
 }
 
-/// Returns the JSON and the vectors of `ticket`.
-pub(crate) fn split_ticket(ticket: Bytes) -> Result<(Bytes, Vectors)> {
-    let Ok(json) = std::ffi::CStr::from_bytes_until_nul(&ticket) else { return Ok((ticket, None)) };
-    let json_bytes = json.count_bytes();
-    if let ([dimension, components @ ..], []) = ticket[json_bytes + 1..].as_chunks()
-        && let dimension @ 1.. = u32::from_le_bytes(*dimension) as usize
-        && components.len().div_ceil(dimension) <= MAX_QUERY_COUNT
-    {
-        let decode_vector = |words: &[_]| words.iter().copied().map(f32::from_le_bytes).collect();
-        let vectors = components.chunks(dimension).map(decode_vector).collect();
-        return Ok((ticket.slice(..json_bytes), Some(vectors)));
+async fn take_encoded_vectors(request: &mut ReadRequest) -> Result<Option<String>> {
+    let byte_count = request.count_vector_bytes();
+    let Some(vectors) = request.vectors.take() else { return Ok(None) };
+    let encode_vector = move |vector: Vec<f32>| {
+        let bytes = Vec::from_iter(vector.iter().flat_map(|value| value.to_le_bytes()));
+        let base64 = BASE64_URL_SAFE_NO_PAD.encode(bytes);
+        if byte_count <= MAX_BASE64_VECTOR_BYTES {
+            return base64;
+        }
+        let select_shorter = |left, right| std::cmp::min_by_key(left, right, String::len);
+        let mut decimals =
+            vector.iter().map(|value| select_shorter(value.to_string(), format!("{value:e}")));
+        select_shorter(base64, format!("{DECIMAL_PREFIX}{}", decimals.join(COMPONENT_SEPARATOR)))
+    };
+    run_computation(byte_count > MAX_INLINE_BYTES, move || {
+        Ok(Some(vectors.into_iter().map(encode_vector).join(VECTOR_SEPARATOR)))
+    })
+    .await
+}
+
+fn decode_vectors(subject: &str, text: &str) -> Result<Vec<Vec<f32>>> {
+    let mut parts = text.split(VECTOR_SEPARATOR);
+    let vectors: Option<_> = parts.by_ref().take(MAX_QUERY_COUNT).map(decode_vector).collect();
+    vectors
+        .filter(|_| parts.next().is_none())
+        .ok_or_else(|| Error::invalid_argument(format!("{subject} has malformed query vectors")))
+}
+
+fn decode_vector(text: &str) -> Option<Vec<f32>> {
+    if let Some(decimals) = text.strip_prefix(DECIMAL_PREFIX) {
+        return decimals.split(COMPONENT_SEPARATOR).map(|decimal| decimal.parse().ok()).collect();
     }
-    Err(Error::invalid_argument(format!("request: byte {json_bytes} is zero, which is not JSON")))
+    let bytes = BASE64_URL_SAFE_NO_PAD.decode(text).ok()?;
+    let (components, []) = bytes.as_chunks() else { return None };
+    Some(components.iter().copied().map(f32::from_le_bytes).collect())
 }

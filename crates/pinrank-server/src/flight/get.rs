@@ -22,9 +22,9 @@ use tonic::{Status, Streaming};
 use tonic_prost::ProstDecoder;
 
 use super::{MAX_MESSAGE_BYTES, create_response};
-use crate::coordinator::{Coordinator, parse_read_request};
+use crate::coordinator::Coordinator;
 use crate::reply::send_reply;
-use crate::ticket::split_ticket;
+use crate::ticket::parse_ticket;
 
 const FRAME_BYTES: usize = 256 << 10;
 
@@ -41,9 +41,7 @@ async fn open_body(coordinator: &Arc<Coordinator>, caller: &Caller, body: Body) 
     let mut tickets = Streaming::new_request(decoder, body, None, Some(MAX_MESSAGE_BYTES));
     let ticket = tickets.message().await.map_err(convert_from_status)?.unwrap_or_default();
     tickets.trailers().await.map_err(convert_from_status)?;
-    let (json, vectors) = split_ticket(ticket.ticket)?;
-    let mut request = parse_read_request(json).await?;
-    request.vectors = vectors.or(request.vectors);
+    let request = parse_ticket(ticket.ticket).await?;
     let (rows, reservation) = coordinator.open_stream(caller, request, false).await?;
 
     let (stream_abort, token_end) = (rows.wait_for_abort(), coordinator.wait_for_token_end(caller));

@@ -9,7 +9,7 @@ use pinrank_core::api::ReadRequest;
 use pinrank_rpc::Caller;
 
 use crate::coordinator::{Coordinator, Reservation};
-use crate::ticket::{check_ticket_size, encode_ticket};
+use crate::ticket::encode_ticket;
 
 const TICKET_TTL: Duration = Duration::from_secs(600);
 
@@ -46,11 +46,9 @@ pub(crate) async fn plan_partitions(
         .with_total_records(row_count as i64);
     let mut ticket_bytes = 0;
     for index in 0..partition_count {
-        let mut partition = request
+        let partition = request
             .select_rows(get_boundary(index)..get_boundary(index + 1), result.row_counts()[0]);
-        let vectors = partition.vectors.take();
-        let ticket = encode_ticket(&partition, vectors)?;
-        check_ticket_size("a ticket", ticket.len())?;
+        let ticket = encode_ticket(partition).await?;
         ticket_bytes += ticket.len();
         // The reply is encoded as a copy of its tickets.
         reservation.grow_to(2 * ticket_bytes)?;

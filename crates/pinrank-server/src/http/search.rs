@@ -7,9 +7,8 @@ use axum::body::Bytes;
 use axum::extract::{Path, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
-use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use pinrank_core::api::{ReadRequest, parse_json};
+use pinrank_core::api::ReadRequest;
 use pinrank_core::{Error, Result, TableId};
 use pinrank_rpc::Caller;
 use pinrank_rpc::plan::{CloseRead, KeepRead, NextBlock, OpenRead, PlanBlock, ReadHeader};
@@ -22,15 +21,13 @@ use super::rows::PageRows;
 use super::{Api, JSON_TYPE};
 use crate::coordinator::{LeasePolicy, Reservation, count_batch_bytes, parse_read_request};
 use crate::reply::estimate_reply_bytes;
-use crate::ticket::{check_ticket_size, encode_ticket, split_ticket};
+use crate::ticket::{encode_page_token, parse_page_token};
 
 /// How long a page's token and blob URLs last.
 pub(super) const PAGE_TTL: Duration = Duration::from_secs(300);
 const DEFAULT_TIMEOUT_MS: u64 = 60_000;
 const MAX_PAGE_ROW_COUNT: u64 = 100_000;
 const MAX_PAGE_BYTES: usize = 64 << 20;
-/// Room for the JSON around a page token in its request.
-const TOKEN_ENVELOPE_BYTES: usize = 1024;
 const PAGE_SUFFIX: &[u8] = b"]}";
 
 /// The fields of a page apart from `rows`.
@@ -49,7 +46,7 @@ pub(super) async fn search_table(
     Path(table): Path<String>,
     body: Bytes,
 ) -> HttpResult<Response> {
-    let mut open = apply_page_token(parse_read_request(body).await?)?;
+    let mut open = apply_page_token(parse_read_request(body).await?).await?;
     if !open.request.table.is_empty() && open.request.table != table {
         let message = format!(
             "the path names table '{table}', but the body names '{:.255}'",
@@ -72,40 +69,31 @@ pub(super) async fn search_table(
 
 /// A page token is the request for the next page. It needs no signature, because its holder could
 /// send that request, and renew its lease, without it.
-fn apply_page_token(request: ReadRequest) -> Result<OpenRead> {
-    let Some(token) = &request.page_token else {
+async fn apply_page_token(request: ReadRequest) -> Result<OpenRead> {
+    let Some(token) = request.page_token else {
         return Ok(OpenRead::new(request));
     };
-    let ticket = BASE64_URL_SAFE_NO_PAD
-        .decode(token)
-        .map_err(|error| Error::invalid_argument(format!("page_token: {error}")))?;
-    let (json, vectors) =
-        split_ticket(ticket.into()).map_err(|error| error.with_context("page_token"))?;
-    let mut open: OpenRead = parse_json("page_token", &json)?;
-    open.request.vectors = vectors.or(open.request.vectors);
+    let mut open = parse_page_token(token).await?;
     open.request.limit = request.limit.or(open.request.limit);
     Ok(open)
 }
 
-fn create_page_token(request: &ReadRequest, header: &ReadHeader) -> Result<Option<String>> {
+async fn create_page_token(request: &ReadRequest, header: &ReadHeader) -> Result<Option<String>> {
     let Some((session, _)) = header.session.filter(|_| header.has_later_rows()) else {
         return Ok(None);
     };
     let mut open = OpenRead::resume_at(request, header, &session, header.range.end);
     open.request.limit = request.limit;
-    let vectors = open.request.vectors.take();
-    let token = BASE64_URL_SAFE_NO_PAD.encode(encode_ticket(&open, vectors)?);
-    check_ticket_size("the request for the next page", token.len() + TOKEN_ENVELOPE_BYTES)?;
-    Ok(Some(token))
+    encode_page_token(open).await.map(Some)
 }
 
 /// Returns the JSON before the first row.
-fn encode_page_prefix(request: &ReadRequest, header: &ReadHeader) -> Result<Bytes> {
+async fn encode_page_prefix(request: &ReadRequest, header: &ReadHeader) -> Result<Bytes> {
     let page = Page {
         table_id: header.snapshot.table_id,
         version: header.snapshot.version,
         row_counts: &header.row_counts,
-        next_page_token: create_page_token(request, header)?,
+        next_page_token: create_page_token(request, header).await?,
     };
     let mut json = serde_json::to_vec(&page).map_err(Error::internal)?;
     json.pop();
@@ -125,7 +113,7 @@ async fn read_page(
     let (coordinator, request) = (&api.coordinator, open.request.clone());
     let policy = LeasePolicy { ttl: PAGE_TTL, is_page: true };
     let (header, first_block, guard) = coordinator.start_read(caller, open, policy).await?;
-    let prefix = encode_page_prefix(&request, &header)?;
+    let prefix = encode_page_prefix(&request, &header).await?;
     let (rows, reservation) = read_rows(api, caller, &header, first_block, prefix.len()).await?;
     let grant = header.blob_grant.or(header.session.unzip().1);
     let linker = grant.map(|grant| BlobLinker::new(api.context.clone(), caller, grant.lease));
@@ -133,6 +121,7 @@ async fn read_page(
     let mut slices = rows.encode_slices(header.blob_columns.clone(), linker).boxed();
     // A column that cannot be encoded fails here, before the status is sent.
     let first_slice = slices.try_next().await?.unwrap_or_default();
+    let mut new_session = None;
     if let Some((session, _)) = header.session {
         if request.lease.is_some() {
             coordinator.keep_read(caller, KeepRead(session)).await?;
@@ -140,15 +129,22 @@ async fn read_page(
             let release_lease = !header.has_later_rows() && header.blob_columns.is_empty();
             coordinator.close_read(CloseRead { session, release_lease }).await?;
             guard.keep_session();
+            new_session = (!release_lease).then(|| (coordinator.clone(), session));
         }
     }
     api.context.authenticator.confirm_caller(caller)?;
     let token_end = coordinator.wait_for_token_end(caller);
-    let abort = async {
-        tokio::select! {
+    let abort = async move {
+        let error = tokio::select! {
             error = token_end => error,
             error = timeout => error,
+        };
+        if let Some((coordinator, session)) = new_session {
+            // If this fails, the lease expires after its TTL.
+            let close = CloseRead { session, release_lease: true };
+            tokio::spawn(async move { coordinator.close_read(close).await });
         }
+        error
     };
     let reply = if slice_count <= 1 {
         let json = [&prefix, &first_slice, PAGE_SUFFIX].concat();

@@ -1,0 +1,10 @@
+# A first page that was cut off at its timeout kept its lease
+
+**Found by** an independent model that tested the interfaces. The lease delayed erasures for 5 minutes.
+
+**Cause.** The page gave up its lease guard before it sent the reply.
+
+**Fix.** A reply that is cut off at its timeout releases the lease that its request created. A client that disconnects keeps it,
+because it may use the token and the blob URLs that it has received.
+
+**Test.** `test_page_is_cut_off_at_its_timeout`.
