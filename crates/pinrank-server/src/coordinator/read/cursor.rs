@@ -37,6 +37,8 @@ const REQUEST_COPY_COUNT: usize = 3;
 const RANKED_ROW_BYTES: usize = size_of::<(f64, i64, RowAddress)>();
 /// Limits the number of concurrent reads, however small they are.
 const MIN_READ_BYTES: usize = 256 << 10;
+/// A scan also holds the positions of all matching rows.
+const MIN_SCAN_BYTES: usize = 2 << 20;
 /// The replies of a take, and the block that is copied from them.
 const TAKE_COPY_COUNT: usize = 2;
 
@@ -119,11 +121,12 @@ impl Cursor {
         let columns = snapshot.schema.select_columns(request.columns.as_deref())?;
         let is_blob = |column: &usize| snapshot.schema.blob_columns().contains(column);
         barred_rows.check_request(&search, &snapshot, &request).await?;
-        let (cursor_bytes, reserved_block_bytes) =
+        let (mut cursor_bytes, mut reserved_block_bytes) =
             (Self::estimate_bytes(&request), get_reserved_block_bytes(&request));
         if let Some(ids) = request.vector_ids.take() {
             let vector_bytes = ids.len() * snapshot.schema.dimension() * size_of::<f32>();
-            reservation.grow_to(cursor_bytes + REQUEST_COPY_COUNT * vector_bytes)?;
+            cursor_bytes += REQUEST_COPY_COUNT * vector_bytes;
+            reservation.grow_to(cursor_bytes)?;
             request.vectors = Some(read_vectors(&search, &snapshot, &ids).await?);
         }
         let (requested_range, returns_records) = (request.row_range(), request.references);
@@ -149,6 +152,13 @@ impl Cursor {
             session: None,
             blob_grant: None,
         };
+        let max_first_row_count =
+            if columns.len() == 1 { FIRST_ID_BLOCK_ROW_COUNT } else { FIRST_BLOCK_ROW_COUNT };
+        if header.range.end - header.range.start > max_first_row_count as u64 {
+            cursor_bytes += MAX_CONCURRENT_BLOCK_COUNT * (MAX_BLOCK_BYTES - reserved_block_bytes);
+            reserved_block_bytes = MAX_BLOCK_BYTES;
+            reservation.grow_to(cursor_bytes)?;
+        }
         let block_row_count = AtomicUsize::new(match columns.len() {
             1 => FIRST_ID_BLOCK_ROW_COUNT,
             _ => FIRST_BLOCK_ROW_COUNT
@@ -294,11 +304,16 @@ impl Cursor {
     }
 }
 
-/// Returns the memory for each block that the cursor of `request` reserves when it opens.
+/// Returns the memory for each block that the cursor of `request` reserves before it knows its row
+/// count. A result that may fit one block must be admitted as a small read.
 fn get_reserved_block_bytes(request: &ReadRequest) -> usize {
-    match request.max_row_count() > FIRST_BLOCK_ROW_COUNT {
-        true => MAX_BLOCK_BYTES,
-        false => MIN_READ_BYTES / MAX_CONCURRENT_BLOCK_COUNT,
+    let max_row_count = request.limit.unwrap_or(u64::MAX).min(request.max_row_count() as u64);
+    if request.scan {
+        MIN_SCAN_BYTES / MAX_CONCURRENT_BLOCK_COUNT
+    } else if max_row_count > FIRST_ID_BLOCK_ROW_COUNT as u64 {
+        MAX_BLOCK_BYTES
+    } else {
+        MIN_READ_BYTES / MAX_CONCURRENT_BLOCK_COUNT
     }
 }
 
