@@ -4,6 +4,7 @@ import http.client
 import json
 import re
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
 
@@ -122,6 +123,10 @@ def test_unread_downloads_leave_memory_for_small_searches(cluster, client):
         assert json.load(response)["code"] == "OVERLOADED"
         editor = StockClient(cluster.urls[0], cluster.token)
         assert len(editor.read_rows(table="photos", vectors=QUERIES[:1], k=120)) == 1
+        assert len(editor.read_rows(table="photos", vectors=QUERIES[:1] * 30, k=50)) == 30
+        assert len(editor.read_rows(table="photos", scan=True, where="id = 0")) == 1
+        assert client.open_table("photos").count_rows() == 1
+        assert post_search(cluster, "photos", scan=True, limit=48, columns=["image"]).ok
 
 
 @pytest.mark.parametrize("code", ["UNAUTHENTICATED", "LEASE_LOST", "DEADLINE_EXCEEDED"])
@@ -145,9 +150,9 @@ def test_ended_streams_free_their_memory_without_being_read(cluster, client, lar
 
 def test_page_is_cut_off_at_its_timeout(cluster, client):
     rows = create_rows(range(500), generate_vectors(500), caption=["x" * 100_000] * 500)
-    create_table(client, "photos", rows)
+    table = create_table(client, "photos", rows)
     timeout_seconds, headers = 5, {"authorization": f"Bearer {cluster.token}"}
-    body = json.dumps({"scan": True, "timeout_ms": 1000 * timeout_seconds})
+    body = json.dumps({"scan": True, "limit": 499, "timeout_ms": 1000 * timeout_seconds})
     with closing(open_connection(cluster)) as connection:
         connection.request("POST", "/v1/tables/photos/search", body, headers)
         with connection.getresponse() as response:
@@ -155,6 +160,38 @@ def test_page_is_cut_off_at_its_timeout(cluster, client):
             time.sleep(timeout_seconds)
             with pytest.raises((http.client.IncompleteRead, ConnectionResetError)):
                 response.read()
+    wait_until(lambda: not table.list_leases(), timeout=30)
+
+
+def test_reads_of_a_tag_take_little_memory_after_a_large_takedown(cluster, client):
+    id_count, reader_count = 1_000_000, 32
+    table = create_table(client, "photos", create_rows([-1, id_count - 1], QUERIES[:2]))
+    table.create_tag("edition")
+    table.take_down(list(range(id_count)), reason="expired")
+    reader = StockClient(cluster.urls[0], client.create_token("read")["token"])
+    request = {"table": "photos", "tag": "edition", "vectors": QUERIES[:1], "k": 10}
+    assert reader.read_rows(**request, where="id < 0")["id"].to_pylist() == [-1]
+
+    def search_tag(_):
+        with expect_error("PERMISSION_DENIED"):
+            reader.read_rows(**request)
+
+    with limit_memory_growth(cluster, 512 << 20), ThreadPoolExecutor(reader_count) as executor:
+        list(executor.map(search_tag, range(reader_count)))
+
+
+@pytest.mark.parametrize("barred_id", [0, 4095, 4096, 8191, 8192])
+def test_barred_row_is_found_at_a_chunk_boundary(cluster, client, barred_id):
+    table = create_table(client, "photos", create_rows([barred_id], QUERIES[:1]))
+    table.create_tag("edition")
+    for ids in [range(8190), range(8190, 8193)]:
+        table.take_down(list(ids), reason="expired")
+    reader = StockClient(cluster.urls[0], client.create_token("read")["token"])
+    with expect_error("PERMISSION_DENIED"):
+        reader.read_rows(table="photos", tag="edition", scan=True)
+    assert not reader.read_rows(
+        table="photos", tag="edition", scan=True, where=f"id != {barred_id}"
+    )
 
 
 def test_stalled_streams_leave_another_token_an_equal_share(cluster, client, large_photos):

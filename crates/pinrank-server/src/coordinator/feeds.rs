@@ -55,16 +55,12 @@ impl Coordinator {
         }
         let loaded = tables.load_bars(&pin.snapshot().bars).await?;
         run_blocking(move || {
-            let bars = match action.ids {
-                Some(ids) => ids
-                    .into_iter()
-                    .sorted()
-                    .dedup()
-                    .filter_map(|id| Some((id, loaded.find_bar(id)?)))
-                    .collect(),
-                None => loaded.list_bars(),
+            let page_token = action.page_token.as_deref();
+            let Some(ids) = action.ids else {
+                return select_page(table_id, loaded.iter_bars(), page_token);
             };
-            select_page(table_id, bars, action.page_token.as_deref())
+            let ids = ids.into_iter().sorted().dedup();
+            select_page(table_id, ids.filter_map(|id| Some((id, loaded.find_bar(id)?))), page_token)
         })
         .await
     }
@@ -84,24 +80,25 @@ fn parse_page_token(token: &str) -> Option<(TableId, PageKey<'_>)> {
     Some((table_id.parse().ok()?, (Reverse(version.parse().ok()?), reason, id.parse().ok()?)))
 }
 
-fn select_page(
+fn select_page<'a>(
     table_id: TableId,
-    mut bars: Vec<(i64, &Bar)>,
+    bars: impl Iterator<Item = (i64, &'a Bar)>,
     page_token: Option<&str>,
 ) -> Result<TakedownList> {
-    let id_count = bars.len() as u64;
-    if let Some(token) = page_token {
-        let (_, first_key) = parse_page_token(token).ok_or_else(|| {
+    let parse_token = |token| {
+        parse_page_token(token).map(|(_, key)| key).ok_or_else(|| {
             Error::invalid_argument(format!("page_token '{token:.64}' is not a next_page_token"))
-        })?;
-        bars.retain(|bar| get_page_key(bar) >= first_key);
-    }
-    let next_page_token = (bars.len() > MAX_LISTED_IDS).then(|| {
-        let (_, (id, bar), _) = bars.select_nth_unstable_by_key(MAX_LISTED_IDS, get_page_key);
-        format!("{table_id}/{}/{id}/{}", bar.version, bar.reason)
-    });
+        })
+    };
+    let (first_key, mut id_count) = (page_token.map(parse_token).transpose()?, 0);
+    let mut bars = bars
+        .inspect(|_| id_count += 1)
+        .filter(|bar| first_key.is_none_or(|key| get_page_key(bar) >= key))
+        .k_smallest_relaxed_by_key(MAX_LISTED_IDS + 1, get_page_key)
+        .collect_vec();
+    let next_page_token = (bars.get(MAX_LISTED_IDS))
+        .map(|(id, bar)| format!("{table_id}/{}/{id}/{}", bar.version, bar.reason));
     bars.truncate(MAX_LISTED_IDS);
-    bars.sort_unstable_by_key(get_page_key);
     let groups = bars.chunk_by(|(_, left), (_, right)| {
         (left.version, &left.reason) == (right.version, &right.reason)
     });

@@ -74,9 +74,17 @@ impl BarFile {
         Some(&self.bars[self.bar_indexes[self.ids.binary_search(&id).ok()?] as usize])
     }
 
+    pub fn count_ids(&self) -> usize {
+        self.ids.len()
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (i64, &Bar)> {
-        let bars = self.bar_indexes.iter().map(|&index| &self.bars[index as usize]);
-        self.ids.iter().copied().zip(bars)
+        self.iter_from(0)
+    }
+
+    pub fn iter_from(&self, start_index: usize) -> impl Iterator<Item = (i64, &Bar)> {
+        let bars = self.bar_indexes[start_index..].iter().map(|&index| &self.bars[index as usize]);
+        self.ids[start_index..].iter().copied().zip(bars)
     }
 
     /// Fibonacci hashing, scaled to the filter's length.

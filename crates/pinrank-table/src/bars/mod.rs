@@ -6,6 +6,7 @@
 
 mod file;
 
+use std::ops::RangeInclusive;
 use std::sync::{Arc, OnceLock};
 
 use foldhash::HashMap;
@@ -152,11 +153,38 @@ impl LoadedBars {
         stored.or_else(|| self.bars.changes[effect.change_index? as usize].bar.as_ref())
     }
 
+    /// Returns whether `id` has a bar from one of `versions`.
+    pub fn is_barred_by(&self, id: i64, versions: &RangeInclusive<u64>) -> bool {
+        self.find_bar(id).is_some_and(|bar| versions.contains(&bar.version))
+    }
+
+    /// Yields each ID that has a bar from one of `versions` at least once, with the `start_index`
+    /// that continues after it.
+    pub fn iter_barred_ids(
+        &self,
+        versions: &RangeInclusive<u64>,
+        start_index: usize,
+    ) -> impl Iterator<Item = (i64, usize)> {
+        let file_index = start_index.min(self.file.count_ids());
+        let stored_bars = self.file.iter_from(file_index);
+        let stored_ids = stored_bars.map(|(id, bar)| versions.contains(&bar.version).then_some(id));
+        let changed_ids = self.bars.changes.iter().flat_map(|change| &change.ids);
+        let ids = stored_ids.chain(changed_ids.skip(start_index - file_index).copied().map(Some));
+        ids.zip(start_index + 1..).filter_map(|(id, next_index)| {
+            Some((id.filter(|&id| self.is_barred_by(id, versions))?, next_index))
+        })
+    }
+
+    /// Yields the IDs that are barred, in no particular order, with their bars.
+    pub fn iter_bars(&self) -> impl Iterator<Item = (i64, &Bar)> {
+        let effects = self.bars.get_effects();
+        let stored_bars = self.file.iter().filter(|(id, _)| !effects.contains_key(id));
+        stored_bars.chain(effects.keys().filter_map(|&id| Some((id, self.find_bar(id)?))))
+    }
+
     /// Returns the IDs that are barred, ascending, with their bars.
     pub fn list_bars(&self) -> Vec<(i64, &Bar)> {
-        let effects = self.bars.get_effects();
-        let mut bars = Vec::from_iter(self.file.iter().filter(|(id, _)| !effects.contains_key(id)));
-        bars.extend(effects.keys().filter_map(|&id| Some((id, self.find_bar(id)?))));
+        let mut bars = Vec::from_iter(self.iter_bars());
         // The stable sort merges the long sorted prefix in linear time.
         bars.sort_by_key(|&(id, _)| id);
         bars

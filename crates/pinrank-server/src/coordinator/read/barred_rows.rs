@@ -15,6 +15,9 @@ use pinrank_table::{LoadedBars, Pin, RowSource, Snapshot};
 
 use crate::scatter::SearchCluster;
 
+/// A read looks up this many barred IDs at a time, so its memory does not depend on their number.
+const CHUNK_ID_COUNT: usize = 4096;
+
 /// The bars that bind one read, and the last version whose takedowns do. The default has none.
 #[derive(Default)]
 pub(super) struct BarredRows(Option<(LoadedBars, u64)>);
@@ -45,49 +48,76 @@ impl BarredRows {
         let versions = snapshot.id.version + 1..=last_version;
         let (schema, filter) = (snapshot.schema.clone(), request.filter.clone());
         let (ids, vector_ids) = (request.ids.clone(), request.vector_ids.clone());
-        let ids = run_blocking(move || {
-            let mut ids = list_barred_ids(&bars, &versions, ids);
-            if let Some(filter) = filter {
-                let predicate = Predicate::parse(&filter, &schema)?;
-                ids = filter_ids(ids, &predicate.restrict_to_columns(&[schema.id_column()]))?;
-            }
-            ids.extend(list_barred_ids(&bars, &versions, Some(vector_ids.unwrap_or_default())));
-            ids.sort_unstable();
-            ids.dedup();
-            Ok(ids)
+        let (mut ids, mut chunks) = run_blocking(move || {
+            let predicate = filter.map(|filter| Predicate::parse(&filter, &schema)).transpose()?;
+            let predicate =
+                predicate.map(|predicate| predicate.restrict_to_columns(&[schema.id_column()]));
+            let mut chunks = BarredIdChunks { bars, versions, predicate, next_index: None };
+            let mut ids = match ids {
+                Some(ids) => chunks.filter_ids(chunks.select_barred_ids(ids))?,
+                None => chunks.read_chunk(0)?,
+            };
+            ids.extend(chunks.select_barred_ids(vector_ids.unwrap_or_default()));
+            Ok((sort_ids(ids), chunks))
         })
         .await?;
-        if ids.is_empty() {
-            return Ok(());
-        }
-        match search.find_ids(snapshot, &[], &ids).await?.iter().map(|&(id, _)| id).min() {
-            None => Ok(()),
-            Some(id) => Err(Error::permission_denied(format!(
-                "the read depends on the row with ID {id}, which was taken down after version {}; \
-                 exclude the barred IDs in where, or use role admin or a lease from before the takedown",
-                snapshot.id.version
-            ))),
+        loop {
+            check_ids(search, snapshot, &ids).await?;
+            let Some(index) = chunks.next_index else { return Ok(()) };
+            (ids, chunks) =
+                run_blocking(move || Ok((sort_ids(chunks.read_chunk(index)?), chunks))).await?;
         }
     }
 }
 
-/// Returns those of `candidates`, or of all IDs, that one of `versions` barred.
-fn list_barred_ids(
-    bars: &LoadedBars,
-    versions: &RangeInclusive<u64>,
-    candidates: Option<Vec<i64>>,
-) -> Vec<i64> {
-    let bars = match candidates {
-        Some(ids) => ids.into_iter().filter_map(|id| Some((id, bars.find_bar(id)?))).collect(),
-        None => bars.list_bars(),
-    };
-    bars.into_iter().filter(|(_, bar)| versions.contains(&bar.version)).map(|(id, _)| id).collect()
+/// Fails if `snapshot` has a row with one of the barred `ids`.
+async fn check_ids(search: &SearchCluster, snapshot: &Snapshot, ids: &[i64]) -> Result<()> {
+    if ids.is_empty() {
+        return Ok(());
+    }
+    match search.find_ids(snapshot, &[], ids).await?.iter().map(|&(id, _)| id).min() {
+        None => Ok(()),
+        Some(id) => Err(Error::permission_denied(format!(
+            "the read depends on the row with ID {id}, which was taken down after version {}; \
+             exclude the barred IDs in where, or use role admin or a lease from before the takedown",
+            snapshot.id.version
+        ))),
+    }
 }
 
-/// Returns the `ids` for which `predicate`, which reads no other column, is true.
-fn filter_ids(ids: Vec<i64>, predicate: &Predicate) -> Result<Vec<i64>> {
-    let ids = Int64Array::from(ids);
-    let matches =
-        predicate.evaluate(&predicate.create_batch(&[Arc::new(ids.clone())], ids.len())?)?;
-    Ok(matches.set_indices().map(|index| ids.value(index)).collect())
+fn sort_ids(mut ids: Vec<i64>) -> Vec<i64> {
+    ids.sort_unstable();
+    ids.dedup();
+    ids
+}
+
+/// The IDs that one of `versions` barred and that `predicate`, which reads no other column, accepts.
+struct BarredIdChunks {
+    bars: LoadedBars,
+    versions: RangeInclusive<u64>,
+    predicate: Option<Predicate>,
+    /// The start of the next chunk, if there is one.
+    next_index: Option<usize>,
+}
+
+impl BarredIdChunks {
+    fn read_chunk(&mut self, start_index: usize) -> Result<Vec<i64>> {
+        let entries = self.bars.iter_barred_ids(&self.versions, start_index);
+        let (ids, next_indexes): (_, Vec<_>) = entries.take(CHUNK_ID_COUNT).unzip();
+        self.next_index = next_indexes.get(CHUNK_ID_COUNT - 1).copied();
+        self.filter_ids(ids)
+    }
+
+    fn select_barred_ids(&self, mut ids: Vec<i64>) -> Vec<i64> {
+        ids.retain(|&id| self.bars.is_barred_by(id, &self.versions));
+        ids
+    }
+
+    fn filter_ids(&self, ids: Vec<i64>) -> Result<Vec<i64>> {
+        let Some(predicate) = &self.predicate else { return Ok(ids) };
+        let ids = Int64Array::from(ids);
+        let matches =
+            predicate.evaluate(&predicate.create_batch(&[Arc::new(ids.clone())], ids.len())?)?;
+        Ok(matches.set_indices().map(|index| ids.value(index)).collect())
+    }
 }
