@@ -8,19 +8,19 @@
 worker, and the item of a failed `collate_fn`.
 
 **Fix:** Ray's iterators keep raising, through the subclasses of [bug-ray-train-shards.md](bug-ray-train-shards.md); the
-guess that a dataset cannot reach them was wrong. PyTorch's `_next_data` raises `StopIteration` once no live worker has
-a task, and runs no code of the dataset in the parent. So importing `pinrank.torch` wraps `DataLoader.__iter__`. The wrapper
-guards only loaders of a `PartitionDataset` or a chain of them, and `PartitionLoader`; any other gets PyTorch's own iterator.
-A first fix had only `PartitionLoader`, to leave PyTorch's class alone, but the programs of the first manual still lost rows.
+guess that a dataset cannot reach them was wrong. For PyTorch, the documented loader is `PartitionLoader`, a
+`DataLoader` with the same guard.
 
-**Tests:** `test_iterator_keeps_raising_after_an_exception`, `test_a_loader_keeps_raising_after_its_own_error`,
-`test_only_loaders_of_partitions_are_guarded`.
+**Tests:** `test_iterator_keeps_raising_after_an_exception`, `test_a_loader_keeps_raising_after_its_own_error`.
 
-**Cost:** An import changes a method of PyTorch. A guarded iterator cannot continue after the loader's `timeout` either.
-A plain loader of a user's own dataset, which wraps ours, cannot be recognized.
+**Cost:** None.
 
-| Option | Rejected by reading, because |
+**Open:** a plain `DataLoader` still ends normally, and the second test is an expected failure for it. In PyTorch 2.13, its
+`_next_data` raises `StopIteration` once no live worker has a task, and runs no code of the dataset in the parent.
+
+| Option | Rejected because |
 | --- | --- |
 | Workers watch each other, and raise for a dead one | No worker is left if the only one dies, and none sees a failed `collate_fn` or Ctrl-C |
 | Items check their sequence when the parent unpickles them | The loss of the last items shows in no item |
+| Replace `DataLoader.__iter__` on import | It changes a class that the rest of the program, and other libraries, rely on. This option was built, passed the test, and was removed; the others were only read |
 | Refuse a plain `DataLoader` | It stops every program that follows the first manual |

@@ -10,13 +10,9 @@ _Item = TypeVar("_Item")
 
 
 class _ClosableChain(itertools.chain[_Item]):
-    """A chain with a `close` method, and the attributes of the iterator that it replaces."""
+    """A chain with the `close` method of the generator that it replaces."""
 
     close: Callable[[], None]
-    source: object = None
-
-    def __getattr__(self, name: str) -> object:
-        return getattr(self.source, name)
 
 
 def guard_iteration(items: Iterable[_Item]) -> Iterator[_Item]:
@@ -48,5 +44,5 @@ def guard_iteration(items: Iterable[_Item]) -> Iterator[_Item]:
     guards = [iter(raise_error, None)]
     generator = generate_items()
     iterator = _ClosableChain(generator, itertools.chain.from_iterable(guards))
-    iterator.close, iterator.source = generator.close, items
+    iterator.close = generator.close
     return iterator

@@ -1,11 +1,10 @@
 """The partitions of a result as a PyTorch dataset. Needs `pip install "pinrank[torch]"`."""
 
-import functools
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 import pyarrow as pa
-from torch.utils.data import ChainDataset, DataLoader, IterableDataset, get_worker_info
+from torch.utils.data import DataLoader, IterableDataset, get_worker_info
 
 from ._iteration import guard_iteration
 from .snapshot import Partition, Snapshot
@@ -19,7 +18,7 @@ class PartitionDataset(IterableDataset[Any]):
     A `DataLoader` with `batch_size=None` returns the items in rank order for any `num_workers`: it
     takes one item from each worker in turn, and the partitions are assigned in the same rotation.
     An item is never partial, so a job that has consumed `n` items resumes with `partitions[n:]`.
-    After any exception, its iterator and that of its `DataLoader` keep raising and never end.
+    After an exception from a read or from `transform`, the iteration keeps raising and never ends.
 
     The dataset and each copy of it keep the lease of `snapshot` alive, until that is released. A
     copy that a forked child inherits does so from its first iteration on.
@@ -52,28 +51,10 @@ class PartitionDataset(IterableDataset[Any]):
 
 
 class PartitionLoader(DataLoader[Any]):
-    """A `DataLoader` whose iterator keeps raising after an exception, whatever its dataset is.
+    """A `DataLoader` whose iterator keeps raising after any exception, and never ends then.
 
-    Use it for a dataset of your own that wraps a `PartitionDataset`.
+    That of `DataLoader` skips the items of a dead worker or a failed `collate_fn`, and ends.
     """
 
-
-def _has_partitions(dataset: object) -> bool:
-    if isinstance(dataset, ChainDataset) and isinstance(dataset.datasets, Sequence):
-        return any(map(_has_partitions, dataset.datasets))
-    return isinstance(dataset, PartitionDataset)
-
-
-_iterate_loader = DataLoader.__iter__
-
-
-@functools.wraps(_iterate_loader)
-def _iterate_guarded_loader(loader: DataLoader[Any]) -> Iterator[Any]:
-    needs_guard = isinstance(loader, PartitionLoader) or _has_partitions(loader.dataset)
-    items = _iterate_loader(loader)
-    return guard_iteration(items) if needs_guard else items
-
-
-# PyTorch's iterator skips the items of a dead worker or a failed `collate_fn`, and ends normally.
-# It calls no method of the dataset then, so only the loader can prevent that.
-DataLoader.__iter__ = _iterate_guarded_loader  # type: ignore[method-assign, assignment]
+    def __iter__(self) -> Iterator[Any]:  # type: ignore[override]
+        return guard_iteration(super().__iter__())

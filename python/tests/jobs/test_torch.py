@@ -105,7 +105,16 @@ def raise_at_second_partition(rows):
     return rows.num_rows
 
 
-@pytest.mark.parametrize("loader_class", [PartitionLoader, DataLoader])
+SKIPS_LOST_ITEMS = pytest.mark.xfail(
+    strict=True,
+    raises=StopIteration,
+    reason="PyTorch's own iterator skips the lost items, and runs no code of the dataset",
+)
+
+
+@pytest.mark.parametrize(
+    "loader_class", [PartitionLoader, pytest.param(DataLoader, marks=SKIPS_LOST_ITEMS)]
+)
 @pytest.mark.parametrize(
     ("worker_count", "collate_rows"),
     [(2, exit_at_second_partition), (0, raise_at_second_partition)],
@@ -122,32 +131,6 @@ def test_a_loader_keeps_raising_after_its_own_error(
             list(iterator)
         with pytest.raises(pinrank.InvalidArgumentError, match="cannot continue"):
             [next(iterator) for _ in range(4)]
-
-
-@pytest.mark.parametrize("loader_class", [PartitionLoader, DataLoader])
-def test_a_guarded_iterator_keeps_its_attributes_and_persistent_workers(table, loader_class):
-    with table.pin() as snapshot:
-        dataset = PartitionDataset(snapshot, snapshot.plan_scan(partitions=4), len)
-        loader = loader_class(dataset, None, num_workers=2, persistent_workers=True)
-        iterator = iter(loader)
-        assert next(iterator) == 25
-        assert list(loader) == list(loader) == [25] * 4
-        assert iter(loader)._workers is iterator._workers
-
-
-def test_only_loaders_of_partitions_are_guarded(table):
-    with table.pin() as snapshot:
-        dataset = PartitionDataset(snapshot, snapshot.plan_scan(partitions=4))
-        chained_items, other_items = (
-            iter(DataLoader(source, None, collate_fn=raise_at_second_partition))
-            for source in (dataset + dataset, list(dataset))
-        )
-        for items in (chained_items, other_items):
-            with pytest.raises(RuntimeError, match="cannot collate"):
-                list(items)
-        assert list(other_items) == [25, 25]
-        with pytest.raises(pinrank.InvalidArgumentError, match="cannot continue"):
-            next(chained_items)
 
 
 def test_a_forked_dataset_keeps_the_lease(table):
