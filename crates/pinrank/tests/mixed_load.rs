@@ -41,10 +41,12 @@ async fn consecutive_runs_are_right_while_a_node_restarts() -> Result<()> {
     let output_argument = format!("--output={}", output_path.display());
     let arguments = "run --batch-jobs=1 --batch-queries=10 --editor-rate=50 --takedown-rate=20 --ingest-interval=0.2 --monitor";
     let mut predicate_count = 0.0;
-    for _ in 0..2 {
-        let options = RunOptions::parse_from(
+    // However long the first run takes, the second has takedowns left.
+    for reserved_takedown_count in [100, 0] {
+        let mut options = RunOptions::parse_from(
             arguments.split(' ').chain(["--query-seed=1", &output_argument]),
         );
+        options.reserved_takedown_count = reserved_takedown_count;
         let driver = LoadDriver::prepare(cluster.connect().await?, &dataset, options).await?;
         let restart_node = async {
             driver.wait_for_batch_rows(25_000).await;

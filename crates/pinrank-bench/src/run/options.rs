@@ -103,6 +103,9 @@ pub struct RunOptions {
     /// The takedowns per second, or 0; one process of a measurement does this
     #[arg(long, value_name = "RATE", default_value = "0", value_parser = parse_rate_or_zero)]
     pub(crate) takedown_rate: f64,
+    /// This many of the table's last takedowns are left for a later run.
+    #[arg(skip)]
+    pub reserved_takedown_count: u64,
 
     /// The events of a `machine` run, with their starts in seconds from that of the run.
     #[arg(skip)]

@@ -36,7 +36,11 @@ impl LoadDriver {
             (&self.workload.schedule, self.output.lock().initial_steps.clone());
         let [mut steps, mut recent_steps] = [writer, Writer::RecentTakedown].map(|writer| {
             let steps = schedule.list_steps(writer, initial_steps.progress[writer as usize]);
-            steps.filter(|&step| !initial_steps.contains(step)).peekable()
+            let reserved_count = self.options.reserved_takedown_count;
+            let is_unreserved = move |step: &Step| {
+                schedule.list_steps(writer, step.index + reserved_count).next().is_some()
+            };
+            steps.take_while(is_unreserved).filter(|&step| !initial_steps.contains(step)).peekable()
         });
         let (writes, mut scheduled_time) = (TaskTracker::new(), start_time);
         for index in 0.. {
