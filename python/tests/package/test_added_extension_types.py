@@ -1,12 +1,10 @@
 """A known issue in the README."""
 
 import pyarrow as pa
-import pytest
 
 from support.data import create_rows, create_table, generate_vectors
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="add_columns sends no field metadata")
 def test_added_column_keeps_its_extension_type(client, table_name):
     table = create_table(client, table_name, create_rows([0], generate_vectors(1)))
     table.add_columns({"asset": pa.uuid()})
