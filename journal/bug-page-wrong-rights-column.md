@@ -22,3 +22,5 @@ The second fix ignored every name that starts with `prev` or `prior`, so a revok
 deny a photo. The model that wrote it noticed that on rereading. Those prefixes now count only as whole words.
 It also let a similar column deny only with a listed word. An independent model that tested the page got a green card
 beside `suspended`. Any status that is neither empty nor cleared now contradicts.
+Another such model got a green card beside a revoked `usage_rights` or `rights_status_eu`. Every current text column with
+`rights` or `license` in its name can now deny a photo.

@@ -6,7 +6,7 @@ import { chooseColumns, createLink, getSearchedId, getView, isRightsStatus } fro
 const CLEARED_PATTERN = /^(cleared|approved|licen[cs]ed)$/i;
 /** These match words that are separated by single spaces. */
 const DENIED_PATTERN =
-  /(?<!\b(not|no|non|un|never|no longer) )\b(revoked|restricted|expired|denied|rejected|blocked|withdrawn|embargo|taken? ?down)/i;
+  /(?<!\b(not|no|non|un|never|no longer) )\b(revoked|restricted|expired|denied|rejected|blocked|withdrawn|suspended|terminated|cancell?ed|prohibited|embargo|taken? ?down)/i;
 const NOT_CLEARED_PATTERN = /\b(not|non|un) ?(cleared|approved|licen[cs]ed)/i;
 
 export function createElement(tagName, properties, ...children) {

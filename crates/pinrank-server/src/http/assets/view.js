@@ -8,7 +8,8 @@ const VIEW_FIELDS = ["table", "text", "where", "like", "photo"];
 /** Patterns of column names, best first. */
 const RIGHTS_PATTERNS = [/^(rights?|licen[cs](e|ing))(status|state)$/, /^(rights|licen[cs]e)(type)?$/];
 const POSSIBLE_RIGHTS_PATTERN = /(rights?|licen[cs](e|ing))(status|state)$/;
-const CURRENT_RIGHTS_PATTERN = /^(?!copyright|previous|(prev|prior|former|old)(right|licen))/;
+const RELATED_RIGHTS_PATTERN = /(?<!copy)rights|licen[cs]/;
+const CURRENT_RIGHTS_PATTERN = /^(?!copyrights?stat|previous|(prev|prior|former|old)(right|licen))/;
 const CAPTION_PATTERNS = [/^caption$/, /caption(s|text|en)?$/, /^(image|photo)?(title|description|headline)$/];
 const IMAGE_PATTERNS = [/^(image|photo|picture)$/, /^(image|photo|picture)(bytes|data|file)$/, /(image|photo|picture|thumbnail|preview|jpe?g)$/];
 
@@ -56,11 +57,12 @@ export function chooseColumns({ columns, blob_columns: blobColumns }) {
   const candidates = [...filterNames(names, RIGHTS_PATTERNS[1]), ...currentRights];
   // A column such as `license_type` does not outrank one such as `usage_rights_status`.
   const rights = [filterNames(names, RIGHTS_PATTERNS[0]), candidates].find((list) => list.length > 0) ?? possibleRights;
+  const relatedRights = filterNames(filterNames(textNames, RELATED_RIGHTS_PATTERN), CURRENT_RIGHTS_PATTERN);
   return {
     caption: findBestNames(textNames, CAPTION_PATTERNS)[0],
     image: findBestNames(blobColumns, IMAGE_PATTERNS)[0] ?? blobColumns[0],
     rights,
-    secondaryRights: candidates.filter((name) => !rights.includes(name)),
+    secondaryRights: [...new Set([...candidates, ...relatedRights])].filter((name) => !rights.includes(name)),
     hasExactRights: exactRights.length === 1,
   };
 }
