@@ -16,6 +16,7 @@ use super::cluster::{
 };
 use super::table::TestTable;
 use crate::scatter::SearchCluster;
+use crate::search::SearchConfig;
 use crate::search::placement::GetNodeReport;
 use crate::search::protocol::{Part, RankRows};
 
@@ -27,7 +28,11 @@ async fn create_table_on_mock(cluster: &TestCluster) -> TestTable {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn recovering_node_is_asked_only_if_no_other_replica_can_serve() {
-    let mut cluster = TestCluster::start().await;
+    let (mut cluster, coordinator_client) = (TestCluster::start().await, create_client());
+    // Only a ping can then make a node late.
+    let config = SearchConfig { prefers_first_group: true, ..create_config() };
+    let (catalog, membership) = (cluster.tables.catalog().clone(), cluster.membership.clone());
+    cluster.search = SearchCluster::new(catalog, membership, coordinator_client.clone(), &config);
     let backend = cluster.add_nodes(1, None).await.remove(0);
     backend.membership.leave().await.unwrap();
     let (client, address) = (create_client(), backend.membership.local_node().address.clone());
@@ -40,17 +45,23 @@ async fn recovering_node_is_asked_only_if_no_other_replica_can_serve() {
     cluster.add_mock_node(0, router).await;
     cluster.mock_reports.lock().values_mut().for_each(|report| report.is_recovering = true);
     let mut node = cluster.add_node(Some(1), create_config()).await;
+    // Behind a socket, the node could be late with a ping, and be hedged for that reason.
+    let mut node_router = Router::new();
+    node.search.add_routes(&mut node_router);
+    let node_router = Arc::new(node_router);
+    coordinator_client.set_local_router(&node.membership.local_node().address, &node_router);
     let mut table = TestTable::create_random(&cluster, &[100]).await;
     let (request, routes) = (table.create_request(1, 5, 100), &cluster.search.state.routes);
     let expected = [cluster.mock_memberships[0].local_node().id].into();
     wait_until(|| routes.get_routes().unwrap().assignment.unready_nodes == expected).await;
     wait_until(|| node.search.get_status().loaded_segment_count == 1).await;
-    // Without the assignment's hint, the groups would take turns. A late node may still be hedged.
+    // Without the assignment's hint, the mock would get every part. A stuck part is still hedged.
     for _ in 0..40 {
         cluster.search.rank(request.clone()).await.unwrap();
     }
     assert!(part_count.swap(0, Ordering::Relaxed) < 10);
 
+    drop(node_router);
     node.stop_server().await;
     cluster.search.rank(request).await.unwrap();
     assert!(part_count.load(Ordering::Relaxed) > 0);
