@@ -20,4 +20,9 @@ have format 4. A node deletes index files of other formats when it starts, and c
 **Tests.** `index_files_do_not_depend_on_queries` compares the files of a queried and an idle node byte for byte.
 `index_file_of_format_3_is_deleted_at_the_start` covers older files.
 
-**Cost.** Under text queries, a restarted node fits its segments again. The aggregates remain in the process's memory.
+**Cost.** Under text queries, a restarted node fits its segments again.
+
+**Still open.** The aggregates remain in the process's memory, and whoever can read it and knows all other sampled queries can compute the
+vector. `cleared_query_cannot_be_computed_from_the_other_queries` is an expected failure. Dropping the profile would not suffice, because the
+codes of a fitted segment are built around the queries' mean. A node cannot tell an erasure from the deletion that follows each compaction,
+so it would encode all segments again every time. A fix needs a separate request for erasures, which waits for that encoding.

@@ -166,6 +166,23 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the profile reveals the erased vector")]
+    fn cleared_query_cannot_be_computed_from_the_other_queries() {
+        let (sample, erased) = (QuerySample::default(), [0.25, -7.5]);
+        let others = Vec::from_iter((1..MIN_QUERY_COUNT).map(|index| [index as f32, 1.0]));
+        others.iter().chain([&erased]).for_each(|query| sample.record_query(Metric::L2, query));
+        sample.clear_queries();
+        let is_revealed = sample.get_profile().is_some_and(|profile| {
+            (0..erased.len()).all(|index| {
+                let other_sum: f64 = others.iter().map(|query| f64::from(query[index])).sum();
+                let component = profile.mean[index] * MIN_QUERY_COUNT as f64 - other_sum;
+                (component - f64::from(erased[index])).abs() < 1e-3
+            })
+        });
+        assert!(!is_revealed, "the profile reveals the erased vector");
+    }
+
+    #[test]
     fn the_profile_follows_a_lasting_change_but_not_a_burst() {
         let sample = QuerySample::default();
         let record_queries = |count: u64, offset: f32| {
