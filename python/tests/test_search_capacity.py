@@ -33,6 +33,14 @@ def find_best_id(table, vector):
     return table.search(vector, k=1).to_arrow()["id"][0].as_py()
 
 
+def restart_node(cluster, index, search_memory="32MB"):
+    cluster.kill_node(index)
+    command = cluster.nodes[index]["command"]
+    command[:] = [item for item in command if not item.startswith("--search-memory=")]
+    command.append(f"--search-memory={search_memory}")
+    cluster.start_node(index)
+
+
 @pytest.fixture
 def client(tmp_path):
     """A client of one node that accepts 99,000 rows."""
@@ -64,6 +72,38 @@ def test_concurrent_upserts_do_not_pass_the_capacity_check_together(client):
     errors = [future.exception() for future in futures if future.exception()]
     assert [type(error) for error in errors] == [pinrank.InvalidArgumentError] * 6
     assert table.count_rows() == 80_010
+
+
+def test_first_upsert_after_a_restart_is_checked(tmp_path):
+    with Cluster(tmp_path / "cluster", "--search-memory=32MB", node_count=1) as cluster:
+        table = cluster.connect_client().create_table(
+            "photos", generate_rows(0, 10), vector_column="embedding"
+        )
+        restart_node(cluster, 0)
+        with pytest.raises(pinrank.InvalidArgumentError, match="would need"):
+            table.upsert(generate_rows(10, 110_000))
+        assert table.count_rows() == 10
+
+
+def test_status_is_failing_only_if_no_replica_has_the_memory_to_search(tmp_path):
+    with Cluster(tmp_path / "cluster", "--search-memory=32MB", node_count=2) as cluster:
+        client, rows = cluster.connect_client(), generate_rows(0, 40_000)
+        table = client.create_table("photos", rows, vector_column="embedding")
+
+        def list_memory_states():
+            problems = client.get_status()["problems"]
+            return [item["state"] for item in problems if item["cause"] == "search_memory_full"]
+
+        restart_node(cluster, 0, "4MB")
+        wait_until(lambda: list_memory_states() == ["degraded"])
+        assert find_best_id(table, rows["embedding"][7]) == 7
+
+        restart_node(cluster, 1, "4MB")
+        wait_until(lambda: list_memory_states() == ["failing", "failing"])
+
+        table.delete(np.arange(5_000, 40_000))
+        assert find_best_id(table, rows["embedding"][7]) == 7
+        wait_until(lambda: "failing" not in list_memory_states())
 
 
 def test_filters_on_many_columns_stay_within_the_budget(client):

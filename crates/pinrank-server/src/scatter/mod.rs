@@ -54,6 +54,7 @@ pub struct SearchCluster {
 }
 
 struct ClusterState {
+    catalog: Catalog,
     routes: Arc<RouteCache>,
     shard_maps: ShardMapCache,
     ranks: Scatterer<RankRows>,
@@ -81,7 +82,7 @@ impl SearchCluster {
         rpc_client: RpcClient,
         config: &SearchConfig,
     ) -> Self {
-        let routes = Arc::new(RouteCache::new(catalog, membership, rpc_client));
+        let routes = Arc::new(RouteCache::new(catalog.clone(), membership, rpc_client));
         let state = ClusterState {
             shard_maps: ShardMapCache::default(),
             ranks: Scatterer::start(routes.clone(), Lane::Search, config),
@@ -98,6 +99,7 @@ impl SearchCluster {
             rankings: Arc::default(),
             quota_policies: Cache::new(MAX_QUOTA_POLICY_COUNT),
             last_capacities: Cache::new(MAX_CAPACITY_COUNT),
+            catalog,
             routes,
         };
         Self { state: Arc::new(state) }

@@ -21,7 +21,7 @@ use super::routes::Routes;
 use crate::search::Urgency;
 use crate::search::protocol::{PreloadPatchFiles, PreloadSegments};
 
-/// How long a table's creation waits for the first assignment of a new cluster.
+/// How long a write waits to read the assignment, or for the first one of a new cluster.
 const ASSIGNMENT_TIMEOUT: Duration = Duration::from_secs(5);
 /// A compaction waits this long for a node that answers pings. Publishing sooner costs only speed.
 const COMPACTION_TIMEOUT: Duration = Duration::from_secs(600);
@@ -31,13 +31,13 @@ const OTHER_REPLICAS_TIMEOUT: Duration = Duration::from_secs(60);
 #[async_trait]
 impl Preloader for SearchCluster {
     async fn locate_shards(&self) {
-        if self.state.routes.get_routes().is_ok() {
-            let mut assignments = self.state.routes.assignment.subscribe();
-            let assigned = assignments.wait_for(|current| {
-                current.as_ref().is_some_and(|current| !current.groups.is_empty())
-            });
-            timeout(ASSIGNMENT_TIMEOUT, assigned).await.ok();
-        }
+        let mut assignments = self.state.routes.assignment.subscribe();
+        let assigned = async {
+            while self.state.routes.find_assignment().is_none()
+                && assignments.changed().await.is_ok()
+            {}
+        };
+        timeout(ASSIGNMENT_TIMEOUT, assigned).await.ok();
     }
 
     fn choose_shard(&self, row_counts: &[u64], first_candidate: ShardId) -> ShardId {

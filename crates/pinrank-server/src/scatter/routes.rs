@@ -84,6 +84,13 @@ impl RouteCache {
         }
     }
 
+    /// Returns `None` until the assignment has been read, and while the cluster's first search nodes
+    /// wait for their shards.
+    pub fn find_assignment(&self) -> Option<Arc<Assignment>> {
+        let assignment = self.assignment.get_assignment()?;
+        (!assignment.groups.is_empty() || self.get_routes().is_err()).then_some(assignment)
+    }
+
     fn create_routes(
         &self,
         previous: &Routes,

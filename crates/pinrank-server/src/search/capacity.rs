@@ -1,11 +1,16 @@
 //! How much memory a segment needs on a search node, and how much a node has for a table.
 
-use pinrank_core::{Error, Result, TableId, TableSchema};
+use std::collections::BTreeMap;
+
+use pinrank_catalog::Catalog;
+use pinrank_core::{Error, NodeId, Result, TableId, TableSchema};
 use pinrank_index::SegmentIndex;
 use pinrank_rpc::Request;
 use pinrank_table::SegmentRef;
 use serde::{Deserialize, Serialize};
 
+/// Holds each search node's memory for segments, which bounds its capacity while it is silent.
+pub(super) const BUDGETS_KEY: &str = "search/budgets";
 /// The memory of typical filter columns. What exceeds it can be evicted.
 pub(super) const FILTER_BYTES_PER_ROW: usize = 16;
 /// A row's ID, its entry in the ID index, its offset in the row file, and its filter columns.
@@ -63,6 +68,11 @@ impl Capacity {
              of memory for the table and has {available_bytes}: {cause}"
         )))
     }
+}
+
+/// Returns the value of [`BUDGETS_KEY`], which is empty if it cannot be decoded.
+pub(crate) async fn read_budgets(catalog: &Catalog) -> Result<BTreeMap<NodeId, usize>> {
+    Ok(catalog.get(BUDGETS_KEY).await?.and_then(|entry| entry.decode().ok()).unwrap_or_default())
 }
 
 /// Estimates the least memory in which `segment` can be searched.

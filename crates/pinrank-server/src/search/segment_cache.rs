@@ -47,7 +47,7 @@ pub struct SearchStatus {
     pub memory_bytes: usize,
     /// The least memory in which the owned segments can be searched.
     pub required_bytes: usize,
-    /// The memory for segments. Searches fail while `required_bytes` exceeds it.
+    /// The memory for segments. Searches are slow or refused while `required_bytes` exceeds it.
     pub budget_bytes: usize,
     /// An owned segment whose last load failed.
     pub unreadable_segment: Option<FileId>,

@@ -80,6 +80,8 @@ impl TableWriter {
         if !change.may_add_files() {
             return Ok(());
         }
+        // The first proposal chooses the shards of the new segments.
+        self.context.preloader.locate_shards().await;
         let (mutation, entry) =
             (&*change.request.mutation, change.create_proposal(snapshot, 0).entry);
         // A node keeps the values of a patch file only for the segments that it has loaded.

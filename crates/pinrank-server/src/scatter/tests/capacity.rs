@@ -1,11 +1,13 @@
 //! Versions that do not fit in a search node's memory together, and the capacity check of writes.
 
 use futures::future::join_all;
-use pinrank_core::{ErrorCode, Result};
+use pinrank_core::{ErrorCode, NodeId, Result};
+use pinrank_rpc::testing::bind_loopback;
 use pinrank_table::{LogEntry, Preloader, SegmentRef, ShardId};
 
-use super::cluster::{TestCluster, TestNode, create_config, wait_until};
+use super::cluster::{TestCluster, TestNode, create_config, join_node, wait_until};
 use super::table::TestTable;
+use crate::scatter::remote_node::Availability;
 use crate::search::SearchConfig;
 
 /// A segment takes up to 3 MB on a node without local files.
@@ -128,4 +130,53 @@ async fn node_with_an_oversized_shard_does_not_refuse_writes_to_other_nodes() {
     check_write(&cluster, &table, &retained, (empty_shard, 0)).await.unwrap();
     let error = check_write(&cluster, &table, &retained, (full_shard, 0)).await.unwrap_err();
     assert_eq!(error.code, ErrorCode::InvalidArgument, "{error}");
+}
+
+#[tokio::test]
+async fn late_node_is_asked_for_its_capacity() {
+    let mut cluster = TestCluster::start().await;
+    let _node = add_node(&mut cluster, 0, 8 << 20).await;
+    let table = TestTable::create_random(&cluster, &[ROW_COUNT]).await;
+    let node = &cluster.search.state.routes.get_routes().unwrap().nodes[0];
+    // This runtime has one thread, so no ping is answered before the check starts.
+    node.rpc_client.mark_suspect(&node.address);
+    assert_eq!(node.get_ping_availability(), Availability::Late);
+    let write = (ShardId::default(), 20 << 20);
+    let error = check_write(&cluster, &table, &[], write).await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::InvalidArgument, "{error}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn node_that_has_answered_no_check_has_at_most_its_stored_budget() {
+    let mut cluster = TestCluster::start().await;
+    let mut node = add_node(&mut cluster, 0, 8 << 20).await;
+    let table = TestTable::create_random(&cluster, &[ROW_COUNT]).await;
+    let shard = ShardId::default();
+    // The state of the node's disk is unknown, so only scan codes count.
+    let retained = [SegmentRef { row_count: 100_000, ..table.snapshot.segments[0].segment }];
+    node.stop_server().await;
+    for has_left in [false, true] {
+        if has_left {
+            node.membership.leave().await.unwrap();
+            cluster.membership.refresh().await.unwrap();
+        }
+        let error = check_write(&cluster, &table, &retained, (shard, 1 << 20)).await.unwrap_err();
+        assert_eq!(error.code, ErrorCode::Unavailable, "{error}");
+        assert!(error.message.contains("would need"), "{error}");
+        check_write(&cluster, &table, &[], (shard, 1 << 20)).await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn write_without_an_assignment_is_accepted_only_if_there_is_no_search_node() {
+    let cluster = TestCluster::start().await;
+    let table = TestTable::create_random(&cluster, &[ROW_COUNT]).await;
+    let write = (ShardId::default(), 20 << 20);
+    cluster.search.locate_shards().await;
+    check_write(&cluster, &table, &[], write).await.unwrap();
+    let (_silent_listener, address) = bind_loopback();
+    let _membership = join_node(cluster.tables.catalog(), NodeId([1; 16]), &address, None).await;
+    wait_until(|| cluster.search.state.routes.get_routes().is_ok()).await;
+    let error = check_write(&cluster, &table, &[], write).await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::Unavailable, "{error}");
 }

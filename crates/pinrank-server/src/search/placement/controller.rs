@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::future::join_all;
-use pinrank_catalog::{Compare, Membership, NodeInfo, Operation, Transaction, encode_value};
+use pinrank_catalog::{
+    Catalog, Compare, Membership, NodeInfo, Operation, Transaction, encode_value,
+};
 use pinrank_core::blocking::run_blocking;
 use pinrank_core::{ErrorCode, NodeId, Result};
 use pinrank_rpc::RpcClient;
@@ -13,6 +15,7 @@ use tokio::time::{sleep, timeout};
 
 use super::assignment::{ASSIGNMENT_KEY, Assignment};
 use super::planner::{ClusterView, GetNodeReport, NodeReport, plan_assignment};
+use crate::search::capacity::{BUDGETS_KEY, read_budgets};
 use crate::search::metrics;
 
 /// The time between rounds unless the members change, and the timeout of a report.
@@ -44,7 +47,7 @@ pub(crate) struct Controller {
 }
 
 impl Controller {
-    /// Never returns. Its writes are compare-and-swaps, so a second controller is harmless.
+    /// Never returns. It stores assignments by compare-and-swap, so a second controller is harmless.
     pub async fn run_rounds<F: Future<Output = Result<NodeReport>>>(
         mut self,
         tables: &Tables,
@@ -67,6 +70,7 @@ impl Controller {
         let (catalog, heads) = (tables.catalog(), tables.subscribe_heads().await?);
         let mut members = membership.subscribe();
         membership.refresh().await?;
+        let mut budgets = read_budgets(catalog).await?;
         loop {
             let mut nodes = members.borrow_and_update().to_vec();
             nodes.retain(|node| node.roles.search);
@@ -83,6 +87,7 @@ impl Controller {
                 stored.and_then(|entry| entry.decode().ok()).unwrap_or_default();
             if reports.iter().any(Result::is_ok) {
                 self.record_reports(&previous, &nodes, reports);
+                self.store_budgets(catalog, &previous, &mut budgets).await?;
                 let (mut view, mut heads) = (self.view.clone(), heads.borrow().clone());
                 refresh_heads(tables, &mut heads).await;
                 let plan = run_blocking(move || {
@@ -100,6 +105,24 @@ impl Controller {
             }
             timeout(ROUND_INTERVAL, members.changed()).await.ok();
         }
+    }
+
+    /// Stores the budgets of the live nodes and of the owners in `assignment`, if they have changed.
+    async fn store_budgets(
+        &self,
+        catalog: &Catalog,
+        assignment: &Assignment,
+        stored: &mut BTreeMap<NodeId, usize>,
+    ) -> Result<()> {
+        let mut budgets = stored.clone();
+        budgets.retain(|node, _| assignment.groups.iter().any(|group| group.owners.contains(node)));
+        let reports = self.view.live_nodes.iter();
+        budgets.extend(reports.map(|(&node, (_, report))| (node, report.budget_bytes)));
+        if budgets != *stored {
+            catalog.put(BUDGETS_KEY, encode_value(&budgets)).await?;
+            *stored = budgets;
+        }
+        Ok(())
     }
 
     fn record_reports(

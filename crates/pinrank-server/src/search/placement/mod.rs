@@ -12,7 +12,7 @@ mod shards;
 #[cfg(test)]
 mod tests;
 
-pub(crate) use assignment::{Assignment, AssignmentWatch};
+pub(crate) use assignment::{Assignment, AssignmentWatch, Group};
 pub(crate) use controller::run_controller;
 pub(crate) use planner::{GetNodeReport, NodeReport, count_automatic_groups};
 pub(crate) use shards::{Shard, ShardMap, ShardMapCache, compute_digest};
