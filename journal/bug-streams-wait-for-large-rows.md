@@ -12,7 +12,11 @@ The cost is that other tokens lack that memory until the stream ends, or stalls 
 
 Tests: `test_streams_that_fill_the_limit_of_their_token_all_pass_a_large_blob`, `one_open_stream_grows_beyond_the_limit_of_its_token`.
 
-Streams can still wait in vain if several tokens fill the limit on all reads
+Several tokens can fill the limit on all reads too: 30 of 48 streams of three tokens failed at a blob of 90 MB. So the excess may take
+192 MiB of the headroom, which leaves 64 MiB to small reads. Then none failed at 90 or 100 MB.
+Test: `excess_of_several_tokens_leaves_part_of_the_headroom`.
+
+The largest blob would need the whole headroom, so those streams can still wait in vain for a row with over 96 MiB of blobs
 (`one_open_stream_grows_when_several_tokens_fill_the_budget`, expected to fail). By reading, they also can if the row is large without its
 blobs, because its take gets no excess, or if the stream with the excess runs for another 60 s, because a reservation never shrinks.
 

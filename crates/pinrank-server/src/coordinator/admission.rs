@@ -17,6 +17,9 @@ use crate::reply::MAX_UNSENT_BYTES;
 
 const SMALL_READ_LIMITS: Limits = Limits { total_bytes: 1536 << 20, token_bytes: 1216 << 20 };
 const BULK_READ_LIMITS: Limits = Limits { total_bytes: 1280 << 20, token_bytes: 1024 << 20 };
+/// A limited excess may take part of the headroom. Otherwise the open streams of
+/// several tokens, which can fill [`BULK_READ_LIMITS`], would get none.
+const EXCESS_LIMITS: Limits = Limits { total_bytes: 1472 << 20, token_bytes: 256 << 20 };
 const MAX_SMALL_READ_BYTES: usize = 4 << 20;
 const MIN_EVICTED_STALL_DURATION: Duration = Duration::from_secs(5);
 /// The owner of the memory that open streams hold beyond the limits of their tokens.
@@ -171,9 +174,15 @@ impl BudgetState {
             return Err(create_eviction_error());
         }
         let is_bulk = entry.is_bulk || byte_count > MAX_SMALL_READ_BYTES;
-        let limits = if is_bulk { BULK_READ_LIMITS } else { SMALL_READ_LIMITS };
         let (token_id, added_bytes) = (entry.token_id, byte_count - entry.byte_count);
         let token_bytes = self.get_token_bytes(token_id).saturating_add(added_bytes);
+        let limits = if token_id == EXCESS_TOKEN_ID && token_bytes <= EXCESS_LIMITS.token_bytes {
+            EXCESS_LIMITS
+        } else if is_bulk {
+            BULK_READ_LIMITS
+        } else {
+            SMALL_READ_LIMITS
+        };
         if token_bytes > limits.token_bytes {
             return Err(Error::overloaded(format!(
                 "the reads of token {token_id} would take {token_bytes} bytes on this coordinator; \
@@ -252,6 +261,28 @@ mod tests {
         assert_eq!(reserve_all(&budget, 1, 1 << 20).len(), 192);
         drop(excess);
         streams[1].grow_with_excess(288 << 20, &mut None).unwrap();
+    }
+
+    #[test]
+    fn excess_of_several_tokens_leaves_part_of_the_headroom() {
+        let (budget, mut excess) = (MemoryBudget::default(), None);
+        let streams = [1, 2].map(|token| reserve_all(&budget, token, 32 << 20)).concat();
+        streams[0].grow_with_excess(224 << 20, &mut excess).unwrap();
+        assert!(streams[1].grow_with_excess(33 << 20, &mut None).is_err());
+        assert_eq!(reserve_all(&budget, 1, 1 << 20).len(), 64);
+        drop(excess);
+        streams[1].grow_with_excess(224 << 20, &mut None).unwrap();
+    }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "stalled streams keep the memory of their token")]
+    async fn stalled_streams_leave_memory_to_another_client_of_their_token() {
+        let budget = MemoryBudget::default();
+        let streams = reserve_all(&budget, 1, 32 << 20);
+        streams.iter().for_each(|stream| stream.set_stalled(true));
+        tokio::time::sleep(Duration::from_secs(3600)).await;
+        let new_streams = reserve_all(&budget, 1, 32 << 20);
+        assert!(!new_streams.is_empty(), "stalled streams keep the memory of their token");
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! Serves HTTP/1.1 and HTTP/2 connections, and closes those that are idle or stalled.
 
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
@@ -24,6 +25,9 @@ use crate::reply::attach_guard;
 
 /// Longer than the 60 s for which load balancers usually keep an idle connection.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(65);
+/// An HTTP/2 ping waits behind the reply in the socket buffers, which a slow client reads for
+/// minutes. Stalled replies and unreachable peers are detected without it.
+const PING_TIMEOUT: Duration = Duration::from_secs(180);
 
 /// Serves until `shutdown` completes and the open requests have ended.
 pub(super) async fn serve_connections(
@@ -53,19 +57,20 @@ pub(super) async fn serve_connections(
     connections.wait().await;
 }
 
-/// After `closing`, or [`IDLE_TIMEOUT`] without a new request, only the open requests continue.
+/// After `closing`, or [`IDLE_TIMEOUT`] without activity, only the open requests continue.
 async fn serve_connection(
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     routes: Router,
     closing: CancellationToken,
 ) {
-    let (request_started, stall) = (Notify::new(), CancellationToken::new());
+    let (activity, stall) = (Arc::new(Notify::new()), CancellationToken::new());
     let service = service_fn(|request: Request<_>| {
-        request_started.notify_one();
+        activity.notify_one();
         // HTTP/2 has its own flow control, so its unread replies do not stall TCP.
-        let stall = (request.version() == Version::HTTP_2).then(|| stall.clone());
-        routes.clone().oneshot(request).map_ok(|response| match stall {
-            Some(stall) => response.map(|body| watch_progress(body, stall)),
+        let signals =
+            (request.version() == Version::HTTP_2).then(|| (activity.clone(), stall.clone()));
+        routes.clone().oneshot(request).map_ok(|response| match signals {
+            Some((activity, stall)) => response.map(|body| watch_progress(body, activity, stall)),
             None => response,
         })
     });
@@ -73,9 +78,10 @@ async fn serve_connection(
     // Without vectored writes, hyper would copy a reply and release its memory reservation.
     builder.http1().timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).writev(true);
     builder.http2().timer(TokioTimer::new()).keep_alive_interval(IDLE_TIMEOUT);
+    builder.http2().keep_alive_timeout(PING_TIMEOUT);
     let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
     let wait_until_idle =
-        async { while timeout(IDLE_TIMEOUT, request_started.notified()).await.is_ok() {} };
+        async { while timeout(IDLE_TIMEOUT, activity.notified()).await.is_ok() {} };
     let serve = async {
         tokio::select! {
             outcome = &mut connection => outcome,
@@ -90,8 +96,10 @@ async fn serve_connection(
     }
 }
 
-/// Cancels `stall` if the connection spends [`IDLE_TIMEOUT`] on one frame of `body`.
-fn watch_progress(body: Body, stall: CancellationToken) -> Body {
+/// Cancels `stall` if the connection spends [`IDLE_TIMEOUT`] on one frame of `body`. Each frame
+/// counts as `activity`, because a socket that closes right after the last one is reset by the
+/// client's next window update, which discards the unread frames.
+fn watch_progress(body: Body, activity: Arc<Notify>, stall: CancellationToken) -> Body {
     let (progress, mut changes) = watch::channel(());
     tokio::spawn(async move {
         while let Ok(change) = timeout(IDLE_TIMEOUT, changes.changed()).await {
@@ -103,6 +111,7 @@ fn watch_progress(body: Body, stall: CancellationToken) -> Body {
     });
     Body::new(body.map_frame(move |frame| {
         progress.send_replace(());
+        activity.notify_one();
         frame.map_data(|bytes| attach_guard(bytes, progress.clone()))
     }))
 }
@@ -172,5 +181,35 @@ mod tests {
         }
         assert!(!server.is_finished());
         timeout(2 * IDLE_TIMEOUT, server).await.unwrap().unwrap();
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn steady_http2_download_continues_while_a_ping_waits_in_socket_buffers() {
+        const BYTES_PER_SECOND: usize = 16 << 10;
+        const REPLY_BYTES: usize = 300 * BYTES_PER_SECOND;
+        let send_frames = async || {
+            let frames = futures::stream::repeat(vec![0_u8; BYTES_PER_SECOND]);
+            Body::from_stream(frames.take(REPLY_BYTES / BYTES_PER_SECOND).map(std::io::Result::Ok))
+        };
+        let routes = Router::new().route("/", get(send_frames));
+        let (socket, server) = duplex(100 * BYTES_PER_SECOND);
+        tokio::spawn(serve_connection(server, routes, CancellationToken::new()));
+        let (mut socket_reader, socket_writer) = tokio::io::split(socket);
+        let (throttled_reader, mut throttled_writer) = duplex(BYTES_PER_SECOND);
+        tokio::spawn(async move {
+            let mut buffer = vec![0; BYTES_PER_SECOND];
+            while let Ok(byte_count @ 1..) = socket_reader.read(&mut buffer).await
+                && throttled_writer.write_all(&buffer[..byte_count]).await.is_ok()
+            {
+                sleep(Duration::from_secs(1)).await;
+            }
+        });
+        let client = TokioIo::new(tokio::io::join(throttled_reader, socket_writer));
+        let handshake = hyper::client::conn::http2::handshake(TokioExecutor::new(), client);
+        let (mut sender, connection) = handshake.await.unwrap();
+        tokio::spawn(connection);
+        let request = Request::get("http://node/").body(Body::empty()).unwrap();
+        let body = sender.send_request(request).await.unwrap().into_body();
+        assert_eq!(body.collect().await.unwrap().to_bytes().len(), REPLY_BYTES);
     }
 }
