@@ -8,3 +8,5 @@
 because it may use the token and the blob URLs that it has received.
 
 **Test.** `test_page_is_cut_off_at_its_timeout`.
+
+The earlier script for abandoned requests expected 504 or a whole reply, and crashed on one that was cut off. A corrected copy passes.
