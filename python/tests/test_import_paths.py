@@ -79,6 +79,21 @@ def write_numbered_shards(importer, matrix_numbers, file_numbers):
         ([1, 2, 3], [0, 1, 3]),
         ([0, 2], [0, 1]),
         ([2, 3, 4], [0, 1, 2]),
+        ([0, 1], [2, 3]),
+        ([0, 1000, 2000], [0, 2000, 3000]),
+        ([0, 1000], [0, 2000]),
+        ([20240101, 20240108, 20240115], [20240108, 20240115, 20240122]),
+        ([20240101, 20240102], [20240101, 20240108]),
+        (["l14_2024-01-22", "l14_2024-01-29"], ["2024-01-29", "2024-02-05"]),
+        (["2024-01-15", "2024-01-22", "2024-02-05"], ["2024-01-15", "2024-01-29", "2024-02-05"]),
+        (["0_0", "0_1", "1_0"], ["0_0", "0_2", "1_0"]),
+        pytest.param(
+            [0, 1],
+            [0, 5],
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="one side may count in another unit"
+            ),
+        ),
         pytest.param(
             [1, 2, 3],
             [0, 1, 2],
@@ -99,6 +114,25 @@ def test_shards_are_not_joined_if_a_first_or_last_one_is_missing(
 def test_shards_that_count_from_1_or_in_rows_or_dates_are_joined(importer, numbers):
     write_numbered_shards(importer, [0, 1, 2], numbers)
     assert importer.import_rows().to_pylist() == create_rows([0, 1, 2]).to_pylist()
+
+
+@pytest.mark.parametrize(
+    ("matrix_numbers", "file_numbers"),
+    [
+        ([0, 1, 2, 3], [0, 3, 6, 9]),
+        ([0, 1000], [1, 1001]),
+        ([0, 1000], [999, 1999]),
+        (["0_1000", "1000_2000"], ["0_1000", "1000_1990"]),
+        ([1700000000, 1700000060], [1700000004, 1700000067]),
+        ([1, 2, 3], ["2024-01-01", "2024-01-08", "2024-01-15"]),
+        ([1, 2, 3], ["2024-01-22", "2024-01-29", "2024-02-05"]),
+        (["l14_01-22", "l14_01-29", "l14_02-05"], ["01-22", "01-29", "02-05"]),
+        (["0_0", "0_1", "1_0"], ["0_1", "0_2", "1_1"]),
+    ],
+)
+def test_complete_shards_with_different_numbers_are_joined(importer, matrix_numbers, file_numbers):
+    write_numbered_shards(importer, matrix_numbers, file_numbers)
+    assert importer.import_rows().to_pylist() == create_rows(range(len(file_numbers))).to_pylist()
 
 
 def test_directory_that_encloses_a_feed_does_not_replace_values(importer):

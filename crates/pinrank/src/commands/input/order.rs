@@ -1,5 +1,6 @@
 //! The order of numbered files. It decides which rows get the vectors of .npy files.
 
+use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail};
@@ -34,15 +35,12 @@ pub fn check_numeric_order(paths: &[PathBuf]) -> Result<()> {
 
 /// Fails if a gap in the numbers pairs a matrix with another file than the one of its own number.
 pub fn check_shard_numbers(matrices: &[PathBuf], files: &[PathBuf]) -> Result<()> {
-    let [Some(matrix_numbers), Some(file_numbers)] = [matrices, files].map(list_shard_numbers)
-    else {
-        return Ok(());
-    };
     if matrices.len() == files.len()
-        && let Some(index) = find_mismatched_shard(&matrix_numbers, &file_numbers)
+        && let Some(index) = find_mismatched_shard(matrices, files)
     {
         bail!(
-            "{} would be joined with {}, which has another number; a shard is missing",
+            "{} would be joined with {}, which has another number; a shard is missing, or \
+             the files of each shard must be renamed to the same number",
             matrices[index].display(),
             files[index].display()
         );
@@ -50,30 +48,77 @@ pub fn check_shard_numbers(matrices: &[PathBuf], files: &[PathBuf]) -> Result<()
     Ok(())
 }
 
-/// One side may count from 1. It may also count in rows or dates, and then is not compared.
-fn find_mismatched_shard(left: &[u128], right: &[u128]) -> Option<usize> {
-    let counts_shards = |numbers: &[u128]| {
-        numbers.is_sorted_by(|first, second| first < second)
-            && numbers.windows(2).any(|pair| pair[1] - pair[0] <= 2)
-    };
-    let is_same_range = left.first() == right.first() && left.last() == right.last();
-    let do_ranges_overlap = left.first() <= right.last() && right.first() <= left.last();
-    if !(is_same_range || do_ranges_overlap && counts_shards(left) && counts_shards(right)) {
+/// Compares the first varying number of each side and, unless it identifies the shards, all of them.
+fn find_mismatched_shard(matrices: &[PathBuf], files: &[PathBuf]) -> Option<usize> {
+    let [left, right] = [matrices, files].map(list_number_columns);
+    let find_start = |columns: &[Vec<u128>]| columns.iter().position(|column| is_varying(column));
+    let (left_start, right_start) = (find_start(&left)?, find_start(&right)?);
+    match find_mismatched_number(&left[left_start], &right[right_start]) {
+        Some(index) if have_same_unit(&left[left_start], &right[right_start]) => {
+            return Some(index);
+        }
+        None if left[left_start].iter().all_unique() => return None,
+        _ => {}
+    }
+    // A key has several numbers in 2024-01-29 or rank_0_part_1. The digits of a hash are no key.
+    let has_one_pattern =
+        |paths: &[PathBuf]| paths.iter().map(|path| split_numbers(path).0).all_equal();
+    let width = (left.len() - left_start).max(right.len() - right_start);
+    if width == 1 || !has_one_pattern(matrices) || !has_one_pattern(files) {
         return None;
     }
+    let left = &left[left.len().checked_sub(width)?..];
+    let right = &right[right.len().checked_sub(width)?..];
+    let [left_keys, right_keys]: [HashSet<Vec<u128>>; 2] = [left, right].map(|columns| {
+        (0..files.len()).map(|index| columns.iter().map(|column| column[index]).collect()).collect()
+    });
+    if left_keys.is_disjoint(&right_keys) {
+        return None;
+    }
+    left.iter().zip(right).filter_map(|(left, right)| find_mismatched_number(left, right)).min()
+}
+
+/// Returns the first index at which the numbers stop being equal, or 1 apart, throughout.
+fn find_mismatched_number(left: &[u128], right: &[u128]) -> Option<usize> {
     (0..left.len()).find(|&index| {
         left[index].abs_diff(right[index]) > 1
             || left[index].cmp(&right[index]) != left[0].cmp(&right[0])
     })
 }
 
-/// Returns the first number in each of `paths` that is not equal in all of them.
-fn list_shard_numbers(paths: &[PathBuf]) -> Option<Vec<u128>> {
+/// Returns whether both sides count in one unit, such as shards, rows or dates.
+fn have_same_unit(left: &[u128], right: &[u128]) -> bool {
+    if left.first() == right.first() && left.last() == right.last() {
+        return true;
+    }
+    if ![left, right].iter().all(|numbers| numbers.is_sorted_by(|first, second| first < second)) {
+        return false;
+    }
+    let counts_shards = |numbers: &[u128]| numbers.windows(2).any(|pair| pair[1] - pair[0] <= 2);
+    match (counts_shards(left), counts_shards(right)) {
+        // The ranges overlap or are adjacent.
+        (true, true) => {
+            Some(&left[0].max(right[0]).saturating_sub(1)) <= left.last().min(right.last())
+        }
+        // A shard's index can equal another shard's row offset or day by coincidence.
+        (true, false) if left[0] <= 1 => false,
+        (false, true) if right[0] <= 1 => false,
+        _ => left.iter().any(|number| right.binary_search(number).is_ok()),
+    }
+}
+
+/// Returns the first number of each of `paths`, then the second, up to the last that varies.
+fn list_number_columns(paths: &[PathBuf]) -> Vec<Vec<u128>> {
     let numbers = paths.iter().map(|path| split_numbers(path).1).collect_vec();
-    let get_column = |index| numbers.iter().map(|numbers| numbers.get(index).copied()).collect();
-    (0..numbers.first()?.len())
-        .map_while(get_column)
-        .find(|column: &Vec<_>| !column.iter().all_equal())
+    let column_count = numbers.iter().map(Vec::len).min().unwrap_or(0);
+    let get_column = |index: usize| numbers.iter().map(|numbers| numbers[index]).collect_vec();
+    let mut columns = (0..column_count).map(get_column).collect_vec();
+    while columns.pop_if(|column| !is_varying(column)).is_some() {}
+    columns
+}
+
+fn is_varying(numbers: &[u128]) -> bool {
+    !numbers.iter().all_equal()
 }
 
 /// Returns the text around the numbers in `path`, and the numbers.
