@@ -15,6 +15,9 @@ dropped, like the other rows beyond the full batches. `split` divides in the sam
 
 **Cost:** A last batch can have `batch_size + 1` rows. An iterator reads one batch further ahead.
 
+**Open:** Batch counts can differ without a `batch_size`, after a transformation of a shard, which creates unmarked blocks,
+and with fewer rows than shards. `test_equal_shards_always_have_equal_batch_counts` is expected to fail.
+
 | Option | Rejected by reasoning, because |
 | --- | --- |
 | Divide the last batch of the shorter shards | A batch of one row cannot be divided, and fails in batch normalization |

@@ -98,6 +98,13 @@ def _mark_extra_row(bundle: RefBundle) -> RefBundle:
     return dataclasses.replace(bundle, blocks=(block,), slices=None)
 
 
+def _unmark_block(block: BlockEntry) -> BlockEntry:
+    """The extra row of a shard is an ordinary row when that shard is split again."""
+    if isinstance(block.metadata, ExtraRowMetadata):
+        return BlockEntry(block.ref, BlockMetadata(**vars(block.metadata)))
+    return block
+
+
 @_register_subclass
 class ShardBatchIterator(BatchIterator):
     """Appends a shard's extra row to its last batch.
@@ -153,8 +160,10 @@ class OrderedSplitter(OutputSplitter):
 
     def _add_input_inner(self, bundle: RefBundle, input_index: int) -> None:
         # A shard would read the blocks of one bundle from the last to the first.
-        for block in bundle.blocks:
-            part = dataclasses.replace(bundle, blocks=(block,))
+        for block, block_slice in zip(bundle.blocks, bundle.slices or (), strict=True):
+            part = dataclasses.replace(
+                bundle, blocks=(_unmark_block(block),), slices=(block_slice,)
+            )
             super()._add_input_inner(part, input_index)
 
     def _split_from_buffer(self, nrow: int) -> list[RefBundle]:
@@ -207,8 +216,11 @@ class OrderedDataset(Dataset):
         sizes = [size for index in range(n) for size in (row_count, int(index < extra_row_count))]
         parts = dataset.split_at_indices(list(itertools.accumulate(sizes[:-1])))
         shards: list[MaterializedDataset[Any]] = parts[::2]
-        for index, shard in enumerate(shards[:extra_row_count]):
-            bundles = [shard._execute(), _mark_extra_row(parts[2 * index + 1]._execute())]
+        for index, shard in enumerate(shards):
+            bundle = shard._execute()
+            bundles = [dataclasses.replace(bundle, blocks=tuple(map(_unmark_block, bundle.blocks)))]
+            if index < extra_row_count:
+                bundles.append(_mark_extra_row(parts[2 * index + 1]._execute()))
             plan = LogicalPlan(InputData(input_data=bundles), shard.context)
             shards[index] = MaterializedDataset(plan, shard.context, shard._raw_stats())
         return shards

@@ -184,6 +184,42 @@ def test_equal_shards_have_equal_batch_counts(read_partitions, table, method_nam
             assert list(map(len, batches)) == [17]
 
 
+def read_batches_of_shards(shards, batch_size):
+    def read_batches(shard):
+        return [batch["id"].tolist() for batch in shard.iter_batches(batch_size=batch_size)]
+
+    with ThreadPoolExecutor(len(shards)) as executor:
+        return list(executor.map(read_batches, shards))
+
+
+@pytest.mark.parametrize("method_name", ["split", "streaming_split"])
+def test_shard_with_an_extra_row_is_split_again(read_partitions, table, method_name):
+    with table.pin() as snapshot:
+        dataset = read_partitions(snapshot, snapshot.plan_scan(where="id < 23", partitions=4))
+        shards = getattr(dataset.split(2, equal=True)[0], method_name)(2, equal=True)
+        shard_batches = read_batches_of_shards(shards, 5)
+    assert list(map(len, shard_batches)) == [2, 2]
+    check_shards([list(chain(*batches)) for batches in shard_batches], range(12))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the extra row is its own batch")
+@pytest.mark.parametrize(
+    ("row_count", "batch_size", "is_transformed"),
+    [(21, None, False), (21, 5, True), (1, 5, False)],
+    ids=["no_batch_size", "transformed", "fewer_rows_than_shards"],
+)
+def test_equal_shards_always_have_equal_batch_counts(
+    read_partitions, table, row_count, batch_size, is_transformed
+):
+    with table.pin() as snapshot:
+        partitions = snapshot.plan_scan(where=f"id < {row_count}", partitions=1)
+        shards = read_partitions(snapshot, partitions).repartition(1).split(2, equal=True)
+        if is_transformed:
+            shards = [shard.map(lambda row: {"id": row["id"]}) for shard in shards]
+        first_batches, second_batches = read_batches_of_shards(shards, batch_size)
+    assert len(first_batches) == len(second_batches)
+
+
 @pytest.mark.parametrize("equal", [False, True])
 def test_split_with_locality_hints_keeps_the_order(read_partitions, table, equal):
     import ray
