@@ -118,16 +118,16 @@ def _has_filled_column(batch: pa.RecordBatch, fragment: Any) -> bool:
 
 
 def _is_read_exactly(fragment: Any, name: str, target: pa.DataType, fill_omitted: bool) -> bool:
-    # Text is parsed as the dataset's type, whatever type the file alone would suggest.
-    return (
-        isinstance(getattr(fragment, "format", None), ds.CsvFileFormat | ds.JsonFileFormat)
-        or _is_exact_cast(fragment.physical_schema.field(name).type, target, fill_omitted)
-        or not fragment.count_rows(filter=ds.field(name).is_valid())
-    )
+    is_text = isinstance(getattr(fragment, "format", None), ds.CsvFileFormat | ds.JsonFileFormat)
+    if _is_exact_cast(fragment.physical_schema.field(name).type, target, fill_omitted, is_text):
+        return True
+    return not fragment.count_rows(filter=ds.field(name).is_valid())
 
 
-def _is_exact_cast(source: pa.DataType, target: pa.DataType, fill_omitted: bool) -> bool:
-    """Return whether pyarrow's safe cast keeps each value or fails."""
+def _is_exact_cast(
+    source: pa.DataType, target: pa.DataType, fill_omitted: bool, is_text: bool
+) -> bool:
+    """Return whether pyarrow's safe cast, or its parser if `is_text`, keeps each value or fails."""
     types = pa.types
     source, target = (
         kind.value_type if types.is_dictionary(kind) else kind for kind in (source, target)
@@ -137,11 +137,15 @@ def _is_exact_cast(source: pa.DataType, target: pa.DataType, fill_omitted: bool)
     if types.is_struct(source) and types.is_struct(target):
         fields = _get_column_types(target)
         return (fill_omitted or source.num_fields == len(fields)) and all(
-            field.name in fields and _is_exact_cast(field.type, fields[field.name], fill_omitted)
+            field.name in fields
+            and _is_exact_cast(field.type, fields[field.name], fill_omitted, is_text)
             for field in source
         )
     if types.is_nested(source) and types.is_nested(target):
-        return _is_exact_cast(source.field(0).type, target.field(0).type, fill_omitted)
+        return _is_exact_cast(source.field(0).type, target.field(0).type, fill_omitted, is_text)
+    # Text is parsed as the dataset's type, whatever type the file alone would suggest.
+    if is_text:
+        return True
     if types.is_floating(source) and types.is_floating(target):
         return bool(source.bit_width <= target.bit_width)
     if types.is_timestamp(source) and types.is_timestamp(target):

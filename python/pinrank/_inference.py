@@ -8,7 +8,7 @@ import datetime
 import itertools
 import sys
 import uuid
-from collections.abc import Mapping, Sequence, ValuesView
+from collections.abc import Mapping, Sequence, Set, ValuesView
 from typing import Any
 
 import numpy as np
@@ -24,8 +24,11 @@ def get_missing_classes() -> set[type]:
     return set(map(type, markers))
 
 
-def convert_objects(values: Sequence[Any]) -> pa.Array:
-    """Return an array of `values`, or raise `ValueError`, `TypeError` or `OverflowError`."""
+def convert_objects(values: Sequence[Any], fill_omitted: bool) -> pa.Array:
+    """Return an array of `values`, or raise `ValueError`, `TypeError` or `OverflowError`.
+
+    A key that only some mappings have is null in the others if `fill_omitted`, or else an error.
+    """
     classes, missing_classes = set(map(type, values)), get_missing_classes()
     if classes & (missing_classes - {type(None)}):
         values = [None if type(value) in missing_classes else value for value in values]
@@ -33,21 +36,23 @@ def convert_objects(values: Sequence[Any]) -> pa.Array:
     if not classes:
         return pa.nulls(len(values))
     if all(issubclass(value_class, _LIST_CLASSES) for value_class in classes):
-        return _convert_lists(values, classes)
+        return _convert_lists(values, classes, fill_omitted)
     if all(issubclass(value_class, Mapping) for value_class in classes):
         fields = transpose_rows(values)
-        children = [convert_objects(field) for field in fields.values()]
+        if not fill_omitted:
+            _check_struct_fields(values, fields.keys())
+        children = [convert_objects(field, fill_omitted) for field in fields.values()]
         if not children:
             return pa.array(values)
         return pa.StructArray.from_arrays(children, list(fields), mask=_create_null_mask(values))
     return _convert_scalars(values, classes)
 
 
-def convert_ndarray(values: Any) -> pa.Array:
+def convert_ndarray(values: Any, fill_omitted: bool) -> pa.Array:
     """Like `convert_objects`, for a NumPy array of one dimension."""
     # pyarrow would end a fixed-width string at its first zero byte.
     if values.dtype.kind in "OSU":
-        return convert_objects(values.tolist())
+        return convert_objects(values.tolist(), fill_omitted)
     array = pa.array(values)
     # pyarrow wraps distant days around, and ignores the multiple in a unit such as `10s`.
     if values.dtype.kind in "mM" and not np.array_equal(array, values, equal_nan=True):
@@ -61,17 +66,26 @@ def transpose_rows(rows: Sequence[Mapping[str, Any] | None]) -> dict[str, list[A
     return {name: [row.get(name) if row else None for row in rows] for name in names}
 
 
+def _check_struct_fields(values: Sequence[Any], names: Set[str]) -> None:
+    for value in values:
+        if value is not None and len(value) < len(names):
+            raise ValueError(
+                f"only some values have the struct field {min(names - set(value), key=str)!r}; "
+                "every value must have the same fields. Pass None to store a null"
+            )
+
+
 def _create_null_mask(values: Sequence[Any]) -> pa.Array:
     return pa.array([value is None for value in values])
 
 
-def _convert_lists(values: Sequence[Any], classes: set[type]) -> pa.Array:
+def _convert_lists(values: Sequence[Any], classes: set[type], fill_omitted: bool) -> pa.Array:
     lists = [value for value in values if value is not None]
     if classes == {np.ndarray}:
         (dtype, dimension_count), *other_forms = {(array.dtype, array.ndim) for array in lists}
         if not other_forms and dimension_count == 1 and dtype.kind in "biuf":
             return pa.array(values)
-    items = convert_objects(list(itertools.chain.from_iterable(lists)))
+    items = convert_objects(list(itertools.chain.from_iterable(lists)), fill_omitted)
     offsets = [0, *itertools.accumulate(0 if value is None else len(value) for value in values)]
     return pa.ListArray.from_arrays(offsets, items, mask=_create_null_mask(values))
 
@@ -99,7 +113,8 @@ def _convert_scalars(values: Sequence[Any], classes: set[type]) -> pa.Array:
         missing = value_class("NaT")
         if len({value.dtype for value in values if value is not None} - {missing.dtype}) > 1:
             raise ValueError(f"the {value_class.__name__} values have mixed units")
-        return convert_ndarray(np.array([missing if value is None else value for value in values]))
+        times = np.array([missing if value is None else value for value in values])
+        return convert_ndarray(times, fill_omitted=False)
     if classes == {uuid.UUID}:
         return pa.array([value and value.bytes for value in values], pa.binary(16))
     if classes == {datetime.time} and any(value and value.tzinfo for value in values):

@@ -33,9 +33,11 @@ def open_reader(data: ArrowData, *, fill_omitted: bool) -> pa.RecordBatchReader:
     if isinstance(data, Mapping):
         columns = {name: data[name] for name in data}
         check_series_order(columns)
-        return pa.table({name: convert_column(name, columns[name]) for name in columns}).to_reader()
+        return pa.table(
+            {name: convert_column(name, columns[name], fill_omitted) for name in columns}
+        ).to_reader()
     if "pandas" in sys.modules and isinstance(data, sys.modules["pandas"].DataFrame):
-        return convert_frame(data).to_reader()
+        return convert_frame(data, fill_omitted).to_reader()
     if "lance" in sys.modules and isinstance(data, sys.modules["lance"].LanceDataset):
         # By default, Lance returns the position and size of a blob instead of its bytes.
         has_option = "blob_handling" in inspect.signature(data.scanner).parameters
@@ -171,16 +173,16 @@ def check_series_order(columns: Mapping[str, Any]) -> None:
             )
 
 
-def convert_frame(frame: Any) -> pa.Table:
+def convert_frame(frame: Any, fill_omitted: bool) -> pa.Table:
     """Convert a pandas frame. Each named level of its index becomes a column."""
     index_names = [name for name in frame.index.names if name is not None]
     levels = [(name, frame.index.get_level_values(name)) for name in index_names]
     columns = [*frame.items(), *(level for level in levels if level[0] not in frame.columns)]
-    arrays = [convert_column(name, column) for name, column in columns]
+    arrays = [convert_column(name, column, fill_omitted) for name, column in columns]
     return pa.table(arrays, names=[str(name) for name, _ in columns])
 
 
-def convert_column(name: str, column: Any) -> Any:
+def convert_column(name: str, column: Any, fill_omitted: bool) -> Any:
     """Convert a column to Arrow without changing a value."""
     if column is None or np.isscalar(column):
         raise InvalidArgumentError(f"column {name!r} is a single value; pass a row as [row]")
@@ -190,41 +192,46 @@ def convert_column(name: str, column: Any) -> Any:
             f"column {name!r} is a {type(column).__name__}; expected a sequence of values"
         )
     try:
-        return convert_sequence(column)
+        return convert_sequence(column, fill_omitted)
     except (ValueError, TypeError, OverflowError, pa.ArrowNotImplementedError) as error:
         raise InvalidArgumentError(f"column {name!r}: {error}") from error
 
 
-def convert_sequence(column: Any) -> Any:
+def convert_sequence(column: Any, fill_omitted: bool) -> Any:
     if isinstance(column, pa.Array | pa.ChunkedArray):
         return column
     if isinstance(column, np.ndarray):
         if column.ndim == 2:
             # A `numpy.matrix` keeps two dimensions in every shape.
             matrix = np.asarray(column) if isinstance(column, np.matrix) else column
-            items = convert_ndarray(matrix.reshape(-1))
+            items = convert_ndarray(matrix.reshape(-1), fill_omitted)
             return pa.FixedSizeListArray.from_arrays(items, column.shape[1])
-        return convert_ndarray(column)
+        return convert_ndarray(column, fill_omitted)
     if (pandas := sys.modules.get("pandas")) and isinstance(column, pandas.Series | pandas.Index):
         if (
             isinstance(column.dtype, pandas.CategoricalDtype)
             and column.dtype.categories.dtype == object
         ):
-            codes, categories = column.array.codes, convert_sequence(column.dtype.categories)
+            codes, categories = (
+                column.array.codes,
+                convert_sequence(column.dtype.categories, fill_omitted),
+            )
             return pa.DictionaryArray.from_arrays(codes, categories, mask=codes < 0)
         if column.dtype != object:
             return pa.array(column)
         pairs = zip(column, column.isna(), strict=True)
-        return convert_objects([None if is_missing else value for value, is_missing in pairs])
+        return convert_objects(
+            [None if is_missing else value for value, is_missing in pairs], fill_omitted
+        )
     if hasattr(column, "__arrow_c_stream__"):
         if (
             (polars := sys.modules.get("polars"))
             and isinstance(column, polars.Series)
             and column.dtype == polars.Object
         ):
-            return convert_objects(column.to_list())
+            return convert_objects(column.to_list(), fill_omitted)
         return pa.chunked_array(column)
     if hasattr(column, "__arrow_c_array__") or hasattr(column, "__arrow_array__"):
         return pa.array(column)
     is_list = isinstance(column, list | tuple)
-    return convert_objects(list(column if is_list else map(copy_value, column)))
+    return convert_objects(list(column if is_list else map(copy_value, column)), fill_omitted)
