@@ -6,6 +6,8 @@
 
 **Cause.** The action has only each column's name and type as text, and an extension type is field metadata.
 
+**Undone.** A type text for extensions, which [could make a table unreadable](bug-added-extension-is-unreadable.md).
+
 **Not tried.** A metadata field in the action, which must leave the fingerprints of earlier requests unchanged.
 
 **Test.** `test_added_column_keeps_its_extension_type`, an expected failure.

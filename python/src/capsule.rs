@@ -11,7 +11,6 @@ use pyo3::prelude::*;
 use pyo3::types::PyCapsule;
 
 use crate::error::{create_exception, reject_argument};
-use crate::json::encode_json;
 
 const SCHEMA_CAPSULE_NAME: &CStr = c"arrow_schema";
 const ARRAY_CAPSULE_NAME: &CStr = c"arrow_array";
@@ -53,14 +52,7 @@ pub fn import_schema(object: &Bound<'_, PyAny>) -> PyResult<SchemaRef> {
 #[pyfunction]
 pub fn list_column_types(schema: &Bound<'_, PyAny>) -> PyResult<Vec<(String, String)>> {
     let fields = import_schema(schema)?.fields().clone();
-    Ok(fields.iter().map(|field| (field.name().clone(), format_type(field))).collect())
-}
-
-fn format_type(field: &Field) -> String {
-    let storage_type = field.data_type().to_string();
-    let Some(name) = field.extension_type_name() else { return storage_type };
-    let arguments = [name, field.extension_type_metadata().unwrap_or_default(), &storage_type];
-    format!("Extension({})", arguments.map(|argument| encode_json(&argument)).join(", "))
+    Ok(fields.iter().map(|field| (field.name().clone(), field.data_type().to_string())).collect())
 }
 
 /// Imports a `pyarrow.RecordBatch`.

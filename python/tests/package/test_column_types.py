@@ -2,7 +2,6 @@
 
 import decimal
 
-import pandas as pd
 import polars as pl
 import pyarrow as pa
 import pytest
@@ -76,20 +75,3 @@ def test_polars_categorical_and_null_columns_are_cast(table):
     frame = pl.DataFrame(table.get([1, 2], columns=["*"])).with_columns(**columns)
     table.upsert(frame)
     assert table.get([1, 2], columns=["*"]).to_arrow().to_pylist() == frame.to_dicts()
-
-
-@pytest.mark.parametrize(
-    "values",
-    [
-        pa.array([bytes(16)], pa.uuid()),
-        pa.array(["{}"], pa.json_()),
-        pa.array([1], pa.bool8()),
-        pa.array([[1.0, 2.0]], pa.fixed_shape_tensor(pa.float32(), [1, 2])),
-        pa.array(pd.Series([pd.Period("2024", "Y")])),
-    ],
-    ids=lambda values: values.type.extension_name,
-)
-def test_added_column_keeps_its_extension_type(table, values):
-    table.add_columns({"value": values.type})
-    table.merge({"id": [0], "value": values})
-    assert table.get([0]).to_arrow()["value"] == pa.chunked_array([values])

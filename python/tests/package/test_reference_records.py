@@ -2,6 +2,7 @@
 
 import json
 
+import pyarrow as pa
 import pytest
 
 import pinrank
@@ -57,6 +58,25 @@ def test_import_accepts_a_record_as_a_blob_only_from_an_export(
     message = importer.run_command("import", table_name, path, expected_status=1)
     assert "'image' holds the records" in message
 
+    importer.run_command("export", table_name, "backup.parquet")
+    client.drop_table(table_name)
+    assert importer.import_rows("backup.parquet")["image"].to_pylist() == [RECORD]
+
+
+@pytest.mark.parametrize("data_type", [pa.binary(), pa.large_binary(), pa.binary_view()], ids=str)
+def test_records_are_refused_by_a_narrow_binary_column(
+    cluster, client, table_name, tmp_path, data_type
+):
+    rows = create_rows([1], [[1.0]], image=pa.array([b"photo"], data_type))
+    table = client.create_table(table_name, rows, vector_column="embedding", blob_columns=[])
+    with pytest.raises(pinrank.InvalidArgumentError, match="'image' holds the records"):
+        table.merge({"id": [1], "image": [RECORD]})
+    with pytest.raises(pinrank.InvalidArgumentError, match="'image' holds the records"):
+        table.update({"image": RECORD}, ids=[1])
+
+    field = pa.field("image", pa.binary(), metadata={"pinrank.records": "false"})
+    table.merge(pa.table({"id": [1]}).append_column(field, [[RECORD]]))
+    importer = Importer(cluster, client, table_name, tmp_path)
     importer.run_command("export", table_name, "backup.parquet")
     client.drop_table(table_name)
     assert importer.import_rows("backup.parquet")["image"].to_pylist() == [RECORD]

@@ -9,6 +9,7 @@ use serde_json::{Map, Value};
 
 use crate::decoded_size::{check_row_size, count_json_bits};
 use crate::schema::add_column_context;
+use crate::schema::check_period_ordinals;
 use crate::{Error, Result, TableSchema, convert_value};
 
 /// The validated `values` of an update.
@@ -63,9 +64,11 @@ fn parse_value(schema: &TableSchema, index: usize, value: &Value) -> Result<Arra
             "an update can only set a blob to null: use an upsert",
         ));
     }
-    let array = convert_value(value, schema.arrow_schema().field(index).data_type())?;
+    let field = schema.arrow_schema().field(index);
+    let array = convert_value(value, field.data_type())?;
     let array = schema
         .normalize_column(index, &array)
+        .and_then(|array| check_period_ordinals(field, &array).map(|()| array))
         .map_err(|error| Error::invalid_argument(error.reason))?;
     Ok(if is_blob {
         new_null_array(schema.stored_schema().field(index).data_type(), 1)

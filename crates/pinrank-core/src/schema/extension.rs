@@ -1,6 +1,7 @@
 //! Arrow extension types. A write casts only their storage, which is not always the value.
 
-use arrow::datatypes::{DataType, Field};
+use arrow::array::{ArrayRef, AsArray};
+use arrow::datatypes::{DataType, Field, Int64Type};
 use serde_json::Value;
 
 use super::cast::ValueError;
@@ -33,6 +34,28 @@ pub(super) fn check_extension_type(
         data_type => get_list_item(data_type).map(std::slice::from_ref).unwrap_or_default(),
     };
     children.iter().try_for_each(|child| check_extension_type(child, None))
+}
+
+/// Fails if `values`, which were plain integers or text, look like years, but `target` would store
+/// them as ordinals of yearly periods. pandas writes no other period's text as an integer.
+pub(crate) fn check_period_ordinals(target: &Field, values: &ArrayRef) -> Result<(), ValueError> {
+    let (Some(("pandas.period", parameters)), Some(ordinals)) =
+        (get_extension_type(target), values.as_primitive_opt::<Int64Type>())
+    else {
+        return Ok(());
+    };
+    let frequency = parameters["freq"].as_str().unwrap_or_default();
+    if frequency.trim_start_matches(char::is_numeric).starts_with(['Y', 'A'])
+        && let Some(row) = ordinals.iter().position(|value| matches!(value, Some(1000..=9999)))
+    {
+        let reason = format!(
+            "{} may be a year, but a plain integer is a period's ordinal, which counts from 1970; \
+             merge pandas periods, or subtract 1970",
+            ordinals.value(row)
+        );
+        return Err(ValueError::at_row(row, reason));
+    }
+    Ok(())
 }
 
 /// Returns `field` with the pandas extension type of the values of `source`, if they have one.

@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::cast::{cast_losslessly, convert_to_large_list};
 use self::encoding::EncodedSchema;
+pub(crate) use self::extension::check_period_ordinals;
 pub use self::extension::{copy_pandas_type, get_pandas_type};
 pub(crate) use self::scalar_cast::convert_temporal_keys;
 use self::types::{

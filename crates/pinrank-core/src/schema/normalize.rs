@@ -8,8 +8,8 @@ use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, FieldRef, Int64Type, Schema};
 
 use super::cast::{ValueError, cast_to_field};
-use super::extension::check_extension_type;
-use super::types::{create_type_error, get_decoded_type};
+use super::extension::{check_extension_type, check_period_ordinals, get_pandas_type};
+use super::types::{create_type_error, get_decoded_type, is_binary};
 use super::validate_names;
 use crate::{Error, MAX_BLOB_BYTES, Result, TableSchema};
 
@@ -46,10 +46,16 @@ impl TableSchema {
         rows: &RecordBatch,
         is_record: fn(&[u8]) -> bool,
     ) -> Result<()> {
+        let contains_record = |array: &ArrayRef| match array.data_type() {
+            DataType::Binary => array.as_binary::<i32>().iter().flatten().any(is_record),
+            DataType::LargeBinary => array.as_binary::<i64>().iter().flatten().any(is_record),
+            DataType::BinaryView => array.as_binary_view().iter().flatten().any(is_record),
+            _ => false,
+        };
         let has_records = |field: &&FieldRef| {
-            self.stores_blob_bytes(field.name())
-                && !field.metadata().contains_key(RECORDS_KEY)
-                && rows[field.name().as_str()].as_binary::<i64>().iter().flatten().any(is_record)
+            !field.metadata().contains_key(RECORDS_KEY)
+                && contains_record(&rows[field.name().as_str()])
+                && self.stores_blob_bytes(field.name())
         };
         source
             .fields()
@@ -58,9 +64,10 @@ impl TableSchema {
             .map_or(Ok(()), |field| Err(create_records_error(field)))
     }
 
+    /// Narrow binary columns count too: a table without `blob_columns` keeps its photos in them.
     fn stores_blob_bytes(&self, name: &str) -> bool {
-        self.blob_columns.iter().any(|&index| {
-            self.arrow_schema.field(index).name() == name && !self.is_reference_column(index)
+        self.arrow_schema.column_with_name(name).is_some_and(|(index, field)| {
+            is_binary(field.data_type()) && !self.is_reference_column(index)
         })
     }
 
@@ -98,8 +105,13 @@ impl TableSchema {
         }
         let columns = source_indexes.into_iter().map(|(index, source_index)| {
             let field = batch.schema_ref().field(source_index);
-            check_extension_type(field, Some(self.arrow_schema.field(index)))
+            let target = self.arrow_schema.field(index);
+            check_extension_type(field, Some(target))
                 .and_then(|()| self.normalize_column(index, batch.column(source_index)))
+                .and_then(|values| match get_pandas_type(field) {
+                    Some(_) => Ok(values),
+                    None => check_period_ordinals(target, &values).map(|()| values),
+                })
                 .map_err(|error| self.locate_error(error, index, first_row_index))
         });
         let rows = RecordBatch::try_new(schema, columns.collect::<Result<_>>()?)?;

@@ -11,6 +11,7 @@ use pinrank_core::{Assignments, Error, Result, TableSchema, parse_json_value};
 use serde_json::{Map, Value};
 
 use super::Mutation;
+use pinrank_storage::is_reference_record;
 
 const MAX_SMALL_VALUE_BYTES: u64 = 4 << 20;
 /// Bounds the recursion of Arrow's type parser.
@@ -35,6 +36,7 @@ pub(super) fn parse_assignments(
     let assignments = Assignments::parse(&parse_values(values_json)?, schema)?;
     let (columns, arrays): (Vec<_>, Vec<_>) = assignments.values().iter().cloned().unzip();
     let row = RecordBatch::try_new(schema.stored_schema().project(&columns)?.into(), arrays)?;
+    schema.check_no_records(row.schema_ref(), &row, is_reference_record)?;
     Ok((columns, row))
 }
 
@@ -68,20 +70,9 @@ fn parse_field(column: &ColumnDefinition) -> Result<Field> {
     if column.data_type.len() > MAX_TYPE_BYTES {
         return Err(create_error(format!("the text is longer than {MAX_TYPE_BYTES} bytes")));
     }
-    let create_field = |text: &str| {
-        let data_type =
-            DataType::from_str(text).map_err(|error| create_error(error.to_string()))?;
-        Ok(Field::new(&column.name, data_type, true))
-    };
-    let text = column.data_type.strip_prefix("Extension(").and_then(|text| text.strip_suffix(')'));
-    let Some(arguments) = text else { return create_field(&column.data_type) };
-    let [name, metadata, storage_type]: [String; 3] =
-        serde_json::from_str(&format!("[{arguments}]"))
-            .map_err(|error| create_error(error.to_string()))?;
-    Ok(create_field(&storage_type)?.with_metadata([
-        ("ARROW:extension:name".to_owned(), name),
-        ("ARROW:extension:metadata".to_owned(), metadata),
-    ]))
+    let data_type =
+        DataType::from_str(&column.data_type).map_err(|error| create_error(error.to_string()))?;
+    Ok(Field::new(&column.name, data_type, true))
 }
 
 /// Returns whether `schema` starts with all columns of `base`.
