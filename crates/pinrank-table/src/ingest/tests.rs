@@ -4,6 +4,7 @@ use std::time::Duration;
 use arrow::array::{ArrayRef, FixedSizeListArray, Int64Array, LargeBinaryArray};
 use arrow::datatypes::Float32Type;
 use bytes::Bytes;
+use futures::future::join;
 use futures::{FutureExt, stream};
 use pinrank_core::ipc::{decode_batch, encode_batch};
 use pinrank_core::{BlobHandle, Metric};
@@ -117,6 +118,13 @@ async fn received_messages_are_released_while_the_stream_continues() {
     assert_eq!(stage_batches(&upload, batches).await.unwrap().len(), 1);
 }
 
+/// Panics if `future` deadlocks. The clock must be paused.
+async fn run_with_timeout<T>(future: impl Future<Output = T>) -> T {
+    tokio::time::timeout(Duration::from_secs(600), future)
+        .await
+        .expect("the uploads are deadlocked")
+}
+
 /// Returns 10,000 rows of about 400 KB.
 fn create_narrow_batch(index: i64) -> RecordBatch {
     create_batch(index * 10_000..(index + 1) * 10_000, |_| None)
@@ -130,13 +138,18 @@ async fn idle_upload_writes_its_rows_when_another_waits_for_memory() {
     let mut idle_input = InputReader::new(create_schema(), None, &budget, receiver);
     let stage_large_row = async {
         tokio::time::sleep(Duration::from_secs(60)).await;
+        // The rows of the unfinished segment are still reserved.
+        assert!(budget.reserve_bytes(7 << 20, true).now_or_never().is_none());
         let batches = stream::iter([Ok(create_batch(0..1, |_| Some(vec![1; 9 << 20])))]);
         let mut input = InputReader::new(create_schema(), None, &budget, batches);
         assert_eq!(stage_rows(&upload, &mut input).await.unwrap().len(), 1);
         sender.unbounded_send(Ok(create_narrow_batch(10))).unwrap();
         sender.close_channel();
     };
-    let staged = tokio::join!(stage_rows(&upload, &mut idle_input), stage_large_row).0.unwrap();
+    let staged = run_with_timeout(join(stage_rows(&upload, &mut idle_input), stage_large_row))
+        .await
+        .0
+        .unwrap();
     let row_counts = Vec::from_iter(staged.iter().map(|staged| staged.segment.row_count));
     assert_eq!(row_counts, [100_000, 10_000]);
     assert!(budget.reserve_bytes(8 << 20, true).now_or_never().is_some());
@@ -157,8 +170,11 @@ async fn concurrent_uploads_that_each_exceed_the_budget_keep_every_row() {
             segments.into_iter().map(|segment| segment.ids).collect()
         };
         assert!(ids.len() > 1 && ids.concat().into_iter().eq(0..300_000));
+        // The budget and the unreserved 1 MiB hold fewer rows.
+        assert!(is_merge || ids.iter().all(|ids| ids.len() <= 120_000));
     };
-    futures::future::join_all([false, true, false, true, false].map(stage_ids)).await;
+    run_with_timeout(futures::future::join_all([false, true, false, true, false].map(stage_ids)))
+        .await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -173,10 +189,12 @@ async fn excess_uploads_are_refused_and_small_ones_do_not_wait() {
         tokio::time::sleep(Duration::from_secs(60)).await;
         assert_eq!(stage_blobs(600_000).await.unwrap_err().code, ErrorCode::Overloaded);
         stage_blobs(100_000).await.unwrap();
+        // An upload that has begun waits instead.
+        assert!(budget.reserve_bytes(1, false).now_or_never().is_none());
         drop(reservation);
     };
     let waiting = futures::future::try_join_all((0..48).map(|_| stage_blobs(600_000)));
-    tokio::join!(waiting, check_other_uploads).0.unwrap();
+    run_with_timeout(join(waiting, check_other_uploads)).await.0.unwrap();
 }
 
 #[tokio::test]
@@ -192,4 +210,20 @@ async fn small_rows_do_not_retain_many_large_messages() {
         decode_batch(message).unwrap().slice(0, 1)
     });
     assert_eq!(stage_batches(&upload, batches).await.unwrap().len(), 1);
+}
+
+#[tokio::test]
+async fn small_rows_of_a_merge_do_not_retain_many_large_messages() {
+    let ((_storage, upload), budget) = (begin_upload().await, UploadBudget::default());
+    let mut messages = Vec::<Bytes>::new();
+    let batches = (0..12).map(|id| {
+        messages.retain(|message| !message.is_unique());
+        assert!(messages.len() <= 4, "{} are held", messages.len());
+        let message = encode_batch(&create_batch(id..id + 1, |_| Some(vec![1; 16 << 20])))?;
+        messages.push(message.clone());
+        Ok(decode_batch(message)?.project(&[1, 3])?)
+    });
+    let mut input = InputReader::new(create_schema(), None, &budget, stream::iter(batches));
+    let chunks = stage_values(&upload, &mut input).await.unwrap();
+    assert!(chunks.iter().flat_map(|chunk| chunk.ids.iter().copied()).eq(0..12));
 }
