@@ -1,7 +1,7 @@
 //! Checks that the rows of a write are as they were in its `base_version`.
 //!
 //! Rows are compared by value, so a compaction is no conflict. Only rows that have moved or been
-//! patched are read.
+//! patched are read. They are compared in partitions by ID, which bounds the memory of their digests.
 //!
 //! A selection with a filter ignores the rows whose IDs are barred: a conflict would reveal whether
 //! such a row matched, and the write cannot change it. See journal/barred-reads.md.
@@ -9,10 +9,14 @@
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
+use arrow::array::AsArray;
+use arrow::datatypes::Int64Type;
 use futures::{StreamExt, TryStreamExt, stream};
 use pinrank_core::{BlobHandle, Error, FileId, Predicate, Result};
 use pinrank_storage::Storage;
 use roaring::RoaringBitmap;
+use tokio::sync::Semaphore;
+use twox_hash::XxHash3_64;
 
 use super::matches::RowMatches;
 use super::{RowAddress, RowSource, SliceReader, TableWriter};
@@ -21,6 +25,16 @@ use crate::segment::get_ids;
 use crate::{Pin, Snapshot, decode_handles};
 
 const CONCURRENT_COMPARISON_COUNT: usize = 4;
+/// The mean number of rows of a partition, in each of the two snapshots.
+const PARTITION_ROW_COUNT: u64 = 1 << 16;
+/// Aligned runs of this many IDs share a partition, so that their rows are read together.
+const PARTITION_RUN_LENGTH: i64 = 1 << 12;
+
+/// Held by a comparison of several partitions, which takes about 30 MiB and waits for no write.
+static LARGE_COMPARISON_PERMITS: Semaphore = Semaphore::const_new(4);
+
+/// Row positions by segment.
+type Positions = BTreeMap<FileId, RoaringBitmap>;
 
 /// What is compared of one row.
 #[derive(Clone)]
@@ -34,7 +48,7 @@ struct RowDigest {
 /// Live rows of one snapshot.
 pub(super) struct RowSet {
     snapshot: Arc<Snapshot>,
-    positions: BTreeMap<FileId, RoaringBitmap>,
+    positions: Positions,
     /// Whether the selection depends on the rows' values.
     has_filter: bool,
 }
@@ -130,14 +144,41 @@ impl RowSet {
         changes.filter(|(_, positions)| !positions.is_empty())
     }
 
-    /// Returns the digest of each changed row, by ID.
-    async fn hash_changed_rows(
+    /// Divides the rows at `positions` by [`select_partition`].
+    async fn partition_rows(
         &self,
-        other: &Self,
+        positions: Positions,
+        partition_count: usize,
+        row_source: &dyn RowSource,
+    ) -> Result<Vec<Positions>> {
+        if partition_count == 1 {
+            return Ok(vec![positions]);
+        }
+        let mut partitions = vec![Positions::new(); partition_count];
+        let columns = [self.snapshot.schema.id_column()];
+        for (segment_id, positions) in positions {
+            let addresses = Vec::from_iter(RowAddress::list_rows(segment_id, &positions));
+            let mut reader = SliceReader::new(row_source, &self.snapshot, &addresses, &columns);
+            let mut unread = positions.iter();
+            while let Some(rows) = reader.read_slice().await? {
+                let ids = rows.column(0).as_primitive::<Int64Type>().values();
+                for (&id, position) in ids.iter().zip(&mut unread) {
+                    let partition = &mut partitions[select_partition(id, partition_count)];
+                    partition.entry(segment_id).or_default().insert(position);
+                }
+            }
+        }
+        Ok(partitions)
+    }
+
+    /// Returns the digest of each row at `positions`, by ID.
+    async fn hash_rows(
+        &self,
+        positions: Positions,
         row_source: &dyn RowSource,
     ) -> Result<HashMap<i64, RowDigest>> {
         let (schema, mut addresses) = (&self.snapshot.schema, Vec::new());
-        for (segment_id, positions) in self.list_changed_rows(other) {
+        for (segment_id, positions) in positions {
             addresses.extend(RowAddress::list_rows(segment_id, &positions));
         }
         let columns = Vec::from_iter(0..schema.stored_schema().fields().len());
@@ -189,19 +230,38 @@ impl BaseVersion {
 
     /// Fails with `CONFLICT` unless `rows`, which are committed, equal those of the base.
     pub async fn verify_rows(&mut self, rows: RowSet, row_source: &dyn RowSource) -> Result<()> {
-        let (mut old, new) = tokio::try_join!(
-            self.verified.hash_changed_rows(&rows, row_source),
-            rows.hash_changed_rows(&self.verified, row_source),
+        let old_positions = Positions::from_iter(self.verified.list_changed_rows(&rows));
+        let new_positions = Positions::from_iter(rows.list_changed_rows(&self.verified));
+        let count_rows = |positions: &Positions| positions.values().map(RoaringBitmap::len).sum();
+        let row_count = u64::max(count_rows(&old_positions), count_rows(&new_positions));
+        let partition_count = row_count.div_ceil(PARTITION_ROW_COUNT).max(1) as usize;
+        let _permit = match partition_count {
+            1 => None,
+            _ => LARGE_COMPARISON_PERMITS.acquire().await.ok(),
+        };
+        let (old_partitions, new_partitions) = tokio::try_join!(
+            self.verified.partition_rows(old_positions, partition_count, row_source),
+            rows.partition_rows(new_positions, partition_count, row_source),
         )?;
-        old.extend(self.barred_hashes.clone());
         let mut barred_hashes = HashMap::new();
-        if rows.has_filter && !old.is_empty() {
-            let bars = self.pin.tables().load_bars(&rows.snapshot.bars).await?;
-            barred_hashes.extend(old.extract_if(|&id, _| bars.find_bar(id).is_some()));
-        }
-        if let Some(id) = find_changed_id(self.pin.tables().storage(), &old, &new).await? {
-            return Err(self
-                .create_conflict(format_args!("the row with ID {id}"), rows.snapshot.id.version));
+        for (index, (old, new)) in old_partitions.into_iter().zip(new_partitions).enumerate() {
+            let (mut old, new) = tokio::try_join!(
+                self.verified.hash_rows(old, row_source),
+                rows.hash_rows(new, row_source),
+            )?;
+            for (&id, digest) in &self.barred_hashes {
+                if select_partition(id, partition_count) == index {
+                    old.insert(id, digest.clone());
+                }
+            }
+            if rows.has_filter && !old.is_empty() {
+                let bars = self.pin.tables().load_bars(&rows.snapshot.bars).await?;
+                barred_hashes.extend(old.extract_if(|&id, _| bars.find_bar(id).is_some()));
+            }
+            if let Some(id) = find_changed_id(self.pin.tables().storage(), &old, &new).await? {
+                let version = rows.snapshot.id.version;
+                return Err(self.create_conflict(format_args!("the row with ID {id}"), version));
+            }
         }
         (self.verified, self.barred_hashes) = (rows, barred_hashes);
         Ok(())
@@ -213,6 +273,12 @@ impl BaseVersion {
             self.pin.snapshot().id.version
         ))
     }
+}
+
+/// Returns the index of the partition of `id`.
+fn select_partition(id: i64, partition_count: usize) -> usize {
+    let run_index = id.div_euclid(PARTITION_RUN_LENGTH);
+    XxHash3_64::oneshot(&run_index.to_le_bytes()) as usize % partition_count
 }
 
 /// Returns the ID of a row that differs between `old` and `new`. If all hashes are equal, it reads

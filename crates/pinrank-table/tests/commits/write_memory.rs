@@ -233,6 +233,29 @@ async fn conditional_write_compares_every_slice_of_large_rows() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn conditional_write_compares_every_partition_of_moved_rows() {
+    const ROW_COUNT: i64 = 140_000;
+    let (cluster, node) = start_with_batch(create_vector_batch(0..ROW_COUNT, &[])).await;
+    let (table_id, mut base_version) = (cluster.get_head().await.id.table_id, 0);
+    let delete_rows = |version: u64| {
+        let action = json!({"table": TABLE, "where": "id >= 0", "base_version": version, "table_id": table_id});
+        node.writer.delete(serde_json::from_value(action).unwrap())
+    };
+    for id in (0..ROW_COUNT).step_by(19_999) {
+        base_version = cluster.get_head().await.id.version;
+        let batches = [999..ROW_COUNT, 0..999].map(|ids| Ok(create_vector_batch(ids, &[])));
+        let write = serde_json::from_value(json!({"table": TABLE})).unwrap();
+        node.writer.upsert(write, stream::iter(batches)).await.unwrap();
+        let filter = format!("id = {id}");
+        update_rows(&node, &filter, json!({"vector": [2]})).await.unwrap();
+        let error = delete_rows(base_version).await.unwrap_err().to_string();
+        assert!(error.starts_with(&format!("CONFLICT: the row with ID {id} ")), "{error}");
+        update_rows(&node, &filter, json!({"vector": [1]})).await.unwrap();
+    }
+    assert_eq!(delete_rows(base_version).await.unwrap().row_count, ROW_COUNT as u64);
+}
+
+#[tokio::test(start_paused = true)]
 async fn only_two_updates_hold_large_values_at_a_time() {
     let (cluster, node) = start_with_batch(create_vector_batch(0..4, &[])).await;
     node.add_column("crops", &format!("List({WIDE_TYPE})"), None).await.unwrap();
