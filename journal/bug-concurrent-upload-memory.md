@@ -24,4 +24,4 @@ run of that load on a debug build, 304 got `OVERLOADED`, and the node peaked at 
 `excess_uploads_are_refused_and_small_ones_do_not_wait`, `small_rows_do_not_retain_many_large_messages`.
 
 **Cost.** With the budget exhausted, uploads wait and write smaller segments, which compaction merges. The IDs of an upload's rows are
-outside the budget, and stay in memory until its commit.
+outside the budget, and have [a quota of their own](bug-upload-ids-and-dictionaries.md).

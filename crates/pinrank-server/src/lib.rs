@@ -5,6 +5,7 @@ mod coordinator;
 pub mod fetch;
 mod flight;
 mod http;
+mod memory_limit;
 mod node;
 mod reply;
 mod request_body;
@@ -12,6 +13,7 @@ pub mod scatter;
 pub mod search;
 mod status;
 mod ticket;
+mod upload_quota;
 
 pub use node::{Node, NodeConfig, TlsPaths};
 pub use search::{LocalDirectory, SearchConfig};

@@ -8,6 +8,7 @@ use pinrank_core::{Error, ErrorCode, Result};
 use pinrank_rpc::Caller;
 use pinrank_table::{MAX_LEASE_TTL, SnapshotSelector, TableSelector};
 
+use super::json_merge::reserve_parsed_rows;
 use super::read::create_selector;
 use super::{Coordinator, metrics};
 use crate::status;
@@ -24,6 +25,11 @@ impl Coordinator {
     ) -> Result<Vec<u8>> {
         let (context, tables, writer) = (&*self.context, &self.context.tables, &self.writer);
         let body = if body.is_empty() { b"{}" } else { body };
+        let mut merge_permit = None;
+        if name == Merge::NAME {
+            context.authenticator.authorize_header(authorization, Merge::ROLE)?;
+            merge_permit = reserve_parsed_rows(body).await?;
+        }
 
         // With `in $table`, the body may have a `table_id` although its type has no such field.
         macro_rules! parse_body {
@@ -63,7 +69,7 @@ impl Coordinator {
         dispatch! {
             Delete(action) => writer.delete(action).await,
             Update(action) => writer.update(action).await,
-            Merge(action) => self.merge_json_rows(action).await,
+            Merge(action) => self.merge_json_rows(action, merge_permit).await,
             TakeDown(action) => writer.take_down(action).await,
             LiftTakedown(action) in table => writer.lift_takedown(action, table.table_id).await,
             ListTakedowns(action) in table => self.list_takedowns(table, action).await,

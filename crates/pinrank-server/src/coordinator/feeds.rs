@@ -2,22 +2,13 @@
 
 use std::cmp::Reverse;
 
-use arrow::array::RecordBatch;
-use arrow::compute::concat;
 use itertools::Itertools;
-use pinrank_core::api::{
-    Acknowledgment, ListTakedowns, MAX_LISTED_IDS, Merge, TakedownInfo, TakedownList, WriteRows,
-};
+use pinrank_core::api::{ListTakedowns, MAX_LISTED_IDS, TakedownInfo, TakedownList};
 use pinrank_core::blocking::run_blocking;
-use pinrank_core::decoded_size::{check_row_size, count_json_bits};
-use pinrank_core::{Error, Result, TableId, TableSchema, convert_value};
+use pinrank_core::{Error, Result, TableId};
 use pinrank_table::{Bar, SnapshotSelector, TableSelector};
-use serde_json::{Map, Value};
 
 use super::Coordinator;
-
-/// A batch of JSON rows ends once its converted values reach this size.
-const TARGET_BATCH_BYTES: u64 = 1 << 20;
 
 impl Coordinator {
     /// Registers what a fetch worker serves of the write path.
@@ -26,20 +17,6 @@ impl Coordinator {
         if !self.has_coordinator_role() {
             self.add_lookup_routes(router);
         }
-    }
-
-    /// Merges rows that arrive as JSON.
-    pub(super) async fn merge_json_rows(&self, merge: Merge) -> Result<Acknowledgment> {
-        let Merge { table, rows, request_id, base_version, table_id } = merge;
-        let write = WriteRows { table, request_id, base_version, table_id };
-        let column_names = rows.iter().take(1).flat_map(Map::keys).cloned().collect();
-        let mut start = 0;
-        let convert_next_rows = move |schema: &TableSchema| {
-            let batch = convert_rows(&rows, start, schema)?;
-            start += batch.as_ref().map_or(0, RecordBatch::num_rows);
-            Ok(batch)
-        };
-        self.writer.merge_untyped_rows(write, column_names, convert_next_rows).await
     }
 
     pub(super) async fn list_takedowns(
@@ -108,71 +85,4 @@ fn select_page<'a>(
         ids: group.iter().map(|&(id, _)| id).collect(),
     });
     Ok(TakedownList { id_count, takedowns: takedowns.collect(), next_page_token })
-}
-
-/// Converts one batch of `rows`, from index `start`. Every row must have the same keys, because a
-/// missing one would otherwise set a column to null.
-fn convert_rows(
-    rows: &[Map<String, Value>],
-    start: usize,
-    schema: &TableSchema,
-) -> Result<Option<RecordBatch>> {
-    if start == rows.len() {
-        return Ok(None);
-    }
-    let find_field = |name: &String| Ok(schema.arrow_schema().field(schema.find_column(name)?));
-    let fields = rows[0].keys().map(find_field).collect::<Result<Vec<_>>>()?;
-    let (mut end, mut bit_count) = (start, 0);
-    while let Some(row) = rows.get(end).filter(|_| bit_count < 8 * TARGET_BATCH_BYTES) {
-        if row.len() != fields.len() || !row.keys().all(|key| rows[0].contains_key(key)) {
-            return Err(Error::invalid_argument(format!(
-                "rows[{end}] has other columns than rows[0]"
-            )));
-        }
-        let row_bits =
-            fields.iter().map(|field| count_json_bits(&row[field.name()], field.data_type())).sum();
-        check_row_size(row_bits)
-            .map_err(|error| error.with_context(format_args!("rows[{end}]")))?;
-        bit_count += row_bits;
-        end += 1;
-    }
-    let columns = fields.iter().map(|field| {
-        let name = field.name();
-        let convert_cell = |index: usize| {
-            convert_value(&rows[index][name], field.data_type())
-                .map_err(|error| error.with_context(format_args!("rows[{index}], column '{name}'")))
-        };
-        let cells: Vec<_> = (start..end).map(convert_cell).try_collect()?;
-        Ok((name, concat(&cells.iter().map(AsRef::as_ref).collect_vec())?, true))
-    });
-    RecordBatch::try_from_iter_with_nullable(columns.collect::<Result<Vec<_>>>()?)
-        .map(Some)
-        .map_err(Error::invalid_argument)
-}
-
-#[cfg(test)]
-mod tests {
-    use arrow::array::AsArray;
-    use arrow::datatypes::{DataType, Field, Int64Type, Schema};
-    use pinrank_core::Metric;
-    use serde_json::json;
-
-    use super::*;
-
-    #[test]
-    fn wide_nulls_are_converted_in_small_batches() {
-        let wide_type = DataType::new_fixed_size_list(DataType::Float32, 4096, true);
-        let fields = [("id", DataType::Int64), ("vector", wide_type.clone()), ("wide", wide_type)];
-        let fields = fields.map(|(name, data_type)| Field::new(name, data_type, true)).to_vec();
-        let schema =
-            TableSchema::new(&Schema::new(fields), "id", "vector", None, Metric::Dot, &[]).unwrap();
-        let rows = (0..1000).map(|id| json!({"id": id, "wide": null})).collect();
-        let rows: Vec<_> = serde_json::from_value(rows).unwrap();
-        let mut ids = Vec::new();
-        while let Some(batch) = convert_rows(&rows, ids.len(), &schema).unwrap() {
-            assert!(batch.get_array_memory_size() < 3 << 20);
-            ids.extend_from_slice(batch["id"].as_primitive::<Int64Type>().values());
-        }
-        assert_eq!(ids, Vec::from_iter(0..1000));
-    }
 }

@@ -3,12 +3,14 @@
 mod actions;
 mod admission;
 mod feeds;
+mod json_merge;
 mod metrics;
 mod read;
 mod tokens;
 mod write_lookups;
 
-use std::sync::Arc;
+use std::future::ready;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
@@ -19,17 +21,30 @@ use pinrank_core::api::{Acknowledgment, CreateTable, Retention, WriteCommand};
 use pinrank_core::{CommitId, Result, TableSchema, TokenId};
 use pinrank_rpc::{Caller, Router};
 use pinrank_table::{TableWriter, WriterContext};
+use rustix::process::{Resource, getrlimit};
 
 use self::admission::MemoryBudget;
 pub(crate) use self::admission::Reservation;
 use self::read::{Cursors, Speculations};
 pub(crate) use self::read::{LeasePolicy, count_batch_bytes, parse_read_request};
 use crate::context::NodeContext;
+use crate::memory_limit::get_memory_limit;
 use crate::scatter::SearchCluster;
 use crate::search::SearchConfig;
 use crate::search::placement::run_controller;
+use crate::upload_quota::UploadQuota;
 
 const DEFAULT_ID_COLUMN: &str = "id";
+/// What a write keeps of each row until its commit: copies of the ID, and the replaced row's address.
+const UNCOMMITTED_ROW_BYTES: u64 = 64;
+const MAX_EXEMPT_ROW_COUNT: usize = 100_000;
+
+/// The rows of all open uploads, which may take a quarter of the process's memory.
+static UNCOMMITTED_ROWS: LazyLock<UploadQuota> = LazyLock::new(|| {
+    let data_limit = getrlimit(Resource::Data).current.unwrap_or(u64::MAX);
+    let row_count = get_memory_limit().min(data_limit) / 4 / UNCOMMITTED_ROW_BYTES;
+    UploadQuota::new("rows", row_count as usize, MAX_EXEMPT_ROW_COUNT)
+});
 
 /// Serves reads, writes and actions. It holds nothing that another coordinator cannot recompute.
 pub(crate) struct Coordinator {
@@ -115,6 +130,11 @@ impl Coordinator {
     ) -> Result<Acknowledgment> {
         caller.check_table(command.table())?;
         self.confirm_token(caller).await?;
+        let (mut reservation, mut row_count) = (UNCOMMITTED_ROWS.create_reservation(), 0_usize);
+        let batches = batches.and_then(|batch| {
+            row_count = row_count.saturating_add(batch.num_rows());
+            ready(reservation.set_amount(row_count).map(|()| batch))
+        });
         let batches = self.guard_input(caller, batches);
         let acknowledgment = match command {
             WriteCommand::Create(definition) => {
@@ -149,8 +169,7 @@ impl Coordinator {
             reference_columns,
             request_id,
         } = definition;
-        let mut batches =
-            batches.try_filter(|batch| std::future::ready(batch.num_rows() > 0)).fuse();
+        let mut batches = batches.try_filter(|batch| ready(batch.num_rows() > 0)).fuse();
         let first_batch = batches.try_next().await?;
         let dimension = dimension
             .or_else(|| TableSchema::infer_dimension(first_batch.as_ref()?, &vector_column));

@@ -9,20 +9,29 @@ use arrow::array::{ArrayRef, RecordBatch};
 use arrow::datatypes::{Schema, SchemaRef};
 use arrow::error::ArrowError;
 use arrow::ipc::reader::{read_dictionary, read_record_batch};
-use arrow::ipc::{Message, MessageHeader, root_as_message};
+use arrow::ipc::{DictionaryBatch, Message, MessageHeader, root_as_message};
 use arrow_flight::FlightData;
 use futures::{Stream, TryStreamExt, stream};
 use pinrank_core::ipc::validate_array_lengths;
 use pinrank_core::{Error, Result};
 
-use super::messages::MessageBudget;
+use super::messages::{MAX_MESSAGE_BYTES, MessageBudget};
+use crate::upload_quota::{QuotaReservation, UploadQuota};
+
+const MAX_EXEMPT_DICTIONARY_BYTES: usize = 1 << 20;
 
 /// Separate from the budget of received messages, whose permit an upload holds while it waits here.
 static DECOMPRESSED_MESSAGES: MessageBudget = MessageBudget::new();
+/// A dictionary outlives its message's permit, because any later batch may reference it.
+static DICTIONARY_BYTES: UploadQuota =
+    UploadQuota::new("bytes of dictionaries", MAX_MESSAGE_BYTES, MAX_EXEMPT_DICTIONARY_BYTES);
 
 pub(super) struct BatchDecoder {
     schema: SchemaRef,
     dictionaries: HashMap<i64, ArrayRef>,
+    /// The decoded size of each of `dictionaries`. `reservation` has their sum.
+    dictionary_sizes: HashMap<i64, usize>,
+    reservation: QuotaReservation<'static>,
 }
 
 impl BatchDecoder {
@@ -30,7 +39,9 @@ impl BatchDecoder {
         match first_message {
             Some(message) if parse_header(&message)?.header_type() == MessageHeader::Schema => {
                 let schema = Arc::new(run_reader(|| Schema::try_from(&message))?);
-                Ok(Self { schema, dictionaries: HashMap::new() })
+                let (dictionaries, dictionary_sizes) = Default::default();
+                let reservation = DICTIONARY_BYTES.create_reservation();
+                Ok(Self { schema, dictionaries, dictionary_sizes, reservation })
             }
             _ => Err(Error::invalid_argument("the DoPut stream does not start with a schema")),
         }
@@ -64,18 +75,39 @@ impl BatchDecoder {
     /// Returns `None` for a dictionary, which later batches may reference.
     fn decode_message(&mut self, message: FlightData) -> Result<Option<RecordBatch>> {
         let (header, body) = (parse_header(&message)?, &message.data_body.clone().into());
-        let (schema, dictionaries, version) =
-            (self.schema(), &mut self.dictionaries, &header.version());
+        let (schema, version) = (self.schema(), &header.version());
         if let Some(dictionary) = header.header_as_dictionary_batch() {
+            let byte_count = count_decompressed_bytes(&message)?.max(message.data_body.len());
+            self.reserve_dictionary(dictionary, byte_count)?;
+            let dictionaries = &mut self.dictionaries;
             run_reader(|| read_dictionary(body, dictionary, &schema, dictionaries, version))?;
             return Ok(None);
         }
         let layout = header.header_as_record_batch().ok_or_else(|| {
             Error::invalid_argument("a DoPut message after the schema is not a record batch")
         })?;
+        let dictionaries = &self.dictionaries;
         let batch =
             run_reader(|| read_record_batch(body, layout, schema, dictionaries, None, version))?;
         validate_array_lengths(&batch).map(|()| Some(batch))
+    }
+
+    /// Reserves `byte_count` for `dictionary`, which extends or replaces the one with its ID.
+    fn reserve_dictionary(&mut self, dictionary: DictionaryBatch, byte_count: usize) -> Result<()> {
+        let size = self.dictionary_sizes.entry(dictionary.id()).or_default();
+        if !dictionary.isDelta() {
+            self.dictionaries.remove(&dictionary.id());
+            *size = 0;
+        }
+        *size += byte_count;
+        let total_bytes = self.dictionary_sizes.values().sum();
+        if total_bytes > MAX_MESSAGE_BYTES {
+            return Err(Error::invalid_argument(format!(
+                "the dictionaries of a DoPut stream have {total_bytes} uncompressed bytes; the limit \
+                 is {MAX_MESSAGE_BYTES}, so send the columns without dictionary encoding"
+            )));
+        }
+        self.reservation.set_amount(total_bytes)
     }
 }
 

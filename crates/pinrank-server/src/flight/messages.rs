@@ -10,7 +10,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use crate::request_body::receive_chunk;
 
 /// The size limit of a message, before and after decompression, and of all large ones together.
-const MAX_MESSAGE_BYTES: usize = i32::MAX as usize;
+pub(super) const MAX_MESSAGE_BYTES: usize = i32::MAX as usize;
 const MAX_SMALL_MESSAGE_BYTES: usize = 16 << 20;
 /// A compression flag and the message's length.
 const GRPC_PREFIX_BYTES: usize = 5;

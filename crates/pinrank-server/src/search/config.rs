@@ -4,14 +4,12 @@ use std::num::NonZeroUsize;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
 
 use super::placement::count_automatic_groups;
 use super::{LocalDirectory, Priority};
+use crate::memory_limit::get_memory_limit;
 use crate::scatter::RoutingConfig;
 
-/// The assumed memory of a machine that does not report it.
-const FALLBACK_MEMORY_BYTES: u64 = 4 << 30;
 /// A machine whose cores all scan delays its messages. See journal/search-scheduling.md.
 const MAX_RESERVED_CORE_COUNT: usize = 2;
 
@@ -54,7 +52,7 @@ pub struct SearchConfig {
 
 impl Default for SearchConfig {
     fn default() -> Self {
-        let memory_bytes = read_memory_limit().unwrap_or(FALLBACK_MEMORY_BYTES);
+        let memory_bytes = get_memory_limit();
         Self {
             thread_count: count_cores() - (count_cores() / 4).min(MAX_RESERVED_CORE_COUNT),
             memory_budget_bytes: (memory_bytes / 10 * 6) as usize,
@@ -71,18 +69,6 @@ impl Default for SearchConfig {
 
 fn count_cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
-}
-
-/// Returns the lowest memory limit of the machine, this process's cgroup and that cgroup's ancestors.
-fn read_memory_limit() -> Option<u64> {
-    let (mut system, pid) = (System::new().ok()?, sysinfo::get_current_pid().ok()?);
-    system.refresh_memory();
-    let processes = ProcessesToUpdate::Some(&[pid]);
-    system.refresh_processes_specifics(processes, false, ProcessRefreshKind::nothing());
-    // A process's cgroup reports no limit if the memory controller is not enabled for it.
-    let limits = system.process(pid).and_then(|process| process.cgroup_limits());
-    let limits = limits.or_else(|| system.cgroup_limits());
-    Some(limits.map_or(system.total_memory(), |limits| limits.total_memory))
 }
 
 impl SearchConfig {

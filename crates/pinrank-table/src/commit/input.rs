@@ -4,9 +4,8 @@ use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 
 use arrow::array::RecordBatch;
-use futures::{Stream, TryStreamExt, stream};
+use futures::{Stream, TryStreamExt};
 use pinrank_core::api::{Acknowledgment, WriteRows};
-use pinrank_core::blocking::run_blocking;
 use pinrank_core::{ErrorCode, Result, TableSchema};
 
 use super::fence::{Fence, convert_unfenced_error};
@@ -47,22 +46,14 @@ impl TableWriter {
         self.commit_batches(InputKind::Merge, write, batches).await
     }
 
-    /// Like [`Self::merge`], for untyped rows with `column_names`. `convert_rows` returns the next
-    /// batch, or `None` after the last, and may block. It gets the newest schema or, for a repeat, one
-    /// with the columns that the first attempt saw.
-    pub async fn merge_untyped_rows(
+    /// Like [`Self::merge`], for untyped rows with `column_names`. `open_batches` converts them. It
+    /// gets the newest schema or, for a repeat, one with the columns that the first attempt saw.
+    pub async fn merge_untyped_rows<S: Stream<Item = Result<RecordBatch>> + Send>(
         &self,
         write: WriteRows,
         column_names: Vec<String>,
-        convert_rows: impl FnMut(&TableSchema) -> Result<Option<RecordBatch>> + Send + 'static,
+        open_batches: impl FnOnce(Arc<TableSchema>) -> S,
     ) -> Result<Acknowledgment> {
-        let open_batches = |schema: Arc<TableSchema>| {
-            stream::try_unfold((schema, convert_rows), |(schema, mut convert_rows)| {
-                run_blocking(move || {
-                    Ok(convert_rows(&schema)?.map(|batch| (batch, (schema, convert_rows))))
-                })
-            })
-        };
         self.commit_input(InputKind::Merge, write, &column_names.into(), open_batches).await
     }
 

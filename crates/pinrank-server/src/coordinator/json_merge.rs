@@ -1,0 +1,168 @@
+//! Merges rows that arrive as JSON.
+//!
+//! A merge waits for the memory of its parsed rows, then for that of each converted batch, and then
+//! for the upload budget. While it waits for a batch's, it frees its part of the upload budget if
+//! another upload needs it. So merges cannot deadlock.
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::compute::concat;
+use arrow::datatypes::Field;
+use futures::{Stream, stream};
+use itertools::Itertools;
+use pinrank_core::api::{Acknowledgment, MAX_JSON_TREE_BYTES, Merge, WriteRows};
+use pinrank_core::blocking::run_blocking;
+use pinrank_core::decoded_size::{check_row_size, count_json_bits};
+use pinrank_core::{Error, Result, TableSchema, convert_value};
+use serde_json::{Map, Value};
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+use super::Coordinator;
+
+/// A batch of JSON rows ends once its converted values reach this size.
+const TARGET_BATCH_BYTES: u64 = 1 << 20;
+/// A body and a batch up to these sizes never wait for memory.
+const MAX_SMALL_BODY_BYTES: usize = 64 << 10;
+const MAX_SMALL_BATCH_BYTES: usize = 2 << 20;
+
+/// The bytes of JSON text that all merges hold as trees.
+static PARSED_BYTES: Semaphore = Semaphore::const_new(4 * MAX_JSON_TREE_BYTES);
+/// The bytes of converted batches that all merges hold. It exceeds the size limit of a row.
+static CONVERTED_BYTES: Semaphore = Semaphore::const_new(256 << 20);
+
+type JsonRow = Map<String, Value>;
+type MemoryPermit = Option<SemaphorePermit<'static>>;
+
+/// Waits for the memory that the rows of a merge's `body` take once they are parsed.
+pub(super) async fn reserve_parsed_rows(body: &[u8]) -> Result<MemoryPermit> {
+    acquire_permit(&PARSED_BYTES, body.len().min(MAX_JSON_TREE_BYTES), MAX_SMALL_BODY_BYTES).await
+}
+
+async fn acquire_permit(
+    budget: &'static Semaphore,
+    byte_count: usize,
+    max_exempt_bytes: usize,
+) -> Result<MemoryPermit> {
+    if byte_count <= max_exempt_bytes {
+        return Ok(None);
+    }
+    budget.acquire_many(byte_count as u32).await.map(Some).map_err(Error::internal)
+}
+
+impl Coordinator {
+    /// `permit` is from [`reserve_parsed_rows`]. It is freed with the rows, before the commit.
+    pub(super) async fn merge_json_rows(
+        &self,
+        merge: Merge,
+        permit: MemoryPermit,
+    ) -> Result<Acknowledgment> {
+        let Merge { table, rows, request_id, base_version, table_id } = merge;
+        let write = WriteRows { table, request_id, base_version, table_id };
+        let column_names = rows.iter().take(1).flat_map(Map::keys).cloned().collect();
+        let open_batches = |schema| JsonRows { rows, schema, _permit: permit }.into_batches();
+        self.writer.merge_untyped_rows(write, column_names, open_batches).await
+    }
+}
+
+struct JsonRows {
+    rows: Vec<JsonRow>,
+    schema: Arc<TableSchema>,
+    _permit: MemoryPermit,
+}
+
+impl JsonRows {
+    /// Yields the converted rows. Each batch counts toward the budget until the next is requested.
+    fn into_batches(self) -> impl Stream<Item = Result<RecordBatch>> + Send {
+        stream::try_unfold((self, 0, None), |(input, start, permit)| async move {
+            drop(permit);
+            // Freeing the rows takes long too, so `input` is dropped on the blocking thread.
+            let measure = move || Ok(input.measure_batch(start)?.map(|size| (input, size)));
+            let Some((input, (end, byte_count))) = run_blocking(measure).await? else {
+                return Ok(None);
+            };
+            let permit =
+                acquire_permit(&CONVERTED_BYTES, byte_count, MAX_SMALL_BATCH_BYTES).await?;
+            run_blocking(move || Ok(Some((input.convert_rows(start, end)?, (input, end, permit)))))
+                .await
+        })
+    }
+
+    fn list_fields(&self) -> Result<Vec<&Field>> {
+        let schema = &self.schema;
+        let find_field = |name: &String| Ok(schema.arrow_schema().field(schema.find_column(name)?));
+        self.rows[0].keys().map(find_field).collect()
+    }
+
+    /// Returns the end index and the converted bytes of the batch at index `start`, if any. Every row
+    /// must have the same keys, because a missing one would otherwise set a column to null.
+    fn measure_batch(&self, start: usize) -> Result<Option<(usize, usize)>> {
+        if start == self.rows.len() {
+            return Ok(None);
+        }
+        let (rows, fields) = (&self.rows, self.list_fields()?);
+        let (mut end, mut bit_count) = (start, 0);
+        while let Some(row) = rows.get(end).filter(|_| bit_count < 8 * TARGET_BATCH_BYTES) {
+            if row.len() != fields.len() || !row.keys().all(|key| rows[0].contains_key(key)) {
+                return Err(Error::invalid_argument(format!(
+                    "rows[{end}] has other columns than rows[0]"
+                )));
+            }
+            let row_bits = fields
+                .iter()
+                .map(|field| count_json_bits(&row[field.name()], field.data_type()))
+                .sum();
+            check_row_size(row_bits)
+                .map_err(|error| error.with_context(format_args!("rows[{end}]")))?;
+            bit_count += row_bits;
+            end += 1;
+        }
+        Ok(Some((end, (bit_count / 8) as usize)))
+    }
+
+    fn convert_rows(&self, start: usize, end: usize) -> Result<RecordBatch> {
+        let (rows, fields) = (&self.rows, self.list_fields()?);
+        let columns = fields.iter().map(|field| {
+            let name = field.name();
+            let convert_cell = |index: usize| {
+                convert_value(&rows[index][name], field.data_type()).map_err(|error| {
+                    error.with_context(format_args!("rows[{index}], column '{name}'"))
+                })
+            };
+            let cells: Vec<_> = (start..end).map(convert_cell).try_collect()?;
+            Ok((name, concat(&cells.iter().map(AsRef::as_ref).collect_vec())?, true))
+        });
+        RecordBatch::try_from_iter_with_nullable(columns.collect::<Result<Vec<_>>>()?)
+            .map_err(Error::invalid_argument)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::AsArray;
+    use arrow::datatypes::{DataType, Int64Type, Schema};
+    use futures::TryStreamExt;
+    use pinrank_core::Metric;
+    use serde_json::json;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn wide_nulls_are_converted_in_small_batches() {
+        let wide_type = DataType::new_fixed_size_list(DataType::Float32, 4096, true);
+        let fields = [("id", DataType::Int64), ("vector", wide_type.clone()), ("wide", wide_type)];
+        let fields = fields.map(|(name, data_type)| Field::new(name, data_type, true)).to_vec();
+        let schema =
+            TableSchema::new(&Schema::new(fields), "id", "vector", None, Metric::Dot, &[]).unwrap();
+        let rows = (0..1000).map(|id| json!({"id": id, "wide": null})).collect();
+        let rows: Vec<_> = serde_json::from_value(rows).unwrap();
+        let mut ids = Vec::new();
+        let mut batches =
+            Box::pin(JsonRows { rows, schema: schema.into(), _permit: None }.into_batches());
+        while let Some(batch) = batches.try_next().await.unwrap() {
+            assert!(batch.get_array_memory_size() < 3 << 20);
+            ids.extend_from_slice(batch["id"].as_primitive::<Int64Type>().values());
+        }
+        assert_eq!(ids, Vec::from_iter(0..1000));
+    }
+}
