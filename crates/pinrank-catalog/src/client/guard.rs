@@ -50,8 +50,11 @@ impl Catalog {
         }
         let response = endpoint.call(request, limit).await?;
         // The call itself may have opened the connection.
-        if response.get_revision().is_some() {
+        if let Some(revision) = response.get_revision() {
             self.verify_connection(endpoint, limit).await?;
+            if self.is_guard_expired() || self.is_large_revision_step(revision) {
+                Box::pin(self.check_not_restored(endpoint, limit)).await?;
+            }
         }
         Ok(response)
     }
@@ -80,18 +83,17 @@ impl Catalog {
             self.report_mismatch(error.clone());
             return Err(CallError::Damaged(error));
         }
-        let convert_error = |error: Error| CallError::Unknown(error.message);
-        if !result.succeeded || self.is_restored(endpoint, limit).await.map_err(convert_error)? {
+        if !result.succeeded {
             return Err(CallError::Damaged(self.report_failed_guard()));
         }
+        self.check_not_restored(endpoint, limit).await?;
         endpoint.verified_connection_count.fetch_max(connection_count, Ordering::AcqRel);
         Ok(())
     }
 
     /// Evaluates the guard if a reply at `revision` needs that, and records the reply.
     pub(super) async fn check_guard_after_reply(&self, revision: Revision) -> Result<()> {
-        let revision_step = revision - self.get_highest_revision();
-        self.check_guard(revision_step > MAX_UNVERIFIED_REVISION_STEP).await?;
+        self.check_guard(self.is_large_revision_step(revision)).await?;
         if let Some(guard) = &mut *self.shared.guard.lock() {
             guard.last_reply_time = Instant::now();
         }
@@ -100,12 +102,9 @@ impl Catalog {
 
     /// Evaluates the guard if `is_required`, or if the last reply is older than the member TTL.
     pub(super) async fn check_guard(&self, is_required: bool) -> Result<()> {
+        let is_required = is_required || self.is_guard_expired();
         let compares = match &*self.shared.guard.lock() {
-            Some(guard)
-                if is_required || guard.last_reply_time.elapsed() >= self.get_member_ttl() =>
-            {
-                guard.compares.clone()
-            }
+            Some(guard) if is_required => guard.compares.clone(),
             _ => return Ok(()),
         };
         let read = Transaction::new(compares, [Operation::Get(create_probe_query())]);
@@ -119,6 +118,15 @@ impl Catalog {
             guard.last_reply_time = Instant::now();
         }
         Ok(())
+    }
+
+    fn is_guard_expired(&self) -> bool {
+        let guard = self.shared.guard.lock();
+        guard.as_ref().is_some_and(|guard| guard.last_reply_time.elapsed() >= self.get_member_ttl())
+    }
+
+    fn is_large_revision_step(&self, revision: Revision) -> bool {
+        revision - self.get_highest_revision() > MAX_UNVERIFIED_REVISION_STEP
     }
 
     /// Makes every later call fail, and returns the error.

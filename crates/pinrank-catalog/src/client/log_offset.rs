@@ -12,7 +12,7 @@ use tokio::time::timeout;
 use super::failover::Endpoint;
 use super::{ATTEMPT_TIMEOUT, Catalog};
 use crate::Revision;
-use crate::backend::LogPosition;
+use crate::backend::{CallError, CallResult, LogPosition};
 
 /// A lower bound of the offset of every member that has passed `revision`.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -40,15 +40,25 @@ impl Catalog {
         Ok(LogOffset { offset: position.index - revision, revision })
     }
 
-    /// Makes the guard refuse each new connection to a member that violates `offset`.
+    /// Makes the guard refuse a member that violates `offset`.
     pub(crate) fn require_log_offset(&self, offset: LogOffset) {
         let _ = self.shared.log_offset.set(offset);
     }
 
-    pub(super) async fn is_restored(&self, endpoint: &Endpoint, limit: Duration) -> Result<bool> {
-        let Some(offset) = self.shared.log_offset.get() else { return Ok(false) };
-        let position = endpoint.get_log_position(limit).await?;
-        Ok(position.is_some_and(|position| offset.is_violated_by(position)))
+    /// A restore is `Damaged`, and any other failure is `Unknown`.
+    pub(super) async fn check_not_restored(
+        &self,
+        endpoint: &Endpoint,
+        limit: Duration,
+    ) -> CallResult<()> {
+        let Some(offset) = self.shared.log_offset.get() else { return Ok(()) };
+        match endpoint.get_log_position(limit).await {
+            Ok(Some(position)) if offset.is_violated_by(position) => {
+                Err(CallError::Damaged(self.report_failed_guard()))
+            }
+            Ok(_) => Ok(()),
+            Err(error) => Err(CallError::Unknown(error.message)),
+        }
     }
 }
 

@@ -184,7 +184,7 @@ async fn damaged_identity_file_is_restored() {
 }
 
 /// Opens a directory of a cluster with a store, so that a new node needs no peer.
-async fn open_directory(
+pub async fn open_directory(
     path: &std::path::Path,
     catalog: &Catalog,
 ) -> pinrank_core::Result<NodeIdentity> {

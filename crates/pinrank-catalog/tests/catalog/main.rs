@@ -5,5 +5,6 @@ mod damaged_file;
 mod embedded;
 mod etcd;
 mod measurements;
+mod proxy;
 mod servers;
 mod services;

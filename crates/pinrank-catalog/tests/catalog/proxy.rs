@@ -1,0 +1,61 @@
+//! etcd behind `etcd grpc-proxy`, which keeps its clients' connections open across a restore.
+
+use std::net::{SocketAddr, TcpListener};
+use std::process::Stdio;
+
+use pinrank_catalog::*;
+use pinrank_core::ErrorCode;
+use tokio::process::Command;
+use tokio::runtime::Builder;
+
+use crate::embedded::open_directory;
+use crate::servers::*;
+
+/// Replaces the only member's disk with a snapshot of it.
+async fn restore_snapshot(cluster: &mut EtcdCluster) {
+    let directory = cluster.directory.path().to_owned();
+    let path = directory.join("snapshot.db");
+    cluster.run_etcdctl(&["snapshot", "save", path.to_str().unwrap()]).await;
+    cluster.kill_member(0).await;
+    std::fs::remove_dir_all(directory.join("m0.etcd")).unwrap();
+    let arguments = ["snapshot", "restore", "snapshot.db", "--data-dir=m0.etcd"];
+    let output = Command::new("etcdutl").current_dir(directory).args(arguments).output().await;
+    assert!(output.unwrap().status.success());
+    cluster.restart_member(0).await;
+}
+
+#[test]
+fn a_paused_node_refuses_a_restored_snapshot_behind_a_proxy() {
+    // The node is paused whenever its runtime is not polled.
+    let [runtime, node_runtime] =
+        [(); 2].map(|()| Builder::new_current_thread().enable_all().build().unwrap());
+    let _context = runtime.enter();
+    let Some(mut cluster) = EtcdCluster::start(1, "http", &[]) else { return };
+    let writer = runtime.block_on(cluster.connect_client());
+    let endpoint: SocketAddr = cluster.config.endpoints[0].parse().unwrap();
+    let address = TcpListener::bind((endpoint.ip(), 0)).unwrap().local_addr().unwrap();
+    let _proxy = Command::new("etcd")
+        .current_dir(&cluster.directory)
+        .args(["grpc-proxy", "start"])
+        .args([format!("--endpoints={endpoint}"), format!("--listen-addr={address}")])
+        .stderr(Stdio::null())
+        .kill_on_drop(true)
+        .spawn()
+        .unwrap();
+    let config = CatalogConfig { endpoints: vec![address.to_string()], ..cluster.config.clone() };
+    let connect_to_proxy = || retry_until_ok(async || Catalog::connect(config.clone()).await);
+    let catalog = node_runtime.block_on(connect_to_proxy());
+    let directory = tempfile::tempdir().unwrap();
+    let identity = node_runtime.block_on(open_directory(directory.path(), &catalog)).unwrap();
+
+    runtime.block_on(async {
+        writer.put("key", "value").await.unwrap();
+        restore_snapshot(&mut cluster).await;
+        tokio::join!(connect_to_proxy(), tokio::time::sleep(config.member_ttl));
+    });
+    node_runtime.block_on(async {
+        assert!(catalog.get("key").await.is_err(), "the node read the restored snapshot");
+        let error = identity.wait_for_catalog_mismatch().await;
+        assert_error::<()>(Err(error), ErrorCode::Conflict, "restored from a snapshot");
+    });
+}

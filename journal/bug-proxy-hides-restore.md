@@ -1,0 +1,14 @@
+# Behind a gRPC proxy, a paused node served a restored snapshot
+
+**Found by:** An independent model that tested the catalog's fixes.
+
+**Symptom:** A node that was paused since before a snapshot returned the rows of a table that was dropped after it.
+
+**Cause:** A running node compared etcd's log offset only on a new connection. `etcd grpc-proxy` keeps its connections open.
+
+**Fix:** The node also compares it whenever it evaluates the rest of its guard: after a member TTL without replies, and after a large
+step of the revision.
+
+**Test:** `a_paused_node_refuses_a_restored_snapshot_behind_a_proxy`.
+
+**Cost:** Up to two status calls for each catalog call that ends such a silence.
