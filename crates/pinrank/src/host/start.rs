@@ -99,12 +99,15 @@ impl StartCommand {
         let listen_address = Address { host: listen_host, port: address.port };
 
         let has_node = entry.roles.iter().any(|role| *role != Role::Etcd);
-        let node = (has_node && self.only != Some(Service::Etcd))
+        let mut node = (has_node && self.only != Some(Service::Etcd))
             .then(|| self.create_node_command(entry, &listen_address, &members))
             .transpose()?;
         if !entry.roles.contains(&Role::Etcd) || self.only == Some(Service::Node) {
             ensure!(node.is_some(), "{address} has no role in {path} that --only selects");
             return Ok(Host { node, supervisor: None });
+        }
+        if let Some(node) = &mut node {
+            node.arg("--exit-stops-etcd");
         }
         let config = MemberConfig {
             address,

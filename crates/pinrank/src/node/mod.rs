@@ -8,7 +8,7 @@ use std::io::IsTerminal;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use clap::{Args, ValueEnum};
@@ -25,6 +25,9 @@ pub use self::recovery::RecoveryOptions;
 use crate::process::listen_for_stop_signal;
 
 const START_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// How long a refused node keeps its host's etcd member running for the node that has the recovery
+/// option. It covers several of that node's attempts to reach the catalog.
+const RECOVERY_GRACE_PERIOD: Duration = Duration::from_secs(15);
 
 #[derive(Args)]
 pub struct NodeCommand {
@@ -55,6 +58,9 @@ pub struct NodeCommand {
     /// The search group to join [default: groups form automatically]
     #[arg(long, value_name = "N")]
     search_group: Option<u32>,
+    /// Set by `pinrank host` if this node's exit also stops an etcd member
+    #[arg(long, hide = true)]
+    exit_stops_etcd: bool,
     #[command(flatten)]
     options: NodeOptions,
     #[command(flatten)]
@@ -73,10 +79,12 @@ impl NodeCommand {
         initialize_logging(self.options.log_format);
         set_slow_request_threshold(Duration::from_millis(self.options.slow_request_ms));
         let mut stop_signal = pin!(listen_for_stop_signal()?);
+        let grace_period =
+            if self.exit_stops_etcd { RECOVERY_GRACE_PERIOD } else { Duration::ZERO };
         let config = self.into_config()?;
         memory::configure_memory(&config);
         let node = tokio::select! {
-            node = start_node(&config) => node?,
+            node = start_node(&config, grace_period) => node?,
             () = &mut stop_signal => return Ok(()),
         };
         let info = node.info();
@@ -131,15 +139,23 @@ pub fn read_credential(path: &Path) -> Result<String> {
     Ok(text.trim().to_owned())
 }
 
-/// Retries while the catalog is unreachable, because machines start in any order.
-async fn start_node(config: &NodeConfig) -> pinrank_core::Result<Node> {
+/// Retries while the catalog is unreachable, because machines start in any order. A refusal that
+/// another node's recovery option would end is retried until it has lasted for `grace_period`.
+async fn start_node(config: &NodeConfig, grace_period: Duration) -> pinrank_core::Result<Node> {
+    let mut refusal_time = None;
     loop {
-        match Node::start(config).await {
-            Err(error) if error.is_retryable() => {
-                tracing::warn!(%error, "cannot start yet; retrying")
-            }
-            outcome => return outcome,
+        let error = match Node::start(config).await {
+            Ok(node) => return Ok(node),
+            Err(error) => error,
+        };
+        if error.is_retryable() {
+            refusal_time = None;
+        } else if !RecoveryOptions::is_suggested_by(&error)
+            || refusal_time.get_or_insert_with(Instant::now).elapsed() >= grace_period
+        {
+            return Err(error);
         }
+        tracing::warn!(%error, "cannot start yet; retrying");
         tokio::time::sleep(START_RETRY_DELAY).await;
     }
 }

@@ -16,6 +16,11 @@ pub struct RecoveryOptions {
 }
 
 impl RecoveryOptions {
+    /// Returns whether `error` asks the operator to start one node with one of these options.
+    pub(super) fn is_suggested_by(error: &pinrank_core::Error) -> bool {
+        ["--accept-rollback=", "--replace-secret="].iter().any(|name| error.message.contains(name))
+    }
+
     /// Returns the arguments that pass these options to a node.
     pub fn format_arguments(&self) -> impl Iterator<Item = String> {
         let rollback = self.accept_rollback.map(|id| format!("--accept-rollback={id}"));

@@ -49,8 +49,11 @@ async fn read_acceptance_option(deployment: &mut Deployment) -> Result<String> {
     let has_logged = |text| deployment.read_log(3).contains(text);
     wait_until(async || has_logged("node started") || has_logged(RESTORE_MESSAGE)).await;
     assert!(!has_logged("node started"), "host 3 served a backup");
-    let log = deployment.read_log(3);
-    Ok(log.split_whitespace().find(|word| word.starts_with("--accept-rollback=")).unwrap().into())
+    Ok(find_acceptance_option(&deployment.read_log(3)))
+}
+
+fn find_acceptance_option(log: &str) -> String {
+    log.split_whitespace().find(|word| word.starts_with("--accept-rollback=")).unwrap().into()
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -122,5 +125,27 @@ async fn a_current_snapshot_needs_no_operator_once_all_nodes_start() -> Result<(
     restore_snapshot(&deployment).await?;
     deployment.start_all_hosts(&[]).await?;
     assert_eq!(read_all_rows(photos.scan()).await?.num_rows(), 1000);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_refused_host_keeps_etcd_running_for_the_node_that_accepts_the_rollback() -> Result<()> {
+    let Some(mut deployment) = Deployment::start_with_members(1, None).await? else {
+        return Ok(());
+    };
+    save_snapshot(&deployment).await?;
+    deployment.kill_hosts(&[0, 1, 2, 3]).await?;
+    // The checkpoint of this start disproves the snapshot.
+    deployment.start_host(0, &[])?;
+    deployment.wait_for_host(0).await;
+    deployment.kill_hosts(&[0]).await?;
+    restore_snapshot(&deployment).await?;
+
+    deployment.start_host(0, &[])?;
+    deployment.wait_for_log(0, "--accept-rollback=").await;
+    deployment.start_host(3, &["--", &find_acceptance_option(&deployment.read_log(0))])?;
+    for index in [3, 0] {
+        deployment.wait_for_host(index).await;
+    }
     Ok(())
 }
