@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
+use pinrank_catalog::{Catalog, CatalogConfig, Credential};
 use pinrank_client::{Client, ClientOptions, ClientTls};
 use serde::Deserialize;
 use tokio::process::{Child, Command};
@@ -193,6 +194,20 @@ impl ClusterHarness {
         timeout(EXIT_TIMEOUT, wait_for_exit)
             .await
             .with_context(|| format!("node {index} did not exit on {signal}"))
+    }
+
+    /// Connects to the embedded catalog with the arguments of a node.
+    pub async fn connect_catalog(&self) -> Result<Catalog> {
+        let get_argument = |prefix: &str| {
+            let mut arguments = self.manifest.nodes[0].command.iter();
+            let value = arguments.find_map(|argument| argument.strip_prefix(prefix));
+            value.with_context(|| format!("the nodes have no argument {prefix}"))
+        };
+        let password = std::fs::read_to_string(get_argument("--catalog-password-file=")?)?;
+        let user = get_argument("--catalog-user=")?.to_owned();
+        let credential = Some(Credential { user, password: password.trim().to_owned() });
+        let config = CatalogConfig::parse_url(get_argument("--catalog=")?)?;
+        Ok(Catalog::connect(CatalogConfig { credential, ..config }).await?)
     }
 }
 

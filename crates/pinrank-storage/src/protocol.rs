@@ -20,6 +20,9 @@ use crate::upload::OpenUploads;
 /// their own connection, so that small files never queue behind them.
 pub(crate) const SMALL_FILE_BYTES: u64 = 256 << 10;
 
+/// The method by which a starting node compares its store with that of a peer.
+pub const STORE_PROBE_METHOD: &str = FindStoreProbe::METHOD;
+
 /// The limit on [`ReadRange::length`].
 pub(crate) const MAX_READ_BYTES: usize = 2 << 20;
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::{Args, value_parser};
-use pinrank_catalog::{Catalog, CatalogConfig, Credential, KeyRange, KeyValue, RangeQuery};
+use pinrank_catalog::{Catalog, KeyRange, KeyValue, RangeQuery};
 use pinrank_client::api::{CollectGarbage, GetClusterStatus, RowSelector};
 use pinrank_client::{Client, Table};
 use serde_json::Value;
@@ -48,7 +48,7 @@ impl HistoryOptions {
 
     async fn measure_rounds(&self, cluster: &mut ClusterHarness, client: &Client) -> Result<()> {
         let dataset = Arc::new(Dataset::open(&self.scenario.dataset)?);
-        let (table, catalog) = (&dataset.options.table, connect_catalog(cluster).await?);
+        let (table, catalog) = (&dataset.options.table, cluster.connect_catalog().await?);
         set_retention(client, table, self.retention_seconds).await?;
         let mut restarted_index = 0;
         for index in 0..ROUND_COUNT {
@@ -110,20 +110,6 @@ impl HistoryOptions {
         }
         Ok(latencies)
     }
-}
-
-/// Connects to the embedded catalog with the arguments of a node.
-async fn connect_catalog(cluster: &ClusterHarness) -> Result<Catalog> {
-    let get_argument = |prefix: &str| {
-        let mut arguments = cluster.manifest().nodes[0].command.iter();
-        let value = arguments.find_map(|argument| argument.strip_prefix(prefix));
-        value.with_context(|| format!("the nodes have no argument {prefix}"))
-    };
-    let password = std::fs::read_to_string(get_argument("--catalog-password-file=")?)?;
-    let user = get_argument("--catalog-user=")?.to_owned();
-    let credential = Some(Credential { user, password: password.trim().to_owned() });
-    let config = CatalogConfig::parse_url(get_argument("--catalog=")?)?;
-    Ok(Catalog::connect(CatalogConfig { credential, ..config }).await?)
 }
 
 async fn measure_catalog(catalog: &Catalog) -> Result<()> {

@@ -7,6 +7,7 @@ use async_trait::async_trait;
 use pinrank_catalog::{CallerVerifier, Catalog, Evidence, JoinOptions, NodeIdentity, PeerClient};
 use pinrank_core::{Result, TokenId};
 use pinrank_rpc::{Request, Router, RpcClient, Secret};
+use pinrank_storage::STORE_PROBE_METHOD;
 use serde::{Deserialize, Serialize};
 
 use super::NodeConfig;
@@ -46,8 +47,9 @@ pub(super) async fn create_join_options(config: &NodeConfig) -> Result<JoinOptio
 pub(super) fn add_routes(router: &mut Router, identity: &NodeIdentity, catalog: Catalog) {
     let verifier = CallerVerifier::new(catalog);
     router.set_node_check(move |name, token_id| {
-        // These change nothing. Their callers are a node before its admission, and `cluster up`.
-        let is_exempt = [GetEvidence::METHOD, NODE_STATUS_METHOD].contains(&name);
+        // These change nothing. Their callers are `cluster up` and starting nodes, also those of a copy.
+        let is_exempt =
+            [GetEvidence::METHOD, NODE_STATUS_METHOD, STORE_PROBE_METHOD].contains(&name);
         let verifier = verifier.clone();
         async move { if is_exempt { Ok(()) } else { verifier.verify_caller(token_id).await } }
     });

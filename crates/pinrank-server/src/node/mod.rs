@@ -105,6 +105,7 @@ impl Node {
         if config.roles.fetch {
             let (secret, clock) = (authenticator.secret().clone(), tables.clock().clone());
             fetch::add_routes(&mut router, storage.clone(), secret, clock);
+            worker_sample::add_worker_routes(&mut router);
         }
         let (mut search, mut local_router) = (None, Router::new());
         if let Some(search_config) = config.prepare_search_role()? {
@@ -140,7 +141,7 @@ impl Node {
         let coordinator = service.clone().filter(|_| config.roles.coordinator);
         if let Some(coordinator) = &coordinator {
             coordinator.add_routes(&mut router);
-            worker_sample::add_routes(&mut router, membership.clone());
+            worker_sample::add_routes(&mut router, membership.clone(), context.rpc_client.clone());
             background_tasks.spawn(status::run_evaluations(context.clone()));
             background_tasks.spawn(coordinator.clone().run_maintenance());
         }

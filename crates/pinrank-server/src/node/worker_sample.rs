@@ -1,20 +1,46 @@
 //! Names fetch workers to clients, which send their large writes there.
 
 use std::future::ready;
+use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use pinrank_catalog::Membership;
-use pinrank_rpc::Router;
 use pinrank_rpc::load::SampleWorkers;
+use pinrank_rpc::{Request, Router, RpcClient};
 use rand::seq::IndexedRandom;
+use serde::{Deserialize, Serialize};
 
-/// The client takes the first of these to answer.
+/// The client gets the first of these to answer.
 const SAMPLE_SIZE: usize = 3;
+const CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 
-pub(super) fn add_routes(router: &mut Router, membership: Membership) {
+/// Succeeds only on a worker of the caller's catalog, like any call between nodes. A copy of a
+/// catalog lists the original's workers, which would commit a client's write in the original.
+#[derive(Serialize, Deserialize)]
+struct CheckCaller;
+
+impl Request for CheckCaller {
+    const METHOD: &'static str = "check_caller";
+    type Response = ();
+}
+
+pub(super) fn add_worker_routes(router: &mut Router) {
+    router.add(|CheckCaller| ready(Ok(())));
+}
+
+pub(super) fn add_routes(router: &mut Router, membership: Membership, rpc_client: RpcClient) {
     router.add(move |SampleWorkers {}| {
         let nodes = membership.get_nodes();
         let workers = Vec::from_iter(nodes.iter().filter(|node| node.roles.fetch));
         let sample = workers.choose_multiple(&mut rand::rng(), SAMPLE_SIZE);
-        ready(Ok(sample.map(|node| node.address.clone()).collect()))
+        let checks = FuturesUnordered::from_iter(sample.map(|node| {
+            let (rpc_client, address) = (rpc_client.clone(), node.address.clone());
+            async move {
+                let outcome = rpc_client.call(&address, &CheckCaller, CHECK_TIMEOUT).await;
+                outcome.is_ok().then_some(address)
+            }
+        }));
+        async move { Ok(checks.filter_map(ready).take(1).collect().await) }
     });
 }

@@ -6,9 +6,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use pinrank_bench::ClusterHarness;
+use pinrank_catalog::Membership;
 use pinrank_client::api::{PinSnapshot, PinnedSnapshot, ReleaseLease, RowSelector};
 use pinrank_client::{Client, Table};
 use pinrank_core::TokenId;
+use pinrank_rpc::load::SampleWorkers;
 use pinrank_rpc::{Request, Role, RpcClient, Secret};
 use tokio::process::Command;
 use tokio::time::timeout;
@@ -252,5 +254,52 @@ async fn a_process_of_another_catalog_cannot_command_a_node() -> Result<()> {
     let address = cluster.manifest().nodes[0].flight.trim_start_matches("grpc://");
     let error = client.call(address, &DeleteFiles {}, RECOVERY_TIMEOUT).await.unwrap_err();
     assert!(error.message.contains("not in this node's catalog"), "{error}");
+    Ok(())
+}
+
+/// A copy has the original's secret, and its member records until they expire.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_does_not_send_large_writes_to_a_worker_of_the_original() -> Result<()> {
+    let (directory, copy_directory) = (tempfile::tempdir()?, tempfile::tempdir()?);
+    let original = start_cluster(directory.path(), 1).await?;
+    fs::copy(directory.path().join("secret"), copy_directory.path().join("secret"))?;
+    let copy = start_cluster(copy_directory.path(), 1).await?;
+    let worker = Membership::list_members(&original.connect_catalog().await?).await?.remove(0);
+    let _membership = Membership::join(copy.connect_catalog().await?, worker).await?;
+
+    let client = RpcClient::new(copy.manifest().token.clone(), None);
+    let address = copy.manifest().nodes[0].flight.trim_start_matches("grpc://");
+    let mut workers = Vec::new();
+    for _ in 0..200 {
+        workers.extend(client.call(address, &SampleWorkers {}, RECOVERY_TIMEOUT).await?);
+    }
+    workers.dedup();
+    assert_eq!(workers, [address]);
+    Ok(())
+}
+
+/// Without this answer, a node of a copy starts among the original's members.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_process_of_another_catalog_can_compare_its_store() -> Result<()> {
+    #[derive(serde::Serialize, serde::Deserialize)]
+    struct FindStoreProbe {
+        node_id: pinrank_core::NodeId,
+        nonce: u64,
+    }
+
+    impl Request for FindStoreProbe {
+        const METHOD: &'static str = pinrank_storage::STORE_PROBE_METHOD;
+        type Response = bool;
+    }
+
+    let directory = tempfile::tempdir()?;
+    let cluster =
+        ClusterHarness::start(Path::new(BINARY), directory.path(), 1, &["--search-threads=1"])
+            .await?;
+    let node = Membership::list_members(&cluster.connect_catalog().await?).await?.remove(0);
+    let secret = Secret::from_text(&fs::read_to_string(directory.path().join("secret"))?)?;
+    let client = RpcClient::new(secret.create_token(Role::Node, TokenId([1; 8])), None);
+    let request = FindStoreProbe { node_id: node.id, nonce: 1 };
+    assert!(!client.call(&node.address, &request, RECOVERY_TIMEOUT).await?);
     Ok(())
 }
