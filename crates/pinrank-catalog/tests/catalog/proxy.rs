@@ -47,6 +47,8 @@ fn a_paused_node_refuses_a_restored_snapshot_behind_a_proxy() {
     let catalog = node_runtime.block_on(connect_to_proxy());
     let directory = tempfile::tempdir().unwrap();
     let identity = node_runtime.block_on(open_directory(directory.path(), &catalog)).unwrap();
+    // The first call verifies the connection.
+    node_runtime.block_on(catalog.get("key")).unwrap();
 
     runtime.block_on(async {
         writer.put("key", "value").await.unwrap();
