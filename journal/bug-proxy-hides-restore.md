@@ -12,3 +12,6 @@ step of the revision.
 **Test:** `a_paused_node_refuses_a_restored_snapshot_behind_a_proxy`.
 
 **Cost:** Up to two status calls for each catalog call that ends such a silence.
+
+**What remains:** If the snapshot, the lost write and the restore all fit in a pause below the member TTL, the node sees no sign of them.
+Only a status call for every reply would. `a_restore_within_the_member_ttl_is_detected_behind_a_proxy` is an expected failure.

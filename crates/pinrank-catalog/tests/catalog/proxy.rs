@@ -2,6 +2,7 @@
 
 use std::net::{SocketAddr, TcpListener};
 use std::process::Stdio;
+use std::time::Duration;
 
 use pinrank_catalog::*;
 use pinrank_core::ErrorCode;
@@ -26,6 +27,17 @@ async fn restore_snapshot(cluster: &mut EtcdCluster) {
 
 #[test]
 fn a_paused_node_refuses_a_restored_snapshot_behind_a_proxy() {
+    check_paused_node(CatalogConfig::DEFAULT_MEMBER_TTL, CatalogConfig::DEFAULT_MEMBER_TTL);
+}
+
+/// An expected failure. See journal/bug-proxy-hides-restore.md.
+#[test]
+#[should_panic(expected = "the node read the restored snapshot")]
+fn a_restore_within_the_member_ttl_is_detected_behind_a_proxy() {
+    check_paused_node(Duration::from_secs(600), Duration::ZERO);
+}
+
+fn check_paused_node(member_ttl: Duration, min_pause_duration: Duration) {
     // The node is paused whenever its runtime is not polled.
     let [runtime, node_runtime] =
         [(); 2].map(|()| Builder::new_current_thread().enable_all().build().unwrap());
@@ -42,7 +54,11 @@ fn a_paused_node_refuses_a_restored_snapshot_behind_a_proxy() {
         .kill_on_drop(true)
         .spawn()
         .unwrap();
-    let config = CatalogConfig { endpoints: vec![address.to_string()], ..cluster.config.clone() };
+    let config = CatalogConfig {
+        endpoints: vec![address.to_string()],
+        member_ttl,
+        ..cluster.config.clone()
+    };
     let connect_to_proxy = || retry_until_ok(async || Catalog::connect(config.clone()).await);
     let catalog = node_runtime.block_on(connect_to_proxy());
     let directory = tempfile::tempdir().unwrap();
@@ -53,7 +69,7 @@ fn a_paused_node_refuses_a_restored_snapshot_behind_a_proxy() {
     runtime.block_on(async {
         writer.put("key", "value").await.unwrap();
         restore_snapshot(&mut cluster).await;
-        tokio::join!(connect_to_proxy(), tokio::time::sleep(config.member_ttl));
+        tokio::join!(connect_to_proxy(), tokio::time::sleep(min_pause_duration));
     });
     node_runtime.block_on(async {
         assert!(catalog.get("key").await.is_err(), "the node read the restored snapshot");
