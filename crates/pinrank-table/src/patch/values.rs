@@ -27,8 +27,9 @@ const HEADER: &[u8] = b"PRPV\x01\0\0\0";
 /// Format version 2, which files have. A salt follows, and then the stream at an aligned offset.
 const SALTED_HEADER: &[u8] = b"PRPV\x02\0\0\0";
 const SALTED_STREAM_OFFSET: usize = 16;
-/// What an inline log entry has room for. A small update then writes no file, and no search waits for one.
-const MAX_INLINE_BYTES: usize = crate::log::MAX_INLINE_BYTES / 4 * 3;
+/// Enough for a few short values. A takedown then writes no file, and no search waits for one.
+/// More would inflate the catalog, and make a group's log entry need a file, for which the queue waits.
+const MAX_INLINE_BYTES: usize = 2048;
 /// Every node and every checkpoint holds all inline values, so only a label or a number may be
 /// inline: 16 bytes of text, with its offsets.
 const MAX_INLINE_VALUE_BYTES: u64 = 24;

@@ -1,8 +1,8 @@
 //! Catalog records of earlier releases that outlive an upgrade. The clock is paused.
 
 use pinrank_catalog::{encode_value, encode_versioned_value};
-use pinrank_core::ErrorCode;
-use pinrank_core::api::{Erase, ErasureState, ErasureStatus};
+use pinrank_core::api::{Acknowledgment, Erase, ErasureState, ErasureStatus};
+use pinrank_core::{ErrorCode, Result};
 
 use crate::harness::{Cluster, Node, TABLE, create_rows, select_ids};
 use crate::model::Write;
@@ -128,4 +128,32 @@ async fn no_earlier_write_commits_after_the_secret_is_replaced() {
         let outcome = node.try_commit(&update, Some("old")).await;
         assert_eq!(outcome.unwrap_err().code, ErrorCode::CommitUnknown);
     }
+}
+
+/// Sends `first`, replaces the secret and sends `second` with the same request ID.
+async fn send_across_secrets(first: Write, second: Write) -> [Result<Acknowledgment>; 2] {
+    let (mut cluster, node) = Cluster::start_with_table(&create_rows(0..3, 0)).await;
+    let first_outcome = node.try_commit(&first, Some("a")).await;
+    cluster.secret = pinrank_rpc::Secret::from_text(&"a".repeat(64)).unwrap();
+    [first_outcome, cluster.add_node(0).await.try_commit(&second, Some("a")).await]
+}
+
+/// A known issue: a record's fingerprint is keyed with the replaced secret.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the repeat was not recognized")]
+async fn a_repeat_is_acknowledged_after_the_secret_is_replaced() {
+    let [first, repeat] =
+        send_across_secrets(Write::TakeDown(vec![1]), Write::TakeDown(vec![1])).await;
+    let repeat = repeat.map_err(|error| error.code);
+    assert_ne!(repeat, Err(ErrorCode::CommitUnknown), "the repeat was not recognized");
+    assert_eq!(repeat, Ok(first.unwrap()));
+}
+
+/// A known issue: a fence that is keyed with the replaced secret matches every fingerprint.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "another attempt with this request_id was refused")]
+async fn a_corrected_write_reuses_its_request_id_after_the_secret_is_replaced() {
+    let [refused, corrected] = send_across_secrets(Write::Restore(2), Write::Restore(1)).await;
+    refused.unwrap_err();
+    corrected.unwrap();
 }
