@@ -11,3 +11,5 @@
 **Tests.** `test_purge_runs_on_a_full_disk`.
 
 **Cost and limits.** A purge can delay a repair on a full disk. A single job whose output exceeds half of the reserve still fails.
+An independent model that tested the fix showed that a repeat after `gc` need not help: a purge merges all small segments in one job, whatever their blobs take.
+The test's case of 60 rows is expected to fail.

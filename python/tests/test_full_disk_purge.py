@@ -17,12 +17,18 @@ def fill_disk(table):
         table.upsert(create_photos(row_id, 1, 500_000))
 
 
-def test_purge_runs_on_a_full_disk(tmp_path):
+JOB_EXCEEDS_RESERVE = pytest.mark.xfail(
+    strict=True, raises=pinrank.OverloadedError, reason="one job copies over half of the reserve"
+)
+
+
+@pytest.mark.parametrize("row_count", [15, pytest.param(60, marks=JOB_EXCEEDS_RESERVE)])
+def test_purge_runs_on_a_full_disk(tmp_path, row_count):
     options = ["--store=none", "--replicas=1", "--disk-capacity=40MiB"]
     with Cluster(tmp_path / "cluster", *options, node_count=1) as cluster:
         table = cluster.connect_client().create_table(
             "photos",
-            create_photos(0, 15, 100_000),
+            create_photos(0, row_count, 100_000),
             vector_column="embedding",
             blob_columns=["image"],
         )
@@ -31,4 +37,4 @@ def test_purge_runs_on_a_full_disk(tmp_path):
             fill_disk(table)
         table.delete(ids=list(range(7)))
         table.compact(purge=True)
-        assert table.count_rows(where="id < 100") == 8
+        assert table.count_rows(where="id < 100") == row_count - 7

@@ -1,4 +1,4 @@
-"""A small update clears a blob with a patch, which every kind of read must apply."""
+"""Every kind of read sees a blob that an update has cleared as null."""
 
 from support.data import create_rows, generate_vectors
 
@@ -9,7 +9,7 @@ def test_reads_and_filters_see_a_cleared_blob(client, table_name):
     table = client.create_table(table_name, rows, vector_column="embedding", blob_columns=["image"])
     version = table.update({"image": None}, ids=[1]).version
     assert table.count_rows(where="image IS NULL", version=version - 1) == 0
-    for _ in "patched", "purged":
+    for _ in "updated", "purged":
         images = table.get([0, 1], columns=["image"]).to_arrow()["image"]
         assert images.to_pylist() == [b"jpeg", None]
         assert table.count_rows(where="image IS NOT NULL") == 4999

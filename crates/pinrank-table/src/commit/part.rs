@@ -13,11 +13,10 @@ use super::delegation::DelegatedUpload;
 use super::id_lookup::SegmentIds;
 use super::matches::RowMatches;
 use super::proposal::Proposal;
-use super::request::MAX_SMALL_WRITE_IDS;
 use super::rewrite::{Transform, ValueSource};
 use super::validation::{check_staged_schema, parse_assignments};
 use super::{Mutation, TableWriter};
-use crate::patch::{ValueKey, has_blob_column, is_patchable};
+use crate::patch::{ValueKey, is_patchable};
 use crate::segment::run_cpu_task;
 use crate::{Patch, PatchValues, SegmentRef, Snapshot};
 
@@ -284,14 +283,9 @@ impl Part {
 
 /// Returns the number of rows in which a write may set `columns` by a patch.
 fn count_patchable_rows(schema: &TableSchema, columns: &[usize], source: &ValueSource) -> u64 {
-    let row_count = match source.estimate_row_bytes() {
+    match source.estimate_row_bytes() {
         _ if !columns.iter().all(|&column| is_patchable(schema, column)) => 0,
         0..=MAX_PATCH_ROW_BYTES => u64::MAX,
         row_bytes => MAX_WIDE_PATCH_BYTES / row_bytes,
-    };
-    // Only a rewrite of its segment compacts a patch of a blob column, so only a small write adds one.
-    match has_blob_column(schema, columns) {
-        true => row_count.min(MAX_SMALL_WRITE_IDS as u64),
-        false => row_count,
     }
 }

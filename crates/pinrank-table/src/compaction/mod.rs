@@ -100,12 +100,8 @@ impl TableWriter {
                 Ok(referencing) => referencing,
             };
             let round_policy = if round == 0 { policy } else { Policy::SparsePacks };
-            let snapshot = pin.snapshot();
-            let jobs = round_policy.plan_jobs(&snapshot.segments, |segment_id| {
+            let jobs = round_policy.plan_jobs(&pin.snapshot().segments, |segment_id| {
                 referencing.contains_key(&segment_id)
-                    || snapshot.find_segment(segment_id).is_some_and(|entry| {
-                        round_policy.drops_cleared_blobs(entry, snapshot.schema.blob_columns())
-                    })
             });
             // Each job pins for itself, so that replaced files can be collected between jobs.
             drop(pin);

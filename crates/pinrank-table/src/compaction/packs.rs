@@ -11,7 +11,7 @@ use pinrank_storage::{Storage, Upload};
 use super::Policy;
 use crate::ingest::write_references;
 use crate::{
-    PACK_HEADER_BYTES, PackUsage, RowAddress, Segment, SegmentRef, Snapshot, TARGET_PACK_BYTES,
+    PACK_HEADER_BYTES, PackUsage, RowAddress, SegmentRef, Snapshot, TARGET_PACK_BYTES,
     WriterContext, decode_handles, encode_handles, read_pack_list, write_packs,
 };
 
@@ -72,42 +72,28 @@ pub(super) async fn find_sparse_packs(
     Ok(packs.into_keys().collect())
 }
 
-/// Makes `live_bytes` exact. Pack lists also count deleted rows and cleared blobs, and an updated row
-/// shares its blob with its deleted predecessor; but no two live rows share a blob.
+/// Makes `live_bytes` exact. Pack lists also count deleted rows, and an updated row shares its blob
+/// with its deleted predecessor; but no two live rows share a blob.
 async fn subtract_deleted_rows(
     context: &WriterContext,
     snapshot: &Snapshot,
     packs: &mut HashMap<FileId, PackStatistics>,
 ) -> Result<()> {
-    let schema = &snapshot.schema;
-    let mut subtract_handles = |batch: RecordBatch| {
-        for handle in batch.columns().iter().flat_map(|column| decode_handles(column)).flatten() {
-            packs.entry(handle.pack).and_modify(|statistics| {
-                statistics.live_bytes -= u64::from(handle.get_stored_part().length)
-            });
-        }
-    };
     for entry in snapshot.segments.iter().filter(|entry| entry.segment.blob_bytes > 0) {
-        if !entry.patches.list_patched_rows(schema.blob_columns()).is_empty() {
-            // Only the segment's file has the handles that patches have cleared.
-            let segment = Segment::load(context.tables.storage(), &entry.segment).await?;
-            for &column in schema.blob_columns() {
-                let positions = entry.patches.list_patched_rows(&[column]) | &*entry.deleted;
-                subtract_handles(segment.take_rows(
-                    schema,
-                    &Vec::from_iter(positions),
-                    &[column],
-                )?);
-            }
-            continue;
-        }
         let segment = entry.segment.file.id;
         let addresses =
             Vec::from_iter(entry.deleted.iter().map(|position| RowAddress { segment, position }));
         for addresses in addresses.chunks(MAX_HANDLES_PER_READ) {
-            subtract_handles(
-                context.row_source.take_rows(snapshot, addresses, schema.blob_columns()).await?,
-            );
+            let batch = context
+                .row_source
+                .take_rows(snapshot, addresses, snapshot.schema.blob_columns())
+                .await?;
+            for handle in batch.columns().iter().flat_map(|column| decode_handles(column)).flatten()
+            {
+                packs.entry(handle.pack).and_modify(|statistics| {
+                    statistics.live_bytes -= u64::from(handle.get_stored_part().length)
+                });
+            }
         }
     }
     Ok(())

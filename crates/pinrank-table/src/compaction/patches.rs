@@ -11,7 +11,7 @@ use roaring::RoaringBitmap;
 
 use crate::commit::{SliceReader, WriteFiles};
 use crate::log::MAX_INLINE_BYTES;
-use crate::patch::{has_blob_column, sort_by_id};
+use crate::patch::sort_by_id;
 use crate::segment::{count_array_bytes, run_cpu_task};
 use crate::{
     MAX_SEGMENT_BYTES, Patch, PatchEdit, PatchValues, RowAddress, SegmentEntry, Snapshot,
@@ -193,7 +193,7 @@ pub(crate) struct PatchCompaction {
 
 impl PatchCompaction {
     /// Compacts the patches of those of `segment_ids` that `snapshot` has. It skips a segment whose
-    /// patch would exceed [`MAX_COMPACTED_PATCH_BYTES`] or have a blob column.
+    /// patch would exceed [`MAX_COMPACTED_PATCH_BYTES`].
     pub async fn write_all(
         context: &WriterContext,
         files: &WriteFiles,
@@ -206,10 +206,6 @@ impl PatchCompaction {
             let replaced = &entry.patches[kept_count..];
             let columns = BTreeSet::from_iter(replaced.iter().flat_map(|patch| &patch.columns));
             let columns = Vec::from_iter(columns.into_iter().copied());
-            // A copy of the rows could inherit the handles of such a patch after their blobs have moved.
-            if has_blob_column(&snapshot.schema, &columns) {
-                continue;
-            }
             let positions = list_positions(entry, kept_count);
             let mut patch = None;
             if !positions.is_empty() {

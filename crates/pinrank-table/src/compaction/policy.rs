@@ -95,18 +95,8 @@ impl Policy {
         }
     }
 
-    /// Like a deleted row, a blob that a patch has cleared keeps its pack until its segment is rewritten.
-    pub(super) fn drops_cleared_blobs(self, entry: &SegmentEntry, blob_columns: &[usize]) -> bool {
-        let cleared = entry.patches.list_patched_rows(blob_columns);
-        self != Self::SmallSegments && self.drops_rows(entry, cleared.union_len(&entry.deleted))
-    }
-
     fn drops_deleted_rows(self, entry: &SegmentEntry) -> bool {
-        self.drops_rows(entry, entry.deleted.len())
-    }
-
-    fn drops_rows(self, entry: &SegmentEntry, deleted_count: u64) -> bool {
-        let segment = &entry.segment;
+        let (segment, deleted_count) = (&entry.segment, entry.deleted.len());
         let row_count = u64::from(segment.row_count);
         let has_many = deleted_count * DELETED_ROW_DIVISOR >= row_count;
         deleted_count > 0

@@ -25,7 +25,7 @@ pub use self::segment_values::{SegmentValues, ValueIndex};
 pub use self::values::{PatchFiles, PatchValues};
 pub(crate) use self::values::{select_values, sort_by_id};
 
-/// Sets narrow columns, or clears blobs, in some rows of one segment.
+/// Sets narrow columns of some rows of one segment.
 #[derive(Debug)]
 pub struct Patch {
     /// The rows. Some may be deleted.
@@ -87,11 +87,6 @@ impl PatchList {
             .fold(RoaringBitmap::new(), |positions, patch| positions | &patch.positions)
     }
 
-    /// Returns the rows in which a patch sets any of `columns`.
-    pub(crate) fn list_patched_rows(&self, columns: &[usize]) -> RoaringBitmap {
-        self.list_differing_rows(&Self::default(), columns)
-    }
-
     /// Iterates over the files that hold the values or their keys. A file may appear more than once.
     pub fn list_files(&self) -> impl Iterator<Item = FileRef> {
         self.iter().filter_map(|patch| patch.values.get_required_file())
@@ -150,13 +145,10 @@ impl PartialEq for PatchList {
     }
 }
 
-/// Returns whether a patch can set `column`. Scan codes depend on the ID and the vector, so changing
-/// those takes a copy of the row. A patch may set a blob only to null, because no pack list covers it.
+/// Returns whether `column` is a narrow column. Scan codes depend on the ID and the vector, and a
+/// segment's pack list on its blob handles, so changing those takes a copy of the row.
 pub(crate) fn is_patchable(schema: &TableSchema, column: usize) -> bool {
     column < schema.stored_schema().fields().len()
         && ![schema.id_column(), schema.vector_column()].contains(&column)
-}
-
-pub(crate) fn has_blob_column(schema: &TableSchema, columns: &[usize]) -> bool {
-    columns.iter().any(|column| schema.blob_columns().contains(column))
+        && !schema.blob_columns().contains(&column)
 }

@@ -191,7 +191,7 @@ async fn a_large_update_and_continuous_takedowns_both_progress() {
     let mut takedowns = Vec::new();
     while !update.is_finished() {
         let (node, write) =
-            (node.clone(), Write::SetLabel(select_ids([takedowns.len() as i64]), 0));
+            (node.clone(), Write::SetLabel(select_ids([takedowns.len() as i64]), 2));
         takedowns.push(tokio::spawn(async move { (node.commit(write.clone()).await, write) }));
         assert!(takedowns.len() < 500, "the update starves");
         sleep(Duration::from_millis(10)).await;
