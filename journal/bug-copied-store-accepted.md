@@ -15,7 +15,7 @@ node adds an object with the next number and then records it. A restored catalog
 A generation says nothing about the files of a copy that was taken while the store was in use, which a third model showed. So
 the catalog also records which copy is in use: its `--store` values, and the ctime, inode and birth time of its identity file, or
 its `Last-Modified` in S3. A lone node on any other copy compares the listing with the live files and their lengths, before it
-joins. An empty generation object accepts the loss, and the node replaces it at once, so that it covers no later copy.
+joins. A generation named `N-accept-loss.v1` accepts the loss, and the node replaces it at once, so that it covers no later copy.
 
 **Test:** `copy_of_the_store_is_refused_while_another_node_runs`,
 `node_that_started_unverified_on_a_copy_of_the_store_writes_nothing`,

@@ -11,4 +11,6 @@ The existing rule then makes the state `failing` if too few workers remain.
 
 **Test:** `test_refused_insert_is_failing_until_it_fits`.
 
-**Limit:** A write whose files fit one by one, but not together, is reported only until its files are deleted.
+**Limit:** A write whose files fit one by one, but not together, is reported only until its files are deleted. An independent model that
+tested storage reproduced this, and `test_refused_insert_of_several_packs_is_reported` is its expected failure. Adding the upload's earlier
+files to the recorded length was not tried.

@@ -54,6 +54,18 @@ def test_copy_is_refused_until_it_has_every_live_file(tmp_path, is_truncated):
         assert read_images(cluster) == PHOTOS["image"].to_pylist()
 
 
+def test_truncated_generation_accepts_no_loss(tmp_path):
+    with Cluster(tmp_path, node_count=1) as cluster:
+        store = tmp_path / "store"
+        create_table(cluster.connect_client(), "photos", PHOTOS)
+        wait_until(lambda: list(store.glob("pinrank-generations/*")))
+        cluster.kill_processes()
+        replace_with_copy(store, "original")
+        for path in [*find_files([store], IMAGE), *store.glob("pinrank-generations/*")]:
+            path.write_bytes(b"")
+        assert not (store / get_acceptance_path(cluster)).exists()
+
+
 def test_lost_file_needs_an_acceptance_only_after_a_move(tmp_path):
     with Cluster(tmp_path, node_count=1) as cluster:
         store = tmp_path / "store"
@@ -114,6 +126,17 @@ def test_running_node_refuses_a_complete_copy(tmp_path):
         assert read_images(cluster) == PHOTOS["image"].to_pylist()
 
 
+@pytest.mark.xfail(
+    strict=True, raises=pinrank.UnavailableError, reason="a copy-up counts as a copy of the store"
+)
+def test_running_node_accepts_a_copy_up_of_the_identity_file(tmp_path):
+    with Cluster(tmp_path, node_count=1) as cluster:
+        # OverlayFS copies a file of its lower layer at a chmod. Mounting one needs privileges.
+        identity_path = tmp_path / "store/pinrank-store.json"
+        shutil.copy2(identity_path, tmp_path / "upper").rename(identity_path)
+        create_table(cluster.connect_client(retry_timeout=1), "photos", PHOTOS)
+
+
 @pytest.mark.skipif(not shutil.which("minio"), reason="minio is not on PATH")
 def test_copy_of_a_bucket_is_refused_until_it_has_every_live_file(tmp_path, monkeypatch):
     with S3(tmp_path) as s3:
@@ -136,3 +159,50 @@ def test_copy_of_a_bucket_is_refused_until_it_has_every_live_file(tmp_path, monk
             s3.call("PUT", f"/copy/{pack_key}", objects[pack_key])
             cluster.start_processes()
             assert read_images(cluster) == PHOTOS["image"].to_pylist()
+
+
+@pytest.mark.skipif(not shutil.which("minio"), reason="minio is not on PATH")
+def test_erasure_reaches_noncurrent_versions_from_after_a_restored_backup(tmp_path, monkeypatch):
+    directory, backup = tmp_path / "cluster", tmp_path / "backup"
+
+    def list_keys(query=""):
+        return set(re.findall("<Key>(.*?)</Key>", s3.call("GET", "/store", query=query).decode()))
+
+    def stop_cluster():
+        cluster.process.terminate()
+        cluster.process.wait()
+
+    with S3(tmp_path) as s3:
+        for name, value in s3.get_environment().items():
+            monkeypatch.setenv(name, value)
+        s3.call("PUT", "/store")
+        versioning = b"<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"
+        s3.call("PUT", "/store", versioning, "versioning=")
+        with Cluster(directory, "--store=s3://store", node_count=1) as cluster:
+            create_table(cluster.connect_client(), "photos", PHOTOS.slice(1))
+            stop_cluster()
+            shutil.copytree(directory, backup)
+            objects = {key: s3.call("GET", f"/store/{key}") for key in list_keys()}
+            cluster.start_processes()
+            table = cluster.connect_client().open_table("photos")
+            # The restored catalog must not reach the revision of the photo's upload.
+            for number in range(300):
+                table.create_tag(f"tag{number}")
+            table.upsert(PHOTOS.slice(0, 1))
+            wait_until(lambda: list_keys("prefix=pinrank-generations") - objects.keys())
+            stop_cluster()
+            shutil.rmtree(directory)
+            backup.rename(directory)
+            newer_keys = list_keys("prefix=files") - objects.keys()
+            assert any(IMAGE in s3.call("GET", f"/store/{key}") for key in newer_keys)
+            for key in list_keys() - objects.keys():
+                s3.call("DELETE", f"/store/{key}")
+            for key, content in objects.items():
+                s3.call("PUT", f"/store/{key}", content)
+            cluster.start_processes()
+            table = cluster.connect_client().open_table("photos")
+            table.upsert(PHOTOS.slice(0, 1))
+            erasure = table.erase([PHOTOS["id"][0].as_py()])
+            table.wait_for_erasure(erasure["erasure_id"], timeout_seconds=60)
+            assert list_keys("versions=") & newer_keys == set()
+            assert read_images(cluster) == PHOTOS["image"][1:].to_pylist()

@@ -25,8 +25,8 @@ pub(super) struct DeletionRequests {
     markers: Vec<Marker>,
     /// The marked nodes that run without the fetch role, and so have no files.
     former_workers: HashSet<NodeId>,
-    /// The records that a search for orphans resolves.
-    orphans: Vec<PendingRecord>,
+    orphans: Option<PendingRecord>,
+    newer_files: Option<PendingRecord>,
     versions: Option<PendingRecord>,
     caches: Option<PendingRecord>,
 }
@@ -41,9 +41,10 @@ impl DeletionRequests {
             PendingDeletion::Versions.read_record(catalog),
             PendingDeletion::Caches.read_record(catalog),
         )?;
-        let orphans = orphans.into_iter().chain(newer_files).collect();
+        // It stays while versions cannot be deleted, and must not make each round list the store.
+        let newer_files = newer_files.filter(|_| versions.is_none());
         let former_workers = find_former_workers(context, &markers).await;
-        Ok(Self { markers, former_workers, orphans, versions, caches })
+        Ok(Self { markers, former_workers, orphans, newer_files, versions, caches })
     }
 
     /// Returns whether `survey` may resolve the marker of a worker that has answered.
@@ -104,23 +105,32 @@ impl OrphanCollector {
     ) -> Result<()> {
         let is_periodic = Instant::now() >= self.next_store_sweep;
         let select_orphan_ids = |file_ids| survey.select_orphan_ids(context, file_ids);
-        delete_found_orphans(context, survey, is_periodic || !requests.orphans.is_empty()).await?;
-        for record in &requests.orphans {
+        let is_requested = requests.orphans.is_some() || requests.newer_files.is_some();
+        delete_found_orphans(context, survey, is_periodic || is_requested).await?;
+        if is_requested {
             tombstone::write_markers(context, &survey.map, list_silent_workers(context, survey))
                 .await?;
+        }
+        if let Some(record) = &requests.orphans {
             self.remove_record(context, survey, record.key, record.revision).await?;
         }
+        let mut are_versions_deleted = true;
         // If someone else has deleted a live file, its noncurrent version is the only copy.
         if let Some(versions) = context.get_bucket_versions()
-            && (is_periodic || requests.versions.is_some())
+            && (is_periodic || requests.versions.is_some() || requests.newer_files.is_some())
         {
-            match (versions.sweep_versions(select_orphan_ids).await, &requests.versions) {
+            let outcome = versions.sweep_versions(select_orphan_ids).await;
+            are_versions_deleted = outcome.is_ok();
+            match (outcome, &requests.versions) {
                 (Ok(()), Some(record)) => {
                     self.remove_record(context, survey, record.key, record.revision).await?
                 }
                 (Err(error), None) => tombstone::record_remaining_versions(context, &error).await?,
                 (Ok(()), None) | (Err(_), Some(_)) => {}
             }
+        }
+        if let Some(record) = requests.newer_files.as_ref().filter(|_| are_versions_deleted) {
+            self.remove_record(context, survey, record.key, record.revision).await?;
         }
         if let Some(record) = &requests.caches
             && caches::sweep_caches(context, &select_orphan_ids).await?

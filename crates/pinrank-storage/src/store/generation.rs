@@ -3,9 +3,9 @@
 //! After writing files, a node adds an object with a higher generation number, and only then records
 //! that number in the catalog. A store without that generation or a later one therefore lacks files.
 //! Each generation has its own name, so that a late write cannot replace a newer one. Only the
-//! operator creates an empty one, which accepts the loss of the files that the store lacks.
+//! operator creates an acceptance: a generation whose name accepts the loss of the missing files.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::TryStreamExt;
@@ -20,15 +20,36 @@ use crate::pending::PendingDeletion;
 const GENERATION_KEY: &str = "storage/generation";
 pub(super) const GENERATIONS_PREFIX: &str = "pinrank-generations";
 const FORMAT_SUFFIX: &str = ".v1";
+const ACCEPTANCE_SUFFIX: &str = "-accept-loss";
 /// The least time between two generations of one node.
 const MIN_INTERVAL: Duration = Duration::from_secs(5);
+
+/// Only its name has a meaning, because a full volume or an interrupted copy truncates it.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct GenerationObject {
+    pub generation: u64,
+    pub is_acceptance: bool,
+}
+
+impl GenerationObject {
+    fn parse_name(file_name: &str) -> Option<Self> {
+        let stem = file_name.strip_suffix(FORMAT_SUFFIX)?;
+        let number = stem.strip_suffix(ACCEPTANCE_SUFFIX).unwrap_or(stem);
+        Some(Self { generation: number.parse().ok()?, is_acceptance: number != stem })
+    }
+
+    fn get_path(self) -> Path {
+        let suffix = if self.is_acceptance { ACCEPTANCE_SUFFIX } else { "" };
+        format!("{GENERATIONS_PREFIX}/{}{suffix}{FORMAT_SUFFIX}", self.generation).into()
+    }
+}
 
 impl Store {
     /// Fails with `INVALID_ARGUMENT` if the store is older than the catalog's generation.
     pub async fn verify_generation(&self, catalog: &Catalog) -> Result<()> {
         loop {
             let (expected, revision) = read_generation(catalog).await?;
-            if self.list_generations().await?.into_keys().max().unwrap_or(0) >= expected {
+            if self.read_last_generation().await?.generation >= expected {
                 return Ok(());
             }
             // A listing that overlaps a change of generation may miss both objects.
@@ -39,12 +60,22 @@ impl Store {
     }
 
     /// Records a pending deletion if a backup may have been copied over a newer state of the store,
-    /// which leaves the catalog's generation beside a later one.
+    /// which leaves the catalog's generation beside a later one, or beside its noncurrent version.
     pub async fn record_newer_files(&self, catalog: &Catalog) -> Result<()> {
-        let generations = self.list_generations().await?;
+        let mut objects = self.list_generations().await?;
         let (recorded, _) = read_generation(catalog).await?;
-        let has_recorded = recorded == 0 || generations.contains_key(&recorded);
-        if !has_recorded || generations.keys().all(|&generation| generation <= recorded) {
+        if recorded != 0 && objects.iter().all(|object| object.generation != recorded) {
+            return Ok(());
+        }
+        if let Some(versions) = &self.versions {
+            match versions.list_versioned_names(GENERATIONS_PREFIX.into()).await {
+                Ok(names) => objects
+                    .extend(names.iter().filter_map(|name| GenerationObject::parse_name(name))),
+                // A node needs no permission for versions in order to start.
+                Err(error) => tracing::warn!(%error, "cannot list the versions of the generations"),
+            }
+        }
+        if objects.iter().all(|object| object.generation <= recorded) {
             return Ok(());
         }
         let cause = "files from after a restored backup of the store may not be deleted yet";
@@ -67,8 +98,9 @@ impl Store {
         // A new generation in an outdated copy would make the original seem outdated instead.
         self.directory.iter().for_each(|directory| directory.require_generation(recorded));
         self.verify_mount().await?;
-        let old_generations = self.list_generations().await?;
-        let generation = old_generations.keys().copied().fold(recorded, u64::max) + 1;
+        let old_objects = self.list_generations().await?;
+        let generation =
+            old_objects.iter().map(|object| object.generation).fold(recorded, u64::max) + 1;
         // Some copying tools omit empty objects.
         if let Some(directory) = &self.directory {
             directory.write_generation(generation).await?;
@@ -84,28 +116,24 @@ impl Store {
         let transaction =
             Transaction::new([Compare::mod_revision(GENERATION_KEY, revision)], [put]);
         if catalog.transact_idempotent(transaction).await?.succeeded {
-            for old_generation in old_generations.into_keys() {
+            for old_object in old_objects {
                 // The next generation deletes one that remains.
-                let _ = self.delete_object(get_generation_path(old_generation)).await;
+                let _ = self.delete_object(old_object.get_path()).await;
             }
         }
         Ok(())
     }
 
-    /// Returns the store's last generation, and whether the operator has created it.
-    pub(super) async fn read_acceptance(&self) -> Result<(u64, bool)> {
-        let last_generation = self.list_generations().await?.pop_last();
-        Ok(last_generation.map_or((0, false), |(generation, length)| (generation, length == 0)))
+    /// Returns generation 0 if the store has none.
+    pub(super) async fn read_last_generation(&self) -> Result<GenerationObject> {
+        Ok(self.list_generations().await?.pop_last().unwrap_or_default())
     }
 
-    /// Returns the length of each generation's object.
-    async fn list_generations(&self) -> Result<BTreeMap<u64, u64>> {
+    async fn list_generations(&self) -> Result<BTreeSet<GenerationObject>> {
         let objects = self.objects.list(Some(&GENERATIONS_PREFIX.into()));
         let objects: Vec<_> = objects.try_collect().await.map_err(convert_error)?;
-        let generations = objects.iter().filter_map(|object| {
-            Some((parse_generation(object.location.filename()?)?, object.size))
-        });
-        Ok(generations.collect())
+        let names = objects.iter().filter_map(|object| object.location.filename());
+        Ok(names.filter_map(GenerationObject::parse_name).collect())
     }
 }
 
@@ -116,17 +144,22 @@ async fn read_generation(catalog: &Catalog) -> Result<(u64, Revision)> {
 }
 
 pub(super) fn parse_generation(file_name: &str) -> Option<u64> {
-    file_name.strip_suffix(FORMAT_SUFFIX)?.parse().ok()
+    GenerationObject::parse_name(file_name).map(|object| object.generation)
 }
 
 pub(super) fn describe_outdated_copy(expected_generation: u64) -> String {
     format!(
         "--store is an outdated copy of the cluster's store: it lacks {}. If the original is lost, \
-         create that object, empty, to accept the loss of the newer files",
-        get_generation_path(expected_generation)
+         create the empty object {} to accept the loss of the newer files",
+        get_generation_path(expected_generation),
+        get_acceptance_path(expected_generation)
     )
 }
 
 pub(super) fn get_generation_path(generation: u64) -> Path {
-    format!("{GENERATIONS_PREFIX}/{generation}{FORMAT_SUFFIX}").into()
+    GenerationObject { generation, is_acceptance: false }.get_path()
+}
+
+pub(super) fn get_acceptance_path(generation: u64) -> Path {
+    GenerationObject { generation, is_acceptance: true }.get_path()
 }

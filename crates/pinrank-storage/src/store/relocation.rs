@@ -11,7 +11,7 @@ use pinrank_core::{Error, FileId, Result};
 use serde::{Deserialize, Serialize};
 
 use super::fingerprint::Fingerprint;
-use super::generation::get_generation_path;
+use super::generation::{GenerationObject, get_acceptance_path};
 use super::identity::IDENTITY_PATH;
 use super::{Store, convert_error};
 use crate::{LiveFiles, StoreLocation, settings};
@@ -37,7 +37,7 @@ impl Store {
         live_files: Option<&dyn LiveFiles>,
     ) -> Result<()> {
         // A node records its copy before it consumes the acceptance, so this read must be first.
-        let (generation, is_loss_accepted) = self.read_acceptance().await?;
+        let GenerationObject { generation, is_acceptance } = self.read_last_generation().await?;
         let entry = catalog.get(ACTIVE_COPY_KEY).await?;
         let recorded = entry.map(|entry| entry.decode::<ActiveCopy>()).transpose()?;
         let fingerprint = self.read_fingerprint().await?;
@@ -47,7 +47,7 @@ impl Store {
             None => BTreeSet::from_iter(settings::read_initial_location(catalog).await?),
         };
         let is_new_location = locations.insert(location.to_string());
-        if let Some(live_files) = live_files.filter(|_| is_new_location && !is_loss_accepted) {
+        if let Some(live_files) = live_files.filter(|_| is_new_location && !is_acceptance) {
             tracing::info!(%location, "the store has moved; comparing it with the live files");
             self.verify_files(live_files, generation).await?;
         }
@@ -56,7 +56,7 @@ impl Store {
             let put = Operation::put(ACTIVE_COPY_KEY, encode_value(&copy));
             catalog.transact_idempotent(Transaction::new([], [put])).await?;
         }
-        if is_loss_accepted {
+        if is_acceptance {
             // The next generation replaces the acceptance, which must not cover later copies.
             self.file_written.notify_one();
         }
@@ -84,7 +84,7 @@ impl Store {
              nodes are stopped. If it is lost or lacks them too, create the empty object {} to \
              accept their loss",
             file_ids.len(),
-            get_generation_path(generation + 1)
+            get_acceptance_path(generation + 1)
         )))
     }
 

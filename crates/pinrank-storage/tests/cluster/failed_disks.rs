@@ -170,7 +170,8 @@ async fn outdated_copy_of_the_store_is_refused_until_the_operator_accepts_it() {
     node.kill_process().await;
 
     node.config.store = copy;
-    let (error, name) = (node.start_process().await.unwrap_err(), "pinrank-generations/1.v1");
+    let (error, name) =
+        (node.start_process().await.unwrap_err(), "pinrank-generations/1-accept-loss.v1");
     assert!(error.code == ErrorCode::InvalidArgument && error.message.contains(name), "{error}");
     let object_path = path.with_extension("copy").join(name);
     std::fs::create_dir(object_path.parent().unwrap()).unwrap();

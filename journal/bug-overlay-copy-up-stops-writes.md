@@ -1,0 +1,14 @@
+# `chmod -R` stops writes to a store in the lower layer of an overlay mount (open)
+
+**Found by:** An independent model that tested storage.
+
+**Symptom:** A store was part of a container's image. After a `chmod -R` under a running node, writes were `UNAVAILABLE` until a restart.
+Nothing was lost. 0.1.0 is not affected.
+
+**Cause:** OverlayFS copies `pinrank-store.json` to the upper layer, which changes its ctime and birth time. The node takes it for
+[a copy of the store](bug-copied-store-accepted.md).
+
+**Test:** `test_running_node_accepts_a_copy_up_of_the_identity_file` is an expected failure. It copies the file itself, and mounts nothing.
+
+**Rejected:** Ignoring the birth time, which would accept a copy that reuses the inode number. Removing the comparison, because writes to
+a copy are lost.
