@@ -147,3 +147,15 @@ def test_conflict_among_many_changed_rows_is_found_in_little_memory(cluster, cli
             client.call_action("update", **update, values={"flag": 2}, base_version=base["version"])
 
     assert measure_growth_mib(cluster, update_rows, 8) < 800
+
+
+def test_long_lists_of_booleans_are_refused_in_little_memory(cluster, client):
+    create_photos(client, 1)
+    item_count = 100_000_000
+    masks = pa.ListArray.from_arrays([0, item_count], pa.nulls(item_count, pa.bool_()))
+
+    def merge_rows():
+        with pytest.raises(pa.ArrowException, match="INVALID_ARGUMENT"):
+            client.write_rows(pa.table({"id": [0], "mask": masks}), table="photos", mode="merge")
+
+    assert measure_growth_mib(cluster, merge_rows, 1) < 400

@@ -4,7 +4,7 @@
 
 use std::ops::{AddAssign, Range};
 
-use arrow::array::{Array, ArrayRef, AsArray, OffsetSizeTrait, RecordBatch};
+use arrow::array::{Array, ArrayData, ArrayRef, AsArray, OffsetSizeTrait, RecordBatch};
 use arrow::buffer::OffsetBuffer;
 use arrow::datatypes::{DataType, ToByteSlice};
 use crc_fast::CrcAlgorithm;
@@ -108,6 +108,15 @@ pub(crate) fn is_hashable(data_type: &DataType) -> bool {
         Struct(fields) => fields.iter().all(|field| is_hashable(field.data_type())),
         _ => data_type.is_primitive(),
     }
+}
+
+/// Returns an upper bound on the length of each vector that [`hash_values`] allocates for `data`.
+pub(crate) fn count_hashes(data: &ArrayData) -> usize {
+    let children = data.child_data().iter();
+    children
+        .filter(|child| !child.data_type().is_primitive() || child.null_count() > 0)
+        .map(count_hashes)
+        .fold(data.len(), usize::max)
 }
 
 /// Hashes each value of `array`, whatever its offset and whatever its null slots contain.

@@ -10,12 +10,14 @@ use pinrank_core::Result;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use crate::fingerprint::{Fingerprint, is_hashable};
+use crate::fingerprint::{Fingerprint, count_hashes, is_hashable};
 use crate::segment::{count_array_bytes, run_cpu_task};
 
 /// Bound the time for which the rest of a refused write delays its error.
 const MAX_HASHED_BYTES: u64 = 32 << 20;
 const REMAINDER_TIMEOUT: Duration = Duration::from_secs(2);
+/// Bounds the memory for one column of a batch. A boolean or a null takes far less than its hash.
+const MAX_HASH_COUNT: usize = MAX_HASHED_BYTES as usize / size_of::<u64>();
 
 /// Equal values have equal hashes only in equal types.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -69,7 +71,9 @@ impl InputHasher {
         let (mut state, byte_count) = (*self.0.lock(), count_array_bytes(batch.columns())?);
         state.byte_count += byte_count;
         state.has_skipped_rows |= state.byte_count > MAX_HASHED_BYTES
-            || !batch.columns().iter().all(|column| is_hashable(column.data_type()));
+            || !batch.columns().iter().all(|column| {
+                is_hashable(column.data_type()) && count_hashes(&column.to_data()) <= MAX_HASH_COUNT
+            });
         if !state.has_skipped_rows {
             state.rows.types = Fingerprint::default();
             for field in batch.schema_ref().fields() {

@@ -203,6 +203,9 @@ async fn a_conditional_predicate_may_name_a_column_that_the_base_version_lacks()
     let (cluster, node) = Cluster::start_with_table(&create_rows(0..6, 0)).await;
     node.add_column("note", "Int64", None).await.unwrap();
     node.commit(Write::MergeColumn("note".into(), 1, Some(5))).await;
+    cluster.tables.set_retention(TABLE, Some(100), None).await.unwrap();
+    // Row 2 is patched, and equals its base.
+    node.commit(Write::SetLabel(select_ids([2]), 1)).await;
     node.commit(Write::SetLabel(select_ids([2]), 0)).await;
     let table_id = cluster.get_head().await.id.table_id;
     for (ids, filter, expected) in [

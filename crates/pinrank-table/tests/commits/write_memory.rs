@@ -220,8 +220,9 @@ async fn conditional_write_compares_every_slice_of_large_rows() {
     let (cluster, node) =
         start_with_batch(create_vector_batch(0..40, &[("caption", captions)])).await;
     let base = cluster.get_head().await.id;
+    // Every row moves, and only the last differs from its base.
+    update_rows(&node, "id < 40", json!({"vector": [2]})).await.unwrap();
     update_rows(&node, "id < 39", json!({"vector": [1]})).await.unwrap();
-    update_rows(&node, "id = 39", json!({"vector": [2]})).await.unwrap();
     let delete_rows = |filter: &str| {
         let (version, table_id) = (base.version, base.table_id);
         let action =
