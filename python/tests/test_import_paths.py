@@ -87,13 +87,25 @@ def write_numbered_shards(importer, matrix_numbers, file_numbers):
         (["l14_2024-01-22", "l14_2024-01-29"], ["2024-01-29", "2024-02-05"]),
         (["2024-01-15", "2024-01-22", "2024-02-05"], ["2024-01-15", "2024-01-29", "2024-02-05"]),
         (["0_0", "0_1", "1_0"], ["0_0", "0_2", "1_0"]),
-        pytest.param(
-            [0, 1],
-            [0, 5],
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="one side may count in another unit"
-            ),
-        ),
+        (["2024-01-01", "2024-01-15"], ["2024-01-15", "2024-02-01"]),
+        (["animals", "food", "sport"], ["animals", "cities", "sport"]),
+        (["aa", "ab", "ac"], ["ab", "ac", "ad"]),
+        (["0a", "0c", "0d"], ["0a", "0b", "0d"]),
+        (["01-29_93b8", "01-31_9e68", "02-01_683e"], ["01-29_93b8", "01-30_55a5", "02-01_683e"]),
+        *[
+            pytest.param(
+                *numbers,
+                marks=pytest.mark.xfail(
+                    strict=True, raises=AssertionError, reason="one side may count in another unit"
+                ),
+            )
+            for numbers in [
+                ([0, 1], [0, 5]),
+                (["0_0", "0_1", "0_2"], ["0_0", "0_2", "1_0"]),
+                (["2024-01-29", "2024-01-31", "2024-02-01"], [20240129, 20240130, 20240201]),
+                (["0_999", "2000_2999", "3000_3999"], ["1_1000", "1001_2000", "3001_4000"]),
+            ]
+        ],
         pytest.param(
             [1, 2, 3],
             [0, 1, 2],
@@ -128,6 +140,14 @@ def test_shards_that_count_from_1_or_in_rows_or_dates_are_joined(importer, numbe
         ([1, 2, 3], ["2024-01-22", "2024-01-29", "2024-02-05"]),
         (["l14_01-22", "l14_01-29", "l14_02-05"], ["01-22", "01-29", "02-05"]),
         (["0_0", "0_1", "1_0"], ["0_1", "0_2", "1_1"]),
+        (["v1_0", "v1_1", "v1_2"], ["rank0_part0", "rank0_part1", "rank1_part0"]),
+        (["v1_1", "v1_2", "v1_3", "v1_4"], ["7_00_00", "7_00_01", "7_01_00", "7_01_01"]),
+        (["v1_0", "v1_1000", "v1_2000"], ["0_0", "0_1", "1_0"]),
+        (["v0_1", "v0_1001", "v0_2001"], ["0_0", "0_1", "1_0"]),
+        (["train_0", "train_1", "train_2", "val_0"], ["train_1", "train_2", "train_3", "val_1"]),
+        (["test", "train", "val"], ["test", "train", "validation"]),
+        (["0_93b8", "1_9e68", "2_683e"], ["0_93b8", "1_55a5", "2_683e"]),
+        ([f"{index:02x}" for index in range(20)], [f"{index + 1:02x}" for index in range(20)]),
     ],
 )
 def test_complete_shards_with_different_numbers_are_joined(importer, matrix_numbers, file_numbers):

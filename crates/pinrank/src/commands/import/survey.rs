@@ -187,7 +187,7 @@ impl Survey {
         let numbers = [&matrices, &others]
             .map(|paths| paths.iter().map(|path| split_numbers(path).1).collect_vec());
         if !self.has_generated_ids && numbers[0] == numbers[1] {
-            return Ok(());
+            return check_shard_numbers(&matrices, &others);
         }
         check_numeric_order(&matrices)?;
         if !self.matrix_splits.is_empty() {

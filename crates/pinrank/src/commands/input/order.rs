@@ -1,6 +1,6 @@
 //! The order of numbered files. It decides which rows get the vectors of .npy files.
 
-use std::collections::HashSet;
+use std::collections::{HashSet, VecDeque};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail};
@@ -33,14 +33,15 @@ pub fn check_numeric_order(paths: &[PathBuf]) -> Result<()> {
     Ok(())
 }
 
-/// Fails if a gap in the numbers pairs a matrix with another file than the one of its own number.
+/// Fails if a missing shard pairs a matrix with another file than the one of its own number or name.
 pub fn check_shard_numbers(matrices: &[PathBuf], files: &[PathBuf]) -> Result<()> {
     if matrices.len() == files.len()
-        && let Some(index) = find_mismatched_shard(matrices, files)
+        && let Some(index) =
+            find_mismatched_shard(matrices, files).or_else(|| find_mismatched_name(matrices, files))
     {
         bail!(
-            "{} would be joined with {}, which has another number; a shard is missing, or \
-             the files of each shard must be renamed to the same number",
+            "{} would be joined with {}, which has another number or name; a shard is missing, \
+             or the files of each shard must be renamed to the same number",
             matrices[index].display(),
             files[index].display()
         );
@@ -61,10 +62,13 @@ fn find_mismatched_shard(matrices: &[PathBuf], files: &[PathBuf]) -> Option<usiz
         _ => {}
     }
     // A key has several numbers in 2024-01-29 or rank_0_part_1. The digits of a hash are no key.
-    let has_one_pattern =
-        |paths: &[PathBuf]| paths.iter().map(|path| split_numbers(path).0).all_equal();
     let width = (left.len() - left_start).max(right.len() - right_start);
     if width == 1 || !has_one_pattern(matrices) || !has_one_pattern(files) {
+        return None;
+    }
+    // The constant number before a day is its month. The one before an index is not in the key.
+    let keys = [&left[left_start..], &right[right_start..]];
+    if keys.iter().any(|columns| columns.len() < width && is_index_or_offset(&columns[0])) {
         return None;
     }
     let left = &left[left.len().checked_sub(width)?..];
@@ -76,6 +80,59 @@ fn find_mismatched_shard(matrices: &[PathBuf], files: &[PathBuf]) -> Option<usiz
         return None;
     }
     left.iter().zip(right).filter_map(|(left, right)| find_mismatched_number(left, right)).min()
+}
+
+/// Compares keys that are not decimal, such as categories or hashes, if both sides have at least
+/// half of them.
+fn find_mismatched_name(matrices: &[PathBuf], files: &[PathBuf]) -> Option<usize> {
+    if has_one_pattern(matrices) || has_one_pattern(files) {
+        return None;
+    }
+    let [left, right] = [matrices, files].map(list_text_keys);
+    let right_keys: HashSet<_> = right.iter().collect();
+    let shared_keys: HashSet<_> = left.iter().filter(|key| right_keys.contains(key)).collect();
+    // Hexadecimal indexes may count from 0 on one side and from 1 on the other.
+    let first_indexes = [&left[0], &right[0]].map(|key| key.parse::<u8>());
+    if shared_keys.len() * 2 < left.len()
+        || matches!(first_indexes, [Ok(0), Ok(1)] | [Ok(1), Ok(0)])
+    {
+        return None;
+    }
+    // One key may abbreviate the other, as `val` does `validation`.
+    left.iter().zip(&right).position(|(left, right)| {
+        !(has_one_pattern(&[left, right]) || left.starts_with(right) || right.starts_with(left))
+    })
+}
+
+/// Returns each path without the leading and trailing alphanumeric tokens that all `paths` have,
+/// or only its first other token if that is unique.
+fn list_text_keys(paths: &[PathBuf]) -> Vec<String> {
+    let names = paths.iter().map(|path| path.to_string_lossy().to_lowercase()).collect_vec();
+    let is_separator = |character: char| !character.is_alphanumeric();
+    let mut keys: Vec<VecDeque<_>> =
+        names.iter().map(|name| name.split(is_separator).collect()).collect();
+    while let Ok(Some(_)) = keys.iter().map(VecDeque::front).all_equal_value() {
+        keys.iter_mut().for_each(|tokens| _ = tokens.pop_front());
+    }
+    while let Ok(Some(_)) = keys.iter().map(VecDeque::back).all_equal_value() {
+        keys.iter_mut().for_each(|tokens| _ = tokens.pop_back());
+    }
+    if keys.iter().map(VecDeque::front).all_unique() {
+        keys.iter_mut().for_each(|tokens| tokens.truncate(1));
+    }
+    keys.iter().map(|tokens| tokens.iter().join("_")).collect()
+}
+
+/// Returns whether `paths` differ only in their numbers.
+fn has_one_pattern(paths: &[impl AsRef<Path>]) -> bool {
+    paths.iter().map(|path| split_numbers(path.as_ref()).0).all_equal()
+}
+
+/// Returns whether `numbers` may count shards or rows from 0 or 1, unlike the days 1, 8 and 15.
+fn is_index_or_offset(numbers: &[u128]) -> bool {
+    let is_consecutive = numbers.windows(2).all(|pair| pair[0].abs_diff(pair[1]) <= 1);
+    let exceeds_month = numbers.iter().any(|&number| number > 31);
+    numbers[0] == 0 || (numbers[0] == 1 && (is_consecutive || exceeds_month))
 }
 
 /// Returns the first index at which the numbers stop being equal, or 1 apart, throughout.
