@@ -73,11 +73,12 @@ def _scan_fragments(
         partition_keys = ds.get_partition_keys(fragment.partition_expression)
         if explicit_names is None:
             explicit_names = _find_explicit_names(source, fragment, dataset_types)
-        for name in sorted(_find_differing_names(fragment, dataset_types) - explicit_names):
-            if name not in dataset_types and projected_names == schema.names:
+        for name in sorted(_find_differing_names(fragment, dataset_types)):
+            is_explicit = name in explicit_names
+            if not is_explicit and name not in dataset_types and projected_names == schema.names:
                 raise _create_file_error(fragment, f"adds column {name!r}")
             if name in input_names and not _is_read_exactly(
-                fragment, name, dataset_types[name], fill_omitted
+                fragment, name, dataset_types[name], fill_omitted, is_explicit
             ):
                 difference = f"has column {name!r} as {file_types[name]}, not {dataset_types[name]}"
                 raise _create_file_error(fragment, difference)
@@ -117,16 +118,32 @@ def _has_filled_column(batch: pa.RecordBatch, fragment: Any) -> bool:
     )
 
 
-def _is_read_exactly(fragment: Any, name: str, target: pa.DataType, fill_omitted: bool) -> bool:
+def _is_read_exactly(
+    fragment: Any, name: str, target: pa.DataType, fill_omitted: bool, is_explicit: bool
+) -> bool:
+    source = fragment.physical_schema.field(name).type
+    # Text is parsed as the dataset's type, whatever type the file alone would suggest.
     is_text = isinstance(getattr(fragment, "format", None), ds.CsvFileFormat | ds.JsonFileFormat)
-    if _is_exact_cast(fragment.physical_schema.field(name).type, target, fill_omitted, is_text):
+    is_complete = fill_omitted or not _lacks_struct_field(source, target, is_text)
+    if is_complete and (is_explicit or _is_exact_cast(source, target, is_text)):
         return True
     return not fragment.count_rows(filter=ds.field(name).is_valid())
 
 
-def _is_exact_cast(
-    source: pa.DataType, target: pa.DataType, fill_omitted: bool, is_text: bool
-) -> bool:
+def _lacks_struct_field(source: pa.DataType, target: pa.DataType, is_text: bool) -> bool:
+    """Return whether `source` lacks a field of `target`, except in a list's items if `is_text`."""
+    if pa.types.is_struct(source) and pa.types.is_struct(target):
+        fields = _get_column_types(source)
+        return any(
+            field.name not in fields or _lacks_struct_field(fields[field.name], field.type, is_text)
+            for field in target
+        )
+    if is_text or not (source.num_fields and target.num_fields):
+        return False
+    return _lacks_struct_field(source.field(0).type, target.field(0).type, is_text)
+
+
+def _is_exact_cast(source: pa.DataType, target: pa.DataType, is_text: bool) -> bool:
     """Return whether pyarrow's safe cast, or its parser if `is_text`, keeps each value or fails."""
     types = pa.types
     source, target = (
@@ -136,14 +153,12 @@ def _is_exact_cast(
         return True
     if types.is_struct(source) and types.is_struct(target):
         fields = _get_column_types(target)
-        return (fill_omitted or source.num_fields == len(fields)) and all(
-            field.name in fields
-            and _is_exact_cast(field.type, fields[field.name], fill_omitted, is_text)
+        return all(
+            field.name in fields and _is_exact_cast(field.type, fields[field.name], is_text)
             for field in source
         )
     if types.is_nested(source) and types.is_nested(target):
-        return _is_exact_cast(source.field(0).type, target.field(0).type, fill_omitted, is_text)
-    # Text is parsed as the dataset's type, whatever type the file alone would suggest.
+        return _is_exact_cast(source.field(0).type, target.field(0).type, is_text)
     if is_text:
         return True
     if types.is_floating(source) and types.is_floating(target):

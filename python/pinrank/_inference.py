@@ -36,7 +36,7 @@ def convert_objects(values: Sequence[Any], fill_omitted: bool) -> pa.Array:
     if not classes:
         return pa.nulls(len(values))
     if all(issubclass(value_class, _LIST_CLASSES) for value_class in classes):
-        return _convert_lists(values, classes, fill_omitted)
+        return _convert_lists(values, classes)
     if all(issubclass(value_class, Mapping) for value_class in classes):
         fields = transpose_rows(values)
         if not fill_omitted:
@@ -79,13 +79,14 @@ def _create_null_mask(values: Sequence[Any]) -> pa.Array:
     return pa.array([value is None for value in values])
 
 
-def _convert_lists(values: Sequence[Any], classes: set[type], fill_omitted: bool) -> pa.Array:
+def _convert_lists(values: Sequence[Any], classes: set[type]) -> pa.Array:
     lists = [value for value in values if value is not None]
     if classes == {np.ndarray}:
         (dtype, dimension_count), *other_forms = {(array.dtype, array.ndim) for array in lists}
         if not other_forms and dimension_count == 1 and dtype.kind in "biuf":
             return pa.array(values)
-    items = convert_objects(list(itertools.chain.from_iterable(lists)), fill_omitted)
+    # An item corresponds to no stored item, so it has no field that a null could erase.
+    items = convert_objects(list(itertools.chain.from_iterable(lists)), fill_omitted=True)
     offsets = [0, *itertools.accumulate(0 if value is None else len(value) for value in values)]
     return pa.ListArray.from_arrays(offsets, items, mask=_create_null_mask(values))
 

@@ -204,7 +204,7 @@ def convert_sequence(column: Any, fill_omitted: bool) -> Any:
         if column.ndim == 2:
             # A `numpy.matrix` keeps two dimensions in every shape.
             matrix = np.asarray(column) if isinstance(column, np.matrix) else column
-            items = convert_ndarray(matrix.reshape(-1), fill_omitted)
+            items = convert_ndarray(matrix.reshape(-1), fill_omitted=True)
             return pa.FixedSizeListArray.from_arrays(items, column.shape[1])
         return convert_ndarray(column, fill_omitted)
     if (pandas := sys.modules.get("pandas")) and isinstance(column, pandas.Series | pandas.Index):

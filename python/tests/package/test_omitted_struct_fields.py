@@ -4,7 +4,9 @@ import json
 
 import numpy as np
 import pandas as pd
+import pyarrow as pa
 import pyarrow.dataset as ds
+import pyarrow.parquet as pq
 import pytest
 
 import pinrank
@@ -30,8 +32,8 @@ def create_data(request, tmp_path):
 
 @pytest.mark.parametrize(
     "nest_value",
-    [lambda value: value, lambda value: [value], lambda value: {"eu": value}],
-    ids=["column", "list", "struct"],
+    [lambda value: value, lambda value: {"eu": value}],
+    ids=["column", "struct"],
 )
 def test_omitted_struct_field_erases_no_value(client, table_name, create_data, nest_value):
     complete = nest_value({"holder": "a", "is_revoked": True})
@@ -48,3 +50,42 @@ def test_omitted_struct_field_erases_no_value(client, table_name, create_data, n
     for value in (explicit, nest_value(None)):
         table.merge(create_data([complete, value]))
         assert table.get([1]).to_arrow()["rights"].to_pylist() == [value]
+
+
+def test_items_of_a_list_may_omit_struct_fields(client, table_name, create_data):
+    complete = [{"holder": "a", "is_revoked": True}]
+    table = client.create_table(
+        table_name, create_data([complete, complete]), vector_column="embedding"
+    )
+    for holder, write_rows in [("b", table.merge), ("c", table.upsert)]:
+        write_rows(create_data([complete, [{"holder": holder}]]))
+        expected = [complete, [{"holder": holder, "is_revoked": None}]]
+        assert table.get([0, 1]).to_arrow()["rights"].to_pylist() == expected
+
+
+@pytest.mark.parametrize("file_format", ["parquet", "json"])
+def test_explicit_dataset_schema_erases_no_struct_field(client, table_name, tmp_path, file_format):
+    exif_type = pa.struct({"iso": pa.int32(), "lens": pa.string()})
+    schema = pa.schema({"id": pa.int64(), "embedding": pa.list_(pa.float32()), "exif": exif_type})
+
+    def create_dataset(values):
+        for index, value in enumerate(values):
+            row, path = {"id": index, "embedding": [1.0], "exif": value}, tmp_path / str(index)
+            if file_format == "json":
+                path.write_text(json.dumps(row) + "\n")
+            else:
+                pq.write_table(pa.Table.from_pylist([row]), path)
+        return ds.dataset(tmp_path, format=file_format, schema=schema)
+
+    complete, omitted, explicit = {"iso": 1, "lens": "a"}, {"iso": 2}, {"iso": 2, "lens": None}
+    table = client.create_table(
+        table_name, create_dataset([omitted, complete]), vector_column="embedding"
+    )
+    table.merge(create_dataset([complete, complete]))
+    for write_rows in (table.merge, table.upsert):
+        for values in ([omitted, complete], [complete, omitted]):
+            with pytest.raises(pinrank.InvalidArgumentError, match="lens"):
+                write_rows(create_dataset(values))
+    assert table.get([0, 1]).to_arrow()["exif"].to_pylist() == [complete, complete]
+    table.merge(create_dataset([explicit, None]))
+    assert table.get([0, 1]).to_arrow()["exif"].to_pylist() == [explicit, None]
