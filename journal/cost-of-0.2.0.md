@@ -15,3 +15,18 @@ had other tenants (10 to 20% CPU steal). Every run passed, with no wrong answer.
 A takedown takes twice as long. By reading, that is the sum of three new steps: the client resolves the table's ID, the
 coordinator confirms the token, and it stores evidence before it acknowledges. They were not timed separately. The
 takedown of 347 ms misses the p99 target of 150 ms, and was not traced. The batch's figures overlap.
+
+A second measurement, after the later fixes, had 2 to 14% steal:
+
+| | feafbf5 | 6d7fd3e |
+| --- | --- | --- |
+| Batch, s | 3.45, 2.62, 2.80 | 2.52, 2.99, 2.67 |
+| First row, ms | 144, 57, 49 | 52, 50, 58 |
+| Server CPU for a batch, core-s | 30.3, 21.6, 24.6 | 23.8, 27.1, 24.1 |
+| Largest node, MiB | 830, 920, 867 | 707, 841, 837 |
+| Takedown p50, ms | 9, 10, 7 | 22, 20, 20 |
+| Slowest of 18 to 35 takedowns, ms | 23, 265, 20 | 290, 47, 73 |
+
+In the first run of 6d7fd3e, the median of five updates was 252 ms. That is the timeout of the comparison for equal
+values, but the run does not show that it was the cause. The job uses the embedded catalog, so it omits the cost of
+confirming etcd's replies.
