@@ -3,8 +3,8 @@
 import pytest
 
 import pinrank
-from support.cluster import Cluster
-from support.data import create_rows, generate_vectors
+from support.cluster import Cluster, find_files, wait_until
+from support.data import create_rows, create_table, generate_photos, generate_vectors
 
 
 def create_photos(first_id, row_count, blob_bytes):
@@ -18,7 +18,7 @@ def fill_disk(table):
 
 
 JOB_EXCEEDS_RESERVE = pytest.mark.xfail(
-    strict=True, raises=pinrank.OverloadedError, reason="one job copies over half of the reserve"
+    strict=True, raises=pinrank.OverloadedError, reason="one pack's copy exceeds the free space"
 )
 
 
@@ -38,3 +38,32 @@ def test_purge_runs_on_a_full_disk(tmp_path, row_count):
         table.delete(ids=list(range(7)))
         table.compact(purge=True)
         assert table.count_rows(where="id < 100") == row_count - 7
+
+
+@pytest.mark.parametrize("is_erasure", [False, True])
+def test_purge_of_many_packs_frees_a_full_disk(tmp_path, is_erasure):
+    photos = generate_photos(200, blob_bytes=100_000)
+    deleted_ids = photos["id"].to_pylist()[::2]
+    options = ["--store=none", "--replicas=1", "--disk-capacity=40MiB"]
+    with Cluster(tmp_path, *options, node_count=1) as cluster:
+        table = create_table(cluster.connect_client(retry_timeout=1), "photos", photos.slice(0, 10))
+        table.set_retention(versions=1, seconds=0)
+        for offset in range(10, len(photos), 10):
+            table.upsert(photos.slice(offset, 10))
+        other_table = cluster.connect_client(retry_timeout=1).create_table(
+            "other", create_photos(0, 1, 1), vector_column="embedding", blob_columns=["image"]
+        )
+        with pytest.raises(pinrank.OverloadedError, match="full"):
+            fill_disk(other_table)
+        table = cluster.connect_client().open_table("photos")
+        if is_erasure:
+            table.wait_for_erasure(table.erase(deleted_ids)["erasure_id"], timeout_seconds=120)
+        else:
+            table.delete(ids=deleted_ids)
+            table.compact(purge=True)
+            wait_until(lambda: not table.collect_garbage()["blockers"])
+        images = photos["image"].to_pylist()
+        assert not any(find_files([tmp_path], image) for image in images[::10])
+        rows = table.scan(columns=["image"]).to_arrow().sort_by("id")
+        assert rows["image"].to_pylist() == images[1::2]
+        other_table.upsert(create_photos(0, 10, 500_000))

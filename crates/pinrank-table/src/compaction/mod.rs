@@ -1,14 +1,15 @@
 //! Decides which segments and packs to rewrite. Each rewrite is an ordinary write.
 
 mod bars;
+mod full_disk;
 mod packs;
 mod patches;
 mod policy;
 
 use std::collections::BTreeSet;
 
-use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
-use pinrank_core::{Error, FileId, Result};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use pinrank_core::{Error, ErrorCode, FileId, Result};
 
 pub(crate) use self::bars::BarCompaction;
 use self::packs::find_sparse_packs;
@@ -45,7 +46,12 @@ impl TableWriter {
             false => &[Policy::AllSegments, Policy::SparsePacks, Policy::AllSegments],
         };
         for &policy in passes {
-            self.run_compaction(table, policy).await?;
+            match self.run_compaction(table, policy).await {
+                Err(error) if purge && error.code == ErrorCode::Overloaded => {
+                    self.purge_incrementally(table).boxed().await?
+                }
+                outcome => outcome?,
+            }
         }
         self.compact_metadata(table).await?;
         Ok(tables.read_selected_head(table).await?.version)
@@ -83,13 +89,23 @@ impl TableWriter {
         table: TableSelector<'_>,
         policy: Policy,
     ) -> Result<()> {
+        self.run_rounds(table, policy, false).await
+    }
+
+    /// If `is_disk_full`, it rewrites one segment at a time, and merges none.
+    async fn run_rounds(
+        &self,
+        table: TableSelector<'_>,
+        policy: Policy,
+        is_disk_full: bool,
+    ) -> Result<()> {
         let tables = &self.context.tables;
         let mut packs = BTreeSet::new();
         for round in 0..MAX_ROUND_COUNT {
             let pin = tables.pin_selected_table(table, SnapshotSelector::Latest).await?;
             let search = async {
                 if round == 0 {
-                    packs = find_sparse_packs(&self.context, pin.snapshot(), policy).await?;
+                    packs.extend(find_sparse_packs(&self.context, pin.snapshot(), policy).await?);
                 }
                 let segments = pin.snapshot().list_segments();
                 find_referencing_segments(tables.storage(), segments, &packs).await
@@ -100,9 +116,12 @@ impl TableWriter {
                 Ok(referencing) => referencing,
             };
             let round_policy = if round == 0 { policy } else { Policy::SparsePacks };
-            let jobs = round_policy.plan_jobs(&pin.snapshot().segments, |segment_id| {
-                referencing.contains_key(&segment_id)
-            });
+            let plan_jobs =
+                |segments| round_policy.plan_jobs(segments, |id| referencing.contains_key(&id));
+            let jobs = match is_disk_full {
+                true => pin.snapshot().segments.chunks(1).flat_map(plan_jobs).collect(),
+                false => plan_jobs(&pin.snapshot().segments),
+            };
             // Each job pins for itself, so that replaced files can be collected between jobs.
             drop(pin);
             let names_segments = round < FIRST_PACK_SELECTION_ROUND;
@@ -115,11 +134,18 @@ impl TableWriter {
                     .collect();
                 let segments = names_segments.then_some(segments);
                 let is_purge = policy == Policy::Purge;
-                self.commit_mutation(table, Mutation::Compact { segments, packs, is_purge })
-                    .map_ok(drop)
+                async move {
+                    if is_disk_full {
+                        return self.run_job_with_collection(table, segments, packs).boxed().await;
+                    }
+                    self.commit_mutation(table, Mutation::Compact { segments, packs, is_purge })
+                        .await
+                        .map(drop)
+                }
             };
             // Concurrent jobs that select by packs could rewrite the same segments.
-            let job_count = if names_segments { self.count_concurrent_jobs() } else { 1 };
+            let job_count =
+                if names_segments && !is_disk_full { self.count_concurrent_jobs() } else { 1 };
             stream::iter(jobs).map(Ok).try_for_each_concurrent(job_count, run_job).await?;
             if referencing.is_empty() {
                 return Ok(());

@@ -46,14 +46,15 @@ impl PackStatistics {
     }
 }
 
-/// Returns the packs of `snapshot` that `policy` rewrites.
+/// Returns the packs of `snapshot` that `policy` rewrites, by the order of magnitude of their live
+/// bytes and then by ID, which keeps the packs of one segment together.
 pub(super) async fn find_sparse_packs(
     context: &WriterContext,
     snapshot: &Snapshot,
     policy: Policy,
-) -> Result<BTreeSet<FileId>> {
+) -> Result<Vec<FileId>> {
     if !matches!(policy, Policy::SparsePacks | Policy::Purge) {
-        return Ok(BTreeSet::new());
+        return Ok(Vec::new());
     }
     let mut packs: HashMap<FileId, PackStatistics> = HashMap::new();
     let mut pack_lists = read_pack_lists(context.tables.storage(), snapshot.list_segments());
@@ -69,7 +70,9 @@ pub(super) async fn find_sparse_packs(
         subtract_deleted_rows(context, snapshot, &mut packs).await?;
     }
     packs.retain(|_, statistics| statistics.needs_rewrite(policy));
-    Ok(packs.into_keys().collect())
+    let mut pack_ids = Vec::from_iter(packs.keys().copied());
+    pack_ids.sort_by_cached_key(|id| (packs[id].live_bytes.checked_ilog2(), *id));
+    Ok(pack_ids)
 }
 
 /// Makes `live_bytes` exact. Pack lists also count deleted rows, and an updated row shares its blob

@@ -1,0 +1,68 @@
+//! Purges a table in small jobs when the disks have no space for the output of ordinary ones.
+
+use std::collections::BTreeSet;
+
+use pinrank_catalog::Revision;
+use pinrank_core::{ErrorCode, FileId, Result};
+
+use super::Policy;
+use super::packs::find_sparse_packs;
+use crate::commit::Mutation;
+use crate::{SnapshotSelector, TableSelector, TableWriter};
+
+const MAX_PACKS_PER_JOB: usize = 64;
+
+impl TableWriter {
+    /// Like one pass of [`Policy::Purge`], without merges. The jobs that precede a failure stay
+    /// committed, so a repeat continues once their sources have been collected.
+    pub(super) async fn purge_incrementally(&self, table: TableSelector<'_>) -> Result<()> {
+        let tables = &self.context.tables;
+        let pin = tables.pin_selected_table(table, SnapshotSelector::Latest).await?;
+        let mut packs = match find_sparse_packs(&self.context, pin.snapshot(), Policy::Purge).await
+        {
+            // A pin does not protect the files of a dropped table.
+            Err(error) => return tables.read_selected_head(table).await.and(Err(error)),
+            Ok(packs) => packs,
+        };
+        drop(pin);
+        // A job also copies the segments that reference its packs, so it takes as many as fit.
+        let mut pack_count = 1;
+        while !packs.is_empty() {
+            pack_count = pack_count.min(packs.len()).min(MAX_PACKS_PER_JOB);
+            let job_packs = packs[..pack_count].iter().copied().collect();
+            match self.run_job_with_collection(table, None, job_packs).await {
+                Ok(()) => {
+                    packs.drain(..pack_count);
+                    pack_count *= 2;
+                }
+                Err(error) if error.code == ErrorCode::Overloaded && pack_count > 1 => {
+                    pack_count /= 2
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        self.run_rounds(table, Policy::Purge, true).await
+    }
+
+    /// Commits one job of a purge. If it does not fit, it is repeated once after a collection.
+    pub(super) async fn run_job_with_collection(
+        &self,
+        table: TableSelector<'_>,
+        segments: Option<BTreeSet<FileId>>,
+        packs: BTreeSet<FileId>,
+    ) -> Result<()> {
+        let run_job = || {
+            let (segments, packs) = (segments.clone(), packs.clone());
+            self.commit_mutation(table, Mutation::Compact { segments, packs, is_purge: true })
+        };
+        match run_job().await {
+            Err(error) if error.code == ErrorCode::Overloaded => {}
+            outcome => return outcome.map(drop),
+        }
+        let tables = &self.context.tables;
+        // This waits for the fence of the failed upload, whose tombstones the collection then applies.
+        tables.storage().list_upload_blockers(Revision::MAX).await?;
+        tables.run_collection(table).await?;
+        run_job().await.map(drop)
+    }
+}
