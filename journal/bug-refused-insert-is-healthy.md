@@ -6,11 +6,13 @@
 
 **Cause:** A disk counted as full only below 64 MiB, or a twentieth of its used space. A file can be larger than both.
 
-**Fix:** A disk or directory store is also full while the last file of new rows that it refused would not fit, for at most 5 minutes.
-The existing rule then makes the state `failing` if too few workers remain.
+**Fix:** A disk or directory store is also full while the largest upload of new rows that it refused in the last 5 minutes would not fit.
+That size is the refused file's plus that of the upload's other files on the disk. The existing rule then makes the state `failing` if too
+few workers remain.
 
-**Test:** `test_refused_insert_is_failing_until_it_fits`.
+**Test:** `test_refused_insert_is_failing_until_it_fits`, `test_refused_insert_of_several_packs_is_reported`.
 
-**Limit:** A write whose files fit one by one, but not together, is reported only until its files are deleted. An independent model that
-tested storage reproduced this, and `test_refused_insert_of_several_packs_is_reported` is its expected failure. Adding the upload's earlier
-files to the recorded length was not tried.
+**Cost:** A worker scans its list of files at each refusal. The cause can last 5 minutes although the write went to other workers.
+
+**Wrong guess:** The first fix recorded only the refused file, which fits once the upload's earlier files are deleted. An independent model
+that tested storage found that.

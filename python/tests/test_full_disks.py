@@ -26,7 +26,6 @@ def test_refused_insert_is_failing_until_it_fits(tmp_path):
         create_table(client, "second", photos)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the refused file is recorded")
 def test_refused_insert_of_several_packs_is_reported(tmp_path):
     photos = generate_photos(100, blob_bytes=1 << 20)
     with Cluster(tmp_path, *OPTIONS[:2], "--disk-capacity=80MiB", node_count=1) as cluster:

@@ -172,7 +172,7 @@ async fn check_space(context: &Context) -> Result<()> {
         .map_or(0, LastRefusal::get_length);
     let mut message = format!("its disk has {available_bytes} bytes left for new rows");
     if refused_bytes > available_bytes {
-        message += &format!(", and has refused a file of {refused_bytes}");
+        message += &format!(", and has refused a write of at least {refused_bytes}");
     } else if available_bytes > MIN_AVAILABLE_BYTES.min(used_bytes / 20) {
         return Ok(());
     }

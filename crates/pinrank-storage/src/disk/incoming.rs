@@ -24,12 +24,14 @@ struct Reservation {
 }
 
 impl Reservation {
-    fn acquire(disk: &Arc<Disk>, length: u64, purpose: WritePurpose) -> Result<Self> {
+    fn acquire(disk: &Arc<Disk>, file: FileRef, purpose: WritePurpose) -> Result<Self> {
         let file_system = Space::measure(&disk.data_directory.path)?;
-        let mut inventory = disk.inventory.lock();
+        let (mut inventory, length) = (disk.inventory.lock(), file.length);
+        let sum_bytes =
+            || inventory.sum_upload_bytes(file.id.upload_id()) + inventory.incoming_bytes + length;
         disk.limit_space(file_system, &inventory)
             .check_write(length, purpose, disk.reserved_bytes)
-            .inspect_err(|_| disk.last_refusal.record_file(length, purpose))?;
+            .inspect_err(|_| disk.last_refusal.record_upload(purpose, sum_bytes))?;
         inventory.incoming_bytes += length;
         Ok(Self { disk: disk.clone(), length, partial_path: None })
     }
@@ -74,7 +76,7 @@ impl IncomingFile {
     /// Fails with `OVERLOADED` if `file` does not fit.
     pub fn create(disk: &Arc<Disk>, file: FileRef, purpose: WritePurpose) -> Result<Self> {
         disk.verify_directory()?;
-        let mut reservation = Reservation::acquire(disk, file.length, purpose)?;
+        let mut reservation = Reservation::acquire(disk, file, purpose)?;
         if disk.open_directory.get().is_none() {
             create_directory(&disk.directory).map_err(|error| disk.convert_error(error))?;
             let directory = OpenDirectory::open(&disk.directory)?;

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::io;
 use std::path::{Path, PathBuf};
 
-use pinrank_core::{FileId, FileRef, GroupId};
+use pinrank_core::{FileId, FileRef, GroupId, UploadId};
 use tokio::time::Instant;
 
 use crate::metrics;
@@ -60,6 +60,11 @@ impl Inventory {
         if let Some(entry) = self.entries.remove(&file_id) {
             self.set_stored_bytes(self.stored_bytes - entry.file.length);
         }
+    }
+
+    pub fn sum_upload_bytes(&self, upload_id: UploadId) -> u64 {
+        let files = self.entries.values().map(|entry| entry.file);
+        files.filter(|file| file.id.upload_id() == upload_id).map(|file| file.length).sum()
     }
 
     fn set_stored_bytes(&mut self, stored_bytes: u64) {

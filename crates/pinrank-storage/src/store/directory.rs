@@ -211,9 +211,11 @@ impl StoreDirectory {
                 let files = directory.open_files_directory()?;
                 let (length, purpose) =
                     (contents.content_length() as u64, WritePurpose::Upload(kind));
-                Space::measure(&directory.path)?
-                    .check_write(length, purpose, directory.reserved_bytes)
-                    .inspect_err(|_| directory.last_refusal.record_file(length, purpose))?;
+                Space::measure(&directory.path)?.check_write(
+                    length,
+                    purpose,
+                    directory.reserved_bytes,
+                )?;
                 let path = directory.get_path(file_id);
                 let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL;
                 let outcome = open_entry(&files, &file_id.to_string(), flags).and_then(|file| {

@@ -26,6 +26,7 @@ use tokio::sync::{RwLock, oneshot};
 use self::confirm::ReplicatedFiles;
 use self::replicate::HedgeDelays;
 use crate::context::{Context, MAX_INLINE_CHECKSUM_BYTES};
+use crate::disk::WritePurpose;
 use crate::store::{InterruptionFlag, Store};
 use crate::{FileContents, UploadKind, metrics, placement, tombstone};
 
@@ -101,6 +102,7 @@ impl Upload {
                     .limit_wait(self.write_to_store(store.clone(), file.id, contents))
                     .await
                     .flatten()
+                    .inspect_err(|error| self.record_refusal(store, error))
                     .map(|()| file)
             }
             None => {
@@ -125,6 +127,15 @@ impl Upload {
             self.replicated_files.lock().add_file(file, &self.context.placement.get_map());
         }
         Ok(file)
+    }
+
+    fn record_refusal(&self, store: &Store, error: &Error) {
+        if let Some(directory) = &store.directory
+            && error.code == ErrorCode::Overloaded
+        {
+            let sum_bytes = || self.attempted_files.lock().iter().map(|file| file.length).sum();
+            directory.last_refusal.record_upload(WritePurpose::Upload(self.kind), sum_bytes);
+        }
     }
 
     /// The write continues if this call is cancelled, because only its end shows that it can create
