@@ -126,9 +126,6 @@ def test_running_node_refuses_a_complete_copy(tmp_path):
         assert read_images(cluster) == PHOTOS["image"].to_pylist()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pinrank.UnavailableError, reason="a copy-up counts as a copy of the store"
-)
 def test_running_node_accepts_a_copy_up_of_the_identity_file(tmp_path):
     with Cluster(tmp_path, node_count=1) as cluster:
         # OverlayFS copies a file of its lower layer at a chmod. Mounting one needs privileges.

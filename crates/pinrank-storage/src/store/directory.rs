@@ -2,9 +2,11 @@
 
 use std::fs::File;
 use std::io::{self, ErrorKind, Read, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::SystemTime;
 
 use parking_lot::Mutex;
 use pinrank_core::{Error, FileId, Result};
@@ -29,6 +31,8 @@ const GENERATION_LISTING_ATTEMPTS: usize = 3;
 struct IdentityFile {
     content: Vec<u8>,
     fingerprint: Fingerprint,
+    /// The inode number and the birth time of the directory of the files, if it has both.
+    files_inode: Option<(u64, SystemTime)>,
 }
 
 impl IdentityFile {
@@ -38,7 +42,20 @@ impl IdentityFile {
         let (mut file, mut content) =
             (open_entry(&root, IDENTITY_PATH, OFlags::RDONLY)?, Vec::new());
         file.read_to_end(&mut content)?;
-        Ok((Self { content, fingerprint: Fingerprint::from_file(&file.metadata()?) }, root))
+        let files =
+            open_entry(&root, FILES_PREFIX, OFlags::RDONLY).and_then(|files| files.metadata());
+        let files_inode = files.and_then(|files| Ok((files.ino(), files.created()?))).ok();
+        Ok((
+            Self { content, fingerprint: Fingerprint::from_file(&file.metadata()?), files_inode },
+            root,
+        ))
+    }
+
+    /// OverlayFS replaces a file of its lower layer with a copy at a `chmod`. A copy of the store
+    /// also has another directory of files.
+    fn is_same_store(&self, other: &Self) -> bool {
+        self.fingerprint.is_same_object(&other.fingerprint)
+            || self.files_inode.is_some() && self.files_inode == other.files_inode
     }
 }
 
@@ -81,11 +98,14 @@ impl StoreDirectory {
 
     /// Prepares a store whose identity the caller has verified for writes and deletions. Blocks.
     pub fn accept_identity(&self) -> Result<()> {
+        create_directory(&self.path).map_err(|error| convert_io_error(&self.path, error))?;
+        // OverlayFS copies a directory at its first write. This one fails on a read-only mount.
+        drop(tempfile::tempfile_in(&self.path));
         let identity = IdentityFile::read(&self.root_path);
         let (identity, _) =
             identity.map_err(|error| convert_io_error(&self.identity_path, error))?;
         self.identity.lock().get_or_insert(identity);
-        create_directory(&self.path).map_err(|error| convert_io_error(&self.path, error))
+        Ok(())
     }
 
     /// Returns `None` before [`Self::accept_identity`].
@@ -147,7 +167,7 @@ impl StoreDirectory {
         }
         self.verify_generation()?;
         match &mut *self.identity.lock() {
-            Some(expected) if expected.fingerprint.is_same_object(&actual.fingerprint) => {
+            Some(expected) if expected.is_same_store(&actual) => {
                 *expected = actual;
                 Ok(root)
             }
