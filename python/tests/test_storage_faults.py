@@ -381,16 +381,11 @@ def wait_for_blocker(table, erasure_id, text):
     wait_until(has_blocker)
 
 
-WITHOUT_KNOWN_DISKS = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="only coordinators' disks list later nodes"
-)
-
-
 @pytest.mark.parametrize(
     ("options", "lost_directory"),
     [
         *product([[], ["--store=none", "--replicas=1"]], [None, "node-1"]),
-        pytest.param([], "node-0", marks=WITHOUT_KNOWN_DISKS),
+        ([], "node-0"),
     ],
 )
 def test_erasure_waits_for_a_stopped_node_that_joined_after_the_backup(

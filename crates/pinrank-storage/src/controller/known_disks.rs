@@ -1,17 +1,19 @@
-//! A coordinator's file of the nodes whose disks may hold rows.
+//! The list of the nodes whose disks may hold rows. Each node has a file of it, and so has the store.
 //!
-//! A restored catalog lacks the nodes that joined after its backup, so only this file can make an
+//! A restored catalog lacks the nodes that joined after its backup, so only these files can make an
 //! erasure wait for them.
 
 use std::collections::BTreeMap;
+use std::fmt::Display;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::path::Path;
 
 use pinrank_catalog::{Mirror, decode_value, encode_value};
 use pinrank_core::blocking::run_blocking;
-use pinrank_core::{NodeId, Result, compute_checksum};
+use pinrank_core::{Error, NodeId, Result, compute_checksum};
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 
 use super::rollback::read_history_id;
 use crate::OfflineNode;
@@ -24,6 +26,9 @@ use crate::tombstone::MARKERS_PREFIX;
 /// It has the CRC-32C of a catalog value, followed by that value.
 const FILE_NAME: &str = "known-disks";
 const INTERVALS_BETWEEN_ATTEMPTS: u32 = 10;
+/// Only this many nodes with just the fetch role watch the markers and the caches, because all of
+/// them would cost nodes x nodes events. The others list only the workers of the placement map.
+const WATCHING_WORKER_COUNT: usize = 16;
 
 pub(super) type NodeAddresses = BTreeMap<NodeId, String>;
 
@@ -38,45 +43,67 @@ pub(super) struct KnownDisks {
 }
 
 impl KnownDisks {
-    /// Returns `None` if this node has no intact file.
-    pub async fn read(context: &Context) -> Result<Option<Self>> {
-        let path = context.config.data_directory.join(FILE_NAME);
-        run_blocking(move || {
-            let bytes = match fs::read(&path) {
-                Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-                outcome => outcome.map_err(|error| convert_io_error(&path, error))?,
-            };
-            match bytes.split_first_chunk() {
-                Some((checksum, value)) if *checksum == compute_checksum(value).to_le_bytes() => {
-                    decode_value(value).map(Some)
-                }
-                _ => {
-                    tracing::warn!(path = %path.display(), "ignoring a damaged file");
-                    Ok(None)
-                }
-            }
+    /// Returns `None` if `data_directory` has no intact file.
+    pub async fn read(data_directory: &Path) -> Result<Option<Self>> {
+        let path = data_directory.join(FILE_NAME);
+        run_blocking(move || match fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            Err(error) => Err(convert_io_error(&path, error)),
+            Ok(bytes) => Self::decode(&bytes, path.display()),
         })
         .await
+    }
+
+    /// Returns `None` unless there is a store with an intact file.
+    pub async fn read_from_store(context: &Context) -> Result<Option<Self>> {
+        let Some(store) = &context.store else { return Ok(None) };
+        let Some(bytes) = store.read_known_disks().await? else { return Ok(None) };
+        Self::decode(&bytes, &context.config.store)
     }
 
     /// Replaces this node's file atomically and durably.
     pub async fn write(&self, context: &Context) -> Result<()> {
         let Some(directory) = context.data_directory.clone() else { return Ok(()) };
-        let value = encode_value(self);
+        let bytes = self.encode();
         run_blocking(move || {
             directory.verify_path()?;
-            replace_file(&directory.path, &value)
+            replace_file(&directory.path, &bytes)
                 .map_err(|error| convert_io_error(&directory.path, error))
         })
         .await
     }
+
+    /// Does nothing unless this node is a coordinator, because others may have read-only access.
+    async fn write_to_store(&self, context: &Context) -> Result<()> {
+        match &context.store {
+            Some(store) if context.is_coordinator => store.write_known_disks(self.encode()).await,
+            _ => Ok(()),
+        }
+    }
+
+    fn encode(&self) -> Vec<u8> {
+        let value = encode_value(self);
+        [&compute_checksum(&value).to_le_bytes(), &value[..]].concat()
+    }
+
+    fn decode(bytes: &[u8], location: impl Display) -> Result<Option<Self>> {
+        match bytes.split_first_chunk() {
+            Some((checksum, value)) if *checksum == compute_checksum(value).to_le_bytes() => {
+                decode_value(value).map(Some)
+            }
+            _ => {
+                tracing::warn!(%location, "ignoring a damaged {FILE_NAME} file");
+                Ok(None)
+            }
+        }
+    }
 }
 
-fn replace_file(directory: &Path, value: &[u8]) -> io::Result<()> {
+fn replace_file(directory: &Path, bytes: &[u8]) -> io::Result<()> {
     let path = directory.join(FILE_NAME);
     let temporary_path = path.with_extension("tmp");
     let mut file = File::create(&temporary_path)?;
-    file.write_all(&[&compute_checksum(value).to_le_bytes(), value].concat())?;
+    file.write_all(bytes)?;
     file.sync_all()?;
     fs::rename(temporary_path, path)?;
     sync_directory(directory)
@@ -95,31 +122,66 @@ pub(super) fn list_eligible_workers(context: &Context, map: &PlacementMap) -> No
     workers.map(|(&id, worker)| (id, worker.address.clone())).collect()
 }
 
-/// Keeps the file current on a coordinator, where it never returns.
+/// Keeps the files current. Never returns.
 pub(crate) async fn record_known_disks(context: &Context) {
-    while context.is_coordinator
-        && let Err(error) = follow_catalog(context).await
-    {
-        tracing::warn!(%error, "cannot update the file {FILE_NAME}");
-        context.sleep_intervals(INTERVALS_BETWEEN_ATTEMPTS).await;
+    let (sender, updates) = watch::channel(KnownDisks::default());
+    let follow = async {
+        while let Err(error) = follow_catalog(context, &sender).await {
+            wait_after_failure(context, error).await;
+        }
+    };
+    // A store that fails or hangs must not delay this node's file, and the reverse.
+    tokio::join!(
+        follow,
+        write_updates(context, updates.clone(), |disks| async move { disks.write(context).await }),
+        write_updates(context, updates, |disks| async move { disks.write_to_store(context).await }),
+    );
+}
+
+async fn write_updates<F: Future<Output = Result<()>>>(
+    context: &Context,
+    mut updates: watch::Receiver<KnownDisks>,
+    write_disks: impl Fn(KnownDisks) -> F,
+) {
+    while updates.changed().await.is_ok() {
+        let disks = updates.borrow_and_update().clone();
+        if let Err(error) = write_disks(disks).await {
+            updates.mark_changed();
+            wait_after_failure(context, error).await;
+        }
     }
 }
 
-async fn follow_catalog(context: &Context) -> Result<()> {
+async fn wait_after_failure(context: &Context, error: Error) {
+    tracing::warn!(%error, "cannot update the file {FILE_NAME}");
+    context.sleep_intervals(INTERVALS_BETWEEN_ATTEMPTS).await;
+}
+
+async fn follow_catalog(context: &Context, sender: &watch::Sender<KnownDisks>) -> Result<()> {
     let history_id = read_history_id(&context.catalog).await?;
+    let send_disks = |workers, caches| {
+        let disks = KnownDisks { history_id, workers, caches };
+        if *sender.borrow() != disks {
+            sender.send_replace(disks);
+        }
+    };
+    while context.worker_view.is_some() {
+        let map = context.placement.get_map();
+        let workers = list_eligible_workers(context, &map);
+        if workers.keys().take(WATCHING_WORKER_COUNT).any(|&id| id == context.node_id) {
+            break;
+        }
+        send_disks(workers, NodeAddresses::new());
+        context.placement.wait_for_change(&map).await;
+    }
     let markers = Mirror::start(context.catalog.clone(), MARKERS_PREFIX).await?;
     let caches = Mirror::start(context.catalog.clone(), DISK_CACHES_PREFIX).await?;
     let (mut marker_updates, mut cache_updates) = (markers.subscribe(), caches.subscribe());
-    let mut written_disks = None;
     loop {
         let map = context.placement.get_map();
         let mut workers = list_nodes(&markers);
         workers.extend(list_eligible_workers(context, &map));
-        let disks = KnownDisks { history_id, workers, caches: list_nodes(&caches) };
-        if written_disks.as_ref() != Some(&disks) {
-            disks.write(context).await?;
-            written_disks = Some(disks);
-        }
+        send_disks(workers, list_nodes(&caches));
         tokio::select! {
             Ok(()) = marker_updates.changed() => {}
             Ok(()) = cache_updates.changed() => {}

@@ -1,30 +1,86 @@
-//! Starts the deletion of the files that a rolled-back catalog does not know.
+//! Starts the deletion of the files that a rolled-back catalog does not know, and keeps a node
+//! from such a catalog while the original is in use.
 
+use std::time::Duration;
+
+use futures::future::try_join_all;
 use pinrank_catalog::{Catalog, MAX_TRANSACTION_OPERATIONS, Operation, Transaction, encode_value};
-use pinrank_core::Result;
+use pinrank_core::{Error, Result};
+use pinrank_rpc::RpcClient;
+use rand::seq::IteratorRandom;
 
 use super::known_disks::{KnownDisks, NodeAddresses, list_eligible_workers};
 use crate::context::Context;
 use crate::pending::PendingDeletion;
-use crate::{OfflineNode, caches, tombstone};
+use crate::protocol::GetHistoryId;
+use crate::{OfflineNode, StorageConfig, caches, tombstone};
 
 /// Has the ID of the catalog's history, once a rollback has been accepted.
 const HISTORY_KEY: &str = "storage/history";
 
-/// The first node of a history records the disks of the restored catalog. Each node with a file of
-/// an abandoned history adds the disks in that file.
+const PEER_SAMPLE_SIZE: usize = 8;
+const PEER_TIMEOUT: Duration = Duration::from_secs(2);
+
+impl StorageConfig {
+    /// Refuses a catalog with another history than the data directory's, if a node still runs on
+    /// that history. Call it before the directory is opened, which binds it to `catalog`.
+    pub async fn verify_history(
+        &self,
+        catalog: &Catalog,
+        own_address: &str,
+        rpc_client: &RpcClient,
+    ) -> Result<()> {
+        // Opening the directory reports an unusable one.
+        let Ok(Some(disks)) = KnownDisks::read(&self.data_directory).await else { return Ok(()) };
+        let KnownDisks { history_id, mut workers, caches } = disks;
+        workers.extend(caches);
+        // A directory at another address may be a copy too, as in a restore drill.
+        let is_listed = workers.extract_if(.., |_, address| address == own_address).count() > 0;
+        if !is_listed || read_history_id(catalog).await? == history_id {
+            return Ok(());
+        }
+        let peers = workers.into_iter().choose_multiple(&mut rand::rng(), PEER_SAMPLE_SIZE);
+        let checks = peers.into_iter().map(|(node_id, address)| async move {
+            let reply = rpc_client.call(&address, &GetHistoryId, PEER_TIMEOUT).await;
+            if reply != Ok((node_id, history_id)) {
+                return Ok(());
+            }
+            Err(Error::invalid_argument(format!(
+                "--catalog is not the catalog of this data directory, which node {node_id} at \
+                 {address} still uses; one of the two is a copy. Correct the option, or, to discard \
+                 the writes that --catalog lacks, stop all nodes of the other catalog first"
+            )))
+        });
+        try_join_all(checks).await.map(drop)
+    }
+}
+
+/// The first node of a history records the disks of the restored catalog. Each node adds those in
+/// its own file and in the store's, if that file is of an abandoned history.
 pub(crate) async fn record_rollback(context: &Context, history_id: u64) -> Result<()> {
     let is_first_node = read_history_id(&context.catalog).await? != Some(history_id);
-    let known_disks = KnownDisks::read(context).await?;
-    let abandoned_disks = known_disks.filter(|disks| disks.history_id != Some(history_id));
-    if !is_first_node && abandoned_disks.is_none() {
+    let local_disks = KnownDisks::read(&context.config.data_directory).await?;
+    let lists = local_disks.into_iter().chain(KnownDisks::read_from_store(context).await?);
+    let abandoned_lists =
+        Vec::from_iter(lists.filter(|disks| disks.history_id != Some(history_id)));
+    if !is_first_node && abandoned_lists.is_empty() {
         return Ok(());
     }
-    let (mut disks, map) =
-        (abandoned_disks.unwrap_or_default(), context.placement.refresh_map().await?);
+    let (mut disks, map) = (KnownDisks::default(), context.placement.refresh_map().await?);
+    for KnownDisks { workers, caches, .. } in abandoned_lists {
+        disks.workers.extend(workers);
+        disks.caches.extend(caches);
+    }
     if is_first_node {
         // The abandoned history may have put any file on any of them.
         disks.workers.extend(list_eligible_workers(context, &map));
+    }
+    // Every node of a large cluster has nearly the same list.
+    for marker in tombstone::list_markers(&context.catalog).await? {
+        disks.workers.remove(&marker.node.node_id);
+    }
+    for node in caches::list_disk_caches(&context.catalog).await? {
+        disks.caches.remove(&node.node_id);
     }
     let select_nodes = |addresses: NodeAddresses| {
         let nodes =

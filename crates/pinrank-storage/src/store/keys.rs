@@ -7,6 +7,7 @@ use pinrank_core::Result;
 
 use super::generation::GENERATIONS_PREFIX;
 use super::identity::{EVIDENCE_PATH, IDENTITY_PATH};
+use super::known_disks::KNOWN_DISKS_PATH;
 use super::{FILES_PREFIX, convert_error};
 use crate::StoreLocation;
 
@@ -49,7 +50,7 @@ impl StoreUris {
 
     pub fn contains(&self, uri: &str) -> bool {
         self.prefixes.iter().filter_map(|prefix| uri.strip_prefix(prefix)).any(|path| {
-            [IDENTITY_PATH, EVIDENCE_PATH].contains(&path)
+            [IDENTITY_PATH, EVIDENCE_PATH, KNOWN_DISKS_PATH].contains(&path)
                 || path.split_once('/').is_some_and(|(directory, _)| {
                     [FILES_PREFIX, GENERATIONS_PREFIX].contains(&directory)
                 })

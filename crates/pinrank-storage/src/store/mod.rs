@@ -7,6 +7,7 @@ mod generation;
 mod identity;
 mod interruption;
 mod keys;
+mod known_disks;
 mod relocation;
 mod s3;
 mod sharing;

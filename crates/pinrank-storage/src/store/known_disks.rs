@@ -1,0 +1,22 @@
+//! The store's copy of the list of the nodes whose disks may hold rows.
+
+use bytes::Bytes;
+use object_store::ObjectStoreExt;
+use pinrank_core::Result;
+
+use super::{Store, convert_error};
+
+pub(super) const KNOWN_DISKS_PATH: &str = "pinrank-known-disks";
+
+impl Store {
+    pub async fn read_known_disks(&self) -> Result<Option<Bytes>> {
+        let bytes = self.read_object(KNOWN_DISKS_PATH).await?;
+        self.verify_mount().await.map(|()| bytes)
+    }
+
+    pub async fn write_known_disks(&self, bytes: Vec<u8>) -> Result<()> {
+        self.verify_mount().await?;
+        self.objects.put(&KNOWN_DISKS_PATH.into(), bytes.into()).await.map_err(convert_error)?;
+        self.verify_mount().await
+    }
+}
