@@ -1,11 +1,10 @@
 //! What is deleted, what is not, and what the catalog keeps about it.
 
-use pinrank_catalog::{Compare, Operation, Transaction, encode_value};
+use pinrank_catalog::{Compare, Operation, Revision, Transaction, encode_value};
 use pinrank_core::NodeId;
-use pinrank_rpc::bind_listener;
 use pinrank_storage::{OfflineNode, StoreLocation};
 
-use crate::harness::{Cluster, Node, generate_bytes, wait_until};
+use crate::harness::{Cluster, Node, bind_address, generate_bytes, wait_until};
 use crate::minio::Minio;
 
 async fn count_catalog_keys(cluster: &Cluster) -> u64 {
@@ -207,7 +206,7 @@ async fn version_that_cannot_be_deleted_is_a_blocker() {
 /// Stops `node` and returns a socket that listens at its address, like that of a paused process.
 async fn suspend_node(node: &mut Node) -> impl Sized + use<> {
     node.kill_process().await;
-    bind_listener(node.info.address.parse().unwrap()).unwrap()
+    bind_address(&node.info.address).await
 }
 
 async fn start_directory_cluster() -> Cluster {

@@ -25,6 +25,7 @@ use pinrank_storage::{
 use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};
 use tempfile::TempDir;
+use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 use tokio::task::block_in_place;
 
@@ -199,13 +200,25 @@ impl Node {
     }
 }
 
+/// A child that another test is spawning keeps the listener of a killed node open until its `exec`.
+pub async fn bind_address(address: &str) -> TcpListener {
+    let deadline = tokio::time::Instant::now() + Duration::from_secs(60);
+    loop {
+        match bind_listener(address.parse().unwrap()) {
+            Ok(listener) => return listener,
+            Err(error) => assert!(tokio::time::Instant::now() < deadline, "{address}: {error}"),
+        }
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+}
+
 async fn start_node(
     mut info: NodeInfo,
     config: StorageConfig,
     cluster_id: ClusterId,
     catalog: Catalog,
 ) -> Result<(Storage, Membership)> {
-    let listener = bind_listener(info.address.parse().unwrap()).unwrap();
+    let listener = bind_address(&info.address).await;
     info.address = listener.local_addr().unwrap().to_string();
     let rpc_client = &create_client();
     let prepared =
