@@ -27,8 +27,7 @@ write for each generation. A store that is restored from a backup must be accept
 After a move, each node that starts before the first one serves reads all pack lists and lists the store. That was not
 measured on a large store. Other starts add one listing of the generations and one `HEAD`.
 
-**Limit:** A snapshot of a volume at the same path, or a replica of a bucket with the same name and times, counts as the store
-itself. If it is from the last 5 s of writes, it cannot be told from a store that has lost those files, and reads report them.
+**Limit:** A snapshot of a volume at the same path counts as the store itself, and [needs another check](bug-volume-snapshot-accepted.md).
 
 **Rejected:** A comparison at every lone start. Its time grows with the store, and one lost file would stop a whole cluster.
 

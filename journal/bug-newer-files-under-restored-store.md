@@ -8,12 +8,15 @@ erasure finished while a segment from after the backup had the row.
 **Cause:** The copy also reverted the evidence of the catalog's history, so no rollback was seen. Only after a rollback did a file from a
 revision that the catalog has not reached count as an orphan.
 
-**Fix:** Such a store has both the catalog's generation and a later one. A lone node that starts on it records a pending deletion, which
-blocks erasures until the controller has swept the store as after a rollback.
+**Fix:** The first coordinator that starts on a store with the catalog's generation records a pending deletion, which blocks erasures
+until the controller has swept the store as after a rollback.
 
-**Test:** `test_erasure_reaches_newer_files_under_a_restored_backup_of_the_store`.
+**Test:** `test_erasure_reaches_newer_files_under_a_restored_backup_of_the_store`, `test_erasure_reaches_files_from_just_after_a_restored_backup`.
 
-**Cost:** A node that died while it replaced a generation causes one needless sweep.
+**Cost:** After each start of a cluster, erasures wait for the controller's first sweep, which needs every table's metadata to be readable.
+Concurrent writes can cause a second listing of the store.
+
+**Wrong guess:** The first fix required a later generation in the store. The last 5 s of writes have none, and their files were missed.
 
 **Rejected:** Deleting such files always. After an undetected restore of the catalog alone, that would prevent a return to the current
 catalog. The store then lacks the restored catalog's generation, because each generation deletes the earlier ones.

@@ -3,6 +3,7 @@
 import re
 import shutil
 import subprocess
+from xml.etree import ElementTree
 
 import pytest
 
@@ -88,11 +89,6 @@ def test_lost_file_needs_an_acceptance_only_after_a_move(tmp_path):
         get_acceptance_path(cluster)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="a write is acknowledged before its generation is recorded",
-)
 def test_volume_snapshot_from_just_before_the_last_write_is_refused(tmp_path):
     with Cluster(tmp_path, node_count=1) as cluster:
         # A file in place of the directory makes sure that the node dies before its next generation.
@@ -104,6 +100,33 @@ def test_volume_snapshot_from_just_before_the_last_write_is_refused(tmp_path):
             path.unlink()
         with pytest.raises(FileNotFoundError, match=r"cluster\.json"):
             cluster.start_processes()
+
+
+@pytest.mark.parametrize("is_accepted", [False, True])
+def test_volume_snapshot_with_a_partial_file_is_refused(tmp_path, is_accepted):
+    with Cluster(tmp_path, node_count=1) as cluster:
+        store = tmp_path / "store"
+        generations_path = store / "pinrank-generations"
+        generations_path.touch()
+        create_table(cluster.connect_client(), "photos", PHOTOS)
+        old_paths = set(store.glob("files/*"))
+        create_table(cluster.connect_client(), "later", PHOTOS)
+        cluster.kill_processes()
+        generations_path.unlink()
+        generations_path.mkdir()
+        path = max(set(store.glob("files/*")) - old_paths)
+        content = path.read_bytes()
+        path.write_bytes(content[:-1])
+        acceptance_path = store / get_acceptance_path(cluster)
+        if is_accepted:
+            acceptance_path.touch()
+        else:
+            path.write_bytes(content)
+        cluster.start_processes()
+        wait_until(lambda: not acceptance_path.exists())
+        cluster.kill_processes()
+        cluster.start_processes()
+        assert read_images(cluster) == PHOTOS["image"].to_pylist()
 
 
 def test_running_node_refuses_a_complete_copy(tmp_path):
@@ -134,6 +157,34 @@ def test_running_node_accepts_a_copy_up_of_the_identity_file(tmp_path):
         create_table(cluster.connect_client(retry_timeout=1), "photos", PHOTOS)
 
 
+def test_erasure_reaches_files_from_just_after_a_restored_backup(tmp_path):
+    directory, backup, store = tmp_path / "cluster", tmp_path / "backup", tmp_path / "cluster/store"
+    with Cluster(directory, node_count=1) as cluster:
+        create_table(cluster.connect_client(), "photos", PHOTOS.slice(1))
+        cluster.kill_processes()
+        shutil.copytree(directory, backup, symlinks=True)
+        cluster.start_processes()
+        table = cluster.connect_client().open_table("photos")
+        # The restored catalog must not reach the revision of the photo's upload.
+        for number in range(300):
+            table.create_tag(f"tag{number}")
+        table.upsert(PHOTOS.slice(0, 1))
+        cluster.kill_processes()
+        # Only the files remain, as if the node had died before its next generation.
+        newer_files = (store / "files").rename(tmp_path / "files")
+        shutil.rmtree(directory)
+        backup.rename(directory)
+        shutil.copytree(newer_files, store / "files", dirs_exist_ok=True)
+        assert find_files([store], IMAGE)
+        cluster.start_processes()
+        table = cluster.connect_client().open_table("photos")
+        table.upsert(PHOTOS.slice(0, 1))
+        erasure = table.erase([PHOTOS["id"][0].as_py()])
+        table.wait_for_erasure(erasure["erasure_id"], timeout_seconds=60)
+        assert find_files([store], IMAGE) == []
+        assert read_images(cluster) == PHOTOS["image"][1:].to_pylist()
+
+
 @pytest.mark.skipif(not shutil.which("minio"), reason="minio is not on PATH")
 def test_copy_of_a_bucket_is_refused_until_it_has_every_live_file(tmp_path, monkeypatch):
     with S3(tmp_path) as s3:
@@ -159,7 +210,10 @@ def test_copy_of_a_bucket_is_refused_until_it_has_every_live_file(tmp_path, monk
 
 
 @pytest.mark.skipif(not shutil.which("minio"), reason="minio is not on PATH")
-def test_erasure_reaches_noncurrent_versions_from_after_a_restored_backup(tmp_path, monkeypatch):
+@pytest.mark.parametrize("has_later_generation", [True, False])
+def test_erasure_reaches_noncurrent_versions_from_after_a_restored_backup(
+    tmp_path, monkeypatch, has_later_generation
+):
     directory, backup = tmp_path / "cluster", tmp_path / "backup"
 
     def list_keys(query=""):
@@ -192,6 +246,11 @@ def test_erasure_reaches_noncurrent_versions_from_after_a_restored_backup(tmp_pa
             backup.rename(directory)
             newer_keys = list_keys("prefix=files") - objects.keys()
             assert any(IMAGE in s3.call("GET", f"/store/{key}") for key in newer_keys)
+            if not has_later_generation:
+                listing = s3.call("GET", "/store", query="prefix=pinrank-generations&versions=")
+                for entry in ElementTree.fromstring(listing).iterfind("{*}Version"):
+                    query = f"versionId={entry.findtext('{*}VersionId')}"
+                    s3.call("DELETE", f"/store/{entry.findtext('{*}Key')}", query=query)
             for key in list_keys() - objects.keys():
                 s3.call("DELETE", f"/store/{key}")
             for key, content in objects.items():

@@ -98,7 +98,7 @@ pub(crate) async fn verify_shared_store(context: &Context) -> Result<()> {
     let Context { catalog, rpc_client, health, .. } = context;
     if let Some(store) = &context.store
         && health.is_store_unverified.load(Ordering::Relaxed)
-        && store.compare_with_peers(catalog, rpc_client, context.node_id).await?
+        && store.compare_with_peers(catalog, rpc_client, context.node_id, |_| true).await?
             != StoreComparison::Unknown
     {
         health.is_store_unverified.store(false, Ordering::Relaxed);

@@ -40,6 +40,8 @@ pub struct PreparedStorage {
     catalog: Catalog,
     store: Option<Store>,
     is_store_unverified: bool,
+    /// Whether this node is a coordinator whose store no running coordinator has confirmed.
+    is_first_coordinator: bool,
     replica_count: usize,
     data_directory: OpenDirectory,
     worker: Option<Worker>,
@@ -62,13 +64,19 @@ impl PreparedStorage {
             settings::apply_settings(&config, cluster_id, &catalog).await?;
         let is_store_unverified = match &store {
             Some(store) => {
-                store.compare_with_peers(&catalog, rpc_client, node_id).await?
+                store.compare_with_peers(&catalog, rpc_client, node_id, |_| true).await?
                     != StoreComparison::Shared
             }
             None => false,
         };
         if let Some(store) = store.as_ref().filter(|_| is_store_unverified) {
             store.verify_generation(&catalog).await?;
+        }
+        let mut is_first_coordinator = roles.coordinator;
+        if let Some(store) = store.as_ref().filter(|_| roles.coordinator && !is_store_unverified) {
+            let comparison = store
+                .compare_with_peers(&catalog, rpc_client, node_id, |peer| peer.roles.coordinator);
+            is_first_coordinator = comparison.await != Ok(StoreComparison::Shared);
         }
         let (data_directory, config) = run_blocking(move || {
             let path = &config.data_directory;
@@ -86,6 +94,7 @@ impl PreparedStorage {
             catalog,
             store,
             is_store_unverified,
+            is_first_coordinator,
             replica_count,
             data_directory,
             worker,
@@ -93,7 +102,7 @@ impl PreparedStorage {
         })
     }
 
-    /// Refuses a moved or copied store that lacks live files. `open_live_files` receives a storage
+    /// Refuses a moved, copied or restored store that lacks live files. `open_live_files` receives a storage
     /// that serves only reads of the store.
     pub async fn verify_store<L: LiveFiles>(
         &self,
@@ -101,9 +110,10 @@ impl PreparedStorage {
     ) -> Result<()> {
         let Self { store: Some(store), catalog, config, .. } = self else { return Ok(()) };
         let live_files = open_live_files(Storage::from_store(catalog.clone(), store.clone()));
-        let live_files = self.is_store_unverified.then_some(&live_files as _);
-        store.activate_copy(catalog, &config.store, live_files).await?;
-        if self.is_store_unverified {
+        let unverified_files = self.is_store_unverified.then_some(&live_files as _);
+        store.activate_copy(catalog, &config.store, unverified_files).await?;
+        if self.is_first_coordinator {
+            store.verify_recent_files(catalog, &live_files).await?;
             store.record_newer_files(catalog).await?;
         }
         Ok(())
@@ -222,8 +232,8 @@ impl Storage {
         caches::register_cache(&self.context, cache, kind).await
     }
 
-    /// Runs the controller whenever this node is elected. Never returns. Every node with the
-    /// coordinator role must run it; on other nodes it does nothing.
+    /// Runs the controller whenever this node is elected. Never returns. Every node must run it,
+    /// because it also records the cluster's disks.
     pub async fn run_maintenance(&self, live_files: Arc<dyn LiveFiles>) {
         tokio::join!(
             controller::run_when_elected(&self.context, live_files),

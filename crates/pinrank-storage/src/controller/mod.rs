@@ -69,6 +69,12 @@ pub trait LiveFiles: Send + Sync + 'static {
     /// fail rather than omit another file: the controller deletes committed files that are not listed.
     async fn list_live_files(&self) -> Result<LiveFileListing>;
 
+    /// Returns the files of [`Self::list_live_files`] that the catalog and the tables' logs name.
+    /// It may omit the packs, whose listing takes a read for each segment.
+    async fn list_root_files(&self) -> Result<Vec<FileRef>> {
+        Ok(self.list_live_files().await?.file_lists.concat())
+    }
+
     /// Returns the handles by which live files reference `pack`: none if it is not a pack.
     async fn list_blobs(&self, pack: FileId) -> Result<Vec<BlobHandle>>;
 }

@@ -4,6 +4,8 @@
 //! that number in the catalog. A store without that generation or a later one therefore lacks files.
 //! Each generation has its own name, so that a late write cannot replace a newer one. Only the
 //! operator creates an acceptance: a generation whose name accepts the loss of the missing files.
+//!
+//! A generation covers the uploads that were closed before its object was written.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -16,8 +18,11 @@ use pinrank_core::{Error, Result};
 
 use super::{Store, convert_error};
 use crate::pending::PendingDeletion;
+use crate::upload::{OpenUploads, UploadListing};
 
 const GENERATION_KEY: &str = "storage/generation";
+/// Has the [`OpenUploads`] from just before the recorded generation.
+const COVERAGE_KEY: &str = "storage/generation-coverage";
 pub(super) const GENERATIONS_PREFIX: &str = "pinrank-generations";
 const FORMAT_SUFFIX: &str = ".v1";
 const ACCEPTANCE_SUFFIX: &str = "-accept-loss";
@@ -59,27 +64,23 @@ impl Store {
         }
     }
 
-    /// Records a pending deletion if a backup may have been copied over a newer state of the store,
-    /// which leaves the catalog's generation beside a later one, or beside its noncurrent version.
+    /// Records a pending deletion, because the whole cluster may have been restored over a newer state
+    /// of the store, which only the files themselves show. A store without the catalog's generation
+    /// was not restored with the catalog, so a later catalog may still need its newer files.
     pub async fn record_newer_files(&self, catalog: &Catalog) -> Result<()> {
-        let mut objects = self.list_generations().await?;
+        let objects = self.list_generations().await?;
         let (recorded, _) = read_generation(catalog).await?;
         if recorded != 0 && objects.iter().all(|object| object.generation != recorded) {
             return Ok(());
         }
-        if let Some(versions) = &self.versions {
-            match versions.list_versioned_names(GENERATIONS_PREFIX.into()).await {
-                Ok(names) => objects
-                    .extend(names.iter().filter_map(|name| GenerationObject::parse_name(name))),
-                // A node needs no permission for versions in order to start.
-                Err(error) => tracing::warn!(%error, "cannot list the versions of the generations"),
-            }
-        }
-        if objects.iter().all(|object| object.generation <= recorded) {
-            return Ok(());
-        }
-        let cause = "files from after a restored backup of the store may not be deleted yet";
+        let cause = "the store has not been searched for files from after a restored backup since \
+                     the cluster started; if this lasts, resolve the problems in `pinrank status`";
         PendingDeletion::NewerFiles.write_record(catalog, cause).await
+    }
+
+    /// Has this node start a generation within [`MIN_INTERVAL`].
+    pub fn schedule_generation(&self) {
+        self.file_written.notify_one();
     }
 
     /// Starts a generation after this node's writes. Never returns.
@@ -98,6 +99,7 @@ impl Store {
         // A new generation in an outdated copy would make the original seem outdated instead.
         self.directory.iter().for_each(|directory| directory.require_generation(recorded));
         self.verify_mount().await?;
+        let coverage = create_coverage_record(catalog).await?;
         let old_objects = self.list_generations().await?;
         let generation =
             old_objects.iter().map(|object| object.generation).fold(recorded, u64::max) + 1;
@@ -114,7 +116,7 @@ impl Store {
         self.verify_mount().await?;
         let put = Operation::put(GENERATION_KEY, encode_value(&generation));
         let transaction =
-            Transaction::new([Compare::mod_revision(GENERATION_KEY, revision)], [put]);
+            Transaction::new([Compare::mod_revision(GENERATION_KEY, revision)], [put, coverage]);
         if catalog.transact_idempotent(transaction).await?.succeeded {
             for old_object in old_objects {
                 // The next generation deletes one that remains.
@@ -141,6 +143,25 @@ impl Store {
 async fn read_generation(catalog: &Catalog) -> Result<(u64, Revision)> {
     let entry = catalog.get(GENERATION_KEY).await?;
     entry.map_or(Ok((0, 0)), |entry| Ok((entry.decode()?, entry.mod_revision)))
+}
+
+/// Returns the listing whose closed uploads the recorded generation covers. Without a record, as in
+/// a new cluster or after an upgrade, it records all closed uploads as covered.
+pub(super) async fn read_coverage(catalog: &Catalog) -> Result<OpenUploads> {
+    loop {
+        if let Some(entry) = catalog.get(COVERAGE_KEY).await? {
+            return entry.decode();
+        }
+        let put = create_coverage_record(catalog).await?;
+        catalog
+            .transact_idempotent(Transaction::new([Compare::absent(COVERAGE_KEY)], [put]))
+            .await?;
+    }
+}
+
+async fn create_coverage_record(catalog: &Catalog) -> Result<Operation> {
+    let uploads = UploadListing::read(catalog).await?.to_open_uploads();
+    Ok(Operation::put(COVERAGE_KEY, encode_value(&uploads)))
 }
 
 pub(super) fn parse_generation(file_name: &str) -> Option<u64> {

@@ -123,7 +123,7 @@ impl Store {
             let outcome = self.objects.put_opts(&get_path(file_id), contents, options).await;
             self.record_write(outcome.map(drop).map_err(convert_error))?;
         }
-        self.file_written.notify_one();
+        self.schedule_generation();
         Ok(())
     }
 

@@ -31,15 +31,17 @@ pub(crate) enum StoreComparison {
 
 impl Store {
     /// Fails with `INVALID_ARGUMENT` if the other members that answer use another copy of the store.
+    /// It asks only those that `is_selected` accepts.
     pub async fn compare_with_peers(
         &self,
         catalog: &Catalog,
         rpc_client: &RpcClient,
         node_id: NodeId,
+        is_selected: fn(&NodeInfo) -> bool,
     ) -> Result<StoreComparison> {
         let peers = Membership::list_members(catalog).await?.into_iter();
         let peers = peers
-            .filter(|peer| peer.id != node_id)
+            .filter(|peer| peer.id != node_id && is_selected(peer))
             .choose_multiple(&mut rand::rng(), PEER_SAMPLE_SIZE);
         if peers.is_empty() {
             return Ok(StoreComparison::NoPeers);

@@ -86,17 +86,6 @@ impl ObjectVersions {
         self.delete_versions(listing).await
     }
 
-    /// Returns the names in `directory` that have a version, current or not, in a versioned bucket.
-    /// It reads only the first 1,000 entries, because versions that cannot be deleted accumulate.
-    pub async fn list_versioned_names(&self, directory: Path) -> Result<Vec<String>> {
-        if !self.detect_versioning().await? {
-            return Ok(Vec::new());
-        }
-        let page = self.list_versions(&self.add_prefix(directory), &[]).await?;
-        let names = page.versions.iter().filter_map(|version| version.key.rsplit('/').next());
-        Ok(names.map(str::to_owned).collect())
-    }
-
     /// Returns the time within which the store must finish each request.
     pub fn get_request_timeout(&self) -> Duration {
         self.client.request_timeout

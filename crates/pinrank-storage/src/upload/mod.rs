@@ -205,6 +205,12 @@ impl Upload {
 impl Drop for Upload {
     fn drop(&mut self) {
         let (context, upload_id) = (self.context.clone(), self.id);
+        if let Some(store) = &context.store
+            && !self.attempted_files.get_mut().is_empty()
+        {
+            // A generation does not cover an upload that is still open.
+            store.schedule_generation();
+        }
         // If this fence does not run or fails, the controller fences the upload.
         let runtime = tokio::runtime::Handle::try_current().ok();
         let Some(runtime) = runtime.filter(|_| !*self.is_closed.get_mut()) else {

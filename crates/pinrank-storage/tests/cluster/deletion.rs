@@ -123,12 +123,27 @@ async fn displaced_worker_is_a_blocker_until_it_is_drained() {
     assert_eq!(cluster.list_blockers().await, [""; 0]);
 }
 
+/// Until then, a store without a file of the commit at `revision` is refused as an earlier snapshot.
+async fn wait_for_coverage(cluster: &Cluster, revision: Revision) {
+    #[derive(serde::Deserialize)]
+    struct Coverage {
+        revision: Revision,
+    }
+    wait_until(async || {
+        let entry = cluster.table.0.get("storage/generation-coverage").await.unwrap().unwrap();
+        entry.decode::<Coverage>().unwrap().revision >= revision
+    })
+    .await;
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn versioned_bucket_loses_the_versions_of_dead_files_only() {
     let Some(minio) = Minio::start().await else { return };
     let mut cluster = Cluster::start(0, |config, _| minio.configure_store(config)).await;
     minio.enable_versioning().await;
     let files = cluster.commit_files([1000, 2000, 3000]).await;
+    let commit = cluster.table.0.get(&format!("live/{}", files[0].id)).await.unwrap();
+    let commit_revision = commit.unwrap().mod_revision;
     let has_versions =
         async |index: usize| minio.list_versions().await.contains(&files[index].id.to_string());
     assert!(has_versions(0).await);
@@ -137,6 +152,7 @@ async fn versioned_bucket_loses_the_versions_of_dead_files_only() {
     assert!(!has_versions(0).await);
 
     // Another program deletes two files, of which one is dead.
+    wait_for_coverage(&cluster, commit_revision).await;
     cluster.coordinator.kill_process().await;
     for file in &files[1..] {
         minio.delete_object(&format!("archive/files/{}", file.id)).await;

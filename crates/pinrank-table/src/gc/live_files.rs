@@ -29,19 +29,11 @@ struct TableFiles {
 impl LiveFiles for Tables {
     /// Garbage is listed until a collector commits a plan for it, because planning reads it.
     async fn list_live_files(&self) -> Result<LiveFileListing> {
-        let mut cache = self.inner.live_files.lock().await;
-        let entries = self.catalog().list(REGISTRY_PREFIX).await?.entries;
-        let table_ids = entries.iter().map(|entry| parse_key_suffix(&entry.key));
-        let table_ids: Vec<TableId> = table_ids.collect::<Result<_>>()?;
-        cache.0.retain(|table_id, _| table_ids.binary_search(table_id).is_ok());
-        let mut all_files = LiveFileListing::default();
-        for table_id in table_ids {
-            let table = cache.0.entry(table_id).or_default();
-            let listing = table.list_files(&self.open_log(table_id)).await?;
-            all_files.file_lists.extend(listing.file_lists);
-            all_files.unreadable_files.extend(listing.unreadable_files);
-        }
-        Ok(all_files)
+        self.inner.live_files.lock().await.list_files(self, true).await
+    }
+
+    async fn list_root_files(&self) -> Result<Vec<FileRef>> {
+        Ok(LiveFileCache::default().list_files(self, false).await?.file_lists.concat())
     }
 
     /// Searches the segments of the last listing.
@@ -66,8 +58,33 @@ impl LiveFiles for Tables {
     }
 }
 
+impl LiveFileCache {
+    async fn list_files(
+        &mut self,
+        tables: &Tables,
+        includes_packs: bool,
+    ) -> Result<LiveFileListing> {
+        let entries = tables.catalog().list(REGISTRY_PREFIX).await?.entries;
+        let table_ids = entries.iter().map(|entry| parse_key_suffix(&entry.key));
+        let table_ids: Vec<TableId> = table_ids.collect::<Result<_>>()?;
+        self.0.retain(|table_id, _| table_ids.binary_search(table_id).is_ok());
+        let mut all_files = LiveFileListing::default();
+        for table_id in table_ids {
+            let table = self.0.entry(table_id).or_default();
+            let listing = table.list_files(&tables.open_log(table_id), includes_packs).await?;
+            all_files.file_lists.extend(listing.file_lists);
+            all_files.unreadable_files.extend(listing.unreadable_files);
+        }
+        Ok(all_files)
+    }
+}
+
 impl TableFiles {
-    async fn list_files(&mut self, log: &TableLog) -> Result<LiveFileListing> {
+    async fn list_files(
+        &mut self,
+        log: &TableLog,
+        includes_packs: bool,
+    ) -> Result<LiveFileListing> {
         let mut failed_attempt = None;
         loop {
             let view = match log.read_view().await {
@@ -82,7 +99,7 @@ impl TableFiles {
             {
                 return result;
             }
-            match self.list_files_in_view(log, &view).await {
+            match self.list_files_in_view(log, &view, includes_packs).await {
                 Ok(listing) if listing.unreadable_files.is_empty() => return Ok(listing),
                 result => failed_attempt = Some((view.collector_revision, result)),
             }
@@ -93,6 +110,7 @@ impl TableFiles {
         &mut self,
         log: &TableLog,
         view: &TableView,
+        includes_packs: bool,
     ) -> Result<LiveFileListing> {
         // A checkpoint after the base version has no segment that the base and the log lack.
         self.inventory.refresh(log, view, view.collector.base_version).await?;
@@ -110,7 +128,8 @@ impl TableFiles {
 
         self.pack_lists.retain(|segment_id, _| segments.contains_key(segment_id));
         let mut unread_segments = Vec::from_iter(segments.values().copied());
-        unread_segments.retain(|segment| !self.pack_lists.contains_key(&segment.file.id));
+        unread_segments
+            .retain(|segment| includes_packs && !self.pack_lists.contains_key(&segment.file.id));
         let mut pack_lists = read_pack_lists(&log.storage, unread_segments);
         while let Some((segment, packs)) = pack_lists.next().await {
             match packs {
