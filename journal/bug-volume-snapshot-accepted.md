@@ -14,7 +14,8 @@ segment that references a pack is written after it, so a snapshot that lacks the
 
 **Cost:** That coordinator reads each table's retained log, and sends one `HEAD` for each uncovered file. A generation takes one more
 catalog read. The loss of an uncovered segment looks like such a snapshot, so the operator must accept it before the cluster starts.
-`versioned_bucket_loses_the_versions_of_dead_files_only` therefore waits for the coverage before it deletes a live file.
+`versioned_bucket_loses_the_versions_of_dead_files_only` and `test_a_table_whose_files_are_lost_is_failing` therefore wait for the
+coverage before they delete live files.
 
 **Rejected,** by reasoning: A generation in every commit, which adds three fsyncs or several S3 requests and a catalog write to its latency.
 Checking on every node, because 1,000 workers would each read all logs.

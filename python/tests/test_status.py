@@ -132,11 +132,27 @@ def test_full_disks_are_failing(tmp_path):
         assert (outcome.returncode, json.loads(outcome.stdout)["state"]) == (4, "failing")
 
 
+def advance_generations(cluster):
+    """Record a generation that began after the call. Until then, a lost segment stops a start."""
+
+    def list_generations():
+        paths = cluster.data_directory.glob("store/pinrank-generations/*")
+        return [int(path.stem) for path in paths] or [0]
+
+    last_generation = max(list_generations())
+    table = create_table(cluster.connect_client(), "other", PHOTOS[:1])
+    wait_until(lambda: min(list_generations()) > last_generation)
+    table.upsert(PHOTOS[:1])
+    wait_until(lambda: min(list_generations()) > last_generation + 1)
+
+
 def test_a_table_whose_files_are_lost_is_failing(tmp_path):
     with Cluster(tmp_path / "cluster", node_count=1) as cluster:
         create_table(cluster.connect_client(), "photos", PHOTOS)
+        paths = list((cluster.data_directory / "store/files").iterdir())
+        advance_generations(cluster)
         cluster.kill_node(0)
-        for path in (cluster.data_directory / "store/files").iterdir():
+        for path in paths:
             path.unlink()
         cluster.start_node(0)
         wait_for_causes(cluster, "failing", {"store_corruption", "table_unreadable"})
