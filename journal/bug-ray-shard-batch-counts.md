@@ -7,16 +7,18 @@ blocked until its timeout. `split(equal=True)` still dropped rows, and `split` w
 
 **Cause:** That fix gave the rows that Ray drops to the first shards, and covered only `streaming_split`.
 
-**Fix:** The extra row is a marked block, which the shard's iterator appends to its last batch. With `drop_last` it is
-dropped, like the other rows beyond the full batches. `split` divides in the same way, and ignores `locality_hints`.
+**Fix:** The shard's iterator appends the extra row to its last batch. With `drop_last` it is dropped, like the other rows
+beyond the full batches. A streaming shard marks that row's block. A transformation would lose such a mark, so a shard of `split`
+has its row count in its context, which derived datasets inherit. `split` ignores `locality_hints`.
 
 **Tests:** `test_distributed_training_finishes_without_join`, `test_equal_shards_have_equal_batch_counts`,
-`test_split_with_locality_hints_keeps_the_order`.
+`test_equal_shards_always_have_equal_batch_counts`, `test_transformed_shard_keeps_its_rows`, `test_split_with_locality_hints_keeps_the_order`.
 
 **Cost:** A last batch can have `batch_size + 1` rows. An iterator reads one batch further ahead.
 
-**Open:** Batch counts can differ without a `batch_size`, after a transformation of a shard, which creates unmarked blocks,
-and with fewer rows than shards. `test_equal_shards_always_have_equal_batch_counts` is expected to fail.
+**Open:** With fewer rows than shards, some shards have no batch. Equal counts would need a dropped row, a repeated row or an empty batch,
+whose mean loss is NaN. That case of the third test is expected to fail. Without a `batch_size` each block is a batch, and Ray
+equalizes rows, not blocks.
 
 | Option | Rejected by reasoning, because |
 | --- | --- |

@@ -7,7 +7,7 @@ gave equal row counts, but unequal batch counts.
 
 **Cause.** The splitter divided a bundle's blocks, but not its slices. And the [extra row](bug-ray-shard-batch-counts.md) kept its mark.
 
-**Fix.** Each block keeps its own slice, and both splits remove the marks of their input.
+**Fix.** Each block keeps its own slice, and neither split inherits the extra row of its input.
 
 **Test.** `test_shard_with_an_extra_row_is_split_again`.
 

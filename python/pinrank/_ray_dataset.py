@@ -10,7 +10,7 @@ import functools
 import inspect
 import itertools
 from collections.abc import Callable, Iterator
-from typing import Any, TypeVar
+from typing import Any, TypeVar, cast
 
 import ray
 from ray.data import DataContext, DataIterator
@@ -25,7 +25,7 @@ from ray.data._internal.iterator.stream_split_iterator import StreamSplitDataIte
 from ray.data._internal.logical.interfaces import LogicalPlan
 from ray.data._internal.logical.operators import InputData
 from ray.data._internal.util import create_streaming_split_dataset
-from ray.data.block import BlockMetadata
+from ray.data.block import BlockAccessor, BlockMetadata
 from ray.data.checkpoint.iterator import CheckpointingBatchIterator
 from ray.data.dataset import Dataset, MaterializedDataset
 from ray.data.grouped_data import GroupedData
@@ -37,6 +37,8 @@ _Value = TypeVar("_Value")
 _Class = TypeVar("_Class", bound=type)
 
 _SUBCLASSES: dict[type, type] = {}
+# In the context of a shard of `split` that has an extra row, and so in those of its derivatives.
+_ROW_COUNT_KEY = "pinrank_shard_row_count"
 
 
 def assign_subclass(value: _Value) -> _Value:
@@ -98,13 +100,6 @@ def _mark_extra_row(bundle: RefBundle) -> RefBundle:
     return dataclasses.replace(bundle, blocks=(block,), slices=None)
 
 
-def _unmark_block(block: BlockEntry) -> BlockEntry:
-    """The extra row of a shard is an ordinary row when that shard is split again."""
-    if isinstance(block.metadata, ExtraRowMetadata):
-        return BlockEntry(block.ref, BlockMetadata(**vars(block.metadata)))
-    return block
-
-
 @_register_subclass
 class ShardBatchIterator(BatchIterator):
     """Appends a shard's extra row to its last batch.
@@ -112,33 +107,49 @@ class ShardBatchIterator(BatchIterator):
     A worker that had one more batch than the others would block in its collective operations.
     """
 
-    _extra_block: BlockEntry | None = None
+    # The row count of a shard of `split`, with its extra row. A streaming shard marks that row.
+    row_count: int | None = None
+    _extra_block: Any = None
 
     def _pipeline(self, ref_bundles: Iterator[RefBundle]) -> Iterator[Any]:
         def remove_extra_row() -> Iterator[RefBundle]:
-            pending_blocks: list[BlockEntry] = []
             for bundle in ref_bundles:
-                # A marked block that is not the last, as in a union of shards, keeps its position.
-                blocks, pending_blocks = [*pending_blocks, *bundle.blocks], []
+                blocks = list(bundle.blocks)
                 if blocks and isinstance(blocks[-1].metadata, ExtraRowMetadata):
-                    pending_blocks = [blocks.pop()]
+                    self._extra_block = ray.get(blocks.pop().ref)  # type: ignore[call-overload]
                 if blocks:
                     yield dataclasses.replace(bundle, blocks=tuple(blocks), slices=None)
-            self._extra_block = pending_blocks[0] if pending_blocks else None
 
         return super()._pipeline(remove_extra_row())
 
     def _blocks_to_batches(self, blocks: Iterator[Any]) -> Iterator[Batch]:
+        def remove_extra_row() -> Iterator[Any]:
+            row_count = 0
+            for resolved in blocks:
+                accessor = BlockAccessor.for_block(resolved.block)
+                if not (length := accessor.num_rows()):
+                    continue
+                # A row that is not the last, as in a union of shards, keeps its position.
+                if row_count == self.row_count:
+                    yield dataclasses.replace(resolved, block=self._extra_block)
+                    self._extra_block = None
+                row_count += length
+                if row_count == self.row_count:
+                    self._extra_block = accessor.slice(length - 1, length)
+                    yield dataclasses.replace(resolved, block=accessor.slice(0, length - 1))
+                else:
+                    yield resolved
+
         last_batch = None
-        for batch in super()._blocks_to_batches(blocks):
+        for batch in super()._blocks_to_batches(remove_extra_row()):
             if last_batch:
                 yield last_batch
             last_batch = batch
-        if self._extra_block and not self._drop_last:
+        if self._extra_block is not None and not self._drop_last:
             builder = DelegatingBlockBuilder()  # type: ignore[no-untyped-call]
             if last_batch:
                 builder.add_block(last_batch.data)
-            builder.add_block(ray.get(self._extra_block.ref))  # type: ignore[call-overload]
+            builder.add_block(self._extra_block)
             metadata = last_batch.metadata if last_batch else BatchMetadata(batch_idx=0)
             metadata.num_rows += 1
             last_batch = Batch(metadata, builder.build())
@@ -161,9 +172,7 @@ class OrderedSplitter(OutputSplitter):
     def _add_input_inner(self, bundle: RefBundle, input_index: int) -> None:
         # A shard would read the blocks of one bundle from the last to the first.
         for block, block_slice in zip(bundle.blocks, bundle.slices or (), strict=True):
-            part = dataclasses.replace(
-                bundle, blocks=(_unmark_block(block),), slices=(block_slice,)
-            )
+            part = dataclasses.replace(bundle, blocks=(block,), slices=(block_slice,))
             super()._add_input_inner(part, input_index)
 
     def _split_from_buffer(self, nrow: int) -> list[RefBundle]:
@@ -213,16 +222,14 @@ class OrderedDataset(Dataset):
             return list(super().split(n))
         dataset = self.materialize()
         row_count, extra_row_count = divmod(dataset.count(), n)
-        sizes = [size for index in range(n) for size in (row_count, int(index < extra_row_count))]
-        parts = dataset.split_at_indices(list(itertools.accumulate(sizes[:-1])))
-        shards: list[MaterializedDataset[Any]] = parts[::2]
-        for index, shard in enumerate(shards):
-            bundle = shard._execute()
-            bundles = [dataclasses.replace(bundle, blocks=tuple(map(_unmark_block, bundle.blocks)))]
-            if index < extra_row_count:
-                bundles.append(_mark_extra_row(parts[2 * index + 1]._execute()))
-            plan = LogicalPlan(InputData(input_data=bundles), shard.context)
-            shards[index] = MaterializedDataset(plan, shard.context, shard._raw_stats())
+        sizes = [row_count + (index < extra_row_count) for index in range(n)]
+        parts = dataset.split_at_indices(list(itertools.accumulate(sizes)))[:n]
+        shards: list[MaterializedDataset[Any]] = []
+        for part, size in zip(parts, sizes, strict=True):
+            part.context.set_config(_ROW_COUNT_KEY, size if size > row_count else None)
+            # One bundle, as in Ray's shards: a union would interleave several.
+            plan = LogicalPlan(InputData(input_data=[part._execute()]), part.context)
+            shards.append(MaterializedDataset(plan, part.context, part._raw_stats()))
         return shards
 
     def _create_executor(self) -> StreamingExecutor:
@@ -245,8 +252,9 @@ class OrderedGroupedData(GroupedData):
 class GuardedDataIterator(DataIteratorImpl):
     def _create_batch_iterator(self, *arguments: Any, **options: Any) -> BatchIterator:
         batches = super()._create_batch_iterator(*arguments, **options)
-        may_be_shard = isinstance(self._base_dataset, MaterializedDataset)
-        return assign_subclass(batches) if may_be_shard and batches._batch_size else batches
+        if row_count := self.get_context().get_config(_ROW_COUNT_KEY):
+            cast(ShardBatchIterator, assign_subclass(batches)).row_count = row_count
+        return batches
 
 
 @_propagate_subclasses

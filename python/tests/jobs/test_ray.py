@@ -202,10 +202,20 @@ def test_shard_with_an_extra_row_is_split_again(read_partitions, table, method_n
     check_shards([list(chain(*batches)) for batches in shard_batches], range(12))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the extra row is its own batch")
 @pytest.mark.parametrize(
     ("row_count", "batch_size", "is_transformed"),
-    [(21, None, False), (21, 5, True), (1, 5, False)],
+    [
+        (21, None, False),
+        (21, 5, True),
+        pytest.param(
+            1,
+            5,
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a shard has no row"
+            ),
+        ),
+    ],
     ids=["no_batch_size", "transformed", "fewer_rows_than_shards"],
 )
 def test_equal_shards_always_have_equal_batch_counts(
@@ -218,6 +228,23 @@ def test_equal_shards_always_have_equal_batch_counts(
             shards = [shard.map(lambda row: {"id": row["id"]}) for shard in shards]
         first_batches, second_batches = read_batches_of_shards(shards, batch_size)
     assert len(first_batches) == len(second_batches)
+
+
+def test_transformed_shard_keeps_its_rows(read_partitions, table):
+    def read_batches(dataset, batch_size, **options):
+        batches = dataset.iter_batches(batch_size=batch_size, **options)
+        return [batch["id"].tolist() for batch in batches]
+
+    with table.pin() as snapshot:
+        dataset = read_partitions(snapshot, snapshot.plan_scan(where="id < 7", partitions=3))
+        first, second = dataset.select_columns("id").split(2, equal=True)
+    frames = first.map_batches(lambda frame: frame, batch_format="pandas", batch_size=None)
+    for shard in [frames, frames.materialize()]:
+        assert read_batches(shard, 3) == [[0, 1, 2, 3]]
+        assert read_batches(shard, 2, drop_last=True) == [[0, 1]]
+    assert read_batches(first.limit(3), 3, drop_last=True) == [[0, 1, 2]]
+    assert read_batches(first.union(second), 3) == [[0, 1, 2], [3, 4, 5], [6]]
+    assert [row["id"] for row in first.iter_rows()] == [0, 1, 2, 3]
 
 
 @pytest.mark.parametrize("equal", [False, True])
