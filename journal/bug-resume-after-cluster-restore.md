@@ -19,6 +19,11 @@ a later update either.
 
 **Cost.** Each check takes one catalog read for every 16 chunks.
 
-**Open.** The chunks of an earlier release have neither a record nor a commit ID. They are refused if their version is
-above the head, or if it has expired and the table has no row of the newest one. Otherwise a loss leaves the same table as
-a later overwrite: `test_lost_chunks_of_format_1_are_not_skipped_if_their_versions_were_reused` is expected to fail.
+**Earlier releases.** Their chunks have neither a record nor a commit ID. They are refused if their version is above the head,
+or if the newest one's version has none of its rows; the latest version is read if that one has expired. I first trusted every
+retained version, although other writes reuse its number: `test_lost_chunks_of_format_1_are_not_skipped_if_their_versions_are_retained`.
+If all rows of that chunk are barred, the resume can need `--restart`.
+
+**Open.** If other writes have stored such a chunk's IDs, its loss is missed. Once the version has expired, the table and the progress
+file equal those after a later overwrite, so no fix is possible. Refusing every such resume would force `--restart`, which undoes later
+deletes. `test_lost_chunks_of_format_1_are_not_skipped_if_their_versions_were_reused` is expected to fail.

@@ -9,4 +9,7 @@ It exited with 0, and the first rows kept the other root's files.
 
 **Tests.** `test_resume_with_options_that_give_other_values_is_refused`, `test_resume_accepts_another_path_to_the_same_blob_root`.
 
-**Cost.** A root that has moved must be moved back, or needs `--restart`. The chunks of an earlier release record no options.
+**Cost.** A root that has moved must be moved back, or needs `--restart`.
+
+**Open.** The chunks of an earlier release record no options. Comparing a stored blob with its file is no safe substitute: they also differ
+after an update of the row or of the file, and a false refusal forces `--restart`, which undoes later deletes and updates.

@@ -121,6 +121,14 @@ def test_lost_chunks_of_format_1_are_not_skipped(tmp_path, write_count):
         assert_restart_is_needed(importer, "restore of the cluster")
 
 
+def test_lost_chunks_of_format_1_are_not_skipped_if_their_versions_are_retained(tmp_path):
+    with restore_cluster_during_import(tmp_path) as (importer, table):
+        rewrite_progress(tmp_path, convert_to_format_1)
+        for index in range(20):
+            table.upsert(create_rows([-1 - index]))
+        assert_restart_is_needed(importer, "restore of the cluster")
+
+
 def test_lost_chunks_are_not_skipped_if_their_ids_exist_and_their_versions_expired(tmp_path):
     with restore_cluster_during_import(tmp_path) as (importer, table):
         for row_id in IDS * 3:

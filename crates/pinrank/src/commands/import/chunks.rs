@@ -36,10 +36,19 @@ impl Chunk {
         arrays.flat_map(|ids| ids.values()).copied().collect()
     }
 
-    /// Returns whether `table` has a row with one of the chunk's IDs.
-    pub async fn overlaps_table(&self, table: &Table, id_column: &str) -> Result<bool> {
+    /// Returns whether `table` has a row with one of the chunk's IDs, in `version` or else the latest.
+    pub async fn overlaps_table(
+        &self,
+        table: &Table,
+        id_column: &str,
+        version: Option<u64>,
+    ) -> Result<bool> {
         for ids in self.list_ids(id_column).chunks(MAX_LISTED_IDS) {
-            let mut rows = table.get(ids.to_vec()).columns([""; 0]).await?;
+            let mut query = table.get(ids.to_vec()).columns([""; 0]);
+            if let Some(version) = version {
+                query = query.version(version);
+            }
+            let mut rows = query.await?;
             while let Some(batch) = rows.try_next().await? {
                 if batch.num_rows() > 0 {
                     return Ok(true);

@@ -140,13 +140,10 @@ impl ImportCommand {
             value_options.join(" "),
         )
         .with_context(|| format!("progress file {}", progress_path.display()))?;
-        let list_versions = ListVersions { table: self.table.clone() };
         let is_resumed = files.iter().any(|file| progress.has_chunks(file));
-        let mut versions = Vec::new();
         if !self.restart {
             progress.check_not_moved(&files)?;
             if is_resumed {
-                versions = client.call_action(&list_versions).await?.versions;
                 check_committed_chunks(&client, &description, &progress, &files).await?;
             }
         }
@@ -182,13 +179,16 @@ impl ImportCommand {
         }
         let skipped_row_count = progress.count_committed_rows(&files)?;
         // A restore of the cluster loses the newest chunk first. Its rows are the remaining evidence.
-        if let Some((file, rows)) = progress.find_unverified_chunk(&files, &versions) {
+        if let Some((file, rows, version)) = progress.find_unverified_chunk(&files) {
             let reader = ChunkReader::new(survey.find_split(&file, rows.start)?.clone());
             let chunk = block_in_place(|| reader.read_range(&converter.create_dry_run(), rows))?;
+            let list_versions = ListVersions { table: self.table.clone() };
+            let versions = client.call_action(&list_versions).await?.versions;
+            let version = versions.iter().any(|info| info.version == version).then_some(version);
             ensure!(
-                chunk.overlaps_table(&table, &description.id_column).await?,
-                "{}: rows {} to {} were committed, but the table has none of them, and their version has \
-                 expired: they were deleted, or lost in a restore of the cluster; --restart writes all rows again",
+                chunk.overlaps_table(&table, &description.id_column, version).await?,
+                "{}: rows {} to {} were committed, but the table has none of them: they were deleted, \
+                 or lost in a restore of the cluster; --restart writes all rows again",
                 file.path.display(),
                 chunk.rows.start,
                 chunk.rows.end - 1

@@ -17,7 +17,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Context, Result, bail, ensure};
 use itertools::Itertools;
 use parking_lot::Mutex;
-use pinrank_core::api::{IMPORT_REQUEST_ID_PREFIX, TableDescription, VersionInfo};
+use pinrank_core::api::{IMPORT_REQUEST_ID_PREFIX, TableDescription};
 use pinrank_core::{CommitId, TableId};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -268,17 +268,16 @@ impl ProgressFile {
         Ok(())
     }
 
-    /// Returns the committed chunk of `files` with the highest version, unless it has a durable record
-    /// or that version is in `versions`.
+    /// Returns the rows and the version of the newest committed chunk of `files`, unless it has a
+    /// durable record.
     pub fn find_unverified_chunk(
         &self,
         files: &[Arc<InputFile>],
-        versions: &[VersionInfo],
-    ) -> Option<(Arc<InputFile>, Range<u64>)> {
+    ) -> Option<(Arc<InputFile>, Range<u64>, u64)> {
         let (file, chunk) =
             self.list_committed_chunks(files).into_iter().max_by_key(|(_, chunk)| chunk.version)?;
         let version = chunk.version.filter(|_| !chunk.has_durable_record())?;
-        versions.iter().all(|info| info.version != version).then(|| (file.clone(), chunk.rows))
+        Some((file.clone(), chunk.rows, version))
     }
 
     /// Fails if chunks of one of `files` seem to be recorded under another path. They cannot be

@@ -207,7 +207,7 @@ impl Uploader {
         let table = Table::new(self.client.clone(), &self.description.table);
         if is_expired
             || self.progress.is_replacement_allowed(&chunk.file)
-            || !chunk.overlaps_table(&table, &self.description.id_column).await?
+            || !chunk.overlaps_table(&table, &self.description.id_column, None).await?
         {
             return Ok(());
         }
