@@ -8,6 +8,7 @@
 
 **Undone.** A type text for extensions, which [could make a table unreadable](bug-added-extension-is-unreadable.md).
 
-**Not tried.** A metadata field in the action, which must leave the fingerprints of earlier requests unchanged.
+**Not tried.** A metadata field in the action. It has the same hazard, because the server cannot validate an extension that only a
+reader defines, and it must leave the fingerprints of earlier requests unchanged. That risk exceeds a bug that changes no value.
 
 **Test.** `test_added_column_keeps_its_extension_type`, an expected failure.

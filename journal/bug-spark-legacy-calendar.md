@@ -11,4 +11,5 @@ a zone other than UTC. A conversion would need the zone tables of the writer's J
 **Test.** `test_value_that_the_legacy_calendar_of_spark_shifts_is_refused`.
 
 **Open.** A file that names no Spark version is read as Parquet defines it, and so are timestamps from 1582 on in a file that
-names no zone. Refusing those would refuse the exact values of every writer in UTC. That case of the test is expected to fail.
+names no zone. No fix is possible: a writer in Prague and one in UTC produce the same bytes for times that are 136 s apart, and a file
+without a version looks like any other writer's. A refusal would refuse all their exact values. That case of the test is expected to fail.
