@@ -11,5 +11,5 @@ That suits a day and its month, but here it took the directory's 1.
 
 **Test.** `test_complete_shards_with_different_numbers_are_joined`.
 
-**Cost.** A gap is missed if one side's first number is constant and its second counts from 0 or 1, as in `0_0, 0_1, 0_2` beside
-`0_0, 0_2, 1_0`. That case of `test_shards_are_not_joined_if_a_first_or_last_one_is_missing` is expected to fail.
+**Cost.** This hid the gap in `0_0, 0_1, 0_2` beside `0_0, 0_2, 1_0`, and in dates from the first of a month, which needed
+[another fix](bug-shard-formats-hide-gap.md).

@@ -8,7 +8,12 @@ got other photos' vectors.
 **Fix.** They are also compared if their ranges overlap and both count shards, as a step of 1 or 2 shows. They must then be
 equal, or differ by 1 throughout.
 
-**Test.** `test_shards_are_not_joined_if_a_first_or_last_one_is_missing`.
+Consecutive numbers that differ by 1 also result if one side lacks its first shard and the other its last. They are accepted
+only if they begin with 0 and 1, no name declares more shards, as `1-of-4` can, and the sides have different stems:
+`shard_1.npy` belongs to `shard_1.parquet`.
 
-**Open.** If one side lacks only its first shard and the other only its last, the names are those of a complete input with one
-side that counts from 1. A refusal would refuse that input. That case of the test is expected to fail.
+**Tests.** `test_shards_are_not_joined_if_a_first_or_last_one_is_missing`, `test_shards_of_one_name_do_not_count_from_0_and_from_1`.
+
+**Open: no fix is possible** for `emb_{1,2,3}` beside `meta_{0,1,2}`. One shard of another size, such as a short last one, exposes
+the shift. If all have one size, these are the files of a complete input whose two writers count from 1 and from 0, and a refusal would
+refuse that input. That case of the first test is expected to fail.

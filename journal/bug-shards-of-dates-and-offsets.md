@@ -13,7 +13,6 @@ compared if their ranges are adjacent.
 
 **Tests.** `test_shards_are_not_joined_if_a_first_or_last_one_is_missing`, `test_complete_shards_with_different_numbers_are_joined`.
 
-**Cost.** Start offsets beside exclusive end offsets are refused: they are the names of a missing first and last shard.
+**Cost.** Start offsets beside exclusive end offsets are refused if all shards have one size: they are the names of a missing first and last shard.
 
-**Open.** Sides in different units, or without a common number, are not compared. `{0,1}` with `{0,5}` also names a complete
-input by index and by offset. That case of the first test is expected to fail.
+Sides in different units need [another check](bug-shard-formats-hide-gap.md).

@@ -11,5 +11,3 @@ So did hexadecimal indexes, and dates with a hash.
 must not be paired with one that has other letters, unless it is its prefix, as `val` is of `validation`. Hexadecimal indexes may count from 0 on one side and from 1 on the other.
 
 **Test.** `test_shards_are_not_joined_if_a_first_or_last_one_is_missing`.
-
-**Open.** `2024-01-30` beside `20240130`, and `0_999` beside `1_1000`, are not compared. Those cases are expected to fail; no fix was attempted.

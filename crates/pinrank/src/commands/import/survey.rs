@@ -8,14 +8,14 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use arrow::datatypes::Fields;
 use futures::{StreamExt, stream};
-use itertools::Itertools;
+use itertools::{Itertools, izip};
 use rayon::prelude::*;
 use tokio::task::{block_in_place, spawn_blocking};
 
 use super::duplicates::{Duplicate, DuplicateFinder};
 use crate::commands::input::{
     Format, InputFile, Inspection, PartitionColumn, PartitionSource, Split, SplitSummary,
-    ValueStatistics, check_numeric_order, check_shard_numbers, split_numbers,
+    ValueStatistics, check_numeric_order, check_shard_numbers, pair_shards_by_name, split_numbers,
 };
 use crate::commands::output::{create_progress_bar, print_message};
 
@@ -94,6 +94,7 @@ impl Survey {
         }
         survey.check_file_order()?;
         if is_joined {
+            survey.sort_matrices();
             survey.check_join(matrix_column)?;
         }
         Ok(survey)
@@ -187,36 +188,61 @@ impl Survey {
         let numbers = [&matrices, &others]
             .map(|paths| paths.iter().map(|path| split_numbers(path).1).collect_vec());
         if !self.has_generated_ids && numbers[0] == numbers[1] {
-            return check_shard_numbers(&matrices, &others);
+            return Ok(());
         }
         check_numeric_order(&matrices)?;
         if !self.matrix_splits.is_empty() {
             check_numeric_order(&others)?;
-            check_shard_numbers(&matrices, &others)?;
         }
         Ok(())
     }
 
+    /// Returns the splits of each matrix and of each joined file. Files without rows are omitted if
+    /// the sides differ in length, because often only one side's writer saves an empty shard.
+    fn list_shards(&self) -> [Vec<&[CountedSplit]>; 2] {
+        let mut sides =
+            [&self.matrix_splits, &self.splits].map(|splits| group_by_file(splits).collect_vec());
+        if sides[0].len() != sides[1].len() {
+            sides.iter_mut().for_each(|shards| shards.retain(|shard| sum_row_counts(shard) > 0));
+        }
+        sides
+    }
+
+    /// Gives the matrices the order of the joined files, if their names pair them.
+    fn sort_matrices(&mut self) {
+        let [matrices, files] = self.list_shards();
+        let Some(indexes) = pair_shards_by_name(&list_paths(&matrices), &list_paths(&files)) else {
+            return;
+        };
+        if !indexes.is_sorted() {
+            print_message("The .npy files are joined by name, because their order differs.");
+        }
+        let (mut splits, mut preceding_row_count) = (Vec::new(), 0);
+        for matrix in indexes.into_iter().map(|index| matrices[index]) {
+            splits.extend(
+                matrix.iter().map(|split| CountedSplit { preceding_row_count, ..split.clone() }),
+            );
+            preceding_row_count += sum_row_counts(matrix);
+        }
+        self.matrix_splits = splits;
+    }
+
     /// Vectors are matched to rows by index alone, so any difference in length misaligns them.
     fn check_join(&self, matrix_column: &str) -> Result<()> {
-        let [matrices, files] = [&self.matrix_splits, &self.splits].map(|splits| {
-            let last_splits =
-                splits.iter().rev().unique_by(|counted| &counted.split.file.path).collect_vec();
-            last_splits
-                .iter()
-                .rev()
-                .map(|last| (last.split.file.path.display(), last.rows.end))
-                .collect_vec()
-        });
+        let [matrices, files] = self.list_shards();
         if matrices.len() == files.len() {
-            for ((matrix, vector_count), (file, row_count)) in matrices.iter().zip(&files) {
+            let row_counts = files.iter().map(|file| sum_row_counts(file)).collect_vec();
+            for (matrix, file, &row_count) in izip!(&matrices, &files, &row_counts) {
+                let vector_count = sum_row_counts(matrix);
+                let [matrix, file] = [matrix, file].map(|shard| shard[0].split.file.path.display());
                 ensure!(
                     vector_count == row_count,
                     "{file} has {row_count} rows without a column '{matrix_column}', but {matrix} has {vector_count} vectors for them"
                 );
             }
+            check_shard_numbers(&list_paths(&matrices), &list_paths(&files), &row_counts)?;
         }
-        let vector_count: u64 = matrices.iter().map(|(_, count)| count).sum();
+        let vector_count = sum_row_counts(&self.matrix_splits);
         ensure!(
             vector_count == self.count_rows(),
             "the input has {} rows without a column '{matrix_column}', but the .npy files have {vector_count} vectors for them",
@@ -262,7 +288,7 @@ impl Survey {
     }
 
     pub fn count_rows(&self) -> u64 {
-        self.splits.iter().map(|split| split.rows.end - split.rows.start).sum()
+        sum_row_counts(&self.splits)
     }
 
     pub fn list_files(&self) -> Vec<Arc<InputFile>> {
@@ -279,7 +305,7 @@ impl Survey {
 
     /// Returns the splits of each file.
     pub fn group_splits(&self) -> impl Iterator<Item = &[CountedSplit]> {
-        self.splits.chunk_by(|first, second| Arc::ptr_eq(&first.split.file, &second.split.file))
+        group_by_file(&self.splits)
     }
 
     /// Returns a fingerprint of all files if a row's vector depends on them, or else an empty string.
@@ -324,4 +350,16 @@ impl Survey {
         }
         Ok(())
     }
+}
+
+fn group_by_file(splits: &[CountedSplit]) -> impl Iterator<Item = &[CountedSplit]> {
+    splits.chunk_by(|first, second| Arc::ptr_eq(&first.split.file, &second.split.file))
+}
+
+fn sum_row_counts(splits: &[CountedSplit]) -> u64 {
+    splits.iter().map(|split| split.rows.end - split.rows.start).sum()
+}
+
+fn list_paths(shards: &[&[CountedSplit]]) -> Vec<PathBuf> {
+    shards.iter().map(|splits| splits[0].split.file.listed_path.clone()).collect()
 }

@@ -1,0 +1,92 @@
+"""A join gives each row the vector of its own shard, or is refused."""
+
+import itertools
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from support.commands import Importer, create_rows
+
+
+@pytest.fixture
+def importer(cluster, client, table_name, tmp_path):
+    return Importer(cluster, client, table_name, tmp_path)
+
+
+def write_shards(importer, template, keys, row_counts):
+    """Write one side of a join. A key of None is a missing shard."""
+    offsets = itertools.pairwise(itertools.accumulate(row_counts, initial=0))
+    for key, (start, end) in zip(keys, offsets, strict=True):
+        ids, name = np.arange(start, end), template.format(key)
+        if key is not None and name.endswith(".npy"):
+            np.save(importer.create_path(name), np.stack([np.ones(len(ids)), ids], axis=1))
+        elif key is not None:
+            importer.write_parquet(name, pa.table({"id": ids}))
+
+
+def assert_joined(importer, row_counts):
+    assert importer.import_rows().to_pylist() == create_rows(range(sum(row_counts))).to_pylist()
+
+
+@pytest.mark.parametrize("row_counts", [[2, 2, 2], [1, 2, 3]])
+@pytest.mark.parametrize(
+    ("keys", "templates"),
+    [
+        (["news", "news_archive", "sport"], ["{}_emb.npy", "{}.parquet"]),
+        (["news", "news_local", "sport"], ["{}_emb.npy", "{}_meta.parquet"]),
+        (["news", "news-local", "sport"], ["vectors/{0}/{0}.npy", "rows/{}.parquet"]),
+        (["news", "news-local", "sport"], ["vectors/{}.npy", "rows/{0}/{0}.parquet"]),
+        (["news", "news_2", "news_3"], ["{}_emb.npy", "{}.parquet"]),
+        (["news", "news2", "news3"], ["{}_emb.npy", "{}.parquet"]),
+    ],
+)
+def test_shards_that_sort_differently_are_joined_by_name(importer, keys, templates, row_counts):
+    for template in templates:
+        write_shards(importer, template, keys, row_counts)
+    assert_joined(importer, row_counts)
+
+
+@pytest.mark.parametrize("stem", ["shard_{}", "shard_{}/data"])
+def test_shards_of_one_name_do_not_count_from_0_and_from_1(importer, stem):
+    write_shards(importer, f"{stem}.npy", [None, 1, 2, 3], [2] * 4)
+    write_shards(importer, f"{stem}.parquet", [0, 1, 2, None], [2] * 4)
+    importer.assert_refused("a shard is missing")
+
+
+def test_empty_shard_does_not_hide_a_gap(importer):
+    row_counts = [2, 2, 2, 2, 0]
+    write_shards(importer, "emb_{}.npy", [0, None, 2, 3, None], row_counts)
+    write_shards(importer, "meta_{}.parquet", [0, 1, None, 3, 4], row_counts)
+    importer.assert_refused("a shard is missing")
+
+
+@pytest.mark.parametrize(
+    ("matrix_keys", "file_keys", "row_counts"),
+    [
+        ([0, None, 2], [0, 1, 2], [2, 0, 2]),
+        ([0, 1, 2], [None, 1, 2], [0, 2, 2]),
+        ([0, 1, 2], [0, 1, 2], [0, 2, 2]),
+        ([0, 1], [None, 1], [0, 2]),
+        (["news", "news_archive", None], ["news", "news_archive", "sport"], [3, 2, 0]),
+        ([0, 1, 2], [0, 2, 3], [4, 3, 5]),
+        (["animals", "food", "sport"], [0, 2, 3], [4, 3, 5]),
+        ([0, 4, 8], [4, 8, 10], [4, 4, 2]),
+        ([0, 1, 2], [0, 8, 12], [8, 4, 4]),
+        ([5, 6, 7], [6, 7, 8], [4, 4, 2]),
+        ([0, 1, 3], [0, 4, 12], [4, 4, 4]),
+        ([0, 1, 2, 3], ["0_0", "0_1", "1_0", "1_1"], [4] * 4),
+        ([0, 1, 2], ["2024-01-02", "2024-01-03", "2024-01-05"], [4] * 3),
+        ([0, 1, 2], [f"2024-01-02_12-{time}" for time in ["00-10", "01-50", "03-30"]], [4] * 3),
+    ],
+)
+def test_complete_shards_are_joined(importer, matrix_keys, file_keys, row_counts):
+    write_shards(importer, "{}_emb.npy", matrix_keys, row_counts)
+    write_shards(importer, "{}.parquet", file_keys, row_counts)
+    assert_joined(importer, row_counts)
+
+
+def test_equal_names_with_different_numbers_of_digits_are_joined(importer):
+    for template in ["{}_768d.npy", "{}_v2.parquet"]:
+        write_shards(importer, template, ["7news", "ap", "getty3"], [2] * 3)
+    assert_joined(importer, [2] * 3)
