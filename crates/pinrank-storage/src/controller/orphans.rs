@@ -41,8 +41,6 @@ impl DeletionRequests {
             PendingDeletion::Versions.read_record(catalog),
             PendingDeletion::Caches.read_record(catalog),
         )?;
-        // It stays while versions cannot be deleted, and must not make each round list the store.
-        let newer_files = newer_files.filter(|_| versions.is_none());
         let former_workers = find_former_workers(context, &markers).await;
         Ok(Self { markers, former_workers, orphans, newer_files, versions, caches })
     }
@@ -105,11 +103,12 @@ impl OrphanCollector {
     ) -> Result<()> {
         let is_periodic = Instant::now() >= self.next_store_sweep;
         let select_orphan_ids = |file_ids| survey.select_orphan_ids(context, file_ids);
-        let is_requested = requests.orphans.is_some() || requests.newer_files.is_some();
-        delete_found_orphans(context, survey, is_periodic || is_requested).await?;
-        if is_requested {
-            tombstone::write_markers(context, &survey.map, list_silent_workers(context, survey))
-                .await?;
+        // `newer_files` stays while versions cannot be deleted, and must not make each round list the store.
+        let is_requested = requests.orphans.is_some()
+            || requests.newer_files.is_some() && requests.versions.is_none();
+        match is_requested {
+            true => delete_all_orphans(context, survey).await?,
+            false => delete_found_orphans(context, survey, is_periodic).await?,
         }
         if let Some(record) = &requests.orphans {
             self.remove_record(context, survey, record.key, record.revision).await?;
@@ -130,6 +129,9 @@ impl OrphanCollector {
             }
         }
         if let Some(record) = requests.newer_files.as_ref().filter(|_| are_versions_deleted) {
+            if !is_requested {
+                delete_all_orphans(context, survey).await?;
+            }
             self.remove_record(context, survey, record.key, record.revision).await?;
         }
         if let Some(record) = &requests.caches
@@ -161,6 +163,12 @@ impl OrphanCollector {
         context.controller.request_round();
         Ok(())
     }
+}
+
+/// Lists the store, and marks the workers whose orphans are unknown.
+async fn delete_all_orphans(context: &Context, survey: &Survey) -> Result<()> {
+    delete_found_orphans(context, survey, true).await?;
+    tombstone::write_markers(context, &survey.map, list_silent_workers(context, survey)).await
 }
 
 async fn delete_found_orphans(context: &Context, survey: &Survey, lists_store: bool) -> Result<()> {
