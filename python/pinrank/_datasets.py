@@ -4,16 +4,20 @@ A dataset has its first file's schema by default. pyarrow fills a column that a 
 nulls, drops one that the schema lacks, and casts the others to the schema's types.
 """
 
+import io
 from collections.abc import Iterator
 from typing import Any
 
 import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.dataset as ds
+import pyarrow.json
 
 from .errors import InvalidArgumentError
 
 _STRING_TYPES = (pa.string(), pa.large_string(), pa.string_view())
 _BYTE_TYPES = (*_STRING_TYPES, pa.binary(), pa.large_binary(), pa.binary_view())
+_JSON_CHUNK_BYTES = 16 << 20
 
 
 def open_dataset(source: ds.Dataset | ds.Scanner, fill_omitted: bool) -> pa.RecordBatchReader:
@@ -67,7 +71,7 @@ def _scan_fragments(
     # A scanner does not expose the inputs of a renamed or computed column.
     is_selection = set(projected_names) <= set(dataset_types)
     input_names = set(projected_names if is_selection else dataset_types)
-    explicit_names = None
+    explicit_names, checked_file = None, None
     for batch, fragment in scanner.scan_batches():
         file_types = _get_column_types(fragment.physical_schema)
         partition_keys = ds.get_partition_keys(fragment.partition_expression)
@@ -78,10 +82,14 @@ def _scan_fragments(
             if not is_explicit and name not in dataset_types and projected_names == schema.names:
                 raise _create_file_error(fragment, f"adds column {name!r}")
             if name in input_names and not _is_read_exactly(
-                fragment, name, dataset_types[name], fill_omitted, is_explicit
+                fragment, batch, name, dataset_types[name], fill_omitted, is_explicit
             ):
                 difference = f"has column {name!r} as {file_types[name]}, not {dataset_types[name]}"
                 raise _create_file_error(fragment, difference)
+        if _is_json(fragment) and checked_file != (fragment.path, fragment.buffer):
+            reads_all_columns = projected_names == schema.names and explicit_names <= input_names
+            _check_json_keys(fragment, schema, input_names, explicit_names, reads_all_columns)
+            checked_file = (fragment.path, fragment.buffer)
         omitted_names = (
             set() if fill_omitted else set(dataset_types) - {*file_types, *partition_keys}
         )
@@ -91,6 +99,63 @@ def _scan_fragments(
                 fragment, f"lacks column {min(omitted_inputs or omitted_names)!r}"
             )
         yield batch
+
+
+def _is_json(fragment: Any) -> bool:
+    return isinstance(getattr(fragment, "format", None), ds.JsonFileFormat)
+
+
+def _check_json_keys(
+    fragment: Any,
+    schema: pa.Schema,
+    input_names: set[str],
+    explicit_names: set[str],
+    reads_all_columns: bool,
+) -> None:
+    """Refuse a key that the scanner would drop, because it is not in the file's first block."""
+    first_names = set(fragment.physical_schema.names)
+    partition_keys = set(ds.get_partition_keys(fragment.partition_expression))
+    omitted_names = input_names - first_names - partition_keys
+    schema = pa.schema(field for field in schema if field.name in input_names & first_names)
+    if not (reads_all_columns or omitted_names or any(map(_has_struct, schema.types))):
+        return
+    for field in _read_json_fields(fragment, schema):
+        if field.name in schema.names:
+            is_dropped = field.name not in explicit_names and not _is_exact_cast(
+                field.type, schema.field(field.name).type, is_text=True
+            )
+        else:
+            is_added = reads_all_columns and field.name not in input_names
+            is_dropped = is_added or (field.name in omitted_names and field.type != pa.null())
+        if is_dropped:
+            raise InvalidArgumentError(
+                f"{fragment.path} of data adds column {field.name!r}, or a field of it, after its "
+                "first block, and a pyarrow dataset drops those values. Read the file with "
+                "pyarrow.json.read_json"
+            )
+
+
+def _has_struct(data_type: pa.DataType) -> bool:
+    return pa.types.is_struct(data_type) or (
+        data_type.num_fields > 0 and _has_struct(data_type.field(0).type)
+    )
+
+
+def _read_json_fields(fragment: Any, schema: pa.Schema) -> Iterator[pa.Field]:
+    """Yield the fields of `schema`, extended with the other keys, for each chunk of a JSON file."""
+    parse_options = pyarrow.json.ParseOptions(schema, newlines_in_values=True)
+    filesystem = fragment.filesystem
+    # Unlike `open`, `open_input_stream` decompresses.
+    stream = filesystem.open_input_stream(fragment.path) if filesystem else fragment.open()
+    with io.BufferedReader(stream) as file:
+        while chunk := bytearray(file.read(_JSON_CHUNK_BYTES)):
+            # Complete the last row, which may be indented over several lines.
+            chunk += file.readline()
+            while file.peek(1)[:1] not in (b"{", b""):
+                chunk += file.readline()
+            read_options = pyarrow.json.ReadOptions(use_threads=False, block_size=len(chunk))
+            rows = pyarrow.json.read_json(pa.BufferReader(chunk), read_options, parse_options)
+            yield from rows.schema
 
 
 def _get_column_types(schema: pa.Schema | pa.StructType) -> dict[str, pa.DataType]:
@@ -119,15 +184,42 @@ def _has_filled_column(batch: pa.RecordBatch, fragment: Any) -> bool:
 
 
 def _is_read_exactly(
-    fragment: Any, name: str, target: pa.DataType, fill_omitted: bool, is_explicit: bool
+    fragment: Any,
+    batch: pa.RecordBatch,
+    name: str,
+    target: pa.DataType,
+    fill_omitted: bool,
+    is_explicit: bool,
 ) -> bool:
     source = fragment.physical_schema.field(name).type
     # Text is parsed as the dataset's type, whatever type the file alone would suggest.
     is_text = isinstance(getattr(fragment, "format", None), ds.CsvFileFormat | ds.JsonFileFormat)
+    if (
+        is_text
+        and not is_explicit
+        and name in batch.schema.names
+        and _may_be_rounded(batch[name], source)
+    ):
+        return False
     is_complete = fill_omitted or not _lacks_struct_field(source, target, is_text)
     if is_complete and (is_explicit or _is_exact_cast(source, target, is_text)):
         return True
     return not fragment.count_rows(filter=ds.field(name).is_valid())
+
+
+def _may_be_rounded(values: pa.Array, source: pa.DataType) -> bool:
+    """Return whether `values` has a float of 2^53 or more where `source` has an integer type."""
+    if pa.types.is_struct(values.type) and pa.types.is_struct(source):
+        fields = _get_column_types(source)
+        names = set(fields) & set(_get_column_types(values.type))
+        return any(_may_be_rounded(values.field(name), fields[name]) for name in names)
+    if pa.types.is_list(values.type) and pa.types.is_list(source):
+        return _may_be_rounded(values.flatten(), source.value_type)
+    return bool(
+        pa.types.is_floating(values.type)
+        and pa.types.is_integer(source)
+        and pc.any(pc.greater_equal(pc.abs(values), 2.0**53)).as_py()
+    )
 
 
 def _lacks_struct_field(source: pa.DataType, target: pa.DataType, is_text: bool) -> bool:
@@ -163,8 +255,6 @@ def _is_exact_cast(source: pa.DataType, target: pa.DataType, is_text: bool) -> b
         return True
     if types.is_floating(source) and types.is_floating(target):
         return bool(source.bit_width <= target.bit_width)
-    if types.is_timestamp(source) and types.is_timestamp(target):
-        return (source.tz is None) == (target.tz is None)
     checked_casts = [
         (types.is_integer, types.is_integer),
         (types.is_integer, types.is_float32),
@@ -174,6 +264,7 @@ def _is_exact_cast(source: pa.DataType, target: pa.DataType, is_text: bool) -> b
         (types.is_decimal, types.is_decimal),
         (types.is_date, types.is_date),
         (types.is_date, types.is_timestamp),
+        (types.is_timestamp, types.is_timestamp),
         (types.is_time, types.is_time),
         (types.is_duration, types.is_duration),
     ]

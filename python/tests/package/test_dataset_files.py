@@ -1,13 +1,16 @@
 """The files of a pyarrow dataset are stored unchanged, whatever its first file has, or refused."""
 
 import datetime
+import json
 
 import pyarrow as pa
 import pyarrow.dataset as ds
+import pyarrow.json
 import pyarrow.parquet as pq
 import pytest
 
 import pinrank
+from pinrank._datasets import open_dataset
 from support.data import create_rows
 
 DAY, EVENING = datetime.date(2027, 3, 1), datetime.datetime(2027, 3, 1, 18)
@@ -135,3 +138,77 @@ def test_partitioned_source_may_have_an_explicit_schema(tmp_path, store_rows, is
     feed = feed.filter(ds.field("day") == 1)
     stored_rows = store_rows(feed.scanner() if is_scanner else feed)
     assert stored_rows.to_pylist() == [{"id": 1, "day": 1, **dict.fromkeys(fields, "b")}]
+
+
+@pytest.mark.parametrize(
+    ("first_column", "column"),
+    [
+        (pa.array([EVENING], pa.timestamp("us", "UTC")), [EVENING]),
+        pytest.param(
+            pa.array([0.1], pa.float32()),
+            [0.1],
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=pinrank.InvalidArgumentError,
+                reason="the schema equals the default one",
+            ),
+        ),
+    ],
+)
+def test_explicit_schema_may_cast_only_a_later_file(create_feed, store_rows, first_column, column):
+    feed = create_feed(first_column, column)
+    rows = store_rows(feed.replace_schema(feed.schema))
+    assert rows["value"].to_pylist() == first_column.to_pylist() * 2
+
+
+def create_json_feed(path, last_values, indent=None):
+    """Return a dataset whose last row is not in pyarrow's first block."""
+    values = {"embedding": [1.0], "caption": "pier", "tags": [{"label": "sea"}]}
+    rows = [{"id": index, **values} for index in range(20)]
+    rows[-1] |= last_values
+    with pa.output_stream(path) as stream:
+        stream.write("".join(json.dumps(row, indent=indent) + "\n" for row in rows).encode())
+    file_format = ds.JsonFileFormat(
+        read_options=pyarrow.json.ReadOptions(block_size=512),
+        parse_options=pyarrow.json.ParseOptions(newlines_in_values=bool(indent)),
+    )
+    return ds.dataset(path, format=file_format)
+
+
+@pytest.mark.parametrize(("name", "indent"), [("0.json", None), ("0.json.gz", None), ("0.json", 1)])
+def test_late_key_of_a_json_file_is_not_dropped(tmp_path, store_rows, name, indent):
+    feed = create_json_feed(tmp_path / name, {"rights": "revoked"}, indent)
+    wide_feed = feed.replace_schema(feed.schema.append(pa.field("rights", pa.string())))
+    for data in [feed, wide_feed, wide_feed.scanner(columns=["id", "embedding", "rights"])]:
+        with pytest.raises(pinrank.InvalidArgumentError, match="adds column 'rights'"):
+            store_rows(data)
+    rows = store_rows(pyarrow.json.read_json(tmp_path / name))
+    assert rows["rights"].to_pylist() == [None] * 19 + ["revoked"]
+
+
+def test_late_json_field_is_refused_only_in_a_selected_column(tmp_path, store_rows):
+    last_values = {"rights": "revoked", "tags": [{"label": "sea", "score": 1}]}
+    feed = create_json_feed(tmp_path / "0.json", last_values)
+    for data in [feed, feed.scanner(columns=["id", "embedding", "tags"])]:
+        with pytest.raises(pinrank.InvalidArgumentError, match="adds column 'tags'"):
+            store_rows(data)
+    assert store_rows(feed.scanner(columns=["id", "embedding", "caption"])).num_rows == 20
+
+
+@pytest.mark.parametrize(
+    ("file_format", "template"),
+    [
+        ("csv", "id,value\n0,%s\n"),
+        ("json", '{"id": 0, "value": %s}\n'),
+        ("json", '{"id": 0, "value": [{"number": %s}]}\n'),
+    ],
+)
+def test_integer_of_a_later_text_file_is_not_rounded(tmp_path, file_format, template):
+    def read_rows(number):
+        (tmp_path / "0").write_text(template % 0.5)
+        (tmp_path / "1").write_text(template % number)
+        return open_dataset(ds.dataset(tmp_path, format=file_format), False).read_all()
+
+    assert read_rows(2**53 - 1).num_rows == 2
+    with pytest.raises(pinrank.InvalidArgumentError, match="has column 'value' as"):
+        read_rows(-(2**53) - 1)
