@@ -201,7 +201,7 @@ impl Window {
                 if self.is_loopback && reuse.get_repeat_share() < MIN_LOOPBACK_REPEAT_SHARE {
                     0
                 } else {
-                    capacity.saturating_sub(self.copy_reserve_bytes + window_bytes)
+                    capacity.saturating_sub(self.copy_reserve_bytes).saturating_sub(window_bytes)
                 };
             let (sources, released_bytes) =
                 reuse.choose_sources(batch.blobs.get_handles(), max_retained_bytes, &self.budget);
@@ -273,5 +273,31 @@ impl Window {
     /// Returns whether the consumer has yet to take a batch that was emitted.
     pub fn has_unconsumed_batch(&self) -> bool {
         self.consumed_position < self.emitted_position
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::FixedSizeBinaryArray;
+    use pinrank_rpc::plan::SignedHandle;
+
+    use super::*;
+    use crate::fetch::BufferPool;
+
+    #[test]
+    fn a_batch_is_admitted_with_unlimited_options() {
+        let handles = [[1; SignedHandle::ENCODED_LENGTH]].into_iter();
+        let handles = Arc::new(FixedSizeBinaryArray::try_from_iter(handles).unwrap());
+        let rows = RecordBatch::try_from_iter([("image", handles as _)]).unwrap();
+        let options = StreamOptions {
+            buffer_bytes: usize::MAX,
+            max_batch_bytes: usize::MAX,
+            ..StreamOptions::default()
+        };
+        let budget = BufferPool::default().add_budget(options.buffer_bytes);
+        let mut window = Window::new(rows.schema(), vec![0], budget, &options, false);
+        window.append_rows(rows, true);
+        window.next_batch = window.prepare_batch();
+        assert!(window.can_admit_batch());
     }
 }

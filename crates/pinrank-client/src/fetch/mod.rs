@@ -15,8 +15,7 @@ use pinrank_rpc::RpcClient;
 
 pub(crate) use self::buffer::BlobBuffer;
 use self::connections::ConnectionPool;
-use self::pool::BufferPool;
-pub(crate) use self::pool::{Budget, Charge};
+pub(crate) use self::pool::{Budget, BufferPool, Charge};
 pub(crate) use self::scheduler::Scheduler;
 pub(crate) use self::shared::{BlobSource, SharedBlob};
 

@@ -13,7 +13,7 @@ const RETAINED_BYTES: usize = 64 << 20;
 
 /// Charged and idle buffers together stay within the sum of the open streams' budgets.
 #[derive(Clone, Default)]
-pub(super) struct BufferPool(Arc<Mutex<PoolState>>);
+pub(crate) struct BufferPool(Arc<Mutex<PoolState>>);
 
 #[derive(Default)]
 struct PoolState {
