@@ -215,3 +215,12 @@ def test_lance_blob_column_is_stored_as_its_bytes(client, table_name, tmp_path):
         client.create_table(table_name, dataset.scanner(), vector_column="embedding")
     table = create_table(client, table_name, dataset)
     assert_rows_equal(table.get(range(100), columns=["*"]).to_arrow(), PHOTOS)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pinrank.InvalidArgumentError, reason="pairs are inferred as lists"
+)
+def test_map_is_written_back_from_dictionaries(create_column):
+    table = create_column(pa.map_(pa.string(), pa.string()))
+    table.merge([{"id": 0, "value": [("iso", "100")]}])
+    assert read_values(table) == [[("iso", "100")], None]
