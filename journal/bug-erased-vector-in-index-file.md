@@ -22,7 +22,4 @@ have format 4. A node deletes index files of other formats when it starts, and c
 
 **Cost.** Under text queries, a restarted node fits its segments again.
 
-**Still open.** The aggregates remain in the process's memory, and whoever can read it and knows all other sampled queries can compute the
-vector. `cleared_query_cannot_be_computed_from_the_other_queries` is an expected failure. Dropping the profile would not suffice, because the
-codes of a fitted segment are built around the queries' mean. A node cannot tell an erasure from the deletion that follows each compaction,
-so it would encode all segments again every time. A fix needs a separate request for erasures, which waits for that encoding.
+The aggregates in memory are [a separate bug](bug-erased-vector-in-query-profile.md).

@@ -2,9 +2,10 @@
 //!
 //! A query can be the vector of a row that is later erased. So only aggregates of many distinct
 //! queries leave the sample, and it can drop the queries themselves. With the other queries, those
-//! aggregates still reveal one, so they must never be stored. See journal/local-files.md.
+//! aggregates still reveal one, so they must never be stored, and an erasure starts a new epoch and
+//! waits until nothing of an earlier one is left. See journal/bug-erased-vector-in-query-profile.md.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use pinrank_core::Metric;
@@ -26,6 +27,9 @@ const WINDOW_QUERY_COUNT: u64 = 65_536;
 /// Two means are similar if their squared distance is at most this fraction of the variance.
 const MAX_RELATIVE_MEAN_SHIFT: f64 = 0.25;
 
+/// The number of the period in which queries were recorded. All that is derived from them holds a clone.
+pub(crate) type QueryEpoch = Arc<i64>;
+
 /// The recent queries of one table. Share it among the table's segments with
 /// [`crate::SegmentIndex::with_query_sample`], and every scan of them adds to it.
 #[derive(Default)]
@@ -35,6 +39,8 @@ pub struct QuerySample {
 
 #[derive(Default)]
 struct State {
+    epoch: QueryEpoch,
+    earlier_epochs: Vec<Weak<i64>>,
     query_count: u64,
     /// The query count from which a new profile is due.
     due_count: u64,
@@ -62,7 +68,9 @@ impl QuerySample {
         }
         if count >= state.due_count && state.reservoir.len() as u64 >= MIN_QUERY_COUNT {
             state.due_count = count + count.min(WINDOW_QUERY_COUNT);
-            state.profile = Some(Arc::new(QueryProfile::new(metric, state.reservoir.clone())));
+            let profile = QueryProfile::new(metric, state.reservoir.clone());
+            state.profile =
+                Some(Arc::new(QueryProfile { epoch: Some(state.epoch.clone()), ..profile }));
         }
     }
 
@@ -71,7 +79,31 @@ impl QuerySample {
         let mut state = self.state.lock();
         let profile = state.profile.take().map(QueryProfile::into_synthetic);
         let due_count = if profile.is_some() { MIN_REPLACING_QUERY_COUNT } else { 0 };
-        *state = State { profile, due_count, ..State::default() };
+        (state.profile, state.due_count, state.query_count) = (profile, due_count, 0);
+        state.reservoir.clear();
+    }
+
+    /// Drops the queries and their profile if `epoch` exceeds the sample's, which starts at 0. Indexes
+    /// that were fitted to them then need an optimization.
+    pub fn advance_epoch(&self, epoch: i64) {
+        let mut state = self.state.lock();
+        if epoch > *state.epoch {
+            let mut earlier_epochs = std::mem::take(&mut state.earlier_epochs);
+            earlier_epochs.retain(|epoch| epoch.strong_count() > 0);
+            earlier_epochs.push(Arc::downgrade(&state.epoch));
+            *state = State { epoch: epoch.into(), earlier_epochs, ..State::default() };
+        }
+    }
+
+    /// Returns whether an index or an optimization still holds aggregates of the queries that preceded
+    /// [`Self::advance_epoch`] with `epoch`.
+    pub fn has_aggregates_before(&self, epoch: i64) -> bool {
+        let state = self.state.lock();
+        state.earlier_epochs.iter().filter_map(Weak::upgrade).any(|earlier| *earlier < epoch)
+    }
+
+    pub(crate) fn get_epoch(&self) -> i64 {
+        *self.state.lock().epoch
     }
 
     /// Returns `None` until enough queries were recorded.
@@ -85,6 +117,8 @@ impl QuerySample {
 pub(crate) struct QueryProfile {
     pub vectors: Vec<Arc<[f32]>>,
     pub mean: Arc<[f64]>,
+    /// `None` if rows stand in for the queries.
+    pub epoch: Option<QueryEpoch>,
     variance: f64,
     /// Whether none of `vectors` is a real query.
     is_synthetic: bool,
@@ -103,7 +137,7 @@ impl QueryProfile {
         }
         let variance = mean_square - mean.iter().map(|value| value * value).sum::<f64>();
         let (mean, variance) = (mean.into(), variance.max(0.0));
-        Self { vectors, mean, variance, is_synthetic: false }
+        Self { vectors, mean, epoch: None, variance, is_synthetic: false }
     }
 
     fn into_synthetic(self: Arc<Self>) -> Arc<Self> {
@@ -133,7 +167,7 @@ impl QueryProfile {
         };
         let vectors = (0..count).map(synthesize_query).collect();
         let (mean, variance) = (self.mean.clone(), self.variance);
-        Self { vectors, mean, variance, is_synthetic: true }
+        Self { vectors, mean, epoch: self.epoch.clone(), variance, is_synthetic: true }
     }
 
     /// Returns whether structures that were fitted to queries with this `mean` suit these too.
@@ -166,12 +200,12 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the profile reveals the erased vector")]
     fn cleared_query_cannot_be_computed_from_the_other_queries() {
         let (sample, erased) = (QuerySample::default(), [0.25, -7.5]);
         let others = Vec::from_iter((1..MIN_QUERY_COUNT).map(|index| [index as f32, 1.0]));
         others.iter().chain([&erased]).for_each(|query| sample.record_query(Metric::L2, query));
         sample.clear_queries();
+        sample.advance_epoch(1);
         let is_revealed = sample.get_profile().is_some_and(|profile| {
             (0..erased.len()).all(|index| {
                 let other_sum: f64 = others.iter().map(|query| f64::from(query[index])).sum();
@@ -180,6 +214,25 @@ mod tests {
             })
         });
         assert!(!is_revealed, "the profile reveals the erased vector");
+    }
+
+    #[test]
+    fn epoch_waits_only_for_the_aggregates_of_earlier_ones() {
+        let sample = QuerySample::default();
+        let [first, second] = [1, 2].map(|next_epoch| {
+            (0..MIN_QUERY_COUNT).for_each(|index| sample.record_query(Metric::L2, &[index as f32]));
+            sample.clear_queries();
+            sample.advance_epoch(next_epoch - 1);
+            let profile = sample.get_profile().unwrap();
+            sample.advance_epoch(next_epoch);
+            profile
+        });
+        let list_pending = || [1, 2].map(|epoch| sample.has_aggregates_before(epoch));
+        assert_eq!(list_pending(), [true, true]);
+        drop(first);
+        assert_eq!(list_pending(), [false, true]);
+        drop(second);
+        assert_eq!(list_pending(), [false, false]);
     }
 
     #[test]

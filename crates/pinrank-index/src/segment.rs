@@ -9,7 +9,7 @@ use pinrank_core::Metric;
 use crate::codes::{Prefilter, RowCodes, RowOrder};
 use crate::memory::LINE_BYTES;
 use crate::optimize::{MIN_OPTIMIZED_ROWS, Optimization, optimize_structures};
-use crate::query_sample::QueryProfile;
+use crate::query_sample::{QueryEpoch, QueryProfile};
 use crate::{QuerySample, RowMask, VectorSource};
 
 /// The rounding margins of the bounds hold up to this dimension.
@@ -30,7 +30,8 @@ pub struct SegmentIndex {
     pub(crate) prefilter: Option<Arc<Prefilter>>,
     /// The mean of the queries to which the structures were fitted, or `None` before optimization.
     pub(crate) query_mean: Option<Arc<[f64]>>,
-    pub(crate) is_fitted_to_queries: bool,
+    /// `None` unless the structures were derived from sampled queries.
+    pub(crate) query_epoch: Option<QueryEpoch>,
     pub(crate) query_sample: Option<Arc<QuerySample>>,
 }
 
@@ -60,7 +61,7 @@ impl SegmentIndex {
             codes,
             prefilter: None,
             query_mean: None,
-            is_fitted_to_queries: false,
+            query_epoch: None,
             query_sample: None,
         }
     }
@@ -89,8 +90,13 @@ impl SegmentIndex {
     }
 
     /// Returns whether [`Self::optimize`] has work to do: it has not run yet, or the queries have
-    /// changed much since. It reads one value for each dimension.
+    /// changed much or their epoch has ended since. It reads one value for each dimension.
     pub fn needs_optimization(&self) -> bool {
+        if let (Some(epoch), Some(sample)) = (&self.query_epoch, &self.query_sample)
+            && **epoch < sample.get_epoch()
+        {
+            return true;
+        }
         let is_outdated = |mean: &Arc<[f64]>| {
             self.get_query_profile().is_some_and(|profile| !profile.has_similar_mean(mean))
         };
@@ -104,22 +110,16 @@ impl SegmentIndex {
         let codes = self.codes.as_ref().filter(|_| self.needs_optimization())?;
         let vectors = self.vectors.read_components(self.row_count(), self.dimension).ok()?;
         let index = self.clone().with_vector_source(VectorSource::Memory(vectors));
-        let Optimization { codes, prefilter, query_mean, is_fitted_to_queries } =
+        let Optimization { codes, prefilter, query_mean, query_epoch } =
             optimize_structures(&index, codes, self.get_query_profile().as_deref());
         let (prefilter, query_mean) = (prefilter.map(Arc::new), Some(query_mean));
-        Some(Self {
-            codes: Some(codes),
-            prefilter,
-            query_mean,
-            is_fitted_to_queries,
-            ..self.clone()
-        })
+        Some(Self { codes: Some(codes), prefilter, query_mean, query_epoch, ..self.clone() })
     }
 
     /// Returns whether [`Self::optimize`] derived the structures from sampled queries too. They can
     /// then reveal a query.
     pub fn is_fitted_to_queries(&self) -> bool {
-        self.is_fitted_to_queries
+        self.query_epoch.is_some()
     }
 
     /// Returns the number of rows.

@@ -151,7 +151,7 @@ impl SegmentIndex {
                 codes,
                 prefilter,
                 query_mean,
-                is_fitted_to_queries: false,
+                query_epoch: None,
                 query_sample: None,
             };
             bytes.is_empty().then_some(index)

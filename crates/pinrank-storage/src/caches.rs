@@ -11,7 +11,9 @@ use std::time::Duration;
 
 use futures::{StreamExt, future, stream};
 use parking_lot::Mutex;
-use pinrank_catalog::{Catalog, Compare, KeyValue, Mirror, Operation, Transaction, encode_value};
+use pinrank_catalog::{
+    Catalog, Compare, KeyValue, Mirror, Operation, Revision, Transaction, encode_value,
+};
 use pinrank_core::{Error, FileId, NodeId, Result};
 use pinrank_rpc::{Request, Router};
 use tokio::sync::SetOnce;
@@ -21,7 +23,7 @@ use crate::OfflineNode;
 use crate::context::{Context, FAN_OUT_CONCURRENCY};
 use crate::disk::{OpenDirectory, ThreadLimit};
 use crate::pending::PendingDeletion;
-use crate::protocol::{ListCachedFiles, RemoveCachedFiles};
+use crate::protocol::{ListCachedFiles, RemoveCachedFiles, RemoveQueryData};
 use crate::worker::check_node_id;
 
 pub(crate) const DISK_CACHES_PREFIX: &str = "storage/caches/";
@@ -35,6 +37,12 @@ pub trait FileCache: Send + Sync + 'static {
     /// Durably removes all data of `file_ids`, which are dead, and stops the fills of them. A call
     /// follows every deletion, if only with no file, for data whose source the cache does not know.
     fn remove_files(&self, file_ids: &[FileId]) -> Result<()>;
+
+    /// Starts to remove all that it has derived from the queries before its first call with at least
+    /// this catalog revision. Returns whether that is complete.
+    fn remove_query_data(&self, _revision: Revision) -> bool {
+        true
+    }
 }
 
 /// Where a [`FileCache`] keeps its data.
@@ -61,6 +69,11 @@ impl LocalCaches {
 
     async fn remove_files(&self, file_ids: Vec<FileId>) -> Result<()> {
         self.visit_caches(move |cache| cache.remove_files(&file_ids)).await.map(drop)
+    }
+
+    async fn remove_query_data(&self, revision: Revision) -> Result<bool> {
+        let outcomes = self.visit_caches(move |cache| Ok(cache.remove_query_data(revision)));
+        Ok(!outcomes.await?.contains(&false))
     }
 
     /// Fails if the disk hangs, or if it is unmounted, which a cache cannot tell from absent files.
@@ -92,6 +105,10 @@ pub(crate) fn add_routes(context: &Arc<Context>, router: &mut Router) {
     context.add_route(router, |context, RemoveCachedFiles { node_id, file_ids }| async move {
         check_node_id(&context, node_id)?;
         context.caches.remove_files(file_ids).await
+    });
+    context.add_route(router, |context, RemoveQueryData { node_id, revision }| async move {
+        check_node_id(&context, node_id)?;
+        context.caches.remove_query_data(revision).await
     });
 }
 
@@ -162,7 +179,7 @@ pub(crate) async fn list_disk_caches(catalog: &Catalog) -> Result<Vec<OfflineNod
 /// Removes dead files from all caches, or else records a pending deletion.
 pub(crate) async fn remove_files(context: &Context, file_ids: &[FileId]) -> Result<()> {
     let remove = |node_id| remove_node_files(context, node_id, file_ids.to_vec());
-    let Some(node_id) = visit_nodes(context, remove).await?.pop() else { return Ok(()) };
+    let Some((node_id, _)) = visit_nodes(context, remove).await?.pop() else { return Ok(()) };
     PendingDeletion::Caches.write_record(&context.catalog, &describe_cause(node_id)).await
 }
 
@@ -182,11 +199,32 @@ pub(crate) async fn sweep_caches<F: Future<Output = Result<HashSet<FileId>>>>(
     Ok(visit_nodes(context, sweep_node).await?.is_empty())
 }
 
-/// Runs `visit` for every node that may have a cache, and returns those for which it failed.
+/// Calls [`FileCache::remove_query_data`] on all caches, and describes the nodes that are not done.
+pub(crate) async fn remove_query_data(
+    context: &Context,
+    revision: Revision,
+) -> Result<Vec<String>> {
+    let remove = |node_id| async move {
+        let is_complete = match node_id == context.node_id {
+            true => context.caches.remove_query_data(revision).await?,
+            false => call_node(context, node_id, &RemoveQueryData { node_id, revision }).await?,
+        };
+        is_complete.then_some(()).ok_or_else(|| Error::unavailable("it is rebuilding its indexes"))
+    };
+    let describe_failure = |(node_id, error): (NodeId, Error)| {
+        format!("node {node_id} may hold aggregates of earlier queries: {}", error.message)
+    };
+    let mut blockers =
+        Vec::from_iter(visit_nodes(context, remove).await?.into_iter().map(describe_failure));
+    blockers.sort_unstable();
+    Ok(blockers)
+}
+
+/// Runs `visit` for every node that may have a cache, and returns its failures.
 async fn visit_nodes<F: Future<Output = Result<()>>>(
     context: &Context,
     visit: impl Fn(NodeId) -> F,
-) -> Result<Vec<NodeId>> {
+) -> Result<Vec<(NodeId, Error)>> {
     let disk_caches = list_disk_caches(&context.catalog).await?;
     let mut node_ids = BTreeSet::from_iter(disk_caches.iter().map(|node| node.node_id));
     for node in context.get_nodes().iter() {
@@ -194,7 +232,7 @@ async fn visit_nodes<F: Future<Output = Result<()>>>(
     }
     let visits = stream::iter(node_ids).map(|node_id| {
         let outcome = visit(node_id);
-        async move { outcome.await.is_err().then_some(node_id) }
+        async move { Some((node_id, outcome.await.err()?)) }
     });
     Ok(visits.buffer_unordered(FAN_OUT_CONCURRENCY).filter_map(future::ready).collect().await)
 }

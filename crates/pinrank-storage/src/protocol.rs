@@ -2,6 +2,7 @@
 
 use std::io::IoSlice;
 
+use pinrank_catalog::Revision;
 use pinrank_core::{BlobHandle, Error, FileId, FileRef, GroupId, NodeId, Result, UploadId};
 use pinrank_rpc::codec::{decode_message, encode_message};
 use pinrank_rpc::{Request, Stream};
@@ -63,6 +64,7 @@ define_requests! {
     ConfirmFiles: "storage.confirm_files" => Vec<FileId>;
     ListCachedFiles: "storage.list_cached_files" => Vec<FileId>;
     RemoveCachedFiles: "storage.remove_cached_files" => ();
+    RemoveQueryData: "storage.remove_query_data" => bool;
     ListBlobs: "storage.list_blobs" => Vec<BlobHandle>;
     ListOpenUploads: "storage.list_open_uploads" => Vec<UploadId>;
     ScheduleRound: "storage.schedule_round" => ();
@@ -119,6 +121,13 @@ pub(crate) struct ListCachedFiles(pub NodeId);
 pub(crate) struct RemoveCachedFiles {
     pub node_id: NodeId,
     pub file_ids: Vec<FileId>,
+}
+
+/// Calls [`crate::FileCache::remove_query_data`] on a node's caches.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RemoveQueryData {
+    pub node_id: NodeId,
+    pub revision: Revision,
 }
 
 /// Returns the checksum and the bytes of a referenced object as the payload.

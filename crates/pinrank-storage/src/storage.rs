@@ -358,6 +358,12 @@ impl Storage {
         pending::list_offline_blockers(&self.context).await
     }
 
+    /// Has all nodes remove what they have derived from the queries up to catalog `revision`, because a
+    /// query can be an erased row's vector. Describes the nodes that are not done; repeat it until none is.
+    pub async fn remove_query_data(&self, revision: Revision) -> Result<Vec<String>> {
+        caches::remove_query_data(&self.context, revision).await
+    }
+
     /// Describes the uploads that began by catalog revision `max_revision` and can still commit.
     pub async fn list_upload_blockers(&self, max_revision: Revision) -> Result<Vec<String>> {
         pending::wait_for_uploads(&self.context, max_revision).await

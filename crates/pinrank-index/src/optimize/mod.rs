@@ -10,7 +10,7 @@ pub use self::probe::{list_cluster_survivors, list_survivors, visit_bounds};
 use crate::SegmentIndex;
 use crate::codes::{ClusterCodes, NibbleCodes, Prefilter, RowCodes, RunCodes, sample_rows};
 use crate::kernel::TILE_ROWS;
-use crate::query_sample::QueryProfile;
+use crate::query_sample::{QueryEpoch, QueryProfile};
 
 /// Below this, encoding a second form of each query costs about as much as a prefilter saves.
 pub const MIN_OPTIMIZED_ROWS: usize = 8192;
@@ -28,8 +28,8 @@ pub struct Optimization {
     pub prefilter: Option<Prefilter>,
     /// The mean of the queries to which they were fitted.
     pub query_mean: Arc<[f64]>,
-    /// False if the rows stood in for the queries.
-    pub is_fitted_to_queries: bool,
+    /// `None` if the rows stood in for the queries.
+    pub query_epoch: Option<QueryEpoch>,
 }
 
 /// Returns the structures with the lowest estimated cost for queries like those of `profile`, or
@@ -56,7 +56,7 @@ pub fn optimize_structures(
         codes,
         prefilter,
         query_mean: profile.mean.clone(),
-        is_fitted_to_queries: axis.is_some(),
+        query_epoch: profile.epoch.clone(),
     }
 }
 

@@ -180,6 +180,16 @@ impl SearchNode {
     }
 
     #[cfg(test)]
+    pub(crate) fn list_indexes(&self) -> Vec<Arc<pinrank_index::SegmentIndex>> {
+        self.service
+            .segments
+            .list_loaded_segments()
+            .iter()
+            .map(|segment| segment.get_index())
+            .collect()
+    }
+
+    #[cfg(test)]
     pub(crate) fn count_filter_masks(&self, segment: pinrank_core::FileId) -> usize {
         self.service.filter_masks.slots.count_slots(segment)
     }

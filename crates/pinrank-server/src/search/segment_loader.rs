@@ -6,6 +6,7 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use pinrank_core::blocking::run_blocking;
 use pinrank_core::{Error, Result, TableId, TableSchema};
+use pinrank_index::QuerySample;
 use pinrank_storage::Storage;
 use pinrank_table::{IdIndex, Segment, SegmentRef, Snapshot};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -197,10 +198,10 @@ impl SegmentLoader {
         });
     }
 
-    /// Drops the sampled queries of all tables.
-    pub fn clear_query_samples(&self) {
+    /// Lists the query samples of all tables.
+    pub fn list_query_samples(&self) -> Vec<Arc<QuerySample>> {
         let usages = Vec::from_iter(self.usages.lock().values().filter_map(Weak::upgrade));
-        usages.iter().for_each(|usage| usage.query_sample.clear_queries());
+        usages.iter().map(|usage| usage.query_sample.clone()).collect()
     }
 
     fn get_usage(&self, table_id: TableId) -> Arc<TableUsage> {

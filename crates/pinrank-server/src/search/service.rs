@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use arrow::compute::concat_batches;
 use itertools::Itertools;
+use pinrank_catalog::Revision;
 use pinrank_core::api::RowSelector;
 use pinrank_core::blocking::run_computation;
 use pinrank_core::{Error, FileId, Result};
@@ -77,12 +78,23 @@ impl FileCache for SearchService {
 
     fn remove_files(&self, file_ids: &[FileId]) -> Result<()> {
         // A query can be the vector of any deleted row, also of a segment on another node.
-        self.segments.loader.clear_query_samples();
+        self.segments.loader.list_query_samples().iter().for_each(|sample| sample.clear_queries());
         self.filter_masks.slots.remove_slots(file_ids);
         for segment in self.segments.list_loaded_segments() {
             segment.patches.remove_values(file_ids);
         }
         self.segments.remove_segments(file_ids)
+    }
+
+    fn remove_query_data(&self, revision: Revision) -> bool {
+        let samples = self.segments.loader.list_query_samples();
+        samples.iter().for_each(|sample| sample.advance_epoch(revision));
+        for segment in self.segments.list_loaded_segments() {
+            if segment.get_index().is_fitted_to_queries() {
+                self.segments.loader.schedule_optimization(&segment);
+            }
+        }
+        !samples.iter().any(|sample| sample.has_aggregates_before(revision))
     }
 }
 

@@ -177,10 +177,15 @@ impl Tables {
             _ => None,
         };
         let revisions = erasures.iter().filter_map(get_revision).collect();
-        let (confirmed_revision, blockers) = find_unblocked_revision(revisions, |revision| {
-            self.storage().list_deletion_blockers(revision)
-        })
-        .await?;
+        let list_blockers = |revision| async move {
+            let blockers = self.storage().list_deletion_blockers(revision).await?;
+            match blockers.is_empty() {
+                true => self.storage().remove_query_data(revision).await,
+                false => Ok(blockers),
+            }
+        };
+        let (confirmed_revision, blockers) =
+            find_unblocked_revision(revisions, list_blockers).await?;
         if let Some(revision) = confirmed_revision {
             // Deleted log records and checkpoints of format version 2 hold unencrypted values.
             sleep(HISTORY_DELAY).await;

@@ -260,3 +260,29 @@ async fn index_files_do_not_depend_on_queries() {
         assert_eq!(paths.len(), usize::from(offset == 0.0));
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn query_data_is_removed_only_after_the_fitted_index_is_replaced() {
+    let (directory, mut cluster) = (TempDir::new().unwrap(), TestCluster::start().await);
+    let node = add_node(&mut cluster, directory.path(), 100 << 20).await;
+    let mut table = TestTable::create_random(&cluster, &[100]).await;
+    let mut request = table.create_request(300, 1, 100);
+    request.vectors.iter_mut().flatten().for_each(|component| *component += 3.0);
+    table.verify_request(request).await;
+    table.append_random_segments(&[ROW_COUNT]).await;
+    let find_fitted_index =
+        || node.search.list_indexes().into_iter().find(|index| index.is_fitted_to_queries());
+    wait_until(|| find_fitted_index().is_some()).await;
+
+    let (scanned_index, cache) = (find_fitted_index(), node.search.get_file_cache());
+    wait_until(|| {
+        assert!(!cache.remove_query_data(7));
+        find_fitted_index().is_none()
+    })
+    .await;
+    assert!(!cache.remove_query_data(7));
+    drop(scanned_index);
+    wait_until(|| cache.remove_query_data(7)).await;
+    let request = table.create_request(3, 10, 100);
+    table.verify_request(request).await;
+}
