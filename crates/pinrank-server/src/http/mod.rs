@@ -53,8 +53,7 @@ impl HttpServer {
         shutdown: impl Future<Output = ()> + Send + 'static,
     ) {
         let Self { context, coordinator, monitor, tls } = self;
-        let api_routes =
-            coordinator.map(|coordinator| create_api_routes(Api { context, coordinator }));
+        let api_routes = coordinator.map(|coordinator| create_api_routes(context, coordinator));
         let routes = Router::new()
             .route("/healthz", get("ok\n"))
             .route("/readyz", get(check_readiness).with_state(monitor))
@@ -65,7 +64,11 @@ impl HttpServer {
     }
 }
 
-fn create_api_routes(api: Api) -> Router {
+pub(crate) fn create_api_routes(
+    context: Arc<NodeContext>,
+    coordinator: Arc<Coordinator>,
+) -> Router {
+    let api = Api { context, coordinator };
     Router::new()
         .route("/v1/tables/{table}/search", post(search::search_table))
         .route("/v1/tables/{table}/rows/{id}/blobs/{column}", get(blobs::get_latest_blob))

@@ -11,8 +11,11 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use pinrank_core::api::ReadRequest;
 use pinrank_core::{Error, Result, TableId};
 use pinrank_rpc::Caller;
-use pinrank_rpc::plan::{CloseRead, KeepRead, NextBlock, OpenRead, PlanBlock, ReadHeader};
+use pinrank_rpc::plan::{
+    CloseRead, KEEP_INTERVAL, KeepRead, NextBlock, OpenRead, PlanBlock, ReadHeader,
+};
 use serde::Serialize;
+use tokio::time::Instant;
 
 use super::blobs::BlobLinker;
 use super::error::HttpResult;
@@ -25,6 +28,8 @@ use crate::ticket::{encode_page_token, parse_page_token};
 
 /// How long a page's token and blob URLs last.
 pub(super) const PAGE_TTL: Duration = Duration::from_secs(300);
+/// A first page that takes longer renews its lease. The lease's own margin covers a faster one.
+const MAX_UNRENEWED_DURATION: Duration = Duration::from_millis(400);
 const DEFAULT_TIMEOUT_MS: u64 = 60_000;
 const MAX_PAGE_ROW_COUNT: u64 = 100_000;
 const MAX_PAGE_BYTES: usize = 64 << 20;
@@ -111,10 +116,14 @@ async fn read_page(
     timeout: impl Future<Output = Error> + Send + 'static,
 ) -> Result<Response> {
     let (coordinator, request) = (&api.coordinator, open.request.clone());
-    let policy = LeasePolicy { ttl: PAGE_TTL, is_page: true };
+    let (policy, start_time) = (LeasePolicy { ttl: PAGE_TTL, is_page: true }, Instant::now());
     let (header, first_block, guard) = coordinator.start_read(caller, open, policy).await?;
     let prefix = encode_page_prefix(&request, &header).await?;
-    let (rows, reservation) = read_rows(api, caller, &header, first_block, prefix.len()).await?;
+    let (rows, reservation) = tokio::select! {
+        biased;
+        outcome = read_rows(api, caller, &header, first_block, prefix.len()) => outcome?,
+        Err(error) = send_heartbeats(api, caller, &header) => return Err(error),
+    };
     let grant = header.blob_grant.or(header.session.unzip().1);
     let linker = grant.map(|grant| BlobLinker::new(api.context.clone(), caller, grant.lease));
     let slice_count = rows.count_slices();
@@ -127,6 +136,10 @@ async fn read_page(
             coordinator.keep_read(caller, KeepRead(session)).await?;
         } else {
             let release_lease = !header.has_later_rows() && header.blob_columns.is_empty();
+            // The lease was granted during the ranking.
+            if !release_lease && start_time.elapsed() > MAX_UNRENEWED_DURATION {
+                coordinator.keep_read(caller, KeepRead(session)).await?;
+            }
             coordinator.close_read(CloseRead { session, release_lease }).await?;
             guard.keep_session();
             new_session = (!release_lease).then(|| (coordinator.clone(), session));
@@ -155,6 +168,19 @@ async fn read_page(
         create_streamed_reply(parts, reservation, abort)
     };
     Ok(([(CONTENT_TYPE, JSON_TYPE)], reply).into_response())
+}
+
+/// Keeps the cursor and the lease of a page that has them, until a permanent error.
+async fn send_heartbeats(api: &Api, caller: &Caller, header: &ReadHeader) -> Result<()> {
+    let Some((session, _)) = header.session else { return Ok(()) };
+    loop {
+        tokio::time::sleep(KEEP_INTERVAL).await;
+        if let Err(error) = api.coordinator.keep_read(caller, KeepRead(session)).await
+            && !error.is_retryable()
+        {
+            return Err(error);
+        }
+    }
 }
 
 /// Returns the rows of a page, and the memory to send them after `prefix_bytes`.

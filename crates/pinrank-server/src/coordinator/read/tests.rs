@@ -6,14 +6,19 @@ use pinrank_core::{ClusterId, TokenId};
 use pinrank_rpc::testing::{create_client, get_secret};
 use pinrank_rpc::{Authenticator, Role, Router};
 use pinrank_table::{REVOKED_TOKEN_PREFIX, Tables};
+use serde_json::{Value, json};
+use tower::ServiceExt;
 
 use super::*;
 use crate::context::NodeContext;
 use crate::flight::partitions::plan_partitions;
-use crate::scatter::tests::cluster::{TEST_TIMEOUT, TestCluster, add_mock_route, create_config};
+use crate::http::create_api_routes;
+use crate::scatter::tests::cluster::{
+    TEST_TIMEOUT, TestCluster, add_mock_route, create_config, forward_part,
+};
 use crate::scatter::tests::table::TestTable;
-use crate::search::SearchConfig;
-use crate::search::protocol::RankRows;
+use crate::search::protocol::{RankRows, TakeRows};
+use crate::search::{SearchConfig, SearchNode};
 
 /// Returns a coordinator that does not watch revocations, its faults, and a reader.
 pub(super) fn create_coordinator(
@@ -90,4 +95,65 @@ async fn cancelled_flight_plan_releases_its_lease() {
         () = wait_for_lease_count(1) => {}
     }
     timeout(TEST_TIMEOUT, wait_for_lease_count(0)).await.unwrap();
+}
+
+#[tokio::test]
+async fn slow_page_completes_and_its_token_lasts_five_minutes() {
+    // The clock runs otherwise, because a paused one would not wait for the node's threads.
+    async fn skip_seconds(second_count: u64) {
+        tokio::time::pause();
+        tokio::time::sleep(Duration::from_secs(second_count)).await;
+        tokio::time::resume();
+    }
+    let mut cluster = TestCluster::start().await;
+    let (coordinator, _, _) = create_coordinator(&cluster, &create_config());
+    let (context, tables) = (coordinator.context.clone(), &cluster.tables);
+    let node = SearchNode::start(
+        tables.clone(),
+        tables.storage().clone(),
+        cluster.membership.clone(),
+        create_config(),
+    );
+    let (node, mut routers) = (node.await.unwrap(), [Router::new(), Router::new()]);
+    node.add_routes(&mut routers[0]);
+    let (client, lock) = (create_client(), Arc::new(tokio::sync::Mutex::new(())));
+    let node_client = client.clone();
+    add_mock_route::<TakeRows, _>(&mut routers[1], move |part| {
+        let (client, lock) = (client.clone(), lock.clone());
+        async move {
+            let _guard = lock.lock().await;
+            skip_seconds(21).await;
+            forward_part(client, "node".into(), part).await
+        }
+    });
+    let routers = routers.map(Arc::new);
+    node_client.set_local_router("node", &routers[0]);
+    context.rpc_client.set_local_router("slow_node", &routers[1]);
+    cluster.add_mock_address(0, "slow_node").await;
+    let _table = TestTable::create_random(&cluster, &[2000]).await;
+
+    let authorization =
+        format!("Bearer {}", get_secret().create_token(Role::Admin, TokenId::generate()));
+    tokio::spawn(pinrank_catalog::run_timer_expiry(
+        cluster.tables.catalog().clone(),
+        cluster.tables.clock().clone(),
+    ));
+    let routes = create_api_routes(context, coordinator.clone());
+    tokio::spawn(async move { coordinator.cursors.expire_abandoned().await });
+    let read_page = async |body: Value| {
+        let request = axum::http::Request::post("/v1/tables/photos/search")
+            .header("authorization", &authorization);
+        let response =
+            routes.clone().oneshot(request.body(body.to_string()).unwrap()).await.unwrap();
+        let body = axum::body::to_bytes(response.into_body(), usize::MAX).await.unwrap();
+        serde_json::from_slice::<Value>(&body).unwrap()
+    };
+    // The larger page has two blocks.
+    for limit in [10, 1100] {
+        let page = read_page(json!({"scan": true, "columns": ["bucket"], "limit": limit})).await;
+        assert_eq!(page["rows"].as_array().map(Vec::len), Some(limit), "{page}");
+        skip_seconds(290).await;
+        let page = read_page(json!({"page_token": page["next_page_token"], "limit": 0})).await;
+        assert_eq!(page["rows"], json!([]), "{page}");
+    }
 }
