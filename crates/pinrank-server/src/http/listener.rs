@@ -28,6 +28,10 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(65);
 /// An HTTP/2 ping waits behind the reply in the socket buffers, which a slow client reads for
 /// minutes. Stalled replies and unreachable peers are detected without it.
 const PING_TIMEOUT: Duration = Duration::from_secs(180);
+/// Limits what a socket queues beyond the bytes in flight. The default of several megabytes would delay
+/// a ping, and hide a slow client's progress for longer than [`IDLE_TIMEOUT`].
+#[cfg(target_os = "linux")]
+const MAX_UNSENT_SOCKET_BYTES: u32 = 128 << 10;
 
 /// Serves until `shutdown` completes and the open requests have ended.
 pub(super) async fn serve_connections(
@@ -40,6 +44,12 @@ pub(super) async fn serve_connections(
     #[cfg(target_os = "linux")]
     if let Err(error) = socket2::SockRef::from(&listener).set_tcp_user_timeout(Some(IDLE_TIMEOUT)) {
         tracing::warn!(%error, "cannot set TCP_USER_TIMEOUT on the HTTP port");
+    }
+    #[cfg(target_os = "linux")]
+    if let Err(error) =
+        socket2::SockRef::from(&listener).set_tcp_notsent_lowat(MAX_UNSENT_SOCKET_BYTES)
+    {
+        tracing::warn!(%error, "cannot set TCP_NOTSENT_LOWAT on the HTTP port");
     }
     let (mut acceptor, mut shutdown) = (Acceptor::new(listener, tls), pin!(shutdown));
     let (connections, closing) = (TaskTracker::new(), CancellationToken::new());
@@ -181,6 +191,35 @@ mod tests {
         }
         assert!(!server.is_finished());
         timeout(2 * IDLE_TIMEOUT, server).await.unwrap().unwrap();
+    }
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn socket_queues_little_of_a_reply_to_a_slow_client() {
+        use std::sync::atomic::{AtomicUsize, Ordering};
+
+        const FRAME_BYTES: usize = 16 << 10;
+        static SENT_BYTES: AtomicUsize = AtomicUsize::new(0);
+        let create_frame = || {
+            SENT_BYTES.fetch_add(FRAME_BYTES, Ordering::Relaxed);
+            std::io::Result::Ok(vec![0_u8; FRAME_BYTES])
+        };
+        let send_frames =
+            async move || Body::from_stream(futures::stream::repeat_with(create_frame));
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (address, routes) =
+            (listener.local_addr().unwrap(), Router::new().route("/", get(send_frames)));
+        tokio::spawn(serve_connections(listener, None, routes, std::future::pending()));
+        tokio::task::yield_now().await;
+        let socket = tokio::net::TcpSocket::new_v4().unwrap();
+        socket.set_recv_buffer_size(128 << 10).unwrap();
+        let mut client = socket.connect(address).await.unwrap();
+        client.write_all(REQUEST).await.unwrap();
+        for received_bytes in (0..4 << 20).step_by(256) {
+            client.read_exact(&mut [0; 256]).await.unwrap();
+            let queued_bytes = SENT_BYTES.load(Ordering::Relaxed).saturating_sub(received_bytes);
+            assert!(queued_bytes < 1 << 20, "{queued_bytes} bytes are queued");
+        }
     }
 
     #[tokio::test(start_paused = true)]
