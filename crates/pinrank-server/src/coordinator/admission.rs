@@ -4,7 +4,7 @@
 //! for small ones, and one token must leave a share for the others. If that is too little, the
 //! stalled reads of a token that holds more are evicted.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,6 +26,7 @@ const MIN_EVICTED_STALL_DURATION: Duration = Duration::from_secs(5);
 const EXCESS_TOKEN_ID: TokenId = TokenId([u8::MAX; _]);
 
 /// A read may grow only while all reads, and all reads of its token, stay within these.
+#[derive(PartialEq)]
 struct Limits {
     total_bytes: usize,
     token_bytes: usize,
@@ -41,6 +42,8 @@ struct BudgetState {
     /// The sums of `entries`. A token without bytes has no key.
     total_bytes: usize,
     token_bytes: HashMap<TokenId, usize>,
+    /// The entries that hold no rows while they wait for more memory.
+    idle_ids: HashSet<u64>,
 }
 
 struct Entry {
@@ -101,6 +104,33 @@ impl Reservation {
         excess.insert(reservation).grow_to(excess_bytes)
     }
 
+    /// Reduces `excess` to what this reservation lacks for `byte_count`.
+    pub fn shrink_excess(&self, byte_count: usize, excess: &Self) {
+        let mut state = self.0.budget.0.lock();
+        let missing_bytes = byte_count.saturating_sub(state.entries[&self.0.id].byte_count);
+        let excess_bytes = state.entries[&excess.0.id].byte_count.min(missing_bytes);
+        state.set_size(excess.0.id, excess_bytes);
+    }
+
+    /// Lets small reads and the excess of open streams use this memory until [`Self::mark_active`]
+    /// succeeds. New bulk reads do not get it.
+    pub fn mark_idle(&self) {
+        self.0.budget.0.lock().idle_ids.insert(self.0.id);
+    }
+
+    /// Reverses [`Self::mark_idle`], or fails with `OVERLOADED` while other reads use the memory.
+    pub fn mark_active(&self) -> Result<()> {
+        let mut state = self.0.budget.0.lock();
+        if state.idle_ids.remove(&self.0.id)
+            && let active_bytes = state.count_active_bytes()
+            && active_bytes > EXCESS_LIMITS.total_bytes
+        {
+            state.idle_ids.insert(self.0.id);
+            return Err(create_total_error(active_bytes, EXCESS_LIMITS.total_bytes));
+        }
+        Ok(())
+    }
+
     /// Keeps a read that is likely to stall out of the headroom, however small it is.
     pub fn mark_bulk(&self) -> Result<()> {
         let byte_count = self.update_entry(|entry| {
@@ -144,6 +174,7 @@ impl Drop for EntryGuard {
         let mut state = self.budget.0.lock();
         state.set_size(self.id, 0);
         state.entries.remove(&self.id);
+        state.idle_ids.remove(&self.id);
     }
 }
 
@@ -154,6 +185,12 @@ impl BudgetState {
 
     fn get_token_bytes(&self, token_id: TokenId) -> usize {
         self.token_bytes.get(&token_id).copied().unwrap_or(0)
+    }
+
+    /// Of an idle entry, only the unsent frames count.
+    fn count_active_bytes(&self) -> usize {
+        let get_unused_bytes = |id| self.entries[id].byte_count.saturating_sub(MAX_UNSENT_BYTES);
+        self.total_bytes - self.idle_ids.iter().map(get_unused_bytes).sum::<usize>()
     }
 
     fn set_size(&mut self, id: u64, byte_count: usize) {
@@ -190,15 +227,15 @@ impl BudgetState {
                 limits.token_bytes
             )));
         }
-        while self.total_bytes + added_bytes > limits.total_bytes {
-            let victim = self.find_victim(token_bytes).ok_or_else(|| {
-                Error::overloaded(format!(
-                    "the reads on this coordinator would take {} bytes; the limit is {}",
-                    self.total_bytes + added_bytes,
-                    limits.total_bytes
-                ))
-            })?;
-            self.evict_entry(victim);
+        let count_bytes = |state: &Self| match limits == BULK_READ_LIMITS {
+            true => state.total_bytes + added_bytes,
+            false => state.count_active_bytes() + added_bytes,
+        };
+        while count_bytes(self) > limits.total_bytes {
+            let victim = self.find_victim(token_bytes);
+            self.evict_entry(
+                victim.ok_or_else(|| create_total_error(count_bytes(self), limits.total_bytes))?,
+            );
         }
         Ok(())
     }
@@ -219,6 +256,12 @@ impl BudgetState {
         entry.eviction.cancel();
         self.set_size(id, entry.byte_count.min(MAX_UNSENT_BYTES));
     }
+}
+
+fn create_total_error(byte_count: usize, limit_bytes: usize) -> Error {
+    Error::overloaded(format!(
+        "the reads on this coordinator would take {byte_count} bytes; the limit is {limit_bytes}"
+    ))
 }
 
 fn create_eviction_error() -> Error {
@@ -283,15 +326,6 @@ mod tests {
         tokio::time::sleep(Duration::from_secs(3600)).await;
         let new_streams = reserve_all(&budget, 1, 32 << 20);
         assert!(!new_streams.is_empty(), "stalled streams keep the memory of their token");
-    }
-
-    #[test]
-    #[should_panic(expected = "no open stream can grow")]
-    fn one_open_stream_grows_when_several_tokens_fill_the_budget() {
-        let budget = MemoryBudget::default();
-        let streams = [1, 2].map(|token| reserve_all(&budget, token, 32 << 20)).concat();
-        let can_grow = |stream: &Reservation| stream.grow_with_excess(288 << 20, &mut None).is_ok();
-        assert!(streams.iter().any(can_grow), "no open stream can grow");
     }
 
     #[tokio::test(start_paused = true)]

@@ -42,7 +42,7 @@ async fn open_body(coordinator: &Arc<Coordinator>, caller: &Caller, body: Body) 
     let ticket = tickets.message().await.map_err(convert_from_status)?.unwrap_or_default();
     tickets.trailers().await.map_err(convert_from_status)?;
     let request = parse_ticket(ticket.ticket).await?;
-    let (rows, reservation) = coordinator.open_stream(caller, request, false).await?;
+    let (rows, memory) = coordinator.open_stream(caller, request, false).await?;
 
     let (stream_abort, token_end) = (rows.wait_for_abort(), coordinator.wait_for_token_end(caller));
     let abort = async {
@@ -51,7 +51,9 @@ async fn open_body(coordinator: &Arc<Coordinator>, caller: &Caller, body: Body) 
             error = token_end => error,
         }
     };
-    let frames = send_reply(encode_messages(rows)?, FRAME_BYTES, reservation, abort).boxed();
+    let reservation = memory.reservation.clone();
+    let messages = encode_messages(rows, move |end_row| memory.release_rows(end_row))?;
+    let frames = send_reply(messages, FRAME_BYTES, reservation, abort).boxed();
     let frames = stream::unfold(Some(frames), |frames| async {
         let mut frames = frames?;
         let status = match frames.try_next().await {
@@ -68,9 +70,21 @@ async fn open_body(coordinator: &Arc<Coordinator>, caller: &Caller, body: Body) 
 }
 
 /// Returns the parts of the messages for the schema and the batches of `rows`.
-fn encode_messages(rows: ResultStream) -> Result<impl Stream<Item = Result<Bytes>>> {
+fn encode_messages(
+    rows: ResultStream,
+    release_rows: impl Fn(u64),
+) -> Result<impl Stream<Item = Result<Bytes>>> {
     let schema = FlightData::from(SchemaAsIpc::new(&rows.schema(), &Default::default()));
     let (mut encoder, mut unsent_rows) = (BatchEncoder::new(rows.schema())?, rows.row_range());
+    let (mut rows, mut end_row) = (rows, unsent_rows.start);
+    // The next batch is polled only after all parts of the previous one were sent.
+    let rows = stream::poll_fn(move |context| {
+        release_rows(end_row);
+        rows.poll_next_unpin(context).map_ok(|batch| {
+            end_row += batch.num_rows() as u64;
+            batch
+        })
+    });
     let batches = rows.map(move |batch| {
         let batch = batch?;
         let mut parts = encoder.frame_batch(&batch)?;

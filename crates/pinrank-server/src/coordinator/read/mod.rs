@@ -11,6 +11,7 @@ mod ranked;
 mod read_ahead;
 mod selected;
 mod service;
+mod stream_memory;
 #[cfg(test)]
 mod tests;
 
@@ -41,6 +42,7 @@ pub(super) use self::opening::Speculations;
 use self::plan::{count_blob_bytes, create_plan_block};
 use self::read_ahead::BlockReader;
 use self::service::CallerService;
+use self::stream_memory::StreamMemory;
 use super::Coordinator;
 use super::admission::Reservation;
 use super::metrics::{observe_phase, observe_request};
@@ -131,7 +133,7 @@ impl Coordinator {
 }
 
 impl Coordinator {
-    /// Runs the assembler on this node. The caller keeps the reservation until the rows are sent.
+    /// Runs the assembler on this node. The caller keeps the memory until the rows are sent.
     /// Unless `release_lease` is set, the stream leaves its lease for a resume, even after its last
     /// row, which the client may never receive.
     pub async fn open_stream(
@@ -139,10 +141,10 @@ impl Coordinator {
         caller: &Caller,
         request: ReadRequest,
         release_lease: bool,
-    ) -> Result<(ResultStream, Reservation)> {
+    ) -> Result<(ResultStream, Arc<StreamMemory>)> {
         let buffer_bytes = (request.max_row_count().saturating_mul(STREAM_BUFFER_BYTES_PER_ROW))
             .clamp(MIN_STREAM_BUFFER_BYTES, MAX_STREAM_BUFFER_BYTES);
-        let reservation = self.reserve_memory(caller.token_id, 0)?;
+        let memory = Arc::new(StreamMemory::new(self.reserve_memory(caller.token_id, 0)?));
         let options = StreamOptions {
             buffer_bytes,
             max_batch_bytes: STREAM_BATCH_BYTES,
@@ -152,15 +154,11 @@ impl Coordinator {
         let service = Arc::new(CallerService {
             coordinator: self.clone(),
             caller: caller.clone(),
-            reservation: reservation.clone(),
-            excess_reservation: Default::default(),
+            memory: memory.clone(),
             buffer_bytes,
             header: Default::default(),
         });
-        Ok((
-            ResultStream::open(service, self.fetcher.clone(), request, options).await?,
-            reservation,
-        ))
+        Ok((ResultStream::open(service, self.fetcher.clone(), request, options).await?, memory))
     }
 
     /// Returns a finished stream with the schema, snapshot and row counts of `request`'s result.

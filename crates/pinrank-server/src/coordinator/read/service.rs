@@ -5,7 +5,6 @@ use std::sync::{Arc, OnceLock};
 use arrow::array::{AsArray, RecordBatch};
 use async_trait::async_trait;
 use bytes::Bytes;
-use parking_lot::Mutex;
 use pinrank_core::ipc::encode_batch;
 use pinrank_core::{Error, Result};
 use pinrank_rpc::plan::{
@@ -15,8 +14,8 @@ use pinrank_rpc::plan::{
 use pinrank_rpc::{Caller, ReplySender, Request, Router};
 
 use super::catalog_probe::CatalogProbe;
-use super::{MAX_STREAM_BUFFER_BYTES, STREAM_LEASE_POLICY, count_batch_bytes};
-use crate::coordinator::{Coordinator, Reservation};
+use super::{MAX_STREAM_BUFFER_BYTES, STREAM_LEASE_POLICY, StreamMemory, count_batch_bytes};
+use crate::coordinator::Coordinator;
 use crate::reply::{attach_guard, estimate_reply_bytes};
 
 /// However large they are, an assembler and its consumer hold this many plan blocks, and the blobs
@@ -30,9 +29,7 @@ const MAX_LARGE_BLOCK_COUNT: usize = 3;
 pub(super) struct CallerService {
     pub coordinator: Arc<Coordinator>,
     pub caller: Caller,
-    pub reservation: Reservation,
-    /// What an open stream needs beyond its token's limit.
-    pub excess_reservation: Mutex<Option<Reservation>>,
+    pub memory: Arc<StreamMemory>,
     /// The assembler's own limit, which only large rows exceed.
     pub buffer_bytes: usize,
     /// That of the first session.
@@ -40,7 +37,13 @@ pub(super) struct CallerService {
 }
 
 impl CallerService {
-    fn reserve_block(&self, header: &ReadHeader, rows: &RecordBatch, is_open: bool) -> Result<()> {
+    fn reserve_block(
+        &self,
+        header: &ReadHeader,
+        offset: u64,
+        rows: &RecordBatch,
+        is_open: bool,
+    ) -> Result<()> {
         let mut blob_sizes = vec![0; rows.num_rows()];
         for &index in &header.blob_columns {
             for (size, bytes) in
@@ -61,13 +64,8 @@ impl CallerService {
         } else {
             block_bytes + blob_sizes.iter().sum::<usize>()
         };
-        let byte_count = estimate_reply_bytes(byte_count);
-        match is_open {
-            true => {
-                self.reservation.grow_with_excess(byte_count, &mut self.excess_reservation.lock())
-            }
-            false => self.reservation.grow_to(byte_count),
-        }
+        let end_row = offset + rows.num_rows() as u64;
+        self.memory.reserve_block(end_row, estimate_reply_bytes(byte_count), is_open)
     }
 }
 
@@ -79,9 +77,9 @@ impl PlanService for CallerService {
         let is_open = self.header.get().is_some();
         let is_new_stream = header.session.is_some() && !is_open;
         if is_new_stream || header.blob_grant.is_some() {
-            self.reservation.mark_bulk()?;
+            self.memory.reservation.mark_bulk()?;
         }
-        self.reserve_block(&header, &block.rows, is_open)?;
+        self.reserve_block(&header, header.range.start, &block.rows, is_open)?;
         if is_new_stream {
             self.header.get_or_init(|| header.clone());
         }
@@ -91,8 +89,8 @@ impl PlanService for CallerService {
 
     async fn next_block(&self, request: NextBlock) -> Result<PlanBlock> {
         let header = self.header.get().ok_or_else(|| Error::internal("the read has no session"))?;
-        let block = self.coordinator.next_block(request).await?;
-        self.reserve_block(header, &block.rows, true).map(|()| block)
+        let (offset, block) = (request.offset, self.coordinator.next_block(request).await?);
+        self.reserve_block(header, offset, &block.rows, true).map(|()| block)
     }
 
     async fn keep_read(&self, request: KeepRead) -> Result<LeaseGrant> {
