@@ -11,4 +11,6 @@ frames. The node counts socket reads, because one frame of 1 MiB takes 17 s at t
 
 **Tests.** `test_tunnels.py`: a slow write, a refusal after progress, and a connection that dies beyond a proxy, which only the pings detect.
 
-**Cost and limits.** Actions get no progress messages, so a JSON action that takes over 40 s to send still needs a longer `retry_timeout`.
+**Actions** had the same fault, as the model that fixed writes suspected: a `delete` of 400,000 IDs got `COMMIT_UNKNOWN` after 80 s. The client
+requests the same messages for an action of 16 KiB or more, and that `delete` commits after 128 s. Tests: `test_action_through_a_slow_tunnel_commits`
+and `test_refusal_follows_the_progress_of_a_slow_action`.

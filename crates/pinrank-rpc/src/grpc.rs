@@ -9,7 +9,7 @@ pub const HTTP2_FRAME_BYTES: u32 = 1 << 20;
 pub const HTTP2_STREAM_WINDOW_BYTES: u32 = 8 << 20;
 /// The window of a connection, which is large so that stalled streams do not block the others.
 pub const HTTP2_CONNECTION_WINDOW_BYTES: u32 = 1 << 30;
-/// With this header, empty `PutResult` messages precede the acknowledgment while bytes are arriving.
+/// With this header, empty messages precede the result of a `DoPut` or `DoAction` while bytes are arriving.
 pub const PROGRESS_HEADER: &str = "pinrank-progress";
 /// Marks a `COMMIT_UNKNOWN` that no repeat resolves.
 pub const INCOMPARABLE_WRITE_TEXT: &str =

@@ -68,6 +68,22 @@ def test_refusal_follows_the_progress_of_a_slow_write(cluster, client, table_nam
         table.upsert(rows, base_version=version)
 
 
+def test_action_through_a_slow_tunnel_commits(cluster, client, table_name):
+    direct_table = create_table(client, table_name, generate_photos(3))
+    ids = direct_table.scan(columns=["id"]).to_arrow()["id"].to_pylist()
+    with open_tunneled_table(cluster, table_name, send_slowly) as table:
+        assert table.delete([*ids, *range(10**17, 10**17 + 220_000)]).row_count == 3
+
+
+def test_refusal_follows_the_progress_of_a_slow_action(cluster, client, table_name):
+    create_table(client, table_name, generate_photos(3))
+    with (
+        open_tunneled_table(cluster, table_name, send_slowly) as table,
+        pytest.raises(pinrank.InvalidArgumentError, match="unknown_column"),
+    ):
+        table.update({"unknown_column": 1}, ids=range(10**17, 10**17 + 25_000))
+
+
 def test_write_leaves_a_connection_that_dies_beyond_a_proxy(cluster, client, table_name):
     rows, dead_connections, has_died = generate_photos(3), set(), Event()
 

@@ -18,8 +18,7 @@ use tonic::transport::{Channel, Endpoint, Uri};
 const AVOIDANCE_DURATION: Duration = Duration::from_secs(10);
 /// HTTP/2 pings detect a connection that has died beyond a proxy, where TCP shows no fault.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
-/// A ping can wait behind a request on a slow link. During a `DoPut`, the node's reports of progress
-/// postpone it.
+/// A ping can wait behind a request on a slow link. The node's reports of progress postpone it.
 const MIN_KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(900);
 

@@ -1,5 +1,6 @@
 //! Flight calls: actions and schemas.
 
+use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use pinrank_core::api::{
     Action, PinSnapshot, PinnedSnapshot, ReadRequest, ReleaseLease, RetrySafety, get_retry_safety,
 };
 use pinrank_core::{Error, ErrorCode, Result};
-use pinrank_rpc::grpc::convert_from_status;
+use pinrank_rpc::grpc::{PROGRESS_HEADER, convert_from_status};
 use pinrank_rpc::load::ResolveTable;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -25,6 +26,8 @@ use super::failover::CallKind;
 
 /// Resolving a name takes one catalog read, which fails sooner by itself.
 const RESOLVE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A smaller action cannot delay a ping for long, so it needs no reports of progress.
+const MIN_PROGRESS_BYTES: usize = 16 << 10;
 
 impl Client {
     /// Performs an action on any coordinator. If the action takes a `request_id` and has none, it
@@ -56,9 +59,16 @@ impl Client {
         };
         let action = &arrow_flight::Action::new(name, encode_json(&body)?);
         let attempt = |channel| async move {
-            let (mut flight, request) =
+            let (mut flight, mut request) =
                 (create_flight_client(channel), self.create_request(action.clone()));
-            let call = async move { read_result(flight.do_action(request).await?).await };
+            if action.body.len() >= MIN_PROGRESS_BYTES {
+                request.metadata_mut().insert(PROGRESS_HEADER, 1.into());
+            }
+            let call = async move {
+                let results = flight.do_action(request).await?;
+                let is_output = |result: &arrow_flight::Result| ready(!result.body.is_empty());
+                read_result(results.map(|results| results.try_filter(is_output))).await
+            };
             let clean_up =
                 |call| (name == PinSnapshot::NAME).then(|| self.release_abandoned_pin(call));
             await_with_cleanup(Box::pin(call), clean_up).await

@@ -22,7 +22,7 @@ use axum::http::header::{AUTHORIZATION, CONTENT_TYPE};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
-use futures::StreamExt;
+use futures::{StreamExt, TryFutureExt};
 use http_body::Frame;
 use http_body_util::BodyExt;
 use pinrank_core::api::MAX_REQUEST_BYTES;
@@ -37,7 +37,7 @@ use tonic::transport::Server;
 use tonic::transport::server::Connected;
 use tonic::{Code, Status};
 
-use self::progress::ReadCounter;
+use self::progress::{ReadCounter, report_progress};
 use self::service::Service;
 use crate::coordinator::Coordinator;
 use crate::reply::attach_guard;
@@ -108,7 +108,10 @@ async fn guard_call(
     request: Request,
     next: Next,
 ) -> Response {
-    let call = async {
+    let reports_progress = request.headers().contains_key(grpc::PROGRESS_HEADER)
+        && request.uri().path().ends_with("/DoAction");
+    let reads = request.extensions().get::<ReadCounter>().filter(|_| reports_progress).cloned();
+    let call = async move {
         let header = request.headers().get(AUTHORIZATION).map(|value| value.as_bytes());
         let caller = authenticator.authorize_header(header, Role::Read)?;
         if shutdown.is_cancelled() {
@@ -125,7 +128,11 @@ async fn guard_call(
             _ => Ok(response),
         }
     };
-    call.await.unwrap_or_else(|error| grpc::convert_to_status(error).into_http())
+    let call = call.unwrap_or_else(|error| grpc::convert_to_status(error).into_http());
+    match reads {
+        Some(reads) => report_progress(call, reads).await,
+        None => call.await,
+    }
 }
 
 /// Runs a call that has one request, within the coordinator's memory budget.
