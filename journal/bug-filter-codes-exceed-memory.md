@@ -19,9 +19,7 @@ purges first, and below 2 GiB an optimization takes turns with background loads.
 | Loading and compacting 1.2M rows on 400MiB | 750 | 789 | 666 |
 | The same with 32 `float64` columns | 750 | 845 | 893 |
 
-**Still open.** A load holds a whole file and its decoded rows, up to 400 MB, and a commit's load does not wait for background work. A small or
-nearly full budget has nothing to evict for that. A fix must decode a segment into its row file piece by piece.
-`test_load_of_a_full_segment_stays_within_the_memory_limit` is an expected failure.
+The remaining peaks were [a separate bug](bug-segment-load-memory.md).
 
 **Tests.** `test_filters_on_many_columns_stay_within_the_budget`, `compressible_segments_are_loaded_one_at_a_time` and
 `large_load_prepares_the_allocator_before_it_reads`.

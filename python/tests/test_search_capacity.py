@@ -13,10 +13,6 @@ from support.cluster import Cluster, wait_until
 DIMENSION = 128
 
 
-class MemoryLimitError(Exception):
-    pass
-
-
 def generate_rows(first_id, row_count, seed=0):
     generator = np.random.default_rng([seed, first_id])
     return {
@@ -133,24 +129,29 @@ def test_filters_on_many_columns_stay_within_the_budget(client):
     wait_until(is_within_budget)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=MemoryLimitError, reason="a load holds a whole file and its decoded rows"
-)
-def test_load_of_a_full_segment_stays_within_the_memory_limit(tmp_path):
+@pytest.mark.parametrize("shape", [(180_000, 128), (42_000, 768)])
+def test_load_of_a_full_segment_stays_within_the_memory_limit(tmp_path, shape):
     budget_mib = 64
     with Cluster(tmp_path / "cluster", f"--search-memory={budget_mib}MiB", node_count=2) as cluster:
         for index, roles in enumerate(["coordinator,fetch", "search"]):
             cluster.kill_node(index)
             cluster.nodes[index]["command"].append(f"--roles={roles}")
             cluster.start_node(index)
-        rows = generate_rows(0, 180_000)
+        vectors = np.random.default_rng(0).standard_normal(shape, dtype=np.float32)
+        rows = {"id": np.arange(len(vectors)), "embedding": vectors}
         captions = [vector[:60].tobytes().hex() for vector in rows["embedding"]]
         client = pinrank.connect(cluster.urls[0], cluster.token)
         table = client.create_table(
             "photos", rows | {"caption": captions}, vector_column="embedding"
         )
         assert find_best_id(table, rows["embedding"][7]) == 7
+
+        def is_optimized():
+            statuses = [node["status"] for node in client.get_status()["nodes"]]
+            searches = [status["search"] for status in statuses if status and status["search"]]
+            return [search["optimizing_segment_count"] for search in searches] == [0]
+
+        wait_until(is_optimized)
         status = Path(f"/proc/{cluster.nodes[1]['pid']}/status").read_text()
         peak_mib = int(re.search(r"VmHWM:\s*(\d+) kB", status)[1]) >> 10
-        if peak_mib > budget_mib * 1.25 + 250:
-            raise MemoryLimitError(f"the search node peaked at {peak_mib} MiB")
+        assert peak_mib <= budget_mib * 1.25 + 250

@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use arrow::buffer::{BooleanBuffer, ScalarBuffer};
-use pinrank_core::Metric;
+use pinrank_core::{Metric, Result};
 
 use crate::codes::{Prefilter, RowCodes, RowOrder};
 use crate::memory::LINE_BYTES;
@@ -46,24 +46,38 @@ impl SegmentIndex {
         vectors: ScalarBuffer<f32>,
         ids: ScalarBuffer<i64>,
     ) -> Self {
+        assert_eq!(vectors.len(), ids.len() * dimension, "vectors must hold one row for each ID");
+        Self::build_from_source(metric, dimension, VectorSource::Memory(vectors), ids)
+            .expect("vectors in memory can be read")
+    }
+
+    /// Like [`Self::build`], but holds only a chunk of a reader's vectors at a time.
+    pub fn build_from_source(
+        metric: Metric,
+        dimension: usize,
+        vectors: VectorSource,
+        ids: ScalarBuffer<i64>,
+    ) -> Result<Self> {
         assert!(
             (1..=MAX_PROVED_DIMENSION).contains(&dimension),
             "dimension {dimension} is invalid"
         );
-        assert_eq!(vectors.len(), ids.len() * dimension, "vectors must hold one row for each ID");
-        let codes = (ids.len() >= MIN_ENCODED_ROWS)
-            .then(|| Arc::new(RowCodes::build(metric, dimension, &vectors, None)));
-        Self {
+        let codes = (ids.len() >= MIN_ENCODED_ROWS).then(|| {
+            RowCodes::build_from_chunks(metric, dimension, ids.len(), None, |visit| {
+                vectors.visit_chunks(ids.len(), dimension, visit)
+            })
+        });
+        Ok(Self {
             metric,
             dimension,
-            vectors: VectorSource::Memory(vectors),
+            vectors,
             ids,
-            codes,
+            codes: codes.transpose()?.map(Arc::new),
             prefilter: None,
             query_mean: None,
             query_epoch: None,
             query_sample: None,
-        }
+        })
     }
 
     /// Returns this index, which then adds its queries to `sample` and is optimized for them. All

@@ -1,5 +1,6 @@
 //! Verified reads from the local disk, the store or other workers.
 
+use std::ops::Range;
 use std::pin::pin;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
@@ -43,7 +44,7 @@ struct Extent {
     group: GroupId,
     offset: u64,
     length: usize,
-    /// The length and checksum of each part.
+    /// The length and checksum of each part. Without any, the range is returned whole and unverified.
     parts: Vec<(usize, u32)>,
     /// The number of chunks that are requested from a worker at once.
     concurrency: usize,
@@ -65,6 +66,9 @@ impl Extent {
 
     /// Splits `bytes`, which came from `source`, into the verified parts.
     async fn verify_parts(self: &Arc<Self>, mut bytes: Bytes, source: &str) -> Result<Vec<Bytes>> {
+        if self.parts.is_empty() {
+            return Ok(vec![bytes]);
+        }
         let extent = self.clone();
         let parts = run_computation(self.length > MAX_INLINE_CHECKSUM_BYTES, move || {
             let parts = extent.parts.iter().map(|&(length, checksum)| {
@@ -89,6 +93,16 @@ pub(crate) async fn read_file(context: &Context, file: &FileRef) -> Result<Bytes
 pub(crate) async fn read_file_in_background(context: &Context, file: &FileRef) -> Result<Bytes> {
     let extent = Extent { concurrency: 1, ..Extent::from_file(file) };
     Ok(read_extent(context, Arc::new(extent)).await?.remove(0))
+}
+
+pub(crate) async fn read_unverified_range(
+    context: &Context,
+    file: &FileRef,
+    range: Range<u64>,
+) -> Result<Bytes> {
+    let (offset, length) = (range.start, (range.end - range.start) as usize);
+    let extent = Extent { offset, length, parts: Vec::new(), ..Extent::from_file(file) };
+    Ok(read_extent(context, Arc::new(extent)).await?.pop().unwrap_or_default())
 }
 
 /// Reads `file` from one of the workers at `addresses`.

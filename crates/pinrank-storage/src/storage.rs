@@ -272,6 +272,15 @@ impl Storage {
         Box::pin(read::read_file_in_background(&self.context, file)).await
     }
 
+    /// Reads a part of `file` from any copy. The caller must verify the checksum of all parts.
+    pub async fn read_unverified_range(
+        &self,
+        file: &FileRef,
+        range: std::ops::Range<u64>,
+    ) -> Result<Bytes> {
+        Box::pin(read::read_unverified_range(&self.context, file, range)).await
+    }
+
     /// Reads and verifies blobs, and returns them in the order of `handles`. Consecutive handles
     /// that are adjacent in a pack share one read.
     pub async fn read_blobs(&self, handles: &[BlobHandle]) -> Result<Vec<Bytes>> {

@@ -36,8 +36,8 @@ pub use patch::{
     get_patch_column,
 };
 pub use segment::{
-    IdIndex, PackUsage, SHARD_COUNT, Segment, SegmentRef, ShardId, gather_columns, read_pack_list,
-    write_segment,
+    BlockFile, IdIndex, PackUsage, SHARD_COUNT, Segment, SegmentDecoder, SegmentRef, ShardId,
+    gather_columns, read_pack_list, write_segment,
 };
 use segment::{MAX_SEGMENT_BYTES, MAX_SEGMENT_ROWS, decode_handles, encode_handles};
 pub use selector::TableSelector;

@@ -8,7 +8,7 @@ use pinrank_core::Metric;
 use super::{compute_dot, power_of_two};
 use crate::stored::implement_stored;
 
-const CENTER_SAMPLE_ROWS: usize = 1024;
+pub const CENTER_SAMPLE_ROWS: usize = 1024;
 
 /// The origin and length unit of a segment's residuals.
 #[derive(Clone)]
@@ -37,18 +37,18 @@ pub struct LinearQuery {
 implement_stored!(Frame { metric, center, axis, unit });
 
 impl Frame {
-    /// Chooses a frame for `vectors`, which holds at least one row. `axis` is the direction that
-    /// most queries share, and by default that of the center.
+    /// Chooses a frame for rows like `vectors`, which holds at least one row. `max_component` is what
+    /// [`find_max_component`] gives for all rows. `axis` is the direction that most queries share, and by
+    /// default that of the center.
     #[inline(always)]
-    pub fn fit(metric: Metric, dimension: usize, vectors: &[f32], axis: Option<&[f64]>) -> Self {
+    pub fn fit(
+        metric: Metric,
+        dimension: usize,
+        vectors: &[f32],
+        max_component: f32,
+        axis: Option<&[f64]>,
+    ) -> Self {
         let center = estimate_center(metric, dimension, vectors);
-        let max_component = match metric {
-            Metric::Cosine => 1.0,
-            // Magnitudes order like their bits, and an integer maximum vectorizes.
-            _ => {
-                f32::from_bits(vectors.iter().fold(0, |max, value| value.abs().to_bits().max(max)))
-            }
-        };
         // The center is a mean of rows, so a residual component is at most twice `max_component`.
         let exponent = f64::from(max_component).log2().max(-149.0).ceil() as i32 + 2;
         let mut axis = axis.unwrap_or(&center).to_vec();
@@ -121,6 +121,16 @@ pub fn sample_rows(
     let rows = vectors.chunks_exact(dimension);
     let step = rows.len().div_ceil(max_count);
     rows.step_by(step)
+}
+
+/// Returns a bound on the magnitude of the components of `vectors` after their conversion for `metric`.
+#[inline(always)]
+pub fn find_max_component(metric: Metric, vectors: &[f32]) -> f32 {
+    match metric {
+        Metric::Cosine => 1.0,
+        // Magnitudes order like their bits, and an integer maximum vectorizes.
+        _ => f32::from_bits(vectors.iter().fold(0, |max, value| value.abs().to_bits().max(max))),
+    }
 }
 
 /// Returns the mean of a sample without its outliers, which would widen every row's bound.

@@ -1,9 +1,11 @@
 //! Row-major 8-bit codes: the form that every index has.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 
 use pinrank_core::Metric;
 
+use super::frame::{CENTER_SAMPLE_ROWS, find_max_component};
 use super::quantize::{CodeFormat, INT8_RELATIVE_ERROR, ZERO_POINT, quantize_row};
 use super::terms::{Precision, RowTerms, TERM_LINES_PER_TILE, unpack_terms};
 use super::{Frame, LinearQuery, QueryCode, RowOrder};
@@ -37,24 +39,52 @@ implement_stored!(RowCodes { frame, order, fine_error, lines_per_row, lines, ter
 impl RowCodes {
     /// Encodes `vectors` in the frame that [`Frame::fit`] chooses for them and `axis`.
     pub fn build(metric: Metric, dimension: usize, vectors: &[f32], axis: Option<&[f64]>) -> Self {
-        let row_count = vectors.len() / dimension;
-        let lines_per_row = dimension.div_ceil(LINE_BYTES);
+        let Ok(codes) =
+            Self::build_from_chunks(metric, dimension, vectors.len() / dimension, axis, |visit| {
+                visit(0, vectors);
+                Ok::<_, Infallible>(())
+            });
+        codes
+    }
+
+    /// Like [`Self::build`]. Each call of `visit_chunks` passes all `row_count` rows in order to its
+    /// argument, as chunks with the position of their first row.
+    pub fn build_from_chunks<E>(
+        metric: Metric,
+        dimension: usize,
+        row_count: usize,
+        axis: Option<&[f64]>,
+        visit_chunks: impl Fn(&mut dyn FnMut(usize, &[f32])) -> Result<(), E>,
+    ) -> Result<Self, E> {
+        let (kernel, step) = (Kernel::get_default(), row_count.div_ceil(CENTER_SAMPLE_ROWS));
+        let (mut sample, mut max_component) = (Vec::new(), 0.0);
+        visit_chunks(&mut |start, vectors| {
+            let rows = vectors.chunks_exact(dimension).skip(start.next_multiple_of(step) - start);
+            sample.extend(rows.step_by(step).flatten());
+            let chunk_max = kernel.vectorize(
+                #[inline(always)]
+                |_| find_max_component(metric, vectors),
+            );
+            max_component = chunk_max.max(max_component);
+        })?;
+        let frame = kernel.vectorize(
+            #[inline(always)]
+            |_| Frame::fit(metric, dimension, &sample, max_component, axis),
+        );
+
+        let (lines_per_row, mut fine_error) = (dimension.div_ceil(LINE_BYTES), 0.0);
         let mut lines = allocate_zeroed::<Line>(row_count * lines_per_row);
         let mut term_lines = allocate_zeroed(row_count.div_ceil(TILE_ROWS) * TERM_LINES_PER_TILE);
-        let (frame, fine_error) = Kernel::get_default().vectorize(
-            #[inline(always)]
-            |_| {
-                let frame = Frame::fit(metric, dimension, vectors, axis);
-                let fine_error = encode_rows(
-                    &frame,
-                    vectors,
-                    &mut lines,
-                    bytemuck::cast_slice_mut(&mut term_lines),
-                );
-                (frame, fine_error)
-            },
-        );
-        Self { frame, order: None, fine_error, lines_per_row, lines, term_lines }
+        let terms: &mut [RowTerms] = bytemuck::cast_slice_mut(&mut term_lines);
+        visit_chunks(&mut |start, vectors| {
+            let (lines, terms) = (&mut lines[start * lines_per_row..], &mut terms[start..]);
+            let chunk_error = kernel.vectorize(
+                #[inline(always)]
+                |_| encode_rows(&frame, vectors, lines, terms),
+            );
+            fine_error = chunk_error.max(fine_error);
+        })?;
+        Ok(Self { frame, order: None, fine_error, lines_per_row, lines, term_lines })
     }
 
     /// Returns a copy, in `order`, of codes that are in the order of the segment.

@@ -72,11 +72,12 @@ impl LoadedSegment {
         let read_index = |files| read_index_file(files, &schema, vectors.clone(), ids.clone());
         let index = match files.as_deref().and_then(read_index) {
             Some(index) => index,
-            None => {
-                let components = vectors.read_components(ids.len(), schema.dimension())?;
-                SegmentIndex::build(schema.metric(), schema.dimension(), components, ids.clone())
-                    .with_vector_source(vectors)
-            }
+            None => SegmentIndex::build_from_source(
+                schema.metric(),
+                schema.dimension(),
+                vectors,
+                ids.clone(),
+            )?,
         };
         let column_bytes: usize = match &rows {
             SegmentRows::Memory(columns) => {
@@ -106,6 +107,10 @@ impl LoadedSegment {
 
     pub fn row_count(&self) -> usize {
         self.id_index.ids().len()
+    }
+
+    pub fn count_vector_bytes(&self) -> usize {
+        self.row_count() * self.schema.dimension() * size_of::<f32>()
     }
 
     pub fn get_rows(&self) -> SegmentRows {

@@ -34,6 +34,7 @@ mod row_file;
 mod row_gather;
 mod scheduler;
 mod segment_cache;
+mod segment_download;
 mod segment_loader;
 mod segment_patches;
 mod segment_rows;

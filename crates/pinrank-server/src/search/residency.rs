@@ -9,12 +9,13 @@ use pinrank_core::blocking::run_blocking;
 use pinrank_core::{ErrorCode, FileId, Result};
 use pinrank_table::SegmentRef;
 use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
 
 use super::loaded_segment::LoadedSegment;
 use super::local_files::DiskSpace;
 use super::scheduler::run_at_low_priority;
 use super::segment_cache::{CacheState, Entry, SEGMENT_IDLE_TIMEOUT, SegmentCache};
-use super::segment_loader::is_quick_to_load;
+use super::segment_loader::{TableSegment, is_quick_to_load};
 use super::segment_patches::MovableValues;
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(2);
@@ -28,6 +29,8 @@ const MAX_REFILLED_PERCENT: usize = 80;
 /// replaces then reuse free memory, instead of waiting for moves and raising the resident size.
 const MAX_PARTIAL_PERCENT: usize = 60;
 const MAX_PARTIALLY_REFILLED_PERCENT: usize = 55;
+/// Decoding a segment piece by piece takes about as much memory as a smaller load.
+const MIN_STREAMED_LOAD_BYTES: usize = 16 << 20;
 /// Fewer rows than this stay in memory until compaction merges them.
 const MIN_MOVED_BYTES: usize = 16 << 10;
 /// A replaced segment that has not been used for this long is dropped instead of written to a file.
@@ -62,8 +65,31 @@ impl SegmentCache {
         self.state.lock().entries.values().filter_map(Entry::get_loaded).cloned().collect()
     }
 
+    /// Frees memory for the file and the rows of `source`, or else decodes it into its row file. Returns
+    /// what it has added to `CacheState::loading_bytes`.
+    pub async fn prepare_load(
+        self: &Arc<Self>,
+        source: &TableSegment,
+        promotion: &CancellationToken,
+    ) -> usize {
+        let byte_count = self.free_memory_for_load(&source.segment).await;
+        {
+            let mut state = self.state.lock();
+            if byte_count < MIN_STREAMED_LOAD_BYTES
+                || state.count_memory_bytes() + state.loading_bytes <= self.budget_bytes
+            {
+                return byte_count;
+            }
+            state.loading_bytes -= byte_count;
+        }
+        let Err(error) = self.loader.prepare_row_file(source, promotion).await else { return 0 };
+        // A read of the whole file needs no disk space, and can identify and avoid a damaged copy.
+        tracing::warn!(segment = %source.segment.file.id, %error, "loading a segment above the memory budget");
+        self.free_memory_for_load(&source.segment).await
+    }
+
     /// Makes room for reading `segment`. Returns what it has added to `CacheState::loading_bytes`.
-    pub async fn free_memory_for_load(self: &Arc<Self>, segment: &SegmentRef) -> usize {
+    async fn free_memory_for_load(self: &Arc<Self>, segment: &SegmentRef) -> usize {
         if is_quick_to_load(segment) {
             return 0;
         }

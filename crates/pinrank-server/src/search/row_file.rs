@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use arrow::array::{
     Array, ArrayRef, AsArray, FixedSizeListArray, Float32Array, Int64Array, RecordBatch,
+    RecordBatchReader,
 };
 use arrow::buffer::ScalarBuffer;
 use arrow::compute::concat;
@@ -18,6 +19,7 @@ use bytes::Bytes;
 use pinrank_core::ipc::{decode_batch, encode_batch};
 use pinrank_core::{Error, Result, TableSchema, advise_huge_pages};
 use pinrank_index::VectorReader;
+use pinrank_table::{BlockFile, SegmentDecoder, SegmentRef};
 use serde::{Deserialize, Serialize};
 
 use super::local_files::{FileKind, SegmentFiles};
@@ -60,12 +62,48 @@ impl RowFile {
             }
             let mut record_columns = columns.to_vec();
             record_columns.remove(schema.vector_column());
-            let fields = (record_columns.iter())
-                .map(|array| Field::new("", array.data_type().clone(), true));
-            let types = RecordBatch::new_empty(Schema::new(Vec::from_iter(fields)).into());
+            let types = create_record_types(&record_columns);
             let record_offsets =
                 write_rows(writer, files, &create_converter(&types)?, &record_columns)?;
             let ids = columns[schema.id_column()].as_primitive::<Int64Type>().values().to_vec();
+            Ok(Trailer { record_types: encode_batch(&types)?, column_sizes, ids, record_offsets })
+        })
+    }
+
+    /// Like [`Self::write`] for `file`, the file of `segment`. It holds only a chunk of rows at a time.
+    pub fn write_segment(
+        files: &SegmentFiles,
+        schema: &TableSchema,
+        segment: &SegmentRef,
+        file: BlockFile,
+    ) -> Result<()> {
+        let (decoder, byte_count) =
+            (SegmentDecoder::new(file, segment.memory_bytes)?, segment.memory_bytes as usize);
+        files.write_file(FileKind::Rows, schema, byte_count, |writer| {
+            let (vector_bytes, mut positions) = (4 * schema.dimension(), 0..);
+            decoder.visit_vector_pages(|page| {
+                let mut vectors = page.chunks(vector_bytes).zip(&mut positions);
+                vectors.try_for_each(|(vector, position)| {
+                    write_record(writer, files, position, vector)
+                })
+            })?;
+            let batches = decoder
+                .read_other_columns(count_chunk_rows(segment.row_count as usize, byte_count))?;
+            let types = create_record_types(RecordBatch::new_empty(batches.schema()).columns());
+            let (converter, mut column_sizes) =
+                (create_converter(&types)?, vec![0; types.num_columns()]);
+            let id_column =
+                schema.id_column() - usize::from(schema.id_column() > schema.vector_column());
+            let (mut ids, mut record_offsets) = (Vec::new(), vec![0]);
+            for batch in batches {
+                let batch = batch.map_err(Error::data_corrupted)?;
+                append_rows(writer, files, &converter, batch.columns(), &mut record_offsets)?;
+                ids.extend_from_slice(batch.column(id_column).as_primitive::<Int64Type>().values());
+                for (size, array) in column_sizes.iter_mut().zip(batch.columns()) {
+                    *size += array.to_data().get_slice_memory_size()?;
+                }
+            }
+            column_sizes.insert(schema.vector_column(), ids.len() * vector_bytes);
             Ok(Trailer { record_types: encode_batch(&types)?, column_sizes, ids, record_offsets })
         })
     }
@@ -266,10 +304,21 @@ pub(super) fn write_rows(
     converter: &RowConverter,
     columns: &[ArrayRef],
 ) -> Result<Vec<u32>> {
+    let mut offsets = vec![0];
+    append_rows(writer, files, converter, columns, &mut offsets).map(|()| offsets)
+}
+
+/// Like [`write_rows`], after the rows for which that has returned `offsets`.
+fn append_rows(
+    writer: &mut dyn Write,
+    files: &SegmentFiles,
+    converter: &RowConverter,
+    columns: &[ArrayRef],
+    offsets: &mut Vec<u32>,
+) -> Result<()> {
     let row_count = columns[0].len();
     let byte_count = columns.iter().map(|array| array.get_array_memory_size()).sum();
     let chunk_row_count = count_chunk_rows(row_count, byte_count);
-    let (mut offsets, mut offset) = (vec![0], 0);
     for start in (0..row_count).step_by(chunk_row_count) {
         let length = chunk_row_count.min(row_count - start);
         let arrays = Vec::from_iter(columns.iter().map(|array| array.slice(start, length)));
@@ -278,13 +327,18 @@ pub(super) fn write_rows(
         if converter.convert_rows(&rows)? != arrays {
             return Err(Error::internal("Arrow's row format does not preserve the rows"));
         }
-        for (position, row) in (start as u32..).zip(&rows) {
+        for (position, row) in (offsets.len() as u32 - 1..).zip(&rows) {
             write_record(writer, files, position, row.data())?;
-            offset += row.data().len() + CHECKSUM_BYTES;
+            let offset = offsets[position as usize] as usize + row.data().len() + CHECKSUM_BYTES;
             offsets.push(u32::try_from(offset).map_err(Error::internal)?);
         }
     }
-    Ok(offsets)
+    Ok(())
+}
+
+fn create_record_types(columns: &[ArrayRef]) -> RecordBatch {
+    let fields = columns.iter().map(|array| Field::new("", array.data_type().clone(), true));
+    RecordBatch::new_empty(Schema::new(Vec::from_iter(fields)).into())
 }
 
 pub(super) fn create_converter(types: &RecordBatch) -> Result<RowConverter> {
@@ -299,15 +353,18 @@ fn count_chunk_rows(row_count: usize, byte_count: usize) -> usize {
 #[cfg(test)]
 mod tests {
     use arrow::array::UInt32Array;
-    use arrow::compute::take;
+    use arrow::compute::{concat_batches, take};
     use arrow::json::ReaderBuilder;
+    use pinrank_catalog::Catalog;
     use pinrank_core::Metric;
+    use pinrank_storage::Storage;
 
     use super::*;
     use crate::search::local_files::tests::open_files;
+    use crate::search::segment_download::download_segment;
 
-    #[test]
-    fn nested_values_and_nulls_are_read_as_they_were_written() {
+    #[tokio::test]
+    async fn nested_values_and_nulls_are_read_as_they_were_written() {
         let types = [
             ("text", "LargeUtf8"),
             ("vector", "FixedSizeList(2 x Float32)"),
@@ -335,6 +392,14 @@ mod tests {
             TableSchema::new(&batch.schema(), "id", "vector", None, Metric::Dot, &[]).unwrap();
         let expected = schema.normalize_batch(&batch, 0).unwrap().columns().to_vec();
 
+        let storage = Storage::in_memory(Catalog::in_memory());
+        let (upload, rows) =
+            (storage.begin_upload().await.unwrap(), schema.normalize_batch(&batch, 0).unwrap());
+        let batches =
+            vec![concat_batches(&rows.schema(), std::iter::repeat_n(&rows, 150_000)).unwrap()];
+        let segment =
+            pinrank_table::write_segment(&upload, &schema, batches.clone(), &[]).await.unwrap();
+
         let directory = tempfile::TempDir::new().unwrap();
         let (_local_files, files) = open_files(&directory);
         // A restore can leave the table without some of the segment's columns.
@@ -349,5 +414,13 @@ mod tests {
         let rows = expected.iter().map(|array| take(array, &positions, None).unwrap());
         assert_eq!(file.read_rows(positions.values(), &columns).unwrap(), Vec::from_iter(rows));
         assert!(file.read_rows(&[3], &columns).is_err() && !file.has_failed());
+
+        let mut damaged = segment;
+        damaged.file.checksum ^= 1;
+        assert!(download_segment(&storage, &files, damaged).await.is_err());
+        let download = download_segment(&storage, &files, segment).await.unwrap();
+        RowFile::write_segment(&files, &schema, &segment, download).unwrap();
+        let file = RowFile::open(&files, &schema).unwrap();
+        assert!(file.read_columns(&columns).unwrap() == batches[0].columns());
     }
 }

@@ -386,7 +386,9 @@ impl SegmentCache {
         let id = source.segment.file.id;
         let permits = self.loader.acquire_permits(&source.segment, &promotion).await;
         self.admit_preload(&source)?;
-        let loading_bytes = self.free_memory_for_load(&source.segment).await;
+        // This keeps a new row file from being deleted as unused.
+        let _files = self.loader.local_files.as_ref().map(|files| files.get_files(id));
+        let loading_bytes = self.prepare_load(&source, &promotion).await;
         let result = self.loader.load_segment(&source, &promotion).await;
         let mut state = self.state.lock();
         state.loading_bytes -= loading_bytes;

@@ -17,6 +17,7 @@ use super::loaded_segment::{LoadedSegment, TableUsage};
 use super::local_files::LocalFiles;
 use super::row_file::RowFile;
 use super::scheduler::{BackgroundBudget, lower_thread_priority, run_at_low_priority};
+use super::segment_download::download_segment;
 use super::segment_rows::{FileRows, SegmentRows};
 use super::{SearchConfig, metrics};
 
@@ -25,6 +26,9 @@ use super::{SearchConfig, metrics};
 const LOAD_BUDGET_DIVISOR: usize = 20;
 /// An optimization keeps a segment's vectors in memory, so one runs for each this much of budget.
 const BUDGET_BYTES_PER_OPTIMIZER: usize = 1 << 30;
+/// An optimization takes over twice the size of its vectors, outside the budget. The allowance in
+/// docs/sizing.md covers vectors of this size plus 9/32 of the budget, so all of them from 512 MiB on.
+const BASE_OPTIMIZED_VECTOR_BYTES: usize = 48 << 20;
 /// The allocator's own checks keep up with smaller allocations.
 const MIN_PREPARED_BYTES: u64 = 48 << 20;
 
@@ -64,6 +68,8 @@ pub(super) struct SegmentLoader {
     optimizer_permits: Option<Arc<Semaphore>>,
     /// Whether the budget is too small for a large optimization beside a background load.
     has_single_optimizer: bool,
+    /// A segment with larger vectors keeps its flat index.
+    max_optimized_vector_bytes: usize,
     prepare_allocation: fn(u64),
 }
 
@@ -88,11 +94,31 @@ impl SegmentLoader {
             permit_count: permit_count as u64,
             bytes_per_permit: bytes_per_permit.max(1) as u64,
             has_single_optimizer: optimizer_count == 1,
+            max_optimized_vector_bytes: BASE_OPTIMIZED_VECTOR_BYTES
+                + config.memory_budget_bytes / 32 * 9,
             prepare_allocation: config.prepare_allocation,
             optimizer_permits: config
                 .optimizes_indexes
                 .then(|| Semaphore::new(optimizer_count).into()),
         })
+    }
+
+    /// Writes the row file of `source` unless it exists, so that its load needs little memory.
+    pub async fn prepare_row_file(
+        &self,
+        source: &TableSegment,
+        promotion: &CancellationToken,
+    ) -> Result<()> {
+        let TableSegment { schema, segment, .. } = source.clone();
+        let Some(files) =
+            self.local_files.as_ref().filter(|files| !files.has_row_file(segment.file.id))
+        else {
+            return Ok(());
+        };
+        let files = files.get_files(segment.file.id);
+        let file = download_segment(&self.storage, &files, segment).await?;
+        run_load_step(promotion, move || RowFile::write_segment(&files, &schema, &segment, file))
+            .await
     }
 
     /// Loads a segment from whatever local files it has, and else from the storage.
@@ -177,7 +203,10 @@ impl SegmentLoader {
     /// Optimizes the index of `segment` in the background, if it is flat or its queries have changed.
     pub fn schedule_optimization(&self, segment: &Arc<LoadedSegment>) {
         let Some(permits) = self.optimizer_permits.clone() else { return };
-        if !segment.get_index().needs_optimization() || segment.is_optimizing.send_replace(true) {
+        if segment.count_vector_bytes() > self.max_optimized_vector_bytes
+            || !segment.get_index().needs_optimization()
+            || segment.is_optimizing.send_replace(true)
+        {
             return;
         }
         let (byte_count, prepare_allocation) = (segment.row_bytes as u64, self.prepare_allocation);

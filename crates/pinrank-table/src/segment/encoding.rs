@@ -17,9 +17,10 @@ use bytes::Bytes;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use parquet::arrow::{ArrowWriter, ProjectionMask};
 use parquet::basic::{Compression, Encoding};
-use parquet::errors::{ParquetError, Result as ParquetResult};
+use parquet::errors::Result as ParquetResult;
 use parquet::file::metadata::{KeyValue, ParquetMetaData};
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
+use parquet::file::reader::ChunkReader;
 use parquet::file::serialized_reader::SerializedPageReader;
 use parquet::schema::types::ColumnPath;
 use pinrank_core::{Error, Result, TableSchema, advise_huge_pages};
@@ -41,7 +42,7 @@ const MAX_ROW_GROUP_BYTES: usize = 16 << 20;
 const MAX_BATCH_ITEM_COUNT: usize = 4 << 20;
 
 /// The JSON value of [`FOOTER_KEY`] in the file's key-value metadata.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Footer {
     pub id_column: usize,
     pub vector_column: usize,
@@ -64,8 +65,9 @@ pub(super) fn encode_segment(
     let metadata = write_batches(&mut output, schema, batches, build_properties(schema, footer))
         .map_err(|error| Error::internal(format!("cannot encode a segment: {error}")))?;
     // A segment that readers would refuse must not be committed.
+    let output = Bytes::from(output);
     check_page_headers(&output, &metadata, memory_bytes).map_err(Error::internal)?;
-    Ok(output.into())
+    Ok(output)
 }
 
 fn build_properties(schema: &TableSchema, footer: String) -> WriterProperties {
@@ -134,10 +136,10 @@ fn count_batch_rows(row_count: usize, item_count: usize) -> usize {
 }
 
 /// Checks the format version, and decodes only the footer.
-pub(super) fn decode_footer(
-    bytes: Bytes,
-) -> Result<(Footer, ParquetRecordBatchReaderBuilder<Bytes>)> {
-    let builder = ParquetRecordBatchReaderBuilder::try_new(bytes).map_err(Error::data_corrupted)?;
+pub(super) fn decode_footer<T: ChunkReader + 'static>(
+    file: T,
+) -> Result<(Footer, ParquetRecordBatchReaderBuilder<T>)> {
+    let builder = ParquetRecordBatchReaderBuilder::try_new(file).map_err(Error::data_corrupted)?;
     let get_value = |key: &str| {
         let mut entries =
             builder.metadata().file_metadata().key_value_metadata().into_iter().flatten();
@@ -156,77 +158,116 @@ pub(super) fn decode_footer(
 
 /// Decodes a segment of `memory_bytes` into one array for each stored column.
 pub(super) fn decode_segment(bytes: Bytes, memory_bytes: u64) -> Result<(Footer, Vec<ArrayRef>)> {
-    let (footer, builder) = decode_footer(bytes.clone())?;
-    check_page_headers(&bytes, builder.metadata(), memory_bytes)?;
-    // The Parquet reader panics if a column's metadata contradicts its pages.
-    let columns = catch_unwind(AssertUnwindSafe(|| read_columns(bytes, builder, &footer)))
+    let (file_bytes, decoder) = (bytes.len(), SegmentDecoder::new(bytes, memory_bytes)?);
+    catch_unwind(AssertUnwindSafe(|| read_columns(decoder, file_bytes)))
         .map_err(|_| Error::data_corrupted("the Parquet pages are malformed"))?
-        .map_err(Error::data_corrupted)?;
-    Ok((footer, columns))
 }
 
 fn read_columns(
-    bytes: Bytes,
-    builder: ParquetRecordBatchReaderBuilder<Bytes>,
-    footer: &Footer,
-) -> ParquetResult<Vec<ArrayRef>> {
-    let descriptor = builder.parquet_schema();
-    let (vector_leaves, other_leaves): (Vec<_>, Vec<_>) = (0..descriptor.num_columns())
-        .partition(|&leaf| descriptor.get_column_root_idx(leaf) == footer.vector_column);
-    let get_type =
-        |index: usize| builder.schema().fields().get(index).map(|field| field.data_type());
-    let (Some(DataType::Int64), Some(&DataType::FixedSizeBinary(vector_bytes)), &[vector_leaf]) =
-        (get_type(footer.id_column), get_type(footer.vector_column), vector_leaves.as_slice())
-    else {
-        return Err(ParquetError::General("the ID or vector column has the wrong type".into()));
-    };
-    let row_count = usize::try_from(builder.metadata().file_metadata().num_rows())?;
-    let dimension = usize::try_from(vector_bytes)? / size_of::<f32>();
-    let components =
-        read_components(bytes, builder.metadata(), vector_leaf, row_count * dimension)?;
+    decoder: SegmentDecoder<Bytes>,
+    file_bytes: usize,
+) -> Result<(Footer, Vec<ArrayRef>)> {
+    let (footer, dimension) = (decoder.footer.clone(), decoder.dimension);
+    let mut allocation = Vec::<f32>::with_capacity((decoder.row_count * dimension).min(file_bytes));
+    advise_huge_pages(allocation.spare_capacity_mut());
+    let mut buffer = MutableBuffer::from(allocation);
+    decoder.visit_vector_pages(|page| {
+        buffer.extend_from_slice(page);
+        Ok(())
+    })?;
     let item = Field::new_list_field(DataType::Float32, true).into();
-    let vectors = FixedSizeListArray::try_new(item, dimension as i32, Arc::new(components), None)?;
+    let components = Arc::new(Float32Array::new(buffer.into(), None));
+    let vectors = FixedSizeListArray::try_new(item, dimension as i32, components, None)
+        .map_err(Error::data_corrupted)?;
 
-    let projection = ProjectionMask::leaves(descriptor, other_leaves);
-    let item_count = (builder.metadata().row_groups().iter().flat_map(|group| group.columns()))
-        .filter(|chunk| chunk.column_descr().max_rep_level() > 0)
-        .fold(0usize, |sum, chunk| sum.saturating_add(chunk.num_values() as usize));
-    let batch_size = count_batch_rows(row_count, item_count);
-    let reader = builder.with_projection(projection).with_batch_size(batch_size).build()?;
+    let reader = decoder.read_other_columns(usize::MAX)?;
     let schema = reader.schema();
-    let batches = reader.collect::<Result<Vec<_>, _>>()?;
-    let (_, mut columns, _) = concat_batches(&schema, &batches)?.into_parts();
+    let batches = reader.collect::<Result<Vec<_>, _>>().map_err(Error::data_corrupted)?;
+    let (_, mut columns, _) =
+        concat_batches(&schema, &batches).map_err(Error::data_corrupted)?.into_parts();
     // The reader's buffers grow by doubling, and only unshared ones can shrink.
     drop(batches);
     columns.iter_mut().for_each(arrow::array::Array::shrink_to_fit);
     columns.insert(footer.vector_column, Arc::new(vectors));
-    Ok(columns)
+    Ok((footer, columns))
 }
 
-/// Concatenates the pages of the vector column.
-fn read_components(
-    bytes: Bytes,
-    metadata: &ParquetMetaData,
-    leaf: usize,
-    component_count: usize,
-) -> ParquetResult<Float32Array> {
-    let mut allocation = Vec::<f32>::with_capacity(component_count.min(bytes.len()));
-    advise_huge_pages(allocation.spare_capacity_mut());
-    let mut buffer = MutableBuffer::from(allocation);
-    let bytes = Arc::new(bytes);
-    for row_group in metadata.row_groups() {
-        let row_count = usize::try_from(row_group.num_rows())?;
-        for page in
-            SerializedPageReader::new(bytes.clone(), row_group.column(leaf), row_count, None)?
-        {
-            buffer.extend_from_slice(page?.buffer());
+/// Decodes a segment piece by piece. Its reads block, and panic if a column's metadata contradicts its
+/// pages.
+pub struct SegmentDecoder<T: ChunkReader> {
+    file: Arc<T>,
+    builder: ParquetRecordBatchReaderBuilder<T>,
+    footer: Footer,
+    vector_leaf: usize,
+    other_leaves: Vec<usize>,
+    row_count: usize,
+    dimension: usize,
+}
+
+impl<T: ChunkReader + Clone + 'static> SegmentDecoder<T> {
+    /// Checks the metadata and the page headers of `file`, a segment of `memory_bytes`.
+    pub fn new(file: T, memory_bytes: u64) -> Result<Self> {
+        let (footer, builder) = decode_footer(file.clone())?;
+        check_page_headers(&file, builder.metadata(), memory_bytes)?;
+        let descriptor = builder.parquet_schema();
+        let (vector_leaves, other_leaves): (Vec<_>, Vec<_>) = (0..descriptor.num_columns())
+            .partition(|&leaf| descriptor.get_column_root_idx(leaf) == footer.vector_column);
+        let get_type =
+            |index: usize| builder.schema().fields().get(index).map(|field| field.data_type());
+        let (Some(DataType::Int64), Some(&DataType::FixedSizeBinary(vector_bytes)), &[vector_leaf]) =
+            (get_type(footer.id_column), get_type(footer.vector_column), vector_leaves.as_slice())
+        else {
+            return Err(Error::data_corrupted("the ID or vector column has the wrong type"));
+        };
+        let row_count = builder.metadata().file_metadata().num_rows();
+        let row_count = usize::try_from(row_count).map_err(Error::data_corrupted)?;
+        let dimension =
+            usize::try_from(vector_bytes).map_err(Error::data_corrupted)? / size_of::<f32>();
+        Ok(Self {
+            file: file.into(),
+            builder,
+            footer,
+            vector_leaf,
+            other_leaves,
+            row_count,
+            dimension,
+        })
+    }
+
+    /// Passes the pages of the vector column to `visit`, in order. Each is the bytes of whole vectors.
+    pub fn visit_vector_pages(&self, mut visit: impl FnMut(&[u8]) -> Result<()>) -> Result<()> {
+        let (vector_bytes, mut byte_count) = (self.dimension * size_of::<f32>(), 0);
+        for row_group in self.builder.metadata().row_groups() {
+            let row_count = usize::try_from(row_group.num_rows()).map_err(Error::data_corrupted)?;
+            let chunk = row_group.column(self.vector_leaf);
+            let pages = SerializedPageReader::new(self.file.clone(), chunk, row_count, None);
+            for page in pages.map_err(Error::data_corrupted)? {
+                let page = page.map_err(Error::data_corrupted)?;
+                if !page.buffer().len().is_multiple_of(vector_bytes) {
+                    return Err(Error::data_corrupted("a page ends inside a vector"));
+                }
+                byte_count += page.buffer().len();
+                visit(page.buffer())?;
+            }
         }
+        if Some(byte_count) != self.row_count.checked_mul(vector_bytes) {
+            return Err(Error::data_corrupted(format!(
+                "the vector column has {byte_count} bytes for {} rows",
+                self.row_count
+            )));
+        }
+        Ok(())
     }
-    if buffer.len() != component_count * size_of::<f32>() {
-        return Err(ParquetError::General(format!(
-            "the vector column has {} bytes for {component_count} components",
-            buffer.len()
-        )));
+
+    /// Returns all columns but the vectors, in batches of at most `max_row_count` rows.
+    pub fn read_other_columns(self, max_row_count: usize) -> Result<impl RecordBatchReader> {
+        let Self { builder, other_leaves, row_count, .. } = self;
+        let projection = ProjectionMask::leaves(builder.parquet_schema(), other_leaves);
+        let item_count = (builder.metadata().row_groups().iter().flat_map(|group| group.columns()))
+            .filter(|chunk| chunk.column_descr().max_rep_level() > 0)
+            .fold(0usize, |sum, chunk| sum.saturating_add(chunk.num_values() as usize));
+        let batch_size = count_batch_rows(row_count, item_count).min(max_row_count);
+        let reader = builder.with_projection(projection).with_batch_size(batch_size).build();
+        reader.map_err(Error::data_corrupted)
     }
-    Ok(Float32Array::new(buffer.into(), None))
 }

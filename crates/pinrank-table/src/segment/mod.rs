@@ -1,5 +1,6 @@
 //! Segments: immutable Parquet files of rows, and their form in memory.
 
+mod block_file;
 mod encoding;
 mod gather;
 mod id_index;
@@ -19,6 +20,8 @@ use pinrank_storage::{Storage, Upload};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
+pub use self::block_file::BlockFile;
+pub use self::encoding::SegmentDecoder;
 use self::encoding::{decode_segment, encode_segment};
 pub use self::gather::gather_columns;
 pub use self::id_index::IdIndex;

@@ -4,6 +4,7 @@
 //! header layout that segments use, in Thrift's compact protocol, and refuses all others.
 
 use parquet::file::metadata::ParquetMetaData;
+use parquet::file::reader::ChunkReader;
 use pinrank_core::{Error, Result};
 
 /// The first byte of a field: the increase of the field ID in the high half, and then its type.
@@ -22,7 +23,7 @@ const MAX_VALUES_PER_BYTE: u64 = 8;
 /// Fails unless each column of `file` can be decoded in memory proportional to `memory_bytes`, the
 /// size of the rows that were written.
 pub(super) fn check_page_headers(
-    file: &[u8],
+    file: &impl ChunkReader,
     metadata: &ParquetMetaData,
     memory_bytes: u64,
 ) -> Result<()> {
@@ -30,7 +31,8 @@ pub(super) fn check_page_headers(
         let value_counts = metadata.row_groups().iter().map(|row_group| {
             let chunk = row_group.columns().get(index)?;
             let start = chunk.dictionary_page_offset().unwrap_or(chunk.data_page_offset());
-            count_values(file.get(start as usize..)?.get(..chunk.compressed_size() as usize)?)
+            let length = chunk.compressed_size().try_into().ok()?;
+            count_values(&file.get_bytes(start.try_into().ok()?, length).ok()?)
         });
         let max_value_count = memory_bytes.saturating_mul(MAX_VALUES_PER_BYTE);
         if value_counts.sum::<Option<u64>>().is_none_or(|count| count > max_value_count) {
