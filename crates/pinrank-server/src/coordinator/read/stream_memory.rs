@@ -124,7 +124,7 @@ mod tests {
             stream.release_rows(1);
         }
         streams[3].reserve_block(2, LARGE_ROW_BYTES, true).unwrap();
-        assert_eq!(count_small_reads(&budget), 64);
+        assert_eq!(count_small_reads(&budget), 3 * 31);
         assert!(streams[0].reserve_block(2, STREAM_BYTES, true).is_err());
         streams[3].release_rows(2);
         streams[0].reserve_block(2, STREAM_BYTES, true).unwrap();
