@@ -7,16 +7,39 @@ use futures::future::join_all;
 use pinrank_core::{Error, NodeId, Result, TableId, TableSchema};
 use pinrank_table::SegmentRef;
 use tokio::sync::OnceCell;
+use tokio::time::{Instant, sleep};
 
 use super::SearchCluster;
 use super::remote_node::Availability;
 use super::routes::Routes;
-use crate::search::capacity::{Capacity, GetCapacity, estimate_required_bytes, read_budgets};
-use crate::search::placement::Group;
+use crate::search::capacity::{
+    AddedSegment, Capacity, CapacityReply, GetCapacity, ReleaseSegments, estimate_required_bytes,
+    read_budgets,
+};
+use crate::search::placement::{Assignment, Group};
+use crate::search::reservations::RESERVATION_TTL;
 
 /// Capacity is checked when a table grows past a multiple of this, so most small writes skip it.
 const CAPACITY_CHECK_BYTES: usize = 1 << 20;
 const CAPACITY_TIMEOUT: Duration = Duration::from_millis(500);
+/// How long a write waits for those of other tables. It outlasts the reservations of a failed one.
+const CONTENTION_TIMEOUT: Duration = RESERVATION_TTL.saturating_add(Duration::from_secs(5));
+const MAX_CONTENTION_BACKOFF_MS: u64 = 500;
+
+/// The segments of a table after a write.
+#[derive(Clone, Copy)]
+struct ProposedTable<'a> {
+    table_id: TableId,
+    schema: &'a TableSchema,
+    retained: &'a [SegmentRef],
+    added: &'a [SegmentRef],
+}
+
+impl ProposedTable<'_> {
+    fn count_bytes(&self, segments: &[SegmentRef], stores_rows: bool) -> usize {
+        segments.iter().map(|item| estimate_required_bytes(self.schema, item, stores_rows)).sum()
+    }
+}
 
 /// Why a search group may be unable to hold a table.
 #[derive(Default)]
@@ -27,6 +50,8 @@ struct GroupCheck {
     presumed_refusal: Option<Error>,
     /// Whether a silent node has never reported its capacity.
     is_unknown: bool,
+    /// Whether a node lacks the memory if the uncommitted writes of other tables commit.
+    is_contended: bool,
 }
 
 impl SearchCluster {
@@ -39,18 +64,56 @@ impl SearchCluster {
         retained: &[SegmentRef],
         added: &[SegmentRef],
     ) -> Result<()> {
-        let count_bytes = |segments: &[SegmentRef], stores_rows| -> usize {
-            segments.iter().map(|item| estimate_required_bytes(schema, item, stores_rows)).sum()
-        };
-        let unchecked_bytes = count_bytes(retained, true) % CAPACITY_CHECK_BYTES;
-        if unchecked_bytes + count_bytes(added, true) < CAPACITY_CHECK_BYTES {
+        let table = ProposedTable { table_id, schema, retained, added };
+        let unchecked_bytes = table.count_bytes(retained, true) % CAPACITY_CHECK_BYTES;
+        if unchecked_bytes + table.count_bytes(added, true) < CAPACITY_CHECK_BYTES {
             return Ok(());
         }
+        let deadline = Instant::now() + CONTENTION_TIMEOUT;
+        while !self.reserve_capacity(table).await? {
+            if Instant::now() > deadline {
+                return Err(Error::overloaded(
+                    "concurrent writes to other tables have reserved the memory of the search \
+                     nodes; repeat the write",
+                ));
+            }
+            sleep(Duration::from_millis(rand::random_range(0..=MAX_CONTENTION_BACKOFF_MS))).await;
+        }
+        Ok(())
+    }
+
+    /// Returns false if the outcome depends on uncommitted writes of other tables. Only an accepted
+    /// write keeps its reservations, so two writes never wait for each other.
+    async fn reserve_capacity(&self, table: ProposedTable<'_>) -> Result<bool> {
         let assignment = self.state.routes.find_assignment().ok_or_else(|| {
             Error::unavailable("the shards of the search nodes are not known yet; repeat the write")
         })?;
         let routes = self.state.routes.get_routes().unwrap_or_default();
-        let answers = self.request_capacities(&routes, table_id).await;
+        let answers = self.request_capacities(&routes, &assignment, table).await;
+        let checks = self.check_each_group(&routes, &assignment, &answers, table).await;
+        let outcome = checks.and_then(|checks| {
+            combine_checks(&checks)?;
+            // Two writes can each be the first in another group.
+            Ok(!checks.iter().any(|check| check.is_contended && check.refusal.is_none()))
+        });
+        if outcome != Ok(true) {
+            let request = ReleaseSegments(table.added.iter().map(|item| item.file.id).collect());
+            let nodes = routes.nodes.iter().filter(|node| answers.contains_key(&node.id));
+            let calls =
+                nodes.map(|node| node.rpc_client.call(&node.address, &request, CAPACITY_TIMEOUT));
+            join_all(calls).await;
+        }
+        outcome
+    }
+
+    async fn check_each_group(
+        &self,
+        routes: &Routes,
+        assignment: &Assignment,
+        answers: &HashMap<NodeId, CapacityReply>,
+        table: ProposedTable<'_>,
+    ) -> Result<Vec<GroupCheck>> {
+        let ProposedTable { table_id, schema, retained, added } = table;
         let is_live = |group: &&Group| {
             group.members.keys().any(|&node_id| routes.find_index(node_id).is_some())
         };
@@ -68,7 +131,7 @@ impl SearchCluster {
             for (node_id, segments) in shares {
                 let answer = answers.get(&node_id).copied();
                 let find_last_answer = || self.state.last_capacities.get(&(node_id, table_id));
-                let mut capacity = answer.or_else(find_last_answer);
+                let mut capacity = answer.map(|answer| answer.capacity).or_else(find_last_answer);
                 if capacity.is_none() {
                     check.is_unknown = true;
                     let budgets = budgets.get_or_try_init(|| read_budgets(&self.state.catalog));
@@ -77,12 +140,16 @@ impl SearchCluster {
                 }
                 let Some(capacity) = capacity else { continue };
                 let address = assignment.addresses.get(&node_id).cloned();
-                let outcome = capacity.check_table(
-                    &address.unwrap_or_else(|| node_id.to_string()),
-                    schema,
-                    count_bytes(&segments, capacity.stores_rows),
-                    added.iter().any(|segment| group.get_owner(segment.shard) == node_id),
-                );
+                let address = address.unwrap_or_else(|| node_id.to_string());
+                let required_bytes = table.count_bytes(&segments, capacity.stores_rows);
+                let receives_rows = added.iter().any(|item| group.get_owner(item.shard) == node_id);
+                let check_table = |capacity: Capacity| {
+                    capacity.check_table(&address, schema, required_bytes, receives_rows)
+                };
+                let outcome = check_table(capacity);
+                check.is_contended |= receives_rows
+                    && answer
+                        .is_some_and(|answer| check_table(answer.subtract_reservations()).is_err());
                 match answer {
                     Some(_) => check.refusal = check.refusal.or(outcome.err()),
                     None => check.presumed_refusal = check.presumed_refusal.or(outcome.err()),
@@ -90,22 +157,27 @@ impl SearchCluster {
             }
             checks.push(check);
         }
-        combine_checks(&checks)
+        Ok(checks)
     }
 
-    /// Returns the capacities of the nodes that answer.
+    /// Reserves the added segments on their owners, and returns the replies of the nodes that answer.
     async fn request_capacities(
         &self,
         routes: &Routes,
-        table_id: TableId,
-    ) -> HashMap<NodeId, Capacity> {
+        assignment: &Assignment,
+        ProposedTable { table_id, schema, added, .. }: ProposedTable<'_>,
+    ) -> HashMap<NodeId, CapacityReply> {
         let answers = join_all(routes.nodes.iter().map(async |node| {
             let is_reachable = node.get_ping_availability() != Availability::Unreachable;
+            let owned = added.iter().filter(|segment| {
+                assignment.groups.iter().any(|group| group.get_owner(segment.shard) == node.id)
+            });
+            let added = owned.map(|segment| AddedSegment::new(schema, segment)).collect();
             let (address, request) =
-                (is_reachable.then_some(&node.address)?, GetCapacity(table_id));
-            let capacity = node.rpc_client.call(address, &request, CAPACITY_TIMEOUT).await.ok()?;
-            self.state.last_capacities.insert((node.id, table_id), capacity);
-            Some((node.id, capacity))
+                (is_reachable.then_some(&node.address)?, GetCapacity { table_id, added });
+            let reply = node.rpc_client.call(address, &request, CAPACITY_TIMEOUT).await.ok()?;
+            self.state.last_capacities.insert((node.id, table_id), reply.capacity);
+            Some((node.id, reply))
         }));
         answers.await.into_iter().flatten().collect()
     }

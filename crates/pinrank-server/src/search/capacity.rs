@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use pinrank_catalog::Catalog;
-use pinrank_core::{Error, NodeId, Result, TableId, TableSchema};
+use pinrank_core::{Error, FileId, NodeId, Result, TableId, TableSchema};
 use pinrank_index::SegmentIndex;
 use pinrank_rpc::Request;
 use pinrank_table::SegmentRef;
@@ -15,17 +15,61 @@ pub(super) const BUDGETS_KEY: &str = "search/budgets";
 pub(super) const FILTER_BYTES_PER_ROW: usize = 16;
 /// A row's ID, its entry in the ID index, its offset in the row file, and its filter columns.
 const ROW_OVERHEAD_BYTES: usize = 8 + 4 + 4 + FILTER_BYTES_PER_ROW;
-/// A write fills a node up to this. The rest is for writes that are not checked, and for concurrent
-/// writes of other tables.
+/// A write fills a node up to this. The rest is for writes that are not checked.
 const MAX_FILLED_PERCENT: usize = 95;
 
-/// Asks a search node for its [`Capacity`] for a table.
+/// Asks a search node for its [`Capacity`] for a table, and reserves its memory for `added`.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct GetCapacity(pub TableId);
+pub(crate) struct GetCapacity {
+    pub table_id: TableId,
+    pub added: Vec<AddedSegment>,
+}
 
 impl Request for GetCapacity {
     const METHOD: &'static str = "search.get_capacity";
-    type Response = Capacity;
+    type Response = CapacityReply;
+}
+
+/// Ends the reservations of these segments.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReleaseSegments(pub Vec<FileId>);
+
+impl Request for ReleaseSegments {
+    const METHOD: &'static str = "search.release_segments";
+    type Response = ();
+}
+
+/// A segment of an uncommitted write.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct AddedSegment {
+    pub id: FileId,
+    /// Indexed by [`Capacity::stores_rows`].
+    pub required_bytes: [usize; 2],
+}
+
+impl AddedSegment {
+    pub fn new(schema: &TableSchema, segment: &SegmentRef) -> Self {
+        let estimate_bytes = |stores_rows| estimate_required_bytes(schema, segment, stores_rows);
+        Self { id: segment.file.id, required_bytes: [false, true].map(estimate_bytes) }
+    }
+
+    pub fn get_bytes(&self, stores_rows: bool) -> usize {
+        self.required_bytes[usize::from(stores_rows)]
+    }
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct CapacityReply {
+    pub capacity: Capacity,
+    /// The part of the capacity that uncommitted writes of other tables have reserved.
+    pub reserved_bytes: usize,
+}
+
+impl CapacityReply {
+    pub fn subtract_reservations(self) -> Capacity {
+        let available_bytes = self.capacity.available_bytes.saturating_sub(self.reserved_bytes);
+        Capacity { available_bytes, ..self.capacity }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -29,6 +29,7 @@ mod preload;
 pub(crate) mod protocol;
 mod records;
 mod recovery;
+pub(crate) mod reservations;
 mod residency;
 mod row_file;
 mod row_gather;

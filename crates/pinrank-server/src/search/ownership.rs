@@ -40,6 +40,8 @@ impl OwnershipTracker {
             self.segments.set_owned_segments(&Vec::from_iter(
                 owned.iter().map(|(source, _)| source.clone()),
             ));
+            let owned_ids = owned.iter().map(|(source, _)| source.segment.file.id);
+            self.segments.reservations.release_segments(owned_ids);
             // A change abandons the loads that have not started.
             let loads = async {
                 self.load_segments(owned).await;

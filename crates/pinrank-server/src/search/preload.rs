@@ -1,5 +1,6 @@
 //! The handlers that prepare a node for a version before it is published.
 
+use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use pinrank_table::SegmentRef;
 use tokio::time::timeout;
 
 use super::Urgency;
-use super::capacity::GetCapacity;
+use super::capacity::{GetCapacity, ReleaseSegments};
 use super::protocol::{PreloadPatchFiles, PreloadSegments};
 use super::segment_loader::TableSegment;
 use super::service::SearchService;
@@ -33,8 +34,14 @@ impl SearchService {
             )
         });
         let segments = self.segments.clone();
-        router.add(move |GetCapacity(table_id)| {
-            std::future::ready(Ok(segments.get_capacity(table_id)))
+        router.add(move |request: GetCapacity| {
+            let get_capacity = |table_id| segments.get_capacity(table_id);
+            ready(Ok(segments.reservations.reserve_segments(request, get_capacity)))
+        });
+        let segments = self.segments.clone();
+        router.add(move |ReleaseSegments(ids)| {
+            segments.reservations.release_segments(ids);
+            ready(Ok(()))
         });
         let service = self.clone();
         router.add(move |PreloadPatchFiles { schema, files }| {
@@ -51,7 +58,12 @@ impl SearchService {
         let loads = Vec::from_iter(
             sources.iter().map(|source| self.segments.start_preload(source, urgency)),
         );
-        for (segment, source) in try_join_all(loads).await?.iter().zip(&sources) {
+        let ids = sources.iter().map(|source| source.segment.file.id).collect();
+        let segments = tokio::select! {
+            segments = try_join_all(loads) => segments?,
+            never = self.segments.reservations.renew_segments(ids) => never,
+        };
+        for (segment, source) in segments.iter().zip(&sources) {
             if urgency == Urgency::Background {
                 self.segments.wait_until_optimized(segment).await;
             }

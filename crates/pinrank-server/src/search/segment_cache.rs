@@ -19,6 +19,7 @@ use tokio_util::sync::CancellationToken;
 use super::capacity::Capacity;
 use super::loaded_segment::LoadedSegment;
 use super::local_files::LocalFiles;
+use super::reservations::Reservations;
 use super::segment_loader::{SegmentLoader, TableSegment};
 use super::{Urgency, metrics};
 
@@ -240,6 +241,7 @@ pub(super) struct SegmentCache {
     pub loader: SegmentLoader,
     pub budget_bytes: usize,
     pub state: Mutex<CacheState>,
+    pub reservations: Reservations,
     /// Held while rows move between memory and a file.
     pub residency_lock: tokio::sync::Mutex<()>,
     /// Held by the request that uses [`Allocation::Overflow`].
@@ -251,8 +253,8 @@ impl SegmentCache {
         let stores_rows = loader.local_files.is_some();
         let local_files = loader.local_files.clone();
         let state = CacheState { stores_rows, local_files, ..CacheState::default() }.into();
-        let (residency_lock, overflow_lock) = Default::default();
-        Arc::new(Self { loader, budget_bytes, state, residency_lock, overflow_lock })
+        let (residency_lock, overflow_lock, reservations) = Default::default();
+        Arc::new(Self { loader, budget_bytes, state, reservations, residency_lock, overflow_lock })
     }
 
     /// Returns `segments` for a request if all of them are loaded within the budget.

@@ -112,6 +112,11 @@ impl TableWriter {
             Mutation::Merge(_) | Mutation::Update { .. } => {
                 self.check_copy_capacity(snapshot, entry).await?
             }
+            Mutation::Restore { version } => {
+                self.check_copy_capacity(snapshot, entry).await.map_err(|error| {
+                    error.with_context(format_args!("tag version {version} to restore it later"))
+                })?
+            }
             _ => {}
         }
         let readiness = match mutation {
@@ -139,7 +144,7 @@ impl TableWriter {
         Ok(())
     }
 
-    /// Checks an update that copies its rows. The replaced rows count unless compaction drops them.
+    /// Checks a restore, or an update that copies rows. Replaced rows count unless compaction drops them.
     async fn check_copy_capacity(&self, snapshot: &Snapshot, entry: &LogEntry) -> Result<()> {
         let count_rows = |segments: &[SegmentRef]| -> u64 {
             segments.iter().map(|segment| u64::from(segment.row_count)).sum()
@@ -151,9 +156,10 @@ impl TableWriter {
         if count_rows(&retained) <= count_rows(&list_compacted_segments(snapshot)) {
             return Ok(());
         }
-        retained.retain(|segment| snapshot.find_segment(segment.file.id).is_some());
+        let added = retained.extract_if(.., |item| snapshot.find_segment(item.file.id).is_none());
+        let added = Vec::from_iter(added);
         let (preloader, table_id) = (&self.context.preloader, snapshot.id.table_id);
-        preloader.check_capacity(table_id, &snapshot.schema, &retained, &entry.added_segments).await
+        preloader.check_capacity(table_id, &snapshot.schema, &retained, &added).await
     }
 
     /// A takedown may be waiting, so the loads continue without it after a short time. Nothing waits

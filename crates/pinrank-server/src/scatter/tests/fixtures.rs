@@ -12,7 +12,9 @@ use pinrank_table::{RowSource, ShardId};
 
 use super::cluster::TestCluster;
 use super::table::{TestTable, list_live_rows};
-use crate::search::capacity::{Capacity, GetCapacity};
+use crate::search::capacity::{
+    AddedSegment, Capacity, CapacityReply, GetCapacity, ReleaseSegments,
+};
 use crate::search::hit_lists::HitLists;
 use crate::search::placement::{GetNodeReport, NodeReport, compute_digest};
 use crate::search::protocol::*;
@@ -86,10 +88,13 @@ async fn search_messages_match_their_fixtures() {
         },
         &(),
     );
+    let added = AddedSegment { id: pinrank_core::FileId([7; 16]), required_bytes: [9, 4] };
+    let capacity = Capacity { available_bytes: 12, stores_rows: true };
     check_call_fixtures(
-        &GetCapacity(table_id),
-        &Capacity { available_bytes: 12, stores_rows: true },
+        &GetCapacity { table_id, added: vec![added] },
+        &CapacityReply { capacity, reserved_bytes: 5 },
     );
+    check_call_fixtures(&ReleaseSegments(vec![added.id]), &());
     let shards = BTreeSet::from([ShardId::from_index(5)]);
     let report = NodeReport {
         speed: 1.5,
