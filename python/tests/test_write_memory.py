@@ -159,3 +159,18 @@ def test_long_lists_of_booleans_are_refused_in_little_memory(cluster, client):
             client.write_rows(pa.table({"id": [0], "mask": masks}), table="photos", mode="merge")
 
     assert measure_growth_mib(cluster, merge_rows, 1) < 400
+
+
+def test_long_lists_of_booleans_are_hashed_in_little_memory(cluster, client):
+    create_photos(client, 1)
+    columns = [{"name": "mask", "type": "List(Boolean)"}]
+    client.call_action("add_columns", table="photos", columns=columns, request_id="used")
+    item_count = 100_000_000
+    masks = pa.ListArray.from_arrays([0, item_count], pa.repeat(True, item_count))
+
+    def merge_rows():
+        rows = pa.table({"id": [0], "mask": masks})
+        with pytest.raises(pa.ArrowException, match="ALREADY_EXISTS"):
+            client.write_rows(rows, table="photos", mode="merge", request_id="used")
+
+    assert measure_growth_mib(cluster, merge_rows, 1) < 400

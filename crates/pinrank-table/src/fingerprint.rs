@@ -16,7 +16,10 @@ use crate::decode_handles;
 
 /// From this length on, the hardware's CRC is faster than the portable XXH3.
 const MIN_CRC_BYTES: usize = 1024;
+const CRC_ALGORITHM: CrcAlgorithm = CrcAlgorithm::Crc64Nvme;
 const NULL_HASH: u64 = 0;
+/// List items are hashed in slices of this length, because a boolean takes 1/64 of its hash.
+const ITEM_SLICE_LENGTH: usize = 1 << 16;
 
 /// The hash of a set of named values. It is a sum, so it does not depend on their order or on how
 /// they are grouped. It detects mistakes, and does not resist an attacker.
@@ -93,7 +96,7 @@ pub(crate) fn hash_stored_rows(schema: &TableSchema, rows: &RecordBatch) -> Vec<
 fn hash_bytes(bytes: impl AsRef<[u8]>) -> u64 {
     match bytes.as_ref() {
         bytes if bytes.len() < MIN_CRC_BYTES => XxHash3_64::oneshot(bytes),
-        bytes => crc_fast::checksum(CrcAlgorithm::Crc64Nvme, bytes),
+        bytes => crc_fast::checksum(CRC_ALGORITHM, bytes),
     }
 }
 
@@ -110,7 +113,7 @@ pub(crate) fn is_hashable(data_type: &DataType) -> bool {
     }
 }
 
-/// Returns an upper bound on the length of each vector that [`hash_values`] allocates for `data`.
+/// Returns an upper bound on the hashes that [`hash_values`] computes for one nesting level of `data`.
 pub(crate) fn count_hashes(data: &ArrayData) -> usize {
     let children = data.child_data().iter();
     children
@@ -167,7 +170,7 @@ fn hash_offset_lists<O: OffsetSizeTrait>(items: &dyn Array, offsets: &OffsetBuff
     hash_lists(&items.slice(start, end - start), ranges)
 }
 
-/// A list of primitives without a null, such as a vector, is hashed in one call.
+/// A list of primitives without a null, such as a vector, is hashed in one call. `ranges` ascend.
 fn hash_lists(items: &dyn Array, ranges: impl Iterator<Item = Range<usize>> + Clone) -> Vec<u64> {
     let is_primitive = items.data_type().is_primitive();
     let mut hashes = match is_primitive {
@@ -175,14 +178,35 @@ fn hash_lists(items: &dyn Array, ranges: impl Iterator<Item = Range<usize>> + Cl
         false => ranges.clone().map(|_| NULL_HASH).collect(),
     };
     if !is_primitive || items.null_count() > 0 {
-        let item_hashes = hash_values(items);
+        let (mut start, mut item_hashes) = (0, Vec::new());
         for (hash, range) in hashes.iter_mut().zip(ranges) {
-            if !is_primitive || range.clone().any(|index| items.is_null(index)) {
-                *hash = hash_bytes(item_hashes[range].to_byte_slice());
+            if is_primitive && range.clone().all(|index| items.is_valid(index)) {
+                continue;
             }
+            if range.len() > ITEM_SLICE_LENGTH {
+                *hash = hash_long_list(&items.slice(range.start, range.len()));
+                continue;
+            }
+            if range.end > start + item_hashes.len() {
+                (start, item_hashes) = (range.start, hash_item_slice(items, range.start));
+            }
+            *hash = hash_bytes(item_hashes[range.start - start..range.end - start].to_byte_slice());
         }
     }
     hashes
+}
+
+/// Equals [`hash_bytes`] of the hashes of `items`, which take at least [`MIN_CRC_BYTES`].
+fn hash_long_list(items: &dyn Array) -> u64 {
+    let mut digest = crc_fast::Digest::new(CRC_ALGORITHM);
+    for start in (0..items.len()).step_by(ITEM_SLICE_LENGTH) {
+        digest.update(hash_item_slice(items, start).to_byte_slice());
+    }
+    digest.finalize()
+}
+
+fn hash_item_slice(items: &dyn Array, start: usize) -> Vec<u64> {
+    hash_values(&items.slice(start, ITEM_SLICE_LENGTH.min(items.len() - start)))
 }
 
 fn hash_primitive_runs(array: &dyn Array, ranges: impl Iterator<Item = Range<usize>>) -> Vec<u64> {
@@ -198,7 +222,8 @@ mod tests {
     use std::collections::HashSet;
     use std::sync::Arc;
 
-    use arrow::datatypes::{Field, Schema};
+    use arrow::array::{BooleanArray, Int32Array, ListArray};
+    use arrow::datatypes::{Field, Int32Type, Schema};
     use arrow::json::ReaderBuilder;
 
     use super::*;
@@ -208,6 +233,25 @@ mod tests {
         let text = String::from_iter(values.iter().map(|value| format!(r#"{{"value": {value}}}"#)));
         let mut reader = ReaderBuilder::new(schema).build(text.as_bytes()).unwrap();
         reader.next().unwrap().unwrap().column(0).clone()
+    }
+
+    #[test]
+    fn slices_of_items_do_not_change_the_hash_of_a_list() {
+        let limit = ITEM_SLICE_LENGTH;
+        let lengths = [0, 3, limit - 3, 0, 1, limit, limit + 1, 0, 200, 2 * limit + 5, 7, 0];
+        let (offsets, indexes) = (OffsetBuffer::from_lengths(lengths), 0..lengths.iter().sum());
+        let values =
+            indexes.map(|index: usize| index.is_multiple_of(2).then_some(index as i32 % 7));
+        let bits = BooleanArray::from_iter(values.clone().map(|value| Some(value? < 3)));
+        for items in [Arc::new(bits) as ArrayRef, Arc::new(Int32Array::from_iter(values))] {
+            let field = Field::new_list_field(items.data_type().clone(), true);
+            let lists = ListArray::new(field.into(), offsets.clone(), items, None);
+            let hash_list = |list: ArrayRef| match list.as_primitive_opt::<Int32Type>() {
+                Some(list) if list.null_count() == 0 => hash_bytes(list.values().to_byte_slice()),
+                _ => hash_bytes(hash_values(&list).to_byte_slice()),
+            };
+            assert_eq!(hash_values(&lists), Vec::from_iter(lists.iter().flatten().map(hash_list)));
+        }
     }
 
     #[test]

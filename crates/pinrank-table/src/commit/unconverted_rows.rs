@@ -16,7 +16,7 @@ use crate::segment::{count_array_bytes, run_cpu_task};
 /// Bound the time for which the rest of a refused write delays its error.
 const MAX_HASHED_BYTES: u64 = 32 << 20;
 const REMAINDER_TIMEOUT: Duration = Duration::from_secs(2);
-/// Bounds the memory for one column of a batch. A boolean or a null takes far less than its hash.
+/// Bounds the work for one column of a batch. A boolean or a null takes far less than its hash.
 const MAX_HASH_COUNT: usize = MAX_HASHED_BYTES as usize / size_of::<u64>();
 
 /// Equal values have equal hashes only in equal types.
