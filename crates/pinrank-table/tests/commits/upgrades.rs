@@ -77,6 +77,21 @@ async fn a_request_id_of_format_version_1_acknowledges_and_applies_no_write() {
     assert_eq!(cluster.get_head().await.id.version, 1);
 }
 
+/// A known issue: different writes leave equal records of format version 1, and equal tables.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the repeat was not recognized")]
+async fn a_repeat_of_a_write_of_format_version_1_is_acknowledged() {
+    let (cluster, node) = Cluster::start_with_table(&create_rows(0..3, 0)).await;
+    let write = Write::Delete(select_ids([1]));
+    let first = node.try_commit(&write, Some("old")).await.unwrap();
+    let key = format!("requests/{}/old", cluster.get_head().await.id.table_id);
+    let record = (first.version, first.sequence, first.row_count, cluster.tables.clock().now_ms());
+    cluster.catalog.put(&key, encode_versioned_value(1, &record)).await.unwrap();
+    let repeat = node.try_commit(&write, Some("old")).await.map_err(|error| error.code);
+    assert_ne!(repeat, Err(ErrorCode::CommitUnknown), "the repeat was not recognized");
+    assert_eq!(repeat, Ok(first));
+}
+
 /// Returns the unkeyed fingerprint of a restore of `version`.
 fn hash_restore(version: u64) -> u64 {
     let parameters = [
