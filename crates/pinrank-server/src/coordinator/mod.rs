@@ -39,12 +39,15 @@ const DEFAULT_ID_COLUMN: &str = "id";
 const UNCOMMITTED_ROW_BYTES: u64 = 64;
 const MAX_EXEMPT_ROW_COUNT: usize = 100_000;
 
-/// The rows of all open uploads, which may take a quarter of the process's memory.
-static UNCOMMITTED_ROWS: LazyLock<UploadQuota> = LazyLock::new(|| {
+/// The rows of all open uploads.
+static UNCOMMITTED_ROWS: LazyLock<UploadQuota> =
+    LazyLock::new(|| UploadQuota::new("rows", compute_max_row_count(), MAX_EXEMPT_ROW_COUNT));
+
+/// Returns the number of uncommitted rows that take a quarter of the process's memory.
+fn compute_max_row_count() -> usize {
     let data_limit = getrlimit(Resource::Data).current.unwrap_or(u64::MAX);
-    let row_count = get_memory_limit().min(data_limit) / 4 / UNCOMMITTED_ROW_BYTES;
-    UploadQuota::new("rows", row_count as usize, MAX_EXEMPT_ROW_COUNT)
-});
+    (get_memory_limit().min(data_limit) / 4 / UNCOMMITTED_ROW_BYTES) as usize
+}
 
 /// Serves reads, writes and actions. It holds nothing that another coordinator cannot recompute.
 pub(crate) struct Coordinator {
@@ -80,6 +83,7 @@ impl Coordinator {
             secret: context.authenticator.secret().clone(),
             row_source: Arc::new(search.clone()),
             preloader: Arc::new(search.clone()),
+            max_forwarded_row_count: compute_max_row_count(),
         });
         let fetcher = BlobFetcher::new(context.rpc_client.clone());
         let (cursors, speculations, memory) = Default::default();

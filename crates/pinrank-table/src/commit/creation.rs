@@ -209,7 +209,11 @@ impl CreationRecords<'_> {
             Ok(None) => {}
         }
         Err(match self.get_fence_key(fingerprint).read_entry(self.tables.catalog()).await {
-            Ok(Some(_)) => Refusal::new(ErrorCode::InvalidArgument).create_error(),
+            // Each refusal restarts the retention of the fence.
+            Ok(Some(_)) => {
+                let error = Refusal::new(ErrorCode::InvalidArgument).create_error();
+                return Box::pin(self.store_refusal(error, fingerprint)).await;
+            }
             Ok(None) => Error::commit_unknown(format!(
                 "table '{}' was dropped concurrently, or the upload expired; repeat the write",
                 self.name

@@ -23,6 +23,7 @@ mod equal_values;
 mod execution;
 mod fence;
 mod fingerprint_key;
+mod forwarded_rows;
 mod id_lookup;
 mod import_records;
 mod input;

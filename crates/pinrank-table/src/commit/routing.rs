@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::fence::is_final_refusal;
+use super::forwarded_rows::ReserveRows;
 use super::request::{WriteClass, WriteRequest};
 use super::request_log::mark_outcome_unknown;
 use super::{Mutation, TableWriter, metrics};
@@ -66,9 +67,17 @@ impl TableWriter {
         router.add(move |ExecuteWrite::<false>(request)| {
             let writer = writer.clone();
             // The write continues if its caller disconnects, so that a repeat finds it done.
-            let execution = async move { writer.execute_request(&request).await };
+            let execution = async move {
+                let _reservation = writer.forwarded_rows.take_reservation(&request);
+                writer.execute_request(&request).await
+            };
             // The request's trace is current only while the returned future is polled.
             async move { tokio::spawn(continue_request(execution)).await.map_err(Error::internal) }
+        });
+        let writer = self.clone();
+        router.add(move |request: ReserveRows| {
+            let writer = writer.clone();
+            async move { writer.forwarded_rows.reserve_rows(request).await }
         });
         let catalog = self.context.tables.catalog().clone();
         router.add(move |ProbeWriter {}| {
@@ -195,6 +204,10 @@ impl TableWriter {
         };
         record_note(format_args!("forwarded to {address}"));
         let (rpc_client, is_bulk) = (&self.context.rpc_client, has_many_ids(&request.mutation));
+        if let Some(reservation) = ReserveRows::for_request(request) {
+            let reply = rpc_client.call(address, &reservation, FORWARD_TIMEOUT).await;
+            reply.map_err(|error| Error::unavailable(error.message))?;
+        }
         let reply = match is_bulk {
             true => {
                 rpc_client

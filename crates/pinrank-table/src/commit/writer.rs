@@ -16,6 +16,7 @@ use tokio::sync::{Mutex, Semaphore};
 use super::admission::{SharedValues, TableAdmission};
 use super::change::Change;
 use super::fingerprint_key::FingerprintKey;
+use super::forwarded_rows::ForwardedRows;
 use super::id_lookup::RecentSegments;
 use super::placement::PendingSegments;
 use super::queue::CommitQueues;
@@ -44,6 +45,8 @@ pub struct WriterContext {
     pub row_source: Arc<dyn RowSource>,
     /// Loads new segments before they are published.
     pub preloader: Arc<dyn Preloader>,
+    /// Large writes of other nodes wait while those that this node executes have this many IDs.
+    pub max_forwarded_row_count: usize,
 }
 
 /// Commits writes. Each is atomic, and all are serializable in `(version, sequence)` order.
@@ -57,6 +60,7 @@ pub struct TableWriter(Arc<WriterState>);
 pub struct WriterState {
     pub(crate) context: WriterContext,
     pub(super) fingerprint_key: FingerprintKey,
+    pub(super) forwarded_rows: ForwardedRows,
     pub(super) queues: CommitQueues,
     pub(super) admissions: SharedValues<TableId, TableAdmission>,
     /// Held while a request executes on this node.
@@ -83,6 +87,7 @@ impl TableWriter {
     pub fn new(context: WriterContext) -> Self {
         Self(Arc::new(WriterState {
             fingerprint_key: FingerprintKey::new(context.secret.clone()),
+            forwarded_rows: ForwardedRows::new(context.max_forwarded_row_count),
             context,
             queues: CommitQueues::default(),
             admissions: SharedValues::default(),

@@ -3,11 +3,14 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures::future::{join, join_all};
 use pinrank_rpc::Router;
 use pinrank_rpc::testing::{bind_loopback, start_server_on};
 use tokio::time::{sleep, timeout};
 
-use crate::harness::{COORDINATOR_ROLE, Cluster, Node, TABLE, create_rows, select_ids};
+use crate::harness::{
+    COORDINATOR_ROLE, Cluster, MAX_FORWARDED_ROW_COUNT, Node, TABLE, create_rows, select_ids,
+};
 use crate::model::{Rows, Selector, Write};
 
 async fn commit_and_check_writes(cluster: &Cluster, node: &Node) {
@@ -71,4 +74,38 @@ async fn large_upsert_leaves_a_silent_coordinator_only_while_its_own_link_is_res
     let acknowledgment = timeout(Duration::from_secs(3), node.commit(write)).await.unwrap();
     assert_eq!(acknowledgment.row_count, 2000);
     assert_ne!(node.source.call_count.load(Ordering::Relaxed), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_writes_of_other_nodes_wait_for_the_memory_of_the_coordinator() {
+    let (cluster, _) = Cluster::start_with_table(&create_rows(0..9, 0)).await;
+    let (coordinator, router) = cluster.add_coordinator(0).await;
+    let delete_ids = async |first_id: i64, id_count: usize| {
+        let node = cluster.add_node(0).await;
+        node.route_to(&router);
+        let ids = select_ids((first_id..).step_by(10).take(id_count));
+        assert_eq!(node.commit(Write::Delete(ids)).await.row_count, 1);
+        assert_eq!(node.source.call_count.load(Ordering::Relaxed), 0);
+    };
+    coordinator.source.delay_ms.store(60_000, Ordering::Relaxed);
+    let large_writes = join_all((0..5).map(|id| delete_ids(id, MAX_FORWARDED_ROW_COUNT / 2)));
+    let small_write = async {
+        // A running write keeps its reservation for longer than one that has not arrived.
+        sleep(Duration::from_secs(50)).await;
+        assert_eq!(coordinator.source.searched_segment_count.load(Ordering::Relaxed), 2);
+        coordinator.source.delay_ms.store(0, Ordering::Relaxed);
+        timeout(Duration::from_secs(1), delete_ids(8, 100_000)).await.unwrap();
+    };
+    timeout(Duration::from_secs(65), join(large_writes, small_write)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_that_the_coordinator_cannot_hold_is_executed_by_its_sender() {
+    let (cluster, _) = Cluster::start_with_table(&create_rows(0..9, 0)).await;
+    let (coordinator, router) = cluster.add_coordinator(0).await;
+    let node = cluster.add_node(0).await;
+    node.route_to(&router);
+    let ids = select_ids((0..).take(5 * MAX_FORWARDED_ROW_COUNT));
+    assert_eq!(node.commit(Write::Delete(ids)).await.row_count, 9);
+    assert_eq!(coordinator.source.call_count.load(Ordering::Relaxed), 0);
 }

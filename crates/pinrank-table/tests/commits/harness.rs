@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering};
 use std::time::Duration;
 
 use arrow::array::{
@@ -36,6 +36,7 @@ use tokio::time::sleep;
 use crate::model::{NO_LABEL, Row, Rows, Selector, Write};
 
 pub const TABLE: &str = "photos";
+pub const MAX_FORWARDED_ROW_COUNT: usize = 400_000;
 const COORDINATOR_ADDRESS: &str = "coordinator";
 pub const COORDINATOR_ROLE: Roles = Roles { coordinator: true, search: false, fetch: false };
 
@@ -94,6 +95,7 @@ impl Cluster {
             searched_segment_count: AtomicU64::new(0),
             taken_row_count: AtomicU64::new(0),
             preloaded_patch_count: AtomicU64::new(0),
+            is_full: AtomicBool::new(false),
             preload_started: Notify::new(),
             read_started: Notify::new(),
         });
@@ -105,6 +107,7 @@ impl Cluster {
             secret: self.secret.clone(),
             row_source: source.clone(),
             preloader: source.clone(),
+            max_forwarded_row_count: MAX_FORWARDED_ROW_COUNT,
         });
         Node { writer, tables, source, faults, rpc_client, fault_free_tables: self.tables.clone() }
     }
@@ -418,6 +421,8 @@ pub struct InstrumentedSource {
     pub searched_segment_count: AtomicU64,
     pub taken_row_count: AtomicU64,
     pub preloaded_patch_count: AtomicU64,
+    /// Whether the capacity check fails.
+    pub is_full: AtomicBool,
     preload_started: Notify,
     read_started: Notify,
 }
@@ -496,6 +501,19 @@ impl RowSource for InstrumentedSource {
 
 #[async_trait]
 impl Preloader for InstrumentedSource {
+    async fn check_capacity(
+        &self,
+        _: TableId,
+        _: &TableSchema,
+        _: &[SegmentRef],
+        _: &[SegmentRef],
+    ) -> Result<()> {
+        match self.is_full.load(Ordering::Relaxed) {
+            true => Err(Error::invalid_argument("the search nodes are full")),
+            false => Ok(()),
+        }
+    }
+
     async fn preload_segments(
         &self,
         _: TableId,

@@ -279,6 +279,20 @@ async fn the_refusal_of_a_used_request_id_lasts_for_an_hour() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn each_refusal_of_a_create_lasts_for_an_hour() {
+    let (cluster, rows) = (Cluster::start().await, create_rows(0..3, 0));
+    let (node, _router) = cluster.add_coordinator(0).await;
+    let refusal = Some(ErrorCode::InvalidArgument);
+    for (minute_count, expected_code) in [(0, refusal), (59, refusal), (59, refusal), (75, None)] {
+        node.source.is_full.store(minute_count == 0, Ordering::Relaxed);
+        let duration = Duration::from_secs(60 * minute_count);
+        timeout(duration, node.writer.run_maintenance()).await.unwrap_err();
+        let error = node.create_table(&rows, Some("refused")).await.err();
+        assert_eq!(error.map(|error| error.code), expected_code);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_refusal_in_another_column_type_does_not_replace_the_first() {
     let (_cluster, node) = Cluster::start_with_table(&create_rows(0..3, 0)).await;
     node.tables.set_retention(TABLE, Some(100), None).await.unwrap();
