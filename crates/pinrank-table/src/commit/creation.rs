@@ -11,9 +11,9 @@ use pinrank_core::{CommitId, Error, ErrorCode, Result, TableSchema};
 use super::Readiness;
 use super::execution::MAX_CONFIRMATION_AGE;
 use super::fence::{Refusal, convert_unfenced_error};
-use super::fingerprint_key::FingerprintKey;
 use super::placement::SegmentPlacement;
 use super::request_log::{Annotation, RequestId, RequestKey, RequestRecord, mark_outcome_unknown};
+use super::table_digest::TableDigest;
 use super::validation::check_null_row_size;
 use super::{TableWriter, metrics};
 use crate::fingerprint::Fingerprint;
@@ -36,7 +36,7 @@ impl TableWriter {
     ) -> Result<Acknowledgment> {
         let records = CreationRecords {
             tables: &self.context.tables,
-            fingerprint_key: &self.fingerprint_key,
+            writer: self,
             name,
             nullability: hash_nullability(&schema),
             request_id: RequestId::new(request_id)?,
@@ -53,7 +53,7 @@ impl TableWriter {
         retention: Retention,
         batches: impl Stream<Item = Result<RecordBatch>> + Send,
     ) -> Result<Acknowledgment> {
-        let CreationRecords { tables, fingerprint_key, name, request_id, call_key, .. } = records;
+        let CreationRecords { tables, name, request_id, call_key, .. } = records;
         check_null_row_size(&schema)?;
         let mut fingerprint = hash_definition(&schema);
         fingerprint += records.nullability;
@@ -72,16 +72,18 @@ impl TableWriter {
             (staged, _) => staged?,
         };
         fingerprint += input.finish().await?.fingerprint;
-        let (catalog, scope) = (tables.catalog(), records.format_scope());
-        let check = fingerprint_key.check_inherited_fences(catalog, scope, request_id, fingerprint);
+        let (fingerprint_key, scope) = (&self.fingerprint_key, records.format_scope());
+        let check =
+            fingerprint_key.check_inherited_fences(tables, name, scope, request_id, fingerprint);
         if let Err(error) = check.await {
             return records.store_refusal(error, fingerprint).await;
         }
         let _timer = metrics::COMMIT_SECONDS.with_label_values(&["create"]).start_timer();
+        let value_key = ValueKey::generate(&upload).await?;
         let mut entry = LogEntry {
             schema: Some(schema),
             added_segments: staged.iter().map(|staged| staged.segment).collect(),
-            value_key: Some(ValueKey::generate(&upload).await?.file),
+            value_key: Some(value_key.file),
             ..LogEntry::new("create")
         };
         let preloader = &*self.context.preloader;
@@ -105,9 +107,11 @@ impl TableWriter {
             row_count: snapshot.summary.row_count,
             ..Acknowledgment::default()
         };
-        let now_ms = tables.clock().now_ms();
-        let puts = [&RequestKey::new(table_id, request_id), call_key]
-            .map(|key| key.put_record(&acknowledgment, fingerprint_key, fingerprint, now_ms));
+        let (digest, now_ms) =
+            (Some(TableDigest::new(&value_key, fingerprint)), tables.clock().now_ms());
+        let puts = [&RequestKey::new(table_id, request_id), call_key].map(|key| {
+            key.put_record(&acknowledgment, fingerprint_key, fingerprint, digest, now_ms)
+        });
         let compares =
             [&records.get_fence_key(fingerprint), call_key].map(RequestKey::compare_absent);
         let ticket = upload.create_ticket();
@@ -132,7 +136,7 @@ impl TableWriter {
 /// What the catalog stores about one create.
 struct CreationRecords<'a> {
     tables: &'a Tables,
-    fingerprint_key: &'a FingerprintKey,
+    writer: &'a TableWriter,
     name: &'a str,
     /// The part of the fingerprint that the unkeyed ones of earlier releases lack.
     nullability: Fingerprint,
@@ -164,16 +168,17 @@ impl CreationRecords<'_> {
         record: RequestRecord,
         fingerprint: Fingerprint,
     ) -> Result<Acknowledgment> {
-        let compared = match record.has_unkeyed_fingerprint() {
-            true => Fingerprint(fingerprint.0.wrapping_sub(self.nullability.0)),
-            false => fingerprint,
-        };
+        let mut compared = fingerprint;
+        if record.has_unkeyed_fingerprint() {
+            compared.legacy = compared.legacy.wrapping_sub(self.nullability.legacy);
+        }
         let (acknowledgment, tables) =
-            (record.acknowledge_repeat(self.fingerprint_key, compared)?, self.tables);
+            (record.acknowledge_repeat(self.writer, self.name, compared).await?, self.tables);
         let put = self.call_key.put_record(
             &acknowledgment,
-            self.fingerprint_key,
+            &self.writer.fingerprint_key,
             fingerprint,
+            None,
             tables.clock().now_ms(),
         );
         let transaction = Transaction::new([self.call_key.compare_absent()], [put]);
@@ -223,7 +228,8 @@ impl CreationRecords<'_> {
     }
 
     fn get_fence_key(&self, fingerprint: Fingerprint) -> RequestKey {
-        self.fingerprint_key.format_fence_key(&self.format_scope(), &self.request_id, fingerprint)
+        let key = &self.writer.fingerprint_key;
+        key.format_fence_key(&self.format_scope(), &self.request_id, fingerprint)
     }
 
     fn format_scope(&self) -> String {

@@ -16,7 +16,7 @@ use super::change::Change;
 use super::fence::{Fence, convert_unfenced_error, depends_on_state, needs_fence};
 use super::queue::Outcome;
 use super::request::WriteRequest;
-use super::request_log::{RequestState, mark_outcome_unknown};
+use super::request_log::{RequestRecord, RequestState, mark_outcome_unknown};
 use super::{Mutation, TableWriter, metrics};
 use crate::{Pin, SnapshotSelector};
 
@@ -50,9 +50,7 @@ impl TableWriter {
             };
             match refusal.await {
                 Ok(None) => return result,
-                Ok(Some(record)) => {
-                    result = record.acknowledge_repeat(&self.fingerprint_key, request.fingerprint)
-                }
+                Ok(Some(record)) => result = self.acknowledge_request(record, request).await,
                 Err(error) => result = Err(error),
             }
         }
@@ -100,7 +98,7 @@ impl TableWriter {
                     }
                 }
                 Ok(Some(record)) = find_record, if request.mutation.count_ids().is_none() => {
-                    return record.acknowledge_repeat(&self.fingerprint_key, request.fingerprint);
+                    return self.acknowledge_request(record, request).await;
                 }
             }
         }
@@ -112,7 +110,7 @@ impl TableWriter {
             .await;
             let pin = pin?;
             if let Some(record) = record? {
-                return record.acknowledge_repeat(&self.fingerprint_key, request.fingerprint);
+                return self.acknowledge_request(record, request).await;
             }
             let error =
                 match Box::pin(self.retry_until_committed(request, &pin, may_commit_late)).await {
@@ -121,7 +119,7 @@ impl TableWriter {
                 };
             // Another execution of the request may have caused the refusal by committing.
             if let Some(record) = key.read_record(tables.catalog()).await? {
-                return record.acknowledge_repeat(&self.fingerprint_key, request.fingerprint);
+                return self.acknowledge_request(record, request).await;
             }
             // A node that was paused may have lost its lease, and with it the files that it read.
             if !pin.confirm().await.is_err_and(|error| error.code == ErrorCode::LeaseLost) {
@@ -140,10 +138,9 @@ impl TableWriter {
         let (tables, first_snapshot) = (&self.context.tables, pin.snapshot());
         record_note(request.mutation.describe_rows());
         if depends_on_state(request) {
-            let WriteRequest { table_id, request_id, fingerprint, .. } = &**request;
-            let (key, catalog) = (&self.fingerprint_key, tables.catalog());
-            key.check_inherited_fences(catalog, table_id.to_string(), request_id, *fingerprint)
-                .await?;
+            let WriteRequest { table_name, table_id, request_id, fingerprint, .. } = &**request;
+            let (key, scope) = (&self.fingerprint_key, table_id.to_string());
+            key.check_inherited_fences(tables, table_name, scope, request_id, *fingerprint).await?;
         }
         let admission = self.admissions.get_or_create(request.table_id);
         let mut change =
@@ -179,7 +176,7 @@ impl TableWriter {
             match outcome {
                 Outcome::Committed(acknowledgment) => return Ok(acknowledgment),
                 Outcome::Recorded(record) => {
-                    return record.acknowledge_repeat(&self.fingerprint_key, request.fingerprint);
+                    return self.acknowledge_request(record, request).await;
                 }
                 Outcome::Stale => {
                     metrics::count_retry("stale");
@@ -208,6 +205,14 @@ impl TableWriter {
         }
     }
 
+    async fn acknowledge_request(
+        &self,
+        record: RequestRecord,
+        request: &WriteRequest,
+    ) -> Result<Acknowledgment> {
+        record.acknowledge_repeat(self, &request.table_name, request.fingerprint).await
+    }
+
     /// Fails if an upload of `change` is closed, unless a commit of the same write closed it.
     async fn check_uploads(&self, change: &Change) -> Result<Option<Acknowledgment>> {
         let (request, compares) = (&change.request, change.list_upload_compares());
@@ -216,7 +221,7 @@ impl TableWriter {
         }
         match request.get_key().read_state(self.context.tables.catalog(), compares).await? {
             RequestState::Recorded(record) => {
-                record.acknowledge_repeat(&self.fingerprint_key, request.fingerprint).map(Some)
+                self.acknowledge_request(record, request).await.map(Some)
             }
             RequestState::Pending => Ok(None),
             RequestState::Refused => Err(Error::unavailable(

@@ -12,6 +12,7 @@ use super::Mutation;
 use super::fingerprint_key::{FingerprintKey, KeyedFingerprint};
 use super::request::{Input, Selection, WriteRequest};
 use super::request_log::{Annotation, RequestId, RequestKey, RequestRecord};
+use super::table_digest::TableDigest;
 use super::unconverted_rows::UnconvertedRows;
 use crate::Tables;
 use crate::fingerprint::Fingerprint;
@@ -49,7 +50,7 @@ pub(super) fn convert_unfenced_error(error: Error) -> Error {
 pub(super) struct Refusal {
     code: ErrorCode,
     /// Set by earlier releases, in place of [`InputRefusal::column_types`].
-    column_types: Option<Fingerprint>,
+    column_types: Option<u64>,
 }
 
 impl Refusal {
@@ -60,7 +61,9 @@ impl Refusal {
 
     pub fn decode(entry: &KeyValue) -> Result<Self> {
         Ok(match Annotation::decode(entry)? {
-            Some((Annotation::Refusal(refusal), _)) => refusal,
+            Some((Annotation::Refusal(refusal) | Annotation::SignedRefusal(refusal, _), _)) => {
+                refusal
+            }
             // Format version 2 stored a request record, and only for this code.
             _ => Self::new(ErrorCode::SnapshotExpired),
         })
@@ -78,9 +81,9 @@ impl Refusal {
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(super) struct InputRefusal {
     /// The types that the table gave the input's columns.
-    column_types: Option<Fingerprint>,
+    column_types: Option<u64>,
     /// The types and the values of its [`UnconvertedRows`].
-    rows: Option<(Fingerprint, KeyedFingerprint)>,
+    rows: Option<(u64, KeyedFingerprint)>,
 }
 
 impl InputRefusal {
@@ -122,6 +125,8 @@ pub(super) struct Fence {
     key: RequestKey,
     /// Set if `key` identifies the write only by its column names.
     input: Option<InputRefusal>,
+    /// Set otherwise.
+    fingerprint: Option<(TableId, Fingerprint)>,
 }
 
 impl Fence {
@@ -142,6 +147,7 @@ impl Fence {
             request_key: RequestKey::new(table_id, request_id),
             key: key.format_fence_key(&table_id.to_string(), request_id, fingerprint),
             input: None,
+            fingerprint: Some((table_id, fingerprint)),
         }
     }
 
@@ -162,9 +168,10 @@ impl Fence {
         }
         Self {
             request_key: RequestKey::new(table_id, request_id),
-            key: RequestKey::new_fence(table_id, request_id, names),
+            key: RequestKey::new_fence(table_id, request_id, names.current),
+            fingerprint: None,
             input: Some(InputRefusal {
-                column_types: Some(types),
+                column_types: Some(types.current),
                 rows: rows.map(|rows| (rows.types, key.sign_fingerprint(rows.values))),
             }),
         }
@@ -179,6 +186,12 @@ impl Fence {
         loop {
             let mut compares = vec![self.request_key.compare_absent()];
             let mut refusal = Annotation::Refusal(Refusal::new(code));
+            if let Some((table_id, fingerprint)) = self.fingerprint
+                && let Some(head) = tables.find_cached_head(table_id)
+                && let Some(digest) = TableDigest::with_cached_key(tables, &head, fingerprint).await
+            {
+                refusal = Annotation::SignedRefusal(Refusal::new(code), digest);
+            }
             if let Some(mut input) = self.input {
                 let entry = self.key.read_entry(tables.catalog()).await?;
                 let mut refusals =

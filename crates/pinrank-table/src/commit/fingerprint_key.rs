@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::OnceCell;
 
 use super::fence::Refusal;
-use super::request_log::{FENCE_PREFIX, RequestId, RequestKey};
+use super::request_log::{Annotation, FENCE_PREFIX, RequestId, RequestKey};
+use crate::Tables;
 use crate::fingerprint::Fingerprint;
 
 const KEYED_FENCE_PREFIX: &str = "requests/keyed-fences/";
@@ -44,8 +45,8 @@ impl FingerprintKey {
         Self { secret, inherited_fences: OnceCell::new() }
     }
 
-    pub fn sign_fingerprint(&self, fingerprint: Fingerprint) -> KeyedFingerprint {
-        let digest = self.compute_digest(&fingerprint.0.to_le_bytes());
+    pub fn sign_fingerprint(&self, hash: u64) -> KeyedFingerprint {
+        let digest = self.compute_digest(&hash.to_le_bytes());
         KeyedFingerprint { key_id: self.compute_digest(&[]), digest }
     }
 
@@ -57,23 +58,33 @@ impl FingerprintKey {
         request_id: &RequestId,
         fingerprint: Fingerprint,
     ) -> RequestKey {
-        let digest = self.sign_fingerprint(fingerprint).digest;
+        let digest = self.sign_fingerprint(fingerprint.current).digest;
         RequestKey(format!("{}{scope}/{digest:016x}/{}", self.format_fence_prefix(), request_id.0))
     }
 
     /// Fails if an inherited fence may be that of the write with `fingerprint`.
     pub async fn check_inherited_fences(
         &self,
-        catalog: &Catalog,
+        tables: &Tables,
+        table_name: &str,
         scope: String,
         request_id: &RequestId,
         fingerprint: Fingerprint,
     ) -> Result<()> {
-        let fences = self.load_inherited_fences(catalog).await?;
+        let fences = self.load_inherited_fences(tables.catalog()).await?;
         for (key, stored) in fences.get(&(scope, request_id.0.clone())).into_iter().flatten() {
-            if stored.as_ref().is_none_or(|stored| *stored == format!("{:016x}", fingerprint.0))
-                && let Some(entry) = catalog.get(key).await?
+            if stored
+                .as_ref()
+                .is_none_or(|stored| *stored == format!("{:016x}", fingerprint.legacy))
+                && let Some(entry) = tables.catalog().get(key).await?
             {
+                if let Some((Annotation::SignedRefusal(_, digest), _)) = Annotation::decode(&entry)?
+                {
+                    let comparison = digest.compare_fingerprint(tables, table_name, fingerprint);
+                    if comparison.await? == Some(false) {
+                        continue;
+                    }
+                }
                 return Err(Refusal::decode(&entry)?.create_error());
             }
         }
@@ -107,8 +118,9 @@ impl FingerprintKey {
         Ok(fences)
     }
 
+    /// It identifies the secret and the hash version.
     fn format_fence_prefix(&self) -> String {
-        format!("{KEYED_FENCE_PREFIX}{:016x}/", self.compute_digest(&[]))
+        format!("{KEYED_FENCE_PREFIX}{:016x}/", self.compute_digest(b"hash version 2"))
     }
 
     fn compute_digest(&self, bytes: &[u8]) -> u64 {

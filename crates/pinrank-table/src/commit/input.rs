@@ -112,7 +112,7 @@ impl TableWriter {
                 open_batches(schema),
             );
             let rows = reader.hash_remaining_rows().await?;
-            let outcome = record.acknowledge_repeat(&self.fingerprint_key, add_parameters(rows));
+            let outcome = record.acknowledge_repeat(self, &write.table, add_parameters(rows)).await;
             return key.make_refusal_final(tables, outcome).await;
         }
         let bars = tables.load_bars(&pin.snapshot().bars).await?;
@@ -138,7 +138,7 @@ impl TableWriter {
                     fingerprint,
                 );
                 if let Some(record) = fence.store_refusal(tables, error.code).await? {
-                    let outcome = record.acknowledge_repeat(&self.fingerprint_key, fingerprint);
+                    let outcome = record.acknowledge_repeat(self, &write.table, fingerprint).await;
                     return key.make_refusal_final(tables, outcome).await;
                 }
             }

@@ -43,6 +43,7 @@ mod rewrite;
 mod routing;
 mod row_source;
 mod slice_reader;
+mod table_digest;
 mod unconverted_rows;
 mod validation;
 mod value_key;

@@ -19,6 +19,7 @@ use super::draft::Draft;
 use super::proposal::Proposal;
 use super::replaced_schemas::keep_replaced_schema;
 use super::request_log::RequestRecord;
+use super::table_digest::TableDigest;
 use super::{Mutation, TableWriter, metrics};
 use crate::keys::format_head_key;
 use crate::selector::create_dropped_error;
@@ -310,11 +311,14 @@ impl TableQueue {
             (acknowledgment.version, acknowledgment.sequence) = (version, sequence);
             let (key, fingerprint) =
                 (submission.change.request.get_key(), submission.change.request.fingerprint);
+            let table_digest =
+                TableDigest::with_cached_key(tables, draft.current(), fingerprint).await;
             transaction.compares.push(key.compare_absent());
             transaction.success.push(key.put_record(
                 acknowledgment,
                 &self.writer.fingerprint_key,
                 fingerprint,
+                table_digest,
                 tables.clock().now_ms(),
             ));
             transaction.failure.push(key.get_record());

@@ -11,15 +11,17 @@ use pinrank_core::{CommitId, Error, ErrorCode, Result, TableId, TableSchema};
 use pinrank_rpc::grpc::INCOMPARABLE_WRITE_TEXT;
 use serde::{Deserialize, Serialize};
 
+use super::TableWriter;
 use super::fence::{InputRefusal, Refusal};
 use super::fingerprint_key::{FingerprintKey, KeyedFingerprint};
+use super::table_digest::TableDigest;
 use crate::Tables;
 use crate::fingerprint::Fingerprint;
 use crate::keys::TableKeys;
 
-const RECORD_FORMAT_VERSION: u8 = 4;
+const RECORD_FORMAT_VERSION: u8 = 5;
 /// Annotations share the key prefix of records, so the two never have the same format version.
-const ANNOTATION_FORMAT_VERSION: u8 = 3;
+const ANNOTATION_FORMAT_VERSION: u8 = 6;
 const KEY_PREFIX: &str = "requests/";
 pub(super) const FENCE_PREFIX: &str = "requests/fences/";
 /// Followed by the key of an import's record, which expires with this annotation.
@@ -65,15 +67,19 @@ pub(super) struct RequestRecord {
     identity: WriteIdentity,
 }
 
-/// What a record knows about its write. Format version 2 has only the first two variants.
+/// What a record knows about its write. Format version 2 has the first two variants, and version 4
+/// the first four. Their fingerprints are [`Fingerprint::legacy`].
 #[derive(Serialize, Deserialize)]
 enum WriteIdentity {
     /// Format version 1 has no fingerprint.
     Unknown,
-    Unkeyed(Fingerprint),
+    Unkeyed(u64),
     Keyed(KeyedFingerprint),
     /// Like `Unknown`, but an import generated the request ID at random, so no other write has it.
     ImportChunk,
+    /// An import's record must outlast both keys. Its random request ID salts it instead.
+    Salted(u64),
+    Signed(Option<TableDigest>, KeyedFingerprint),
 }
 
 impl RequestRecord {
@@ -90,7 +96,10 @@ impl RequestRecord {
                 },
             });
         }
-        let format_version = if entry.value.starts_with(&[2]) { 2 } else { RECORD_FORMAT_VERSION };
+        let format_version = match entry.value[..] {
+            [version @ (2 | 4), ..] => version,
+            _ => RECORD_FORMAT_VERSION,
+        };
         decode_versioned_value(format_version, &entry.value)
             .map_err(|error| error.with_context(format_args!("catalog key '{}'", entry.key)))
     }
@@ -104,17 +113,26 @@ impl RequestRecord {
     }
 
     /// Returns the acknowledgment if the write with `fingerprint` is the recorded one.
-    pub fn acknowledge_repeat(
+    pub async fn acknowledge_repeat(
         self,
-        key: &FingerprintKey,
+        writer: &TableWriter,
+        table_name: &str,
         fingerprint: Fingerprint,
     ) -> Result<Acknowledgment> {
-        let is_repeat = match self.identity {
+        let (key, Fingerprint { current, legacy }) = (&writer.fingerprint_key, fingerprint);
+        let mut is_repeat = match self.identity {
             WriteIdentity::Unknown => None,
-            WriteIdentity::Unkeyed(recorded) => Some(recorded == fingerprint),
-            WriteIdentity::Keyed(recorded) => recorded.is_equal(key.sign_fingerprint(fingerprint)),
+            WriteIdentity::Unkeyed(recorded) => Some(recorded == legacy),
+            WriteIdentity::Keyed(recorded) => recorded.is_equal(key.sign_fingerprint(legacy)),
             WriteIdentity::ImportChunk => Some(true),
+            WriteIdentity::Salted(recorded) => Some(recorded == current),
+            WriteIdentity::Signed(_, recorded) => recorded.is_equal(key.sign_fingerprint(current)),
         };
+        if let (None, WriteIdentity::Signed(Some(digest), _)) = (is_repeat, &self.identity) {
+            let comparison =
+                digest.compare_fingerprint(&writer.context.tables, table_name, fingerprint);
+            is_repeat = comparison.await.map_err(mark_outcome_unknown)?;
+        }
         let is_repeat = is_repeat.ok_or_else(|| {
             Error::commit_unknown(format!(
                 "a write with this request_id was acknowledged at version {}, and \
@@ -153,15 +171,17 @@ pub(super) enum Annotation {
     ReplacedSchema(Arc<TableSchema>),
     Release,
     InputRefusals(Vec<InputRefusal>),
+    /// Format version 3 lacks this variant.
+    SignedRefusal(Refusal, TableDigest),
 }
 
 impl Annotation {
     /// Returns the annotation and its cluster time, or `None` if `entry` has another format.
     pub fn decode(entry: &KeyValue) -> Result<Option<(Self, u64)>> {
-        if !entry.value.starts_with(&[ANNOTATION_FORMAT_VERSION]) {
+        let [format_version @ (3 | ANNOTATION_FORMAT_VERSION), ..] = entry.value[..] else {
             return Ok(None);
-        }
-        decode_versioned_value(ANNOTATION_FORMAT_VERSION, &entry.value)
+        };
+        decode_versioned_value(format_version, &entry.value)
             .map(Some)
             .map_err(|error| error.with_context(format_args!("catalog key '{}'", entry.key)))
     }
@@ -198,8 +218,8 @@ impl RequestKey {
     }
 
     /// The key of the refusals of input with `column_names`.
-    pub fn new_fence(table_id: TableId, request_id: &RequestId, column_names: Fingerprint) -> Self {
-        Self(format!("{FENCE_PREFIX}{table_id}/{:016x}/{}", column_names.0, request_id.0))
+    pub fn new_fence(table_id: TableId, request_id: &RequestId, column_names: u64) -> Self {
+        Self(format!("{FENCE_PREFIX}{table_id}/{column_names:016x}/{}", request_id.0))
     }
 
     /// The key of one client call that creates a table. Unlike a request ID, it outlives a drop.
@@ -243,6 +263,7 @@ impl RequestKey {
         acknowledgment: &Acknowledgment,
         key: &FingerprintKey,
         fingerprint: Fingerprint,
+        table_digest: Option<TableDigest>,
         cluster_time_ms: u64,
     ) -> Operation {
         let Acknowledgment {
@@ -261,10 +282,11 @@ impl RequestKey {
         let record = RequestRecord {
             acknowledgment,
             cluster_time_ms,
-            // An import's record must outlast the secret. Its random request ID salts it instead.
             identity: match self.0.starts_with(KEY_PREFIX) {
-                true => WriteIdentity::Keyed(key.sign_fingerprint(fingerprint)),
-                false => WriteIdentity::Unkeyed(fingerprint),
+                true => {
+                    WriteIdentity::Signed(table_digest, key.sign_fingerprint(fingerprint.current))
+                }
+                false => WriteIdentity::Salted(fingerprint.current),
             },
         };
         Operation::put(&self.0, encode_versioned_value(RECORD_FORMAT_VERSION, &record))

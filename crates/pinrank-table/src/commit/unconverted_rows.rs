@@ -10,7 +10,7 @@ use pinrank_core::Result;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use crate::fingerprint::{Fingerprint, count_hashes, is_hashable};
+use crate::fingerprint::{Fingerprint, count_hashes, hash_input_rows, is_hashable};
 use crate::segment::{count_array_bytes, run_cpu_task};
 
 /// Bound the time for which the rest of a refused write delays its error.
@@ -22,8 +22,8 @@ const MAX_HASH_COUNT: usize = MAX_HASHED_BYTES as usize / size_of::<u64>();
 /// Equal values have equal hashes only in equal types.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct UnconvertedRows {
-    pub types: Fingerprint,
-    pub values: Fingerprint,
+    pub types: u64,
+    pub values: u64,
 }
 
 #[derive(Default)]
@@ -75,12 +75,17 @@ impl InputHasher {
                 is_hashable(column.data_type()) && count_hashes(&column.to_data()) <= MAX_HASH_COUNT
             });
         if !state.has_skipped_rows {
-            state.rows.types = Fingerprint::default();
+            let mut types = Fingerprint::default();
+            // Values that another hash version has hashed are not comparable.
+            types.add_parameter("hash version", &2);
             for field in batch.schema_ref().fields() {
-                state.rows.types.add_parameter(field.name(), &field.data_type().to_string());
+                types.add_parameter(field.name(), &field.data_type().to_string());
             }
-            state.rows.values +=
-                run_cpu_task(byte_count, move || Ok(Fingerprint::from_rows(&batch))).await?;
+            let hash = run_cpu_task(byte_count, move || Ok(hash_input_rows(&batch))).await?;
+            state.rows = UnconvertedRows {
+                types: types.current,
+                values: state.rows.values.wrapping_add(hash),
+            };
         }
         *self.0.lock() = state;
         Ok(())

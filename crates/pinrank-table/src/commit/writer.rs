@@ -185,9 +185,8 @@ impl TableWriter {
             (&self.context.tables, TableSelector { name: &write.table, table_id: write.table_id });
         let table_id = tables.read_selected_head(table).await?.table_id;
         let key = RequestKey::new(table_id, &RequestId::new(write.request_id)?);
-        let record = key.read_record(tables.catalog()).await?;
-        Ok(record
-            .and_then(|record| record.acknowledge_repeat(&self.fingerprint_key, fingerprint).ok()))
+        let Some(record) = key.read_record(tables.catalog()).await? else { return Ok(None) };
+        Ok(record.acknowledge_repeat(self, &write.table, fingerprint).await.ok())
     }
 
     /// Lets barred IDs have rows again, unless the table's ID is not `table_id`. It restores no row.

@@ -52,6 +52,12 @@ impl ValueKey {
         bytes.into()
     }
 
+    /// Returns a message authentication code of `hash`: the end of its tag.
+    pub fn sign_hash(&self, hash: u64) -> u64 {
+        let ciphertext = self.encrypt(&hash.to_le_bytes());
+        u64::from_le_bytes(*ciphertext.last_chunk().expect("a tag has 16 bytes"))
+    }
+
     pub(super) fn decrypt(&self, ciphertext: &[u8]) -> Result<Bytes> {
         match self.cipher.open_in_place(create_nonce(), Aad::empty(), &mut ciphertext.to_vec()) {
             Ok(plaintext) => Ok(Bytes::copy_from_slice(plaintext)),

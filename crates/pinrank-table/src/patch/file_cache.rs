@@ -25,13 +25,17 @@ impl<V: Clone + Send + Sync + 'static> DecodedFileCache<V> {
         Self { values, fills: Arc::default() }
     }
 
+    pub async fn find_value(&self, file_id: FileId) -> Option<V> {
+        self.values.get(&file_id).await
+    }
+
     /// Returns the cached value, or else that of `read`, which continues if the caller is cancelled.
     pub async fn get_or_read(
         &self,
         file_id: FileId,
         read: impl Future<Output = Result<V>> + Send + 'static,
     ) -> Result<V> {
-        if let Some(value) = self.values.get(&file_id).await {
+        if let Some(value) = self.find_value(file_id).await {
             return Ok(value);
         }
         self.fills.lock().entry(file_id).or_default().reader_count += 1;

@@ -1,8 +1,12 @@
 //! Catalog records of earlier releases that outlive an upgrade. The clock is paused.
 
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
 use pinrank_catalog::{encode_value, encode_versioned_value};
 use pinrank_core::api::{Acknowledgment, Erase, ErasureState, ErasureStatus};
 use pinrank_core::{ErrorCode, Result};
+use tokio::time::timeout;
 
 use crate::harness::{Cluster, Node, TABLE, create_rows, select_ids};
 use crate::model::Write;
@@ -131,7 +135,7 @@ async fn no_earlier_write_commits_after_the_secret_is_replaced() {
     let (mut cluster, node) = Cluster::start_with_table(&create_rows(0..3, 0)).await;
     let update = Write::SetLabel(select_ids([1]), 1);
     let refusal = node.try_commit(&Write::Restore(2), Some("a/b")).await.unwrap_err();
-    node.try_commit(&update, Some("old")).await.unwrap();
+    let first_outcome = Ok(node.try_commit(&update, Some("old")).await.unwrap());
     let (chunk, chunk_id) = (Write::Upsert(create_rows([5], 0)), Some("pinrank-import/chunk"));
     let acknowledgment = node.try_commit(&chunk, chunk_id).await.unwrap();
     for secret in ["a", "b", "c", "d"] {
@@ -140,8 +144,7 @@ async fn no_earlier_write_commits_after_the_secret_is_replaced() {
         let outcome = node.try_commit(&Write::Restore(2), Some("a/b")).await;
         assert_eq!(outcome.unwrap_err().code, refusal.code);
         assert_eq!(node.try_commit(&chunk, chunk_id).await.unwrap(), acknowledgment);
-        let outcome = node.try_commit(&update, Some("old")).await;
-        assert_eq!(outcome.unwrap_err().code, ErrorCode::CommitUnknown);
+        assert_eq!(node.try_commit(&update, Some("old")).await, first_outcome);
     }
 }
 
@@ -153,22 +156,56 @@ async fn send_across_secrets(first: Write, second: Write) -> [Result<Acknowledgm
     [first_outcome, cluster.add_node(0).await.try_commit(&second, Some("a")).await]
 }
 
-/// A known issue: a record's fingerprint is keyed with the replaced secret.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the repeat was not recognized")]
 async fn a_repeat_is_acknowledged_after_the_secret_is_replaced() {
-    let [first, repeat] =
-        send_across_secrets(Write::TakeDown(vec![1]), Write::TakeDown(vec![1])).await;
-    let repeat = repeat.map_err(|error| error.code);
-    assert_ne!(repeat, Err(ErrorCode::CommitUnknown), "the repeat was not recognized");
-    assert_eq!(repeat, Ok(first.unwrap()));
+    let update = Write::SetLabel(select_ids([1]), 1);
+    for write in [Write::TakeDown(vec![1]), update, Write::Upsert(create_rows([1], 1))] {
+        let [first, repeat] = send_across_secrets(write.clone(), write).await;
+        assert_eq!(repeat, Ok(first.unwrap()));
+    }
 }
 
-/// A known issue: a fence that is keyed with the replaced secret matches every fingerprint.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "another attempt with this request_id was refused")]
+async fn another_write_is_refused_after_the_secret_is_replaced() {
+    for second in [Write::TakeDown(vec![1]), Write::Upsert(create_rows([1], 1))] {
+        let [_, outcome] = send_across_secrets(Write::Upsert(create_rows([1], 1)), second).await;
+        assert_eq!(outcome.unwrap_err().code, ErrorCode::AlreadyExists);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_corrected_write_reuses_its_request_id_after_the_secret_is_replaced() {
     let [refused, corrected] = send_across_secrets(Write::Restore(2), Write::Restore(1)).await;
     refused.unwrap_err();
     corrected.unwrap();
+}
+
+/// A known issue, but a node that recognized the repeat could also confirm a guess of erased values.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the repeat was not recognized")]
+async fn a_repeat_is_acknowledged_after_an_erasure_and_a_replaced_secret() {
+    let (mut cluster, _) = Cluster::start_with_table(&create_rows(0..3, 0)).await;
+    let (node, _router) = cluster.add_coordinator(0).await;
+    let write = Write::Upsert(create_rows([1], 1));
+    let first = node.try_commit(&write, Some("a")).await.unwrap();
+    cluster.secret = pinrank_rpc::Secret::from_text(&"a".repeat(64)).unwrap();
+    let new_node = cluster.add_node(0).await;
+    assert_eq!(new_node.try_commit(&write, Some("a")).await, Ok(first.clone()));
+    node.writer.start_erasure(create_erasure(1, "erasure"), None).await.unwrap();
+    timeout(Duration::from_secs(120), node.writer.run_maintenance()).await.unwrap_err();
+    let repeat = new_node.try_commit(&write, Some("a")).await.map_err(|error| error.code);
+    assert_ne!(repeat, Err(ErrorCode::CommitUnknown), "the repeat was not recognized");
+    assert_eq!(repeat, Ok(first));
+}
+
+/// A known issue: a refused create has no value key, so its fence matches every fingerprint.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "another attempt with this request_id was refused")]
+async fn a_corrected_create_reuses_its_request_id_after_the_secret_is_replaced() {
+    let mut cluster = Cluster::start().await;
+    let node = cluster.add_node(0).await;
+    node.source.is_full.store(true, Ordering::Relaxed);
+    node.create_table(&create_rows(0..3, 0), Some("a")).await.unwrap_err();
+    cluster.secret = pinrank_rpc::Secret::from_text(&"a".repeat(64)).unwrap();
+    cluster.add_node(0).await.create_table(&create_rows(0..1, 0), Some("a")).await.unwrap();
 }
