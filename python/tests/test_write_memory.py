@@ -174,3 +174,13 @@ def test_long_lists_of_booleans_are_hashed_in_little_memory(cluster, client):
             client.write_rows(rows, table="photos", mode="merge", request_id="used")
 
     assert measure_growth_mib(cluster, merge_rows, 1) < 400
+
+
+@pytest.mark.xfail(strict=True, raises=MemoryError, reason="Parquet encodes a whole row at a time")
+def test_long_list_of_booleans_is_stored_in_little_memory(cluster, client):
+    item_count = 50_000_000
+    masks = pa.ListArray.from_arrays([0, item_count], pa.repeat(True, item_count))
+    rows = create_rows([0], np.ones((1, 1)), mask=masks)
+    growth_mib = measure_growth_mib(cluster, lambda: client.create_table("photos", rows), 1)
+    if growth_mib > 200:
+        raise MemoryError(f"a row of 6 MB took {growth_mib} MiB")

@@ -35,3 +35,19 @@ def test_refused_rows_stay_refused_in_any_order_and_batches(client, table_name):
         with pytest.raises(pinrank.InvalidArgumentError, match="another attempt"):
             merge_values([1, 0], ratings, 2)
     assert merge_values([0, 1], [3, 5], 1).row_count == 1
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pinrank.InvalidArgumentError, reason="dictionary input has no hash"
+)
+def test_corrected_dictionary_reuses_its_request_id_after_add_columns(client, table_name):
+    table = create_table(client, table_name, create_rows([0], generate_vectors(1)))
+
+    def merge_value(value):
+        rows = pa.table({"id": [0], "agency": pa.array([value]).dictionary_encode()})
+        return table.merge(rows, request_id="a")
+
+    with pytest.raises(pinrank.InvalidArgumentError, match="agency"):
+        merge_value("first")
+    table.add_columns({"agency": pa.string()})
+    assert merge_value("second").row_count == 1

@@ -7,6 +7,7 @@ mod feeds;
 mod forwarding;
 mod harness;
 mod import_records;
+mod late_copies;
 mod model;
 mod outcomes;
 mod races;

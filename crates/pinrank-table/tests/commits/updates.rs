@@ -10,7 +10,7 @@ use pinrank_core::api::{Acknowledgment, Retention};
 use pinrank_core::{BlobHandle, ErrorCode, Metric, TableSchema};
 use pinrank_table::{LocalRowSource, RowAddress, RowSource};
 use serde_json::{Map, Value, json};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::harness::{Cluster, Node, TABLE, create_batch, create_rows, select_ids};
 use crate::model::{Rows, Selector, Write};
@@ -219,4 +219,39 @@ async fn a_create_with_another_nullability_is_no_repeat() {
     let (_cluster, node) = start_with_nullable_columns(&rows).await;
     let outcome = node.create_table(&rows, Some("create")).await;
     assert_eq!(outcome.unwrap_err().code, ErrorCode::AlreadyExists);
+}
+
+/// A known issue: an upsert replaces its rows without reading them, which repairs damaged ones.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the write created a version")]
+async fn an_upsert_of_equal_rows_creates_no_version() {
+    let rows = create_rows(0..3, 0);
+    let (_cluster, node) = Cluster::start_with_table(&rows).await;
+    assert_eq!(node.commit(Write::Upsert(rows)).await.version, 1, "the write created a version");
+}
+
+/// Sets the label of a row with label 0, which takes a minute to read. Returns the versions that this
+/// creates, and its duration.
+async fn update_unloaded_row(label: i64) -> (u64, Duration) {
+    let (_cluster, node) = Cluster::start_with_table(&Rows::new()).await;
+    let version = node.commit(Write::Upsert(create_rows([1], 0))).await.version;
+    node.source.delay_ms.store(60_000, Ordering::Relaxed);
+    let start_time = Instant::now();
+    let acknowledgment = node.commit(Write::SetLabel(select_ids([1]), label)).await;
+    (acknowledgment.version - version, start_time.elapsed())
+}
+
+/// A known issue. A longer timeout of the comparison would worsen the next one.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the write created a version")]
+async fn an_update_of_equal_values_in_an_unloaded_row_creates_no_version() {
+    assert_eq!(update_unloaded_row(0).await.0, 0, "the write created a version");
+}
+
+/// A known issue. A shorter timeout of the comparison would worsen the previous one.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the update waited for the load")]
+async fn an_update_of_an_unloaded_row_waits_for_no_load() {
+    let (_, duration) = update_unloaded_row(1).await;
+    assert!(duration < Duration::from_millis(100), "the update waited for the load");
 }

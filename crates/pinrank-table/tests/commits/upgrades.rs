@@ -6,7 +6,7 @@ use std::time::Duration;
 use pinrank_catalog::{encode_value, encode_versioned_value};
 use pinrank_core::api::{Acknowledgment, Erase, ErasureState, ErasureStatus};
 use pinrank_core::{ErrorCode, Result};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::harness::{Cluster, Node, TABLE, create_rows, select_ids};
 use crate::model::Write;
@@ -151,6 +151,9 @@ async fn no_earlier_write_commits_after_the_secret_is_replaced() {
 /// Sends `first`, replaces the secret and sends `second` with the same request ID.
 async fn send_across_secrets(first: Write, second: Write) -> [Result<Acknowledgment>; 2] {
     let (mut cluster, node) = Cluster::start_with_table(&create_rows(0..3, 0)).await;
+    // The node caches the value key soon after it begins to follow the table.
+    node.tables.get_head(TABLE).await.unwrap();
+    sleep(Duration::from_secs(1)).await;
     let first_outcome = node.try_commit(&first, Some("a")).await;
     cluster.secret = pinrank_rpc::Secret::from_text(&"a".repeat(64)).unwrap();
     [first_outcome, cluster.add_node(0).await.try_commit(&second, Some("a")).await]
