@@ -57,8 +57,8 @@ impl RowCopies {
             match writer.delegate_rewrite(files, snapshot, transform, &missing).await {
                 Some(copies) => copies,
                 None => {
-                    rewrite_rows(writer, files.get_upload().await?, snapshot, transform, missing)
-                        .await?
+                    let upload = files.get_copy_upload(&writer.context.tables, snapshot).await?;
+                    rewrite_rows(writer, upload, snapshot, transform, missing).await?
                 }
             },
         );

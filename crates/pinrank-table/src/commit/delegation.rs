@@ -84,8 +84,10 @@ impl TableWriter {
             resolve_rows(&snapshot, request.rows)?,
             WriteFiles::new(tables.storage(), request.kind),
         );
-        let (upload, transform) =
-            (upload.get_upload().await?, Transform::MoveBlobs { packs: request.packs });
+        let (upload, transform) = (
+            upload.get_copy_upload(tables, &snapshot).await?,
+            Transform::MoveBlobs { packs: request.packs },
+        );
         let copies = rewrite_rows(&self, upload, &snapshot, &transform, rows).await?;
         let segments =
             copies.into_iter().map(|CopiedSegment { segment, ids, sources, new_packs }| {

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use pinrank_core::{Result, TableSchema};
+use pinrank_core::{Error, ErrorCode, Result, TableSchema};
 use pinrank_storage::{Storage, Upload, UploadKind, UploadTicket};
 use tokio::sync::OnceCell;
 
@@ -18,7 +18,7 @@ use super::validation::{check_staged_schema, parse_assignments};
 use super::{Mutation, TableWriter};
 use crate::patch::{ValueKey, is_patchable};
 use crate::segment::run_cpu_task;
-use crate::{Patch, PatchValues, SegmentRef, Snapshot};
+use crate::{Patch, PatchValues, SegmentRef, Snapshot, Tables};
 
 /// Reads and compactions size their batches by a segment's own rows, which wider patches would dwarf.
 /// So wider values are copied with their rows, unless there are few.
@@ -47,6 +47,18 @@ impl WriteFiles {
     pub async fn get_upload(&self) -> Result<&Upload> {
         let begin = async || Ok(self.storage.begin_upload().await?.with_kind(self.kind));
         self.upload.get_or_try_init(begin).await
+    }
+
+    /// Returns the upload for copies of rows of the committed `snapshot`. An erasure waits only for
+    /// the uploads that began before it expired that version, and a stalled node loses its pins.
+    pub async fn get_copy_upload(&self, tables: &Tables, snapshot: &Snapshot) -> Result<&Upload> {
+        let upload = self.get_upload().await?;
+        match tables.create_version_guard(snapshot.id.table_id, snapshot.id.version).await {
+            Err(error) if error.code == ErrorCode::SnapshotExpired => {
+                Err(Error::lease_lost(error.message))
+            }
+            guard => guard.map(|_| upload),
+        }
     }
 
     /// Returns the upload if it has begun.

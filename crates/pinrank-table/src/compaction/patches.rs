@@ -216,10 +216,11 @@ impl PatchCompaction {
                 else {
                     continue;
                 };
+                let upload = files.get_copy_upload(&context.tables, snapshot).await?;
                 patch = Some(Patch::new(
                     positions,
                     columns,
-                    PatchValues::write_file(rows, files.get_upload().await?).await?,
+                    PatchValues::write_file(rows, upload).await?,
                 ));
             }
             compactions.push(Self { entry: entry.clone(), kept_count, patch });

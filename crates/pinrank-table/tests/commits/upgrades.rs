@@ -1,14 +1,18 @@
 //! Catalog records of earlier releases that outlive an upgrade. The clock is paused.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use arrow::array::{ArrayRef, Int64Array, ListArray, RecordBatch, StringArray};
+use arrow::datatypes::Int64Type;
+use futures::stream;
 use pinrank_catalog::{encode_value, encode_versioned_value};
 use pinrank_core::api::{Acknowledgment, Erase, ErasureState, ErasureStatus};
 use pinrank_core::{ErrorCode, Result};
 use tokio::time::{sleep, timeout};
 
-use crate::harness::{Cluster, Node, TABLE, create_rows, select_ids};
+use crate::harness::{Cluster, Node, TABLE, create_command, create_rows, select_ids};
 use crate::model::Write;
 
 fn create_erasure(id: i64, request_id: &str) -> Erase {
@@ -127,6 +131,38 @@ async fn records_and_fences_with_unkeyed_fingerprints_hold() {
     ] {
         let outcome = node.try_commit(write, Some(request_id)).await;
         assert_eq!(outcome.map(|commit| commit.version).map_err(|error| error.code), expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_record_with_the_legacy_hashes_of_its_values_holds() {
+    let (cluster, node) = Cluster::start_with_table(&create_rows(0..3, 0)).await;
+    node.add_column("caption", "Utf8", None).await.unwrap();
+    node.add_column("years", "List(Int64)", None).await.unwrap();
+    let (hash_bytes, caption) = (twox_hash::XxHash3_64::oneshot, "a".repeat(2000));
+    let operation = postcard::to_stdvec(&("parameter", "operation", "merge", None::<u64>));
+    let mut fingerprint = hash_bytes(&operation.unwrap());
+    for (name, value_hash) in [
+        ("id", hash_bytes(&1i64.to_le_bytes())),
+        ("caption", crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, caption.as_bytes())),
+        ("years", hash_bytes(&[0; 8])),
+    ] {
+        let cell = [hash_bytes(name.as_bytes()), 1, value_hash].map(u64::to_le_bytes);
+        fingerprint = fingerprint.wrapping_add(hash_bytes(cell.as_flattened()));
+    }
+    let record = ([3u64, 9, 1, 0, 0, 0, 0], cluster.tables.clock().now_ms(), Some(fingerprint));
+    let key = format!("requests/{}/old", cluster.get_head().await.id.table_id);
+    cluster.catalog.put(&key, encode_versioned_value(2, &record)).await.unwrap();
+
+    for (year, expected) in [(None, Ok(9)), (Some(1), Err(ErrorCode::AlreadyExists))] {
+        let columns: [(_, ArrayRef); _] = [
+            ("id", Arc::new(Int64Array::from(vec![1]))),
+            ("caption", Arc::new(StringArray::from(vec![caption.clone()]))),
+            ("years", Arc::new(ListArray::from_iter_primitive::<Int64Type, _, _>([Some([year])]))),
+        ];
+        let batches = stream::iter([Ok(RecordBatch::try_from_iter(columns).unwrap())]);
+        let outcome = node.writer.merge(create_command(Some("old")), batches).await;
+        assert_eq!(outcome.map(|commit| commit.sequence).map_err(|error| error.code), expected);
     }
 }
 
