@@ -28,6 +28,6 @@ A second measurement, after the later fixes, had 2 to 14% steal:
 | Slowest of 18 to 35 takedowns, ms | 23, 265, 20 | 290, 47, 73 |
 
 In the first run of 6d7fd3e, the median of five updates was 252 ms. That is the timeout of the comparison for equal
-values, and also the time in which a write leaves a paused coordinator. In 20 more runs with smaller blobs, the median was 20 to 69 ms, and the
-two logged takedowns above 250 ms had both waited for that failover. The job uses the embedded catalog, so it omits the cost of
+values, and also the time in which a write leaves a paused coordinator. In 20 more runs with smaller blobs, the median was 20 to 69 ms.
+Three had takedowns above 250 ms: five each, deletes too, which all waited for that failover, each on another node. The job uses the embedded catalog, so it omits the cost of
 confirming etcd's replies.

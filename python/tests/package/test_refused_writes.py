@@ -38,16 +38,16 @@ def test_refused_rows_stay_refused_in_any_order_and_batches(client, table_name):
 
 
 @pytest.mark.xfail(
-    strict=True, raises=pinrank.InvalidArgumentError, reason="dictionary input has no hash"
+    strict=True, raises=pinrank.InvalidArgumentError, reason="input above 32 MiB has no hash"
 )
-def test_corrected_dictionary_reuses_its_request_id_after_add_columns(client, table_name):
+def test_corrected_large_write_reuses_its_request_id_after_add_columns(client, table_name):
     table = create_table(client, table_name, create_rows([0], generate_vectors(1)))
 
     def merge_value(value):
-        rows = pa.table({"id": [0], "agency": pa.array([value]).dictionary_encode()})
+        rows = pa.table({"id": [0], "agency": [value * (33 << 20)]})
         return table.merge(rows, request_id="a")
 
     with pytest.raises(pinrank.InvalidArgumentError, match="agency"):
-        merge_value("first")
+        merge_value("a")
     table.add_columns({"agency": pa.string()})
-    assert merge_value("second").row_count == 1
+    assert merge_value("b").row_count == 1
