@@ -1,6 +1,5 @@
 """What the nodes' lists of the cluster's disks protect after a restore of the catalog."""
 
-import re
 import shutil
 import subprocess
 
@@ -8,31 +7,16 @@ import pytest
 
 from support.cluster import Cluster, find_files, wait_until
 from support.data import create_table, generate_photos
+from support.rollback import accept_rollback, stop_cluster
 
 PHOTOS = generate_photos(20, blob_bytes=20_000)
 IMAGE = PHOTOS["image"][0].as_py()
 OPTIONS = ["--store=none", "--replicas=1"]
 
 
-def stop_cluster(cluster):
-    cluster.process.terminate()
-    cluster.process.wait()
-
-
 def list_node_ids(cluster):
     nodes = cluster.connect_client().get_status()["nodes"]
     return [node["id"] for url in cluster.urls for node in nodes if url.endswith(node["address"])]
-
-
-def accept_rollback(cluster):
-    log_path = cluster.data_directory / "node-0.log"
-    log_path.write_text("")
-    cluster.process = subprocess.Popen(cluster.command)
-    try:
-        option = wait_until(lambda: re.search(r"--accept-rollback=\d+", log_path.read_text()))
-    finally:
-        stop_cluster(cluster)
-    cluster.command.append(option[0])
 
 
 def replace_options(command, *options):

@@ -14,6 +14,7 @@ import requests
 import pinrank
 from support.cluster import BINARY_PATH, Cluster, find_files, wait_until
 from support.data import create_table, generate_photos, replace_column
+from support.rollback import accept_rollback, stop_cluster
 from support.s3 import S3
 
 PHOTOS = generate_photos(20, blob_bytes=20_000)
@@ -310,17 +311,10 @@ def test_refused_node_never_becomes_a_worker(tmp_path):
         assert (len(status["nodes"]), status["state"]) == (1, "healthy")
 
 
-def stop_cluster(cluster):
-    cluster.process.terminate()
-    cluster.process.wait()
-
-
 def restore_catalog(cluster, backup_path):
     stop_cluster(cluster)
     shutil.copy(backup_path, cluster.data_directory)
-    refusal = subprocess.run(cluster.command, capture_output=True, text=True, check=False)
-    messages = refusal.stderr + (cluster.data_directory / "node-0.log").read_text()
-    cluster.command.append(re.search(r"--accept-rollback=\d+", messages)[0])
+    accept_rollback(cluster)
     cluster.start_processes()
 
 
@@ -381,11 +375,17 @@ def wait_for_blocker(table, erasure_id, text):
     wait_until(has_blocker)
 
 
+WITHOUT_KNOWN_DISKS = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="no running node has a trace of the later one"
+)
+
+
 @pytest.mark.parametrize(
     ("options", "lost_directory"),
     [
         *product([[], ["--store=none", "--replicas=1"]], [None, "node-1"]),
         ([], "node-0"),
+        pytest.param(["--store=none", "--replicas=1"], "node-0", marks=WITHOUT_KNOWN_DISKS),
     ],
 )
 def test_erasure_waits_for_a_stopped_node_that_joined_after_the_backup(
