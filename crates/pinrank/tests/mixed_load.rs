@@ -122,6 +122,32 @@ async fn missing_rows_that_a_takedown_could_have_named_are_reported() -> Result<
     Ok(())
 }
 
+/// An expected failure. See journal/bug-load-checker-accepts-loss.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the checker accepted the loss")]
+async fn missing_rows_of_exactly_the_next_takedown_are_reported() {
+    let run_after_loss = async {
+        let directory = tempfile::tempdir()?;
+        let binary = Path::new(env!("CARGO_BIN_EXE_pinrank"));
+        let cluster =
+            ClusterHarness::start(binary, directory.path(), 1, &["--search-threads=2"]).await?;
+        let client = cluster.connect().await?;
+        let dataset = DatasetOptions::parse_from(
+            "dataset --rows=4000 --dimension=33 --blob-bytes=999 --profile=baseline --takedown-kinds=delete-where"
+                .split(' '),
+        );
+        load_table(&client, &dataset, &LoadOptions::parse_from(["load"])).await?;
+        let predicate = RowSelector::Predicate("shoot_id = 0".to_owned());
+        assert_ne!(client.open_table(&dataset.table).await?.delete(predicate).await?.row_count, 0);
+        let options = RunOptions::parse_from(["run", "--duration=0"]);
+        let measurement = LoadDriver::prepare(client, &dataset, options).await?.run().await?;
+        cluster.stop().await?;
+        measurement.verify_and_report().await
+    };
+    let report = run_after_loss.await.unwrap();
+    assert!(report.check_answers().is_err(), "the checker accepted the loss");
+}
+
 const PORTS_PER_MACHINE: u16 = 6;
 
 /// Runs `machine` for the first `running_count` lines of a hosts file with these roles.

@@ -8,7 +8,7 @@ use itertools::Itertools;
 use super::CommitBounds;
 use crate::clock::Timestamp;
 use crate::record::{RunOutput, WriteRecord};
-use crate::workload::{Step, StepSet};
+use crate::workload::{Step, StepSet, Writer};
 
 /// The writes of all machines in one run.
 pub struct History<'a> {
@@ -62,6 +62,7 @@ impl<'a> History<'a> {
     /// Lists the violations. Clocks of different machines may differ by `clock_tolerance`.
     pub fn find_violations(&self, clock_tolerance: Duration) -> Vec<String> {
         let mut violations = self.list_gaps();
+        violations.extend(self.outputs.iter().filter_map(|output| self.find_unsent_step(output)));
         for &step in self.outputs.iter().flat_map(|output| output.steps.keys()).unique() {
             let (actual, expected) = (self.merge_evidence(step), self.get_commit_bounds(step));
             if actual.intersect(expected).is_empty() {
@@ -116,6 +117,23 @@ impl<'a> History<'a> {
             "rows were lost or an earlier run was killed; the table began with the effect of";
         let gap = describe_gap(subject, &self.initial_steps);
         Vec::from_iter(gap.or_else(|| describe_gap("the outputs have", &sent_steps)))
+    }
+
+    /// Rows that were lost between two runs can look like the next deletes.
+    fn find_unsent_step(&self, output: &RunOutput) -> Option<String> {
+        let list_steps = |writer| {
+            let indexes = 0..output.initial_steps.get_end_index(writer);
+            indexes.map(move |index| Step { writer, index })
+        };
+        let step = Writer::ALL.into_iter().flat_map(list_steps).find(|&step| {
+            output.initial_steps.contains(step)
+                && !self.initial_steps.contains(step)
+                && !self.commits.contains_key(&step)
+        })?;
+        Some(format!(
+            "{}: the table began with the effect of {step:?}, which no output has sent",
+            output.name
+        ))
     }
 
     fn get_commit_bounds(&self, step: Step) -> CommitBounds {

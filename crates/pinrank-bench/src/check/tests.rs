@@ -309,3 +309,12 @@ fn gaps_in_the_writes_are_caught() {
     writer.initial_steps.insert(REVOKE);
     assert_contains(check_history(&[writer]), "gap in the writes: rows were lost");
 }
+
+#[test]
+fn rows_of_the_next_delete_that_are_lost_between_two_runs_are_caught() {
+    let first = RunOutput { initial_version: 1, ..RunOutput::default() };
+    let mut second = RunOutput { initial_version: 2, ..RunOutput::default() };
+    second.initial_steps.insert(DELETE);
+    assert_eq!(check_history(&[create_writer_output(), second.clone()]), "");
+    assert_contains(check_history(&[first, second]), "which no output has sent");
+}
