@@ -7,7 +7,7 @@ other nodes were refused.
 
 **Cause:** No catalog value that every node reads had changed its format.
 
-**Fix:** The first new node that is admitted rewrites `cluster/state` in format version 2. Earlier nodes refuse it when they start,
+**Fix:** The first new node that joins rewrites `cluster/state` in format version 2. Earlier nodes refuse it when they start,
 and exit if they are running.
 
 **Test:** `the_first_start_after_an_upgrade_excludes_earlier_releases`.

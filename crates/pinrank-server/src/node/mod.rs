@@ -221,6 +221,7 @@ async fn join_cluster(
     let rpc_client = config.create_rpc_client(identity.get_token_id())?;
     let clock = ClusterClock::start(catalog.clone()).await?;
     storage.verify_store(|files| Tables::new(catalog.clone(), files, clock.clone())).await?;
+    identity.exclude_earlier_releases().await?;
     let membership = Membership::join(catalog.clone(), info).await?;
     let storage = Storage::start(storage, membership.clone(), rpc_client.clone()).await?;
     let tables = match membership.local_node().roles {

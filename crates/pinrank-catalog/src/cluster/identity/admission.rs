@@ -6,7 +6,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use pinrank_core::{Error, NodeId, Result, compute_checksum};
 
-use super::evidence::{Checkpoint, ClusterState, Evidence, WitnessRecord};
+use super::evidence::{Checkpoint, Evidence, WitnessRecord};
 use super::restore::{RESTORE_PREFIX, confirm_restore, detect_restore};
 use super::verifier::{
     CatalogView, STATE_KEY, Verifier, WITNESS_PREFIX, check_no_rollback, format_witness_key,
@@ -143,7 +143,7 @@ impl Admission<'_> {
             };
             let view = verifier.read_view(evidence.node_id).await?;
             if view.find_contradiction(&evidence).is_some() {
-                self.check_no_running_coordinator().await?;
+                self.check_no_running_coordinator(view.is_state_outdated).await?;
                 verifier.verify_evidence(&evidence, "the store").await?;
             }
             let text = evidence.to_string();
@@ -166,10 +166,17 @@ impl Admission<'_> {
     }
 
     /// A running coordinator verifies the cluster's store by itself, so a node with a copy of it
-    /// must not record a rollback.
-    async fn check_no_running_coordinator(&self) -> Result<()> {
+    /// must not record a rollback. One of an earlier release cannot answer.
+    async fn check_no_running_coordinator(&self, is_state_outdated: bool) -> Result<()> {
         let members = Membership::list_members(&self.verifier.catalog).await?;
         for node in members.iter().filter(|node| node.roles.coordinator) {
+            if is_state_outdated {
+                return Err(Error::unavailable(format!(
+                    "--store has another history than the catalog, and the node at {} runs an \
+                     earlier release; correct the option, or stop that node",
+                    node.address
+                )));
+            }
             let reply = self.options.peers.get_evidence(&node.address).await;
             let Some(evidence) = reply.ok().filter(|evidence| evidence.node_id == node.id) else {
                 continue;
@@ -186,27 +193,26 @@ impl Admission<'_> {
     }
 
     /// Writes this process's first checkpoint, which stops any other process with its node ID.
-    pub async fn register_witness(&self) -> Result<(ClusterState, WitnessRecord, Checkpoint)> {
+    pub async fn register_witness(&self) -> Result<(CatalogView, WitnessRecord, Checkpoint)> {
         let key = format_witness_key(self.node_id);
         loop {
             let view = self.verifier.read_view(self.node_id).await?;
             self.verifier.check_secret(&view.state)?;
             check_no_rollback(&view.state)?;
-            if view.is_state_outdated {
-                self.verifier.write_state(&view, []).await?;
-                continue;
-            }
             let record = WitnessRecord::create_successor(view.witness.as_ref());
             let compares = [
                 Compare::mod_revision(STATE_KEY, view.state_revision),
-                Compare::mod_revision(&key, view.witness.map_or(0, |(_, revision)| revision)),
+                Compare::mod_revision(
+                    &key,
+                    view.witness.as_ref().map_or(0, |(_, revision)| *revision),
+                ),
             ];
             let put = Operation::put(&key, encode_value(&record));
             let transaction = Transaction::new(compares, [put]);
             let result = self.verifier.catalog.transact_idempotent(transaction).await?;
             if result.succeeded {
                 let (process_id, revision) = (record.process_id, result.revision);
-                return Ok((view.state, record, Checkpoint { process_id, revision }));
+                return Ok((view, record, Checkpoint { process_id, revision }));
             }
         }
     }

@@ -26,8 +26,8 @@ pub use self::callers::CallerVerifier;
 pub use self::evidence::Evidence;
 use self::evidence::{Checkpoint, INITIAL_HISTORY_ID};
 use self::stored::{StoredIdentity, read_evidence, read_identity, write_identity};
-use self::upgrade::upgrade_compared_values;
-use self::verifier::{CLUSTER_ID_KEY, Verifier};
+use self::upgrade::{check_no_earlier_members, upgrade_compared_values};
+use self::verifier::{CLUSTER_ID_KEY, CatalogView, Verifier};
 use self::witness::Witness;
 use super::{SharedTask, spawn_shared_task};
 use crate::{Catalog, Compare, KeyValue, Operation, Transaction, encode_value};
@@ -87,6 +87,12 @@ impl NodeIdentity {
     /// the node should exit with the returned error.
     pub async fn wait_for_catalog_mismatch(&self) -> Error {
         self.witness.failure.wait().await.clone()
+    }
+
+    /// Makes the nodes of earlier releases exit, and refuse to start. Call it once this node's
+    /// settings are accepted, and before it becomes a member.
+    pub async fn exclude_earlier_releases(&self) -> Result<()> {
+        self.witness.upgrade_state().await
     }
 
     /// Returns the ID of the catalog's history, or `None` if no rollback was ever accepted.
@@ -169,6 +175,7 @@ async fn open_identity(
     let admission = Admission { verifier: &verifier, options, node_id };
     // A copy of a running node, or a node with another secret, must not record a rollback.
     admission.check_not_running().await?;
+    check_no_earlier_members(&verifier.catalog, cluster_id).await?;
     admission.check_state().await?;
     let (log_offset, restore_id) = restore::detect_restore(&verifier.catalog).await?;
     admission.check_history(local_evidence.as_ref(), restore_id).await?;
@@ -182,7 +189,8 @@ async fn open_identity(
         write.await.map_err(|error| error.with_context("cannot write the node's identity"))?;
     }
     upgrade_compared_values(&verifier.catalog, cluster_id).await?;
-    let (state, record, checkpoint) = admission.register_witness().await?;
+    let (CatalogView { state, is_state_outdated, .. }, record, checkpoint) =
+        admission.register_witness().await?;
     let evidence = Evidence {
         cluster_id,
         node_id,
@@ -196,6 +204,7 @@ async fn open_identity(
         verifier,
         path,
         state,
+        is_state_outdated: is_state_outdated.into(),
         record,
         evidence: Mutex::new(evidence),
         disk_lock: Mutex::default(),

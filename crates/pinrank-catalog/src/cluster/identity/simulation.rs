@@ -118,6 +118,7 @@ impl Cluster {
         let ((catalog, link), address) = (self.connect(), index.to_string());
         let options = JoinOptions { address: address.clone(), ..self.options.clone() };
         let identity = open_data_directory(&self.get_path(index), &catalog, &options).await?;
+        identity.exclude_earlier_releases().await?;
         let node = NodeInfo {
             id: identity.node_id,
             address: address.clone(),
@@ -446,8 +447,7 @@ async fn the_first_start_after_an_upgrade_excludes_earlier_releases() {
 
     let cluster = Cluster::new(false);
     let catalog = cluster.connect().0;
-    let old_state = encode_value(&ClusterState::new("first".into()));
-    catalog.put(STATE_KEY, old_state).await.unwrap();
+    write_earlier_state(&catalog).await;
     cluster.start_node(0).await.unwrap();
     sleep(Duration::from_secs(11)).await;
     assert_eq!(cluster.read_value(0).await, Some(0));
@@ -456,12 +456,82 @@ async fn the_first_start_after_an_upgrade_excludes_earlier_releases() {
     assert!(outcome.is_err_and(|error| error.message.contains("format version 2")));
 }
 
+/// Stores the state of a new cluster as earlier releases do, and returns its entry.
+async fn write_earlier_state(catalog: &Catalog) -> Option<KeyValue> {
+    let state = encode_value(&evidence::ClusterState::new("first".into()));
+    catalog.put(verifier::STATE_KEY, state).await.unwrap();
+    catalog.get(verifier::STATE_KEY).await.unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_is_refused_after_its_admission_keeps_the_state_of_an_earlier_release() {
+    let cluster = Cluster::new(false);
+    let catalog = cluster.connect().0;
+    let expected = write_earlier_state(&catalog).await;
+    let path = cluster.get_path(0);
+    let _identity = open_data_directory(&path, &catalog, &cluster.options).await.unwrap();
+    // The verification of a store can outlast the interval of the checkpoints.
+    sleep(Duration::from_secs(30)).await;
+    assert_eq!(catalog.get(verifier::STATE_KEY).await, Ok(expected));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_starts_during_an_upgrade_is_refused_only_if_the_state_has_changed() {
+    for secret in ["first", "second"] {
+        let mut cluster = Cluster::new(true);
+        let (catalog, path) = (cluster.connect().0, cluster.get_path(0));
+        write_earlier_state(&catalog).await;
+        let identity = open_data_directory(&path, &catalog, &cluster.options).await.unwrap();
+        cluster.options.secret_fingerprint = secret.into();
+        cluster.options.replacement_fingerprint = Some(secret.into());
+        cluster.start_node(1).await.unwrap();
+        sleep(Duration::from_secs(30)).await;
+        assert_eq!(identity.exclude_earlier_releases().await.is_ok(), secret == "first");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_store_of_a_copy_does_not_stop_the_coordinators_of_an_earlier_release() {
+    let original = Cluster::new(true);
+    original.start_node(0).await.unwrap();
+    let copy = copy_cluster(&original).await;
+    copy.start_node(1).await.unwrap();
+    // Such a coordinator is a member, and answers no call.
+    let _membership = original.map_node(0, |node| node._membership.clone());
+    original.kill_node(0).await;
+    let catalog = original.connect().0;
+    let expected = write_earlier_state(&catalog).await;
+    *original.environment.stored_evidence.lock() = *copy.environment.stored_evidence.lock();
+    original.start_node(1).await.unwrap_err();
+    assert_eq!(catalog.get(verifier::STATE_KEY).await, Ok(expected));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_changes_nothing_while_a_build_without_checksums_is_a_member() {
+    let cluster = Cluster::new(true);
+    cluster.start_node(0).await.unwrap();
+    let membership = cluster.map_node(0, |node| node._membership.clone()).unwrap();
+    cluster.kill_node(0).await;
+    let (catalog, link) = cluster.connect();
+    let cluster_id = catalog.get(CLUSTER_ID_KEY).await.unwrap().unwrap().value;
+    let put = Transaction::new([], [Operation::put(CLUSTER_ID_KEY, cluster_id)]);
+    let revision = link.call(&Request::Transact(put)).await.unwrap().get_revision();
+
+    let error = cluster.start_node(1).await.expect_err("the node joined the earlier build");
+    assert!(error.is_retryable() && error.message.contains("earlier release"), "{error}");
+    assert_eq!(catalog.get_revision().await.ok(), revision);
+    membership.leave().await.unwrap();
+    cluster.start_node(1).await.unwrap();
+}
+
 /// Returns a cluster on a copy of the catalog of `original`, which reaches the nodes of `original`.
 async fn copy_cluster(original: &Cluster) -> Cluster {
     let mut copy = Cluster::new(original.options.store.is_some());
     copy.options.peers = original.environment.clone();
     *copy.environment.stored_evidence.lock() = *original.environment.stored_evidence.lock();
-    let mut backup = original.create_backup().await;
+    // Unlike a client's listing, this one keeps the checksums.
+    let read = Request::Read(crate::RangeQuery::new(KeyRange::prefix("")));
+    let mut backup = original.connect().1.call(&read).await.unwrap().into_range();
     // The copy has the member records too.
     backup.entries.iter_mut().for_each(|entry| entry.lease = None);
     copy.restore_backup(&backup, 0).await;

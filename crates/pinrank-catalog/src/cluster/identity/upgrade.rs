@@ -3,13 +3,39 @@
 //! A compare's operand has a checksum, so it never equals a value without one. Other values stay as
 //! they are until their next write.
 
-use pinrank_core::{ClusterId, Result};
+use pinrank_core::{ClusterId, Error, Result};
 
+use super::read_cluster_id;
 use super::verifier::{CLUSTER_ID_KEY, STATE_KEY};
-use crate::{Catalog, Compare, KeyRange, Operation, RangeQuery, Transaction, encode_value};
+use crate::{
+    Catalog, Compare, KeyRange, Membership, Operation, RangeQuery, Transaction, encode_value,
+};
 
 /// Where the builds without checksums stored the head of each table.
 const LEGACY_HEAD_PREFIX: &str = "heads/";
+
+async fn is_upgraded(catalog: &Catalog, cluster_id: ClusterId) -> Result<bool> {
+    let has_checksum = Compare::value(CLUSTER_ID_KEY, encode_value(&cluster_id));
+    Ok(catalog.transact(Transaction::new([has_checksum], [])).await?.succeeded)
+}
+
+/// Fails with a retryable error while a node of a build without checksums is a member. One of 0.1.0
+/// would keep running after the upgrade, unable to read new values such as revocations.
+pub(super) async fn check_no_earlier_members(
+    catalog: &Catalog,
+    cluster_id: ClusterId,
+) -> Result<()> {
+    if is_upgraded(catalog, cluster_id).await?
+        || read_cluster_id(catalog).await? != Some(cluster_id)
+    {
+        return Ok(());
+    }
+    let Some(node) = Membership::list_members(catalog).await?.pop() else { return Ok(()) };
+    Err(Error::unavailable(format!(
+        "the node at {} runs an earlier release; stop all such nodes before the upgrade",
+        node.address
+    )))
+}
 
 /// Any number of nodes may run this at once, and any may stop midway. The cluster ID is rewritten
 /// last: its checksum shows that the upgrade is complete, and makes earlier builds refuse to start.
@@ -17,8 +43,7 @@ pub(super) async fn upgrade_compared_values(
     catalog: &Catalog,
     cluster_id: ClusterId,
 ) -> Result<()> {
-    let has_checksum = Compare::value(CLUSTER_ID_KEY, encode_value(&cluster_id));
-    if catalog.transact(Transaction::new([has_checksum], [])).await?.succeeded {
+    if is_upgraded(catalog, cluster_id).await? {
         return Ok(());
     }
     let heads = KeyRange::prefix(LEGACY_HEAD_PREFIX);

@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -37,6 +38,8 @@ pub(super) struct Witness {
     pub verifier: Verifier,
     pub path: PathBuf,
     pub state: ClusterState,
+    /// Whether the catalog may hold `state` in an earlier format. The node does not serve meanwhile.
+    pub is_state_outdated: AtomicBool,
     pub record: WitnessRecord,
     pub evidence: Mutex<Evidence>,
     /// Locked while the evidence is written, so that older evidence never replaces newer.
@@ -59,13 +62,30 @@ impl Witness {
         let Evidence { cluster_id, node_id, checkpoint, .. } = *self.evidence.lock();
         let key = format_witness_key(node_id);
         let preceding_revision = CompareTarget::ModRevision(checkpoint.revision - 1);
-        vec![
+        let mut compares = vec![
             Compare::value(CLUSTER_ID_KEY, encode_value(&cluster_id)),
-            Compare::value(STATE_KEY, self.state.encode()),
             Compare::value(&key, encode_value(&self.record)),
             Compare::new(key, CompareOperator::Greater, preceding_revision),
             Compare::absent(RESTORE_ID_KEY),
-        ]
+        ];
+        if !self.is_state_outdated.load(Ordering::Acquire) {
+            compares.push(Compare::value(STATE_KEY, self.state.encode()));
+        }
+        compares
+    }
+
+    /// Rewrites a state of an earlier format, and fails if it has changed since the admission.
+    pub async fn upgrade_state(&self) -> Result<()> {
+        while self.is_state_outdated.load(Ordering::Acquire) {
+            let view = self.verifier.read_view(self.get_evidence().node_id).await?;
+            if view.is_state_outdated {
+                self.verifier.write_state(&view, []).await?;
+            } else {
+                self.is_state_outdated.store(false, Ordering::Release);
+                self.write_record().await?;
+            }
+        }
+        Ok(())
     }
 
     /// Writes checkpoints until the catalog is refused, and then sets `failure`.
