@@ -14,3 +14,9 @@ has applied it. It exits when the catalog has refused it for 15 s in a row.
 
 **Cost and alternatives:** Such a host logs the refusal at once, but exits 15 s later. An unbounded wait would need no timing, but
 scripts rely on the documented exit status of a refused host.
+
+**The last host:** If two of three refused hosts exit first, the third loses the quorum and keeps waiting for the catalog; that happened
+in 1 of 2 runs. It is intended. That host cannot know whether the operator is restarting the others with the option, and an exit
+would remove a vote that they need. It serves nothing, and starts once the rollback is accepted:
+`a_refused_host_that_has_lost_the_quorum_starts_once_the_rollback_is_accepted`. The manual's "start one node, and then restart the others"
+did not say that the first host waits until all etcd hosts run.

@@ -17,16 +17,26 @@ async fn save_snapshot(deployment: &Deployment) -> Result<()> {
 
 /// Replaces the disk of the only etcd member, which is stopped.
 async fn restore_snapshot(deployment: &Deployment) -> Result<()> {
-    let directory = deployment.get_data_directory(0);
-    fs::remove_dir_all(directory.join("etcd"))?;
-    let url = format!("https://{}", deployment.get_endpoint(0, 3));
-    let mut command = Command::new("etcdutl");
-    command.current_dir(directory).args(["snapshot", "restore", "../snapshot.db"]).args([
-        "--data-dir=etcd",
-        &format!("--initial-cluster=default={url}"),
-        &format!("--initial-advertise-peer-urls={url}"),
-    ]);
-    run_command(&mut command).await.map(drop)
+    restore_members(deployment, 1).await
+}
+
+async fn restore_members(deployment: &Deployment, member_count: usize) -> Result<()> {
+    let format_url = |index| format!("https://{}", deployment.get_endpoint(index, 3));
+    let members = (0..member_count).map(|index| format!("m{index}={}", format_url(index)));
+    let members = Vec::from_iter(members).join(",");
+    for index in 0..member_count {
+        let directory = deployment.get_data_directory(index);
+        fs::remove_dir_all(directory.join("etcd"))?;
+        let mut command = Command::new("etcdutl");
+        command.current_dir(directory).args(["snapshot", "restore", "../snapshot.db"]).args([
+            "--data-dir=etcd",
+            &format!("--name=m{index}"),
+            &format!("--initial-cluster={members}"),
+            &format!("--initial-advertise-peer-urls={}", format_url(index)),
+        ]);
+        run_command(&mut command).await?;
+    }
+    Ok(())
 }
 
 /// Restores a snapshot that lacks a table, and starts only etcd. Host 3 must not be running.
@@ -145,6 +155,42 @@ async fn a_refused_host_keeps_etcd_running_for_the_node_that_accepts_the_rollbac
     deployment.wait_for_log(0, "--accept-rollback=").await;
     deployment.start_host(3, &["--", &find_acceptance_option(&deployment.read_log(0))])?;
     for index in [3, 0] {
+        deployment.wait_for_host(index).await;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_refused_host_that_has_lost_the_quorum_starts_once_the_rollback_is_accepted() -> Result<()>
+{
+    let Some(mut deployment) = Deployment::start(None).await? else { return Ok(()) };
+    // `pinrank host etcdctl` passes every endpoint, and a snapshot needs one.
+    let mut command = Command::new("etcdctl");
+    command
+        .current_dir(deployment.get_credentials_directory())
+        .args(["--cacert=ca.pem", "--cert=host.pem", "--key=host.key", "snapshot", "save"])
+        .arg(format!("--endpoints=https://{}", deployment.get_endpoint(0, 2)))
+        .arg(deployment.get_data_directory(0).with_file_name("snapshot.db"));
+    run_command(&mut command).await?;
+    // The checkpoint of this start disproves the snapshot.
+    deployment.kill_hosts(&[0, 3]).await?;
+    deployment.start_host(0, &[])?;
+    deployment.wait_for_host(0).await;
+    deployment.kill_hosts(&[0, 1, 2]).await?;
+    restore_members(&deployment, 3).await?;
+
+    (0..3).try_for_each(|index| deployment.start_host(index, &[]))?;
+    let read_refusal = |deployment: &Deployment| {
+        let log = deployment.read_log(0);
+        log.split_once("was rolled back").map(|(_, text)| text.to_owned()).unwrap_or_default()
+    };
+    wait_until(async || read_refusal(&deployment).contains('\n')).await;
+    deployment.kill_hosts(&[1, 2]).await?;
+    wait_until(async || read_refusal(&deployment).contains("UNAVAILABLE")).await;
+
+    deployment.start_host(1, &["--", &find_acceptance_option(&read_refusal(&deployment))])?;
+    deployment.start_host(2, &[])?;
+    for index in 0..3 {
         deployment.wait_for_host(index).await;
     }
     Ok(())
